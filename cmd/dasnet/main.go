@@ -1,0 +1,40 @@
+// Command dasnet runs the nodes, clients and local test network of dasnet.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "dasnet:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "dasnet",
+		Short:         "A data availability network with anonymous sampling",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	// Nodes.
+
+	// Clients.
+
+	// Operator tools.
+
+	// Test network.
+
+	return root
+}
