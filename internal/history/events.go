@@ -1,0 +1,199 @@
+package history
+
+import "time"
+
+// Event is one record of a history: a value (not a pointer) of a type listed
+// in eventTypes. Writer.Record sets a zero Time field to the current time.
+type Event interface{ getTime() Time }
+
+// Run describes the network. A history has exactly one, recorded when start-up
+// begins. The host that records it provides the reference clock.
+type Run struct {
+	Time         Time          `json:"time"`
+	Scenario     string        `json:"scenario,omitzero"`
+	Seed         uint64        `json:"seed,omitzero"`
+	StorageCount int           `json:"storage_count"`
+	RelayCount   int           `json:"relay_count"`
+	LightCount   int           `json:"light_count"` // at least this many honest light nodes must come online
+	BlockSize    int           `json:"block_size_bytes"`
+	Interval     time.Duration `json:"interval_ns"`
+	Retention    time.Duration `json:"retention_ns,omitzero"` // of the servers; zero is unlimited
+	Colluding    ServerSet     `json:"colluding,omitzero"`
+	// Hosts lists the hosts that must each contribute a file.
+	Hosts []string `json:"hosts,omitempty"`
+	// ExternalBlocks permits available headers that have no Submission, because
+	// users may submit their own blocks.
+	ExternalBlocks bool `json:"external_blocks,omitzero"`
+	// Labels qualify the figures, for example "memory-backed disk".
+	Labels []string `json:"labels,omitempty"`
+	// Required lists the checks for which a lack of evidence is a violation.
+	Required []Check `json:"required,omitempty"`
+	Limits   Limits  `json:"limits,omitzero"`
+}
+
+// Check names a property that the checker validates.
+type Check string
+
+// Checks that are evaluated on every history.
+const (
+	CheckEvidence       Check = "evidence"
+	CheckP1             Check = "P1"
+	CheckP2             Check = "P2"
+	CheckP3             Check = "P3"
+	CheckP4             Check = "P4"
+	CheckP5             Check = "P5"
+	CheckVerdicts       Check = "verdicts"
+	CheckOneCertificate Check = "one-certificate"
+	CheckRecovery       Check = "recovery"
+	CheckReads          Check = "reads"
+)
+
+// Checks that a run declares: the first three in Run.Required, the others by
+// setting their Limits.
+const (
+	CheckNoBlockLost   Check = "no-block-lost"
+	CheckNoBlockMissed Check = "no-block-missed"
+	CheckFlatResources Check = "flat-resources"
+	CheckLatency       Check = "latency"
+	CheckCatchUp       Check = "catch-up"
+	CheckMemory        Check = "memory"
+)
+
+// Limits holds the bounds that a scenario declares. Zero declares none.
+type Limits struct {
+	// VerdictP99 bounds the p99 of every honest block that is not Delayed.
+	VerdictP99 time.Duration `json:"verdict_p99_ns,omitzero"`
+	// CatchUpNewest and CatchUpAll bound the time from a light node's return
+	// to its verdict on the newest block of its backlog, and on all of them.
+	CatchUpNewest time.Duration `json:"catch_up_newest_ns,omitzero"`
+	CatchUpAll    time.Duration `json:"catch_up_all_ns,omitzero"`
+	// MinPooledVerdicts is the least number of verdicts on ExpectSamplingOnly blocks.
+	MinPooledVerdicts int `json:"min_pooled_verdicts,omitzero"`
+	// ResidentBytes bounds each process's resident memory, by role.
+	ResidentBytes map[string]int64 `json:"resident_bytes,omitempty"`
+}
+
+// Ready marks the end of start-up.
+type Ready struct {
+	Time Time `json:"time"`
+}
+
+// End marks the end of observation. It is recorded before any node is shut down.
+type End struct {
+	Time Time `json:"time"`
+	// Interrupted means that a signal ended the run, possibly with blocks in flight.
+	Interrupted bool `json:"interrupted,omitzero"`
+}
+
+// Presence records that the scenario started or resumed honest light nodes, or
+// paused, killed or removed them. It never reflects a node's own state, such
+// as being connected. It is recorded before a start and after a stop.
+type Presence struct {
+	Time   Time      `json:"time"`
+	Lights []LightID `json:"lights"`
+	Online bool      `json:"online"`
+}
+
+// Fault records an injected fault or its repair, for people who read a history.
+type Fault struct {
+	Time   Time   `json:"time"`
+	Action string `json:"action"` // for example "kill", "partition" or "heal"
+	Group  string `json:"group,omitzero"`
+	Nodes  []Node `json:"nodes,omitempty"`
+	Detail string `json:"detail,omitzero"`
+}
+
+// Failure records that the scenario could not be carried out as written, or
+// that a node crashed by itself. It is always a violation.
+type Failure struct {
+	Time    Time   `json:"time"`
+	Message string `json:"message"`
+}
+
+// ClockProbe is one round trip between the recording host and PeerHost, one of
+// which is the reference host.
+type ClockProbe struct {
+	Time          Time   `json:"time"` // reply received
+	Sent          Time   `json:"sent"`
+	PeerHost      string `json:"peer_host"`
+	PeerUnixMicro int64  `json:"peer_unix_micro"` // the peer's clock when it replied
+}
+
+// ResourceSample measures one process. Zero gauges mean not measured.
+type ResourceSample struct {
+	Time            Time    `json:"time"`
+	Node            Node    `json:"node"`
+	PID             int     `json:"pid"`
+	CPUSeconds      float64 `json:"cpu_seconds,omitzero"`    // since the process started
+	ReceivedBytes   int64   `json:"received_bytes,omitzero"` // since the process started
+	SentBytes       int64   `json:"sent_bytes,omitzero"`     // since the process started
+	ResidentBytes   int64   `json:"resident_bytes,omitzero"`
+	DiskBytes       int64   `json:"disk_bytes,omitzero"`
+	Goroutines      int     `json:"goroutines,omitzero"`
+	FileDescriptors int     `json:"file_descriptors,omitzero"`
+}
+
+// StageSample is the count and total duration of one stage (extend, verify,
+// fsync, ...) since the process started, as in a Prometheus histogram.
+type StageSample struct {
+	Time    Time    `json:"time"`
+	Node    Node    `json:"node"`
+	PID     int     `json:"pid"`
+	Stage   string  `json:"stage"`
+	Count   int64   `json:"count"`
+	Seconds float64 `json:"seconds"`
+}
+
+// LightBytes holds the totals over all light nodes of a swarm process.
+type LightBytes struct {
+	Time          Time  `json:"time"`
+	Node          Node  `json:"node"`
+	PID           int   `json:"pid"`
+	DownloadBytes int64 `json:"download_bytes"` // at the socket, since the process started
+	UploadBytes   int64 `json:"upload_bytes"`   // at the socket, since the process started
+	StoredBytes   int64 `json:"stored_bytes"`   // size of the block records now held
+	StoredRecords int64 `json:"stored_records"` // number of block records now held
+}
+
+// Question is what a linkability guesser is asked.
+type Question string
+
+// The questions of P5.
+const (
+	QuestionAsker Question = "asker" // which light node asked for a cell
+	QuestionPair  Question = "pair"  // whether two cells had the same asker, on balanced pairs
+)
+
+// Claim is what a linkability experiment is meant to show.
+type Claim string
+
+// The claims of P5.
+const (
+	ClaimUnlinkable Claim = "unlinkable" // the coalition is within P5's assumptions
+	ClaimMeasured   Claim = "measured"   // the figure is published, without a bound
+	ClaimControl    Claim = "control"    // every relay colludes, so the guesser must succeed
+)
+
+// Linkability is the result of independent guesses. Results with the same
+// Coalition, Question and Claim are pooled.
+type Linkability struct {
+	Time      Time     `json:"time"`
+	Coalition string   `json:"coalition"`
+	Question  Question `json:"question"`
+	Claim     Claim    `json:"claim"`
+	Trials    int      `json:"trials"`
+	Successes int      `json:"successes"`
+	Chance    float64  `json:"chance"` // mean success probability by chance; 0.5 for pairs
+}
+
+func (e Run) getTime() Time            { return e.Time }
+func (e Ready) getTime() Time          { return e.Time }
+func (e End) getTime() Time            { return e.Time }
+func (e Presence) getTime() Time       { return e.Time }
+func (e Fault) getTime() Time          { return e.Time }
+func (e Failure) getTime() Time        { return e.Time }
+func (e ClockProbe) getTime() Time     { return e.Time }
+func (e ResourceSample) getTime() Time { return e.Time }
+func (e StageSample) getTime() Time    { return e.Time }
+func (e LightBytes) getTime() Time     { return e.Time }
+func (e Linkability) getTime() Time    { return e.Time }
