@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/bls"
+)
+
+// memberTable is the TOML form of a Member without its role.
+type memberTable struct {
+	Address     string    `toml:"address"`
+	LightURL    string    `toml:"light_url,omitempty"`
+	IdentityKey hexString `toml:"identity_key"`
+	OnionKey    hexString `toml:"onion_key,omitzero"`
+	LinkKey     hexString `toml:"link_key,omitzero"`
+	BLSKey      hexString `toml:"bls_key,omitzero"`
+	BLSProof    hexString `toml:"bls_proof,omitzero"`
+}
+
+// memberFile is the public file that an operator sends to whoever assembles the network.
+type memberFile struct {
+	Version int    `toml:"version"`
+	Role    string `toml:"role"`
+	memberTable
+}
+
+func newMemberTable(member Member) memberTable {
+	table := memberTable{Address: member.Address, LightURL: member.LightURL, IdentityKey: newHexString(member.IdentityKey)}
+	if member.OnionKey != nil {
+		table.OnionKey, table.LinkKey = newHexString(member.OnionKey.Bytes()), newHexString(member.LinkKey[:])
+	}
+	if member.BLSKey != nil {
+		table.BLSKey, table.BLSProof = newHexString(member.BLSKey.Bytes()), newHexString(member.BLSKey.ProofBytes())
+	}
+	return table
+}
+
+// decodeMember decodes the keys that are present; Member.Validate decides which are required.
+func (t memberTable) decodeMember(role Role) (member Member, err error) {
+	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
+	if !t.OnionKey.IsZero() {
+		if member.OnionKey, err = onionKEM.NewPublicKey(t.OnionKey.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("onion_key: %w", err)
+		}
+	}
+	if !t.LinkKey.IsZero() {
+		if err := checkLength("link_key", t.LinkKey.Bytes(), len(member.LinkKey)); err != nil {
+			return Member{}, err
+		}
+		member.LinkKey = [32]byte(t.LinkKey.Bytes())
+	}
+	if !t.BLSKey.IsZero() || !t.BLSProof.IsZero() {
+		if member.BLSKey, err = bls.DecodePublicKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
+		}
+	}
+	return member, nil
+}
+
+// Encode returns m as a member file.
+func (m Member) Encode() ([]byte, error) {
+	return encodeFile("dasnet member file: public keys and addresses, the input of `dasnet network create`.",
+		memberFile{Version: fileVersion, Role: m.Role.String(), memberTable: newMemberTable(m)})
+}
+
+// LoadMember reads and validates the member file at path.
+func LoadMember(path string) (Member, error) { return loadFile("member file", path, parseMember) }
+
+func parseMember(data []byte) (Member, error) {
+	var file memberFile
+	if err := decodeFile(data, &file, &file.Version); err != nil {
+		return Member{}, err
+	}
+	role, err := ParseRole(file.Role)
+	if err != nil {
+		return Member{}, err
+	}
+	member, err := file.decodeMember(role)
+	if err != nil {
+		return Member{}, err
+	}
+	return member, member.Validate()
+}
