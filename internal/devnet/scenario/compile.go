@@ -1,0 +1,111 @@
+package scenario
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	minServerCount = 6
+	maxServerCount = 1000
+	maxLightCount  = 1_000_000
+	maxBlockSize   = Size(32 << 20)
+	maxItemCount   = 1_000_000 // Bounds the blocks, the reads and the restarts of one churn event.
+	maxDuration    = Duration(365 * 24 * time.Hour)
+)
+
+// Compile validates the scenario and expands it into a Timeline. The result
+// depends only on the scenario and on blockSeed.
+func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
+	if err := scenario.validateSettings(); err != nil {
+		return nil, err
+	}
+	timeline := &Timeline{
+		Name:      scenario.Name,
+		Seed:      scenario.Seed,
+		BlockSeed: blockSeed,
+		Network:   scenario.Network,
+		Require:   scenario.Require,
+		Limits:    scenario.Limits,
+		Settle:    scenario.Settle,
+	}
+	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
+		return nil, err
+	}
+	if err := addTables("block", scenario.Blocks, timeline.addBlocks); err != nil {
+		return nil, err
+	}
+	if err := addTables("event", scenario.Events, timeline.addEvents); err != nil {
+		return nil, err
+	}
+	if err := addTables("reader", scenario.Readers, timeline.addReads); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(timeline.Events, func(left, right Event) int { return cmp.Compare(left.At, right.At) })
+	slices.SortStableFunc(timeline.Reads, func(left, right Read) int { return cmp.Compare(left.At, right.At) })
+	return timeline, nil
+}
+
+func addTables[Spec any](tableName string, specs []Spec, add func(Spec) error) error {
+	for index, spec := range specs {
+		if err := add(spec); err != nil {
+			return fmt.Errorf("[[%s]] number %d: %w", tableName, index+1, err)
+		}
+	}
+	return nil
+}
+
+func (scenario *Scenario) validateSettings() error {
+	network := scenario.Network
+	return errors.Join(
+		checkRange("storage", network.StorageCount, minServerCount, maxServerCount),
+		checkRange("relays", network.RelayCount, minServerCount, maxServerCount),
+		checkRange("light", network.LightCount, 0, maxLightCount),
+		checkRange("block size", network.BlockSize, 1, maxBlockSize),
+		checkRange("interval", network.Interval, Duration(time.Millisecond), maxDuration),
+		checkRange("retention", network.Retention, Duration(time.Second), maxDuration),
+		checkDuration("settle", scenario.Settle),
+	)
+}
+
+func checkRange[Value cmp.Ordered](name string, value, minimum, maximum Value) error {
+	if value >= minimum && value <= maximum { // False for NaN.
+		return nil
+	}
+	return fmt.Errorf("%s %v out of range [%v, %v]", name, value, minimum, maximum)
+}
+
+// checkDuration also refuses a bare TOML integer, which decodes as nanoseconds.
+func checkDuration(name string, value Duration) error {
+	if value > 0 && time.Duration(value) < 100*time.Microsecond {
+		return fmt.Errorf("%s %v is below 100µs, expected a string with a unit such as \"4s\"", name, value)
+	}
+	return checkRange(name, value, 0, maxDuration)
+}
+
+// newRandom returns a generator that depends only on the seed and on purpose,
+// so that adding a table to a scenario does not change the draws of the others.
+func (timeline *Timeline) newRandom(purpose ...any) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, timeline.Seed, purpose))))
+}
+
+// resolveStart returns the start of schedule relative to the start of the run.
+func (timeline *Timeline) resolveStart(schedule Schedule) (Duration, error) {
+	if err := checkRange("after_block", schedule.AfterBlock, 0, len(timeline.Blocks)); err != nil {
+		return 0, err
+	}
+	start := schedule.At
+	if schedule.AfterBlock > 0 {
+		start += timeline.Blocks[schedule.AfterBlock-1].At
+	}
+	return start, cmp.Or(
+		checkDuration("at", max(schedule.At, -schedule.At)),
+		checkDuration("at", start),
+		checkDuration("duration", schedule.Duration),
+	)
+}

@@ -1,0 +1,208 @@
+// Package scenario defines the scenario file format (docs/scenarios.md) and
+// compiles a scenario into a Timeline, in which every group, block, event and
+// read is explicit. Compilation is deterministic: every process that loads the
+// same Timeline agrees on what happens to which node and when.
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/tomlfile"
+)
+
+// FormatVersion is the version of the scenario file format.
+const FormatVersion = 1
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Version     int    `toml:"version"`
+	Name        string `toml:"name"`
+	Description string `toml:"description"`
+	// Seed determines group members, churn and reads.
+	Seed uint64 `toml:"seed"`
+	// Settle is the longest wait for verdicts after the last block, event or read.
+	Settle Duration `toml:"settle"`
+	// Require lists the checks for which a lack of evidence is a violation.
+	Require []history.Check `toml:"require"`
+	Limits  Limits          `toml:"limits"`
+	Network Network         `toml:"network"`
+	Groups  []GroupSpec     `toml:"group"`
+	Blocks  []BlockSpec     `toml:"block"`
+	Events  []EventSpec     `toml:"event"`
+	Readers []ReaderSpec    `toml:"reader"`
+}
+
+// Network holds the sizes that command-line flags may override.
+type Network struct {
+	StorageCount int      `toml:"storage" json:"storage"`
+	RelayCount   int      `toml:"relays" json:"relays"`
+	LightCount   int      `toml:"light" json:"light"`
+	BlockSize    Size     `toml:"block_size" json:"block_size"`
+	Interval     Duration `toml:"interval" json:"interval"`
+	Retention    Duration `toml:"retention" json:"retention"`
+}
+
+// Limits holds optional bounds that the checker enforces; see history.Limits.
+type Limits struct {
+	VerdictP99        Duration `toml:"verdict_p99" json:"verdict_p99,omitempty"`
+	CatchUpNewest     Duration `toml:"catch_up_newest" json:"catch_up_newest,omitempty"`
+	CatchUpAll        Duration `toml:"catch_up_all" json:"catch_up_all,omitempty"`
+	MinPooledVerdicts int      `toml:"min_pooled_verdicts" json:"min_pooled_verdicts,omitempty"`
+	// Resident bounds the resident memory of each process, by role.
+	Resident map[string]Size `toml:"resident" json:"resident,omitempty"`
+}
+
+// Link describes a node's access link. Delay and Jitter apply in each direction.
+type Link struct {
+	Delay     Duration  `toml:"delay" json:"delay,omitempty"`
+	Jitter    Duration  `toml:"jitter" json:"jitter,omitempty"`
+	Bandwidth Bandwidth `toml:"bandwidth" json:"bandwidth,omitempty"`
+}
+
+// GroupSpec is a [[group]] table: a named set of nodes of one role.
+type GroupSpec struct {
+	Name     string   `toml:"name"`
+	Role     Role     `toml:"role"`
+	Fraction Fraction `toml:"fraction"`
+	// Round is "down" (default), "up" or "below" (the largest count strictly under Fraction).
+	Round   string `toml:"round"`
+	Count   int    `toml:"count"`
+	Indices []int  `toml:"indices"`
+	// Select is "random" (default), "first" or "worst-custody".
+	Select string `toml:"select"`
+	// Exclude names earlier groups whose members are not selected.
+	Exclude  []string `toml:"exclude"`
+	Collude  bool     `toml:"collude"`
+	Behavior string   `toml:"behavior"`
+	Options  Options  `toml:"options"`
+	// Offline members do not run until a join event.
+	Offline bool `toml:"offline"`
+	Link
+}
+
+// BlockSpec is a [[block]] table: Count submissions, Every apart.
+type BlockSpec struct {
+	// At is the time of the first submission; nil means Every + Gap after the previous block.
+	At       *Duration           `toml:"at"`
+	Gap      Duration            `toml:"gap"`
+	Count    int                 `toml:"count"`
+	Every    *Duration           `toml:"every"`
+	Size     Size                `toml:"size"`
+	Behavior string              `toml:"behavior"`
+	Options  Options             `toml:"options"`
+	Label    string              `toml:"label"`
+	Expect   history.Expectation `toml:"expect"`
+	// Delayed exempts the blocks from latency limits.
+	Delayed bool `toml:"delayed"`
+}
+
+// Schedule places an event or a reader on the timeline.
+type Schedule struct {
+	// At is relative to the start of the run, or to block AfterBlock (1-based) if that is set.
+	At         Duration `toml:"at"`
+	AfterBlock int      `toml:"after_block"`
+	Duration   Duration `toml:"duration"`
+}
+
+// EventSpec is an [[event]] table. A Duration reverts the action after that time.
+type EventSpec struct {
+	Schedule
+	Action   Action   `toml:"action"`
+	Group    string   `toml:"group"`
+	Groups   []string `toml:"groups"`
+	Peers    []string `toml:"peers"`
+	OneWay   bool     `toml:"one_way"`
+	Disk     Disk     `toml:"disk"`
+	DiskAge  Duration `toml:"disk_age"`
+	Fraction Fraction `toml:"fraction"`
+	Downtime Duration `toml:"downtime"`
+	Offset   Duration `toml:"offset"`
+	Link
+	// External declares a fault that something other than the devnet injects.
+	External bool `toml:"external"`
+	// Unrecoverable declares that too few light nodes remain after ActionDestroyCopies.
+	Unrecoverable bool `toml:"unrecoverable"`
+	// Label names the honest blocks that are scheduled during the event.
+	Label string `toml:"label"`
+}
+
+// ReaderSpec is a [[reader]] table: whole-block reads at Rate per second.
+type ReaderSpec struct {
+	Schedule
+	// Pattern is "skewed" (default) or "scan".
+	Pattern string  `toml:"pattern"`
+	Rate    float64 `toml:"rate"`
+	// MayFail permits errors, but never wrong bytes.
+	MayFail bool `toml:"may_fail"`
+}
+
+// NewDefault returns a scenario with the default network and no blocks or events.
+func NewDefault() *Scenario {
+	return &Scenario{
+		Version: FormatVersion,
+		Settle:  Duration(15 * time.Second),
+		Network: Network{
+			StorageCount: 12,
+			RelayCount:   6,
+			LightCount:   500,
+			BlockSize:    8 << 20,
+			Interval:     Duration(4 * time.Second),
+			Retention:    Duration(5 * time.Minute),
+		},
+	}
+}
+
+// Parse decodes a scenario file and refuses unknown keys. Compile validates the values.
+func Parse(content []byte) (*Scenario, error) {
+	parsed := NewDefault()
+	if err := tomlfile.Decode(content, parsed); err != nil {
+		return nil, err
+	}
+	if parsed.Version != FormatVersion {
+		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
+	}
+	return parsed, nil
+}
+
+// Options holds the parameters of a behavior. The package that implements the
+// behavior defines its keys.
+type Options map[string]any
+
+// Decode fills target, a pointer to a struct with toml tags, and refuses unknown keys.
+func (options Options) Decode(target any) error {
+	content, err := toml.Marshal(restoreIntegers(map[string]any(options)))
+	if err != nil {
+		return fmt.Errorf("encode options: %w", err)
+	}
+	if err := tomlfile.Decode(content, target); err != nil {
+		return fmt.Errorf("options: %w", err)
+	}
+	return nil
+}
+
+// restoreIntegers reverts the conversion of integers to float64 by encoding/json.
+func restoreIntegers(value any) any {
+	switch typed := value.(type) {
+	case float64:
+		if integer := int64(typed); float64(integer) == typed {
+			return integer
+		}
+	case []any:
+		restored := make([]any, len(typed))
+		for index, element := range typed {
+			restored[index] = restoreIntegers(element)
+		}
+		return restored
+	case map[string]any:
+		restored := make(map[string]any, len(typed))
+		for key, element := range typed {
+			restored[key] = restoreIntegers(element)
+		}
+		return restored
+	}
+	return value
+}

@@ -1,0 +1,49 @@
+// Package scenarios embeds the built-in scenario files in the binary.
+package scenarios
+
+import (
+	"cmp"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+)
+
+const extension = ".toml"
+
+//go:embed *.toml
+var files embed.FS
+
+// ListNames returns the names of the built-in scenarios in file name order.
+func ListNames() []string {
+	names, _ := fs.Glob(files, "*"+extension) // Glob fails only on a malformed pattern.
+	for index, name := range names {
+		names[index] = strings.TrimSuffix(name, extension)
+	}
+	return names
+}
+
+// Load parses the built-in scenario named nameOrPath or, if there is none, the file at that path.
+func Load(nameOrPath string) (*scenario.Scenario, error) {
+	content, err := files.ReadFile(nameOrPath + extension)
+	if err != nil {
+		content, err = os.ReadFile(nameOrPath)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("scenario %q is neither a file nor one of: %s", nameOrPath, strings.Join(ListNames(), ", "))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	parsed, err := scenario.Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", nameOrPath, err)
+	}
+	parsed.Name = cmp.Or(parsed.Name, strings.TrimSuffix(filepath.Base(nameOrPath), extension))
+	return parsed, nil
+}
