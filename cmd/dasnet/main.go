@@ -25,6 +25,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "dasnet",
 		Short:         "A data availability network with anonymous sampling",
+		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -33,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	// Clients.
 
 	// Operator tools.
+	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())
 
 	// Test network.
 

@@ -2,6 +2,8 @@ package roster
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/baltra/dasnet/internal/bls"
 )
@@ -80,4 +82,44 @@ func parseMember(data []byte) (Member, error) {
 		return Member{}, err
 	}
 	return member, member.Validate()
+}
+
+// LoadMembers loads the member file at each of paths. A directory stands for
+// its files named *.pub, in name order.
+func LoadMembers(paths []string) ([]Member, error) {
+	var members []Member
+	for _, path := range paths {
+		filePaths, err := listMemberFiles(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, filePath := range filePaths {
+			member, err := LoadMember(filePath)
+			if err != nil {
+				return nil, err
+			}
+			members = append(members, member)
+		}
+	}
+	return members, nil
+}
+
+func listMemberFiles(path string) ([]string, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return []string{path}, err
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	var filePaths []string
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".pub" {
+			filePaths = append(filePaths, filepath.Join(path, entry.Name()))
+		}
+	}
+	if len(filePaths) == 0 {
+		return nil, fmt.Errorf("directory %s contains no *.pub files", path)
+	}
+	return filePaths, nil
 }

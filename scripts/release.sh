@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Builds release archives and their SHA256SUMS.
+#
+# Usage: scripts/release.sh [VERSION]    VERSION defaults to `git describe`.
+#   PLATFORMS         space-separated GOOS/GOARCH pairs (default: all six)
+#   OUTPUT_DIRECTORY  default: dist/ in the repository
+# Requires go, git and tar.
+set -euo pipefail
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+version=${1:-$(git -C "$repository" describe --tags --match 'v*' --always --dirty)}
+platforms=${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64}
+if [[ $# -gt 1 || ! $version =~ ^[A-Za-z0-9][A-Za-z0-9.+_-]*$ ]]; then
+	echo "usage: scripts/release.sh [VERSION], where VERSION consists of letters, digits and .+_-" >&2
+	exit 2
+fi
+
+output_directory=${OUTPUT_DIRECTORY:-$repository/dist}
+mkdir -p "$output_directory"
+output_directory=$(cd "$output_directory" && pwd)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+
+# stage_files GOOS GOARCH DIRECTORY fills DIRECTORY with one archive's content.
+stage_files() {
+	mkdir -p "$3"
+	CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -C "$repository" -trimpath \
+		-ldflags "-s -w -X main.releaseVersion=$version" -o "$3/" ./cmd/dasnet
+	for path in LICENSE README.md docs deploy; do
+		if [[ -e $repository/$path ]]; then
+			cp -R "$repository/$path" "$3/"
+		fi
+	done
+}
+
+# write_zip NAME archives the staged directory NAME. It uses git as the archiver
+# because zip(1) is absent from many build hosts.
+write_zip() (
+	cd "$staging_directory/$1"
+	git init -q
+	git -c core.autocrlf=false add --force .
+	git -c core.autocrlf=false archive --prefix "$1/" -o "$output_directory/$1.zip" "$(git write-tree)"
+)
+
+archives=()
+for platform in $platforms; do
+	os=${platform%/*} architecture=${platform#*/}
+	name=dasnet_${version}_${os}_${architecture}
+	echo "building $name" >&2
+	stage_files "$os" "$architecture" "$staging_directory/$name"
+	if [[ $os == windows ]]; then
+		write_zip "$name"
+		archives+=("$name.zip")
+	else
+		tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
+		archives+=("$name.tar.gz")
+	fi
+done
+
+cd "$output_directory"
+checksum_command=(sha256sum)
+command -v sha256sum >/dev/null || checksum_command=(shasum -a 256)
+"${checksum_command[@]}" "${archives[@]}" | tee SHA256SUMS
