@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"container/list"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// extraHandshakeCount is the number of concurrent inbound handshakes allowed
+	// beyond one per roster member.
+	extraHandshakeCount = 256
+	// handshakesPerSecond limits inbound handshakes to a fraction of one core.
+	handshakesPerSecond = 1000
+	acceptRetryDelay    = 250 * time.Millisecond
+)
+
+// pendingHandshakes holds the unauthenticated connections, oldest first.
+type pendingHandshakes struct {
+	limit int
+
+	mutex sync.Mutex
+	conns list.List
+}
+
+// add registers conn. At the limit it closes the oldest connection rather than
+// the newest, so silent connections cannot lock out members.
+func (p *pendingHandshakes) add(conn net.Conn) *list.Element {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conns.Len() >= p.limit {
+		_ = p.conns.Remove(p.conns.Front()).(net.Conn).Close()
+	}
+	return p.conns.PushBack(conn)
+}
+
+func (p *pendingHandshakes) remove(element *list.Element) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.conns.Remove(element)
+}
+
+func (n *Node) acceptConnections() {
+	handshakes := &pendingHandshakes{limit: len(n.peers) + extraHandshakeCount}
+	limiter := rate.NewLimiter(handshakesPerSecond, handshakes.limit)
+	for limiter.Wait(n.ctx) == nil {
+		conn, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			n.config.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		element := handshakes.add(conn)
+		n.endpoint.goroutines.Go(func() {
+			s, err := n.credentials.acceptSession(n.ctx, conn)
+			handshakes.remove(element)
+			if err != nil {
+				// The error is not logged: it can hold a client's address.
+				n.endpoint.countDrop("handshake_failed")
+				return
+			}
+			n.serveSession(s)
+		})
+	}
+}
+
+func (n *Node) serveSession(s *session) {
+	switch p := n.peers[s.peer]; {
+	case s.isAnonymous():
+		n.anonymous.runLink(newLink(n.ctx, s, &n.endpoint, n.anonymous.pool))
+	case p == nil:
+		n.config.Logger.Warn("another process uses this node's key")
+		_ = s.conn.Close()
+	default:
+		if err := n.installLink(p, s); err != nil {
+			n.config.Logger.Debug("inbound connection discarded", "peer", p.id.String(), "error", err)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxAnonymousLinks          = 256
+	maxAnonymousLinksPerSource = 64
+	// slowReaderAge is how long an anonymous reader may leave a reply queued
+	// while other readers need the pool's reply bytes.
+	slowReaderAge = 2 * time.Second
+)
+
+var errEvicted = errors.New("evicted by a quota")
+
+// anonymousLinks enforces the quotas of anonymous readers. It evicts idle or
+// slow links instead of refusing new ones, so holding connections open denies
+// nobody service.
+type anonymousLinks struct {
+	pool      *requestPool
+	countDrop func(reason string)
+
+	mutex   sync.Mutex
+	sources map[*link]netip.Prefix
+}
+
+func newAnonymousLinks(countDrop func(reason string)) *anonymousLinks {
+	a := &anonymousLinks{pool: newRequestPool(anonymousRequestLimits), countDrop: countDrop, sources: make(map[*link]netip.Prefix)}
+	a.pool.reclaimReplyBytes = a.evictSlowReaders
+	return a
+}
+
+// runLink serves l until it closes.
+func (a *anonymousLinks) runLink(l *link) {
+	a.addLink(l)
+	_ = l.run()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.sources, l)
+}
+
+// addLink registers added. At a quota it evicts the link with the oldest last
+// request.
+func (a *anonymousLinks) addLink(added *link) {
+	addedSource := getSource(added.conn.RemoteAddr())
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var all, sameSource []*link
+	for l, source := range a.sources {
+		all = append(all, l)
+		if source == addedSource {
+			sameSource = append(sameSource, l)
+		}
+	}
+	if len(sameSource) >= maxAnonymousLinksPerSource {
+		a.evictLink(findLeastRecentlyUsed(sameSource), "anonymous_link_quota")
+	} else if len(all) >= maxAnonymousLinks {
+		a.evictLink(findLeastRecentlyUsed(all), "anonymous_link_quota")
+	}
+	a.sources[added] = addedSource
+}
+
+func findLeastRecentlyUsed(links []*link) *link {
+	return slices.MinFunc(links, func(left, right *link) int {
+		return left.served.getLastRequestTime().Compare(right.served.getLastRequestTime())
+	})
+}
+
+func (a *anonymousLinks) evictSlowReaders() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for l := range a.sources {
+		if l.served.hasReplyOlderThan(slowReaderAge) {
+			a.evictLink(l, "slow_reader")
+		}
+	}
+}
+
+// evictLink requires a.mutex.
+func (a *anonymousLinks) evictLink(l *link, reason string) {
+	a.countDrop(reason)
+	l.cancel(errEvicted)
+	l.served.releaseAllReplies()
+	delete(a.sources, l)
+}
+
+func (a *anonymousLinks) countLinks() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.sources)
+}
+
+// getSource returns the unit of the per-source quota: an IPv4 address or an
+// IPv6 /64. All other addresses share the zero prefix.
+func getSource(address net.Addr) netip.Prefix {
+	addressPort, _ := netip.ParseAddrPort(address.String())
+	ip := addressPort.Addr().Unmap()
+	source, _ := ip.Prefix(min(ip.BitLen(), 64))
+	return source
+}

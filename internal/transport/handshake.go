@@ -1,0 +1,226 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	protocolVersion = 1
+	protocolLabel   = "dasnet server link"
+	dialerLabel     = "dasnet link dialer"
+	listenerLabel   = "dasnet link listener"
+
+	dialTimeout            = 5 * time.Second
+	handshakeTimeout       = 10 * time.Second
+	maxHandshakeRecordSize = 256
+)
+
+var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+// credentials are the local inputs of a handshake.
+type credentials struct {
+	network *roster.Network
+	// key is nil for an anonymous reader.
+	key ed25519.PrivateKey
+	// incarnation is drawn at each start, so a peer can distinguish a restart
+	// from a duplicate connection.
+	incarnation uint64
+}
+
+// session is an encrypted connection. The handshake is Noise NN, after which
+// each side signs the handshake hash with its roster key.
+type session struct {
+	conn            net.Conn
+	records         *recordReader
+	sendCipher      *noise.CipherState
+	receiveCipher   *noise.CipherState
+	peer            roster.NodeID
+	peerIncarnation uint64
+}
+
+// dialSession connects to the roster member target and authenticates it.
+func (c credentials) dialSession(ctx context.Context, dial DialFunc, target roster.NodeID) (*session, error) {
+	member, ok := c.network.GetMember(target)
+	if !ok {
+		return nil, fmt.Errorf("node %v is not in the roster", target)
+	}
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := dial(dialContext, "tcp", member.Address)
+	if err != nil {
+		return nil, err
+	}
+	return c.openSession(ctx, conn, true, func(s *session, state *noise.HandshakeState) error {
+		return c.initiateHandshake(s, state, target)
+	})
+}
+
+// acceptSession authenticates an inbound connection.
+func (c credentials) acceptSession(ctx context.Context, conn net.Conn) (*session, error) {
+	return c.openSession(ctx, conn, false, c.answerHandshake)
+}
+
+// openSession runs exchange on conn, and closes conn if it fails.
+func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
+	limitUnsentBytes(conn)
+	s := &session{conn: conn, records: newRecordReader(conn)}
+	err := s.runHandshakeStep(ctx, func() error {
+		state, err := noise.NewHandshakeState(noise.Config{
+			CipherSuite: cipherSuite,
+			Pattern:     noise.HandshakeNN,
+			Initiator:   initiator,
+			Prologue:    append([]byte(protocolLabel), c.encodeHello()...),
+		})
+		if err != nil {
+			return err
+		}
+		return exchange(s, state)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return s, nil
+}
+
+// runHandshakeStep bounds step by ctx and handshakeTimeout, and closes the
+// connection if it fails.
+func (s *session) runHandshakeStep(ctx context.Context, step func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = s.conn.Close() })
+	err := step()
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = s.conn.Close()
+	}
+	return err
+}
+
+func (c credentials) encodeHello() []byte {
+	return append([]byte{protocolVersion}, c.network.ID[:]...)
+}
+
+func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, target roster.NodeID) error {
+	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), c.encodeHello())
+	if err != nil {
+		return err
+	}
+	if _, err := s.conn.Write(setRecordLength(hello)); err != nil {
+		return err
+	}
+	answer, err := s.records.readRecord(maxHandshakeRecordSize)
+	if err != nil {
+		return fmt.Errorf("no answer to protocol version %d and network ID %x: %w", protocolVersion, c.network.ID, err)
+	}
+	if _, s.sendCipher, s.receiveCipher, err = state.ReadMessage(nil, answer); err != nil {
+		return err
+	}
+	if err := c.readIdentity(s, listenerLabel, state.ChannelBinding()); err != nil {
+		return err
+	}
+	if s.peer != target {
+		return fmt.Errorf("listener authenticated as %v, expected %v", s.peer, target)
+	}
+	return c.writeIdentity(s, nil, dialerLabel, state.ChannelBinding())
+}
+
+func (c credentials) answerHandshake(s *session, state *noise.HandshakeState) error {
+	message, err := s.records.readRecord(maxHandshakeRecordSize)
+	if err != nil {
+		return err
+	}
+	hello, _, _, err := state.ReadMessage(nil, message)
+	if err != nil {
+		return err
+	}
+	if expected := c.encodeHello(); !bytes.Equal(hello, expected) {
+		return fmt.Errorf("protocol version and network ID are %x, expected %x", hello, expected)
+	}
+	var answer []byte
+	if answer, s.receiveCipher, s.sendCipher, err = state.WriteMessage(make([]byte, recordPrefixSize), nil); err != nil {
+		return err
+	}
+	if err := c.writeIdentity(s, setRecordLength(answer), listenerLabel, state.ChannelBinding()); err != nil {
+		return err
+	}
+	return c.readIdentity(s, dialerLabel, state.ChannelBinding())
+}
+
+// writeIdentity sends preceding and the local identity record in one write.
+func (c credentials) writeIdentity(s *session, preceding []byte, label string, handshakeHash []byte) error {
+	record := make([]byte, recordPrefixSize, maxHandshakeRecordSize)
+	if c.key != nil {
+		record = append(record, c.key.Public().(ed25519.PublicKey)...)
+		record = binary.BigEndian.AppendUint64(record, c.incarnation)
+		record = append(record, ed25519.Sign(c.key, slices.Concat([]byte(label), handshakeHash))...)
+	}
+	record, err := sealRecord(s.sendCipher, record)
+	if err != nil {
+		return err
+	}
+	_, err = s.conn.Write(append(preceding, record...))
+	return err
+}
+
+// readIdentity sets s.peer from the peer's identity record.
+func (c credentials) readIdentity(s *session, label string, handshakeHash []byte) error {
+	identity, err := s.readPlaintext(maxHandshakeRecordSize)
+	if err != nil {
+		return err
+	}
+	s.peer, s.peerIncarnation, err = verifyIdentity(c.network, identity, slices.Concat([]byte(label), handshakeHash))
+	return err
+}
+
+// verifyIdentity returns the member that signed signedData, or the anonymous
+// node ID for an empty identity.
+func verifyIdentity(network *roster.Network, identity, signedData []byte) (peer roster.NodeID, incarnation uint64, err error) {
+	if len(identity) == 0 {
+		return roster.NodeID{}, 0, nil
+	}
+	reader := wire.NewReader(identity)
+	key := ed25519.PublicKey(reader.ReadBytes(ed25519.PublicKeySize))
+	incarnation = reader.ReadUint64()
+	signature := reader.ReadBytes(ed25519.SignatureSize)
+	if err := reader.Finish(); err != nil {
+		return roster.NodeID{}, 0, fmt.Errorf("decode identity: %w", err)
+	}
+	peer, ok := network.FindNode(key)
+	if !ok {
+		return roster.NodeID{}, 0, fmt.Errorf("identity key %x is not in the roster", []byte(key))
+	}
+	if !ed25519.Verify(key, signedData, signature) {
+		return roster.NodeID{}, 0, fmt.Errorf("invalid handshake signature for %v", peer)
+	}
+	return peer, incarnation, nil
+}
+
+// readPlaintext decrypts the next record in place. The result is valid until
+// the next call.
+func (s *session) readPlaintext(maxSize int) ([]byte, error) {
+	message, err := s.records.readRecord(maxSize)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := s.receiveCipher.Decrypt(message[:0], nil, message)
+	if err != nil {
+		return nil, fmt.Errorf("%w: decrypt record of %d bytes: %w", errProtocol, len(message), err)
+	}
+	return plaintext, nil
+}
+
+func (s *session) isAnonymous() bool { return s.peer.Role == roster.RoleAnonymous }

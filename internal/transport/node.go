@@ -1,0 +1,189 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+var errShutdown = errors.New("local shutdown")
+
+// Config holds the parameters of a Node.
+type Config struct {
+	Network *roster.Network
+	// Key must belong to a member of Network.
+	Key *roster.PrivateKey
+	// Listener accepts links. Node.Close closes it.
+	Listener net.Listener
+	// Dial defaults to TCP.
+	Dial DialFunc
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// CountDrop, if set, is called for each dropped frame or connection.
+	CountDrop func(reason string)
+}
+
+// Node implements Mesh. It maintains a link to every other roster member and
+// serves anonymous readers.
+type Node struct {
+	config      Config
+	self        roster.NodeID
+	credentials credentials
+	endpoint    endpoint
+	// peers is immutable after NewNode.
+	peers      map[roster.NodeID]*peer
+	memberPool *requestPool
+	anonymous  *anonymousLinks
+
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	startOnce sync.Once
+
+	subscriberMutex sync.Mutex
+	subscribers     []func(roster.NodeID, bool)
+}
+
+// NewNode returns a Node that neither dials nor accepts until Start.
+func NewNode(config Config) (*Node, error) {
+	self, err := config.Network.IdentifyKey(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	if config.Dial == nil {
+		config.Dial = dialTCP
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.CountDrop == nil {
+		config.CountDrop = func(string) {}
+	}
+	n := &Node{
+		config:      config,
+		self:        self,
+		credentials: credentials{network: config.Network, key: config.Key.Identity, incarnation: rand.Uint64()},
+		endpoint:    endpoint{countDrop: config.CountDrop},
+		peers:       make(map[roster.NodeID]*peer),
+		memberPool:  newRequestPool(memberRequestLimits),
+		anonymous:   newAnonymousLinks(config.CountDrop),
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
+		if id != self {
+			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}
+		}
+	}
+	return n, nil
+}
+
+// Start begins to accept and dial links. Later calls have no effect.
+func (n *Node) Start() {
+	n.startOnce.Do(func() {
+		n.endpoint.goroutines.Go(n.acceptConnections)
+		for _, p := range n.peers {
+			n.endpoint.goroutines.Go(func() { n.maintainLink(p) })
+		}
+	})
+}
+
+// Close closes the listener and all links, and waits for running handlers. It
+// is idempotent, and must not be called from a handler.
+func (n *Node) Close() {
+	n.startOnce.Do(func() {})
+	n.cancel(errShutdown)
+	_ = n.config.Listener.Close()
+	n.endpoint.goroutines.Wait()
+}
+
+// Self implements Mesh.
+func (n *Node) Self() roster.NodeID { return n.self }
+
+// Send implements Mesh.
+func (n *Node) Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool {
+	l := n.getLink(to)
+	if !l.isOpen() {
+		n.endpoint.countDrop("link_down")
+		return false
+	}
+	if !l.enqueueFrame(frameHeader{frameType: frameMessage, priority: priority, kind: kind}, parts...) {
+		n.endpoint.countDrop("queue_full")
+		return false
+	}
+	return true
+}
+
+// Request implements Mesh. It fails at once if the link is down.
+func (n *Node) Request(ctx context.Context, to roster.NodeID, kind Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	l := n.getLink(to)
+	if !l.isOpen() {
+		return nil, fmt.Errorf("%w: no link to %v", ErrNotConnected, to)
+	}
+	return l.sendRequest(ctx, kind, payload, maxReplySize)
+}
+
+// Handle implements Mesh.
+func (n *Node) Handle(kind Kind, maxSize int, handler MessageHandler) {
+	n.endpoint.messageRoutes[kind].Store(&messageRoute{maxSize: maxSize, handler: handler})
+}
+
+// HandleRequest implements Mesh.
+func (n *Node) HandleRequest(kind Kind, options RequestOptions, handler RequestHandler) {
+	n.endpoint.requestRoutes[kind].Store(&requestRoute{RequestOptions: options, handler: handler})
+}
+
+// IsConnected implements Mesh.
+func (n *Node) IsConnected(id roster.NodeID) bool { return n.getLink(id).isOpen() }
+
+// OnLinkChange implements Mesh.
+func (n *Node) OnLinkChange(subscriber func(peer roster.NodeID, connected bool)) {
+	n.subscriberMutex.Lock()
+	defer n.subscriberMutex.Unlock()
+	n.subscribers = append(n.subscribers, subscriber)
+}
+
+func (n *Node) publishLinkChange(id roster.NodeID, connected bool) {
+	n.subscriberMutex.Lock()
+	subscribers := n.subscribers
+	n.subscriberMutex.Unlock()
+	for _, subscriber := range subscribers {
+		subscriber(id, connected)
+	}
+}
+
+// getLink returns the newest link to id, which may be closed, or nil.
+func (n *Node) getLink(id roster.NodeID) *link {
+	if p := n.peers[id]; p != nil {
+		return p.link.Load()
+	}
+	return nil
+}
+
+// Statistics describes a Node's links. Byte totals exclude handshakes.
+type Statistics struct {
+	SentBytes, ReceivedBytes uint64
+	// QueuedBytes is the backlog toward roster members.
+	QueuedBytes                         int
+	MemberLinkCount, AnonymousLinkCount int
+}
+
+// GetStatistics returns the current values.
+func (n *Node) GetStatistics() Statistics {
+	statistics := Statistics{
+		SentBytes:          n.endpoint.sentBytes.Load(),
+		ReceivedBytes:      n.endpoint.receivedBytes.Load(),
+		AnonymousLinkCount: n.anonymous.countLinks(),
+	}
+	for _, p := range n.peers {
+		if l := p.link.Load(); l.isOpen() {
+			statistics.MemberLinkCount++
+			statistics.QueuedBytes += l.getQueuedBytes()
+		}
+	}
+	return statistics
+}

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+// The backoff grows quickly because a peer that restarts dials by itself.
+const (
+	minBackoff    = 100 * time.Millisecond
+	maxBackoff    = 16 * time.Second
+	backoffFactor = 4
+	// timeoutBackoff follows a dial that timed out. Nobody announces the end of
+	// a partition, and the timeout has already limited the dial rate.
+	timeoutBackoff = time.Second
+	// stableLinkAge is the lifetime after which a link resets the backoff.
+	stableLinkAge = time.Second
+)
+
+var (
+	errDuplicateLink = errors.New("a link to this peer already exists")
+	errReplaced      = errors.New("replaced by a newer link")
+)
+
+// peer is the state kept for one other roster member.
+type peer struct {
+	id roster.NodeID
+	// link is the newest link, open or closed.
+	link atomic.Pointer[link]
+	// changeSignal interrupts the backoff of maintainLink.
+	changeSignal chan struct{}
+
+	installMutex sync.Mutex
+	// finished closes after the disconnect event of link.
+	finished chan struct{}
+}
+
+// maintainLink dials p whenever there is no link. Both ends do this.
+func (n *Node) maintainLink(p *peer) {
+	backoff, warned := minBackoff, false
+	for n.ctx.Err() == nil {
+		var err error
+		if !p.link.Load().isOpen() {
+			err = n.dialPeer(p)
+		}
+		backoff = min(backoff*backoffFactor, maxBackoff)
+		if l := p.link.Load(); l.isOpen() {
+			warned = false
+			if p.waitForDisconnect(l) >= stableLinkAge {
+				backoff = minBackoff
+			}
+		} else if err != nil && (isTimeout(err) || backoff == maxBackoff) {
+			if !warned {
+				n.config.Logger.Warn("peer is unreachable", "peer", p.id.String(), "error", err)
+			}
+			warned = true
+			if isTimeout(err) {
+				backoff = timeoutBackoff
+			}
+		}
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-p.changeSignal:
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+// waitForDisconnect returns how long l stayed open. It consumes changeSignal,
+// which would otherwise cancel the next backoff.
+func (p *peer) waitForDisconnect(l *link) time.Duration {
+	for start := time.Now(); ; {
+		select {
+		case <-p.changeSignal:
+		case <-l.ctx.Done():
+			return time.Since(start)
+		}
+	}
+}
+
+func isTimeout(err error) bool {
+	netError, ok := errors.AsType[net.Error](err)
+	return ok && netError.Timeout()
+}
+
+// Redial dials id now if its link is down, without waiting for the backoff.
+func (n *Node) Redial(id roster.NodeID) {
+	if p := n.peers[id]; p != nil {
+		notify(p.changeSignal)
+	}
+}
+
+func (n *Node) dialPeer(p *peer) error {
+	s, err := n.credentials.dialSession(n.ctx, n.config.Dial, p.id)
+	if err != nil {
+		return err
+	}
+	return n.installLink(p, s)
+}
+
+// installLink makes s the link to p, or closes it. When both ends dial at once
+// they must keep the same connection, so the end with the lower node ID
+// decides: it confirms a connection with an empty record, or closes it.
+func (n *Node) installLink(p *peer, s *session) error {
+	isArbiter := cmp.Or(cmp.Compare(n.self.Role, p.id.Role), cmp.Compare(n.self.Index, p.id.Index)) < 0
+	if !isArbiter {
+		if err := s.runHandshakeStep(n.ctx, s.readConfirmation); err != nil {
+			return err
+		}
+	}
+	p.installMutex.Lock()
+	defer p.installMutex.Unlock()
+	if previous := p.link.Load(); previous != nil {
+		if isArbiter && previous.isOpen() && previous.peerIncarnation == s.peerIncarnation {
+			_ = s.conn.Close()
+			return errDuplicateLink
+		}
+		previous.cancel(errReplaced)
+		<-p.finished
+	}
+	if isArbiter {
+		if err := s.runHandshakeStep(n.ctx, s.writeEmptyRecord); err != nil {
+			return err
+		}
+	}
+	l, finished := newLink(n.ctx, s, &n.endpoint, n.memberPool), make(chan struct{})
+	p.finished = finished
+	p.link.Store(l)
+	notify(p.changeSignal)
+	n.endpoint.goroutines.Go(func() {
+		defer close(finished)
+		n.runMemberLink(l)
+	})
+	return nil
+}
+
+func (s *session) readConfirmation() error {
+	if _, err := s.readPlaintext(recordTagSize); err != nil {
+		return fmt.Errorf("%v did not confirm the link: %w", s.peer, err)
+	}
+	return nil
+}
+
+func (n *Node) runMemberLink(l *link) {
+	n.config.Logger.Debug("link opened", "peer", l.peer.String())
+	n.publishLinkChange(l.peer, true)
+	err := l.run()
+	n.publishLinkChange(l.peer, false)
+	level := slog.LevelInfo
+	switch {
+	case errors.Is(err, errProtocol):
+		level = slog.LevelWarn
+	case errors.Is(err, errShutdown):
+		level = slog.LevelDebug
+	}
+	n.config.Logger.Log(n.ctx, level, "link closed", "peer", l.peer.String(), "error", err)
+}

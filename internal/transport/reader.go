@@ -1,0 +1,130 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+// dialFailureLifetime is how long a Reader repeats a failed dial's error
+// instead of dialing again.
+const dialFailureLifetime = 100 * time.Millisecond
+
+// Reader is an anonymous Requester for public requests. It authenticates the
+// servers, dials each on first use and reuses the links. It is safe for
+// concurrent use.
+type Reader struct {
+	credentials credentials
+	dial        DialFunc
+	endpoint    endpoint
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+
+	mutex    sync.Mutex
+	attempts map[roster.NodeID]*dialAttempt
+}
+
+// dialAttempt is a dial shared by concurrent requests. The other fields are set
+// before done closes.
+type dialAttempt struct {
+	done       chan struct{}
+	link       *link
+	err        error
+	finishedAt time.Time
+}
+
+func (a *dialAttempt) isExpired() bool {
+	select {
+	case <-a.done:
+		if a.err != nil {
+			return time.Since(a.finishedAt) > dialFailureLifetime
+		}
+		return !a.link.isOpen()
+	default:
+		return false
+	}
+}
+
+// NewReader returns a Reader for network. A nil dial selects TCP.
+func NewReader(network *roster.Network, dial DialFunc) *Reader {
+	if dial == nil {
+		dial = dialTCP
+	}
+	r := &Reader{
+		credentials: credentials{network: network},
+		dial:        dial,
+		endpoint:    endpoint{countDrop: func(string) {}},
+		attempts:    make(map[roster.NodeID]*dialAttempt),
+	}
+	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	return r
+}
+
+// Request implements Requester. Servers evict idle anonymous links, so a
+// request whose link closes is repeated once on a new link.
+func (r *Reader) Request(ctx context.Context, to roster.NodeID, kind Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	for retried := false; ; retried = true {
+		l, err := r.getLink(ctx, to)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := l.sendRequest(ctx, kind, payload, maxReplySize)
+		if retried || !errors.Is(err, ErrNotConnected) {
+			return reply, err
+		}
+	}
+}
+
+// Close closes all links and fails pending requests. It is idempotent.
+func (r *Reader) Close() {
+	r.mutex.Lock()
+	r.cancel(errShutdown)
+	r.mutex.Unlock()
+	r.endpoint.goroutines.Wait()
+}
+
+func (r *Reader) getLink(ctx context.Context, to roster.NodeID) (*link, error) {
+	attempt, err := r.getDialAttempt(to)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-attempt.done:
+		return attempt.link, attempt.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (r *Reader) getDialAttempt(to roster.NodeID) (*dialAttempt, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: reader is closed", ErrNotConnected)
+	}
+	if attempt := r.attempts[to]; attempt != nil && !attempt.isExpired() {
+		return attempt, nil
+	}
+	attempt := &dialAttempt{done: make(chan struct{})}
+	r.attempts[to] = attempt
+	r.endpoint.goroutines.Go(func() { r.runDialAttempt(attempt, to) })
+	return attempt, nil
+}
+
+func (r *Reader) runDialAttempt(attempt *dialAttempt, to roster.NodeID) {
+	s, err := r.credentials.dialSession(r.ctx, r.dial, to)
+	attempt.finishedAt = time.Now()
+	if err != nil {
+		// err is not wrapped: a dial timeout must not match the errors of a caller's ctx.
+		attempt.err = fmt.Errorf("%w: connect to %v: %s", ErrNotConnected, to, err.Error())
+		close(attempt.done)
+		return
+	}
+	attempt.link = newLink(r.ctx, s, &r.endpoint, nil)
+	close(attempt.done)
+	_ = attempt.link.run()
+}

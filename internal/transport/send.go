@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/baltra/dasnet/internal/bufferpool"
+)
+
+// maxBatchSize bounds one write, and with it the PriorityLow bytes that are
+// encrypted ahead of a newly queued PriorityHigh frame.
+const maxBatchSize = 256 << 10
+
+// writeFrames is the link's writer goroutine.
+func (l *link) writeFrames() error {
+	for priority := range l.queues {
+		defer l.queues[priority].close()
+	}
+	keepalive := time.NewTimer(keepaliveInterval)
+	defer keepalive.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return nil
+		case <-keepalive.C:
+			if err := l.writeEmptyRecord(); err != nil {
+				return err
+			}
+			l.endpoint.sentBytes.Add(recordOverhead)
+		case <-l.writeSignal:
+			for size := l.getQueuedBytes(); size > 0; size = l.getQueuedBytes() {
+				if err := l.writeBatch(min(size, maxBatchSize)); err != nil {
+					return err
+				}
+			}
+		}
+		keepalive.Reset(keepaliveInterval)
+	}
+}
+
+func (l *link) getQueuedBytes() int {
+	return int(l.queues[PriorityHigh].queuedBytes.Load() + l.queues[PriorityLow].queuedBytes.Load())
+}
+
+// writeBatch encrypts queued frames into a pooled buffer of at least
+// bufferSize bytes and sends them in one write.
+func (l *link) writeBatch(bufferSize int) error {
+	buffer := bufferpool.Get(bufferSize)
+	defer buffer.Release()
+	batchSize := 0
+	for len(buffer.Bytes)-batchSize > recordOverhead {
+		free := buffer.Bytes[batchSize:]
+		record := l.fillRecord(free[:recordPrefixSize], recordPrefixSize+min(len(free)-recordOverhead, maxRecordPlaintext))
+		if len(record) == recordPrefixSize {
+			break
+		}
+		record, err := sealRecord(l.sendCipher, record)
+		if err != nil {
+			return err
+		}
+		batchSize += len(record)
+	}
+	l.endpoint.sentBytes.Add(uint64(batchSize))
+	return l.writeRecords(buffer.Bytes[:batchSize])
+}
+
+// fillRecord appends fragments, PriorityHigh first, up to a length of limit.
+func (l *link) fillRecord(record []byte, limit int) []byte {
+	for priority := range l.queues {
+		queue := &l.queues[priority]
+		for header, ok := queue.peek(); ok; header, ok = queue.peek() {
+			// A frame that fits one record is never split, so that the receiver
+			// can process it without a copy.
+			requiredSize := frameHeaderSize + header.size
+			if requiredSize > maxRecordPlaintext {
+				requiredSize = frameHeaderSize + 1
+			}
+			if limit-len(record) < requiredSize {
+				return record
+			}
+			var complete bool
+			record, complete = queue.appendFragment(record, limit)
+			if complete && header.frameType == frameReply {
+				l.served.releaseOldestReply()
+			}
+		}
+	}
+	return record
+}
+
+func (s *session) writeEmptyRecord() error {
+	record, err := sealRecord(s.sendCipher, make([]byte, recordPrefixSize, recordOverhead))
+	if err != nil {
+		return err
+	}
+	return s.writeRecords(record)
+}
+
+func (s *session) writeRecords(records []byte) error {
+	if err := s.conn.SetWriteDeadline(time.Now().Add(linkTimeout)); err != nil {
+		return err
+	}
+	_, err := s.conn.Write(records)
+	return err
+}

@@ -1,0 +1,220 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// requestLimits bounds the requests of one class of peers.
+type requestLimits struct {
+	// handlerCount is the number of handlers that run concurrently.
+	handlerCount int
+	// pendingCount and linkPendingCount bound running plus waiting requests, in
+	// total and per link.
+	pendingCount, linkPendingCount int
+	// replyBytes bounds the queued replies of all links together.
+	replyBytes int64
+	// exemptFirstReply admits one reply per link beyond replyBytes, so that
+	// paused members cannot block the others.
+	exemptFirstReply bool
+}
+
+var (
+	memberRequestLimits    = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: 96 << 20, exemptFirstReply: true}
+	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512, linkPendingCount: 64, replyBytes: 64 << 20}
+)
+
+// requestPool is the capacity that the links of one class of peers share.
+type requestPool struct {
+	limits       requestLimits
+	handlerSlots chan struct{}
+	pendingCount atomic.Int64
+	replyBytes   atomic.Int64
+	// reclaimReplyBytes, if set, is called when a reply would exceed the limit.
+	reclaimReplyBytes func()
+}
+
+func newRequestPool(limits requestLimits) *requestPool {
+	return &requestPool{limits: limits, handlerSlots: make(chan struct{}, limits.handlerCount)}
+}
+
+type queuedReply struct {
+	size     int64
+	queuedAt time.Time
+}
+
+// servedRequests is one link's share of a requestPool.
+type servedRequests struct {
+	pool *requestPool
+
+	mutex         sync.Mutex
+	pending       map[uint32]context.CancelFunc
+	lastRequestAt time.Time
+	// replies mirrors the reply frames in the send queue, oldest first.
+	replies []queuedReply
+}
+
+// addRequest registers a request, or returns ErrBusy.
+func (s *servedRequests) addRequest(ctx context.Context, requestID uint32) (context.Context, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pending[requestID] != nil {
+		return nil, fmt.Errorf("request ID %d is already in use", requestID)
+	}
+	if s.pool.pendingCount.Add(1) > int64(s.pool.limits.pendingCount) || len(s.pending) >= s.pool.limits.linkPendingCount {
+		s.pool.pendingCount.Add(-1)
+		return nil, ErrBusy
+	}
+	if s.pending == nil {
+		s.pending = make(map[uint32]context.CancelFunc)
+	}
+	ctx, s.pending[requestID] = context.WithCancel(ctx)
+	s.lastRequestAt = time.Now()
+	return ctx, nil
+}
+
+func (s *servedRequests) cancelRequest(requestID uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cancel := s.pending[requestID]; cancel != nil {
+		cancel()
+	}
+}
+
+func (s *servedRequests) removeRequest(requestID uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pending[requestID]()
+	delete(s.pending, requestID)
+	s.pool.pendingCount.Add(-1)
+}
+
+func (s *servedRequests) releaseOldestReply() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.replies) > 0 {
+		s.pool.replyBytes.Add(-s.replies[0].size)
+		s.replies = s.replies[1:]
+	}
+}
+
+// releaseAllReplies returns the reply bytes of a closed link to the pool.
+func (s *servedRequests) releaseAllReplies() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, reply := range s.replies {
+		s.pool.replyBytes.Add(-reply.size)
+	}
+	s.replies = nil
+}
+
+func (s *servedRequests) hasReplyOlderThan(age time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.replies) > 0 && time.Since(s.replies[0].queuedAt) > age
+}
+
+func (s *servedRequests) getLastRequestTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastRequestAt
+}
+
+// admitRequest is admitFrame for requests.
+func (l *link) admitRequest(header frameHeader) (bool, error) {
+	route := l.endpoint.requestRoutes[header.kind].Load()
+	switch {
+	case route == nil:
+		l.endpoint.countDrop("unknown_kind")
+		l.sendFailure(header, fmt.Errorf("unknown request kind %d", header.kind))
+		return false, nil
+	case l.isAnonymous() && !route.Public:
+		l.endpoint.countDrop("request_not_public")
+		l.sendFailure(header, fmt.Errorf("request kind %d is restricted to roster members", header.kind))
+		return false, nil
+	}
+	return true, header.checkSize(route.MaxSize)
+}
+
+// startRequest answers a complete request on a new goroutine.
+func (l *link) startRequest(request frameHeader, payload []byte) error {
+	ctx, err := l.served.addRequest(l.ctx, request.requestID)
+	if errors.Is(err, ErrBusy) {
+		l.sendFailure(request, err)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	l.endpoint.goroutines.Go(func() {
+		defer l.served.removeRequest(request.requestID)
+		select {
+		case l.served.pool.handlerSlots <- struct{}{}:
+			l.answerRequest(ctx, request, payload)
+			<-l.served.pool.handlerSlots
+		case <-ctx.Done():
+		}
+	})
+	return nil
+}
+
+func (l *link) answerRequest(ctx context.Context, request frameHeader, payload []byte) {
+	reply, err := l.endpoint.requestRoutes[request.kind].Load().handler(ctx, l.peer, payload)
+	if ctx.Err() != nil {
+		return
+	}
+	if err == nil {
+		err = l.sendReply(request, reply)
+	}
+	if err != nil {
+		l.sendFailure(request, err)
+	}
+}
+
+// sendReply queues reply and charges it to the pool until it is sent.
+func (l *link) sendReply(request frameHeader, reply []byte) error {
+	if len(reply) > MaxFrameSize {
+		return fmt.Errorf("reply of %d bytes exceeds the limit of %d", len(reply), MaxFrameSize)
+	}
+	pool, size := l.served.pool, int64(len(reply))
+	if pool.reclaimReplyBytes != nil && pool.replyBytes.Load()+size > pool.limits.replyBytes {
+		pool.reclaimReplyBytes()
+	}
+	l.served.mutex.Lock()
+	defer l.served.mutex.Unlock()
+	admitted := pool.replyBytes.Add(size) <= pool.limits.replyBytes || (pool.limits.exemptFirstReply && len(l.served.replies) == 0)
+	if !admitted || !l.isOpen() || !l.enqueueFrame(newResponseHeader(frameReply, request), reply) {
+		pool.replyBytes.Add(-size)
+		return ErrBusy
+	}
+	l.served.replies = append(l.served.replies, queuedReply{size: size, queuedAt: time.Now()})
+	return nil
+}
+
+// maxAnonymousFailureBytes bounds the queued failure responses of an anonymous
+// link, which the pool does not account for.
+const maxAnonymousFailureBytes = 1 << 20
+
+// sendFailure answers request with err. Failures use PriorityHigh so that the
+// caller can try another peer without waiting for queued replies. A peer that
+// keeps requesting without reading loses its link.
+func (l *link) sendFailure(request frameHeader, err error) {
+	header, text := newResponseHeader(frameError, request), err.Error()
+	header.priority = PriorityHigh
+	if errors.Is(err, ErrBusy) {
+		l.endpoint.countDrop("request_busy")
+		header.frameType, text = frameBusy, ""
+	}
+	backlogSize := l.queues[PriorityHigh].queuedBytes.Load()
+	if (l.isAnonymous() && backlogSize > maxAnonymousFailureBytes) || !l.enqueueFrame(header, []byte(text[:min(len(text), maxErrorTextSize)])) {
+		l.cancel(fmt.Errorf("%w: request with %d bytes of responses unread", errProtocol, backlogSize))
+	}
+}
+
+func newResponseHeader(responseType frameType, request frameHeader) frameHeader {
+	return frameHeader{frameType: responseType, priority: PriorityLow, kind: request.kind, requestID: request.requestID}
+}

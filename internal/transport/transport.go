@@ -1,0 +1,111 @@
+// Package transport connects the servers of a network. Each pair of roster
+// members shares one mutually authenticated, encrypted TCP link that carries
+// one-way messages and requests at two priorities. Anonymous readers use the
+// same protocol for public requests. docs/formats/transport.md specifies it.
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+// MaxFrameSize is the largest payload of a message, request or reply, in bytes.
+const MaxFrameSize = 48 << 20
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Kind selects the handler of a message or request. The owning packages
+// declare the constants: 0-15 transport, 16-47 dispersal and retrieval, 48-63
+// storage, 64-79 recovery, 80-111 relay.
+type Kind uint8
+
+// Priority selects one of a link's two send queues. Frames of one priority
+// arrive in the order sent.
+type Priority uint8
+
+const (
+	// PriorityHigh frames preempt a partly sent PriorityLow frame.
+	PriorityHigh Priority = iota
+	// PriorityLow is for bulk data. Replies to requests use it.
+	PriorityLow
+
+	priorityCount = 2
+)
+
+var (
+	// ErrBusy reports that a queue or quota was full. The caller may retry. A
+	// request handler may return it too.
+	ErrBusy = errors.New("peer is busy")
+	// ErrNotConnected reports that there was no link to the peer, or that it
+	// closed before the reply arrived.
+	ErrNotConnected = errors.New("peer is not connected")
+)
+
+// RemoteError is the failure of a peer's request handler.
+type RemoteError struct {
+	// Message is the text of the handler's error. The peer controls it.
+	Message string
+}
+
+func (e *RemoteError) Error() string { return e.Message }
+
+// MessageHandler processes a one-way message on the link's reader goroutine.
+// payload is valid only during the call, and may be modified in place. An error
+// closes the link. The handler must not wait for a reply from the same peer.
+type MessageHandler = func(from roster.NodeID, payload []byte) error
+
+// RequestHandler answers a request on its own goroutine and owns payload. The
+// reply is not copied and must stay unmodified. ctx ends when the caller
+// cancels or the link closes. from.Role is roster.RoleAnonymous for a Reader.
+type RequestHandler = func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error)
+
+// RequestOptions restricts the requests of one Kind.
+type RequestOptions struct {
+	// MaxSize is the largest payload in bytes. A larger one closes the link.
+	MaxSize int
+	// Public admits anonymous readers as well as roster members.
+	Public bool
+}
+
+// Requester sends requests to roster members.
+type Requester interface {
+	// Request returns the reply, which the caller owns. It fails with ErrBusy,
+	// ErrNotConnected, a *RemoteError, the error of ctx, or an error for a reply
+	// above maxReplySize bytes. payload is copied.
+	Request(ctx context.Context, to roster.NodeID, kind Kind, payload []byte, maxReplySize int) ([]byte, error)
+}
+
+// Mesh is a server's set of links to all other roster members. It has no link
+// to itself. Its methods are safe for concurrent use. Register handlers and
+// subscribers before the mesh starts.
+type Mesh interface {
+	Requester
+	// Self returns the local node.
+	Self() roster.NodeID
+	// Send queues the concatenation of parts as one message and never blocks.
+	// It returns false if the link is down or its queue is full. The bytes of
+	// parts are not copied and must stay unmodified. A link that closes loses
+	// its queued messages.
+	Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool
+	// Handle sets the handler for messages of kind from roster members. A
+	// message above maxSize bytes closes its link.
+	Handle(kind Kind, maxSize int, handler MessageHandler)
+	// HandleRequest sets the handler for requests of kind.
+	HandleRequest(kind Kind, options RequestOptions, handler RequestHandler)
+	// IsConnected reports whether the link to peer is up.
+	IsConnected(peer roster.NodeID) bool
+	// OnLinkChange adds a subscriber. For each peer, calls alternate strictly:
+	// connected before the link's first message, disconnected after its last.
+	// They run on the link's reader goroutine, like a MessageHandler.
+	OnLinkChange(subscriber func(peer roster.NodeID, connected bool))
+}
+
+// dialTCP is the default DialFunc. Links send their own keepalives.
+func dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	return dialer.DialContext(ctx, network, address)
+}
