@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+)
+
+// serverFlags holds the flags that the producer, storage and relay commands share.
+type serverFlags struct {
+	networkFile, keyFile, dataDirectory string
+	listenAddress, httpAddress          string
+	logLevel                            string
+	profiling                           bool
+}
+
+// newServerCommand returns the command named after role, with the shared flags.
+// It opens the runtime, calls run and closes the runtime.
+func newServerCommand(role roster.Role, summary string, run func(context.Context, *service.Runtime) error) *cobra.Command {
+	var flags serverFlags
+	command := &cobra.Command{
+		Use:   role.String() + " --network FILE --key FILE --data-dir DIR",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := flags.loadConfig()
+			if err != nil {
+				return err
+			}
+			runtime, err := service.Open(config, role)
+			if err != nil {
+				return err
+			}
+			defer runtime.Close()
+			return run(command.Context(), runtime)
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func (f *serverFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.networkFile, "network", "", "network `FILE` with the parameters and the roster (required)")
+	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` written by dasnet keygen (required)")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "data `DIR`, created if absent (required)")
+	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` for server links (default: this node's address in the network file)")
+	flags.StringVar(&f.httpAddress, "http", service.DefaultHTTPAddress, "`HOST:PORT` of the HTTP API; an empty host means loopback, port 0 a free port")
+	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `LEVEL` logged: debug, info, warn or error")
+	flags.BoolVar(&f.profiling, "pprof", false, "serve unauthenticated profiles at /debug/pprof/ on the HTTP address")
+	for _, name := range []string{"network", "key", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// loadConfig reads the network and key files.
+func (f *serverFlags) loadConfig() (config service.Config, err error) {
+	config = service.Config{DataDirectory: f.dataDirectory, ListenAddress: f.listenAddress, HTTPAddress: f.httpAddress, Profiling: f.profiling}
+	if config.Logger, err = service.NewLogger(os.Stderr, f.logLevel); err != nil {
+		return config, err
+	}
+	if config.Network, err = roster.LoadNetwork(f.networkFile); err != nil {
+		return config, err
+	}
+	config.Key, err = roster.LoadKey(f.keyFile)
+	return config, err
+}

@@ -1,0 +1,134 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	// DefaultHTTPAddress selects a free loopback port.
+	DefaultHTTPAddress = "127.0.0.1:0"
+
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	shutdownTimeout   = time.Second
+	maxHeaderBytes    = 32 << 10
+)
+
+// HTTPServer serves /metrics, /healthz, /readyz and the routes added to Mux.
+type HTTPServer struct {
+	Mux *http.ServeMux
+	// Metrics includes the Go runtime and process collectors.
+	Metrics *prometheus.Registry
+
+	listener net.Listener
+	server   *http.Server
+	ready    atomic.Bool
+}
+
+// NewHTTPServer binds address. An empty address selects DefaultHTTPAddress and
+// an empty host selects loopback; use 0.0.0.0 for all interfaces.
+func NewHTTPServer(address string) (*HTTPServer, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(address, DefaultHTTPAddress))
+	if err != nil {
+		return nil, fmt.Errorf("HTTP address %q is not host:port: %w", address, err)
+	}
+	address = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", address, err)
+	}
+	s := &HTTPServer{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry(), listener: listener}
+	s.server = &http.Server{Handler: s.Mux, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes}
+	s.SetLogger(slog.Default())
+	s.Metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ready", Help: "1 if /readyz answers 200, otherwise 0."}, s.getReadyMetric),
+	)
+	s.Mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	s.Mux.HandleFunc("GET /healthz", serveHealth)
+	s.Mux.HandleFunc("GET /readyz", s.serveReadiness)
+	return s, nil
+}
+
+// Address returns the bound host:port.
+func (s *HTTPServer) Address() string { return s.listener.Addr().String() }
+
+// SetReady sets whether /readyz answers 200 or, as initially, 503.
+func (s *HTTPServer) SetReady(ready bool) { s.ready.Store(ready) }
+
+// SetLogger directs the server's errors to logger. Call it before Run.
+func (s *HTTPServer) SetLogger(logger *slog.Logger) { s.server.ErrorLog = NewHTTPErrorLog(logger) }
+
+// EnableProfiling serves CPU, heap and goroutine profiles at /debug/pprof/. It
+// is off by default because the routes are unauthenticated and costly; turn it
+// on to find a bottleneck (journal/transport.md).
+func (s *HTTPServer) EnableProfiling() {
+	s.Mux.HandleFunc("/debug/pprof/", pprof.Index)
+	s.Mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	s.Mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	s.Mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+}
+
+// Run serves until ctx ends, which also cancels the contexts of requests.
+func (s *HTTPServer) Run(ctx context.Context) error { return RunHTTPServer(ctx, s.server, s.listener) }
+
+// Close releases the port and closes all connections. It is idempotent.
+func (s *HTTPServer) Close() {
+	_ = s.server.Close()
+	_ = s.listener.Close()
+}
+
+// RunHTTPServer serves on listener until ctx ends. It then cancels the contexts
+// of running requests and gives them one second to finish.
+func RunHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	var err error
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		_ = server.Shutdown(shutdownContext)
+		err = <-result
+	}
+	_ = server.Close()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if !s.ready.Load() {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	serveHealth(writer, request)
+}
+
+func (s *HTTPServer) getReadyMetric() float64 {
+	if s.ready.Load() {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,26 @@
+package service
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func registerDropCounter(registry *prometheus.Registry) *prometheus.CounterVec {
+	return promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "dasnet_dropped_total", Help: "Messages, requests and connections dropped, by reason.",
+	}, []string{"reason"})
+}
+
+func registerMeshMetrics(registry *prometheus.Registry, mesh ManagedMesh) {
+	factory := promauto.With(registry)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "dasnet_mesh_sent_bytes_total", Help: "Bytes sent on server links."},
+		func() float64 { return float64(mesh.GetStatistics().SentBytes) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "dasnet_mesh_received_bytes_total", Help: "Bytes received on server links."},
+		func() float64 { return float64(mesh.GetStatistics().ReceivedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_queued_bytes", Help: "Bytes waiting in the send queues to roster members."},
+		func() float64 { return float64(mesh.GetStatistics().QueuedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_links", Help: "Roster members with an open link."},
+		func() float64 { return float64(mesh.GetStatistics().MemberLinkCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_anonymous_links", Help: "Open links of anonymous readers."},
+		func() float64 { return float64(mesh.GetStatistics().AnonymousLinkCount) })
+}
