@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())
 
 	// Test network.
+	root.AddCommand(newCheckCommand())
 
 	return root
 }

@@ -23,6 +23,27 @@ type History struct {
 	Clocks []Clock // one per host, sorted by host name
 }
 
+// Select returns the events of type E, in time order.
+func Select[E Event](recorded *History) []E {
+	var selected []E
+	for _, event := range recorded.Events {
+		if typed, ok := event.(E); ok {
+			selected = append(selected, typed)
+		}
+	}
+	return selected
+}
+
+// FindDirectory returns the "history" subdirectory of a devnet's data
+// directory, which holds its latest run, or directory itself if it has none.
+func FindDirectory(directory string) string {
+	latest := filepath.Join(directory, "history")
+	if info, err := os.Stat(latest); err == nil && info.IsDir() {
+		return latest
+	}
+	return directory
+}
+
 // File describes one process's file.
 type File struct {
 	Path    string

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/checker"
+	"github.com/baltra/dasnet/internal/history"
+)
+
+func newCheckCommand() *cobra.Command {
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "check DIR",
+		Short: "Validate a recorded history against the promises P1 to P5",
+		Long: `Merge the history files below DIR, correct their clocks, and validate them
+against P1 to P5 and the properties that the scenario declared.
+
+DIR is a devnet's data directory, or any directory that holds the histories of
+all hosts of one run. The exit status is non-zero if a check is violated.`,
+		Example: "  dasnet devnet --scenario withhold --data-dir run\n  dasnet check run --report report.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			recorded, err := history.Load(history.FindDirectory(arguments[0]))
+			if err != nil {
+				return err
+			}
+			result := checker.Check(recorded)
+			err = errors.Join(result.WriteBlocks(command.OutOrStdout()), result.WriteSummary(command.OutOrStdout()), result.Err())
+			if reportPath != "" {
+				err = errors.Join(err, result.WriteFile(reportPath))
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	return command
+}

@@ -1,0 +1,116 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// writeTable aligns the tab-separated columns that writeRows prints.
+func writeTable(output io.Writer, writeRows func(io.Writer)) error {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	writeRows(table)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(0, count))) }
+
+// WriteBlocks prints one row per header.
+func (r *Report) WriteBlocks(output io.Writer) error {
+	return writeTable(output, func(table io.Writer) {
+		fmt.Fprintln(table, "HEIGHT\tSIZE\tBEHAVIOR\tONLINE\tAVAILABLE\tUNKNOWN\tREJECTED\tP50\tP99\tMAX\tLAST REJECTION\tREBUILD")
+		for _, b := range r.Blocks {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", b.formatHeight(), b.formatSize(), b.Behavior,
+				b.LightNodes, b.Available, b.Unknown, b.Rejected, b.VerdictP50, b.VerdictP99, b.VerdictMax, b.RejectionMax, b.Rebuild)
+		}
+	})
+}
+
+// WriteSummary prints the costs, the checks and the violations. Its last line
+// gives the p99.
+func (r *Report) WriteSummary(output io.Writer) error {
+	return writeTable(output, func(table io.Writer) {
+		r.writeRoles(table)
+		r.writeMeasurements(table)
+		r.writeLinkability(table)
+		r.writeChecks(table)
+		fmt.Fprintf(table, "\n%s\n", r.formatHeadline())
+	})
+}
+
+func (r *Report) writeRoles(table io.Writer) {
+	heading := "\nROLE\tPROCESSES\tCPU/BLOCK (ALL)\tRECEIVED/BLOCK\tDISK/BLOCK\tMAX RESIDENT\n"
+	for _, role := range reportedRoles {
+		if cost := r.Roles[role]; cost.NodeCount > 0 {
+			fmt.Fprintf(table, "%s%s\t%d\t%.2f s\t%s\t%s\t%s\n", heading, role, cost.NodeCount, r.CPUSecondsPerBlock[role],
+				formatBytes(cost.ReceivedBytesPerBlock), formatBytes(cost.DiskBytesPerBlock), formatBytes(cost.MaxResidentBytes))
+			heading = ""
+		}
+	}
+}
+
+func (r *Report) writeMeasurements(table io.Writer) {
+	fmt.Fprintf(table, "\nnetwork\t%d storage nodes, %d relays, %d light nodes; start-up %s\n",
+		r.Run.StorageCount, r.Run.RelayCount, r.Run.LightCount, r.Startup.Duration)
+	if cost := r.LightNodePerBlock; cost != (LightCost{}) {
+		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes)
+	}
+	for _, row := range []struct {
+		name string
+		Distribution
+	}{{"rejections", r.Rejections}, {"reads", r.Reads}, {"catch-up, newest", r.CatchUp.Newest}, {"catch-up, all", r.CatchUp.All}} {
+		if row.Count > 0 {
+			fmt.Fprintf(table, "%s\t%s (%d measured)\n", row.name, row.Distribution, row.Count)
+		}
+	}
+	if r.HostCount > 1 {
+		fmt.Fprintf(table, "clock error\t%s between any two of %d hosts\n", r.ClockError, r.HostCount)
+	}
+	if r.UnclosedFiles > 0 {
+		fmt.Fprintf(table, "unclosed histories\t%d, each of which may lack its last verdicts\n", r.UnclosedFiles)
+	}
+}
+
+func (r *Report) writeLinkability(table io.Writer) {
+	if len(r.Linkability) > 0 {
+		fmt.Fprintln(table, "\nCOALITION\tQUESTION\tCLAIM\tTRIALS\tCHANCE\tSUCCESS\t95% BOUNDS")
+	}
+	for _, row := range r.Linkability {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%.4g%%\t%.4g%%\t%.4g%% to %.4g%%\n", row.Coalition, row.Question, row.Claim,
+			row.Trials, 100*row.Chance, 100*row.Rate, 100*row.LowerBound, 100*row.UpperBound)
+	}
+}
+
+func (r *Report) writeChecks(table io.Writer) {
+	fmt.Fprintln(table, "\nCHECK\tOUTCOME\tEVIDENCE")
+	for _, check := range r.Checks {
+		outcome := string(check.Outcome)
+		if check.Outcome == OutcomeViolated {
+			outcome = strings.ToUpper(outcome)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", check.Name, outcome, check.Evidence)
+	}
+	if len(r.Violations) > 0 {
+		fmt.Fprintf(table, "\nVIOLATIONS\n%s\n", strings.Join(r.Violations, "\n"))
+	}
+}
+
+func (r *Report) formatHeadline() string {
+	if r.VerdictCount == 0 {
+		return "verdict p99 not measured: no honest block with online light nodes"
+	}
+	line := fmt.Sprintf("verdict p99 %s over %d verdicts on honest blocks (worst block %d: %s)",
+		r.VerdictP99, r.VerdictCount, r.WorstBlockHeight, r.WorstBlockP99)
+	if len(r.Run.Labels) > 0 {
+		line += " [" + strings.Join(r.Run.Labels, ", ") + "]"
+	}
+	return line
+}

@@ -1,0 +1,229 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/history"
+)
+
+// inFlightWindow is how long before an interruption a block may be scheduled
+// and still be excused for missing verdicts.
+const inFlightWindow = 10 * time.Second
+
+type submissionKey struct{ sequence, variant int }
+
+// Tally accumulates events in any order and summarizes them per block. The live
+// output, the dashboard, the report and the checker all read from it. It holds
+// 24 bytes per light node and header, and is safe for concurrent use.
+type Tally struct {
+	mutex       sync.Mutex
+	run         history.Run
+	end         history.End
+	lights      []*Light
+	lightsByID  map[history.LightID]*Light
+	submissions map[submissionKey]history.Submission
+	verdicts    map[history.Hash]*headerVerdicts
+	releases    map[history.Hash]history.Time
+	destroyed   map[history.Hash]history.Time
+	rebuilds    map[history.Hash][]history.Rebuild
+	summaries   map[submissionKey]cachedBlock
+}
+
+// cachedBlock is valid while its header has changeCount verdict changes.
+type cachedBlock struct {
+	block       Block
+	changeCount int
+}
+
+// NewTally returns an empty Tally.
+func NewTally() *Tally {
+	return &Tally{
+		lightsByID:  make(map[history.LightID]*Light),
+		submissions: make(map[submissionKey]history.Submission),
+		verdicts:    make(map[history.Hash]*headerVerdicts),
+		releases:    make(map[history.Hash]history.Time),
+		destroyed:   make(map[history.Hash]history.Time),
+		rebuilds:    make(map[history.Hash][]history.Rebuild),
+		summaries:   make(map[submissionKey]cachedBlock),
+	}
+}
+
+// Add accumulates events. It ignores those that do not concern blocks.
+func (t *Tally) Add(events ...history.Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, event := range events {
+		switch event := event.(type) {
+		case history.VerdictBatch:
+			t.addVerdicts(event)
+		case history.Presence:
+			t.addPresence(event)
+		case history.Submission:
+			key := submissionKey{event.Sequence, event.Variant}
+			t.submissions[key] = t.submissions[key].Merge(event)
+			delete(t.summaries, key)
+		case history.Run:
+			t.run = event
+		case history.End:
+			t.addEnd(event)
+		case history.Release:
+			t.releases[event.Header] = getEarliest(t.releases[event.Header], event.Time)
+			clear(t.summaries)
+		case history.Destruction:
+			t.destroyed[event.Header] = max(t.destroyed[event.Header], event.Time)
+			clear(t.summaries)
+		case history.Rebuild:
+			t.rebuilds[event.Header] = append(t.rebuilds[event.Header], event)
+			clear(t.summaries)
+		}
+	}
+}
+
+func (t *Tally) getLight(id history.LightID) *Light {
+	light := t.lightsByID[id]
+	if light == nil {
+		light = &Light{ID: id, index: len(t.lights)}
+		t.lights, t.lightsByID[id] = append(t.lights, light), light
+	}
+	return light
+}
+
+func (t *Tally) addVerdicts(batch history.VerdictBatch) {
+	if batch.Header.IsZero() && batch.Status == history.StatusUnknown {
+		return // The nodes know no header for this height.
+	}
+	verdicts := t.verdicts[batch.Header]
+	if verdicts == nil {
+		verdicts = &headerVerdicts{height: batch.Height, nodes: make([]NodeVerdict, len(t.lights)), reasons: make(map[string]int)}
+		t.verdicts[batch.Header] = verdicts
+	}
+	for index, id := range batch.Lights {
+		verdicts.addChange(t.getLight(id), batch.Status, batch.Times[index])
+	}
+	if batch.Status == history.StatusUnknown {
+		verdicts.countReason(batch.Reason, len(batch.Lights))
+	}
+}
+
+func (t *Tally) addPresence(presence history.Presence) {
+	for _, id := range presence.Lights {
+		light := t.getLight(id)
+		light.addTransition(transition{presence.Time, presence.Online})
+		light.updateSessions(t.end.Time)
+	}
+	for key := range t.summaries {
+		if presence.Time <= t.submissions[key].Scheduled.Add(OnlineWindow) {
+			delete(t.summaries, key)
+		}
+	}
+}
+
+// addEnd keeps the earliest End, in case every host records one.
+func (t *Tally) addEnd(end history.End) {
+	if t.end.Time != 0 && t.end.Time <= end.Time {
+		return
+	}
+	t.end = end
+	for _, light := range t.lights {
+		light.updateSessions(end.Time)
+	}
+	clear(t.summaries)
+}
+
+// GetRun returns the description of the run, or its zero value.
+func (t *Tally) GetRun() history.Run {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.run
+}
+
+// GetBlock returns the current summary of one submitted header.
+func (t *Tally) GetBlock(sequence, variant int) (Block, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	submission, found := t.submissions[submissionKey{sequence, variant}]
+	if !found {
+		return Block{}, false
+	}
+	return t.getSummary(t.observe(submission)), true
+}
+
+// ListBlocks returns the summaries of the last lastCount headers in scheduled
+// order, or of all if lastCount is 0.
+func (t *Tally) ListBlocks(lastCount int) []Block {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	observations := t.listObservations()
+	if lastCount > 0 {
+		observations = observations[max(0, len(observations)-lastCount):]
+	}
+	blocks := make([]Block, len(observations))
+	for index, observation := range observations {
+		blocks[index] = t.getSummary(observation)
+	}
+	return blocks
+}
+
+// ListObservations returns every header, in the order of ListBlocks, and every
+// light node. The results are valid until the next Add.
+func (t *Tally) ListObservations() ([]*Observation, []*Light) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.listObservations(), t.lights
+}
+
+func (t *Tally) listObservations() []*Observation {
+	var observations []*Observation
+	submitted := make(map[history.Hash]bool, len(t.submissions))
+	// While the run lasts, verdicts may arrive before the reply that names the
+	// header of a pending submission. Such a header is not yet external.
+	firstPending := Forever
+	for _, submission := range t.submissions {
+		observations = append(observations, t.observe(submission))
+		submitted[submission.Header] = true
+		if t.end.Time == 0 && submission.Header.IsZero() && submission.Error == "" {
+			firstPending = min(firstPending, submission.Scheduled)
+		}
+	}
+	for hash, verdicts := range t.verdicts {
+		concluded := verdicts.anyNode.FirstAvailable != 0 || verdicts.anyNode.FirstRejected != 0
+		if submitted[hash] || verdicts.firstSeen >= firstPending || (!concluded && !t.run.ExternalBlocks) {
+			continue
+		}
+		external := t.observe(history.Submission{Sequence: -1, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash})
+		external.External = true
+		observations = append(observations, external)
+	}
+	slices.SortFunc(observations, func(a, b *Observation) int {
+		return cmp.Or(cmp.Compare(a.Scheduled, b.Scheduled), a.Sequence-b.Sequence, a.Variant-b.Variant,
+			cmp.Compare(a.Height, b.Height), slices.Compare(a.Header[:], b.Header[:]))
+	})
+	return observations
+}
+
+func (t *Tally) observe(submission history.Submission) *Observation {
+	verdicts := t.verdicts[submission.Header]
+	if verdicts == nil {
+		verdicts = &headerVerdicts{}
+	}
+	return &Observation{
+		Submission: submission, Released: t.releases[submission.Header], verdicts: verdicts,
+		FirstAvailable: verdicts.anyNode.FirstAvailable, FirstRejected: verdicts.anyNode.FirstRejected,
+	}
+}
+
+func (t *Tally) getSummary(observation *Observation) Block {
+	if observation.External {
+		return t.summarize(observation)
+	}
+	key := submissionKey{observation.Sequence, observation.Variant}
+	cached, found := t.summaries[key]
+	if !found || cached.changeCount != observation.verdicts.changeCount {
+		cached = cachedBlock{t.summarize(observation), observation.verdicts.changeCount}
+		t.summaries[key] = cached
+	}
+	return cached.block
+}
