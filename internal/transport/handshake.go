@@ -12,6 +12,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/baltra/dasnet/internal/noisecipher"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/wire"
 )
@@ -26,8 +27,6 @@ const (
 	handshakeTimeout       = 10 * time.Second
 	maxHandshakeRecordSize = 256
 )
-
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 
 // credentials are the local inputs of a handshake.
 type credentials struct {
@@ -78,7 +77,7 @@ func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator b
 	s := &session{conn: conn, records: newRecordReader(conn)}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
-			CipherSuite: cipherSuite,
+			CipherSuite: noisecipher.AESGCM,
 			Pattern:     noise.HandshakeNN,
 			Initiator:   initiator,
 			Prologue:    append([]byte(protocolLabel), c.encodeHello()...),

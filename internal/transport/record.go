@@ -8,14 +8,15 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/baltra/dasnet/internal/bufferpool"
+	"github.com/baltra/dasnet/internal/noisecipher"
 )
 
 // A record is a 2-byte length followed by one Noise message.
 const (
 	recordPrefixSize   = 2
-	recordTagSize      = 16
+	recordTagSize      = noisecipher.TagSize
 	recordOverhead     = recordPrefixSize + recordTagSize
-	maxRecordPlaintext = noise.MaxMsgLen - recordTagSize
+	maxRecordPlaintext = noisecipher.MaxPlaintextSize
 
 	idleBufferSize    = 2 << 10
 	maxReadBufferSize = 128 << 10

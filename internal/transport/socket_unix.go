@@ -13,6 +13,10 @@ import (
 // PriorityHigh frames can preempt it, instead of in the kernel. It is best
 // effort: a link works without it.
 func limitUnsentBytes(conn net.Conn) {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		limitUnsentBytes(wrapper.NetConn())
+		return
+	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return

@@ -1,0 +1,101 @@
+package lightlink
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/noisecipher"
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+const (
+	protocolVersion = 1
+	protocolLabel   = "dasnet light link"
+
+	cipherAESGCM     = 1
+	cipherChaChaPoly = 2
+
+	// preambleSize covers the version and cipher bytes of the first message.
+	preambleSize            = 2
+	maxHandshakeMessageSize = 256
+)
+
+// newNoiseConfig returns the part of the configuration that both ends share.
+func newNoiseConfig(networkID [32]byte, cipherID byte) (noise.Config, error) {
+	config := noise.Config{
+		Pattern:  noise.HandshakeNK,
+		Prologue: slices.Concat([]byte(protocolLabel), []byte{protocolVersion, cipherID}, networkID[:]),
+	}
+	switch cipherID {
+	case cipherAESGCM:
+		config.CipherSuite = noisecipher.AESGCM
+	case cipherChaChaPoly:
+		config.CipherSuite = noisecipher.ChaChaPoly
+	default:
+		return config, fmt.Errorf("unknown cipher %d", cipherID)
+	}
+	return config, nil
+}
+
+// Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does
+// not affect the returned connection. A nil dial selects TCP through the
+// environment's HTTP proxy, if any. In js/wasm, dial is ignored.
+func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial DialFunc) (Conn, error) {
+	if relayIndex < 0 || relayIndex >= len(network.Relays) {
+		return nil, fmt.Errorf("relayIndex %d out of range [0, %d)", relayIndex, len(network.Relays))
+	}
+	config, err := newNoiseConfig(network.ID, platformCipher)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := dialRelay(ctx, &network.Relays[relayIndex], config, dial)
+	if err != nil {
+		return nil, fmt.Errorf("connect to relay %d: %w", relayIndex, err)
+	}
+	return conn, nil
+}
+
+func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, dial DialFunc) (*encryptedConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := dialSocket(ctx, relay.LightURL, dial)
+	if err != nil {
+		return nil, err
+	}
+	conn := &encryptedConn{socket: socket, remoteAddress: relay.LightURL, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
+	stop := context.AfterFunc(ctx, socket.close)
+	err = conn.initiateHandshake(config, relay.LinkKey)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		socket.close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return conn, nil
+}
+
+func (c *encryptedConn) initiateHandshake(config noise.Config, linkKey [32]byte) error {
+	config.Initiator, config.PeerStatic = true, linkKey[:]
+	state, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return err
+	}
+	preamble := config.Prologue[len(protocolLabel):][:preambleSize]
+	hello, _, _, err := state.WriteMessage(slices.Clone(preamble), nil)
+	if err != nil {
+		return err
+	}
+	if err := c.socket.writeMessage(hello); err != nil {
+		return err
+	}
+	defer c.received.release()
+	if err := c.socket.readMessage(&c.received, maxHandshakeMessageSize); err != nil {
+		return fmt.Errorf("no answer; the relay may have another key, network ID or protocol version: %w", err)
+	}
+	_, c.sendCipher, c.receiveCipher, err = state.ReadMessage(nil, c.received.data)
+	return err
+}
