@@ -35,6 +35,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Dial opens server links. nil selects TCP.
 	Dial transport.DialFunc
+	// WrapListener, if set, decorates the listener of server links.
+	WrapListener func(net.Listener) net.Listener
 	// Now is the wall clock for retention. It defaults to time.Now.
 	Now func() time.Time
 }
@@ -125,6 +127,9 @@ func (r *Runtime) openTCPMesh() (ManagedMesh, error) {
 	listener, err := listenConfig.Listen(context.Background(), "tcp", r.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("cannot accept server links on %s: %w", r.ListenAddress, err)
+	}
+	if r.WrapListener != nil {
+		listener = r.WrapListener(listener)
 	}
 	node, err := transport.NewNode(transport.Config{
 		Network: r.Network, Key: r.Key, Listener: listener, Dial: r.Dial, Logger: r.Logger, CountDrop: r.CountDrop,
