@@ -1,0 +1,87 @@
+// Package buffer recycles the large buffers of squares and the scratch space
+// of their computations. The content of a returned buffer is unspecified.
+package buffer
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+const (
+	// maxFreeBytes bounds the free list. It holds both 24 MiB buffers of an
+	// 8 MiB block. One larger buffer is retained if it is the only entry.
+	maxFreeBytes = 48 << 20
+	// maxFreeCount bounds the number of entries in the free list.
+	maxFreeCount = 8
+)
+
+// freeList holds recycled buffers, oldest first. Unlike a sync.Pool, it has a
+// size bound and survives garbage collections between blocks.
+type freeList struct {
+	mutex     sync.Mutex
+	buffers   [][]byte
+	byteCount int
+}
+
+var sharedFreeList freeList
+
+// Allocate returns a buffer of size bytes.
+func Allocate(size int) []byte {
+	if recycled := sharedFreeList.take(size); recycled != nil {
+		return recycled
+	}
+	allocated := make([]byte, size)
+	adviseHugePages(allocated)
+	return allocated
+}
+
+// Recycle takes ownership of a buffer that Allocate returned.
+func Recycle(buffer []byte) { sharedFreeList.put(buffer) }
+
+func (l *freeList) take(size int) []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, buffer := range slices.Backward(l.buffers) {
+		if len(buffer) == size {
+			l.remove(index)
+			return buffer
+		}
+	}
+	return nil
+}
+
+func (l *freeList) put(buffer []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, buffer)
+	l.byteCount += len(buffer)
+	for len(l.buffers) > maxFreeCount || len(l.buffers) > 1 && l.byteCount > maxFreeBytes {
+		l.remove(0)
+	}
+}
+
+func (l *freeList) remove(index int) {
+	l.byteCount -= len(l.buffers[index])
+	l.buffers = slices.Delete(l.buffers, index, index+1)
+}
+
+// Scratch is a short-lived buffer.
+type Scratch struct{ Bytes []byte }
+
+// scratchPools[n] holds buffers of capacity 1<<n.
+var scratchPools [32]sync.Pool
+
+// GetScratch returns a Scratch of size bytes. size must be positive.
+func GetScratch(size int) *Scratch {
+	sizeClass := bits.Len(uint(size - 1))
+	scratch, ok := scratchPools[sizeClass].Get().(*Scratch)
+	if !ok {
+		scratch = &Scratch{Bytes: make([]byte, 1<<sizeClass)}
+	}
+	scratch.Bytes = scratch.Bytes[:size]
+	return scratch
+}
+
+// Release returns s to its pool and invalidates s.Bytes.
+func (s *Scratch) Release() { scratchPools[bits.Len(uint(cap(s.Bytes)-1))].Put(s) }

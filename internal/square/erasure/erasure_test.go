@@ -1,0 +1,80 @@
+package erasure
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// newCodeword returns a seeded codeword that the library encoded.
+func newCodeword(k, size int) []byte {
+	codeword := make([]byte, 2*k*size)
+	_, _ = rand.NewChaCha8([32]byte{byte(k), byte(size)}).Read(codeword[:k*size])
+	encodeWithLibrary(k, codeword[k*size:], codeword[:k*size])
+	return codeword
+}
+
+func runForEachShape(t *testing.T, ks []int, test func(t *testing.T, k, size int)) {
+	for _, k := range ks {
+		for _, size := range []int{64, 128, 192, 512} {
+			t.Run(fmt.Sprintf("k=%d/size=%d", k, size), func(t *testing.T) { test(t, k, size) })
+		}
+	}
+}
+
+func TestFFTEncodingEqualsLibrary(t *testing.T) {
+	runForEachShape(t, []int{256, 512}, func(t *testing.T, k, size int) {
+		codeword := newCodeword(k, size)
+		data, expected, parity := codeword[:k*size], codeword[k*size:], make([]byte, k*size)
+		encodeWithFFT(k, parity, data)
+		if !bytes.Equal(parity, expected) {
+			t.Error("parity of the selected kernels differs from the library's")
+		}
+		interpolatePortable(parity, data, size, dataCoset)
+		evaluatePortable(parity, size, parityCoset)
+		if !bytes.Equal(parity, expected) {
+			t.Error("parity of the portable kernels differs from the library's")
+		}
+	})
+}
+
+func TestRepairRestoresErasuresAndDetectsWrongSurplus(t *testing.T) {
+	runForEachShape(t, []int{16, 32, 128, 256, 512}, func(t *testing.T, k, size int) {
+		engines := []func(*Pattern, Elements) bool{(*Pattern).repairWithLibrary}
+		if k > maxGF8K {
+			engines = append(engines, (*Pattern).repairWithFFT)
+		}
+		codeword := newCodeword(k, size)
+		shuffled := rand.New(rand.NewPCG(uint64(k), uint64(size))).Perm(2 * k)
+		ascending := slices.Sorted(slices.Values(shuffled))
+		for _, repair := range engines {
+			for _, indices := range [][]int{ascending[:k], ascending[k:], ascending[:k+3], ascending, shuffled[:k], shuffled[:k+5]} {
+				checkRepair(t, repair, codeword, size, indices)
+			}
+		}
+	})
+}
+
+func checkRepair(t *testing.T, repair func(*Pattern, Elements) bool, codeword []byte, size int, presentIndices []int) {
+	t.Helper()
+	present := make([]bool, len(codeword)/size)
+	elements := newContiguousElements(bytes.Repeat([]byte{0xA5}, len(codeword)), size)
+	for _, index := range presentIndices {
+		present[index] = true
+		copy(elements.get(index), codeword[index*size:])
+	}
+	pattern := NewPattern(present)
+	if !repair(pattern, elements) || !bytes.Equal(elements.Data, codeword) {
+		t.Fatalf("repair from %d elements did not restore the codeword", len(presentIndices))
+	}
+	if len(presentIndices) > pattern.k {
+		surplus := elements.get(slices.Max(presentIndices))
+		surplus[size-1] ^= 1
+		expected := slices.Clone(surplus)
+		if repair(pattern, elements) || !bytes.Equal(surplus, expected) {
+			t.Fatal("repair accepted or overwrote a wrong surplus element")
+		}
+	}
+}

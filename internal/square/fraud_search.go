@@ -1,0 +1,158 @@
+package square
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// canProveCell reports whether the decoder has a cell and its path to RowRoot.
+func (d *Decoder) canProveCell(rowIndex, column int) bool {
+	state := &d.rows[rowIndex]
+	return state.verified.Load() || state.partial != nil && state.partial.proven[column]
+}
+
+// getProvableCell returns a cell for which canProveCell holds.
+func (d *Decoder) getProvableCell(rowIndex, column int) []byte {
+	if partial := d.rows[rowIndex].partial; partial != nil {
+		return d.geometry.getCell(partial.cells, column)
+	}
+	return d.grid.getRow(rowIndex).getCell(d.geometry, column)
+}
+
+// getOpenedLeaf returns the leaf hash that RowRoot binds, or nil if it is unknown.
+func (d *Decoder) getOpenedLeaf(rowIndex, column int) *Hash {
+	state := &d.rows[rowIndex]
+	switch {
+	case state.verified.Load():
+		return &d.grid.getLeaves(rowIndex)[column]
+	case state.partial != nil && state.partial.nodes.hasLeaf(column):
+		return &state.partial.nodes.leaves[column]
+	}
+	return nil
+}
+
+// getLeafPath returns the siblings from an opened leaf up to RowRoot.
+func (d *Decoder) getLeafPath(rowIndex, column int) []Hash {
+	var nodes tree
+	if partial := d.rows[rowIndex].partial; partial != nil {
+		nodes = partial.nodes.tree
+	} else {
+		nodes = d.grid.getRow(rowIndex).tree
+	}
+	return slices.Concat(nodes.getPath(column), d.rowRoots.getPath(rowIndex))
+}
+
+// proveCell returns a cell for which canProveCell holds. Data aliases d.
+func (d *Decoder) proveCell(rowIndex, column int) ProvenCell {
+	return ProvenCell{Row: rowIndex, Column: column, Data: d.getProvableCell(rowIndex, column), Proof: d.getLeafPath(rowIndex, column)}
+}
+
+// proveRootMismatch searches for a fraud proof, smallest kinds first. The grid
+// holds a valid encoding whose roots, computed, differ from the commitment.
+func (d *Decoder) proveRootMismatch(computed *RootList) {
+	hasPartialRows := d.hasPartialRows()
+	d.searchColumns(func(column int) bool {
+		return hasPartialRows || d.columnRoots.contradictsLeaf(column, computed.Columns[column])
+	})
+	d.searchRows(func(rowIndex int) bool { return d.rowRoots.contradictsLeaf(rowIndex, computed.Rows[rowIndex]) })
+	if !d.hasFraudProof() && d.columnRoots.hasLeaf(0) {
+		d.searchSubtrees(buildTree(computed.Rows))
+	}
+	if !d.hasFraudProof() && d.geometry.squareProofSize() <= MaxFraudProofSize {
+		var halfRows []HalfRow
+		for rowIndex := 0; len(halfRows) < d.geometry.K; rowIndex++ {
+			if d.HasHalfRow(rowIndex) {
+				halfRows = append(halfRows, d.proveHalfRow(rowIndex))
+			}
+		}
+		d.reportFraud(encodeSquareProof(halfRows))
+	}
+}
+
+// searchColumns checks the selected columns until it has a fraud proof.
+func (d *Decoder) searchColumns(isSelected func(column int) bool) {
+	runParallel(d.geometry.Width(), func(column int) {
+		if !d.hasFraudProof() && isSelected(column) {
+			d.useColumn(column, func([]byte, tree) {})
+		}
+	})
+}
+
+// findContradictedClaim returns an opened root or leaf of a column that differs
+// from nodes, the tree over the repaired column.
+func (d *Decoder) findContradictedClaim(column int, nodes tree) (claim lineClaim, found bool) {
+	if d.columnRoots.contradictsLeaf(column, nodes.root()) {
+		return newRootClaim(d.columnRoots.tree, column), true
+	}
+	for rowIndex := range d.rows {
+		if leaf := d.getOpenedLeaf(rowIndex, column); leaf != nil && *leaf != nodes.leaves[rowIndex] {
+			return lineClaim{position: rowIndex, hash: *leaf, path: d.getLeafPath(rowIndex, column)}, true
+		}
+	}
+	return lineClaim{}, false
+}
+
+// reportColumnFraud reports that the first K provable cells of a column contradict claim.
+func (d *Decoder) reportColumnFraud(column int, claim lineClaim) {
+	proof := lineProof{axis: axisColumn, lineIndex: column, claim: claim}
+	for rowIndex := 0; len(proof.cells) < d.geometry.K; rowIndex++ {
+		if d.canProveCell(rowIndex, column) {
+			cell := d.proveCell(rowIndex, column)
+			proof.cells = append(proof.cells, lineCell{position: rowIndex, treeAxis: axisRow, data: cell.Data, path: cell.Proof})
+		}
+	}
+	d.reportFraud(proof.encode())
+}
+
+// searchRows checks the selected rows, whose roots must be known, until it has
+// a fraud proof.
+func (d *Decoder) searchRows(isSelected func(rowIndex int) bool) {
+	for rowIndex := range d.rows {
+		if d.hasFraudProof() || !isSelected(rowIndex) {
+			continue
+		}
+		proof := lineProof{axis: axisRow, lineIndex: rowIndex, claim: newRootClaim(d.rowRoots.tree, rowIndex)}
+		proof.cells = d.collectRowCells(rowIndex)
+		if len(proof.cells) == d.geometry.K && proof.contradictsClaim(d.geometry) {
+			d.reportFraud(proof.encode())
+		}
+	}
+}
+
+// collectRowCells returns up to K cells of a row, each proven under either root.
+func (d *Decoder) collectRowCells(rowIndex int) (collected []lineCell) {
+	g := d.geometry
+	for column := 0; column < g.Width() && len(collected) < g.K; column++ {
+		if d.canProveCell(rowIndex, column) {
+			cell := d.proveCell(rowIndex, column)
+			collected = append(collected, lineCell{position: column, treeAxis: axisRow, data: cell.Data, path: cell.Proof})
+		} else if d.columnRoots.hasLeaf(column) {
+			d.useColumn(column, func(cells []byte, nodes tree) {
+				collected = append(collected, lineCell{
+					position: column,
+					treeAxis: axisColumn,
+					data:     slices.Clone(g.getCell(cells, rowIndex)),
+					path:     slices.Concat(nodes.getPath(rowIndex), d.columnRoots.getPath(column)),
+				})
+			})
+		}
+	}
+	return collected
+}
+
+// searchSubtrees reports the lowest opened node above the row roots that differs
+// from computed, if its proof fits. The grid's leaf hashes match ColumnRoot.
+func (d *Decoder) searchSubtrees(computed tree) {
+	g := d.geometry
+	for position := 2*g.Width() - 1; position > 0; position-- {
+		height := g.lineDepth() + 1 - bits.Len(uint(position))
+		if g.subtreeProofSize(height) > MaxFraudProofSize {
+			return
+		}
+		if node := *d.rowRoots.getNode(position); d.rowRoots.known[position] && node != *computed.getNode(position) {
+			proof := newSubtreeProof(d.grid, d.rowRoots.tree, height, position-g.Width()>>height)
+			d.reportFraud(proof.encode())
+			return
+		}
+	}
+}

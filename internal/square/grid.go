@@ -1,0 +1,180 @@
+package square
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/square/erasure"
+	"github.com/baltra/dasnet/internal/square/treehash"
+)
+
+// row is a view of one extended row and its tree.
+type row struct {
+	left, right []byte
+	tree
+}
+
+// hashCells computes the tree from both halves.
+func (r row) hashCells(g Geometry) {
+	treehash.HashLeaves(r.leaves[:g.K], r.left, g.CellSize)
+	treehash.HashLeaves(r.leaves[g.K:], r.right, g.CellSize)
+	r.hashInterior()
+}
+
+// extendLeft computes the right half and the tree from the left half.
+func (r row) extendLeft(g Geometry) {
+	erasure.Encode(g.K, r.right, r.left)
+	r.hashCells(g)
+}
+
+func (r row) getCell(g Geometry, column int) []byte {
+	if column < g.K {
+		return g.getCell(r.left, column)
+	}
+	return g.getCell(r.right, column-g.K)
+}
+
+// newScratchRow returns a row with the given left half. Its other parts are
+// uninitialized and valid until the caller releases the scratch buffer.
+func newScratchRow(g Geometry, left []byte) (row, *buffer.Scratch) {
+	scratch := buffer.GetScratch(g.HalfRowSize() + 2*g.Width()*hashSize)
+	right, hashes := scratch.Bytes[:g.HalfRowSize()], treehash.AsHashes(scratch.Bytes[g.HalfRowSize():])
+	return row{left: left, right: right, tree: tree{leaves: hashes[:g.Width()], interior: hashes[g.Width():]}}, scratch
+}
+
+// computeRowRoot returns the root of the row whose left half is left. It
+// stores the leaf hashes in leaves, unless leaves is nil.
+func computeRowRoot(g Geometry, left []byte, leaves []Hash) Hash {
+	r, scratch := newScratchRow(g, left)
+	defer scratch.Release()
+	if leaves != nil {
+		r.leaves = leaves
+	}
+	r.extendLeft(g)
+	return r.root()
+}
+
+// plane is a recyclable buffer with one half-row and Width hashes per row.
+type plane struct {
+	memory   []byte
+	halfRows []byte
+	hashes   []Hash
+}
+
+func allocatePlane(g Geometry) plane {
+	cellBytes := g.Width() * g.HalfRowSize()
+	memory := buffer.Allocate(cellBytes + g.Width()*g.Width()*hashSize)
+	return plane{memory: memory, halfRows: memory[:cellBytes:cellBytes], hashes: treehash.AsHashes(memory[cellBytes:])}
+}
+
+func (p *plane) recycle() {
+	if p.memory != nil {
+		buffer.Recycle(p.memory)
+	}
+	*p = plane{}
+}
+
+// grid is the memory of a square, shared by a Decoder and the Squares that it
+// returns. Verification needs only the base plane, so a node that serves no
+// samples never allocates the expansion.
+type grid struct {
+	Geometry
+	referenceCount atomic.Int32
+	base           plane // Left halves and leaf hashes.
+
+	expansionOnce sync.Once
+	expansion     plane       // Right halves and the interior nodes of row trees.
+	rowOnce       []sync.Once // Guards each row's part of expansion.
+}
+
+func newGrid(g Geometry) *grid {
+	cells := &grid{Geometry: g, base: allocatePlane(g), rowOnce: make([]sync.Once, g.Width())}
+	cells.referenceCount.Store(1)
+	return cells
+}
+
+func (g *grid) release() {
+	if g.referenceCount.Add(-1) == 0 {
+		g.expansion.recycle()
+		g.base.recycle()
+	}
+}
+
+func (g *grid) getLeft(rowIndex int) []byte {
+	return getChunk(g.base.halfRows, rowIndex, g.HalfRowSize())
+}
+
+func (g *grid) getLeaves(rowIndex int) []Hash { return getChunk(g.base.hashes, rowIndex, g.Width()) }
+
+func (g *grid) viewRow(rowIndex int) row {
+	return row{
+		left:  g.getLeft(rowIndex),
+		right: getChunk(g.expansion.halfRows, rowIndex, g.HalfRowSize()),
+		tree:  tree{leaves: g.getLeaves(rowIndex), interior: getChunk(g.expansion.hashes, rowIndex, g.Width())},
+	}
+}
+
+// initializeRow returns a full row, after calling initialize on its first use.
+func (g *grid) initializeRow(rowIndex int, initialize func(row, Geometry)) row {
+	g.rowOnce[rowIndex].Do(func() {
+		g.expansionOnce.Do(func() { g.expansion = allocatePlane(g.Geometry) })
+		initialize(g.viewRow(rowIndex), g.Geometry)
+	})
+	return g.viewRow(rowIndex)
+}
+
+// getRow returns a full row. Its left half and leaf hashes must be final.
+func (g *grid) getRow(rowIndex int) row {
+	return g.initializeRow(rowIndex, func(r row, g Geometry) {
+		erasure.Encode(g.K, r.right, r.left)
+		r.hashInterior()
+	})
+}
+
+// repairLeftHalves computes the left half of each row that is not present,
+// and reports whether the present rows agree with each other on every column.
+func (g *grid) repairLeftHalves(present []bool) (consistent bool) {
+	pattern := erasure.NewPattern(present)
+	stride, stripSize := g.HalfRowSize(), pattern.StripSize()
+	var mismatch atomic.Bool
+	runParallel(stride/stripSize, func(stripIndex int) {
+		if !pattern.Repair(erasure.Elements{Data: g.base.halfRows[stripIndex*stripSize:], Stride: stride, Size: stripSize}) {
+			mismatch.Store(true)
+		}
+	})
+	return !mismatch.Load()
+}
+
+// computeRoots returns the root list. hashRow returns the root of a row and
+// ensures that its leaf hashes are stored. Each shard's part of the column
+// trees is hashed right after its rows, while the leaf hashes are in cache.
+func (g *grid) computeRoots(hashRow func(rowIndex int) Hash) *RootList {
+	width := g.Width()
+	roots := &RootList{Rows: make([]Hash, width), Columns: make([]Hash, width)}
+	scratch := buffer.GetScratch(ShardCount * width * hashSize)
+	defer scratch.Release()
+	shardNodes := treehash.AsHashes(scratch.Bytes)
+	runParallel(ShardCount, func(shardIndex int) {
+		for offset := range g.RowsPerShard() {
+			rowIndex := shardIndex*g.RowsPerShard() + offset
+			roots.Rows[rowIndex] = hashRow(rowIndex)
+		}
+		g.hashColumns(getChunk(shardNodes, shardIndex, width), getChunk(g.base.hashes, shardIndex, g.CellsPerShard()))
+	})
+	g.hashColumns(roots.Columns, shardNodes)
+	return roots
+}
+
+// hashColumns sets roots[c] to the root over column c of the row-major matrix.
+func (g Geometry) hashColumns(roots, matrix []Hash) {
+	scratch := buffer.GetScratch(g.lineDepth() * g.Width() * hashSize)
+	defer scratch.Release()
+	reduceColumns(roots, matrix, treehash.AsHashes(scratch.Bytes))
+}
+
+// hashRow stores the leaf hashes of the extension of a row's left half, and
+// returns the row's root.
+func (g *grid) hashRow(rowIndex int) Hash {
+	return computeRowRoot(g.Geometry, g.getLeft(rowIndex), g.getLeaves(rowIndex))
+}

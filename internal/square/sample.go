@@ -1,0 +1,116 @@
+package square
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/square/treehash"
+)
+
+// sampleBatchSize is the lane count of the widest hash kernel.
+const sampleBatchSize = 32
+
+// LocateCell returns the coordinates of the cell at the row-major cellIndex of a shard.
+func (g Geometry) LocateCell(shardIndex, cellIndex int) (rowIndex, column int) {
+	return shardIndex*g.RowsPerShard() + cellIndex>>g.lineDepth(), cellIndex & (g.Width() - 1)
+}
+
+// appendSample appends a cell of r and its path to the shard root. The root of
+// r is leaf leafIndex of rowRoots, which covers at least the shard.
+func appendSample(dst []byte, g Geometry, r row, column int, rowRoots tree, leafIndex int) []byte {
+	start, size := len(dst), g.SampleSize()
+	dst = slices.Grow(dst, size)[:start+size]
+	path := treehash.AsHashes(dst[start+g.CellSize:])
+	copy(dst[start:], r.getCell(g, column))
+	r.copyPath(path[:g.lineDepth()], g.Width()+column)
+	rowRoots.copyPath(path[g.lineDepth():], len(rowRoots.leaves)+leafIndex)
+	return dst
+}
+
+// AppendSampleFromHalfRow appends a sample computed from halfRow, the left half
+// of the row that holds the cell. It checks the row against its root in roots.
+// On error it returns dst unchanged.
+func AppendSampleFromHalfRow(dst []byte, g Geometry, roots *RootList, shardIndex, cellIndex int, halfRow []byte) ([]byte, error) {
+	if err := cmp.Or(roots.checkShape(g),
+		checkIndex("shardIndex", shardIndex, ShardCount),
+		checkIndex("cellIndex", cellIndex, g.CellsPerShard()),
+		checkLength("half-row", len(halfRow), g.HalfRowSize())); err != nil {
+		return dst, err
+	}
+	rowIndex, column := g.LocateCell(shardIndex, cellIndex)
+	r, scratch := newScratchRow(g, halfRow)
+	defer scratch.Release()
+	r.extendLeft(g)
+	if r.root() != roots.Rows[rowIndex] {
+		return dst, newRowMismatchError(rowIndex)
+	}
+	shardTree := buildTree(getChunk(roots.Rows, shardIndex, g.RowsPerShard()))
+	return appendSample(dst, g, r, column, shardTree, rowIndex%g.RowsPerShard()), nil
+}
+
+func checkSampleShape(g Geometry, cellIndex int, sample []byte) error {
+	return cmp.Or(g.validate(),
+		checkIndex("cellIndex", cellIndex, g.CellsPerShard()),
+		checkLength("sample", len(sample), g.SampleSize()))
+}
+
+// VerifySample returns nil if sample proves the cell at cellIndex under shardRoot.
+func VerifySample(g Geometry, shardRoot Hash, cellIndex int, sample []byte) error {
+	if err := checkSampleShape(g, cellIndex, sample); err != nil {
+		return err
+	}
+	leaf, path := treehash.HashLeaf(sample[:g.CellSize]), treehash.AsHashes(sample[g.CellSize:])
+	if computePathRoot(leaf, cellIndex, path) != shardRoot {
+		return fmt.Errorf("sample for cellIndex %d does not match shard root %x", cellIndex, shardRoot)
+	}
+	return nil
+}
+
+// SampleCheck holds the arguments and the result of one VerifySample.
+type SampleCheck struct {
+	ShardRoot Hash
+	CellIndex int
+	Sample    []byte
+	Valid     bool
+}
+
+// VerifySamples sets Valid in each check. It verifies one sample per SIMD lane.
+func VerifySamples(g Geometry, checks []SampleCheck) {
+	batch := make([]*SampleCheck, 0, sampleBatchSize)
+	for index := range checks {
+		check := &checks[index]
+		check.Valid = false
+		if checkSampleShape(g, check.CellIndex, check.Sample) == nil {
+			batch = append(batch, check)
+		}
+		if len(batch) == sampleBatchSize || len(batch) > 0 && index == len(checks)-1 {
+			verifySampleBatch(g, batch)
+			batch = batch[:0]
+		}
+	}
+}
+
+// verifySampleBatch verifies 1 to sampleBatchSize samples of valid shape.
+func verifySampleBatch(g Geometry, batch []*SampleCheck) {
+	cells := buffer.GetScratch(len(batch) * g.CellSize)
+	defer cells.Release()
+	for lane, check := range batch {
+		copy(g.getCell(cells.Bytes, lane), check.Sample)
+	}
+	nodes := make([]Hash, len(batch), sampleBatchSize)
+	treehash.HashLeaves(nodes, cells.Bytes, g.CellSize)
+	var children [2 * sampleBatchSize]Hash
+	for level := range 2*g.lineDepth() - shardTreeDepth {
+		for lane, check := range batch {
+			childIndex := 2*lane + check.CellIndex>>level&1
+			children[childIndex] = nodes[lane]
+			children[childIndex^1] = Hash(check.Sample[g.CellSize+level*hashSize:])
+		}
+		treehash.HashLevel(nodes, children[:])
+	}
+	for lane, check := range batch {
+		check.Valid = nodes[lane] == check.ShardRoot
+	}
+}

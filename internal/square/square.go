@@ -1,0 +1,160 @@
+package square
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+)
+
+// Square is an extended block with its Merkle trees. Concurrent reads are
+// safe. Its methods panic on an index out of range.
+type Square struct {
+	geometry   Geometry
+	commitment Commitment
+	roots      *RootList
+	rowRoots   tree
+	grid       atomic.Pointer[grid] // nil after Release.
+}
+
+// newSquare takes over one reference to cells.
+func newSquare(cells *grid, roots *RootList) *Square {
+	s := &Square{
+		geometry:   cells.Geometry,
+		commitment: roots.computeCommitment(cells.Geometry),
+		roots:      roots,
+		rowRoots:   buildTree(roots.Rows),
+	}
+	s.grid.Store(cells)
+	return s
+}
+
+// Extend copies block, extends it, and computes the proofs of all cells.
+func Extend(block []byte) (*Square, error) {
+	g, err := NewGeometry(len(block))
+	if err != nil {
+		return nil, err
+	}
+	return ExtendWithGeometry(g, block)
+}
+
+// ExtendWithGeometry is Extend with a chosen geometry, for comparing
+// geometries. The network accepts only the geometry of NewGeometry.
+func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
+	if err := cmp.Or(g.validate(), checkLength("block", len(block), g.BlockLength)); err != nil {
+		return nil, err
+	}
+	cells := newGrid(g)
+	runParallel(RequiredShardCount, func(shardIndex int) {
+		shard := getChunk(cells.base.halfRows, shardIndex, g.ShardSize())
+		copied := copy(shard, block[min(shardIndex*g.ShardSize(), len(block)):])
+		clear(shard[copied:])
+	})
+	present := make([]bool, g.Width())
+	for rowIndex := range g.K {
+		present[rowIndex] = true
+	}
+	cells.repairLeftHalves(present)
+	return newSquare(cells, cells.computeRoots(func(rowIndex int) Hash {
+		return cells.initializeRow(rowIndex, row.extendLeft).root()
+	})), nil
+}
+
+// ExtendCells returns the cells of the extended square of block, row-major.
+func ExtendCells(block []byte) (Geometry, []byte, error) {
+	s, err := Extend(block)
+	if err != nil {
+		return Geometry{}, nil, err
+	}
+	defer s.Release()
+	g := s.geometry
+	cells := make([]byte, 0, 2*g.Width()*g.HalfRowSize())
+	for rowIndex := range g.Width() {
+		r := s.getGrid().getRow(rowIndex)
+		cells = append(append(cells, r.left...), r.right...)
+	}
+	return g, cells, nil
+}
+
+// CommitCells copies and commits to Width x Width row-major cells, which need
+// not be a valid encoding. It panics if cells has another length.
+func CommitCells(g Geometry, cells []byte) *Square {
+	if err := cmp.Or(g.validate(), checkLength("cells", len(cells), 2*g.Width()*g.HalfRowSize())); err != nil {
+		panic(err)
+	}
+	committed := newGrid(g)
+	return newSquare(committed, committed.computeRoots(func(rowIndex int) Hash {
+		return committed.initializeRow(rowIndex, func(r row, g Geometry) {
+			copy(r.left, getChunk(cells, 2*rowIndex, g.HalfRowSize()))
+			copy(r.right, getChunk(cells, 2*rowIndex+1, g.HalfRowSize()))
+			r.hashCells(g)
+		}).root()
+	}))
+}
+
+// Commitment returns the commitment to s.
+func (s *Square) Commitment() Commitment { return s.commitment }
+
+// Geometry returns the geometry of s.
+func (s *Square) Geometry() Geometry { return s.geometry }
+
+// RootList returns the row and column roots. The caller must not modify them.
+// They stay valid after Release.
+func (s *Square) RootList() *RootList { return s.roots }
+
+// AppendBlock appends the original block to dst.
+func (s *Square) AppendBlock(dst []byte) []byte {
+	return append(dst, s.getGrid().base.halfRows[:s.geometry.BlockLength]...)
+}
+
+// AppendShard appends the left halves of the rows of a shard to dst.
+func (s *Square) AppendShard(dst []byte, shardIndex int) []byte {
+	assertIndex("shardIndex", shardIndex, ShardCount)
+	return append(dst, getChunk(s.getGrid().base.halfRows, shardIndex, s.geometry.ShardSize())...)
+}
+
+// HalfRow returns the left half of a row with its proof. Data aliases s: it is
+// read-only, and valid until Release.
+func (s *Square) HalfRow(rowIndex int) HalfRow {
+	assertIndex("rowIndex", rowIndex, s.geometry.Width())
+	return HalfRow{Row: rowIndex, Data: s.getGrid().getLeft(rowIndex), Proof: s.rowRoots.getPath(rowIndex)}
+}
+
+// AppendSample appends the sample of a cell to dst. cellIndex is row-major
+// within the shard. In a square from a Decoder, the first sample of each row
+// recomputes that row's right half and interior nodes.
+func (s *Square) AppendSample(dst []byte, shardIndex, cellIndex int) []byte {
+	g := s.geometry
+	assertIndex("shardIndex", shardIndex, ShardCount)
+	assertIndex("cellIndex", cellIndex, g.CellsPerShard())
+	rowIndex, column := g.LocateCell(shardIndex, cellIndex)
+	return appendSample(dst, g, s.getGrid().getRow(rowIndex), column, s.rowRoots, rowIndex)
+}
+
+// ProveCell returns a copy of a cell with its path to RowRoot.
+func (s *Square) ProveCell(rowIndex, column int) ProvenCell {
+	assertIndex("rowIndex", rowIndex, s.geometry.Width())
+	assertIndex("column", column, s.geometry.Width())
+	r := s.getGrid().getRow(rowIndex)
+	return ProvenCell{
+		Row:    rowIndex,
+		Column: column,
+		Data:   slices.Clone(r.getCell(s.geometry, column)),
+		Proof:  slices.Concat(r.getPath(column), s.rowRoots.getPath(rowIndex)),
+	}
+}
+
+// Release recycles the buffers of s. It is optional and idempotent, and must
+// not run during a read. Only Commitment, Geometry and RootList work after it.
+func (s *Square) Release() {
+	if cells := s.grid.Swap(nil); cells != nil {
+		cells.release()
+	}
+}
+
+func (s *Square) getGrid() *grid {
+	cells := s.grid.Load()
+	if cells == nil {
+		panic("square used after Release")
+	}
+	return cells
+}
