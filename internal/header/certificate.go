@@ -1,0 +1,87 @@
+package header
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	// VoteSize is the length of a Vote in bytes.
+	VoteSize = bls.SignatureSize
+	// MaxCertificateSize is the length in bytes of a Certificate of the largest roster.
+	MaxCertificateSize = bitmapOffset + (roster.MaxStorageCount+7)/8
+
+	certificateVersion = 1
+	bitmapOffset       = 1 + bls.SignatureSize
+	voteDomain         = "dasnet/vote/v1"
+)
+
+// Vote is a storage node's encoded BLS signature, stating that it verified a
+// whole block and stored its custody shards.
+type Vote [VoteSize]byte
+
+// SignVote returns the vote of the storage node that owns key.
+func SignVote(key *roster.PrivateKey, hash Hash) Vote {
+	return key.BLS.Sign(encodeVoteMessage(hash)).Bytes()
+}
+
+func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomain), hash[:]) }
+
+// Certificate is the encoded aggregate of a quorum of votes: a version byte, the
+// aggregate signature and the signer bitmap. A header may have many valid
+// certificates, one for each set of signers.
+type Certificate []byte
+
+// GetCertificateSize returns the length in bytes of every certificate of network.
+func GetCertificateSize(network *roster.Network) int {
+	return bitmapOffset + bls.GetBitmapSize(len(network.Storage))
+}
+
+func encodeCertificate(signers bls.Bitmap, signature bls.Signature) Certificate {
+	encoded := signature.Bytes()
+	return slices.Concat([]byte{certificateVersion}, encoded[:], []byte(signers))
+}
+
+// Verify checks that a quorum of network's storage nodes voted for hash. It
+// computes a pairing on the calling goroutine and caches nothing.
+func (c Certificate) Verify(network *roster.Network, hash Hash) error {
+	signers, signature, err := c.decode(len(network.Storage))
+	if err != nil {
+		return fmt.Errorf("decode certificate: %w", err)
+	}
+	if signerCount := signers.Count(); signerCount < network.Quorum() {
+		return fmt.Errorf("certificate has %d signers, expected at least %d", signerCount, network.Quorum())
+	}
+	if !network.StorageKeys().Verify(signers, encodeVoteMessage(hash), signature) {
+		return fmt.Errorf("certificate signature is invalid for header %s", hash)
+	}
+	return nil
+}
+
+func (c Certificate) decode(storageCount int) (bls.Bitmap, bls.Signature, error) {
+	reader := wire.NewReader(c)
+	reader.ExpectVersion(certificateVersion)
+	var encoded [bls.SignatureSize]byte
+	reader.ReadInto(encoded[:])
+	signers := bls.Bitmap(reader.ReadBytes(bls.GetBitmapSize(storageCount)))
+	for index := storageCount; index < 8*len(signers); index++ {
+		if signers.Has(index) {
+			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
+		}
+	}
+	signature, err := bls.DecodeSignature(encoded)
+	reader.Fail(err)
+	return signers, signature, reader.Finish()
+}
+
+// HasSigner reports whether the certificate lists storageIndex. It does not verify.
+func (c Certificate) HasSigner(storageIndex int) bool { return c.getSigners().Has(storageIndex) }
+
+// CountSigners returns the number of listed signers. It does not verify.
+func (c Certificate) CountSigners() int { return c.getSigners().Count() }
+
+func (c Certificate) getSigners() bls.Bitmap { return bls.Bitmap(c[min(len(c), bitmapOffset):]) }
