@@ -1,0 +1,94 @@
+package shardstore
+
+import (
+	"context"
+	"os"
+	"time"
+)
+
+// Run prunes periodically until ctx is cancelled, and then returns nil.
+func (s *Store) Run(ctx context.Context) error {
+	ticker := time.NewTicker(min(max(s.options.Retention/20, time.Second), time.Minute))
+	defer ticker.Stop()
+	for {
+		s.PruneExpired()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+// PruneExpired removes the files first written more than Retention ago. Heights
+// play no part, so the producer cannot force pruning. A file that cannot be
+// removed is tried again by the next call.
+func (s *Store) PruneExpired() {
+	if s.options.Retention <= 0 {
+		return
+	}
+	now := s.options.Now()
+	cutoff := now.Add(-s.options.Retention)
+	for _, bucket := range s.listBuckets() {
+		s.bucketLock.Lock()
+		isDue := s.earliestWrites[bucket].Before(cutoff)
+		if isDue {
+			s.earliestWrites[bucket] = now // lowered by the scan and by concurrent writes
+		}
+		s.bucketLock.Unlock()
+		if isDue {
+			s.pruneBucket(bucket, cutoff)
+		}
+	}
+}
+
+func (s *Store) pruneBucket(bucket uint64, cutoff time.Time) {
+	keys, err := s.listBucketKeys(bucket)
+	if err != nil {
+		s.resetBucket(bucket)
+		return
+	}
+	for _, key := range keys {
+		s.pruneFile(key, cutoff)
+	}
+	s.directoryLock.Lock()
+	defer s.directoryLock.Unlock()
+	if os.Remove(s.getBucketPath(bucket)) == nil { // succeeds only if the directory is empty
+		s.resetBucket(bucket)
+	}
+}
+
+// pruneFile removes key's file if it was written before cutoff. The
+// modification time substitutes for the write time of unreadable metadata.
+func (s *Store) pruneFile(key Key, cutoff time.Time) {
+	lock := s.getFileLock(key)
+	lock.Lock()
+	defer lock.Unlock()
+	writeTime := cutoff
+	if file, err := s.openFile(key, os.O_RDONLY); err == nil {
+		writeTime = file.writeTime
+		file.Close()
+	} else if info, err := os.Stat(s.getFilePath(key)); err == nil {
+		writeTime = info.ModTime()
+	}
+	if !writeTime.Before(cutoff) || os.Remove(s.getFilePath(key)) != nil {
+		s.recordWriteTime(getBucket(key.Height), writeTime)
+	}
+}
+
+// recordWriteTime lowers the bucket's bound to writeTime if the bucket has been scanned.
+func (s *Store) recordWriteTime(bucket uint64, writeTime time.Time) {
+	s.bucketLock.Lock()
+	defer s.bucketLock.Unlock()
+	if writeTime.Before(s.earliestWrites[bucket]) {
+		s.earliestWrites[bucket] = writeTime
+	}
+}
+
+// resetBucket drops the cached state of a bucket whose directory is gone.
+func (s *Store) resetBucket(bucket uint64) {
+	s.bucketLock.Lock()
+	defer s.bucketLock.Unlock()
+	delete(s.durableBuckets, bucket)
+	delete(s.earliestWrites, bucket)
+}
