@@ -120,3 +120,48 @@ func (timeline *Timeline) labelBlocks(start, end Duration, label string) {
 		}
 	}
 }
+
+// ResizeBlocks truncates or extends the block list to blockCount before the
+// timeline is shared. A timeline without events repeats its blocks; any other
+// gains honest blocks.
+func (timeline *Timeline) ResizeBlocks(blockCount int) error {
+	if err := checkRange("blocks", blockCount, 0, maxItemCount); err != nil {
+		return err
+	}
+	original := timeline.Blocks
+	timeline.Blocks = original[:min(blockCount, len(original))]
+	timeline.Reads = slices.DeleteFunc(timeline.Reads, func(read Read) bool { return read.BlockIndex >= blockCount })
+	for index := len(original); index < blockCount; index++ {
+		block := timeline.NewHonestBlock(index)
+		if len(original) > 0 && len(timeline.Events) == 0 {
+			block = original[index%len(original)]
+		}
+		if index > 0 {
+			block.Index, block.At = index, timeline.Blocks[index-1].At+timeline.Network.Interval
+		}
+		timeline.Blocks = append(timeline.Blocks, block)
+	}
+	timeline.End = 0
+	for _, block := range timeline.Blocks {
+		timeline.End = max(timeline.End, block.At)
+	}
+	for _, event := range timeline.Events {
+		timeline.End = max(timeline.End, event.At)
+	}
+	for _, read := range timeline.Reads {
+		timeline.End = max(timeline.End, read.At)
+	}
+	return nil
+}
+
+// NewHonestBlock returns block number index of a steady load.
+func (timeline *Timeline) NewHonestBlock(index int) Block {
+	return Block{
+		Index:    index,
+		At:       Duration(index) * timeline.Network.Interval,
+		Size:     int(timeline.Network.BlockSize),
+		Behavior: BehaviorHonest,
+		Label:    BehaviorHonest,
+		Expect:   history.ExpectAvailable,
+	}
+}

@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+// MaxSwarmSize is the largest number of light nodes in one process. It leaves
+// four descriptors per node under a limit of 20,000 open files.
+const MaxSwarmSize = 5000
+
+// PortSource returns an unused port at address.
+type PortSource func(address string) (int, error)
+
+// Create assigns the nodes of timeline to hosts and writes the plan to
+// directory. It keeps the keys that directory already holds.
+func Create(directory string, timeline *scenario.Timeline, settings Settings, hosts []HostSpec, nextPort PortSource) (*Plan, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{Directory: directory, Version: formatVersion, Timeline: timeline, Settings: settings, LightSeed: rand.Text()}
+	if err := plan.assignNodes(hosts); err != nil {
+		return nil, err
+	}
+	for index := range plan.Hosts {
+		if err := plan.Hosts[index].assignPorts(nextPort); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(plan.GetKeyDirectory(), 0o700); err != nil {
+		return nil, err
+	}
+	if err := plan.writeNetwork(); err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(plan)
+	if err != nil {
+		return nil, fmt.Errorf("encode plan: %w", err)
+	}
+	return plan, atomicfile.Write(filepath.Join(directory, fileName), content, 0o600)
+}
+
+// assignNodes spreads each role evenly over the hosts that allow it.
+func (plan *Plan) assignNodes(specs []HostSpec) error {
+	plan.Hosts = make([]Host, len(specs))
+	candidates := map[scenario.Role][]*Host{}
+	for index, spec := range specs {
+		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address}
+		for _, role := range append([]scenario.Role{RoleReader}, scenario.Roles...) {
+			if len(spec.Roles) == 0 || slices.Contains(spec.Roles, role) {
+				candidates[role] = append(candidates[role], &plan.Hosts[index])
+			}
+		}
+	}
+	for _, role := range scenario.Roles {
+		hosts, nodeCount := candidates[role], plan.Timeline.Network.CountNodes(role)
+		if len(hosts) == 0 && nodeCount > 0 {
+			return fmt.Errorf("no host has role %q", role)
+		}
+		if role == scenario.RoleLight {
+			assignSwarms(hosts, nodeCount)
+			continue
+		}
+		for index := range nodeCount {
+			host := hosts[index%len(hosts)]
+			host.Servers = append(host.Servers, Server{Node: scenario.Node{Role: role, Index: index}})
+		}
+	}
+	producerHost := candidates[scenario.RoleProducer][0]
+	plan.ProducerHost, plan.ReaderHost = producerHost.Name, append(candidates[RoleReader], producerHost)[0].Name
+	return nil
+}
+
+func assignSwarms(hosts []*Host, lightCount int) {
+	if lightCount == 0 {
+		return
+	}
+	swarmsPerHost := (lightCount-1)/(len(hosts)*MaxSwarmSize) + 1
+	swarmCount := min(lightCount, swarmsPerHost*len(hosts))
+	for index := range swarmCount {
+		first, end := index*lightCount/swarmCount, (index+1)*lightCount/swarmCount
+		host := hosts[index/swarmsPerHost]
+		host.Swarms = append(host.Swarms, Swarm{Index: index, FirstLight: first, LightCount: end - first})
+	}
+}
+
+func (host *Host) assignPorts(nextPort PortSource) (err error) {
+	ports := []*int{&host.StatusPort}
+	for index := range host.Servers {
+		server := &host.Servers[index]
+		ports = append(ports, &server.HTTPPort, &server.MeshPort)
+		if server.Role == scenario.RoleRelay {
+			ports = append(ports, &server.LightPort)
+		}
+	}
+	for index := range host.Swarms {
+		ports = append(ports, &host.Swarms[index].HTTPPort)
+	}
+	for _, port := range ports {
+		if *port, err = nextPort(host.Address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (plan *Plan) writeNetwork() error {
+	sizes := plan.Timeline.Network
+	members := make([]roster.Member, 1+sizes.StorageCount+sizes.RelayCount)
+	offsets := map[scenario.Role]int{scenario.RoleStorage: 1, scenario.RoleRelay: 1 + sizes.StorageCount}
+	for _, host := range plan.Hosts {
+		for _, server := range host.Servers {
+			key, err := plan.loadOrCreateKey(server.Node)
+			if err != nil {
+				return err
+			}
+			var lightURL string
+			if server.Role == scenario.RoleRelay {
+				lightURL = "ws://" + JoinAddress(host.Address, server.LightPort)
+			}
+			members[offsets[server.Role]+server.Index] = key.NewMember(JoinAddress(host.Address, server.MeshPort), lightURL)
+		}
+	}
+	network, err := roster.NewNetwork(roster.Parameters{
+		Name:      "devnet",
+		Retention: time.Duration(sizes.Retention),
+		// Half the interval lets a backlog drain.
+		MinBlockInterval: min(roster.DefaultMinBlockInterval, time.Duration(sizes.Interval)/2),
+	}, members)
+	if err != nil {
+		return err
+	}
+	content, err := network.Encode()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(plan.GetNetworkPath(), content, 0o644)
+}
+
+func (plan *Plan) loadOrCreateKey(node scenario.Node) (*roster.PrivateKey, error) {
+	key, err := roster.LoadKey(plan.GetKeyPath(node))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if key, err = roster.GenerateKey(ToNodeID(node).Role); err != nil {
+		return nil, err
+	}
+	return key, key.Save(plan.GetKeyPath(node))
+}
+
+// ToNodeID returns the roster identity of a server. A light node is anonymous.
+func ToNodeID(node scenario.Node) roster.NodeID {
+	role, err := roster.ParseRole(string(node.Role))
+	if err != nil {
+		return roster.NodeID{}
+	}
+	return roster.NodeID{Role: role, Index: node.Index}
+}
+
+// DeriveLightSecret returns the secret of a light node, the ground truth of linkability experiments.
+func (plan *Plan) DeriveLightSecret(id history.LightID) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "dasnet devnet light %s %d", plan.LightSeed, id))
+}

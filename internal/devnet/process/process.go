@@ -1,0 +1,70 @@
+// Package process starts child processes that cannot outlive their parent, and
+// injects faults into them from outside.
+package process
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// Process is a running or finished member of a Group.
+type Process struct {
+	command *exec.Cmd
+	done    chan struct{}
+}
+
+// Start runs arguments[0] with this process's environment, in which defaults
+// ("NAME=value") apply to unset variables. Output is appended to logPath.
+func (group *Group) Start(arguments, defaults []string, logPath string) (*Process, error) {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(append([]string{}, defaults...), os.Environ()...) // The last duplicate wins.
+	// Hiding *os.File makes exec use a pipe, so the child still logs under SetWritesFail.
+	output := struct{ io.Writer }{logFile}
+	command.Stdout, command.Stderr = output, output
+	if err := group.startMember(command); err != nil {
+		return nil, errors.Join(fmt.Errorf("start %s: %w", arguments[0], err), logFile.Close())
+	}
+	started := &Process{command: command, done: make(chan struct{})}
+	go func() {
+		defer close(started.done)
+		defer logFile.Close()
+		_ = command.Wait() // Wait's callers read the result from ProcessState.
+	}()
+	return started, nil
+}
+
+// PID returns the process ID.
+func (process *Process) PID() int { return process.command.Process.Pid }
+
+// Wait waits for the process to exit and returns its final state.
+func (process *Process) Wait() *os.ProcessState {
+	<-process.done
+	return process.command.ProcessState
+}
+
+// Kill ends the process at once, even if it is paused, and waits for it.
+func (process *Process) Kill() {
+	_ = process.command.Process.Kill() // Fails only if the process has exited.
+	<-process.done
+}
+
+// Terminate requests an orderly exit and kills the process after timeout.
+func (process *Process) Terminate(timeout time.Duration) {
+	_ = process.SetPaused(false)
+	if process.command.Process.Signal(syscall.SIGTERM) == nil {
+		select {
+		case <-process.done:
+		case <-time.After(timeout):
+		}
+	}
+	process.Kill()
+}
