@@ -86,6 +86,12 @@ func (l *RootList) ShardRoots() (roots ShardRoots) {
 	return roots
 }
 
+// ProveRow returns the HalfRow.Proof of a row from a decoded or verified list.
+func (l *RootList) ProveRow(rowIndex int) []Hash {
+	assertIndex("rowIndex", rowIndex, len(l.Rows))
+	return buildTree(l.Rows).getPath(rowIndex)
+}
+
 func (l *RootList) checkShape(g Geometry) error {
 	if l == nil {
 		return fmt.Errorf("root list is nil, expected %d roots", 2*g.Width())

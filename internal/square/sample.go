@@ -56,13 +56,21 @@ func checkSampleShape(g Geometry, cellIndex int, sample []byte) error {
 		checkLength("sample", len(sample), g.SampleSize()))
 }
 
+// ComputeSampleRoot returns the shard root that sample hashes to at cellIndex.
+func ComputeSampleRoot(g Geometry, cellIndex int, sample []byte) (Hash, error) {
+	if err := checkSampleShape(g, cellIndex, sample); err != nil {
+		return Hash{}, err
+	}
+	return computePathRoot(HashCell(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
+}
+
 // VerifySample returns nil if sample proves the cell at cellIndex under shardRoot.
 func VerifySample(g Geometry, shardRoot Hash, cellIndex int, sample []byte) error {
-	if err := checkSampleShape(g, cellIndex, sample); err != nil {
+	root, err := ComputeSampleRoot(g, cellIndex, sample)
+	if err != nil {
 		return err
 	}
-	leaf, path := treehash.HashLeaf(sample[:g.CellSize]), treehash.AsHashes(sample[g.CellSize:])
-	if computePathRoot(leaf, cellIndex, path) != shardRoot {
+	if root != shardRoot {
 		return fmt.Errorf("sample for cellIndex %d does not match shard root %x", cellIndex, shardRoot)
 	}
 	return nil

@@ -9,6 +9,9 @@ import (
 // Hash is a node of a Merkle tree.
 type Hash = [32]byte
 
+// HashCell returns the leaf hash of cell, which must have a geometry's CellSize.
+func HashCell(cell []byte) Hash { return treehash.HashLeaf(cell) }
+
 // HashNode returns the interior node with children left and right.
 func HashNode(left, right Hash) Hash { return treehash.HashNode(&left, &right) }
 

@@ -1,0 +1,90 @@
+package square
+
+import (
+	"fmt"
+	"testing"
+)
+
+func BenchmarkExtend(b *testing.B) {
+	for _, length := range []int{64 << 10, 1 << 20, 3 << 20, referenceBlockLength, MaxBlockLength} {
+		b.Run(fmt.Sprintf("%dKiB", length>>10), func(b *testing.B) {
+			block := newBlock(length)
+			for b.Loop() {
+				s, err := Extend(block)
+				requireSuccess(b, err)
+				s.Release()
+			}
+		})
+	}
+}
+
+// runDecoderBenchmark times addInput on a new decoder, then Decode.
+func runDecoderBenchmark(b *testing.B, commitment Commitment, addInput func(*Decoder)) {
+	for b.Loop() {
+		decoder, err := NewDecoder(commitment)
+		requireSuccess(b, err)
+		addInput(decoder)
+		decoded, err := decoder.Decode()
+		requireSuccess(b, err)
+		decoded.Release()
+		decoder.Release()
+	}
+}
+
+// BenchmarkVerifyBlock measures what each server does for an 8 MiB block.
+func BenchmarkVerifyBlock(b *testing.B) {
+	s := extendBlock(b, newBlock(referenceBlockLength))
+	g := s.Geometry()
+	run := func(name string, rows []int) {
+		b.Run(name, func(b *testing.B) {
+			runDecoderBenchmark(b, s.Commitment(), func(decoder *Decoder) { addRows(b, decoder, s, rows) })
+		})
+	}
+	run("systematic", listRange(0, g.K))
+	run("random", newRandom(1).Perm(g.Width())[:g.K])
+}
+
+func BenchmarkDecodeScatteredCells(b *testing.B) {
+	s := extendBlock(b, newBlock(referenceBlockLength))
+	width := s.Geometry().Width()
+	var cells []ProvenCell
+	for _, index := range newRandom(1).Perm(width * width)[:120_000] {
+		cells = append(cells, s.ProveCell(index/width, index%width))
+	}
+	runDecoderBenchmark(b, s.Commitment(), func(decoder *Decoder) {
+		for _, cell := range cells {
+			requireSuccess(b, decoder.AddCell(cell))
+		}
+	})
+}
+
+func BenchmarkSamples(b *testing.B) {
+	s := extendBlock(b, newBlock(referenceBlockLength))
+	g, random, sample := s.Geometry(), newRandom(1), make([]byte, 0, MaxSampleSize)
+	var checks []SampleCheck
+	for shardIndex, root := range s.RootList().ShardRoots() {
+		cellIndex := random.IntN(g.CellsPerShard())
+		checks = append(checks, SampleCheck{ShardRoot: root, CellIndex: cellIndex, Sample: s.AppendSample(nil, shardIndex, cellIndex)})
+	}
+	b.Run("append", func(b *testing.B) {
+		for b.Loop() {
+			s.AppendSample(sample, random.IntN(ShardCount), random.IntN(g.CellsPerShard()))
+		}
+	})
+	b.Run("append-from-half-row", func(b *testing.B) {
+		for b.Loop() {
+			_, err := AppendSampleFromHalfRow(sample, g, s.RootList(), 0, 0, s.HalfRow(0).Data)
+			requireSuccess(b, err)
+		}
+	})
+	b.Run("verify-1", func(b *testing.B) {
+		for b.Loop() {
+			requireSuccess(b, VerifySample(g, checks[0].ShardRoot, checks[0].CellIndex, checks[0].Sample))
+		}
+	})
+	b.Run("verify-32", func(b *testing.B) {
+		for b.Loop() {
+			VerifySamples(g, checks)
+		}
+	})
+}
