@@ -1,0 +1,217 @@
+package retrieval
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+// latestGracePeriod is how long FindLatest waits for the remaining servers
+// after a quorum of storage nodes has answered.
+const latestGracePeriod = time.Second
+
+// FindByHeight returns the certified header at height, or ErrNotFound,
+// ErrPruned, ErrNotCertified or ErrUnavailable.
+func (f *Fetcher) FindByHeight(ctx context.Context, height uint64) (Entry, error) {
+	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindListEntries, firstHeight: height, lastHeight: height}})
+	if err != nil {
+		return Entry{}, fmt.Errorf("height %d: %w", height, err)
+	}
+	return entry, nil
+}
+
+// FindByHash returns the certified header with the given hash, or ErrNotFound,
+// ErrNotCertified or ErrUnavailable.
+func (f *Fetcher) FindByHash(ctx context.Context, hash header.Hash) (Entry, error) {
+	return f.findHash(ctx, hash, false)
+}
+
+// FindSignedHeader is like FindByHash but requires no certificate.
+func (f *Fetcher) FindSignedHeader(ctx context.Context, hash header.Hash) (header.Header, error) {
+	entry, err := f.findHash(ctx, hash, true)
+	return entry.Header, err
+}
+
+func (f *Fetcher) findHash(ctx context.Context, hash header.Hash, acceptsUncertified bool) (Entry, error) {
+	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindGetEntry, hash: hash}, acceptsUncertified: acceptsUncertified})
+	if err != nil {
+		return Entry{}, fmt.Errorf("header %s: %w", hash, err)
+	}
+	return entry, nil
+}
+
+// lookup accumulates the replies to a search for one header.
+type lookup struct {
+	request            request
+	acceptsUncertified bool
+
+	entry       *Entry // verified
+	replyCount  int    // storage nodes that answered without a certified entry
+	prunedCount int    // those of them that retain only greater heights
+}
+
+func (f *Fetcher) findEntry(ctx context.Context, l *lookup) (Entry, error) {
+	err := f.runQuery(ctx, query{
+		request: l.request, maxReplySize: maxEntryListSize, initialCount: 3,
+		handleReply:  func(node roster.NodeID, reply []byte) (bool, error) { return l.addReply(f.network, node, reply) },
+		isSufficient: func() bool { return l.replyCount >= f.network.Quorum() },
+		gracePeriod:  4 * f.health.getHedgeDelay(),
+	})
+	switch {
+	case l.isDone():
+		return *l.entry, nil
+	case l.entry != nil && ctx.Err() == nil:
+		return Entry{}, ErrNotCertified
+	case err != nil:
+		return Entry{}, err
+	case 2*l.prunedCount > l.replyCount:
+		return Entry{}, ErrPruned
+	default:
+		return Entry{}, ErrNotFound
+	}
+}
+
+func (l *lookup) isDone() bool {
+	return l.entry != nil && (l.acceptsUncertified || l.entry.IsCertified())
+}
+
+func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []byte) (isDone bool, err error) {
+	list, err := decodeEntryList(reply)
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range list.entries {
+		if err := verifyEntry(network, l.request, entry); err != nil {
+			return false, err
+		}
+		if l.entry = &entry; l.isDone() {
+			return true, nil
+		}
+	}
+	if node.Role == roster.RoleStorage {
+		l.replyCount++
+		if l.request.kind == KindListEntries && list.bounds.hasPruned(l.request.firstHeight) {
+			l.prunedCount++
+		}
+	}
+	return false, nil
+}
+
+// verifyEntry checks that entry answers r, that the producer signed it, and
+// that its certificate, if present, is valid.
+func verifyEntry(network *roster.Network, r request, entry Entry) error {
+	height, hash := entry.Header.Height, entry.Header.Hash()
+	if r.kind == KindListEntries && (height < r.firstHeight || height > r.lastHeight) || r.kind == KindGetEntry && hash != r.hash {
+		return fmt.Errorf("header %s at height %d was not requested", hash, height)
+	}
+	if err := entry.Header.Verify(network); err != nil || !entry.IsCertified() {
+		return err
+	}
+	return entry.Certificate.Verify(network, hash)
+}
+
+// listCertified returns some of the lowest certified entries from firstHeight
+// on, one per height, in ascending order. It merges the replies of two servers
+// only, so it is cheap enough for polling, and a missing height proves nothing.
+func (f *Fetcher) listCertified(ctx context.Context, firstHeight uint64) ([]Entry, error) {
+	r := request{kind: KindListEntries, firstHeight: firstHeight, lastHeight: math.MaxUint64}
+	entries, replyCount := map[uint64]Entry{}, 0
+	err := f.runQuery(ctx, query{
+		request: r, maxReplySize: maxEntryListSize, initialCount: 2,
+		handleReply: func(_ roster.NodeID, reply []byte) (bool, error) {
+			list, err := decodeEntryList(reply)
+			if err != nil {
+				return false, err
+			}
+			for _, entry := range list.entries {
+				if !entry.IsCertified() || entries[entry.Header.Height].IsCertified() {
+					continue
+				}
+				if err := verifyEntry(f.network, r, entry); err != nil {
+					return false, err
+				}
+				entries[entry.Header.Height] = entry
+			}
+			replyCount++
+			return replyCount == 2, nil
+		},
+	})
+	if replyCount == 0 {
+		return nil, err
+	}
+	return slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
+}
+
+// Latest describes the greatest heights known to the servers that answered.
+type Latest struct {
+	// Certified is the highest certified entry, or the zero Entry.
+	Certified Entry
+	// Signed is the highest header, certified or not, or the zero Header.
+	Signed header.Header
+	// ReportedHead is the greatest certified height that more than a third of
+	// the storage nodes report. It outlasts the pruning of every header.
+	ReportedHead uint64
+	// IsComplete reports whether every storage node answered.
+	IsComplete bool
+}
+
+func (l *Latest) addEntry(entry Entry) {
+	if entry.Header.Height > l.Signed.Height {
+		l.Signed = entry.Header
+	}
+	if entry.IsCertified() && entry.Header.Height > l.Certified.Header.Height {
+		l.Certified = entry
+	}
+}
+
+// FindLatest asks every server for its highest headers. It returns
+// ErrUnavailable unless a quorum of caught-up storage nodes answers.
+func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
+	r := request{kind: KindGetLatest}
+	var latest Latest
+	var storageHeads []uint64
+	err := f.runQuery(ctx, query{
+		request: r, maxReplySize: maxEntryListSize, initialCount: len(f.nodes),
+		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
+			list, err := decodeEntryList(reply)
+			if err != nil {
+				return false, err
+			}
+			for _, entry := range list.entries {
+				if entry.Header.Height <= latest.Certified.Header.Height {
+					continue
+				}
+				if err := verifyEntry(f.network, r, entry); err != nil {
+					return false, err
+				}
+				latest.addEntry(entry)
+			}
+			if node.Role == roster.RoleStorage {
+				storageHeads = append(storageHeads, list.bounds.Head)
+			}
+			return false, nil
+		},
+		isSufficient: func() bool { return len(storageHeads) >= f.network.Quorum() },
+		gracePeriod:  latestGracePeriod,
+	})
+	if err != nil {
+		return Latest{}, fmt.Errorf("%d storage nodes answered, quorum is %d: %w", len(storageHeads), f.network.Quorum(), err)
+	}
+	slices.Sort(storageHeads)
+	latest.ReportedHead = storageHeads[len(storageHeads)-1-len(f.network.Storage)/3]
+	latest.IsComplete = len(storageHeads) == len(f.network.Storage)
+	return latest, nil
+}
+
+// CheckConnectivity returns nil if at least one caught-up server answers.
+func (f *Fetcher) CheckConnectivity(ctx context.Context) error {
+	_, err := f.listCertified(ctx, math.MaxUint64)
+	return err
+}

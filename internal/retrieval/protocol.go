@@ -1,0 +1,152 @@
+// Package retrieval implements both sides of the read protocol: header lookups
+// and verified reads of blocks, shards and byte ranges. Serve answers requests
+// from local data. Fetcher trusts no server: it verifies every reply and hedges
+// against servers that are down, paused or lying.
+//
+// The wire format is specified in docs/formats/retrieval.md.
+package retrieval
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+// Request kinds. All are open to anonymous readers.
+const (
+	KindListEntries transport.Kind = 40 + iota
+	KindGetEntry
+	KindGetLatest
+	KindGetHeldShards
+	KindReadRootList
+	KindReadShard
+	KindReadCells
+)
+
+const (
+	protocolVersion  = 1
+	maxRequestSize   = 64
+	maxEntryCount    = 64
+	maxEntryListSize = 20 + maxEntryCount*(header.Size+2+header.MaxCertificateSize)
+)
+
+// Errors returned by a Source.
+var (
+	ErrNotHeld  = errors.New("data is not held by this node")
+	ErrNotReady = errors.New("node has not caught up")
+)
+
+// Errors returned by a Fetcher.
+var (
+	// ErrNotFound means that a quorum of caught-up storage nodes has no such header.
+	ErrNotFound = errors.New("block does not exist")
+	// ErrPruned is ErrNotFound for a height below those that storage nodes retain.
+	ErrPruned = fmt.Errorf("%w: its retention period has ended", ErrNotFound)
+	// ErrUnavailable means that the block may exist and a later call may succeed.
+	ErrUnavailable = errors.New("block is currently unavailable")
+	// ErrNotCertified is ErrUnavailable for a signed header without a certificate.
+	ErrNotCertified = fmt.Errorf("%w: its header is not certified", ErrUnavailable)
+)
+
+// Entry is a signed header and, if one is known, its certificate.
+type Entry struct {
+	Header      header.Header
+	Certificate header.Certificate
+}
+
+// IsCertified reports whether the entry carries a certificate.
+func (e Entry) IsCertified() bool { return len(e.Certificate) > 0 }
+
+// Bounds is a server's unauthenticated report of its lowest retained height and
+// its highest certified height. Both are 0 for an empty ledger.
+type Bounds struct{ Oldest, Head uint64 }
+
+// hasPruned reports whether height lies below the retained heights.
+func (b Bounds) hasPruned(height uint64) bool {
+	return height <= b.Head && (b.Oldest == 0 || height < b.Oldest)
+}
+
+// request is the union of the parameters of all kinds.
+type request struct {
+	kind                    transport.Kind
+	firstHeight, lastHeight uint64
+	hash                    header.Hash
+	shardIndex              int
+	cells                   cellRange
+}
+
+func (r request) encode() []byte {
+	payload := append(make([]byte, 0, maxRequestSize), protocolVersion)
+	switch r.kind {
+	case KindListEntries:
+		payload = binary.BigEndian.AppendUint64(payload, r.firstHeight)
+		payload = binary.BigEndian.AppendUint64(payload, r.lastHeight)
+	case KindGetEntry, KindGetHeldShards, KindReadRootList:
+		payload = append(payload, r.hash[:]...)
+	case KindReadShard:
+		payload = append(append(payload, r.hash[:]...), byte(r.shardIndex))
+	case KindReadCells:
+		payload = append(payload, r.hash[:]...)
+		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.start))
+		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.end))
+	}
+	return payload
+}
+
+func decodeRequest(kind transport.Kind, payload []byte) (request, error) {
+	reader := wire.NewReader(payload)
+	reader.ExpectVersion(protocolVersion)
+	decoded := request{kind: kind}
+	switch kind {
+	case KindListEntries:
+		decoded.firstHeight, decoded.lastHeight = reader.ReadUint64(), reader.ReadUint64()
+	case KindGetEntry, KindGetHeldShards, KindReadRootList:
+		decoded.hash = reader.ReadHash()
+	case KindReadShard:
+		decoded.hash, decoded.shardIndex = reader.ReadHash(), int(reader.ReadUint8())
+		if decoded.shardIndex >= square.ShardCount {
+			reader.Fail(fmt.Errorf("shardIndex %d out of range [0, %d)", decoded.shardIndex, square.ShardCount))
+		}
+	case KindReadCells:
+		decoded.hash = reader.ReadHash()
+		decoded.cells = cellRange{start: int(reader.ReadUint32()), end: int(reader.ReadUint32())}
+	}
+	return decoded, reader.Finish()
+}
+
+// entryList is the reply to every header lookup.
+type entryList struct {
+	bounds  Bounds
+	entries []Entry
+}
+
+func (l entryList) encode() []byte {
+	reply := binary.BigEndian.AppendUint64(nil, l.bounds.Oldest)
+	reply = binary.BigEndian.AppendUint64(reply, l.bounds.Head)
+	reply = binary.BigEndian.AppendUint32(reply, uint32(len(l.entries)))
+	for _, entry := range l.entries {
+		reply = entry.Header.Append(reply)
+		reply = binary.BigEndian.AppendUint16(reply, uint16(len(entry.Certificate)))
+		reply = append(reply, entry.Certificate...)
+	}
+	return reply
+}
+
+// decodeEntryList checks no signature. The certificates alias reply.
+func decodeEntryList(reply []byte) (entryList, error) {
+	reader := wire.NewReader(reply)
+	list := entryList{bounds: Bounds{Oldest: reader.ReadUint64(), Head: reader.ReadUint64()}}
+	list.entries = make([]Entry, reader.ReadCount(header.Size+2))
+	for i := range list.entries {
+		list.entries[i].Header = header.Read(reader)
+		if size := int(reader.ReadUint16()); size > 0 {
+			list.entries[i].Certificate = reader.ReadBytes(size)
+		}
+	}
+	return list, reader.Finish()
+}

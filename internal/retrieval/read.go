@@ -1,0 +1,174 @@
+package retrieval
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+type progressKey struct{}
+
+// WithProgress returns a context under which reads call report, on the
+// caller's goroutine, with the number of shards verified so far.
+func WithProgress(ctx context.Context, report func(verifiedCount, requiredCount int)) context.Context {
+	return context.WithValue(ctx, progressKey{}, report)
+}
+
+func reportProgress(ctx context.Context, verifiedCount, requiredCount int) {
+	if report, found := ctx.Value(progressKey{}).(func(int, int)); found {
+		report(verifiedCount, requiredCount)
+	}
+}
+
+func (f *Fetcher) fetchRootList(ctx context.Context, h header.Header) (roots *square.RootList, err error) {
+	geometry := h.Commitment.Geometry()
+	err = f.runQuery(ctx, query{
+		request:      request{kind: KindReadRootList, hash: h.Hash()},
+		maxReplySize: geometry.RootListSize(),
+		initialCount: 2,
+		handleReply: func(_ roster.NodeID, reply []byte) (_ bool, err error) {
+			if len(reply) == 0 {
+				return false, nil // The server holds no shard of the block.
+			}
+			if roots, err = square.DecodeRootList(geometry, reply); err != nil {
+				return false, err
+			}
+			return true, roots.Verify(h.Commitment)
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read root list of height %d: %w", h.Height, err)
+	}
+	return roots, nil
+}
+
+func (f *Fetcher) fetchShards(ctx context.Context, h header.Header, usableShards uint32, requiredCount int, accept func(int, []byte) error) error {
+	hash := h.Hash()
+	return f.runShardJob(ctx, shardJob{
+		hash: hash, usableShards: usableShards, requiredCount: requiredCount, acceptReply: accept,
+		buildRequest: func(shardIndex int) (request, int) {
+			return request{kind: KindReadShard, hash: hash, shardIndex: shardIndex}, h.Commitment.Geometry().ShardSize()
+		},
+	})
+}
+
+// FetchSquare rebuilds the block of a verified header and recomputes all of its
+// roots. The error may be ErrUnavailable or a *square.FraudError. The caller
+// owns the square.
+func (f *Fetcher) FetchSquare(ctx context.Context, h header.Header) (*square.Square, error) {
+	roots, err := f.fetchRootList(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	return f.decodeSquare(ctx, h, roots)
+}
+
+func (f *Fetcher) decodeSquare(ctx context.Context, h header.Header, roots *square.RootList) (*square.Square, error) {
+	decoder, err := square.NewDecoder(h.Commitment)
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Release()
+	err = f.fetchShards(ctx, h, allShards, square.RequiredShardCount, func(shardIndex int, shard []byte) error {
+		return decoder.AddShard(roots, shardIndex, shard)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read height %d: %w", h.Height, err)
+	}
+	return decoder.Decode()
+}
+
+// FetchBlock is like FetchSquare but returns the block's bytes.
+func (f *Fetcher) FetchBlock(ctx context.Context, h header.Header) ([]byte, error) {
+	decoded, err := f.FetchSquare(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	defer decoded.Release()
+	return decoded.AppendBlock(make([]byte, 0, h.Commitment.BlockLength)), nil
+}
+
+// FetchShard returns a verified shard and the root list. If no server has the
+// shard, it is regenerated from the whole block, with FetchSquare's errors.
+func (f *Fetcher) FetchShard(ctx context.Context, h header.Header, shardIndex int) (*square.RootList, []byte, error) {
+	if shardIndex < 0 || shardIndex >= square.ShardCount {
+		return nil, nil, fmt.Errorf("shardIndex %d out of range [0, %d)", shardIndex, square.ShardCount)
+	}
+	roots, err := f.fetchRootList(ctx, h)
+	if err != nil {
+		return nil, nil, err
+	}
+	var once sync.Once
+	var shard []byte
+	err = f.fetchShards(ctx, h, 1<<shardIndex, 1, func(_ int, reply []byte) error {
+		if err := square.VerifyShard(h.Commitment.Geometry(), roots, shardIndex, reply); err != nil {
+			return err
+		}
+		once.Do(func() { shard = reply })
+		return nil
+	})
+	if !errors.Is(err, ErrUnavailable) {
+		return roots, shard, err
+	}
+	decoded, err := f.decodeSquare(ctx, h, roots)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer decoded.Release()
+	return roots, decoded.AppendShard(nil, shardIndex), nil
+}
+
+// FetchRange returns length bytes of the block from offset, verified by Merkle
+// range proofs. It downloads the whole block only if no server has one of the
+// shards that contain the range.
+func (f *Fetcher) FetchRange(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
+	if offset < 0 || length < 0 || length > h.Commitment.BlockLength-offset {
+		return nil, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", offset, length, h.Commitment.BlockLength)
+	}
+	if length == 0 {
+		return []byte{}, nil
+	}
+	cellSize := h.Commitment.Geometry().CellSize
+	data, err := f.fetchCells(ctx, h, cellRange{offset / cellSize, (offset+length-1)/cellSize + 1})
+	if err == nil {
+		return data[offset%cellSize:][:length:length], nil
+	}
+	if !errors.Is(err, ErrUnavailable) {
+		return nil, err
+	}
+	block, err := f.FetchBlock(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(block[offset : offset+length]), nil
+}
+
+func (f *Fetcher) fetchCells(ctx context.Context, h header.Header, cells cellRange) ([]byte, error) {
+	geometry := h.Commitment.Geometry()
+	job := shardJob{hash: h.Hash()}
+	var parts [square.RequiredShardCount]cellRange
+	var stored [square.RequiredShardCount]sync.Once
+	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
+		parts[shardIndex] = part
+		job.usableShards |= 1 << shardIndex
+		job.requiredCount++
+	}
+	data := make([]byte, (cells.end-cells.start)*geometry.CellSize)
+	job.buildRequest = func(shardIndex int) (request, int) {
+		return request{kind: KindReadCells, hash: job.hash, cells: parts[shardIndex]}, getMaxProvenSize(geometry, parts[shardIndex])
+	}
+	job.acceptReply = func(shardIndex int, reply []byte) error {
+		verified, err := verifyCells(h.Commitment, parts[shardIndex], reply)
+		if err == nil {
+			stored[shardIndex].Do(func() { copy(data[(parts[shardIndex].start-cells.start)*geometry.CellSize:], verified) })
+		}
+		return err
+	}
+	return data, f.runShardJob(ctx, job)
+}

@@ -1,0 +1,123 @@
+package retrieval
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// Source is a server's local data. Its methods are called concurrently and
+// must not contact other nodes.
+type Source interface {
+	// GetBounds returns ErrNotReady until the node has caught up with its
+	// peers, so that an empty disk is not taken as evidence of absence.
+	GetBounds() (Bounds, error)
+	// ListEntries returns up to limit known headers, certified or not, with
+	// heights in [firstHeight, lastHeight], in ascending order of height.
+	ListEntries(firstHeight, lastHeight uint64, limit int) []Entry
+	// GetEntry returns the known header with the given hash.
+	GetEntry(hash header.Hash) (Entry, bool)
+	// GetHeldShards returns a bitmap in which bit s is set if AppendHalfRows
+	// can serve shard s, from disk or from a block in memory.
+	GetHeldShards(h header.Header) uint32
+	// ReadRootList returns the block's root list, or ErrNotHeld.
+	ReadRootList(h header.Header) (*square.RootList, error)
+	// AppendHalfRows appends the left halves of rowCount rows of a shard, or
+	// returns ErrNotHeld. firstRow counts from the shard's first row. The
+	// caller has validated the range.
+	AppendHalfRows(dst []byte, h header.Header, shardIndex, firstRow, rowCount int) ([]byte, error)
+}
+
+type server struct{ source Source }
+
+// Serve registers the read protocol's handlers on mesh.
+func Serve(mesh transport.Mesh, source Source) {
+	s := server{source}
+	options := transport.RequestOptions{MaxSize: maxRequestSize, Public: true}
+	for kind := KindListEntries; kind <= KindReadCells; kind++ {
+		mesh.HandleRequest(kind, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
+			decoded, err := decodeRequest(kind, payload)
+			if err != nil {
+				return nil, err
+			}
+			if kind <= KindGetLatest {
+				return s.answerLookup(decoded)
+			}
+			return s.answerRead(decoded)
+		})
+	}
+}
+
+func (s server) answerLookup(r request) ([]byte, error) {
+	bounds, err := s.source.GetBounds()
+	if err != nil {
+		return nil, err
+	}
+	list := entryList{bounds: bounds}
+	switch r.kind {
+	case KindListEntries:
+		list.entries = s.source.ListEntries(r.firstHeight, r.lastHeight, maxEntryCount)
+	case KindGetEntry:
+		if entry, found := s.source.GetEntry(r.hash); found {
+			list.entries = []Entry{entry}
+		}
+	default:
+		list.entries = s.listLatest(bounds.Head)
+	}
+	return list.encode(), nil
+}
+
+// listLatest returns the highest certified entry, then the highest entry if
+// that one has a greater height.
+func (s server) listLatest(head uint64) []Entry {
+	var latest Latest
+	for firstHeight := head; ; firstHeight = latest.Signed.Height + 1 {
+		page := s.source.ListEntries(firstHeight, math.MaxUint64, maxEntryCount)
+		for _, entry := range page {
+			latest.addEntry(entry)
+		}
+		if len(page) < maxEntryCount {
+			break
+		}
+	}
+	var entries []Entry
+	if latest.Certified.IsCertified() {
+		entries = append(entries, latest.Certified)
+	}
+	if latest.Signed.Height > latest.Certified.Header.Height {
+		entries = append(entries, Entry{Header: latest.Signed})
+	}
+	return entries
+}
+
+// answerRead takes the geometry from the local header, so a request cannot
+// choose the size of an allocation.
+func (s server) answerRead(r request) ([]byte, error) {
+	entry, found := s.source.GetEntry(r.hash)
+	var heldShards uint32
+	if found {
+		heldShards = s.source.GetHeldShards(entry.Header)
+	}
+	switch {
+	case r.kind == KindGetHeldShards:
+		return binary.BigEndian.AppendUint32(nil, heldShards), nil
+	case heldShards == 0:
+		return nil, nil
+	case r.kind == KindReadShard:
+		geometry := entry.Header.Commitment.Geometry()
+		return s.source.AppendHalfRows(nil, entry.Header, r.shardIndex, 0, geometry.RowsPerShard())
+	}
+	roots, err := s.source.ReadRootList(entry.Header)
+	if err != nil {
+		return nil, err
+	}
+	if r.kind == KindReadRootList {
+		return roots.Encode(), nil
+	}
+	return s.proveCells(entry.Header, roots, r.cells)
+}
