@@ -1,0 +1,109 @@
+// Package client submits blocks to a dasnet network and reads them back.
+//
+// A [Submitter] talks to the producer over HTTP. A [Reader] talks to storage
+// nodes and relays, never to the producer, and trusts only the network file:
+// it verifies every header, certificate and byte. Reads, unlike a light node's
+// samples, are not anonymous: servers see the reader's address and its requests.
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+type (
+	// Network is a parsed network file: the parameters (Name, MaxBlockSize,
+	// Retention) and the members (Producer, Storage, Relays).
+	Network = roster.Network
+	// NodeID identifies a server by its Role and its Index in the network file.
+	NodeID = roster.NodeID
+	// Role is the type of NodeID.Role.
+	Role = roster.Role
+	// Hash is a 32-byte header hash. Its text form is hexadecimal.
+	Hash = header.Hash
+	// Header is a block's Height and Commitment under the producer's Signature.
+	// Its Hash method returns the block's identifier.
+	Header = header.Header
+	// Commitment holds a block's BlockLength, RowRoot and ColumnRoot.
+	Commitment = square.Commitment
+	// Certificate is the encoded aggregate signature of the storage nodes that
+	// verified and stored a block. Its underlying type is []byte.
+	Certificate = header.Certificate
+)
+
+// The roles that serve reads.
+const (
+	RoleStorage = roster.RoleStorage
+	RoleRelay   = roster.RoleRelay
+)
+
+// Errors of a Reader, for use with errors.Is.
+var (
+	// ErrNotFound means that a quorum of storage nodes has no such header.
+	ErrNotFound = retrieval.ErrNotFound
+	// ErrPruned means that the height is past retention. It matches ErrNotFound too.
+	ErrPruned = retrieval.ErrPruned
+	// ErrUnavailable means that the block may exist and a retry may succeed.
+	ErrUnavailable = retrieval.ErrUnavailable
+	// ErrNotCertified means that the header has no certificate yet. It matches
+	// ErrUnavailable too.
+	ErrNotCertified = retrieval.ErrNotCertified
+	// ErrBadEncoding means that the header provably commits to no valid block.
+	ErrBadEncoding = errors.New("block is encoded incorrectly")
+)
+
+// LoadNetwork reads and validates the network file at path.
+func LoadNetwork(path string) (*Network, error) { return roster.LoadNetwork(path) }
+
+// ParseNetwork validates the content of a network file.
+func ParseNetwork(content []byte) (*Network, error) { return roster.ParseNetwork(content) }
+
+// ParseHash parses a hexadecimal header hash.
+func ParseHash(text string) (Hash, error) { return header.ParseHash(text) }
+
+// CertifiedHeader is evidence that two thirds of the storage nodes verified and
+// stored a block.
+type CertifiedHeader struct {
+	Header      Header
+	Certificate Certificate
+}
+
+// Verify checks the producer's signature and the certificate offline.
+func (c CertifiedHeader) Verify(network *Network) error {
+	if err := c.Header.Verify(network); err != nil {
+		return err
+	}
+	return c.Certificate.Verify(network, c.Header.Hash())
+}
+
+// Encode returns the encoded header followed by the certificate.
+func (c CertifiedHeader) Encode() []byte { return append(c.Header.Append(nil), c.Certificate...) }
+
+// ParseCertifiedHeader decodes the output of [CertifiedHeader.Encode] and
+// verifies it offline.
+func ParseCertifiedHeader(network *Network, encoded []byte) (CertifiedHeader, error) {
+	if len(encoded) <= header.Size {
+		return CertifiedHeader{}, fmt.Errorf("certified header has %d bytes, expected more than %d", len(encoded), header.Size)
+	}
+	decoded, err := header.Decode(encoded[:header.Size])
+	if err != nil {
+		return CertifiedHeader{}, err
+	}
+	certified := CertifiedHeader{Header: decoded, Certificate: slices.Clone(encoded[header.Size:])}
+	if err := certified.Verify(network); err != nil {
+		return CertifiedHeader{}, err
+	}
+	return certified, nil
+}
+
+// Block is a certified header and the bytes that it commits to.
+type Block struct {
+	CertifiedHeader
+	Data []byte
+}
