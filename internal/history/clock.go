@@ -14,7 +14,8 @@ type Clock struct {
 	Measured bool
 	// Correction was added to every time that the host recorded.
 	Correction time.Duration
-	// Error is half the shortest round trip plus the drift that other probes prove.
+	// Error is half the shortest round trip. If another probe contradicts that
+	// one, the clock has drifted, and Error covers that probe's whole range too.
 	Error time.Duration
 }
 
@@ -55,9 +56,11 @@ func estimateClock(host string, ranges []correctionRange) Clock {
 	}
 	best := slices.MinFunc(ranges, func(a, b correctionRange) int { return cmp.Compare(a.high-a.low, b.high-b.low) })
 	correction := (best.low + best.high) / 2
-	var drift time.Duration
+	clock := Clock{Host: host, Measured: true, Correction: correction, Error: (best.high - best.low) / 2}
 	for _, other := range ranges {
-		drift = max(drift, other.low-correction, correction-other.high)
+		if other.low > best.high || other.high < best.low {
+			clock.Error = max(clock.Error, other.high-correction, correction-other.low)
+		}
 	}
-	return Clock{Host: host, Measured: true, Correction: correction, Error: (best.high-best.low)/2 + drift}
+	return clock
 }
