@@ -60,7 +60,8 @@ func (f blockFile) readRange(destination []byte, offset int64) error {
 }
 
 func (f blockFile) readRootList() (*square.RootList, error) {
-	buffer := acquireBuffer(int(f.rootListSize))
+	geometry := f.header.Commitment.Geometry()
+	buffer := acquireBuffer(geometry.RootListSize())
 	defer bufferPool.Put(buffer)
 	if err := f.readRange(*buffer, metadataSize); err != nil {
 		return nil, err
@@ -68,7 +69,7 @@ func (f blockFile) readRootList() (*square.RootList, error) {
 	if err := verifyChecksum("root list", *buffer, f.rootListChecksum); err != nil {
 		return nil, err
 	}
-	return square.DecodeRootList(f.header.Commitment.Geometry(), *buffer)
+	return square.DecodeRootList(geometry, *buffer)
 }
 
 // readShard fills destination, which has the geometry's ShardSize.

@@ -31,7 +31,6 @@ var (
 type metadata struct {
 	header           header.Header
 	writeTime        time.Time
-	rootListSize     uint32
 	rootListChecksum uint32
 	shards           [square.ShardCount]shardEntry
 }
@@ -44,8 +43,8 @@ type shardEntry struct {
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
 
 func (m *metadata) getShardOffset(shardIndex int) int64 {
-	shardSize := int64(m.header.Commitment.Geometry().ShardSize())
-	return metadataSize + int64(m.rootListSize) + int64(m.shards[shardIndex].slot-1)*shardSize
+	geometry := m.header.Commitment.Geometry()
+	return int64(metadataSize + geometry.RootListSize() + int(m.shards[shardIndex].slot-1)*geometry.ShardSize())
 }
 
 func (m *metadata) hasShard(shardIndex int) bool {
@@ -65,7 +64,6 @@ func (m *metadata) encode() []byte {
 	data := append(make([]byte, 0, metadataSize), fileMagic...)
 	data = m.header.Append(append(data, formatVersion))
 	data = binary.BigEndian.AppendUint64(data, uint64(m.writeTime.UnixNano()))
-	data = binary.BigEndian.AppendUint32(data, m.rootListSize)
 	data = binary.BigEndian.AppendUint32(data, m.rootListChecksum)
 	for _, entry := range m.shards {
 		data = binary.BigEndian.AppendUint32(append(data, entry.slot), entry.checksum)
@@ -86,18 +84,10 @@ func decodeMetadata(sector *[metadataSize]byte) (*metadata, error) {
 	if version := reader.ReadUint8(); version != formatVersion {
 		return nil, fmt.Errorf("%w %d, expected %d", errUnsupportedVersion, version, formatVersion)
 	}
-	blockHeader, err := header.Decode(reader.ReadBytes(header.Size))
-	reader.Fail(err)
-	geometry, err := square.NewGeometry(blockHeader.Commitment.BlockLength)
-	reader.Fail(err)
 	m := &metadata{
-		header:           blockHeader,
+		header:           header.Read(reader),
 		writeTime:        time.Unix(0, int64(reader.ReadUint64())),
-		rootListSize:     reader.ReadUint32(),
 		rootListChecksum: reader.ReadUint32(),
-	}
-	if limit := 2*geometry.Width()*len(square.Hash{}) + metadataSize; int64(m.rootListSize) > int64(limit) {
-		reader.Fail(fmt.Errorf("rootListSize %d exceeds %d", m.rootListSize, limit))
 	}
 	for shardIndex := range m.shards {
 		m.shards[shardIndex] = shardEntry{slot: reader.ReadUint8(), checksum: reader.ReadUint32()}

@@ -106,7 +106,7 @@ func (s *Store) writeFile(blockHeader header.Header, roots *square.RootList, sha
 
 // writeSections writes the metadata last, so that a failed write lists no incomplete shard.
 func (f blockFile) writeSections(encodedRoots []byte, shardIndices []int, getShard func(int) []byte) error {
-	f.rootListSize, f.rootListChecksum = uint32(len(encodedRoots)), computeChecksum(encodedRoots)
+	f.rootListChecksum = computeChecksum(encodedRoots)
 	if _, err := f.WriteAt(encodedRoots, metadataSize); err != nil {
 		return err
 	}
