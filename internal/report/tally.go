@@ -167,6 +167,20 @@ func (t *Tally) ListBlocks(lastCount int) []Block {
 	return blocks
 }
 
+// ListReporters returns the light nodes that recorded any verdict on a header.
+func (t *Tally) ListReporters(header history.Hash) []history.LightID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	observation := t.observe(history.Submission{Header: header})
+	var reporters []history.LightID
+	for _, light := range t.lights {
+		if observation.GetVerdict(light).IsRecorded() {
+			reporters = append(reporters, light.ID)
+		}
+	}
+	return reporters
+}
+
 // ListObservations returns every header, in the order of ListBlocks, and every
 // light node. The results are valid until the next Add.
 func (t *Tally) ListObservations() ([]*Observation, []*Light) {

@@ -1,0 +1,83 @@
+// Package dashboard serves the devnet's live page: the square of a block with
+// its sampled, withheld and recovered cells, verdicts and latency per block,
+// and node health. It does work only while a page is open.
+package dashboard
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// recentBlockCount is the number of headers that the page shows.
+const recentBlockCount = 40
+
+//go:embed static
+var staticFiles embed.FS
+
+// Node is one process of the devnet.
+type Node struct {
+	Role      string `json:"role"` // one of history's Role constants
+	Index     int    `json:"index"`
+	HTTP      string `json:"http"` // host:port
+	Colluding bool   `json:"colluding"`
+}
+
+// Sources supplies the page's data. All fields are required, and the functions
+// are called concurrently.
+type Sources struct {
+	Tally     *report.Tally
+	ListNodes func() []Node
+	// FindHeader returns the header with the given hash.
+	FindHeader func(context.Context, header.Hash) (header.Header, error)
+	// ListCellIndices returns the cell that a light node samples in each shard.
+	// Only a devnet knows this, because it created the nodes' secrets.
+	ListCellIndices func(history.LightID, header.Header) [square.ShardCount]int
+}
+
+// NewHandler returns the handler of the page and its JSON routes. It refuses
+// requests for hosts other than loopback, which prevents DNS rebinding.
+func NewHandler(sources Sources) http.Handler {
+	squares := &squareSource{Sources: sources}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /", serveStaticFile)
+	mux.HandleFunc("GET /api/squares/{header_hash}", squares.serveSquare)
+	mux.HandleFunc("GET /api/blocks", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, blocksReply{sources.Tally.GetRun(), sources.Tally.ListBlocks(recentBlockCount)})
+	})
+	mux.HandleFunc("GET /api/nodes", func(writer http.ResponseWriter, request *http.Request) {
+		writeJSON(writer, queryNodes(request.Context(), sources.ListNodes(), probeHealth))
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			http.Error(writer, "the dashboard serves only loopback host names", http.StatusForbidden)
+			return
+		}
+		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		writer.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+type blocksReply struct {
+	Run    history.Run    `json:"run"`
+	Blocks []report.Block `json:"blocks"`
+}
+
+func serveStaticFile(writer http.ResponseWriter, request *http.Request) {
+	http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))
+}
+
+func writeJSON(writer http.ResponseWriter, reply any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(reply) // It fails only if the page was closed.
+}

@@ -1,0 +1,133 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/history/historytest"
+	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// testHeader has the smallest square: 32 x 32 cells, one row per shard.
+var testHeader = header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}
+
+// newTestHandler returns a handler in which light node i samples column i.
+func newTestHandler(tally *report.Tally, nodes ...Node) http.Handler {
+	return NewHandler(Sources{
+		Tally:     tally,
+		ListNodes: func() []Node { return nodes },
+		FindHeader: func(_ context.Context, hash header.Hash) (header.Header, error) {
+			if hash != testHeader.Hash() {
+				return header.Header{}, errors.New("not found")
+			}
+			return testHeader, nil
+		},
+		ListCellIndices: func(light history.LightID, _ header.Header) (indices [square.ShardCount]int) {
+			for shardIndex := range indices {
+				indices[shardIndex] = int(light)
+			}
+			return indices
+		},
+	})
+}
+
+// startNode serves reply on route, and 404 elsewhere.
+func startNode(t *testing.T, role, route string, reply any) Node {
+	mux := http.NewServeMux()
+	mux.HandleFunc(route, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, reply) })
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return Node{Role: role, HTTP: server.Listener.Addr().String()}
+}
+
+func sendRequest(handler http.Handler, url string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, url, nil))
+	return recorder
+}
+
+func getJSON[T any](t *testing.T, handler http.Handler, route string) (reply T) {
+	t.Helper()
+	recorder := sendRequest(handler, "http://localhost"+route)
+	if err := json.Unmarshal(recorder.Body.Bytes(), &reply); err != nil {
+		t.Fatalf("%s returned %q: %v", route, recorder.Body, err)
+	}
+	return reply
+}
+
+func TestSquareCombinesSampledWithheldAndRecoveredCells(t *testing.T) {
+	hash := testHeader.Hash().String()
+	newBitmap := func(firstByte byte) []byte { return append([]byte{firstByte}, make([]byte, 127)...) }
+	producer := startNode(t, history.RoleProducer, "/v1/withheld/"+hash, cellReply{Bitmap: newBitmap(0b0011)})
+	storage := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, cellReply{State: "rebuilt", Bitmap: newBitmap(0b0100)})
+	malformed := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, cellReply{State: "standby", Bitmap: []byte{0xff}})
+	tally := report.NewTally()
+	handler := newTestHandler(tally, producer, storage, malformed)
+
+	expected := append([]byte{flagWithheld, flagWithheld, flagRecovered}, make([]byte, 32*32-3)...)
+	for _, light := range []history.LightID{1, 2} {
+		tally.Add(history.VerdictBatch{Header: history.Hash(testHeader.Hash()), Lights: []history.LightID{light}, Times: []history.Time{1}})
+		for row := range 32 {
+			expected[32*row+int(light)] |= flagSampled
+		}
+		reply := getJSON[squareReply](t, handler, "/api/squares/"+hash)
+		if reply.Width != 32 || !reflect.DeepEqual(reply.Cells, expected) || !reflect.DeepEqual(reply.Recoveries, map[string]int{"rebuilt": 1, "standby": 1}) {
+			t.Fatalf("after light node %d: reply %+v, expected cells %v", light, reply, expected)
+		}
+	}
+}
+
+func TestNodeHealthFollowsReadiness(t *testing.T) {
+	ready := startNode(t, history.RoleRelay, "/readyz", "")
+	notReady := startNode(t, history.RoleRelay, "/healthz", "")
+	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer failing.Close()
+	down := Node{Role: history.RoleRelay, HTTP: failing.Listener.Addr().String()}
+	expected := []nodeHealth{{ready, healthReady}, {notReady, healthCatchingUp}, {down, healthDown}}
+	if actual := getJSON[[]nodeHealth](t, newTestHandler(report.NewTally(), ready, notReady, down), "/api/nodes"); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("nodes = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestBlocksRouteListsOnlyRecentBlocks(t *testing.T) {
+	builder := historytest.NewBuilder(3)
+	for range recentBlockCount + 1 {
+		builder.SubmitHonest(0, 1)
+	}
+	tally := report.NewTally()
+	tally.Add(builder.Load(t).Events...)
+	reply := getJSON[blocksReply](t, newTestHandler(tally), "/api/blocks")
+	if first := reply.Blocks[0]; len(reply.Blocks) != recentBlockCount || first.Height != 2 || first.Available != 2 || reply.Run.LightCount != 3 {
+		t.Errorf("%d blocks, first %+v, run %+v", len(reply.Blocks), first, reply.Run)
+	}
+}
+
+func TestRoutesServeThePageAndRefuseBadRequests(t *testing.T) {
+	handler := newTestHandler(report.NewTally())
+	for _, test := range []struct {
+		url         string
+		statusCode  int
+		contentType string
+	}{
+		{"http://127.0.0.1:8000/", http.StatusOK, "text/html"},
+		{"http://[::1]:8000/main.js", http.StatusOK, "javascript"},
+		{"http://localhost/absent.js", http.StatusNotFound, "text/plain"},
+		{"http://localhost/api/squares/xyz", http.StatusBadRequest, "text/plain"},
+		{"http://localhost/api/squares/" + header.Hash{1}.String(), http.StatusNotFound, "text/plain"},
+		{"http://rebound.example/api/blocks", http.StatusForbidden, "text/plain"},
+	} {
+		recorder := sendRequest(handler, test.url)
+		if contentType := recorder.Header().Get("Content-Type"); recorder.Code != test.statusCode || !strings.Contains(contentType, test.contentType) {
+			t.Errorf("%s: status %d with %s, expected %d with %s", test.url, recorder.Code, contentType, test.statusCode, test.contentType)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/history"
+)
+
+// The flags of a cell, mirrored in static/square.js.
+const (
+	flagSampled byte = 1 << iota
+	flagWithheld
+	flagRecovered
+)
+
+type squareReply struct {
+	Width    int    `json:"width"`
+	CellSize int    `json:"cell_size"`
+	Cells    []byte `json:"cells"` // the flags of each cell, row-major
+	// Recoveries counts storage nodes by the state of their recovery.
+	Recoveries map[string]int `json:"recoveries"`
+}
+
+// squareSource builds squareReply values. It caches the sampled cells of the
+// last header asked for, which cost 32 hashes per light node.
+type squareSource struct {
+	Sources
+
+	mutex    sync.Mutex
+	header   header.Header
+	sampled  []byte                   // flagSampled or 0 for each cell of header; nil at first
+	included map[history.LightID]bool // the nodes whose cells are in sampled
+}
+
+func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Request) {
+	hash, err := header.ParseHash(request.PathValue("header_hash"))
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, nodes := request.Context(), s.ListNodes()
+	reply, err := s.getSampledSquare(ctx, hash)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusNotFound)
+		return
+	}
+	for _, withheld := range fetchCellReplies(ctx, nodes, history.RoleProducer, "/v1/withheld/"+hash.String()) {
+		setFlags(reply.Cells, withheld.Bitmap, flagWithheld)
+	}
+	for _, recovery := range fetchCellReplies(ctx, nodes, history.RoleStorage, "/v1/recoveries/"+hash.String()) {
+		setFlags(reply.Cells, recovery.Bitmap, flagRecovered)
+		if recovery.State != "" {
+			reply.Recoveries[recovery.State]++
+		}
+	}
+	writeJSON(writer, reply)
+}
+
+// getSampledSquare marks the cells of the light nodes that reported on hash.
+// The caller owns the reply.
+func (s *squareSource) getSampledSquare(ctx context.Context, hash header.Hash) (squareReply, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sampled == nil || s.header.Hash() != hash {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		found, err := s.FindHeader(ctx, hash)
+		if err != nil {
+			return squareReply{}, fmt.Errorf("find header %s: %w", hash, err)
+		}
+		width := found.Commitment.Geometry().Width()
+		s.header, s.sampled, s.included = found, make([]byte, width*width), make(map[history.LightID]bool)
+	}
+	geometry := s.header.Commitment.Geometry()
+	for _, light := range s.Tally.ListReporters(history.Hash(hash)) {
+		if s.included[light] {
+			continue
+		}
+		s.included[light] = true
+		for shardIndex, cellIndex := range s.ListCellIndices(light, s.header) {
+			s.sampled[shardIndex*geometry.CellsPerShard()+cellIndex] = flagSampled
+		}
+	}
+	return squareReply{geometry.Width(), geometry.CellSize, slices.Clone(s.sampled), make(map[string]int)}, nil
+}
+
+// setFlags sets flag on the cells in bitmap, unless that has the wrong length.
+func setFlags(cells, bitmap []byte, flag byte) {
+	if 8*len(bitmap) != len(cells) {
+		return
+	}
+	for index := range cells {
+		cells[index] |= flag * (bitmap[index/8] >> (index % 8) & 1)
+	}
+}

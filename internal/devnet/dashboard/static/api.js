@@ -1,0 +1,78 @@
+// The devnet's JSON routes. A null latency is infinite or was not measured.
+
+/**
+ * @typedef {object} Block
+ * @property {number} height 0 until the producer has assigned one
+ * @property {string} [header_hash]
+ * @property {number} variant
+ * @property {number} size_bytes
+ * @property {string} behavior
+ * @property {string} [expected]
+ * @property {string} [error]
+ * @property {number} light_nodes
+ * @property {number} available
+ * @property {number} unknown
+ * @property {number} rejected
+ * @property {number} reporting
+ * @property {Record<string, number>} [unknown_reasons]
+ * @property {number | null} verdict_p50_ms
+ * @property {number | null} verdict_p99_ms
+ * @property {number | null} rejection_max_ms
+ * @property {number | null} rebuild_ms
+ */
+
+/**
+ * @typedef {object} Run
+ * @property {string} [scenario]
+ * @property {number} storage_count
+ * @property {number} relay_count
+ * @property {number} light_count
+ * @property {number} block_size_bytes
+ * @property {number} interval_ns
+ * @property {string[]} [labels]
+ */
+
+/**
+ * @typedef {object} NodeHealth
+ * @property {string} role
+ * @property {number} index
+ * @property {string} http
+ * @property {boolean} colluding
+ * @property {"ready" | "catching-up" | "down"} health
+ */
+
+/**
+ * @typedef {object} Square
+ * @property {number} width
+ * @property {number} cell_size
+ * @property {Uint8Array} cells the flags of each cell, row-major
+ * @property {Record<string, number>} recoveries storage nodes by recovery state
+ */
+
+const requestTimeoutMs = 15000;
+
+/** @param {string} route */
+async function fetchJson(route) {
+  const response = await fetch(route, { signal: AbortSignal.timeout(requestTimeoutMs) });
+  if (!response.ok) throw new Error(`${route} returned status ${response.status}`);
+  return response.json();
+}
+
+/** @returns {Promise<{run: Run, blocks: Block[]}>} the recent blocks, oldest first */
+export function fetchBlocks() {
+  return fetchJson("api/blocks");
+}
+
+/** @returns {Promise<NodeHealth[]>} */
+export function fetchNodes() {
+  return fetchJson("api/nodes");
+}
+
+/**
+ * @param {string} headerHash
+ * @returns {Promise<Square>}
+ */
+export async function fetchSquare(headerHash) {
+  const reply = await fetchJson(`api/squares/${headerHash}`);
+  return { ...reply, cells: Uint8Array.from(atob(reply.cells), (character) => character.charCodeAt(0)) };
+}

@@ -1,0 +1,107 @@
+// The extended square of one block, one canvas pixel per cell.
+
+/** @import { Block, Square } from "./api.js" */
+import { getElement, updateChildren } from "./dom.js";
+import { formatCounts, formatHeight, formatLatency, formatNumber, formatSize, noValue } from "./format.js";
+
+// The flags of a cell, mirrored in ../square.go.
+const flags = { sampled: 1, withheld: 2, recovered: 4 };
+const flagCombinationCount = 8;
+
+// A cell takes the color of the first visible layer whose flags it has.
+const layers = [
+  { name: "recovered", mask: flags.recovered },
+  { name: "hit", mask: flags.sampled | flags.withheld },
+  { name: "withheld", mask: flags.withheld },
+  { name: "sampled", mask: flags.sampled },
+];
+
+const quadrantHint = "The top left quadrant is the block. The other three are parity.";
+const canvas = /** @type {HTMLCanvasElement} */ (getElement("square"));
+
+/** @type {Square | undefined} */
+let displayedSquare;
+
+export function initializeSquare() {
+  updateChildren("square-position", quadrantHint);
+  canvas.addEventListener("pointermove", describeCell);
+  canvas.addEventListener("pointerleave", () => updateChildren("square-position", quadrantHint));
+  getElement("layers").addEventListener("change", drawCells);
+  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", drawCells);
+}
+
+/**
+ * @param {Block} block
+ * @param {Square | undefined} square undefined if it could not be loaded
+ */
+export function renderSquare(block, square) {
+  displayedSquare = square;
+  const summary = [
+    square
+      ? `${square.width} × ${square.width} cells of ${formatSize(square.cell_size)}`
+      : "No server returned this header",
+    block.size_bytes > 0 && `${formatSize(block.size_bytes)} block`,
+    `header ${block.header_hash?.slice(0, 12)}`,
+  ];
+  const details = [
+    block.unknown > 0 && block.unknown_reasons && `Reasons given for unknown: ${formatCounts(block.unknown_reasons)}.`,
+    block.rejection_max_ms !== null &&
+      `Rejected by the last light node after ${formatLatency(block.rejection_max_ms)}.`,
+    square &&
+      Object.keys(square.recoveries).length > 0 &&
+      `Recovery at storage nodes: ${formatCounts(square.recoveries)}.`,
+    block.rebuild_ms !== null && `Rebuilt from honest nodes in ${formatLatency(block.rebuild_ms)}.`,
+  ];
+  updateChildren("square-title", `Block ${formatHeight(block)}: ${block.behavior}`);
+  updateChildren("square-summary", summary.filter(Boolean).join(" · "));
+  updateChildren("square-details", details.filter(Boolean).join(" "));
+  for (const { name, mask } of layers)
+    updateChildren(`count-${name}`, square ? formatCoverage(square.cells, mask) : noValue);
+  drawCells();
+}
+
+/**
+ * @param {Uint8Array} cells
+ * @param {number} mask
+ */
+function formatCoverage(cells, mask) {
+  const count = cells.reduce((total, cell) => total + Number((cell & mask) === mask), 0);
+  return count ? `${formatNumber(count)} (${formatNumber((100 * count) / cells.length)}%)` : "0";
+}
+
+/** Returns the RGBA pixel for each combination of flags. */
+function createPalette() {
+  const style = getComputedStyle(canvas);
+  const visibleLayers = layers.filter(({ name }) => getElement(`show-${name}`).matches(":checked"));
+  const palette = new Uint32Array(flagCombinationCount);
+  for (const cell of palette.keys()) {
+    const name = visibleLayers.find(({ mask }) => (cell & mask) === mask)?.name ?? "cell";
+    const color = style.getPropertyValue(`--${name}`).trim();
+    new DataView(palette.buffer).setUint32(4 * cell, parseInt(`${color.slice(1)}ff`, 16));
+  }
+  return palette;
+}
+
+function drawCells() {
+  canvas.width = canvas.height = displayedSquare?.width ?? 1; // Resizing also clears the canvas.
+  if (!displayedSquare) return;
+  const palette = createPalette();
+  const image = new ImageData(canvas.width, canvas.height);
+  const pixels = new Uint32Array(image.data.buffer);
+  displayedSquare.cells.forEach((cell, index) => (pixels[index] = palette[cell] ?? 0));
+  canvas.getContext("2d")?.putImageData(image, 0, 0);
+}
+
+/** @param {PointerEvent} event */
+function describeCell(event) {
+  if (!displayedSquare) return;
+  const { width, cells } = displayedSquare;
+  /** @param {number} offset */
+  const getIndex = (offset) => Math.max(0, Math.min(width - 1, Math.floor((offset * width) / canvas.clientWidth)));
+  const row = getIndex(event.offsetY);
+  const column = getIndex(event.offsetX);
+  const cell = cells[row * width + column] ?? 0;
+  const names = Object.entries(flags).flatMap(([name, flag]) => (cell & flag ? [name] : []));
+  const kind = Math.max(row, column) < width / 2 ? "data" : "parity";
+  updateChildren("square-position", `Row ${row}, column ${column}: ${[kind, ...names].join(", ")}`);
+}
