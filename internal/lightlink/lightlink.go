@@ -1,6 +1,6 @@
 // Package lightlink is the connection between a light node and its entry relay:
 // Noise NK inside a WebSocket. The relay is authenticated against the roster
-// and the light node stays anonymous. docs/formats/transport.md specifies it.
+// and the light node stays anonymous. docs/formats/light-link.md specifies it.
 package lightlink
 
 import (

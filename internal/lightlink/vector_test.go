@@ -1,0 +1,144 @@
+//go:build !js
+
+package lightlink
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io"
+	"testing"
+
+	"github.com/flynn/noise"
+)
+
+// vectors are the transcripts in docs/formats/light-link.md.
+var vectors = []struct {
+	cipherID                        byte
+	cipher                          noise.CipherFunc
+	hello, answer, uplink, downlink string
+}{
+	{
+		cipherID: cipherAESGCM, cipher: noise.CipherAESGCM,
+		hello:    "01015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22c7a07e6ef1b98e9f53eaaad7a6632116",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10be540d2835d4881aff131e0fe87521a45",
+		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
+		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
+	},
+	{
+		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
+		hello:    "01025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef2267a014312661d26a541dc5150548512a",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b6a72935d861fbd38646ad6e197bff33b",
+		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
+		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
+	},
+}
+
+// repeatByte returns the 32-byte inputs of the vectors.
+func repeatByte(value byte) []byte { return bytes.Repeat([]byte{value}, 32) }
+
+func decodeHex(t testing.TB, text string) []byte {
+	data, err := hex.DecodeString(text)
+	requireError(t, err, nil)
+	return data
+}
+
+func getVectorLinkKey(t testing.TB) noise.DHKey {
+	key, err := noise.DH25519.GenerateKeypair(bytes.NewReader(repeatByte(2)))
+	requireError(t, err, nil)
+	return key
+}
+
+// scriptedSocket returns prepared messages and records the written ones.
+type scriptedSocket struct{ unread, written [][]byte }
+
+func (s *scriptedSocket) readMessage(buffer *messageBuffer, _ int) error {
+	if len(s.unread) == 0 {
+		return io.EOF
+	}
+	buffer.data, s.unread = append(buffer.data, s.unread[0]...), s.unread[1:]
+	return nil
+}
+
+func (s *scriptedSocket) writeMessage(message []byte) error {
+	s.written = append(s.written, bytes.Clone(message))
+	return nil
+}
+
+func (*scriptedSocket) close() {}
+
+// runVectorClient sends "ping" on socket and returns the first downlink message.
+func runVectorClient(t *testing.T, cipherID byte, socket *scriptedSocket) ([]byte, error) {
+	config, err := newNoiseConfig([32]byte(repeatByte(1)), cipherID)
+	requireError(t, err, nil)
+	config.Random = bytes.NewReader(repeatByte(3))
+	client := &encryptedConn{socket: socket, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
+	if err := client.initiateHandshake(config, [32]byte(getVectorLinkKey(t).Public)); err != nil {
+		return nil, err
+	}
+	requireError(t, client.Write([]byte("ping")), nil)
+	return client.Read()
+}
+
+// The relay's side is computed from the specification with the library's own ciphers.
+func TestTranscriptsMatchVectors(t *testing.T) {
+	for _, vector := range vectors {
+		compareHex := func(name string, actual []byte, expected string) {
+			if hex.EncodeToString(actual) != expected {
+				t.Errorf("cipher %d: %s is %x, expected %s", vector.cipherID, name, actual, expected)
+			}
+		}
+		socket := new(scriptedSocket)
+		_, err := runVectorClient(t, vector.cipherID, socket)
+		requireError(t, err, io.EOF)
+		compareHex("hello", socket.written[0], vector.hello)
+
+		relay, err := noise.NewHandshakeState(noise.Config{
+			CipherSuite: noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256), Pattern: noise.HandshakeNK,
+			Prologue:      append(append([]byte("dasnet light link"), 1, vector.cipherID), repeatByte(1)...),
+			StaticKeypair: getVectorLinkKey(t), Random: bytes.NewReader(repeatByte(4)),
+		})
+		requireError(t, err, nil)
+		_, _, _, err = relay.ReadMessage(nil, socket.written[0][2:])
+		requireError(t, err, nil)
+		answer, _, downlinkCipher, err := relay.WriteMessage(nil, nil)
+		requireError(t, err, nil)
+		downlink, err := downlinkCipher.Encrypt(nil, nil, []byte("pong"))
+		requireError(t, err, nil)
+		compareHex("answer", answer, vector.answer)
+		compareHex("downlink", downlink, vector.downlink)
+
+		socket = &scriptedSocket{unread: [][]byte{answer, downlink}}
+		message, err := runVectorClient(t, vector.cipherID, socket)
+		requireError(t, err, nil)
+		compareHex("uplink", socket.written[1], vector.uplink)
+		compareHex("plaintext", message, "706f6e67")
+	}
+}
+
+func FuzzReadHello(f *testing.F) {
+	relay := &handler{networkID: [32]byte(repeatByte(1)), linkKey: getVectorLinkKey(f)}
+	valid := make(map[string]bool)
+	for _, vector := range vectors {
+		valid[vector.hello] = true
+		f.Add(decodeHex(f, vector.hello))
+		f.Add(decodeHex(f, "02"+vector.hello[2:]))
+		f.Add(decodeHex(f, "0103"+vector.hello[4:]))
+	}
+	f.Fuzz(func(t *testing.T, hello []byte) {
+		if _, err := relay.readHello(hello); (err == nil) != valid[hex.EncodeToString(hello)] {
+			t.Errorf("hello %x gave error %v", hello, err)
+		}
+	})
+}
+
+func FuzzReadDownlink(f *testing.F) {
+	validAnswer, validDownlink := decodeHex(f, vectors[0].answer), decodeHex(f, vectors[0].downlink)
+	f.Add(validAnswer, validDownlink)
+	f.Add(decodeHex(f, vectors[1].answer), validDownlink)
+	f.Fuzz(func(t *testing.T, answer, downlink []byte) {
+		_, err := runVectorClient(t, vectors[0].cipherID, &scriptedSocket{unread: [][]byte{answer, downlink}})
+		if (err == nil) != (bytes.Equal(answer, validAnswer) && bytes.Equal(downlink, validDownlink)) {
+			t.Errorf("answer %x and downlink %x gave error %v", answer, downlink, err)
+		}
+	})
+}
