@@ -11,6 +11,13 @@ func registerDropCounter(registry *prometheus.Registry) *prometheus.CounterVec {
 	}, []string{"reason"})
 }
 
+func registerStageHistogram(registry *prometheus.Registry) *prometheus.HistogramVec {
+	return promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "dasnet_stage_seconds", Help: "Duration of each processing stage of a block.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	}, []string{"stage"})
+}
+
 func registerMeshMetrics(registry *prometheus.Registry, mesh ManagedMesh) {
 	factory := promauto.With(registry)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "dasnet_mesh_sent_bytes_total", Help: "Bytes sent on server links."},

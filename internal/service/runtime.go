@@ -63,6 +63,7 @@ type Runtime struct {
 	httpServer  *HTTPServer
 	managedMesh ManagedMesh
 	drops       *prometheus.CounterVec
+	stages      *prometheus.HistogramVec
 }
 
 // Open checks that config.Key belongs to a member with the given role, locks
@@ -107,7 +108,7 @@ func (r *Runtime) acquireResources() (err error) {
 	}
 	r.HTTPAddress, r.Mux, r.Metrics = r.httpServer.Address(), r.httpServer.Mux, r.httpServer.Metrics
 	r.httpServer.SetLogger(r.Logger)
-	r.drops = registerDropCounter(r.Metrics)
+	r.drops, r.stages = registerDropCounter(r.Metrics), registerStageHistogram(r.Metrics)
 	if r.managedMesh == nil {
 		if r.managedMesh, err = r.openTCPMesh(); err != nil {
 			return err
@@ -146,6 +147,11 @@ func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
 
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
 func (r *Runtime) CountDrop(reason string) { r.drops.WithLabelValues(reason).Inc() }
+
+// ObserveStage adds duration to dasnet_stage_seconds. stage must be a constant.
+func (r *Runtime) ObserveStage(stage string, duration time.Duration) {
+	r.stages.WithLabelValues(stage).Observe(duration.Seconds())
+}
 
 // Run starts the mesh, the HTTP server and tasks. When ctx ends or a task
 // fails, it stops them all, waits for tasks and mesh handlers, and returns the

@@ -1,0 +1,206 @@
+package dispersal
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/ledger"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	blockCacheLifetime = 60 * time.Second
+	maxCachedCount     = 1024
+	// maxRecentBytes holds the largest blocks at one per 4 s for blockCacheLifetime.
+	maxRecentBytes = 16 * square.MaxBlockLength
+	// Blocks fetched for old heights have their own budgets, so that repair and
+	// catch-up cannot evict recent ones.
+	maxStorageHistoricalBytes = square.MaxBlockLength
+	maxRelayHistoricalBytes   = 4 * square.MaxBlockLength
+
+	maxConcurrentExtensions = 2
+)
+
+// cachedBlock is a verified block. It has an extended square only while in use.
+type cachedBlock struct {
+	header       header.Header
+	hash         header.Hash
+	roots        *square.RootList
+	expiry       time.Time
+	isHistorical bool
+
+	mutex     sync.Mutex
+	data      []byte         // the block; nil only before the first square is released
+	extended  *square.Square // nil if userCount is 0
+	userCount int
+}
+
+// newCachedBlock takes ownership of extended. The caller is its first user and
+// must call releaseSquare.
+func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistorical bool) *cachedBlock {
+	roots := extended.RootList()
+	return &cachedBlock{
+		header: blockHeader, hash: blockHeader.Hash(), expiry: time.Now().Add(blockCacheLifetime), isHistorical: isHistorical,
+		roots:    &square.RootList{Rows: slices.Clone(roots.Rows), Columns: slices.Clone(roots.Columns)},
+		extended: extended, userCount: 1,
+	}
+}
+
+func (b *cachedBlock) getDataLocked() []byte {
+	if b.data == nil {
+		b.data = b.extended.AppendBlock(make([]byte, 0, b.header.Commitment.BlockLength))
+	}
+	return b.data
+}
+
+// appendSystematicRows appends the left halves of rowCount rows below K.
+func (b *cachedBlock) appendSystematicRows(dst []byte, firstRow, rowCount int) []byte {
+	b.mutex.Lock()
+	data := b.getDataLocked()
+	b.mutex.Unlock()
+	rowSize := b.header.Commitment.Geometry().HalfRowSize()
+	data = data[min(firstRow*rowSize, len(data)):min((firstRow+rowCount)*rowSize, len(data))]
+	return append(append(dst, data...), make([]byte, rowCount*rowSize-len(data))...)
+}
+
+// acquireSquare returns the square, extending the block again if nobody uses
+// it. extensionSlots bounds the concurrent extensions.
+func (b *cachedBlock) acquireSquare(extensionSlots chan struct{}) (*square.Square, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.extended == nil {
+		extensionSlots <- struct{}{}
+		extended, err := square.Extend(b.data)
+		<-extensionSlots
+		if err != nil {
+			return nil, err
+		}
+		b.extended = extended
+	}
+	b.userCount++
+	return b.extended, nil
+}
+
+func (b *cachedBlock) releaseSquare() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.userCount--; b.userCount == 0 {
+		b.getDataLocked()
+		b.extended.Release()
+		b.extended = nil
+	}
+}
+
+// blockCache holds the blocks verified in the last blockCacheLifetime.
+type blockCache struct {
+	ledger             *ledger.Ledger
+	pinsNewest         bool
+	maxHistoricalBytes int
+	extensionSlots     chan struct{}
+
+	mutex  sync.RWMutex
+	blocks []*cachedBlock // oldest first
+	pinned *cachedBlock   // the block whose square the cache itself uses
+}
+
+func newBlockCache(role roster.Role, records *ledger.Ledger) *blockCache {
+	c := &blockCache{ledger: records, maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions)}
+	if role == roster.RoleRelay {
+		c.pinsNewest, c.maxHistoricalBytes = true, maxRelayHistoricalBytes
+	}
+	return c
+}
+
+// getBlock returns nil if the block is not cached.
+func (c *blockCache) getBlock(hash header.Hash) *cachedBlock {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, block := range slices.Backward(c.blocks) {
+		if block.hash == hash {
+			return block
+		}
+	}
+	return nil
+}
+
+// addBlock replaces any earlier copy. No other goroutine may know block yet.
+func (c *blockCache) addBlock(block *cachedBlock) {
+	c.mutex.Lock()
+	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
+	c.evictLocked(block.isHistorical)
+	var unpinned *cachedBlock
+	if c.pinsNewest && !block.isHistorical {
+		block.userCount++
+		unpinned, c.pinned = c.pinned, block
+	}
+	c.mutex.Unlock()
+	if unpinned != nil {
+		unpinned.releaseSquare()
+	}
+}
+
+// evictLocked enforces the budget of one class of blocks. It evicts uncertified
+// blocks before certified ones, the oldest first, and never the newest.
+func (c *blockCache) evictLocked(isHistorical bool) {
+	excessBytes, excessCount := -maxRecentBytes, -maxCachedCount
+	if isHistorical {
+		excessBytes = -c.maxHistoricalBytes
+	}
+	for _, block := range c.blocks {
+		if block.isHistorical == isHistorical {
+			excessBytes += block.header.Commitment.BlockLength
+			excessCount++
+		}
+	}
+	newest := c.blocks[len(c.blocks)-1]
+	for _, evictsCertified := range []bool{false, true} {
+		c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool {
+			if excessBytes <= 0 && excessCount <= 0 || block.isHistorical != isHistorical || block == newest {
+				return false
+			}
+			if record, _ := c.ledger.Get(block.hash); record.Certificate != nil && !evictsCertified {
+				return false
+			}
+			excessBytes -= block.header.Commitment.BlockLength
+			excessCount--
+			return true
+		})
+	}
+}
+
+// expireBlocks also copies the pinned block out of its square, so that the
+// copy is not made on the critical path of the next block.
+func (c *blockCache) expireBlocks(now time.Time) {
+	c.mutex.Lock()
+	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool { return now.After(block.expiry) })
+	pinned := c.pinned
+	isExpired := pinned != nil && now.After(pinned.expiry)
+	if isExpired {
+		c.pinned = nil
+	}
+	c.mutex.Unlock()
+	if isExpired {
+		pinned.releaseSquare()
+	} else if pinned != nil {
+		pinned.mutex.Lock()
+		defer pinned.mutex.Unlock()
+		pinned.getDataLocked()
+	}
+}
+
+func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool {
+	block := c.getBlock(hash)
+	if block == nil {
+		return false
+	}
+	extended, err := block.acquireSquare(c.extensionSlots)
+	if err != nil {
+		return false
+	}
+	defer block.releaseSquare()
+	use(extended)
+	return true
+}

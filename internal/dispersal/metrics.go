@@ -1,0 +1,23 @@
+package dispersal
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	pullRounds  prometheus.Counter
+	pulledBytes prometheus.Counter
+}
+
+func (r *Replica) registerMetrics() {
+	factory := promauto.With(r.runtime.Metrics)
+	r.metrics = metrics{
+		pullRounds:  factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pull_rounds_total", Help: "Rounds of probes sent after a broadcast stalled."}),
+		pulledBytes: factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pulled_bytes_total", Help: "Bytes of half-rows pulled from peers."}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_dispersal_downloads", Help: "Known headers whose block is being collected."},
+		func() float64 { return float64(r.downloads.countDownloads()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ledger_head", Help: "Highest certified height."},
+		func() float64 { return float64(r.ledger.Head()) })
+}

@@ -1,0 +1,58 @@
+package dispersal
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	initialBroadcastDuration = 500 * time.Millisecond
+	minStallTimeout          = 60 * time.Millisecond
+	stallTimeoutPerMiB       = 8 * time.Millisecond // added to the minimum
+	maxStallTimeout          = 1500 * time.Millisecond
+	// linkFailureDivisor shortens the timeout when a forwarder is known to have failed.
+	linkFailureDivisor = 4
+)
+
+// stallEstimator derives the stall timeout from the duration of recent
+// broadcasts. A loaded machine or a slow network therefore waits longer, and a
+// stall at most doubles the duration of dispersal.
+type stallEstimator struct {
+	mutex           sync.Mutex
+	duration        time.Duration
+	lastLinkFailure time.Time
+}
+
+func newStallEstimator() *stallEstimator { return &stallEstimator{duration: initialBroadcastDuration} }
+
+// recordBroadcast adds the time from a header to the last useful row of its
+// first broadcast. Repair is excluded, so a real stall does not raise the
+// estimate, and a spurious one does. The estimate rises at once and decays slowly.
+func (e *stallEstimator) recordBroadcast(duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.duration = min(maxStallTimeout, max(duration, (3*e.duration+duration)/4))
+}
+
+func (e *stallEstimator) recordLinkFailure(now time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lastLinkFailure = now
+}
+
+// getTimeout returns the time without a new row after which a broadcast has stalled.
+func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return max(e.duration, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
+}
+
+func (e *stallEstimator) hasLinkFailedSince(start time.Time) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lastLinkFailure.After(start)
+}
+
+func scaleByMiB(durationPerMiB time.Duration, byteCount int) time.Duration {
+	return durationPerMiB * time.Duration(byteCount) >> 20
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+const fileLockTimeout = time.Second
+
+// database owns the bbolt file. A read that meets corruption finds nothing and
+// marks the file, which the next commit replaces with an empty one.
+type database struct {
+	path    string
+	logger  *slog.Logger
+	corrupt atomic.Bool
+
+	mutex  sync.RWMutex
+	handle *bolt.DB // nil while closed
+}
+
+func openDatabase(path string, logger *slog.Logger) (*database, bounds, error) {
+	d := &database{path: path, logger: logger}
+	stored, err := d.loadBounds()
+	if errors.Is(err, errCorrupt) {
+		stored, err = d.loadBounds()
+	}
+	if err != nil {
+		return nil, bounds{}, errors.Join(fmt.Errorf("open ledger database %s: %w", path, err), d.close())
+	}
+	return d, stored, nil
+}
+
+// reopen replaces a corrupt file. It also unmaps the pages that were read,
+// which would otherwise accumulate in the resident set.
+func (d *database) reopen() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.closeLocked(); err != nil {
+		return err
+	}
+	if d.corrupt.Load() {
+		if err := os.Rename(d.path, d.path+corruptSuffix); err != nil {
+			return err
+		}
+		d.corrupt.Store(false)
+	}
+	return d.detectCorruption(func() (err error) {
+		d.handle, err = bolt.Open(d.path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
+		if err != nil && !isSystemError(err) {
+			return fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+		return err
+	})
+}
+
+// isSystemError reports a failure that says nothing about the file's contents.
+func isSystemError(err error) bool {
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(syscall.Errno)) || errors.Is(err, bolterrors.ErrTimeout)
+}
+
+// detectCorruption runs operation. bbolt has no page checksums, so a damaged
+// page causes a panic or a memory fault, which this converts to errCorrupt.
+func (d *database) detectCorruption(operation func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v", errCorrupt, value)
+		}
+		if errors.Is(err, errCorrupt) && !d.corrupt.Swap(true) {
+			d.logger.Error("ledger database is corrupt; it will be renamed and its records fetched from peers", "path", d.path, "error", err)
+		}
+	}()
+	return operation()
+}
+
+// runTransaction calls operation through begin, which is View or Update.
+func (d *database) runTransaction(begin func(*bolt.DB, func(*bolt.Tx) error) error, operation func(*bolt.Tx) error) error {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if d.handle == nil {
+		return bolterrors.ErrDatabaseNotOpen
+	}
+	return d.detectCorruption(func() error { return begin(d.handle, operation) })
+}
+
+// readBucket calls operation unless the bucket does not exist yet.
+func (d *database) readBucket(name []byte, operation func(*bolt.Bucket) error) error {
+	return d.runTransaction((*bolt.DB).View, func(tx *bolt.Tx) error {
+		if bucket := tx.Bucket(name); bucket != nil {
+			return operation(bucket)
+		}
+		return nil
+	})
+}
+
+// readValue calls decode if the key exists. value is valid during the call.
+func (d *database) readValue(name, key []byte, decode func(value []byte) error) (found bool, err error) {
+	err = d.readBucket(name, func(bucket *bolt.Bucket) error {
+		if value := bucket.Get(key); value != nil {
+			found = true
+			return decode(value)
+		}
+		return nil
+	})
+	return found && err == nil, err
+}
+
+func (d *database) close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.closeLocked()
+}
+
+func (d *database) closeLocked() error {
+	handle := d.handle
+	if handle == nil {
+		return nil
+	}
+	d.handle = nil
+	return handle.Close()
+}
