@@ -30,8 +30,10 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	// Nodes.
+	root.AddCommand(newProducerCommand())
 
 	// Clients.
+	root.AddCommand(newSubmitCommand(), newGetCommand(), newGatewayCommand())
 
 	// Operator tools.
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())

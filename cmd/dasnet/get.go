@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/progress"
+)
+
+type getFlags struct {
+	networkFile, headerHash, output string
+	height                          uint64
+	offset, length                  int
+	hasLength                       bool
+	timeout                         time.Duration
+}
+
+func newGetCommand() *cobra.Command {
+	var options getFlags
+	command := &cobra.Command{
+		Use:   "get --network FILE --height H --output FILE",
+		Short: "Read a verified block or byte range without the producer",
+		Long: "Read a block or a byte range from storage nodes and relays, and verify it against its certified header.\n" +
+			"The output file is written completely or not at all. Reads are not anonymous.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.hasLength = command.Flags().Changed("length")
+			ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
+			defer cancel()
+			data, err := options.readData(ctx, progress.NewLine(command.ErrOrStderr()))
+			if errors.Is(err, context.DeadlineExceeded) {
+				return fmt.Errorf("read did not finish within --timeout %s: %w", options.timeout, err)
+			}
+			if err != nil {
+				return err
+			}
+			return options.writeOutput(data, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.networkFile, "network", "", "network `FILE` (required)")
+	flags.Uint64Var(&options.height, "height", 0, "height `H` of the block")
+	flags.StringVar(&options.headerHash, "header-hash", "", "select the block by its header `HASH` instead of its height")
+	flags.StringVarP(&options.output, "output", "o", "", "output `FILE`, or - for standard output (required)")
+	flags.IntVar(&options.offset, "offset", 0, "offset of the range in `BYTES`")
+	flags.IntVar(&options.length, "length", 0, "length of the range in `BYTES` (default: to the end of the block)")
+	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "limit for the whole read")
+	command.MarkFlagsOneRequired("height", "header-hash")
+	command.MarkFlagsMutuallyExclusive("height", "header-hash")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("network"), command.MarkFlagRequired("output")))
+	return command
+}
+
+func (f getFlags) readData(ctx context.Context, line *progress.Line) ([]byte, error) {
+	defer line.Clear()
+	network, err := client.LoadNetwork(f.networkFile)
+	if err != nil {
+		return nil, err
+	}
+	reader := client.NewReader(network, client.ReaderOptions{})
+	defer reader.Close()
+	line.SetText("looking up the header")
+	certified, err := f.findHeader(ctx, reader)
+	if err != nil {
+		return nil, err
+	}
+	line.SetText("height %d: downloading", certified.Header.Height)
+	ctx = client.WithProgress(ctx, func(verifiedCount, requiredCount int) {
+		line.SetText("height %d: verified %d of %d shards", certified.Header.Height, verifiedCount, requiredCount)
+	})
+	if f.offset == 0 && !f.hasLength {
+		return reader.ReadBlock(ctx, certified.Header)
+	}
+	if !f.hasLength {
+		f.length = max(0, certified.Header.Commitment.BlockLength-f.offset)
+	}
+	return reader.ReadRange(ctx, certified.Header, f.offset, f.length)
+}
+
+func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client.CertifiedHeader, error) {
+	if f.headerHash == "" {
+		return reader.FindByHeight(ctx, f.height)
+	}
+	hash, err := client.ParseHash(f.headerHash)
+	if err != nil {
+		return client.CertifiedHeader{}, fmt.Errorf("--header-hash: %w", err)
+	}
+	return reader.FindByHash(ctx, hash)
+}
+
+// writeOutput replaces a regular file atomically and keeps its permissions. It
+// writes through a symbolic link, device or pipe instead of replacing it.
+func (f getFlags) writeOutput(data []byte, standardOutput io.Writer) error {
+	if f.output == "-" {
+		_, err := standardOutput.Write(data)
+		return err
+	}
+	info, err := os.Stat(f.output)
+	if err != nil {
+		return atomicfile.Write(f.output, data, 0o644)
+	}
+	if !info.Mode().IsRegular() {
+		return os.WriteFile(f.output, data, 0o644)
+	}
+	target, err := filepath.EvalSymlinks(f.output)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(target, data, info.Mode().Perm())
+}

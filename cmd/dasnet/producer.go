@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/producer"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/tomlfile"
+)
+
+func newProducerCommand() *cobra.Command {
+	var options producer.Options
+	var tokenFile string
+	maxPending := tomlfile.Size(producer.DefaultMaxPendingBytes)
+	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks",
+		func(ctx context.Context, runtime *service.Runtime) (err error) {
+			if options.Token, err = producer.LoadToken(tokenFile); err != nil {
+				return err
+			}
+			options.MaxPendingBytes = int(maxPending)
+			return producer.Run(ctx, runtime, options)
+		})
+	registerTokenFileFlag(command, &tokenFile)
+	command.Flags().DurationVar(&options.CertifyTimeout, "certify-timeout", producer.DefaultCertifyTimeout,
+		"time after which an uncertified submission gets 503; its dispersal continues")
+	command.Flags().Var(&maxPending, "max-pending", "total `SIZE` of uncertified blocks above which submissions get 503")
+	return command
+}
+
+func registerTokenFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "token-file", "", "`FILE` with the producer's bearer token (default: $"+producer.TokenVariable+")")
+}
