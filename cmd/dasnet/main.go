@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	// Nodes.
-	root.AddCommand(newProducerCommand())
+	root.AddCommand(newProducerCommand(), newStorageCommand())
 
 	// Clients.
 	root.AddCommand(newSubmitCommand(), newGetCommand(), newGatewayCommand())

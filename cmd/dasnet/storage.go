@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/storage"
+	"github.com/baltra/dasnet/internal/tomlfile"
+)
+
+func newStorageCommand() *cobra.Command {
+	repairRate, scrubRate := tomlfile.Size(storage.DefaultRepairRate), tomlfile.Size(storage.DefaultScrubRate)
+	command := newServerCommand(roster.RoleStorage, "Run a storage node, which verifies, stores and certifies blocks",
+		func(ctx context.Context, runtime *service.Runtime) error {
+			return storage.Run(ctx, runtime, storage.Options{RepairRate: int(repairRate), ScrubRate: int(scrubRate)})
+		})
+	command.Flags().Var(&repairRate, "repair-rate", "`SIZE` of missing shards to fetch per second")
+	command.Flags().Var(&scrubRate, "scrub-rate", "`SIZE` of stored shards to verify per second")
+	return command
+}

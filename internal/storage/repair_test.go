@@ -1,0 +1,58 @@
+package storage_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/storage"
+	"github.com/baltra/dasnet/internal/storage/storagetest"
+)
+
+// certifyOldBlocks returns three blocks that exist only in storage nodes' files.
+func certifyOldBlocks(cluster *storagetest.Cluster) []storagetest.Block {
+	blocks := []storagetest.Block{cluster.CertifyBlock(1), cluster.CertifyBlock(2), cluster.CertifyBlock(3)}
+	time.Sleep(70 * time.Second)
+	return blocks
+}
+
+func TestBlocksSurviveSuccessiveLossOfEveryThird(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		blocks := certifyOldBlocks(cluster)
+		for third := range slices.Chunk(cluster.Storage, 2) {
+			cluster.RestartWithout("", third...)
+			for _, block := range blocks {
+				cluster.WaitForCustody(block, third...)
+			}
+		}
+		cluster.WaitUntil("the repair backlog is empty", func() bool {
+			return cluster.SumMetric("dasnet_storage_repair_backlog", cluster.Storage...) == 0
+		})
+	})
+}
+
+func TestRunningNodeRepairsDamagedFiles(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		blocks, node := certifyOldBlocks(cluster), cluster.Storage[0]
+		paths, err := filepath.Glob(cluster.GetPath(node, storage.ShardDirectoryName, "*", "*"))
+		cluster.RequireNoError(err)
+		data, err := os.ReadFile(paths[0])
+		cluster.RequireNoError(err)
+		data[len(data)-1] ^= 1
+		cluster.RequireNoError(os.WriteFile(paths[0], data, 0o600))
+		cluster.RequireNoError(os.Truncate(paths[1], int64(len(data)/2)))
+		cluster.RequireNoError(os.Remove(paths[2]))
+
+		cluster.WaitUntil("three blocks are repaired", func() bool {
+			return cluster.SumMetric("dasnet_storage_repaired_blocks_total", node) == 3
+		})
+		for _, block := range blocks {
+			cluster.WaitForCustody(block, node)
+		}
+		if count := cluster.SumMetric("dasnet_storage_corrupt_files_total", node); count != 2 {
+			t.Errorf("%d corrupt files counted, expected 2", count)
+		}
+	})
+}
