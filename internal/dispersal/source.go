@@ -23,7 +23,7 @@ func (s readSource) GetBounds() (retrieval.Bounds, error) {
 	if !isClosed(s.ready) {
 		return retrieval.Bounds{}, retrieval.ErrNotReady
 	}
-	return retrieval.Bounds{Oldest: s.ledger.Oldest(), Head: s.ledger.Head()}, nil
+	return retrieval.Bounds{PrunedHeight: s.ledger.PrunedHeight(), Head: s.ledger.Head()}, nil
 }
 
 func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []retrieval.Entry {

@@ -32,10 +32,9 @@ func LoadToken(path string) (string, error) {
 	return token, nil
 }
 
-// CheckListenAddress refuses an HTTP address other than loopback without a
-// token. The empty address stands for the default, which is loopback.
-func CheckListenAddress(address, token string) error {
-	if token == "" && address != "" && !isLoopbackHost(address) {
+// checkListenAddress refuses an HTTP address other than loopback without a token.
+func checkListenAddress(address, token string) error {
+	if token == "" && !isLoopbackHost(address) {
 		return fmt.Errorf("HTTP address %q is not a loopback address, so a bearer token is required: use --token-file or %s", address, TokenVariable)
 	}
 	return nil

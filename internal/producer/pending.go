@@ -14,6 +14,10 @@ import (
 )
 
 const (
+	// pipelineDepth is how far heights run ahead of the highest certified one. A
+	// producer that lost its disk skips as many again, and its next height must
+	// still lie within the window that other nodes accept.
+	pipelineDepth = (header.HeightWindow - 1) / 2
 	// minReservation bounds the number of small submissions in progress.
 	minReservation = 256 << 10
 	// maxUnclaimedCount bounds the certified blocks whose receipt is kept for a
@@ -29,7 +33,7 @@ func getReservationSize(blockLength int) int { return max(blockLength, minReserv
 type pendingBlock struct {
 	id          blockID
 	reservation int // bytes
-	addedAt     time.Time
+	submittedAt time.Time
 	done        chan struct{} // closed when the block is certified or abandoned
 	err         error         // why it was abandoned; valid after done
 
@@ -53,23 +57,25 @@ type pendingStatus struct {
 // pendingSet tracks pending blocks, their waiters and the admission limits.
 type pendingSet struct {
 	maxBytes int
+	// maxUnclaimedAge keeps a repeated submission from receiving the receipt of
+	// a block whose retention period has largely passed.
+	maxUnclaimedAge time.Duration
 
-	mutex     sync.Mutex
-	status    pendingStatus
-	blocks    map[header.Hash]*pendingBlock
-	unclaimed []*pendingBlock      // certified without a waiter, oldest first
-	finished  map[blockID]struct{} // files to delete
-	// Heights up to windowBase + header.HeightWindow may be assigned.
-	windowBase    uint64
-	windowChanged chan struct{} // closed and replaced when a block finishes
+	mutex         sync.Mutex
+	status        pendingStatus
+	blocks        map[header.Hash]*pendingBlock
+	unclaimed     []*pendingBlock      // certified without a waiter, oldest first
+	finished      map[blockID]struct{} // files to delete
+	blockFinished chan struct{}        // closed and replaced when a block finishes
 }
 
-func newPendingSet(maxBytes int) *pendingSet {
+func newPendingSet(maxBytes int, maxUnclaimedAge time.Duration) *pendingSet {
 	return &pendingSet{
-		maxBytes:      maxBytes,
-		blocks:        map[header.Hash]*pendingBlock{},
-		finished:      map[blockID]struct{}{},
-		windowChanged: make(chan struct{}),
+		maxBytes:        maxBytes,
+		maxUnclaimedAge: maxUnclaimedAge,
+		blocks:          map[header.Hash]*pendingBlock{},
+		finished:        map[blockID]struct{}{},
+		blockFinished:   make(chan struct{}),
 	}
 }
 
@@ -95,7 +101,7 @@ func (s *pendingSet) releaseBytes(size int) {
 
 // addBlock registers block, which replaces a reservation of reservedBytes.
 func (s *pendingSet) addBlock(block *pendingBlock, reservedBytes int) {
-	block.addedAt, block.done = time.Now(), make(chan struct{})
+	block.done = make(chan struct{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.reservedBytes += block.reservation - reservedBytes
@@ -116,6 +122,7 @@ func (s *pendingSet) setHeader(block *pendingBlock, signed header.Header) {
 func (s *pendingSet) joinBlock(commitment square.Commitment) *pendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(block *pendingBlock) bool { return time.Since(block.submittedAt) > s.maxUnclaimedAge })
 	for _, block := range slices.AppendSeq(slices.Clone(s.unclaimed), maps.Values(s.blocks)) {
 		if block.header.Commitment == commitment {
 			s.unclaimed = slices.DeleteFunc(s.unclaimed, func(other *pendingBlock) bool { return other == block })
@@ -156,36 +163,29 @@ func (s *pendingSet) finishBlock(hash header.Hash, err error) *pendingBlock {
 	if err == nil {
 		s.status.certifiedCount++
 		s.status.certifiedHeight = max(s.status.certifiedHeight, block.id.Height)
-		s.windowBase = max(s.windowBase, block.id.Height)
 		if block.waiterCount == 0 {
 			s.unclaimed = append(s.unclaimed[max(0, len(s.unclaimed)+1-maxUnclaimedCount):], block)
 		}
 	}
 	block.err = err
 	close(block.done)
-	close(s.windowChanged)
-	s.windowChanged = make(chan struct{})
+	close(s.blockFinished)
+	s.blockFinished = make(chan struct{})
 	return block
 }
 
-// openWindow starts the window at the network's certified height, or below the
-// lowest height that can still be certified if that is greater.
-func (s *pendingSet) openWindow(certifiedHeight, nextHeight uint64) {
+func (s *pendingSet) raiseCertifiedHeight(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	lowestHeight := nextHeight
-	for _, block := range s.blocks {
-		lowestHeight = min(lowestHeight, block.id.Height)
-	}
-	s.status.certifiedHeight = max(s.status.certifiedHeight, certifiedHeight)
-	s.windowBase = max(s.windowBase, certifiedHeight, lowestHeight-1)
+	s.status.certifiedHeight = max(s.status.certifiedHeight, height)
 }
 
-// waitForWindow returns once height may be assigned.
+// waitForWindow returns once height is within pipelineDepth of a certified
+// height, or no block is pending, as after skipped heights.
 func (s *pendingSet) waitForWindow(ctx context.Context, height uint64) error {
 	for {
 		s.mutex.Lock()
-		blockCount, limit, changed := len(s.blocks), s.windowBase+header.HeightWindow, s.windowChanged
+		blockCount, limit, changed := len(s.blocks), s.status.certifiedHeight+pipelineDepth, s.blockFinished
 		s.mutex.Unlock()
 		if height <= limit || blockCount == 0 {
 			return nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/dispersal"
 	"github.com/baltra/dasnet/internal/header"
@@ -62,11 +63,13 @@ type producer struct {
 	// height is bound on disk. The producer then stops.
 	storeFailures chan error
 
-	// sequencer is a cancellable lock for the fields below. It is held from
+	// blockRate keeps to the rate that other nodes enforce, and permits a burst.
+	blockRate *rate.Limiter
+
+	// sequencer is a cancellable lock for nextHeight. It is held from
 	// construction until synchronizeHeight has finished.
-	sequencer    *semaphore.Weighted
-	nextHeight   uint64
-	lastSignedAt time.Time
+	sequencer  *semaphore.Weighted
+	nextHeight uint64
 }
 
 // Run serves the producer's API on runtime until ctx ends.
@@ -76,7 +79,7 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 		return err
 	}
 	p.sender = dispersal.NewSender(runtime, p.handleCertificate)
-	return p.run(ctx)
+	return runtime.Run(ctx, p.listTasks()...)
 }
 
 func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
@@ -88,7 +91,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 	if minimum := getReservationSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
 		return nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
 	}
-	if err := CheckListenAddress(runtime.HTTPAddress, options.Token); err != nil {
+	if err := checkListenAddress(runtime.HTTPAddress, options.Token); err != nil {
 		return nil, err
 	}
 	blocks, ids, err := openStore(runtime.DataDirectory)
@@ -100,19 +103,20 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 		options:        options,
 		store:          blocks,
 		fetcher:        retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
-		pending:        newPendingSet(options.MaxPendingBytes),
+		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/4),
 		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
 		storeFailures:  make(chan error, 1),
+		blockRate:      rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), pipelineDepth),
 		sequencer:      semaphore.NewWeighted(1),
 	}
 	p.sequencer.TryAcquire(1)
 	p.restorePending(ids)
 	p.registerMetrics()
+	p.registerRoutes()
 	return p, nil
 }
 
-func (p *producer) run(ctx context.Context) error {
-	p.registerRoutes()
+func (p *producer) listTasks() []func(context.Context) error {
 	stopOnStoreFailure := func(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
@@ -128,14 +132,14 @@ func (p *producer) run(ctx context.Context) error {
 		p.runRetries(ctx)
 		return nil
 	}
-	return p.runtime.Run(ctx, stopOnStoreFailure, synchronizeAndRetry, p.runPruner)
+	return []func(context.Context) error{stopOnStoreFailure, synchronizeAndRetry, p.runPruner}
 }
 
 // handleCertificate takes a verified certificate. It does not block.
 func (p *producer) handleCertificate(h header.Header, _ header.Certificate) {
 	if block := p.pending.finishBlock(h.Hash(), nil); block != nil {
 		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.id.Hash,
-			"bytes", h.Commitment.BlockLength, "elapsed", time.Since(block.addedAt))
+			"bytes", h.Commitment.BlockLength, "elapsed", time.Since(block.submittedAt))
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 )
 
@@ -20,7 +19,7 @@ func (p *producer) restorePending(ids []blockID) {
 	for _, id := range ids {
 		block := &pendingBlock{id: id, reservation: minReservation}
 		if info, err := os.Stat(p.store.getBlockPath(id)); err == nil {
-			block.reservation = getReservationSize(int(info.Size()))
+			block.reservation, block.submittedAt = getReservationSize(int(info.Size())), info.ModTime()
 		}
 		p.pending.addBlock(block, 0)
 		p.nextHeight = max(p.nextHeight, id.Height+1)
@@ -58,7 +57,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	}
 	p.nextHeight = lastHeight + 1
 	p.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
-	p.pending.openWindow(max(latest.Certified.Header.Height, latest.ReportedHead), p.nextHeight)
+	p.pending.raiseCertifiedHeight(max(latest.Certified.Header.Height, latest.ReportedHead))
 	p.runtime.Logger.Info("accepting blocks", "next_height", p.nextHeight, "pending_blocks", p.pending.getStatus().blockCount)
 	p.sequencer.Release(1)
 	p.runtime.SetReady(true)
@@ -87,12 +86,12 @@ func getNetworkHeight(latest retrieval.Latest) uint64 {
 //
 // If the network knows a height that the disk does not, the disk is old or
 // empty. A storage node that did not answer may then hold a header that no
-// other node has seen. Such a header is at most header.HeightWindow above a
+// other node has seen. Such a header is at most pipelineDepth above a
 // certified one, which every quorum knows, so that many heights are skipped.
 func computeLastHeight(localHeight uint64, latest retrieval.Latest) uint64 {
 	networkHeight := getNetworkHeight(latest)
 	if networkHeight > localHeight && !latest.IsComplete {
-		return networkHeight + header.HeightWindow
+		return networkHeight + pipelineDepth
 	}
 	return max(localHeight, networkHeight)
 }

@@ -80,11 +80,7 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 	case err == nil:
 		p.abandonBlock(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
 	case errors.Is(err, retrieval.ErrPruned):
-		// A new block can also be below the oldest height, if its successors overtook it.
-		info, statErr := os.Stat(p.store.getBlockPath(block.id))
-		if statErr == nil && p.runtime.Now().Sub(info.ModTime()) > p.runtime.Network.Retention {
-			p.abandonBlock(block, err)
-		}
+		p.abandonBlock(block, err)
 	}
 }
 

@@ -45,6 +45,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload) (*pendingB
 	}
 	defer extended.Release()
 	p.runtime.ObserveStage("extend", time.Since(start))
+	// A repeated submission must not queue behind those that wait for a height.
 	if block := p.pending.joinBlock(extended.Commitment()); block != nil {
 		return block, nil
 	}
@@ -85,11 +86,12 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	defer p.sequencer.Release(1)
 	// The stage covers only the part that receiving and extending did not overlap.
 	p.runtime.ObserveStage("persist", syncDuration+time.Since(start))
-	p.nextHeight, p.lastSignedAt = p.nextHeight+1, start
+	p.nextHeight++
 	block = &pendingBlock{
 		id:           id,
 		header:       header.Sign(p.runtime.Network, p.runtime.Key, id.Height, commitment),
 		reservation:  getReservationSize(commitment.BlockLength),
+		submittedAt:  start,
 		waiterCount:  1,
 		attemptCount: 1,
 		retryAt:      time.Now().Add(getRetryDelay(1)),
@@ -104,7 +106,7 @@ func (p *producer) waitForNextHeight(ctx context.Context) error {
 	if err := p.pending.waitForWindow(ctx, p.nextHeight); err != nil {
 		return err
 	}
-	if !waitForDuration(ctx, p.runtime.Network.MinBlockInterval-time.Since(p.lastSignedAt)) {
+	if p.blockRate.Wait(ctx) != nil {
 		return errQueued
 	}
 	return nil

@@ -20,7 +20,7 @@ const latestGracePeriod = time.Second
 // FindByHeight returns the certified header at height, or ErrNotFound,
 // ErrPruned, ErrNotCertified or ErrUnavailable.
 func (f *Fetcher) FindByHeight(ctx context.Context, height uint64) (Entry, error) {
-	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindListEntries, firstHeight: height, lastHeight: height}})
+	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindGetHeight, height: height}})
 	if err != nil {
 		return Entry{}, fmt.Errorf("height %d: %w", height, err)
 	}
@@ -54,7 +54,7 @@ type lookup struct {
 
 	entry       *Entry // verified
 	replyCount  int    // storage nodes that answered without a certified entry
-	prunedCount int    // those of them that retain only greater heights
+	prunedCount int    // those of them that have pruned the height
 }
 
 func (f *Fetcher) findEntry(ctx context.Context, l *lookup) (Entry, error) {
@@ -71,7 +71,7 @@ func (f *Fetcher) findEntry(ctx context.Context, l *lookup) (Entry, error) {
 		return Entry{}, ErrNotCertified
 	case err != nil:
 		return Entry{}, err
-	case 2*l.prunedCount > l.replyCount:
+	case l.prunedCount > len(f.network.Storage)-f.network.Quorum():
 		return Entry{}, ErrPruned
 	default:
 		return Entry{}, ErrNotFound
@@ -97,7 +97,7 @@ func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []b
 	}
 	if node.Role == roster.RoleStorage {
 		l.replyCount++
-		if l.request.kind == KindListEntries && list.bounds.hasPruned(l.request.firstHeight) {
+		if l.request.kind == KindGetHeight && l.request.height <= list.bounds.PrunedHeight {
 			l.prunedCount++
 		}
 	}
@@ -108,7 +108,7 @@ func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []b
 // that its certificate, if present, is valid.
 func verifyEntry(network *roster.Network, r request, entry Entry) error {
 	height, hash := entry.Header.Height, entry.Header.Hash()
-	if r.kind == KindListEntries && (height < r.firstHeight || height > r.lastHeight) || r.kind == KindGetEntry && hash != r.hash {
+	if r.kind == KindGetHeight && height != r.height || r.kind == KindListCertified && height < r.height || r.kind == KindGetEntry && hash != r.hash {
 		return fmt.Errorf("header %s at height %d was not requested", hash, height)
 	}
 	if err := entry.Header.Verify(network); err != nil || !entry.IsCertified() {
@@ -121,7 +121,7 @@ func verifyEntry(network *roster.Network, r request, entry Entry) error {
 // on, one per height, in ascending order. It merges the replies of two servers
 // only, so it is cheap enough for polling, and a missing height proves nothing.
 func (f *Fetcher) listCertified(ctx context.Context, firstHeight uint64) ([]Entry, error) {
-	r := request{kind: KindListEntries, firstHeight: firstHeight, lastHeight: math.MaxUint64}
+	r := request{kind: KindListCertified, height: firstHeight}
 	entries, replyCount := map[uint64]Entry{}, 0
 	err := f.runQuery(ctx, query{
 		request: r, maxReplySize: maxEntryListSize, initialCount: 2,

@@ -19,7 +19,8 @@ import (
 
 // Request kinds. All are open to anonymous readers.
 const (
-	KindListEntries transport.Kind = 40 + iota
+	KindGetHeight transport.Kind = 40 + iota
+	KindListCertified
 	KindGetEntry
 	KindGetLatest
 	KindGetHeldShards
@@ -45,7 +46,7 @@ var (
 var (
 	// ErrNotFound means that a quorum of caught-up storage nodes has no such header.
 	ErrNotFound = errors.New("block does not exist")
-	// ErrPruned is ErrNotFound for a height below those that storage nodes retain.
+	// ErrPruned is ErrNotFound for a height that more than a third of the storage nodes have pruned.
 	ErrPruned = fmt.Errorf("%w: its retention period has ended", ErrNotFound)
 	// ErrUnavailable means that the block may exist and a later call may succeed.
 	ErrUnavailable = errors.New("block is currently unavailable")
@@ -62,30 +63,24 @@ type Entry struct {
 // IsCertified reports whether the entry carries a certificate.
 func (e Entry) IsCertified() bool { return len(e.Certificate) > 0 }
 
-// Bounds is a server's unauthenticated report of its lowest retained height and
-// its highest certified height. Both are 0 for an empty ledger.
-type Bounds struct{ Oldest, Head uint64 }
-
-// hasPruned reports whether height lies below the retained heights.
-func (b Bounds) hasPruned(height uint64) bool {
-	return height <= b.Head && (b.Oldest == 0 || height < b.Oldest)
-}
+// Bounds is a server's unauthenticated report of the highest height that it has
+// pruned and of its highest certified height. Both are 0 for an empty ledger.
+type Bounds struct{ PrunedHeight, Head uint64 }
 
 // request is the union of the parameters of all kinds.
 type request struct {
-	kind                    transport.Kind
-	firstHeight, lastHeight uint64
-	hash                    header.Hash
-	shardIndex              int
-	cells                   cellRange
+	kind       transport.Kind
+	height     uint64
+	hash       header.Hash
+	shardIndex int
+	cells      cellRange
 }
 
 func (r request) encode() []byte {
 	payload := append(make([]byte, 0, maxRequestSize), protocolVersion)
 	switch r.kind {
-	case KindListEntries:
-		payload = binary.BigEndian.AppendUint64(payload, r.firstHeight)
-		payload = binary.BigEndian.AppendUint64(payload, r.lastHeight)
+	case KindGetHeight, KindListCertified:
+		payload = binary.BigEndian.AppendUint64(payload, r.height)
 	case KindGetEntry, KindGetHeldShards, KindReadRootList:
 		payload = append(payload, r.hash[:]...)
 	case KindReadShard:
@@ -103,8 +98,8 @@ func decodeRequest(kind transport.Kind, payload []byte) (request, error) {
 	reader.ExpectVersion(protocolVersion)
 	decoded := request{kind: kind}
 	switch kind {
-	case KindListEntries:
-		decoded.firstHeight, decoded.lastHeight = reader.ReadUint64(), reader.ReadUint64()
+	case KindGetHeight, KindListCertified:
+		decoded.height = reader.ReadUint64()
 	case KindGetEntry, KindGetHeldShards, KindReadRootList:
 		decoded.hash = reader.ReadHash()
 	case KindReadShard:
@@ -126,7 +121,7 @@ type entryList struct {
 }
 
 func (l entryList) encode() []byte {
-	reply := binary.BigEndian.AppendUint64(nil, l.bounds.Oldest)
+	reply := binary.BigEndian.AppendUint64(nil, l.bounds.PrunedHeight)
 	reply = binary.BigEndian.AppendUint64(reply, l.bounds.Head)
 	reply = binary.BigEndian.AppendUint32(reply, uint32(len(l.entries)))
 	for _, entry := range l.entries {
@@ -140,7 +135,7 @@ func (l entryList) encode() []byte {
 // decodeEntryList checks no signature. The certificates alias reply.
 func decodeEntryList(reply []byte) (entryList, error) {
 	reader := wire.NewReader(reply)
-	list := entryList{bounds: Bounds{Oldest: reader.ReadUint64(), Head: reader.ReadUint64()}}
+	list := entryList{bounds: Bounds{PrunedHeight: reader.ReadUint64(), Head: reader.ReadUint64()}}
 	list.entries = make([]Entry, reader.ReadCount(header.Size+2))
 	for i := range list.entries {
 		list.entries[i].Header = header.Read(reader)

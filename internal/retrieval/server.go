@@ -3,6 +3,7 @@ package retrieval
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"math"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -39,7 +40,7 @@ type server struct{ source Source }
 func Serve(mesh transport.Mesh, source Source) {
 	s := server{source}
 	options := transport.RequestOptions{MaxSize: maxRequestSize, Public: true}
-	for kind := KindListEntries; kind <= KindReadCells; kind++ {
+	for kind := KindGetHeight; kind <= KindReadCells; kind++ {
 		mesh.HandleRequest(kind, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 			decoded, err := decodeRequest(kind, payload)
 			if err != nil {
@@ -60,8 +61,10 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	}
 	list := entryList{bounds: bounds}
 	switch r.kind {
-	case KindListEntries:
-		list.entries = s.source.ListEntries(r.firstHeight, r.lastHeight, maxEntryCount)
+	case KindGetHeight:
+		list.entries = s.source.ListEntries(r.height, r.height, maxEntryCount)
+	case KindListCertified:
+		list.entries = s.listCertified(r.height)
 	case KindGetEntry:
 		if entry, found := s.source.GetEntry(r.hash); found {
 			list.entries = []Entry{entry}
@@ -72,18 +75,46 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	return list.encode(), nil
 }
 
+// iterateEntries yields the entries from firstHeight on, some of them twice:
+// a page may end within a height, so the next page starts at that height.
+func (s server) iterateEntries(firstHeight uint64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for {
+			page := s.source.ListEntries(firstHeight, math.MaxUint64, maxEntryCount)
+			for _, entry := range page {
+				if !yield(entry) {
+					return
+				}
+			}
+			if len(page) < maxEntryCount {
+				return
+			}
+			firstHeight = max(firstHeight+1, page[len(page)-1].Header.Height)
+		}
+	}
+}
+
+// listCertified returns one certified entry for each of the lowest heights from
+// firstHeight on that has one.
+func (s server) listCertified(firstHeight uint64) (entries []Entry) {
+	nextHeight := firstHeight
+	for entry := range s.iterateEntries(firstHeight) {
+		if entry.IsCertified() && entry.Header.Height >= nextHeight {
+			entries, nextHeight = append(entries, entry), entry.Header.Height+1
+		}
+		if len(entries) == maxEntryCount {
+			break
+		}
+	}
+	return entries
+}
+
 // listLatest returns the highest certified entry, then the highest entry if
 // that one has a greater height.
 func (s server) listLatest(head uint64) []Entry {
 	var latest Latest
-	for firstHeight := head; ; firstHeight = latest.Signed.Height + 1 {
-		page := s.source.ListEntries(firstHeight, math.MaxUint64, maxEntryCount)
-		for _, entry := range page {
-			latest.addEntry(entry)
-		}
-		if len(page) < maxEntryCount {
-			break
-		}
+	for entry := range s.iterateEntries(head) {
+		latest.addEntry(entry)
 	}
 	var entries []Entry
 	if latest.Certified.IsCertified() {

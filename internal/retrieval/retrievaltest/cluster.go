@@ -1,0 +1,176 @@
+// Package retrievaltest serves the read protocol from memory for every storage
+// node and relay of a generated network, with injectable faults. It uses no
+// sockets and no goroutines, so it also runs in a testing/synctest bubble.
+package retrievaltest
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/header/headertest"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// Fault is the way in which a server misbehaves.
+type Fault string
+
+// The faults of SetFault.
+const (
+	FaultNone      Fault = ""
+	FaultCrashed   Fault = "crashed"    // refuses connections
+	FaultPaused    Fault = "paused"     // answers nothing
+	FaultStalled   Fault = "stalled"    // claims shards and never sends them
+	FaultCorrupt   Fault = "corrupt"    // flips the last bit of every reply
+	FaultBusy      Fault = "busy"       // answers transport.ErrBusy
+	FaultEmptyDisk Fault = "empty-disk" // holds nothing and has not caught up
+)
+
+// Cluster implements transport.Requester. It is safe for concurrent use.
+type Cluster struct {
+	Network *roster.Network
+	Keys    map[roster.NodeID]*roster.PrivateKey
+	// Storage lists the storage nodes. Servers lists them and then the relays,
+	// which know headers but hold no shards.
+	Storage, Servers []roster.NodeID
+	// ReplyBytes counts the bytes of all replies.
+	ReplyBytes atomic.Int64
+
+	t      testing.TB
+	meshes map[roster.NodeID]handlerMesh
+
+	mutex   sync.Mutex
+	faults  map[roster.NodeID]Fault
+	entries []retrieval.Entry
+	squares map[header.Hash]*square.Square
+	bounds  retrieval.Bounds
+}
+
+// handlerMesh collects the handlers that retrieval.Serve registers.
+type handlerMesh struct {
+	transport.Mesh
+	handlers map[transport.Kind]transport.RequestHandler
+}
+
+func (m handlerMesh) HandleRequest(kind transport.Kind, _ transport.RequestOptions, handler transport.RequestHandler) {
+	m.handlers[kind] = handler
+}
+
+// NewCluster returns a Cluster without blocks or faults.
+func NewCluster(t testing.TB, storageCount int) *Cluster {
+	network, keys := rostertest.NewNetwork(t, storageCount, roster.MinRelayCount)
+	c := &Cluster{
+		Network: network, Keys: keys, t: t,
+		Storage: network.ListNodes(roster.RoleStorage), Servers: network.ListNodes(roster.RoleStorage, roster.RoleRelay),
+		meshes: map[roster.NodeID]handlerMesh{}, faults: map[roster.NodeID]Fault{}, squares: map[header.Hash]*square.Square{},
+	}
+	for _, node := range c.Servers {
+		c.meshes[node] = handlerMesh{handlers: map[transport.Kind]transport.RequestHandler{}}
+		retrieval.Serve(c.meshes[node], source{c, node})
+	}
+	return c
+}
+
+// NewFetcher returns a Fetcher that has not yet observed any server.
+func (c *Cluster) NewFetcher() *retrieval.Fetcher {
+	return retrieval.NewFetcher(c, c.Network, retrieval.Options{})
+}
+
+// GenerateData returns length pseudo-random bytes that seed determines.
+func GenerateData(seed byte, length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+// ExtendData returns the square of data.
+func (c *Cluster) ExtendData(data []byte) *square.Square {
+	extended, err := square.Extend(data)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return extended
+}
+
+// AddBlock stores data as a certified block.
+func (c *Cluster) AddBlock(height uint64, data []byte) header.Header {
+	signed := c.AddUncertifiedSquare(height, c.ExtendData(data))
+	c.CertifyHeader(signed)
+	return signed
+}
+
+// AddUncertifiedSquare signs and stores extended without a certificate.
+func (c *Cluster) AddUncertifiedSquare(height uint64, extended *square.Square) header.Header {
+	signed := header.Sign(c.Network, c.Keys[roster.NodeID{Role: roster.RoleProducer}], height, extended.Commitment())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = append(c.entries, retrieval.Entry{Header: signed})
+	c.squares[signed.Hash()] = extended
+	return signed
+}
+
+// CertifyHeader stores signed with a certificate, and returns the certificate.
+func (c *Cluster) CertifyHeader(signed header.Header) header.Certificate {
+	certificate := headertest.Certify(c.t, c.Network, c.Keys, signed.Hash())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry retrieval.Entry) bool { return entry.Header == signed })
+	c.entries = append(c.entries, retrieval.Entry{Header: signed, Certificate: certificate})
+	c.bounds.Head = max(c.bounds.Head, signed.Height)
+	return certificate
+}
+
+// PruneThrough ends the retention period of all heights up to height.
+func (c *Cluster) PruneThrough(height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry retrieval.Entry) bool { return entry.Header.Height <= height })
+	c.bounds.PrunedHeight = height
+}
+
+// SetFault replaces the fault of each of nodes.
+func (c *Cluster) SetFault(fault Fault, nodes ...roster.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range nodes {
+		c.faults[node] = fault
+	}
+}
+
+// GetFault returns the current fault of node.
+func (c *Cluster) GetFault(node roster.NodeID) Fault {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.faults[node]
+}
+
+// Request implements transport.Requester.
+func (c *Cluster) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	fault := c.GetFault(to)
+	switch {
+	case fault == FaultCrashed:
+		return nil, transport.ErrNotConnected
+	case fault == FaultBusy:
+		return nil, transport.ErrBusy
+	case fault == FaultPaused, fault == FaultStalled && kind >= retrieval.KindReadShard:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	reply, err := c.meshes[to].handlers[kind](ctx, roster.NodeID{}, payload)
+	if len(reply) > maxReplySize {
+		c.t.Errorf("reply of kind %d has %d bytes, maxReplySize is %d", kind, len(reply), maxReplySize)
+	}
+	if fault == FaultCorrupt && len(reply) > 0 {
+		reply[len(reply)-1] ^= 1
+	}
+	c.ReplyBytes.Add(int64(len(reply)))
+	return reply, err
+}
