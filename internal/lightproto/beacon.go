@@ -1,0 +1,98 @@
+package lightproto
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	// BeaconTolerance is the largest difference between a fresh beacon's time and the audit's.
+	BeaconTolerance = 2 * time.Second
+	// MaxFraudClaimCount is the number of fraud claims that a beacon holds at most.
+	MaxFraudClaimCount = 8
+	// MaxBeaconSize is the largest encoded size of a Beacon.
+	MaxBeaconSize = minBeaconSize + MaxFraudClaimCount*fraudClaimSize
+
+	beaconLabel    = "dasnet/1 beacon"
+	fraudClaimSize = 8 + 16
+	minBeaconSize  = 2 + 8 + 8 + 4 + ed25519.SignatureSize
+)
+
+// GetBeaconQuorum returns how many relays' beacons pass an audit: more than a third, rounded up.
+func GetBeaconQuorum(relayCount int) int { return GetFaultLimit(relayCount) + 1 }
+
+// GetFaultLimit returns a third of relayCount, rounded up.
+func GetFaultLimit(relayCount int) int { return (relayCount + 2) / 3 }
+
+// FraudClaim states that a fraud proof exists for a header.
+type FraudClaim struct {
+	Height     uint64
+	HashPrefix [16]byte
+}
+
+// NewFraudClaim returns the claim for the header with hash at height.
+func NewFraudClaim(height uint64, hash header.Hash) FraudClaim {
+	return FraudClaim{Height: height, HashPrefix: [16]byte(hash[:])}
+}
+
+// Beacon is a relay's signed statement of what it knows. With other relays'
+// beacons an entry proves to a light node that it is hiding nothing.
+type Beacon struct {
+	RelayIndex int
+	Time       time.Time
+	// Head is the highest certified height whose block the relay verified.
+	Head      uint64
+	Frauds    []FraudClaim
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Sign sets the signature.
+func (b *Beacon) Sign(network *roster.Network, key ed25519.PrivateKey) {
+	copy(b.Signature[:], ed25519.Sign(key, b.encodeSignedMessage(network)))
+}
+
+// Verify checks the signature against the roster key of RelayIndex.
+func (b Beacon) Verify(network *roster.Network) error {
+	if b.RelayIndex >= len(network.Relays) {
+		return fmt.Errorf("beacon relayIndex %d out of range [0, %d)", b.RelayIndex, len(network.Relays))
+	}
+	if !ed25519.Verify(network.Relays[b.RelayIndex].IdentityKey, b.encodeSignedMessage(network), b.Signature[:]) {
+		return fmt.Errorf("invalid signature on the beacon of relay %d", b.RelayIndex)
+	}
+	return nil
+}
+
+// Append appends the encoded beacon to dst.
+func (b Beacon) Append(dst []byte) []byte { return append(b.appendFields(dst), b.Signature[:]...) }
+
+// ReadBeacon decodes a beacon without verifying it.
+func ReadBeacon(reader *wire.Reader) Beacon {
+	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Head: reader.ReadUint64()}
+	beacon.Frauds = wire.ReadList(reader, fraudClaimSize, func(reader *wire.Reader) FraudClaim {
+		claim := FraudClaim{Height: reader.ReadUint64()}
+		reader.ReadInto(claim.HashPrefix[:])
+		return claim
+	})
+	if len(beacon.Frauds) > MaxFraudClaimCount {
+		reader.Fail(fmt.Errorf("beacon has %d fraud claims, more than %d", len(beacon.Frauds), MaxFraudClaimCount))
+	}
+	reader.ReadInto(beacon.Signature[:])
+	return beacon
+}
+
+func (b Beacon) encodeSignedMessage(network *roster.Network) []byte {
+	return b.appendFields(append([]byte(beaconLabel), network.ID[:]...))
+}
+
+func (b Beacon) appendFields(dst []byte) []byte {
+	dst = appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time)
+	return wire.AppendList(binary.BigEndian.AppendUint64(dst, b.Head), b.Frauds, func(claim FraudClaim, dst []byte) []byte {
+		return append(binary.BigEndian.AppendUint64(dst, claim.Height), claim.HashPrefix[:]...)
+	})
+}

@@ -1,0 +1,81 @@
+package lightproto
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	// MaxCircuitCount is the number of circuits that one connection may hold open.
+	MaxCircuitCount = 512
+	// CircuitLinger is how long relays keep a circuit once its last height is certified.
+	CircuitLinger = 40 * time.Second
+)
+
+// Open creates a circuit. CircuitID must differ from the connection's open circuits.
+type Open struct {
+	CircuitID   uint16
+	MiddleIndex int
+	Heights     onion.HeightRange
+	Layer       onion.MiddleLayer
+}
+
+func (*Open) getType() messageType { return typeOpen }
+
+func (m *Open) appendBody(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, m.CircuitID), uint16(m.MiddleIndex))
+	return append(m.Heights.Append(dst), m.Layer[:]...)
+}
+
+func (m *Open) readBody(reader *wire.Reader) {
+	*m = Open{CircuitID: reader.ReadUint16(), MiddleIndex: int(reader.ReadUint16()), Heights: onion.ReadHeightRange(reader)}
+	reader.ReadInto(m.Layer[:])
+}
+
+// Close stops the delivery of a circuit's replies. The middle and the exit are not told.
+type Close struct{ CircuitID uint16 }
+
+func (*Close) getType() messageType           { return typeClose }
+func (m *Close) appendBody(dst []byte) []byte { return binary.BigEndian.AppendUint16(dst, m.CircuitID) }
+func (m *Close) readBody(reader *wire.Reader) { m.CircuitID = reader.ReadUint16() }
+
+// GetHeaders asks for the announcements and fraud proofs of some heights.
+type GetHeaders struct{ Heights onion.HeightRange }
+
+func (*GetHeaders) getType() messageType           { return typeGetHeaders }
+func (m *GetHeaders) appendBody(dst []byte) []byte { return m.Heights.Append(dst) }
+func (m *GetHeaders) readBody(reader *wire.Reader) { m.Heights = onion.ReadHeightRange(reader) }
+
+// Audit asks for a quorum of beacons that are fresh at Time.
+type Audit struct{ Time time.Time }
+
+func (*Audit) getType() messageType           { return typeAudit }
+func (m *Audit) appendBody(dst []byte) []byte { return appendTime(dst, m.Time) }
+func (m *Audit) readBody(reader *wire.Reader) { m.Time = readTime(reader) }
+
+// Offer gives the entry a header that it lacks and whose cells the light node retains.
+type Offer struct{ Header header.Header }
+
+func (*Offer) getType() messageType           { return typeOffer }
+func (m *Offer) appendBody(dst []byte) []byte { return m.Header.Append(dst) }
+func (m *Offer) readBody(reader *wire.Reader) { m.Header = header.Read(reader) }
+
+// Upload sends one retained cell through a circuit.
+type Upload struct {
+	CircuitID uint16
+	Packet    []byte
+}
+
+func (*Upload) getType() messageType { return typeUpload }
+
+func (m *Upload) appendBody(dst []byte) []byte {
+	return wire.AppendVariable(binary.BigEndian.AppendUint16(dst, m.CircuitID), m.Packet)
+}
+
+func (m *Upload) readBody(reader *wire.Reader) {
+	*m = Upload{CircuitID: reader.ReadUint16(), Packet: reader.ReadVariable(onion.MaxUploadSize)}
+}
