@@ -1,0 +1,228 @@
+package relay
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/custody"
+	"github.com/baltra/dasnet/internal/dispersal"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	// maxQueuedSampleCount bounds each of the archive's queues over all middles.
+	maxQueuedSampleCount = 512 << 10
+	shardFetcherCount    = 4
+	blockFetcherCount    = 2
+	fetchTimeout         = 5 * time.Second
+	// minSquareSampleCount is the number of samples from which extending a block again is cheaper than reading rows from disk.
+	minSquareSampleCount = 256
+)
+
+// archive serves circuits that arrive after their blocks. It serves a block only
+// if this relay verified all of it, and never fetches less than a whole shard.
+// Separate queues keep old heights and slow fetches from delaying the newest block.
+type archive struct {
+	*peers
+	replica        *dispersal.Replica
+	shards         *shardstore.Store
+	assignedShards []int
+
+	newest, old, shardFetches, blockFetches *jobQueue
+}
+
+func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Store) *archive {
+	newQueue := func() *jobQueue { return newJobQueue(links.relayCount(), maxQueuedSampleCount) }
+	a := &archive{
+		peers: links, replica: replica, shards: shards,
+		assignedShards: custody.GetRelayShards(links.relayCount(), links.runtime.Self.Index),
+		newest:         newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
+	}
+	links.registerGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", func() int {
+		return a.old.countBlocks() + a.shardFetches.countBlocks() + a.blockFetches.countBlocks()
+	})
+	return a
+}
+
+func (a *archive) listTasks() []task {
+	tasks := []task{a.newest.newWorker(a.serveLocally), a.old.newWorker(limitDutyCycle(a.serveLocally))}
+	for range shardFetcherCount {
+		tasks = append(tasks, a.shardFetches.newWorker(limitDutyCycle(a.serveFromFetchedShards)))
+	}
+	for range blockFetcherCount {
+		tasks = append(tasks, a.blockFetches.newWorker(a.fetchBlock))
+	}
+	return tasks
+}
+
+// limitDutyCycle makes a worker idle for half of its time, which leaves a busy core free for the newest block.
+func limitDutyCycle(process func(context.Context, *blockJobs)) func(context.Context, *blockJobs) {
+	const minPause, maxPause = 5 * time.Millisecond, 100 * time.Millisecond
+	var busy time.Duration
+	return func(ctx context.Context, block *blockJobs) {
+		startedAt := time.Now()
+		process(ctx, block)
+		if busy += time.Since(startedAt); busy >= minPause {
+			sleep(ctx, min(busy, maxPause))
+			busy = 0
+		}
+	}
+}
+
+func (a *archive) storeBlock(verified header.Header, cells *square.Square) {
+	if err := a.shards.PutSquare(verified, cells, a.assignedShards); err != nil {
+		a.runtime.CountDrop("shard_cache_write_failed")
+		a.runtime.Logger.Warn("cannot cache shards", "height", verified.Height, "error", err)
+	}
+}
+
+// serveBatch queues the replies that one batch of new circuits is owed for known blocks.
+func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCircuit) {
+	head := a.ledger.Head()
+	for _, heights := range listCoveredRanges(circuits) {
+		for _, record := range a.ledger.List(heights.First, heights.Last, maxListedRecordCount) {
+			job := replyJob{middleIndex, batchID, batchID, selectCovering(circuits, record.Header.Height)}
+			switch {
+			case len(job.circuits) == 0 || record.Rejected:
+			case record.Verified && record.Header.Height >= head:
+				a.enqueue(a.newest, record.Header, job)
+			case record.Verified:
+				a.enqueue(a.old, record.Header, job)
+			case record.Certificate != nil:
+				a.enqueue(a.blockFetches, record.Header, job)
+			}
+		}
+	}
+}
+
+// listCoveredRanges returns disjoint ranges that together contain every height of circuits.
+func listCoveredRanges(circuits []*exitCircuit) map[uint64]onion.HeightRange {
+	ranges := map[uint64]onion.HeightRange{}
+	for _, circuit := range circuits {
+		for group := circuit.heights.First / onion.SpanLength; group <= circuit.heights.Last/onion.SpanLength; group++ {
+			part := onion.HeightRange{First: max(circuit.heights.First, group*onion.SpanLength), Last: min(circuit.heights.Last, (group+1)*onion.SpanLength-1)}
+			if previous, found := ranges[group]; found {
+				part = onion.HeightRange{First: min(part.First, previous.First), Last: max(part.Last, previous.Last)}
+			}
+			ranges[group] = part
+		}
+	}
+	return ranges
+}
+
+func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) {
+	if !queue.add(sampled, job) {
+		a.runtime.CountDrop("old_height_quota")
+	}
+}
+
+// serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
+func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
+	cachedMask := a.getCachedShards(block.header)
+	var neededMask uint32
+	sampleCount := 0
+	for _, job := range block.jobs {
+		neededMask |= job.getShardMask()
+		sampleCount += len(job.circuits)
+	}
+	prefersSquare := neededMask&^cachedMask != 0 || sampleCount >= minSquareSampleCount || block.header.Height >= a.ledger.Head()
+	if prefersSquare && a.replica.UseSquare(block.header.Hash(), func(cells *square.Square) {
+		for _, job := range block.jobs {
+			a.sendReplies(block.header, job, cells.AppendSample)
+		}
+	}) {
+		return
+	}
+	for _, job := range block.jobs {
+		if job.getShardMask()&^cachedMask == 0 {
+			a.sendReplies(block.header, job, a.newCacheSource(block.header))
+		} else {
+			a.enqueue(a.shardFetches, block.header, job)
+		}
+	}
+}
+
+func (a *archive) getCachedShards(sampled header.Header) (mask uint32) {
+	for _, shardIndex := range a.assignedShards {
+		if a.shards.Has(sampled, shardIndex) {
+			mask |= 1 << shardIndex
+		}
+	}
+	return mask
+}
+
+func (j replyJob) getShardMask() (mask uint32) {
+	for _, circuit := range j.circuits {
+		mask |= 1 << circuit.ShardIndex
+	}
+	return mask
+}
+
+func (a *archive) newCacheSource(sampled header.Header) sampleSource {
+	return func(dst []byte, shardIndex, cellIndex int) []byte {
+		return a.checkSample(a.shards.AppendSample(dst, sampled, shardIndex, cellIndex))
+	}
+}
+
+func (a *archive) checkSample(sample []byte, err error) []byte {
+	if err != nil {
+		a.runtime.CountDrop("old_sample_unavailable")
+		return nil
+	}
+	return sample
+}
+
+func (a *archive) serveFromFetchedShards(ctx context.Context, block *blockJobs) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	var neededMask uint32
+	for _, job := range block.jobs {
+		neededMask |= job.getShardMask()
+	}
+	var sources [square.ShardCount]sampleSource
+	cachedMask := a.getCachedShards(block.header)
+	for mask := neededMask; mask != 0; mask &= mask - 1 {
+		shardIndex := bits.TrailingZeros32(mask)
+		if sources[shardIndex] = a.newCacheSource(block.header); cachedMask>>shardIndex&1 == 0 {
+			sources[shardIndex] = a.fetchShard(ctx, block.header, shardIndex)
+		}
+	}
+	for _, job := range block.jobs {
+		a.sendReplies(block.header, job, func(dst []byte, shardIndex, cellIndex int) []byte {
+			return sources[shardIndex](dst, shardIndex, cellIndex)
+		})
+	}
+}
+
+// fetchShard caches only an assigned shard, so that requests cannot enlarge the cache.
+func (a *archive) fetchShard(ctx context.Context, sampled header.Header, shardIndex int) sampleSource {
+	roots, shard, err := a.replica.FetchShard(ctx, sampled, shardIndex)
+	if err != nil {
+		return func([]byte, int, int) []byte { return a.checkSample(nil, err) }
+	}
+	if slices.Contains(a.assignedShards, shardIndex) && a.shards.PutShard(sampled, roots, shardIndex, shard) != nil {
+		a.runtime.CountDrop("shard_cache_write_failed")
+	}
+	geometry := sampled.Commitment.Geometry()
+	return func(dst []byte, _, cellIndex int) []byte {
+		halfRow := shard[cellIndex/geometry.Width()*geometry.HalfRowSize():][:geometry.HalfRowSize()]
+		return a.checkSample(square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow))
+	}
+}
+
+// fetchBlock verifies a certified block that this relay missed. The push that follows answers the jobs.
+func (a *archive) fetchBlock(ctx context.Context, block *blockJobs) {
+	if record, found := a.ledger.Get(block.header.Hash()); !found || record.Verified || record.Rejected {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	if a.replica.FetchBlock(ctx, block.header) != nil {
+		a.runtime.CountDrop("old_block_unavailable")
+	}
+}

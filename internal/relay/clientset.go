@@ -1,0 +1,214 @@
+package relay
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/ledger"
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const (
+	// announcementDelay is how long a header waits for its certificate, so that both travel in one message.
+	announcementDelay = 500 * time.Millisecond
+	// recoveryCallInterval is the least time between two calls to one light node for one block.
+	recoveryCallInterval = 10 * time.Second
+	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
+	maxListedRecordCount = 512
+)
+
+// clientSet holds an entry's connections, and broadcasts to them what is the
+// same for all: headers, certificates, fraud proofs, hints and recovery calls.
+type clientSet struct {
+	ledger   *ledger.Ledger
+	sessions sync.WaitGroup
+
+	mutex       sync.Mutex
+	clients     map[*client]struct{}
+	isAccepting bool
+	isShutDown  bool
+	hints       *lightproto.Hints
+	scheduled   map[header.Hash]time.Time
+	announced   map[header.Hash]announcedHeader
+	calls       map[header.Hash]recoveryCall
+}
+
+type announcedHeader struct {
+	height      uint64
+	isCertified bool
+}
+
+type recoveryCall struct {
+	broadcastAt time.Time // When every client was last called.
+	updatedAt   time.Time // Clients that connected before this time have been called.
+}
+
+func newClientSet(records *ledger.Ledger) *clientSet {
+	return &clientSet{
+		ledger: records, clients: map[*client]struct{}{}, hints: &lightproto.Hints{},
+		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
+	}
+}
+
+func newAnnouncement(record ledger.Record) *lightproto.Announcement {
+	return &lightproto.Announcement{Header: record.Header, ShardRoots: *record.ShardRoots, Certificate: record.Certificate}
+}
+
+// add registers c and queues the hints and the newest headers, atomically with
+// respect to broadcasts. It returns those headers, or false if the entry is not accepting.
+func (s *clientSet) add(c *client) ([]ledger.Record, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isAccepting || s.isShutDown {
+		return nil, false
+	}
+	s.sessions.Add(1)
+	s.clients[c] = struct{}{}
+	c.connectedAt = time.Now()
+	c.outbox.sendLazily(s.hints)
+	head := s.ledger.Head()
+	records := s.ledger.List(max(head, 1), head+header.HeightWindow, maxListedRecordCount)
+	c.queueAnnouncements(records)
+	return records, true
+}
+
+func (s *clientSet) remove(c *client) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.clients, c)
+	s.sessions.Done()
+}
+
+func (s *clientSet) countClients() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.clients)
+}
+
+func (s *clientSet) setAccepting(isAccepting bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isAccepting = isAccepting
+}
+
+func (s *clientSet) disconnectAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.clients {
+		c.disconnect()
+	}
+}
+
+// shutDown ends every session and waits for them.
+func (s *clientSet) shutDown() {
+	s.mutex.Lock()
+	s.isShutDown = true
+	s.mutex.Unlock()
+	s.disconnectAll()
+	s.sessions.Wait()
+}
+
+func (s *clientSet) broadcastLocked(message lightproto.Message) {
+	for c := range s.clients {
+		c.outbox.sendShared(message)
+	}
+}
+
+// setHints broadcasts the result of listHints if it changed.
+func (s *clientSet) setHints(listHints func() []int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if relayIndices := listHints(); !slices.Equal(relayIndices, s.hints.RelayIndices) {
+		s.hints = &lightproto.Hints{RelayIndices: relayIndices}
+		s.broadcastLocked(s.hints)
+	}
+}
+
+func (s *clientSet) scheduleAnnouncement(record ledger.Record) {
+	if s.isOld(record.Header.Height) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scheduled[record.Header.Hash()] = time.Now().Add(announcementDelay)
+}
+
+// isOld reports whether light nodes learn of height only by asking.
+func (s *clientSet) isOld(height uint64) bool { return height+header.HeightWindow < s.ledger.Head() }
+
+// announce broadcasts whatever part of record has not been broadcast yet.
+func (s *clientSet) announce(record ledger.Record) {
+	if record.ShardRoots == nil || s.isOld(record.Header.Height) {
+		return
+	}
+	hash := record.Header.Hash()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous, isAnnounced := s.announced[hash]
+	switch {
+	case !isAnnounced:
+		s.broadcastLocked(newAnnouncement(record))
+	case !previous.isCertified && record.Certificate != nil:
+		s.broadcastLocked(&lightproto.Certificate{HeaderHash: hash, Certificate: record.Certificate})
+	default:
+		return
+	}
+	s.announced[hash] = announcedHeader{height: record.Header.Height, isCertified: record.Certificate != nil}
+}
+
+// ensureAnnounced announces the header with hash now. It returns false if the ledger lacks it.
+func (s *clientSet) ensureAnnounced(hash header.Hash) bool {
+	record, found := s.ledger.Get(hash)
+	if !found || record.ShardRoots == nil {
+		return false
+	}
+	s.announce(record)
+	return true
+}
+
+func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.broadcastLocked(&lightproto.Fraud{Header: rejected, Proof: bytes.Clone(proof)})
+}
+
+// callForCells passes a recovery call to the clients that have not had it recently.
+func (s *clientSet) callForCells(hash header.Hash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, call := time.Now(), s.calls[hash]
+	if now.Sub(call.broadcastAt) > recoveryCallInterval {
+		call = recoveryCall{broadcastAt: now}
+	}
+	message := &lightproto.RecoveryCall{HeaderHash: hash}
+	for c := range s.clients {
+		if !c.connectedAt.Before(call.updatedAt) {
+			c.outbox.sendShared(message)
+		}
+	}
+	call.updatedAt = now
+	s.calls[hash] = call
+}
+
+// announceDue announces the headers whose delay has passed, and forgets expired state.
+func (s *clientSet) announceDue() {
+	now := time.Now()
+	var due []header.Hash
+	s.mutex.Lock()
+	for hash, deadline := range s.scheduled {
+		if now.After(deadline) {
+			due = append(due, hash)
+			delete(s.scheduled, hash)
+		}
+	}
+	maps.DeleteFunc(s.announced, func(_ header.Hash, announced announcedHeader) bool { return s.isOld(announced.height) })
+	maps.DeleteFunc(s.calls, func(_ header.Hash, call recoveryCall) bool { return now.Sub(call.broadcastAt) > recoveryCallInterval })
+	s.mutex.Unlock()
+	for _, hash := range due {
+		s.ensureAnnounced(hash)
+	}
+}

@@ -1,0 +1,219 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/relayproto"
+)
+
+// entry knows which connection owns a circuit and the circuit's middle, but not its exit or its cells.
+type entry struct {
+	*peers
+	monitor     *monitor
+	clients     *clientSet
+	offerHeader func(header.Header) error
+	outboxSize  atomic.Int64
+
+	hasRequests, hasUploads, hasReplies signal
+
+	mutex      sync.Mutex
+	links      []middleLink // By middle index.
+	circuitIDs []uint64     // The last ID used toward each middle.
+	waiting    map[*client]struct{}
+}
+
+type middleLink struct {
+	circuits     map[uint64]*entryCircuit
+	requests     []queuedRequest[entryCircuit]
+	uploads      []relayproto.Upload
+	earlyReplies []earlyReplies
+}
+
+type entryCircuit struct {
+	lifetime
+	client        *client
+	clientID      uint16
+	middleIndex   int
+	middleID      uint64 // 0 until the request is sent.
+	replyMask     uint32 // Bit i is set once height heights.First+i had a reply.
+	replyCount    uint16
+	isEstablished bool
+}
+
+// queuedRequest is a circuit whose request has not been sent to the next hop.
+type queuedRequest[T any] struct {
+	circuit *T
+	layer   []byte
+}
+
+func newEntry(links *peers, monitor *monitor, offerHeader func(header.Header) error) *entry {
+	e := &entry{
+		peers: links, monitor: monitor, clients: newClientSet(links.ledger), offerHeader: offerHeader,
+		hasRequests: newSignal(), hasUploads: newSignal(), hasReplies: newSignal(),
+		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()), waiting: map[*client]struct{}{},
+	}
+	for index := range e.links {
+		e.links[index].circuits = map[uint64]*entryCircuit{}
+	}
+	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)
+	handleFrames(links, relayproto.KindEntryReplies, relayproto.MaxRepliesFrameSize, relayproto.DecodeReplies, e.handleReplies)
+	links.onLinkDown(e.handleLinkDown)
+	links.registerGauge("dasnet_relay_clients", "Connected light nodes.", e.clients.countClients)
+	return e
+}
+
+func (e *entry) listTasks() []task {
+	return []task{
+		batchTask(e.hasRequests, requestBatchDelay, e.flushRequests),
+		batchTask(e.hasUploads, uploadBatchDelay, e.flushUploads),
+		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
+		repeatTask(announcementDelay/2, e.clients.announceDue),
+		repeatTask(expiryInterval, e.expireCircuits),
+	}
+}
+
+func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
+	if open.MiddleIndex >= len(e.links) || open.MiddleIndex == e.runtime.Self.Index {
+		return fmt.Errorf("middleIndex %d is the entry or out of range [0, %d)", open.MiddleIndex, len(e.links))
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if c.circuits[open.CircuitID] != nil {
+		return fmt.Errorf("circuitID %d is in use", open.CircuitID)
+	}
+	if len(c.circuits) >= lightproto.MaxCircuitCount {
+		e.runtime.CountDrop("client_circuit_quota")
+		c.outbox.send(&lightproto.CircuitStatus{CircuitID: open.CircuitID})
+		return nil
+	}
+	circuit := &entryCircuit{lifetime: lifetime{heights: open.Heights}, client: c, clientID: open.CircuitID, middleIndex: open.MiddleIndex}
+	c.circuits[open.CircuitID] = circuit
+	link := &e.links[open.MiddleIndex]
+	link.requests = append(link.requests, queuedRequest[entryCircuit]{circuit, open.Layer[:]})
+	e.hasRequests.notify()
+	return nil
+}
+
+// flushRequests assigns circuit IDs after shuffling, so that neither order nor ID identifies a connection.
+func (e *entry) flushRequests() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for middleIndex := range e.links {
+		link := &e.links[middleIndex]
+		shuffle(link.requests)
+		var requests []relayproto.Request
+		for _, queued := range link.requests {
+			circuit := queued.circuit
+			if circuit.client.circuits[circuit.clientID] != circuit {
+				continue
+			}
+			if !e.isConnected(middleIndex) {
+				e.failCircuit(circuit)
+				continue
+			}
+			e.circuitIDs[middleIndex]++
+			circuit.middleID = e.circuitIDs[middleIndex]
+			link.circuits[circuit.middleID] = circuit
+			requests = append(requests, relayproto.Request{CircuitID: circuit.middleID, Heights: circuit.heights, Layer: queued.layer})
+		}
+		link.requests = nil
+		for batch := range slices.Chunk(requests, relayproto.MaxBatchLength) {
+			e.send(middleIndex, relayproto.KindMiddleRequests, relayproto.EncodeRequests(batch))
+		}
+	}
+}
+
+func (e *entry) handleStatuses(middleIndex int, statuses []relayproto.Status) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, status := range statuses {
+		circuit := e.links[middleIndex].circuits[status.CircuitID]
+		switch {
+		case circuit == nil:
+		case !status.Established:
+			e.failCircuit(circuit)
+		case !circuit.isEstablished:
+			// Confirmations delay no verdict, so they wait for the next write.
+			circuit.isEstablished = true
+			circuit.client.outbox.sendLazily(&lightproto.CircuitStatus{CircuitID: circuit.clientID, Established: true})
+		}
+	}
+}
+
+func (e *entry) handleLinkDown(middleIndex int) {
+	e.clients.setHints(e.monitor.listHints) // First, so that replacement circuits avoid the relay.
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, circuit := range e.links[middleIndex].circuits {
+		e.failCircuit(circuit)
+	}
+}
+
+func (e *entry) failCircuit(circuit *entryCircuit) {
+	e.removeCircuit(circuit)
+	circuit.client.outbox.send(&lightproto.CircuitStatus{CircuitID: circuit.clientID})
+}
+
+func (e *entry) removeCircuit(circuit *entryCircuit) {
+	delete(circuit.client.circuits, circuit.clientID)
+	delete(e.links[circuit.middleIndex].circuits, circuit.middleID)
+}
+
+func (e *entry) closeCircuit(c *client, circuitID uint16) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if circuit := c.circuits[circuitID]; circuit != nil {
+		e.removeCircuit(circuit)
+	}
+}
+
+func (e *entry) removeCircuits(c *client) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, circuit := range c.circuits {
+		e.removeCircuit(circuit)
+	}
+	delete(e.waiting, c)
+}
+
+func (e *entry) expireCircuits() {
+	head, now := e.ledger.Head(), time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, link := range e.links {
+		for _, circuit := range link.circuits {
+			if circuit.checkExpired(head, now) {
+				e.failCircuit(circuit)
+			}
+		}
+	}
+}
+
+func (e *entry) queueUpload(c *client, upload *lightproto.Upload) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	circuit := c.circuits[upload.CircuitID]
+	if circuit == nil || circuit.middleID == 0 || len(e.links[circuit.middleIndex].uploads) >= e.getUploadQuota() {
+		e.runtime.CountDrop("upload_refused")
+		return
+	}
+	link := &e.links[circuit.middleIndex]
+	link.uploads = append(link.uploads, relayproto.Upload{CircuitID: circuit.middleID, Packet: bytes.Clone(upload.Packet)})
+	e.hasUploads.notify()
+}
+
+func (e *entry) flushUploads() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for middleIndex := range e.links {
+		e.sendUploads(middleIndex, relayproto.KindMiddleUploads, e.links[middleIndex].uploads)
+		e.links[middleIndex].uploads = nil
+	}
+}

@@ -1,0 +1,194 @@
+package relay
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/relayproto"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// exit knows a circuit's cells and its middle, but not its entry or its owner.
+type exit struct {
+	*peers
+	archive   *archive
+	queue     *requestQueue
+	addUpload func(header.Hash, []byte) error
+	middles   []subscriberLink // By middle index.
+}
+
+type subscriberLink struct {
+	mutex       sync.Mutex
+	circuits    []*exitCircuit // In arrival order.
+	byID        map[uint64]*exitCircuit
+	lastBatchID uint64
+}
+
+// exitCircuit is immutable apart from lifetime.idleSince, which its link's mutex guards.
+type exitCircuit struct {
+	lifetime
+	onion.Subscription
+	id  uint64
+	key onion.ExitKey
+}
+
+// sampleSource appends a sample of one block to dst, or returns nil if it cannot.
+type sampleSource func(dst []byte, shardIndex, cellIndex int) []byte
+
+// replyJob is one frame that an exit owes a middle.
+type replyJob struct {
+	middleIndex               int
+	firstBatchID, lastBatchID uint64
+	circuits                  []*exitCircuit // Those of the batches that cover the block's height.
+}
+
+func newExit(links *peers, archive *archive, addUpload func(header.Hash, []byte) error) *exit {
+	x := &exit{peers: links, archive: archive, addUpload: addUpload, middles: make([]subscriberLink, links.relayCount())}
+	for index := range x.middles {
+		x.middles[index].byID = map[uint64]*exitCircuit{}
+	}
+	x.queue = newRequestQueue(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.processRequests)
+	handleFrames(links, relayproto.KindExitUploads, relayproto.MaxBatchFrameSize, relayproto.DecodeUploads, x.handleUploads)
+	links.onLinkDown(func(middleIndex int) { x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true }) })
+	links.registerGauge("dasnet_relay_exit_circuits", "Circuits whose exit is this relay.", x.countCircuits)
+	return x
+}
+
+func (x *exit) listTasks() []task {
+	return append(x.archive.listTasks(), x.queue.run, repeatTask(expiryInterval, x.expireCircuits))
+}
+
+func (x *exit) processRequests(middleIndex int, requests []relayproto.Request) {
+	opened := make([]*exitCircuit, len(requests))
+	for index, request := range requests {
+		subscription, key, err := (*onion.ExitLayer)(request.Layer).Open(x.runtime.Network, x.runtime.Key.Onion, middleIndex, request.Heights)
+		if err == nil {
+			opened[index] = &exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: subscription, id: request.CircuitID, key: key}
+		}
+	}
+	head, link := x.ledger.Head(), &x.middles[middleIndex]
+	statuses := make([]relayproto.Status, len(requests))
+	var accepted []*exitCircuit
+	link.mutex.Lock()
+	for index, circuit := range opened {
+		statuses[index].CircuitID = requests[index].CircuitID
+		switch {
+		case circuit == nil || link.byID[circuit.id] != nil:
+			x.runtime.CountDrop("request_invalid")
+		case !hasLinkCapacity(len(link.circuits), circuit.heights, head):
+			x.runtime.CountDrop("peer_circuit_quota")
+		default:
+			link.circuits, link.byID[circuit.id] = append(link.circuits, circuit), circuit
+			accepted, statuses[index].Established = append(accepted, circuit), true
+		}
+	}
+	link.lastBatchID = requests[0].CircuitID
+	link.mutex.Unlock()
+	x.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, statuses)
+	// A block verified from here on is pushed; the archive serves those verified earlier.
+	x.archive.serveBatch(middleIndex, requests[0].CircuitID, accepted)
+}
+
+// pushBlock sends every subscribed cell of a verified block. Each middle gets
+// a frame, even an empty one, which tells it that this exit is done.
+func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
+	startedAt := time.Now()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for offset := 1; offset < len(x.middles); offset++ {
+		middleIndex := (x.runtime.Self.Index + offset) % len(x.middles)
+		if !x.isConnected(middleIndex) {
+			continue
+		}
+		group.Go(func() error {
+			link := &x.middles[middleIndex]
+			link.mutex.Lock()
+			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height)}
+			link.mutex.Unlock()
+			x.sendReplies(verified, job, cells.AppendSample)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function of the group fails.
+	x.runtime.ObserveStage("exit", time.Since(startedAt))
+	x.archive.storeBlock(verified, cells)
+}
+
+func selectCovering(circuits []*exitCircuit, height uint64) []*exitCircuit {
+	var covering []*exitCircuit
+	for _, circuit := range circuits {
+		if circuit.heights.Contains(height) {
+			covering = append(covering, circuit)
+		}
+	}
+	return covering
+}
+
+func (p *peers) sendReplies(sampled header.Header, job replyJob, appendSample sampleSource) {
+	hash, geometry := sampled.Hash(), sampled.Commitment.Geometry()
+	frame := relayproto.Replies{
+		HeaderHash: hash, Height: sampled.Height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID,
+		ReplySize: geometry.SampleSize() + onion.ExitReplyOverhead,
+	}
+	frame.Grow(len(job.circuits))
+	buffer := make([]byte, 0, geometry.SampleSize())
+	for _, circuit := range job.circuits {
+		if sample := appendSample(buffer, circuit.ShardIndex, circuit.Seed.DeriveCellIndex(hash, geometry)); sample != nil {
+			frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &hash, sample)
+		}
+	}
+	p.send(job.middleIndex, relayproto.KindMiddleReplies, frame.Encode()...)
+}
+
+func (x *exit) handleUploads(middleIndex int, uploads []relayproto.Upload) {
+	link := &x.middles[middleIndex]
+	for _, upload := range uploads {
+		link.mutex.Lock()
+		circuit := link.byID[upload.CircuitID]
+		link.mutex.Unlock()
+		if circuit == nil {
+			x.runtime.CountDrop("upload_refused")
+			continue
+		}
+		const hashSize = len(header.Hash{})
+		payload, err := circuit.key.OpenUpload(upload.Packet)
+		if err != nil || len(payload) < hashSize || x.addUpload(header.Hash(payload), payload[hashSize:]) != nil {
+			x.runtime.CountDrop("upload_refused")
+		}
+	}
+}
+
+func (l *subscriberLink) removeCircuits(shouldRemove func(*exitCircuit) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.circuits = slices.DeleteFunc(l.circuits, func(circuit *exitCircuit) bool {
+		if !shouldRemove(circuit) {
+			return false
+		}
+		delete(l.byID, circuit.id)
+		return true
+	})
+}
+
+func (x *exit) expireCircuits() {
+	head, now := x.ledger.Head(), time.Now()
+	for index := range x.middles {
+		x.middles[index].removeCircuits(func(circuit *exitCircuit) bool { return circuit.checkExpired(head, now) })
+	}
+}
+
+func (x *exit) countCircuits() (count int) {
+	for index := range x.middles {
+		link := &x.middles[index]
+		link.mutex.Lock()
+		count += len(link.circuits)
+		link.mutex.Unlock()
+	}
+	return count
+}

@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/relayproto"
+)
+
+const (
+	// pushPoolTimeout is how long a middle waits for the pushes of the remaining exits. While
+	// all pushes leave together, their timing does not tell an entry which exit a circuit uses.
+	pushPoolTimeout   = 200 * time.Millisecond
+	poolSweepInterval = 10 * time.Millisecond
+	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
+	maxCircuitReplyCount = 16 * onion.SpanLength
+)
+
+// dummyReply replaces an absent reply. Under the middle's layer it looks like any other.
+var dummyReply [relayproto.MaxReplySize]byte
+
+type poolKey struct {
+	headerHash header.Hash
+	height     uint64
+	replySize  int
+	isPush     bool
+}
+
+// replyPool holds one block's re-encrypted replies until they leave together.
+type replyPool struct {
+	startedAt time.Time
+	replies   [][]pooledReply // By entry index.
+	buffers   []*[]byte       // From bufferPool; they back the replies.
+}
+
+type pooledReply struct {
+	entryID uint64
+	data    []byte
+}
+
+// handleReplies forwards one reply for every circuit that the frame should
+// answer, so that an exit cannot mark a circuit by omitting it.
+func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
+	key := poolKey{replies.HeaderHash, replies.Height, replies.ReplySize + onion.MiddleReplyOverhead, replies.FirstBatchID == 0}
+	if key.replySize > relayproto.MaxReplySize {
+		m.runtime.CountDrop("reply_oversized")
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	link := &m.exits[exitIndex]
+	first, _ := slices.BinarySearchFunc(link.circuits, replies.FirstBatchID, func(circuit *middleCircuit, id uint64) int { return cmp.Compare(circuit.batchID, id) })
+	answered := exitLink{}
+	for _, circuit := range link.circuits[first:] {
+		if circuit.batchID > replies.LastBatchID {
+			break
+		}
+		if !circuit.isRemoved && circuit.heights.Contains(replies.Height) && circuit.replyCount < maxCircuitReplyCount {
+			answered.circuits = append(answered.circuits, circuit)
+		}
+	}
+	if len(answered.circuits) > 0 {
+		m.getPool(key).addReplies(&answered, replies)
+		m.hasReplies.notify()
+	}
+	if key.isPush && m.monitor.observePush(exitIndex, replies.HeaderHash) && m.pools[key] != nil {
+		m.releasePool(key)
+	}
+}
+
+func (m *middle) getPool(key poolKey) *replyPool {
+	if m.pools[key] == nil {
+		m.pools[key] = &replyPool{startedAt: time.Now(), replies: make([][]pooledReply, len(m.entries))}
+	}
+	return m.pools[key]
+}
+
+func (p *replyPool) addReplies(answered *exitLink, replies *relayproto.Replies) {
+	received := make([][]byte, len(answered.circuits))
+	for exitID, reply := range replies.All() {
+		if index, found := answered.findCircuit(exitID); found {
+			received[index] = reply
+		}
+	}
+	buffer := bufferPool.Get().(*[]byte)
+	p.buffers = append(p.buffers, buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(received)*(replies.ReplySize+onion.MiddleReplyOverhead)+onion.ExitReplyOverhead)
+	for index, circuit := range answered.circuits {
+		reply, offset := received[index], len(*buffer)
+		if reply == nil {
+			reply = dummyReply[:replies.ReplySize]
+		}
+		*buffer = circuit.key.WrapReply(*buffer, circuit.replyCount, reply)
+		circuit.replyCount++
+		p.replies[circuit.entryIndex] = append(p.replies[circuit.entryIndex], pooledReply{circuit.entryID, (*buffer)[offset:]})
+	}
+}
+
+// releasePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
+func (m *middle) releasePool(key poolKey) {
+	pool := m.pools[key]
+	delete(m.pools, key)
+	for entryIndex, pooled := range pool.replies {
+		slices.SortFunc(pooled, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
+		for batch := range slices.Chunk(pooled, relayproto.MaxLinkCircuitCount) {
+			frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
+			frame.Grow(len(batch))
+			for _, reply := range batch {
+				frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
+			}
+			m.send(entryIndex, relayproto.KindEntryReplies, frame.Encode()...)
+		}
+	}
+	for _, buffer := range pool.buffers {
+		bufferPool.Put(buffer)
+	}
+	if key.isPush {
+		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
+	}
+}
+
+func (m *middle) flushOverduePools() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, pool := range m.pools {
+		if !key.isPush || time.Since(pool.startedAt) > pushPoolTimeout {
+			m.releasePool(key)
+		} else {
+			m.hasReplies.notify()
+		}
+	}
+}

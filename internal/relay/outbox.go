@@ -1,0 +1,168 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const (
+	// maxOutboxSize is the queue size at which a light node is disconnected.
+	maxOutboxSize = 8 << 20
+	// Once all queues together pass maxTotalOutboxSize, the limit of each is pressuredOutboxSize.
+	// Fraud proofs do not count toward the total when all queues share one copy.
+	maxTotalOutboxSize  = 256 << 20
+	pressuredOutboxSize = 64 << 10
+	// targetWriteSize is the size at which the writer stops adding messages to one write.
+	targetWriteSize = 256 << 10
+)
+
+var (
+	repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
+	bufferPool  = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
+type outbox struct {
+	totalSize *atomic.Int64
+	// onOverflow ends the connection.
+	onOverflow       func()
+	pending, drained signal
+
+	mutex     sync.Mutex
+	queue     []queuedMessage
+	size      int
+	ownedSize int
+	isClosed  bool
+}
+
+type queuedMessage struct {
+	message         lightproto.Message
+	size, ownedSize int
+}
+
+func estimateSize(message lightproto.Message) int {
+	const overhead = 64
+	switch typed := message.(type) {
+	case *lightproto.Replies:
+		return overhead + cap(typed.Entries)
+	case *lightproto.Fraud:
+		return overhead + len(typed.Proof)
+	case *lightproto.Announcement:
+		return 1536
+	case *lightproto.Beacons:
+		return overhead + len(typed.Beacons)*lightproto.MaxBeaconSize
+	}
+	return overhead
+}
+
+// send queues message and wakes the writer. The outbox takes ownership of a Replies message.
+func (o *outbox) send(message lightproto.Message) {
+	o.sendLazily(message)
+	o.pending.notify()
+}
+
+// sendShared queues a message that other outboxes hold too.
+func (o *outbox) sendShared(message lightproto.Message) {
+	o.enqueue(queuedMessage{message: message, size: estimateSize(message), ownedSize: estimateSize(nil)})
+	o.pending.notify()
+}
+
+// sendLazily queues message for the next write, at the latest with the heartbeat.
+func (o *outbox) sendLazily(message lightproto.Message) {
+	size := estimateSize(message)
+	o.enqueue(queuedMessage{message: message, size: size, ownedSize: size})
+}
+
+func (o *outbox) enqueue(queued queuedMessage) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isClosed {
+		return
+	}
+	if o.size > maxOutboxSize || (o.ownedSize > pressuredOutboxSize && o.totalSize.Load() > maxTotalOutboxSize) {
+		o.isClosed = true
+		o.onOverflow()
+		return
+	}
+	o.queue = append(o.queue, queued)
+	o.adjustSizes(queued.size, queued.ownedSize)
+}
+
+func (o *outbox) adjustSizes(size, ownedSize int) {
+	o.size += size
+	o.ownedSize += ownedSize
+	o.totalSize.Add(int64(ownedSize))
+}
+
+// waitUntilDrained applies backpressure to the answers to a node's own requests. It returns false if ctx ends first.
+func (o *outbox) waitUntilDrained(ctx context.Context) bool {
+	for {
+		o.mutex.Lock()
+		size := o.size
+		o.mutex.Unlock()
+		if size < pressuredOutboxSize/2 {
+			return true
+		}
+		if !o.drained.wait(ctx) {
+			return false
+		}
+	}
+}
+
+// writeMessages writes queued messages and heartbeats to conn until a write fails or ctx ends.
+func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
+	defer o.discardQueue()
+	heartbeat := time.NewTimer(lightproto.HeartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		select {
+		case <-o.pending:
+		case <-heartbeat.C:
+			o.sendLazily(&lightproto.Heartbeat{})
+		case <-ctx.Done():
+			return
+		}
+		buffer := bufferPool.Get().(*[]byte)
+		var err error
+		if *buffer = o.appendQueued((*buffer)[:0]); len(*buffer) > 0 {
+			err = conn.Write(*buffer)
+			heartbeat.Reset(lightproto.HeartbeatInterval)
+		}
+		bufferPool.Put(buffer)
+		if err != nil {
+			return
+		}
+		o.drained.notify()
+	}
+}
+
+func (o *outbox) appendQueued(dst []byte) []byte {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	count := 0
+	for ; count < len(o.queue) && len(dst) < targetWriteSize; count++ {
+		queued := o.queue[count]
+		dst = lightproto.Append(dst, queued.message)
+		o.adjustSizes(-queued.size, -queued.ownedSize)
+		if replies, isReplies := queued.message.(*lightproto.Replies); isReplies {
+			repliesPool.Put(replies)
+		}
+	}
+	if o.queue = slices.Delete(o.queue, 0, count); len(o.queue) > 0 {
+		o.pending.notify()
+	}
+	return dst
+}
+
+func (o *outbox) discardQueue() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isClosed, o.queue = true, nil
+	o.adjustSizes(-o.size, -o.ownedSize)
+}

@@ -1,0 +1,133 @@
+// Package relay implements the relay role. Every relay is the entry of the light
+// nodes that connect to it, and a middle and an exit of other nodes' circuits.
+// The three parts share no circuit state.
+package relay
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/baltra/dasnet/internal/dispersal"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/ledger"
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/recovery"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const shardCacheRetention = 24 * time.Hour
+
+// Options holds the settings particular to a relay.
+type Options struct {
+	// LightListenAddress is where light nodes connect. The default is the host and port of the roster's light URL.
+	LightListenAddress string
+	// TLSCertificateFile and TLSKeyFile, both PEM, make the relay serve wss://.
+	TLSCertificateFile, TLSKeyFile string
+	// MaxClientCount bounds the light node connections. The default is DefaultMaxClientCount.
+	MaxClientCount int
+}
+
+// Relay is one relay node.
+type Relay struct {
+	runtime *service.Runtime
+	shards  *shardstore.Store
+	replica *dispersal.Replica
+	pool    *recovery.Pool
+	monitor *monitor
+	entry   *entry
+	middle  *middle
+	exit    *exit
+}
+
+// Run runs a relay until ctx ends.
+func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
+	relay, err := New(runtime)
+	if err != nil {
+		return err
+	}
+	return relay.Serve(ctx, options, relay.ServeClient)
+}
+
+// New opens the relay's data and registers its handlers on runtime.Mesh.
+func New(runtime *service.Runtime) (*Relay, error) {
+	shards, err := shardstore.Open(filepath.Join(runtime.DataDirectory, "shards"), shardstore.Options{
+		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open shard cache: %w", err)
+	}
+	r := &Relay{runtime: runtime, shards: shards}
+	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
+		OnHeader:      func(record ledger.Record) { r.entry.clients.scheduleAnnouncement(record) },
+		OnCertificate: r.handleCertificate,
+		OnBlock:       r.handleBlock,
+		OnFraud:       r.handleFraud,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.clients.callForCells(called.Hash()) })
+	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
+	r.monitor = newMonitor(links)
+	r.entry = newEntry(links, r.monitor, r.replica.OfferHeader)
+	r.middle = newMiddle(links, r.monitor, func() bool { return len(r.pool.ListOpenCalls()) > 0 })
+	r.exit = newExit(links, newArchive(links, r.replica, shards), r.pool.AddUpload)
+	return r, nil
+}
+
+// Serve runs the relay until ctx ends, and calls serveClient for each light node's connection.
+func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lightlink.Conn)) error {
+	listener, err := listenForClients(r.runtime, options)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	tasks := []task{r.shards.Run, r.replica.Run, r.pool.Run,
+		repeatTask(monitorInterval, r.updateHealth),
+		func(ctx context.Context) error {
+			defer r.entry.clients.shutDown()
+			return serveClients(ctx, r.runtime, listener, serveClient)
+		},
+	}
+	tasks = append(append(append(tasks, r.entry.listTasks()...), r.middle.listTasks()...), r.exit.listTasks()...)
+	return r.runtime.Run(ctx, tasks...)
+}
+
+// ServeClient acts as the entry of one light node until its connection ends.
+func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
+
+func (r *Relay) handleCertificate(record ledger.Record) {
+	r.entry.clients.announce(record)
+	r.monitor.observeRecord(record.Header.Hash())
+}
+
+func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
+	r.exit.pushBlock(record.Header, verified)
+	r.monitor.observeRecord(record.Header.Hash())
+}
+
+func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
+	r.entry.clients.announceFraud(record.Header, proof)
+	r.monitor.observeFraud(record.Header)
+}
+
+// updateHealth admits light nodes only while this relay can serve them well.
+func (r *Relay) updateHealth() {
+	health := r.monitor.update(time.Now())
+	isReady := false
+	select {
+	case <-r.replica.Ready():
+		isReady = health.hasPeers && !health.isSlow
+	default:
+	}
+	r.runtime.SetReady(isReady)
+	r.entry.clients.setAccepting(isReady)
+	r.entry.clients.setHints(r.monitor.listHints)
+	if health.isSlow {
+		r.entry.clients.disconnectAll()
+	}
+}

@@ -1,0 +1,167 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/ledger"
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+// Quotas of one connection. A client that exceeds one is read more slowly.
+const (
+	// Circuits for future heights cost work on every block of their span, even after they are closed.
+	liveCircuitRate, liveCircuitBurst = 16, 256
+	// Everything else is counted in units of one sample of an old height.
+	workRate, workBurst = 4000, 16384
+
+	messageCost       = 1
+	circuitCost       = 8
+	offerCost         = 8
+	uploadCost        = 8
+	queryCost         = 256 // GetHeaders and Audit.
+	fraudBytesPerUnit = 512
+)
+
+// client is the entry's state for one light node's connection. It never holds the node's address.
+type client struct {
+	outbox               outbox
+	disconnect           context.CancelFunc
+	liveQuota, workQuota *rate.Limiter
+
+	connectedAt time.Time // Guarded by clientSet.mutex.
+
+	// Guarded by entry.mutex.
+	circuits map[uint16]*entryCircuit
+	bundles  map[header.Hash]*replyBundle
+}
+
+func (e *entry) serveClient(conn lightlink.Conn) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	c := &client{
+		disconnect: cancel, circuits: map[uint16]*entryCircuit{}, bundles: map[header.Hash]*replyBundle{},
+		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
+		outbox: outbox{totalSize: &e.outboxSize, pending: newSignal(), drained: newSignal(), onOverflow: func() {
+			e.runtime.CountDrop("client_not_reading")
+			cancel()
+		}},
+	}
+	newest, isAccepted := e.clients.add(c)
+	if !isAccepted {
+		e.runtime.CountDrop("client_refused_not_ready")
+		return
+	}
+	defer e.clients.remove(c)
+	defer e.removeCircuits(c)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		defer cancel()
+		c.outbox.writeMessages(ctx, conn)
+	})
+	if e.sendFraudProofs(ctx, c, newest) == nil {
+		c.outbox.send(&lightproto.Hello{Time: e.runtime.Now(), Oldest: e.ledger.Oldest(), Head: e.ledger.Head()})
+		e.readMessages(ctx, c, conn)
+	}
+	cancel()
+	writer.Wait()
+}
+
+func (e *entry) readMessages(ctx context.Context, c *client, conn lightlink.Conn) {
+	for {
+		data, err := conn.Read()
+		if err != nil || c.workQuota.WaitN(ctx, messageCost) != nil {
+			return
+		}
+		if lightproto.Decode(data, func(message lightproto.Message) error { return e.handleMessage(ctx, c, message) }) != nil {
+			if ctx.Err() == nil {
+				e.runtime.CountDrop("client_protocol_error")
+			}
+			return
+		}
+	}
+}
+
+func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto.Message) error {
+	if err := c.waitForQuota(ctx, message, e.ledger.Head()); err != nil {
+		return err
+	}
+	switch typed := message.(type) {
+	case *lightproto.Open:
+		return e.openCircuit(c, typed)
+	case *lightproto.Close:
+		e.closeCircuit(c, typed.CircuitID)
+	case *lightproto.Upload:
+		e.queueUpload(c, typed)
+	case *lightproto.Audit:
+		c.outbox.send(&lightproto.Beacons{Beacons: e.monitor.listBeacons(typed.Time)})
+	case *lightproto.Offer:
+		if e.offerHeader(typed.Header) != nil {
+			e.runtime.CountDrop("offer_refused")
+		}
+	case *lightproto.GetHeaders:
+		records := e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount)
+		c.queueAnnouncements(records)
+		c.outbox.pending.notify()
+		return e.sendFraudProofs(ctx, c, records)
+	default:
+		return fmt.Errorf("unexpected message %T from a light node", message)
+	}
+	return nil
+}
+
+func (c *client) waitForQuota(ctx context.Context, message lightproto.Message, head uint64) error {
+	cost := messageCost
+	switch typed := message.(type) {
+	case *lightproto.Open:
+		cost = circuitCost
+		if typed.Heights.First <= head {
+			cost += int(min(typed.Heights.Last, head) - typed.Heights.First)
+		}
+		if typed.Heights.Last > head {
+			if err := c.liveQuota.Wait(ctx); err != nil {
+				return err
+			}
+		}
+	case *lightproto.Upload:
+		cost = uploadCost
+	case *lightproto.Offer:
+		cost = offerCost
+	case *lightproto.GetHeaders, *lightproto.Audit:
+		cost = queryCost
+	}
+	return c.workQuota.WaitN(ctx, cost)
+}
+
+func (c *client) queueAnnouncements(records []ledger.Record) {
+	for _, record := range records {
+		if record.ShardRoots != nil {
+			c.outbox.sendLazily(newAnnouncement(record))
+		}
+	}
+}
+
+func (e *entry) sendFraudProofs(ctx context.Context, c *client, records []ledger.Record) error {
+	for _, record := range records {
+		if !record.Rejected {
+			continue
+		}
+		if c.outbox.pending.notify(); !c.outbox.waitUntilDrained(ctx) {
+			return ctx.Err()
+		}
+		if proof, found := e.ledger.GetFraudProof(record.Header.Hash()); found {
+			c.outbox.send(&lightproto.Fraud{Header: record.Header, Proof: proof})
+			if err := c.workQuota.WaitN(ctx, len(proof)/fraudBytesPerUnit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"context"
+	"time"
+)
+
+// task runs until its context ends.
+type task = func(context.Context) error
+
+// signal is a level-triggered wake-up for one receiver.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns false if ctx ends first.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// repeatTask calls action after every interval.
+func repeatTask(interval time.Duration, action func()) task {
+	return func(ctx context.Context) error {
+		for sleep(ctx, interval) {
+			action()
+		}
+		return nil
+	}
+}
+
+// batchTask calls flush one delay after trigger is notified, so that work arriving meanwhile joins the batch.
+func batchTask(trigger signal, delay time.Duration, flush func()) task {
+	return func(ctx context.Context) error {
+		for trigger.wait(ctx) && sleep(ctx, delay) {
+			flush()
+		}
+		return nil
+	}
+}
