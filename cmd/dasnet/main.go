@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	// Nodes.
-	root.AddCommand(newProducerCommand(), newStorageCommand())
+	root.AddCommand(newProducerCommand(), newStorageCommand(), newRelayCommand(), newLightCommand())
 
 	// Clients.
 	root.AddCommand(newSubmitCommand(), newGetCommand(), newGatewayCommand())

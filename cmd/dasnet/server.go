@@ -10,12 +10,16 @@ import (
 	"github.com/baltra/dasnet/internal/service"
 )
 
+// nodeFlags holds the flags of every node, light nodes included.
+type nodeFlags struct {
+	networkFile, dataDirectory, httpAddress, logLevel string
+}
+
 // serverFlags holds the flags that the producer, storage and relay commands share.
 type serverFlags struct {
-	networkFile, keyFile, dataDirectory string
-	listenAddress, httpAddress          string
-	logLevel                            string
-	profiling                           bool
+	nodeFlags
+	keyFile, listenAddress string
+	profiling              bool
 }
 
 // newServerCommand returns the command named after role, with the shared flags.
@@ -43,29 +47,41 @@ func newServerCommand(role roster.Role, summary string, run func(context.Context
 	return command
 }
 
-func (f *serverFlags) register(command *cobra.Command) {
+func (f *nodeFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.networkFile, "network", "", "network `FILE` with the parameters and the roster (required)")
-	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` written by dasnet keygen (required)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data `DIR`, created if absent (required)")
-	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` for server links (default: this node's address in the network file)")
 	flags.StringVar(&f.httpAddress, "http", service.DefaultHTTPAddress, "`HOST:PORT` of the HTTP API; an empty host means loopback, port 0 a free port")
 	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `LEVEL` logged: debug, info, warn or error")
+	cobra.CheckErr(command.MarkFlagRequired("network"))
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+}
+
+func (f *serverFlags) register(command *cobra.Command) {
+	f.nodeFlags.register(command)
+	flags := command.Flags()
+	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` written by dasnet keygen (required)")
+	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` for server links (default: this node's address in the network file)")
 	flags.BoolVar(&f.profiling, "pprof", false, "serve unauthenticated profiles at /debug/pprof/ on the HTTP address")
-	for _, name := range []string{"network", "key", "data-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+}
+
+// loadConfig reads the network file.
+func (f *nodeFlags) loadConfig() (config service.Config, err error) {
+	config = service.Config{DataDirectory: f.dataDirectory, HTTPAddress: f.httpAddress}
+	if config.Logger, err = service.NewLogger(os.Stderr, f.logLevel); err != nil {
+		return config, err
 	}
+	config.Network, err = roster.LoadNetwork(f.networkFile)
+	return config, err
 }
 
 // loadConfig reads the network and key files.
 func (f *serverFlags) loadConfig() (config service.Config, err error) {
-	config = service.Config{DataDirectory: f.dataDirectory, ListenAddress: f.listenAddress, HTTPAddress: f.httpAddress, Profiling: f.profiling}
-	if config.Logger, err = service.NewLogger(os.Stderr, f.logLevel); err != nil {
+	if config, err = f.nodeFlags.loadConfig(); err != nil {
 		return config, err
 	}
-	if config.Network, err = roster.LoadNetwork(f.networkFile); err != nil {
-		return config, err
-	}
+	config.ListenAddress, config.Profiling = f.listenAddress, f.profiling
 	config.Key, err = roster.LoadKey(f.keyFile)
 	return config, err
 }

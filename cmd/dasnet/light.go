@@ -1,0 +1,33 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/lightapi"
+	"github.com/baltra/dasnet/light"
+)
+
+func newLightCommand() *cobra.Command {
+	var flags nodeFlags
+	var retention time.Duration
+	command := &cobra.Command{
+		Use:   "light --network FILE --data-dir DIR",
+		Short: "Run a light node, which samples every block and serves its verdicts over HTTP",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := flags.loadConfig()
+			if err != nil {
+				return err
+			}
+			return lightapi.Run(command.Context(), lightapi.Config{
+				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress,
+				Retention: retention, Logger: config.Logger,
+			})
+		},
+	}
+	flags.register(command)
+	command.Flags().DurationVar(&retention, "retention", light.DefaultRetention, "how long verdicts and retained cells are kept")
+	return command
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/relay"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+)
+
+func newRelayCommand() *cobra.Command {
+	var options relay.Options
+	command := newServerCommand(roster.RoleRelay, "Run a relay, which carries light nodes' anonymous samples",
+		func(ctx context.Context, runtime *service.Runtime) error { return relay.Run(ctx, runtime, options) })
+	flags := command.Flags()
+	flags.StringVar(&options.LightListenAddress, "light-listen", "", "`HOST:PORT` for light nodes (default: that of this relay's light URL in the network file)")
+	flags.StringVar(&options.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `FILE`, to serve wss://")
+	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key `FILE` of the certificate")
+	flags.IntVar(&options.MaxClientCount, "max-clients", relay.DefaultMaxClientCount, "largest `NUMBER` of light node connections")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return command
+}

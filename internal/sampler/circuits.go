@@ -1,0 +1,186 @@
+package sampler
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const reopenDelay, maxReopenDelay = 25 * time.Millisecond, 4 * time.Second
+
+// circuitTable holds the circuits through the primary entry.
+type circuitTable struct {
+	circuits      map[uint16]*circuit
+	shards        [square.ShardCount]shardCircuits
+	lastCircuitID uint16
+	// attempts holds, for each span whose first path failed, the position in its order of paths.
+	attempts map[span]int
+	renewAt  time.Time
+}
+
+type shardCircuits struct {
+	circuits     []*circuit
+	refusalCount int // Since the last confirmation.
+	reopenAt     time.Time
+}
+
+type circuit struct {
+	onion.Request
+	id      uint16
+	keys    onion.Keys
+	attempt int
+	// isRetry marks a circuit for heights that another circuit failed to answer.
+	isRetry, isEstablished bool
+	highestAnswered        uint64
+	uploadCount            uint16
+}
+
+func (c *circuit) span() span { return findSpan(c.ShardIndex, c.Heights.Last) }
+
+func (s *Sampler) openCircuit(request sampleRequest) {
+	c := &circuit{isRetry: request.retryCount > 0}
+	c.Heights, c.IssueHeight = request.heights, s.head
+	c.Subscription = onion.Subscription{ShardIndex: request.shardIndex, Seed: s.Secret.DeriveSeed(request.shardIndex, c.Heights.Last)}
+	c.attempt = s.attempts[c.span()] + request.retryCount
+	c.Path = s.choosePath(c, request.isOld)
+	layer, keys, err := onion.Seal(s.Network, c.Request)
+	if err != nil {
+		s.Logger.Error("cannot seal a circuit request", "error", err)
+		return
+	}
+	for s.lastCircuitID++; s.circuits[s.lastCircuitID] != nil; {
+		s.lastCircuitID++
+	}
+	c.id, c.keys = s.lastCircuitID, keys
+	s.circuits[c.id] = c
+	s.shards[c.ShardIndex].circuits = append(s.shards[c.ShardIndex].circuits, c)
+	s.sendMessage(s.primary, &lightproto.Open{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights, Layer: layer})
+}
+
+func (s *Sampler) removeCircuit(c *circuit) {
+	delete(s.circuits, c.id)
+	s.shards[c.ShardIndex].circuits = removeElement(s.shards[c.ShardIndex].circuits, c)
+}
+
+func (s *Sampler) closeCircuit(c *circuit) {
+	s.removeCircuit(c)
+	s.queueMessage(s.primary, &lightproto.Close{CircuitID: c.id})
+}
+
+func (s *Sampler) removeAllCircuits() {
+	clear(s.circuits)
+	clear(s.attempts)
+	s.shards = [square.ShardCount]shardCircuits{}
+}
+
+// closeUnusedCircuits closes the circuits that cover no future height and no missing sample.
+func (s *Sampler) closeUnusedCircuits() {
+	for _, c := range s.circuits {
+		if c.Heights.Last <= s.head && !s.isCircuitNeeded(c) {
+			s.closeCircuit(c)
+		}
+	}
+	if len(s.pending) == 0 {
+		maps.DeleteFunc(s.attempts, func(key span, _ int) bool { return key.lastHeight() <= s.head })
+	}
+}
+
+func (s *Sampler) isCircuitNeeded(c *circuit) bool {
+	for _, b := range s.listPending(c.Heights) {
+		if b.verifiedShards>>c.ShardIndex&1 == 0 {
+			return true
+		}
+	}
+	// A block just below the head may not be announced yet.
+	return c.Heights.Last+subscriptionLookahead > s.head && c.highestAnswered < c.Heights.Last && len(s.blocksByHeight[c.Heights.Last]) == 0
+}
+
+func (s *Sampler) listPending(heights onion.HeightRange) []*block {
+	return s.pending[s.findPending(heights.First):s.findPending(heights.Last+1)]
+}
+
+func (s *Sampler) isCovered(shardIndex int, height uint64) bool {
+	return slices.ContainsFunc(s.shards[shardIndex].circuits, func(c *circuit) bool { return c.Heights.Contains(height) })
+}
+
+// findSubscription returns the confirmed circuit of a shard for the next block, or nil.
+func (s *Sampler) findSubscription(shardIndex int) *circuit {
+	for _, c := range s.shards[shardIndex].circuits {
+		if c.isEstablished && c.Heights.Contains(s.head+1) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *Sampler) isSubscribed() bool {
+	for shardIndex := range s.shards {
+		if s.findSubscription(shardIndex) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Sampler) hasReopenDelay() bool {
+	return slices.ContainsFunc(s.shards[:], func(shard shardCircuits) bool { return shard.reopenAt.After(s.now) })
+}
+
+func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
+	c := s.circuits[status.CircuitID]
+	if c == nil {
+		return
+	}
+	shard := &s.shards[c.ShardIndex]
+	if status.Established {
+		c.isEstablished, shard.refusalCount = true, 0
+		return
+	}
+	s.removeCircuit(c)
+	if c.Heights.Last > s.head {
+		s.chargeReplacement()
+	}
+	// A confirmed circuit ends when it expires or a link drops, so its path is tried once more.
+	if !c.isEstablished {
+		s.attempts[c.span()] = max(s.attempts[c.span()], c.attempt+1)
+		shard.reopenAt = s.addJitter(computeBackoff(reopenDelay, maxReopenDelay, shard.refusalCount))
+		shard.refusalCount++
+	}
+}
+
+// handleHints believes at most a third of the roster to be down, so that an entry cannot narrow the choice to its accomplices.
+func (s *Sampler) handleHints(c *connection, relayIndices []int) {
+	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(len(s.Network.Relays)))])
+	if c != s.primary {
+		return
+	}
+	for _, open := range s.circuits {
+		if slices.Contains(c.hints, open.Middle) || slices.Contains(c.hints, open.Exit) {
+			s.closeCircuit(open)
+			if open.Heights.Last > s.head {
+				s.chargeReplacement()
+			}
+		}
+	}
+}
+
+func (s *Sampler) chargeReplacement() {
+	if !s.primary.replacementQuota.AllowN(s.now, 1) {
+		s.primary.isFaulty = true
+	}
+}
+
+// replaceFailedCircuits moves a subscription to the path of a retry that answered height before it.
+func (s *Sampler) replaceFailedCircuits(retry *circuit, height uint64) {
+	for _, c := range slices.Clone(s.shards[retry.ShardIndex].circuits) {
+		if !c.isRetry && c.Heights.Contains(height) && c.Heights.Last > s.head && c.highestAnswered < height {
+			s.attempts[c.span()] = retry.attempt
+			s.closeCircuit(c)
+			s.chargeReplacement()
+		}
+	}
+}

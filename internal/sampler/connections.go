@@ -1,0 +1,204 @@
+package sampler
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const (
+	// silenceTimeout is how long an entry may send nothing before others are dialed.
+	silenceTimeout = 2 * lightproto.HeartbeatInterval
+	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
+	abandonTimeout = 6 * time.Second
+	// closeTimeout is the silence after which any connection is closed.
+	closeTimeout = 15 * time.Second
+	// secondaryLifetime is how long a connection other than the primary stays open after its greeting.
+	secondaryLifetime = 3 * time.Second
+
+	// While it needs an entry, a node dials twice as many each waveInterval. Once it has tried
+	// the whole roster, it dials one per outageWaveInterval and per 16 relays.
+	waveInterval, minWaveInterval, outageWaveInterval = time.Second, 100 * time.Millisecond, time.Second
+
+	// An entry that makes the node replace circuits faster than this is replaced itself, which bounds its steering.
+	replacementRate, replacementBurst = 0.25, 96
+
+	maxOutgoingSize = 32 << 10
+)
+
+// connectionTable holds the primary entry, which carries all circuits, and briefly others that are asked in parallel.
+type connectionTable struct {
+	connections map[int]*connection // By relay index.
+	primary     *connection
+
+	entryOrder       []int
+	nextEntry        int // Index into entryOrder.
+	search           entrySearch
+	needsSecondEntry bool
+	// recentEntries holds the last relays that saw this node's address, newest last.
+	recentEntries []int
+}
+
+type entrySearch struct {
+	dialCount int
+	// The next wave is dialed at waveAt, or at earlyWaveAt if every dial has failed by then.
+	waveAt, earlyWaveAt time.Time
+}
+
+type connection struct {
+	relayIndex                       int
+	receivedAt, greetedAt, adoptedAt time.Time
+	hello                            *lightproto.Hello
+	hints                            []int
+	replacementQuota                 *rate.Limiter
+	audit                            *pendingAudit
+	// hasFailedAudit lasts until an audit passes. isFaulty is final.
+	hasFailedAudit, isFaulty bool
+
+	outgoing    []byte
+	shouldFlush bool
+}
+
+func (c *connection) needsAttention(now time.Time) bool {
+	return c.audit != nil || c.hasFailedAudit || c.isFaulty || now.Sub(c.receivedAt) > lightproto.HeartbeatInterval
+}
+
+// queueMessage adds message to the connection's next write.
+func (s *Sampler) queueMessage(c *connection, message lightproto.Message) {
+	if c.outgoing = lightproto.Append(c.outgoing, message); len(c.outgoing) > maxOutgoingSize {
+		s.flushConnection(c)
+	}
+}
+
+func (s *Sampler) sendMessage(c *connection, message lightproto.Message) {
+	c.shouldFlush = true
+	s.queueMessage(c, message)
+}
+
+func (s *Sampler) flushConnection(c *connection) {
+	s.output.Messages = append(s.output.Messages, Message{c.relayIndex, c.outgoing})
+	c.outgoing, c.shouldFlush = nil, false
+}
+
+// isPrimaryLost reports whether any entry that greets should become the primary.
+func (s *Sampler) isPrimaryLost() bool {
+	return s.primary == nil || s.primary.isFaulty || s.now.Sub(s.primary.receivedAt) > abandonTimeout
+}
+
+// isPrimarySuspect reports whether an entry that passes an audit should become the primary.
+func (s *Sampler) isPrimarySuspect() bool {
+	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.now.Sub(s.primary.receivedAt) > silenceTimeout
+}
+
+func (s *Sampler) maintainConnections() {
+	candidateCount := 0
+	for _, c := range s.connections {
+		if s.now.Sub(c.receivedAt) > closeTimeout || (c != s.primary && c.hello != nil && s.now.Sub(c.greetedAt) > secondaryLifetime) {
+			s.closeConnection(c)
+		} else if c != s.primary && !c.hasFailedAudit {
+			candidateCount++
+		}
+	}
+	switch {
+	case s.isPrimarySuspect():
+		if !s.now.Before(s.search.waveAt) || (candidateCount == 0 && !s.now.Before(s.search.earlyWaveAt)) {
+			s.dialWave()
+		}
+	case s.needsSecondEntry && candidateCount == 0:
+		s.needsSecondEntry = false
+		s.dialNextEntry()
+	}
+}
+
+func (s *Sampler) dialWave() {
+	relayCount := len(s.entryOrder)
+	waveSize := min(s.search.dialCount+1, relayCount-s.search.dialCount)
+	s.search.waveAt, s.search.earlyWaveAt = s.now.Add(waveInterval), s.addJitter(minWaveInterval*time.Duration(max(waveSize, 1)))
+	if s.search.dialCount >= relayCount {
+		waveSize = 1 + relayCount/16
+		s.search.waveAt = s.addJitter(outageWaveInterval)
+		s.search.earlyWaveAt = s.search.waveAt
+	}
+	s.search.dialCount += waveSize
+	for range waveSize {
+		s.dialNextEntry()
+	}
+}
+
+func (s *Sampler) dialNextEntry() {
+	for range s.entryOrder {
+		relayIndex := s.entryOrder[s.nextEntry]
+		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
+		if s.connections[relayIndex] == nil {
+			s.connections[relayIndex] = &connection{relayIndex: relayIndex, receivedAt: s.now}
+			s.output.Dials = append(s.output.Dials, relayIndex)
+			return
+		}
+	}
+}
+
+// rewindEntryOrder makes the primary the next entry to be dialed.
+func (s *Sampler) rewindEntryOrder() {
+	if s.primary != nil {
+		s.nextEntry = slices.Index(s.entryOrder, s.primary.relayIndex)
+	}
+}
+
+func (s *Sampler) closeConnection(c *connection) {
+	delete(s.connections, c.relayIndex)
+	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
+	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool { return message.RelayIndex == c.relayIndex })
+	if c.hello != nil {
+		s.recentEntries = append(removeElement(s.recentEntries, c.relayIndex), c.relayIndex)
+		s.recentEntries = s.recentEntries[max(0, len(s.recentEntries)-len(s.entryOrder)/6):]
+	}
+	if c == s.primary {
+		s.primary = nil
+		s.removeAllCircuits()
+	}
+}
+
+func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
+	if c.hello != nil {
+		return errors.New("second Hello on one connection")
+	}
+	c.hello, c.greetedAt = hello, s.now
+	s.clockOffsets[c.relayIndex] = hello.Time.Sub(s.WallClock())
+	if s.isPrimaryLost() {
+		s.adoptPrimary(c)
+		return nil
+	}
+	s.queryRecentHeights(c)
+	if s.isPrimarySuspect() {
+		s.startAudit(c)
+	}
+	return nil
+}
+
+// adoptPrimary moves the node to entry c. The next Advance opens its circuits and repeats its queries.
+func (s *Sampler) adoptPrimary(c *connection) {
+	for _, other := range s.connections {
+		if other != c {
+			s.closeConnection(other)
+		}
+	}
+	s.primary, c.adoptedAt = c, s.now
+	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
+	if s.firstHeight == 0 { // A new node starts at the head.
+		s.raiseFirstHeight(max(s.head, 1))
+	}
+	for _, open := range s.openHeights {
+		open.queryAt = s.now
+	}
+	for _, b := range s.pending {
+		b.roundCount = min(b.roundCount, stalledRoundCount)
+		s.extendRetryTimeout(b)
+	}
+	s.observeAdoption()
+	s.offerHeaders(c)
+	s.Logger.Debug("connected", "entry", c.relayIndex)
+}

@@ -1,0 +1,170 @@
+package sampler
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
+)
+
+const (
+	// maxBacklog is the number of missed heights that a node catches up on: 24 h of 4 s blocks, which relays cache.
+	maxBacklog = 21600
+	// maxActiveHeightCount is the number of heights that are sampled at once during catch-up.
+	maxActiveHeightCount = 4 * onion.SpanLength
+	// maxHeaderlessQueryCount is the number of queries after which a height without a header counts as skipped.
+	maxHeaderlessQueryCount = 8
+	// secondEntryQueryCount is the query at which another entry is asked too.
+	secondEntryQueryCount = 2
+
+	queryTimeout, maxQueryTimeout = time.Second, time.Minute
+)
+
+// heightTable tracks the heights up to the head that have no final verdict.
+type heightTable struct {
+	head, firstHeight, availableThrough uint64
+	headFirstSeen                       time.Time // From the wall clock.
+
+	// backlog holds, in ascending order, the heights that wait to be opened.
+	backlog     []uint64
+	openHeights map[uint64]*openHeight
+}
+
+// openHeight is a height about which the node queries its entry.
+type openHeight struct {
+	queryAt    time.Time
+	queryCount int
+}
+
+// advanceHead opens the height of a certified block, and queues the heights that it skips.
+func (s *Sampler) advanceHead(b *block) {
+	if s.openHeights[b.height] == nil && s.GetVerdict(b.height).Status != StatusAvailable {
+		s.openHeights[b.height] = &openHeight{queryAt: s.addJitter(8 * queryTimeout), queryCount: secondEntryQueryCount + 1}
+	}
+	if b.height <= s.head {
+		return
+	}
+	if s.firstHeight > 0 {
+		s.queueHeights(s.head+1, b.height-1)
+	}
+	s.head, s.headFirstSeen = b.height, b.firstSeen
+	s.renewAt = s.addJitter(renewalDelay)
+}
+
+func (s *Sampler) queueHeights(first, last uint64) {
+	if last >= s.firstHeight+maxBacklog && last >= first+maxBacklog {
+		s.raiseFirstHeight(last + 1 - maxBacklog)
+	}
+	for height := max(first, s.firstHeight); height <= last; height++ {
+		if s.GetVerdict(height).Status == StatusUnknown {
+			s.backlog = append(s.backlog, height)
+		}
+	}
+}
+
+// raiseFirstHeight gives up on the heights below firstHeight.
+func (s *Sampler) raiseFirstHeight(firstHeight uint64) {
+	if firstHeight <= s.firstHeight {
+		return
+	}
+	s.firstHeight = firstHeight
+	index, _ := slices.BinarySearch(s.backlog, firstHeight)
+	s.backlog = s.backlog[index:]
+	maps.DeleteFunc(s.openHeights, func(height uint64, _ *openHeight) bool { return height < firstHeight })
+	s.updateAvailableThrough()
+	s.storeProgress()
+}
+
+func (s *Sampler) closeHeight(height uint64) {
+	status := s.GetVerdict(height).Status
+	if status != StatusUnknown {
+		delete(s.openHeights, height)
+	}
+	if status != StatusAvailable && height >= s.firstHeight && height <= s.availableThrough {
+		s.availableThrough = 0
+	}
+	s.updateAvailableThrough()
+}
+
+func (s *Sampler) updateAvailableThrough() {
+	for height := max(s.availableThrough+1, s.firstHeight); s.GetVerdict(height).Status == StatusAvailable; height++ {
+		s.availableThrough = height
+	}
+}
+
+// countActiveHeights counts the open heights that are not waiting in a long backoff.
+func (s *Sampler) countActiveHeights() (count int) {
+	for height, open := range s.openHeights {
+		blocks := s.blocksByHeight[height]
+		if index := slices.IndexFunc(blocks, (*block).isAwaitingSamples); index >= 0 {
+			if blocks[index].roundCount < stalledRoundCount {
+				count++
+			}
+		} else if open.queryCount <= secondEntryQueryCount {
+			count++
+		}
+	}
+	return count
+}
+
+// openBacklog opens the newest queued heights while few are active.
+func (s *Sampler) openBacklog() {
+	queryAt := s.now
+	if s.now.After(s.primary.adoptedAt) && len(s.backlog) <= subscriptionLookahead {
+		queryAt = s.addJitter(queryTimeout) // Concurrent blocks are certified in any order.
+	}
+	for len(s.backlog) > 0 && s.countActiveHeights()+onion.SpanLength <= maxActiveHeightCount {
+		remainingCount := max(0, len(s.backlog)-onion.SpanLength)
+		for _, height := range s.backlog[remainingCount:] {
+			if s.openHeights[height] == nil && s.GetVerdict(height).Status == StatusUnknown {
+				s.openHeights[height] = &openHeight{queryAt: queryAt}
+				s.observeGap(height)
+			}
+		}
+		s.backlog = s.backlog[:remainingCount]
+	}
+}
+
+func (s *Sampler) queryOpenHeights() {
+	s.openBacklog()
+	var due []uint64
+	for height, open := range s.openHeights {
+		if s.now.Before(open.queryAt) {
+			continue
+		}
+		blocks := s.blocksByHeight[height]
+		isCertified := slices.ContainsFunc(blocks, (*block).isAwaitingSamples)
+		open.queryCount++
+		open.queryAt = s.now.Add(computeBackoff(queryTimeout, maxQueryTimeout, open.queryCount))
+		switch {
+		case len(blocks) == 0 && open.queryCount > maxHeaderlessQueryCount:
+			delete(s.openHeights, height)
+		case !isCertified || open.queryCount != secondEntryQueryCount:
+			s.needsSecondEntry = s.needsSecondEntry || (!isCertified && open.queryCount >= secondEntryQueryCount && open.queryCount <= maxHeaderlessQueryCount)
+			due = append(due, height)
+		}
+	}
+	s.queryHeights(s.primary, due)
+}
+
+// queryRecentHeights asks an additional entry about the open heights near the head.
+func (s *Sampler) queryRecentHeights(c *connection) {
+	s.queryHeights(c, slices.DeleteFunc(slices.Collect(maps.Keys(s.openHeights)), func(height uint64) bool {
+		return height+maxActiveHeightCount < s.head
+	}))
+}
+
+// queryHeights sends one query for each run of consecutive heights, newest first.
+func (s *Sampler) queryHeights(c *connection, heights []uint64) {
+	slices.Sort(heights)
+	for end := len(heights); end > 0; {
+		start := end - 1
+		for start > 0 && heights[start-1]+1 == heights[start] && end-start < onion.SpanLength {
+			start--
+		}
+		s.sendMessage(c, &lightproto.GetHeaders{Heights: onion.HeightRange{First: heights[start], Last: heights[end-1]}})
+		end = start
+	}
+}

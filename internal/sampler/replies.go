@@ -1,0 +1,90 @@
+package sampler
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/bufferpool"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/retained"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// handleReplies verifies each sample against the cell index that the node derived itself.
+// An invalid reply is ignored: it may be a middle's dummy, or the fault of any relay on the path.
+func (s *Sampler) handleReplies(replies *lightproto.Replies) {
+	b := s.blocks[replies.HeaderHash]
+	if b == nil || b.sampling == nil {
+		return
+	}
+	geometry := b.header.Commitment.Geometry()
+	buffer := bufferpool.Get(len(replies.Entries) + replies.ReplySize)
+	defer buffer.Release()
+	plaintext := buffer.Bytes[:0]
+	checks, circuits := make([]square.SampleCheck, 0, square.ShardCount), make([]*circuit, 0, square.ShardCount)
+	for circuitID, reply := range replies.All() {
+		c := s.circuits[circuitID]
+		if c == nil || !c.Heights.Contains(b.height) || b.verifiedShards>>c.ShardIndex&1 == 1 {
+			continue
+		}
+		extended, err := c.keys.OpenReply(plaintext, &b.hash, reply)
+		if err != nil {
+			continue
+		}
+		checks = append(checks, square.SampleCheck{
+			ShardRoot: b.shardRoots[c.ShardIndex], CellIndex: c.Seed.DeriveCellIndex(b.hash, geometry), Sample: extended[len(plaintext):],
+		})
+		plaintext, circuits = extended, append(circuits, c)
+	}
+	square.VerifySamples(geometry, checks)
+	var samples [square.ShardCount][]byte
+	previousShards := b.verifiedShards
+	for index, check := range checks {
+		if check.Valid && s.acceptSample(b, circuits[index]) {
+			samples[circuits[index].ShardIndex] = check.Sample
+		}
+	}
+	if b.verifiedShards != previousShards {
+		s.retainSamples(b, &samples)
+		s.extendRetryTimeout(b)
+		s.decideVerdict(b)
+	}
+}
+
+// acceptSample counts a valid sample, unless that leaves too few shards for the exits that are still required.
+func (s *Sampler) acceptSample(b *block, c *circuit) bool {
+	isNewExit := !slices.Contains(b.distinctExits, c.Exit)
+	repeatCount := bits.OnesCount32(b.verifiedShards) - len(b.distinctExits)
+	if b.verifiedShards>>c.ShardIndex&1 == 1 || (!isNewExit && repeatCount >= s.getMaxExitRepeatCount()) {
+		return false
+	}
+	if isNewExit {
+		b.distinctExits = append(b.distinctExits, c.Exit)
+	}
+	b.verifiedShards |= 1 << c.ShardIndex
+	b.exits[c.ShardIndex] = c.Exit
+	c.highestAnswered = max(c.highestAnswered, b.height)
+	if c.isRetry {
+		b.roundCount, b.dueShards = 0, ^b.retriedShards
+		s.replaceFailedCircuits(c, b.height)
+	}
+	return true
+}
+
+// retainSamples keeps, of the earlier samples and the new ones, those that rank
+// highest in a secret order, so that arrival order does not decide what is retained.
+func (s *Sampler) retainSamples(b *block, samples *[square.ShardCount][]byte) {
+	count := 0
+	for _, shardIndex := range s.Secret.deriveRetentionOrder(b.hash) {
+		switch {
+		case count == retained.MaxCellCount:
+			b.samples[shardIndex] = nil
+		case samples[shardIndex] != nil:
+			b.samples[shardIndex] = bytes.Clone(samples[shardIndex])
+			count++
+		case b.samples[shardIndex] != nil:
+			count++
+		}
+	}
+}

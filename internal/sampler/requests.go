@@ -1,0 +1,161 @@
+package sampler
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	// subscriptionLookahead is how many heights past the head have circuits.
+	// Beyond urgentLookahead a renewal waits for renewalDelay, off the newest block's critical path.
+	subscriptionLookahead, urgentLookahead = 4, 2
+	renewalDelay                           = 1200 * time.Millisecond
+
+	sampleTimeout, maxSampleTimeout = 1500 * time.Millisecond, 30 * time.Second
+	// A block is old if exits no longer keep its square in memory, and then only some have its shards.
+	oldHeightDistance, oldAge = 4, 45 * time.Second
+	oldSampleTimeout          = 3 * time.Second
+
+	// probeCount is the number of missing samples that a retry requests first. The others
+	// follow if one of these arrives, so a withheld block costs few circuits.
+	probeCount = 2
+	// stalledRoundCount is the number of failed retries after which a block gets only probes.
+	stalledRoundCount = 2
+	// retryRate and retryBurst bound the circuits for retries, per second and at once.
+	retryRate, retryBurst = 2, 64
+	// maxBacklogCircuitCount leaves a part of the connection's quota to the newest blocks.
+	maxBacklogCircuitCount = lightproto.MaxCircuitCount - 3*square.ShardCount
+)
+
+type retryState struct {
+	retryAt    time.Time
+	roundCount int // Timeouts since a retry last succeeded.
+	// dueShards await a retry circuit. retriedShards have had one since the last timeout.
+	dueShards, retriedShards uint32
+	retryCounts              [square.ShardCount]int
+}
+
+// sampleRequest is a circuit that the node needs.
+type sampleRequest struct {
+	shardIndex int
+	heights    onion.HeightRange
+	retryCount int
+	isOld      bool
+}
+
+func iterateBits(mask uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for mask != 0 && yield(bits.TrailingZeros32(mask)) {
+			mask &= mask - 1
+		}
+	}
+}
+
+func (s *Sampler) isOld(b *block) bool {
+	return b.height+oldHeightDistance < s.head || (b.height < s.head && s.now.Sub(b.startedAt) > oldAge)
+}
+
+func (s *Sampler) extendRetryTimeout(b *block) {
+	timeout := sampleTimeout
+	if s.isOld(b) {
+		timeout = oldSampleTimeout
+	}
+	b.retryAt = s.now.Add(computeBackoff(timeout, maxSampleTimeout, max(0, b.roundCount-1)))
+}
+
+// startRetryRound marks the missing samples that were retried least as due.
+func (s *Sampler) startRetryRound(b *block) {
+	missing := slices.SortedStableFunc(iterateBits(^b.verifiedShards), func(x, y int) int { return b.retryCounts[x] - b.retryCounts[y] })
+	b.dueShards, b.retriedShards = 0, 0
+	for _, shardIndex := range missing[:min(probeCount, len(missing))] {
+		b.dueShards |= 1 << shardIndex
+	}
+	b.roundCount++
+	s.extendRetryTimeout(b)
+}
+
+// requestSamples opens a circuit for every sample that none covers or whose retry is due, newest first.
+func (s *Sampler) requestSamples() {
+	for _, b := range s.pending {
+		if b.isCertified && !s.now.Before(b.retryAt) {
+			s.startRetryRound(b)
+		}
+	}
+	var requests []sampleRequest
+	for shardIndex := range s.shards {
+		if !s.now.Before(s.shards[shardIndex].reopenAt) {
+			requests = s.appendShardRequests(requests, shardIndex)
+		}
+	}
+	slices.SortStableFunc(requests, func(a, b sampleRequest) int {
+		return int(min(b.heights.Last, s.head)) - int(min(a.heights.Last, s.head))
+	})
+	for _, request := range requests {
+		isOverQuota := len(s.circuits) >= lightproto.MaxCircuitCount || (request.isOld && len(s.circuits) >= maxBacklogCircuitCount)
+		if isOverQuota || (request.retryCount > 0 && !s.admitRetry(request)) {
+			continue
+		}
+		s.openCircuit(request)
+	}
+}
+
+// admitRetry charges the retry quota, of which old heights may use only half, and records the retry.
+func (s *Sampler) admitRetry(request sampleRequest) bool {
+	if (request.heights.Last < s.head && s.retryQuota.TokensAt(s.now) < retryBurst/2) || !s.retryQuota.AllowN(s.now, 1) {
+		return false
+	}
+	shardBit := uint32(1) << request.shardIndex
+	for _, b := range s.listPending(request.heights) {
+		b.dueShards &^= shardBit
+		b.retriedShards |= shardBit
+		b.retryCounts[request.shardIndex] = request.retryCount
+	}
+	return true
+}
+
+// appendShardRequests appends the requests of one shard in descending order of height.
+func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) []sampleRequest {
+	lookahead := uint64(subscriptionLookahead)
+	if s.now.Before(s.renewAt) {
+		lookahead = urgentLookahead
+	}
+	for height := s.head + lookahead; height > s.head; height-- {
+		if !s.isCovered(shardIndex, height) {
+			heights := onion.HeightRange{First: height, Last: findSpan(shardIndex, height).lastHeight()}
+			requests = mergeRequest(requests, sampleRequest{shardIndex: shardIndex, heights: heights})
+		}
+	}
+	for _, b := range slices.Backward(s.pending) {
+		if !b.isCertified || b.verifiedShards>>shardIndex&1 == 1 {
+			continue
+		}
+		request := sampleRequest{shardIndex: shardIndex, heights: onion.HeightRange{First: b.height, Last: b.height}, isOld: s.isOld(b)}
+		if b.dueShards>>shardIndex&1 == 1 {
+			request.retryCount = b.retryCounts[shardIndex] + 1
+		} else if b.roundCount >= stalledRoundCount || s.isCovered(shardIndex, b.height) {
+			continue
+		}
+		requests = mergeRequest(requests, request)
+	}
+	return requests
+}
+
+// mergeRequest extends the last request downward if one circuit can serve both, and appends request otherwise.
+func mergeRequest(requests []sampleRequest, request sampleRequest) []sampleRequest {
+	if len(requests) == 0 {
+		return append(requests, request)
+	}
+	last := &requests[len(requests)-1]
+	if findSpan(last.shardIndex, last.heights.Last) != findSpan(request.shardIndex, request.heights.Last) ||
+		request.heights.Last+1 < last.heights.First || last.isOld != request.isOld || (last.retryCount > 0) != (request.retryCount > 0) {
+		return append(requests, request)
+	}
+	last.heights.First, last.retryCount = request.heights.First, max(last.retryCount, request.retryCount)
+	return requests
+}

@@ -1,0 +1,206 @@
+// Package sampler is the state machine of a light node. It consumes messages
+// and ticks, and returns the actions that its caller performs: dialing, sending,
+// storing and reporting verdicts. docs/protocol.md describes its rules.
+package sampler
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/roster"
+)
+
+const busyTickInterval, idleTickInterval = 100 * time.Millisecond, 1100 * time.Millisecond
+
+// StoreReader reads what the caller persisted from Output.Writes.
+type StoreReader interface {
+	// Get returns nil if key is absent.
+	Get(key string) ([]byte, error)
+	List() ([]string, error)
+}
+
+// Config holds the dependencies of a Sampler. Every field is required.
+type Config struct {
+	Network   *roster.Network
+	Secret    Secret
+	Store     StoreReader
+	Retention time.Duration
+	// WallClock dates records and audits. Timeouts use the times passed to the Sampler's methods.
+	WallClock func() time.Time
+	// Random spreads timeouts. No secret choice depends on it.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Output lists the actions that the caller performs, in the order of the fields.
+type Output struct {
+	Verdicts []Verdict
+	// Disconnects and Dials hold relay indices. A failed dial is reported with HandleDisconnect.
+	Disconnects, Dials []int
+	Messages           []Message
+	Writes             []Write
+	// TickDelay is the longest time until the next call to Advance.
+	TickDelay time.Duration
+}
+
+// Message is one lightlink message for an entry.
+type Message struct {
+	RelayIndex int
+	Data       []byte
+}
+
+// Write sets a key of the store, or deletes it if Value is nil.
+type Write struct {
+	Key   string
+	Value []byte
+}
+
+// Sampler is one light node. It is not safe for concurrent use.
+type Sampler struct {
+	Config
+	now    time.Time
+	output Output
+
+	blockTable
+	heightTable
+	circuitTable
+	connectionTable
+	auditState
+	retryQuota    *rate.Limiter
+	recoveryCalls map[header.Hash]*recoveryCall
+	pruneAt       time.Time
+}
+
+// New returns a Sampler that continues from the contents of config.Store.
+func New(config Config) (*Sampler, error) {
+	s := &Sampler{
+		Config:       config,
+		blockTable:   blockTable{blocks: map[header.Hash]*block{}, blocksByHeight: map[uint64][]*block{}},
+		heightTable:  heightTable{openHeights: map[uint64]*openHeight{}},
+		circuitTable: circuitTable{circuits: map[uint16]*circuit{}, attempts: map[span]int{}},
+		connectionTable: connectionTable{
+			connections: map[int]*connection{},
+			entryOrder:  config.Secret.derivePermutation("entries", nil, len(config.Network.Relays)),
+		},
+		auditState:    auditState{clockOffsets: map[int]time.Duration{}},
+		retryQuota:    rate.NewLimiter(retryRate, retryBurst),
+		recoveryCalls: map[header.Hash]*recoveryCall{},
+	}
+	return s, s.loadStore()
+}
+
+// HandleData processes one lightlink message from a relay. Call Advance afterwards.
+func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
+	c := s.connections[relayIndex]
+	if c == nil {
+		return
+	}
+	s.now, c.receivedAt = now, now
+	if err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) }); err != nil {
+		s.Logger.Warn("entry violated the protocol", "relay", relayIndex, "error", err)
+		s.closeConnection(c)
+	}
+}
+
+// HandleDisconnect processes a failed dial or a closed connection. Call Advance afterwards.
+func (s *Sampler) HandleDisconnect(now time.Time, relayIndex int) {
+	if c := s.connections[relayIndex]; c != nil {
+		s.now = now
+		s.closeConnection(c)
+	}
+}
+
+// Suspend closes every connection. The next call to Advance connects again, to the same entry if possible.
+func (s *Sampler) Suspend() Output {
+	for _, b := range s.pending {
+		s.storeBlock(b)
+	}
+	s.rewindEntryOrder()
+	for _, c := range s.connections {
+		s.closeConnection(c)
+	}
+	s.search = entrySearch{}
+	return s.takeOutput()
+}
+
+// Advance applies the timeouts that have passed at now, and returns the accumulated actions.
+func (s *Sampler) Advance(now time.Time) Output {
+	s.now = now
+	s.auditPrimary()
+	s.maintainConnections()
+	s.reportOverdueBlocks()
+	s.pruneExpiredBlocks()
+	if s.primary != nil {
+		s.queryOpenHeights()
+		s.closeUnusedCircuits()
+		s.requestSamples()
+		s.uploadCalledCells()
+	}
+	for _, c := range s.connections {
+		if c.shouldFlush {
+			s.flushConnection(c)
+		}
+	}
+	s.output.TickDelay = idleTickInterval
+	if s.primary == nil || len(s.connections) > 1 || s.primary.needsAttention(now) || s.hasActiveWork() {
+		s.output.TickDelay = busyTickInterval
+	}
+	return s.takeOutput()
+}
+
+func (s *Sampler) hasActiveWork() bool {
+	return s.countActiveHeights() > 0 || len(s.recoveryCalls) > 0 || s.auditAt.Sub(s.now) < idleTickInterval || s.hasReopenDelay()
+}
+
+func (s *Sampler) takeOutput() Output {
+	output := s.output
+	s.output = Output{}
+	return output
+}
+
+func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error {
+	switch typed := message.(type) {
+	case *lightproto.Announcement:
+		return s.handleAnnouncement(typed)
+	case *lightproto.Certificate:
+		return s.handleCertificate(typed)
+	case *lightproto.Fraud:
+		return s.handleFraud(typed)
+	case *lightproto.Hello:
+		return s.handleHello(c, typed)
+	case *lightproto.Beacons:
+		return s.handleBeacons(c, typed.Beacons)
+	case *lightproto.Hints:
+		s.handleHints(c, typed.RelayIndices)
+	case *lightproto.Replies:
+		s.handleReplies(typed)
+	case *lightproto.CircuitStatus:
+		if c == s.primary {
+			s.handleCircuitStatus(typed)
+		}
+	case *lightproto.RecoveryCall:
+		if c == s.primary {
+			s.handleRecoveryCall(typed.HeaderHash)
+		}
+	case *lightproto.Heartbeat:
+	default:
+		return fmt.Errorf("unexpected message %T from an entry", message)
+	}
+	return nil
+}
+
+// addJitter returns a random time from one to one and a half delays after now.
+func (s *Sampler) addJitter(delay time.Duration) time.Time {
+	return s.now.Add(delay + time.Duration(s.Random.Int64N(int64(delay/2)+1)))
+}
+
+// computeBackoff doubles base count times, up to limit.
+func computeBackoff(base, limit time.Duration, count int) time.Duration {
+	return min(base<<min(count, 16), limit)
+}

@@ -1,0 +1,133 @@
+package sampler
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+	"strings"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/retained"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	blockKeyPrefix  = "block-"
+	progressKey     = "progress"
+	progressVersion = 1
+	// firstAvailableFlag is set in the stored status of the first available header of a height.
+	firstAvailableFlag = 0x80
+
+	maxPruneInterval = 30 * time.Second
+)
+
+func getBlockKey(hash header.Hash) string { return blockKeyPrefix + hex.EncodeToString(hash[:13]) }
+
+// storeBlock writes the record of a block that is being sampled, if it has a final status or more cells than before.
+func (s *Sampler) storeBlock(b *block) {
+	if b.status == StatusUnknown && b.storedCellCount >= 0 && b.storedShards == b.verifiedShards {
+		return
+	}
+	b.storedShards = b.verifiedShards
+	record := retained.Record{Header: b.header, Status: uint8(b.status), FirstSeen: b.firstSeen}
+	if b.isFirstAvailable {
+		record.Status |= firstAvailableFlag
+	}
+	var mask uint32
+	for _, shardIndex := range s.Secret.deriveRetentionOrder(b.hash) {
+		if b.samples[shardIndex] != nil && retained.Fits(b.header.Commitment.Geometry(), mask|1<<shardIndex) {
+			record.Samples[shardIndex] = b.samples[shardIndex]
+			mask |= 1 << shardIndex
+		}
+	}
+	if cellCount := bits.OnesCount32(mask); b.status != StatusUnknown || cellCount >= b.storedCellCount {
+		b.storedCellCount = cellCount
+		s.output.Writes = append(s.output.Writes, Write{getBlockKey(b.hash), record.Encode(b.shardRoots)})
+	}
+}
+
+func (s *Sampler) storeProgress() {
+	value := binary.BigEndian.AppendUint64([]byte{progressVersion}, s.firstHeight)
+	s.output.Writes = append(s.output.Writes, Write{progressKey, binary.BigEndian.AppendUint64(value, s.availableThrough)})
+}
+
+func (s *Sampler) loadStore() error {
+	progress, err := s.Store.Get(progressKey)
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", progressKey, err)
+	}
+	if progress != nil {
+		reader := wire.NewReader(progress)
+		reader.ExpectVersion(progressVersion)
+		s.firstHeight, s.availableThrough = reader.ReadUint64(), reader.ReadUint64()
+		if err := reader.Finish(); err != nil {
+			return fmt.Errorf("decode key %q: %w", progressKey, err)
+		}
+	}
+	keys, err := s.Store.List()
+	if err != nil {
+		return fmt.Errorf("list stored keys: %w", err)
+	}
+	for _, key := range keys {
+		if strings.HasPrefix(key, blockKeyPrefix) {
+			s.loadBlock(key)
+		}
+	}
+	if s.firstHeight > 0 {
+		s.queueHeights(s.firstHeight, s.head)
+	}
+	s.updateAvailableThrough()
+	return nil
+}
+
+// loadBlock deletes a damaged record, whose block is then sampled again.
+func (s *Sampler) loadBlock(key string) {
+	record, err := s.readRecord(key)
+	if err != nil {
+		s.Logger.Warn("deleting a damaged block record", "key", key, "error", err)
+		s.output.Writes = append(s.output.Writes, Write{Key: key})
+		return
+	}
+	b := s.addBlock(record.Header.Hash(), record.Header.Height)
+	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
+	b.status, b.isFirstAvailable = Status(record.Status&^firstAvailableFlag), record.Status == uint8(StatusAvailable)|firstAvailableFlag
+	if b.status == StatusAvailable && b.height > s.head {
+		s.head, s.highestAvailable, s.headFirstSeen = b.height, b.height, b.firstSeen
+	}
+}
+
+func (s *Sampler) readRecord(key string) (*retained.Record, error) {
+	value, err := s.Store.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	record, err := retained.Decode(s.Network.ID, value)
+	if err == nil && (getBlockKey(record.Header.Hash()) != key || Status(record.Status&^firstAvailableFlag) > StatusRejected) {
+		return nil, fmt.Errorf("header hash %v does not match the key, or status %d is invalid", record.Header.Hash(), record.Status)
+	}
+	return record, err
+}
+
+// pruneExpiredBlocks follows the node's own clock, so nothing that the producer chooses causes pruning.
+func (s *Sampler) pruneExpiredBlocks() {
+	if s.now.Before(s.pruneAt) {
+		return
+	}
+	s.pruneAt = s.addJitter(min(maxPruneInterval, s.Retention/16))
+	cutoff, firstHeight := s.WallClock().Add(-s.Retention), s.firstHeight
+	var expired []*block
+	for _, b := range s.blocks {
+		if b.firstSeen.Before(cutoff) {
+			expired = append(expired, b)
+			if b.status == StatusAvailable || b.isAwaitingSamples() {
+				firstHeight = max(firstHeight, b.height+1)
+			}
+		}
+	}
+	s.raiseFirstHeight(firstHeight)
+	for _, b := range expired {
+		s.removeBlock(b)
+	}
+}

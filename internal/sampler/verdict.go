@@ -1,0 +1,142 @@
+package sampler
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/header"
+)
+
+// Status is the outcome of sampling one block.
+type Status uint8
+
+// The numeric values are stored in block records.
+const (
+	StatusUnknown Status = iota
+	StatusAvailable
+	StatusRejected
+)
+
+var statusNames = []string{"unknown", "available", "rejected"}
+
+func (s Status) String() string {
+	if int(s) >= len(statusNames) {
+		return fmt.Sprintf("Status(%d)", s)
+	}
+	return statusNames[s]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Status) UnmarshalText(text []byte) error {
+	index := slices.Index(statusNames, string(text))
+	if index < 0 {
+		return fmt.Errorf("status %q is not one of %q", text, statusNames)
+	}
+	*s = Status(index)
+	return nil
+}
+
+const (
+	reasonAvailable    = "the certificate and all 32 samples are valid"
+	reasonRejected     = "a fraud proof shows that the block is encoded incorrectly"
+	reasonUncertified  = "the header has no certificate yet"
+	reasonIncomplete   = "some of the 32 samples have not arrived"
+	reasonNoHeader     = "the header has not been received"
+	reasonDisconnected = "not connected to a relay"
+	reasonTooOld       = "the height is before this node's first block or past its retention window"
+)
+
+// Verdict is a light node's answer about one block.
+type Verdict struct {
+	Height uint64 `json:"height"`
+	// HeaderHash is zero if the node knows no header for Height.
+	HeaderHash header.Hash `json:"header_hash"`
+	Status     Status      `json:"status"`
+	// Reason is never empty.
+	Reason string `json:"reason"`
+}
+
+// Progress describes how far a light node has got.
+type Progress struct {
+	// Head is the highest certified height that the node knows.
+	Head uint64 `json:"head"`
+	// FirstHeight is the lowest height that the node still answers for, or 0 before its first connection.
+	FirstHeight uint64 `json:"first_height"`
+	// AvailableThrough is an available height below which no height from FirstHeight on is unknown or rejected, or 0.
+	AvailableThrough uint64 `json:"available_through"`
+	// Backlog is the number of heights that await a verdict.
+	Backlog int `json:"backlog"`
+	// Connected reports whether the node has an entry relay.
+	Connected bool `json:"connected"`
+	// Subscribed reports whether exits have confirmed all 32 circuits for the next block.
+	Subscribed bool `json:"subscribed"`
+}
+
+// GetVerdict returns the verdict on the first header at height that was found
+// available. Failing that it prefers a certified header, then a rejected one.
+func (s *Sampler) GetVerdict(height uint64) Verdict {
+	blocks := s.blocksByHeight[height]
+	if len(blocks) == 0 {
+		verdict := Verdict{Height: height, Reason: s.explainUnknown(reasonNoHeader)}
+		if height < s.firstHeight {
+			verdict.Reason = reasonTooOld
+		}
+		return verdict
+	}
+	return s.newVerdict(slices.MaxFunc(blocks, func(a, b *block) int { return a.getPrecedence() - b.getPrecedence() }))
+}
+
+// GetHeaderVerdict returns the verdict on the header with hash. Height is 0 if the header is not known.
+func (s *Sampler) GetHeaderVerdict(hash header.Hash) Verdict {
+	if b := s.blocks[hash]; b != nil {
+		return s.newVerdict(b)
+	}
+	return Verdict{HeaderHash: hash, Reason: s.explainUnknown(reasonNoHeader)}
+}
+
+// GetProgress returns the current Progress.
+func (s *Sampler) GetProgress() Progress {
+	return Progress{
+		Head: s.head, FirstHeight: s.firstHeight, AvailableThrough: s.availableThrough,
+		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.primary != nil, Subscribed: s.isSubscribed(),
+	}
+}
+
+func (b *block) getPrecedence() int {
+	switch {
+	case b.isFirstAvailable:
+		return 4
+	case b.status == StatusAvailable:
+		return 3
+	case b.isAwaitingSamples():
+		return 2
+	case b.status == StatusRejected:
+		return 1
+	}
+	return 0
+}
+
+func (s *Sampler) newVerdict(b *block) Verdict {
+	verdict := Verdict{Height: b.height, HeaderHash: b.hash, Status: b.status}
+	switch {
+	case b.status == StatusAvailable:
+		verdict.Reason = reasonAvailable
+	case b.status == StatusRejected:
+		verdict.Reason = reasonRejected
+	case b.sampling != nil && !b.isCertified:
+		verdict.Reason = s.explainUnknown(reasonUncertified)
+	default:
+		verdict.Reason = s.explainUnknown(reasonIncomplete)
+	}
+	return verdict
+}
+
+func (s *Sampler) explainUnknown(reason string) string {
+	if s.primary == nil {
+		return reasonDisconnected
+	}
+	return reason
+}

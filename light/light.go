@@ -1,0 +1,210 @@
+// Package light is the dasnet light node, for wallets. It checks that each
+// block is available by sampling 32 random cells through anonymous circuits,
+// without downloading the block.
+//
+// Act only on [StatusAvailable]. [StatusUnknown] is not final: the node keeps
+// trying, and [Verdict].Reason says what is missing.
+package light
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/sampler"
+)
+
+type (
+	// Network holds a network's parameters and roster. It is immutable, and nodes may share it.
+	Network = roster.Network
+	// Hash identifies a block header.
+	Hash = header.Hash
+	// Status is StatusUnknown, StatusAvailable or StatusRejected.
+	Status = sampler.Status
+	// Verdict is the answer about one block: Height, HeaderHash, Status and Reason.
+	Verdict = sampler.Verdict
+	// NodeStatus describes a node's progress: Head, FirstHeight, AvailableThrough, Backlog, Connected and Subscribed.
+	NodeStatus = sampler.Progress
+)
+
+const (
+	// StatusUnknown means that the node lacks the header, the certificate or a sample. It is the zero value.
+	StatusUnknown = sampler.StatusUnknown
+	// StatusAvailable means that honest nodes can rebuild the block.
+	StatusAvailable = sampler.StatusAvailable
+	// StatusRejected means that a fraud proof shows the block to be encoded incorrectly.
+	StatusRejected = sampler.StatusRejected
+
+	// DefaultRetention is the default of Config.Retention.
+	DefaultRetention = time.Hour
+)
+
+// ErrClosed is returned by a wait that Close ended.
+var ErrClosed = errors.New("light node is closed")
+
+// LoadNetwork reads and validates the network file at path.
+func LoadNetwork(path string) (*Network, error) { return roster.LoadNetwork(path) }
+
+// ParseNetwork validates the content of a network file.
+func ParseNetwork(content []byte) (*Network, error) { return roster.ParseNetwork(content) }
+
+// ParseHash parses 64 hexadecimal digits, with an optional "0x" prefix.
+func ParseHash(text string) (Hash, error) { return header.ParseHash(text) }
+
+// Config holds the parameters of a Node. Only Network is required.
+type Config struct {
+	Network *Network
+	// Store keeps the node's secret, verdicts and retained cells. Use a persistent
+	// one, so that a restarted node asks for the same cells and catches up on the
+	// blocks that it missed. The default is NewMemoryStore().
+	Store Store
+	// Retention is how long verdicts and cells are kept, at most the network's retention. The default is DefaultRetention.
+	Retention time.Duration
+	// OnVerdict, if set, receives what Subscribe yields, in order and without loss. Sampling
+	// waits while it runs. It may call the node's Get methods, but not Pause, Resume or Close.
+	OnVerdict func(Verdict)
+	// Dial opens TCP connections to relays. The default uses the environment's HTTP proxy, if any. Browsers ignore it.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Now is the wall clock. No verdict depends on its accuracy. The default is time.Now.
+	Now func() time.Time
+	// Logger receives diagnostics. The default discards them.
+	Logger *slog.Logger
+}
+
+// Node is a running light node. Its methods are safe for concurrent use.
+type Node struct {
+	config     Config
+	goroutines sync.WaitGroup
+	closed     chan struct{}
+
+	// stepMutex serializes each step of the sampler together with its actions.
+	stepMutex          sync.Mutex
+	links              map[int]*link // By relay index.
+	timer              *time.Timer
+	isPaused, isClosed bool
+
+	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
+	stateMutex  sync.Mutex
+	sampler     *sampler.Sampler
+	subscribers map[chan Verdict]struct{}
+}
+
+// Start starts a light node, which connects in the background. A node with an empty Store begins at the newest block.
+func Start(config Config) (*Node, error) {
+	if config.Network == nil {
+		return nil, errors.New("light.Config.Network is nil; use LoadNetwork or ParseNetwork")
+	}
+	if config.Retention < 0 {
+		return nil, fmt.Errorf("retention %v is negative", config.Retention)
+	}
+	if config.Store == nil {
+		config.Store = NewMemoryStore()
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	secret, err := loadSecret(config.Store, config.Network)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, closed: make(chan struct{}), links: map[int]*link{}, subscribers: map[chan Verdict]struct{}{}}
+	n.sampler, err = sampler.New(sampler.Config{
+		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
+		Retention: min(cmp.Or(config.Retention, DefaultRetention), config.Network.Retention),
+		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load light node store: %w", err)
+	}
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	n.timer = time.AfterFunc(0, func() { n.runStep(nil, func(time.Time) {}) })
+	return n, nil
+}
+
+// Pause closes the node's connections and stops its timers, for when an app moves to the background.
+func (n *Node) Pause() {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	n.suspendSampler()
+}
+
+// Resume reverts Pause. The node samples the newest block first, and then those that it missed.
+func (n *Node) Resume() {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	if !n.isClosed {
+		n.isPaused = false
+		n.timer.Reset(0)
+	}
+}
+
+// Close stops the node and waits for its goroutines. It is idempotent, and the Get methods keep working.
+func (n *Node) Close() {
+	n.stepMutex.Lock()
+	n.suspendSampler()
+	if !n.isClosed {
+		n.isClosed = true
+		close(n.closed)
+	}
+	n.stepMutex.Unlock()
+	n.goroutines.Wait()
+}
+
+func (n *Node) suspendSampler() {
+	if n.isPaused {
+		return
+	}
+	n.isPaused = true
+	n.timer.Stop()
+	n.stateMutex.Lock()
+	output := n.sampler.Suspend()
+	n.stateMutex.Unlock()
+	n.performActions(output)
+}
+
+// runStep passes an event to the sampler, unless it comes from a link that is no longer current.
+func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
+	n.stepMutex.Lock()
+	defer n.stepMutex.Unlock()
+	if n.isPaused || (source != nil && n.links[source.relayIndex] != source) {
+		return
+	}
+	now := time.Now()
+	n.stateMutex.Lock()
+	handleEvent(now)
+	output := n.sampler.Advance(now)
+	n.stateMutex.Unlock()
+	n.performActions(output)
+	n.timer.Reset(output.TickDelay)
+}
+
+func (n *Node) performActions(output sampler.Output) {
+	for _, verdict := range output.Verdicts {
+		n.publishVerdict(verdict)
+	}
+	for _, relayIndex := range output.Disconnects {
+		n.links[relayIndex].cancel()
+		delete(n.links, relayIndex)
+	}
+	for _, relayIndex := range output.Dials {
+		n.links[relayIndex] = n.startLink(relayIndex)
+	}
+	for _, message := range output.Messages {
+		n.links[message.RelayIndex].send(message.Data)
+	}
+	for _, write := range output.Writes {
+		if err := applyWrite(n.config.Store, write); err != nil {
+			n.config.Logger.Error("cannot update the store", "key", write.Key, "error", err)
+		}
+	}
+}

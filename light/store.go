@@ -1,0 +1,103 @@
+package light
+
+import (
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/wire"
+)
+
+const (
+	secretKey, networkKey = "secret", "network"
+	storeVersion          = 1
+)
+
+// Store is a node's key-value storage. Keys consist of at most 32 lower-case
+// letters, digits and hyphens, and values have at most 4 KiB. One node uses a
+// Store at a time, and makes one call at a time. A Store holds the secret behind
+// the node's samples, so keep it private. docs/formats/light-store.md lists the keys.
+type Store interface {
+	// Get returns the value of key, which the node does not modify, or nil if there is none.
+	Get(key string) ([]byte, error)
+	// Put atomically replaces the value of key, and may retain value.
+	Put(key string, value []byte) error
+	// Delete removes key. An absent key is not an error.
+	Delete(key string) error
+	// List returns all keys in any order.
+	List() ([]string, error)
+}
+
+func applyWrite(store Store, write sampler.Write) error {
+	if write.Value == nil {
+		return store.Delete(write.Key)
+	}
+	return store.Put(write.Key, write.Value)
+}
+
+// loadSecret binds a new store to network and gives it a secret, before any cell is requested.
+func loadSecret(store Store, network *Network) (sampler.Secret, error) {
+	networkID, err := loadOrInitialize(store, networkKey, network.ID)
+	if err != nil {
+		return sampler.Secret{}, err
+	}
+	if networkID != network.ID {
+		return sampler.Secret{}, fmt.Errorf("store belongs to network %x, not to network %q (%x)", networkID, network.Name, network.ID)
+	}
+	var secret sampler.Secret
+	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
+	return loadOrInitialize(store, secretKey, secret)
+}
+
+func loadOrInitialize(store Store, key string, initial [32]byte) ([32]byte, error) {
+	encoded, err := store.Get(key)
+	if err == nil && encoded == nil {
+		encoded = append([]byte{storeVersion}, initial[:]...)
+		err = store.Put(key, encoded)
+	}
+	reader := wire.NewReader(encoded)
+	reader.Fail(err)
+	reader.ExpectVersion(storeVersion)
+	value := reader.ReadHash()
+	if err := reader.Finish(); err != nil {
+		return value, fmt.Errorf("store key %q: %w", key, err)
+	}
+	return value, nil
+}
+
+type memoryStore struct {
+	mutex  sync.Mutex
+	values map[string][]byte
+}
+
+// NewMemoryStore returns a Store that lasts as long as the process. It is safe for concurrent use.
+func NewMemoryStore() Store { return &memoryStore{values: map[string][]byte{}} }
+
+func (s *memoryStore) Get(key string) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.values[key], nil
+}
+
+func (s *memoryStore) Put(key string, value []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.values[key] = value
+	return nil
+}
+
+func (s *memoryStore) Delete(key string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.values, key)
+	return nil
+}
+
+func (s *memoryStore) List() ([]string, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.values)), nil
+}
