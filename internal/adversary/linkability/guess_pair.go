@@ -1,0 +1,103 @@
+package linkability
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/history"
+)
+
+// retentionGroupSize is the number of adjacent shards from which a light node retains cells.
+const retentionGroupSize = 8
+
+// comparison is the relation between one attribute of two cells.
+type comparison uint8
+
+const (
+	bothUnknown comparison = iota
+	oneUnknown
+	different
+	equal
+)
+
+// pairEvidence is what a coalition knows about two cells of a block. The guesser
+// answers whichever of "same asker" and "different askers" is more frequent for it.
+type pairEvidence struct {
+	tracedNode, suspect, entry, exit, purpose, firstHeight comparison
+	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
+	retentionGroup comparison
+	// The gaps are the base-4 logarithms of the shortest time between the cells' events, or 0 if unknown.
+	requestGap, uploadGap uint8
+}
+
+// cellAttributes lists the values that a coalition knows of each attribute of a cell.
+type cellAttributes struct {
+	tracedNodes, suspects     []nodeID
+	entries, retentionGroups  []int
+	exits                     []int32
+	purposes                  []purpose
+	firstHeights              []uint64
+	requestTimes, uploadTimes []history.Time
+}
+
+func (c *coalition) comparePair(first, second challenge) pairEvidence {
+	a, b := c.describeCell(first), c.describeCell(second)
+	if traced := compareValues(a.tracedNodes, b.tracedNodes); traced >= different {
+		return pairEvidence{tracedNode: traced}
+	}
+	return pairEvidence{
+		tracedNode: compareValues(a.tracedNodes, b.tracedNodes), suspect: compareValues(a.suspects, b.suspects),
+		entry: compareValues(a.entries, b.entries), exit: compareValues(a.exits, b.exits),
+		purpose: compareValues(a.purposes, b.purposes), firstHeight: compareValues(a.firstHeights, b.firstHeights),
+		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
+		requestGap:     measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
+	}
+}
+
+func (c *coalition) describeCell(asked challenge) cellAttributes {
+	guess := c.guessAsker(asked)
+	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming])}
+	for _, circuit := range guess.circuits {
+		known.exits = append(known.exits, circuit.exitIndex)
+		if entryIndex, _ := c.traceCircuit(circuit); entryIndex != unknownRelay {
+			known.entries = append(known.entries, entryIndex)
+		}
+		if uploadTime := circuit.times[eventUpload]; uploadTime != 0 {
+			known.uploadTimes = append(known.uploadTimes, uploadTime)
+		}
+	}
+	if asked.release != nil {
+		known.retentionGroups = []int{asked.shardIndex / retentionGroupSize}
+	}
+	if len(guess.circuits) > 0 {
+		latest := findLatest(guess.circuits)
+		known.purposes, known.firstHeights = []purpose{latest.purpose}, []uint64{latest.heights.First}
+		known.requestTimes = []history.Time{latest.times[eventRequest]}
+	} else if asked.release != nil {
+		known.exits, known.uploadTimes = []int32{asked.release.exitIndex}, []history.Time{asked.release.time}
+	}
+	return known
+}
+
+func compareValues[Value comparable](first, second []Value) comparison {
+	switch {
+	case len(first) == 0 && len(second) == 0:
+		return bothUnknown
+	case len(first) == 0 || len(second) == 0:
+		return oneUnknown
+	case slices.ContainsFunc(first, func(value Value) bool { return slices.Contains(second, value) }):
+		return equal
+	}
+	return different
+}
+
+func measureGap(first, second []history.Time) (shortest uint8) {
+	for _, a := range first {
+		for _, b := range second {
+			if gap := uint8(1 + bits.Len64(uint64(a.Sub(b).Abs().Milliseconds()/8))/2); shortest == 0 || gap < shortest {
+				shortest = gap
+			}
+		}
+	}
+	return shortest
+}

@@ -1,0 +1,180 @@
+package linkability
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/recovery"
+	"github.com/baltra/dasnet/internal/relayproto"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// A middle's statuses, replies and uploads are not logged: with the requests,
+// the middle already gives a coalition each circuit's exact path.
+var (
+	sentKinds = map[transport.Kind]ObservationKind{
+		relayproto.KindMiddleRequests: EntrySentRequests,
+		relayproto.KindMiddleUploads:  EntrySentUploads,
+		relayproto.KindMiddleStatuses: ExitSentStatuses,
+		relayproto.KindMiddleReplies:  ExitSentReplies,
+	}
+	receivedKinds = map[transport.Kind]ObservationKind{
+		relayproto.KindEntryStatuses:  EntryReceivedStatuses,
+		relayproto.KindEntryReplies:   EntryReceivedReplies,
+		relayproto.KindMiddleRequests: MiddleReceivedRequests,
+		relayproto.KindExitRequests:   ExitReceivedRequests,
+		relayproto.KindExitUploads:    ExitReceivedUploads,
+	}
+)
+
+// linkCircuit identifies a circuit on the link to a middle.
+type linkCircuit struct {
+	middleIndex int
+	circuitID   uint64
+}
+
+// recordingMesh logs the circuit frames and the recovery replies that pass through a mesh.
+// It logs nothing of a malformed frame, which the relay reports.
+type recordingMesh struct {
+	transport.Mesh
+	runtime *service.Runtime
+	log     *observationLog
+	// unanswered holds the linkCircuit of each entry and exit circuit until its first reply.
+	unanswered sync.Map
+	// exitKeys is used only while the log flushes.
+	exitKeys map[linkCircuit]onion.ExitKey
+}
+
+func newRecordingMesh(runtime *service.Runtime, log *observationLog) *recordingMesh {
+	return &recordingMesh{Mesh: runtime.Mesh, runtime: runtime, log: log, exitKeys: map[linkCircuit]onion.ExitKey{}}
+}
+
+func (m *recordingMesh) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
+	if observedKind, found := sentKinds[kind]; found {
+		m.recordFrame(Observation{Kind: observedKind, PeerIndex: to.Index}, slices.Concat(parts...))
+	}
+	return m.Mesh.Send(to, kind, priority, parts...)
+}
+
+func (m *recordingMesh) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
+	m.Mesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
+		if observedKind, found := receivedKinds[kind]; found {
+			m.recordFrame(Observation{Kind: observedKind, PeerIndex: from.Index}, slices.Clone(payload))
+		}
+		return handler(from, payload)
+	})
+}
+
+func (m *recordingMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+	m.Mesh.HandleRequest(kind, options, func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+		reply, err := handler(ctx, from, payload)
+		if kind == recovery.KindCall && err == nil {
+			m.recordRelease(payload, reply)
+		}
+		return reply, err
+	})
+}
+
+// recordFrame owns payload.
+func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
+	switch observed.Kind {
+	case EntrySentRequests, MiddleReceivedRequests:
+		m.recordRequests(observed, payload, onion.MiddleLayerSize)
+	case ExitReceivedRequests:
+		m.recordRequests(observed, payload, onion.ExitLayerSize)
+	case EntryReceivedStatuses, ExitSentStatuses:
+		statuses, _ := relayproto.DecodeStatuses(payload)
+		observed.Items = mapSlice(statuses, func(status relayproto.Status) Item { return Item{CircuitID: status.CircuitID} })
+		m.log.add(observed, nil)
+	case EntryReceivedReplies, ExitSentReplies:
+		m.recordReplies(observed, payload)
+	case EntrySentUploads, ExitReceivedUploads:
+		uploads, _ := relayproto.DecodeUploads(payload)
+		m.log.add(observed, func() []Item {
+			return mapSlice(uploads, func(upload relayproto.Upload) Item { return m.describeUpload(observed, upload) })
+		})
+	}
+}
+
+func (m *recordingMesh) recordRequests(observed Observation, payload []byte, layerSize int) {
+	requests, err := relayproto.DecodeRequests(payload, layerSize)
+	if err != nil {
+		return
+	}
+	if observed.Kind != MiddleReceivedRequests {
+		for _, request := range requests {
+			m.unanswered.Store(linkCircuit{observed.PeerIndex, request.CircuitID}, nil)
+		}
+	}
+	m.log.add(observed, func() []Item {
+		return mapSlice(requests, func(request relayproto.Request) Item { return m.describeRequest(observed, request) })
+	})
+}
+
+// describeRequest decrypts the layer that is sealed to this relay, if any.
+func (m *recordingMesh) describeRequest(observed Observation, request relayproto.Request) Item {
+	network, key := m.runtime.Network, m.runtime.Key.Onion
+	described := Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
+	switch observed.Kind {
+	case MiddleReceivedRequests:
+		if forward, _, err := (*onion.MiddleLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
+			described.InnerTag = ComputeTag(forward.Layer[:])
+		}
+	case ExitReceivedRequests:
+		if subscription, exitKey, err := (*onion.ExitLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
+			described.Heights, described.Seed = request.Heights, subscription.Seed[:]
+			m.exitKeys[linkCircuit{observed.PeerIndex, request.CircuitID}] = exitKey
+		}
+	}
+	return described
+}
+
+// describeUpload decrypts an upload whose exit is this relay. Its plaintext is a header hash and a proven cell.
+func (m *recordingMesh) describeUpload(observed Observation, upload relayproto.Upload) Item {
+	described := Item{CircuitID: upload.CircuitID}
+	if exitKey, found := m.exitKeys[linkCircuit{observed.PeerIndex, upload.CircuitID}]; found {
+		if plaintext, err := exitKey.OpenUpload(upload.Packet); err == nil {
+			described.Tag = ComputeTag(plaintext)
+		}
+	}
+	return described
+}
+
+func (m *recordingMesh) recordReplies(observed Observation, payload []byte) {
+	replies, err := relayproto.DecodeReplies(payload)
+	if err != nil {
+		return
+	}
+	observed.Height = replies.Height
+	for circuitID := range replies.All() {
+		if _, isFirst := m.unanswered.LoadAndDelete(linkCircuit{observed.PeerIndex, circuitID}); isFirst {
+			observed.Items = append(observed.Items, Item{CircuitID: circuitID})
+		}
+	}
+	m.log.add(observed, nil)
+}
+
+func (m *recordingMesh) recordRelease(encodedRequest, encodedReply []byte) {
+	request, _ := recovery.DecodeCallRequest(encodedRequest) // The relay has accepted the request and encoded the reply.
+	reply, _ := recovery.DecodeCallReply(encodedReply)
+	if len(reply.Cells) == 0 {
+		return
+	}
+	hash, observed := request.Header.Hash(), Observation{Kind: ExitReleasedCells, Height: request.Header.Height}
+	for cell := range slices.Chunk(reply.Cells, request.Header.Commitment.Geometry().ProvenCellSize()) {
+		observed.Items = append(observed.Items, Item{Tag: ComputeTag(hash[:], cell)})
+	}
+	m.log.add(observed, nil)
+}
+
+func mapSlice[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
+}

@@ -1,0 +1,72 @@
+// Package linkability measures promise P5 on a running devnet.
+//
+// Every relay follows the protocol and logs what it can observe (RunRelay).
+// After the run, Measure downloads the logs. A guesser, which gets only the logs
+// of one coalition, names the asker of a cell and compares pairs of cells. The
+// scorer alone knows the light nodes' secrets. docs/anonymity.md has the method.
+package linkability
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/onion"
+)
+
+// ObservationKind names an event and the role in which a relay saw it.
+type ObservationKind uint8
+
+const (
+	RelayStarted ObservationKind = iota + 1
+	EntryConnected
+	EntryDisconnected
+	EntryReceivedRequests
+	EntrySentRequests
+	EntryReceivedStatuses
+	EntryReceivedReplies
+	EntrySentUploads
+	MiddleReceivedRequests
+	ExitReceivedRequests
+	ExitSentStatuses
+	ExitSentReplies
+	ExitReceivedUploads
+	// ExitReleasedCells is a reply to a recovery call. Storage nodes see it too.
+	ExitReleasedCells
+)
+
+// Observation is one frame, or one event of a connection, in a relay's log.
+type Observation struct {
+	Kind ObservationKind
+	Time history.Time
+	// PeerIndex is the relay at the other end of a server link.
+	PeerIndex int
+	// Address is the socket address of a light node.
+	Address string
+	// Height is the block of replies or of released cells.
+	Height uint64
+	// Items are in wire order. Only the first reply of each circuit is listed.
+	Items []Item
+}
+
+// Item is one request, status, reply, upload or cell. Fields that do not apply are zero.
+type Item struct {
+	CircuitID uint64
+	Heights   onion.HeightRange
+	// Tag identifies a request's ciphertext on the link, or a cell.
+	Tag Tag
+	// InnerTag identifies the ciphertext that a middle decrypted from the request.
+	InnerTag Tag
+	// Seed is what an exit decrypted from the request.
+	Seed []byte
+}
+
+// Tag is a short digest by which two relays recognize the same bytes.
+type Tag uint64
+
+// ComputeTag returns the Tag of the concatenation of parts.
+func ComputeTag(parts ...[]byte) Tag {
+	digest := sha256.Sum256(slices.Concat(parts...))
+	return Tag(binary.BigEndian.Uint64(digest[:]))
+}

@@ -1,0 +1,101 @@
+package linkability
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/relay"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// Behavior is the behavior of a scenario group whose relays call RunRelay.
+const Behavior = "record"
+
+// RunRelay runs the honest relay behind recording wrappers until ctx ends. The
+// log goes to a subdirectory of logDirectory, and anyone may download it.
+func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, logDirectory string) error {
+	log, err := openLog(filepath.Join(logDirectory, "observations-"+runtime.Self.String()))
+	if err != nil {
+		return fmt.Errorf("open observation log: %w", err)
+	}
+	log.add(Observation{Kind: RelayStarted}, nil)
+	key := *runtime.Key
+	if key.Onion, err = newMemoizedKey(key.Onion); err != nil {
+		return fmt.Errorf("wrap onion key: %w", err)
+	}
+	runtime.Key = &key
+	runtime.Mesh.HandleRequest(kindReadLog, transport.RequestOptions{MaxSize: readRequestSize, Public: true}, log.handleRead)
+	runtime.Mesh = newRecordingMesh(runtime, log)
+	honest, err := relay.New(runtime)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return log.run(ctx) })
+	group.Go(func() error {
+		return honest.Serve(ctx, options, func(conn lightlink.Conn) {
+			log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
+			honest.ServeClient(recordingConn{conn, log})
+			log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
+		})
+	})
+	return group.Wait()
+}
+
+// recordingConn logs the circuit requests of one light node.
+type recordingConn struct {
+	lightlink.Conn
+	log *observationLog
+}
+
+func (c recordingConn) Read() ([]byte, error) {
+	data, err := c.Conn.Read()
+	var items []Item
+	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
+		if open, isOpen := message.(*lightproto.Open); isOpen {
+			items = append(items, Item{Tag: ComputeTag(open.Layer[:]), Heights: open.Heights})
+		}
+		return nil
+	})
+	if len(items) > 0 {
+		c.log.add(Observation{Kind: EntryReceivedRequests, Address: c.RemoteAddress(), Items: items}, nil)
+	}
+	return data, err
+}
+
+// memoizedKey lets the relay and its recorder share one key agreement for each
+// request, so that recording does not double the relay's public-key work.
+type memoizedKey struct {
+	*ecdh.PrivateKey
+	results sync.Map // From an ephemeral key to func() ([]byte, error), until its second use.
+}
+
+func newMemoizedKey(key hpke.PrivateKey) (hpke.PrivateKey, error) {
+	encoded, err := key.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	private, err := ecdh.P256().NewPrivateKey(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return hpke.NewDHKEMPrivateKey(&memoizedKey{PrivateKey: private})
+}
+
+func (k *memoizedKey) ECDH(ephemeral *ecdh.PublicKey) ([]byte, error) {
+	encoded := string(ephemeral.Bytes())
+	getResult, isSecondUse := k.results.LoadOrStore(encoded, sync.OnceValues(func() ([]byte, error) { return k.PrivateKey.ECDH(ephemeral) }))
+	if isSecondUse {
+		k.results.Delete(encoded)
+	}
+	return getResult.(func() ([]byte, error))()
+}

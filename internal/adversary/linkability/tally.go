@@ -1,0 +1,131 @@
+package linkability
+
+import (
+	"math/rand/v2"
+)
+
+// The guesser is calibrated by two-fold cross-validation. The seeds are split
+// into two folds. For each kind of evidence, a fold's trials are scored with the
+// rule or answer that did best in the other fold. A bad rule therefore cannot
+// hide a leak by pulling the result below chance.
+const (
+	foldCount = 2
+	// minRuleGain is the factor by which a rule must beat the baseline to replace it.
+	minRuleGain = 1.25
+)
+
+func (s sample) getFold() int { return int(s.seed[0]) % foldCount }
+
+// score is the outcome of some trials.
+type score struct {
+	trialCount, successCount int
+	// chanceSum is the expected number of successes by chance.
+	chanceSum float64
+}
+
+func (s *score) add(other score) {
+	s.trialCount, s.successCount, s.chanceSum = s.trialCount+other.trialCount, s.successCount+other.successCount, s.chanceSum+other.chanceSum
+}
+
+// askerEvidence is what the guesser's choice of a rule may depend on.
+type askerEvidence struct {
+	hasSuspects [ruleCount]bool
+	purpose     purpose
+}
+
+// askerOutcomes holds the outcome of each rule and, at index ruleCount, of the baseline.
+type askerOutcomes struct {
+	trialCount     int
+	successCounts  [ruleCount + 1]int
+	expectedCounts [ruleCount + 1]float64
+}
+
+type askerTally map[askerEvidence]*[foldCount][exposureCount]askerOutcomes
+
+// addTrial draws one suspect for each rule. chance is the baseline's success probability.
+func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, chance float64) {
+	var evidence askerEvidence
+	probabilities := [ruleCount + 1]float64{ruleCount: chance}
+	for applied, suspects := range guess.suspects {
+		evidence.hasSuspects[applied] = len(suspects) > 0
+		for _, suspect := range suspects {
+			if suspect == asked.owner {
+				probabilities[applied] += 1 / float64(len(suspects))
+			}
+		}
+	}
+	for _, circuit := range guess.circuits {
+		evidence.purpose = max(evidence.purpose, circuit.purpose)
+	}
+	if t[evidence] == nil {
+		t[evidence] = new([foldCount][exposureCount]askerOutcomes)
+	}
+	outcomes := &t[evidence][asked.getFold()][asked.getExposure()]
+	outcomes.trialCount++
+	draw := random.Float64()
+	for applied, probability := range probabilities {
+		if outcomes.expectedCounts[applied] += probability; draw < probability {
+			outcomes.successCounts[applied]++
+		}
+	}
+}
+
+func (t askerTally) computeScores() (total score, byExposure [exposureCount]score) {
+	for _, folds := range t {
+		for fold := range foldCount {
+			best := selectRule(&folds[1-fold])
+			for index, outcomes := range folds[fold] {
+				part := score{outcomes.trialCount, outcomes.successCounts[best], outcomes.expectedCounts[ruleCount]}
+				total.add(part)
+				byExposure[index].add(part)
+			}
+		}
+	}
+	return total, byExposure
+}
+
+// selectRule returns ruleCount for the baseline.
+func selectRule(calibration *[exposureCount]askerOutcomes) rule {
+	var expectedCounts [ruleCount + 1]float64
+	for _, outcomes := range calibration {
+		for applied, count := range outcomes.expectedCounts {
+			expectedCounts[applied] += count
+		}
+	}
+	expectedCounts[ruleCount] *= minRuleGain
+	best := ruleCount
+	for applied := range ruleCount {
+		if expectedCounts[applied] > expectedCounts[best] {
+			best = applied
+		}
+	}
+	return best
+}
+
+type pairCounts struct{ sameCount, differentCount int }
+
+type pairTally map[pairEvidence]*[foldCount]pairCounts
+
+func (t pairTally) addTrial(first, second sample, evidence pairEvidence) {
+	if t[evidence] == nil {
+		t[evidence] = new([foldCount]pairCounts)
+	}
+	if counts := &t[evidence][first.getFold()]; first.owner == second.owner {
+		counts.sameCount++
+	} else {
+		counts.differentCount++
+	}
+}
+
+func (t pairTally) computeScore() (total score) {
+	for _, folds := range t {
+		for fold, counts := range folds {
+			trialCount, successCount := counts.sameCount+counts.differentCount, counts.differentCount
+			if calibration := folds[1-fold]; calibration.sameCount > calibration.differentCount {
+				successCount = counts.sameCount
+			}
+			total.add(score{trialCount, successCount, float64(trialCount) / 2})
+		}
+	}
+	return total
+}

@@ -1,0 +1,145 @@
+package linkability
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/onion"
+)
+
+// viewBuilder indexes the observations of one relay, in order.
+type viewBuilder struct {
+	*view
+	relayIndex   int32
+	spanLength   int
+	identify     func(address string, time history.Time) (nodeID, bool)
+	openSessions map[string]*session
+	toMiddle     map[linkCircuit]*entryCircuit
+	fromMiddle   map[linkCircuit]*exitCircuit
+	pooledCells  map[Tag][]onion.Seed
+	lastReleases map[uint64]history.Time // By height.
+}
+
+func newViewBuilder(relayIndex, spanLength int, identify func(string, history.Time) (nodeID, bool)) *viewBuilder {
+	return &viewBuilder{
+		view: &view{
+			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
+			exitCircuits: map[onion.Seed][]*exitCircuit{}, releases: map[cell]*release{},
+		},
+		relayIndex: int32(relayIndex), spanLength: spanLength, identify: identify, openSessions: map[string]*session{},
+		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
+		pooledCells: map[Tag][]onion.Seed{}, lastReleases: map[uint64]history.Time{},
+	}
+}
+
+func (b *viewBuilder) addObservation(observed Observation) {
+	switch observed.Kind {
+	case EntryConnected:
+		if node, found := b.identify(observed.Address, observed.Time); found {
+			opened := &session{node: node, start: observed.Time, startHead: b.head, end: math.MaxInt64, endHead: math.MaxInt64}
+			b.sessions, b.openSessions[observed.Address] = append(b.sessions, opened), opened
+		}
+	case EntryDisconnected:
+		b.closeSession(observed.Address, observed.Time)
+	case RelayStarted:
+		for address := range b.openSessions {
+			b.closeSession(address, observed.Time)
+		}
+	case EntryReceivedRequests:
+		b.addClientRequests(observed)
+	case EntrySentRequests, EntryReceivedStatuses, EntryReceivedReplies, EntrySentUploads:
+		b.addEntryFrame(observed)
+	case MiddleReceivedRequests:
+		for _, request := range observed.Items {
+			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag}
+		}
+	case ExitReceivedRequests, ExitSentStatuses, ExitSentReplies, ExitReceivedUploads:
+		b.head = max(b.head, observed.Height)
+		b.addExitFrame(observed)
+	case ExitReleasedCells:
+		b.addRelease(observed)
+	}
+}
+
+func (b *viewBuilder) closeSession(address string, time history.Time) {
+	if closed := b.openSessions[address]; closed != nil {
+		closed.end, closed.endHead = time, b.head
+		delete(b.openSessions, address)
+	}
+}
+
+func (b *viewBuilder) addClientRequests(observed Observation) {
+	client := b.openSessions[observed.Address]
+	if client == nil {
+		return
+	}
+	for _, request := range observed.Items {
+		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
+		client.heights = mergeRanges(client.heights, request.Heights)
+	}
+}
+
+// mergeRanges returns the smallest range that contains both. existing may be zero.
+func mergeRanges(existing, added onion.HeightRange) onion.HeightRange {
+	return onion.HeightRange{First: min(cmp.Or(existing.First, added.First), added.First), Last: max(existing.Last, added.Last)}
+}
+
+var eventsByKind = [...]int{
+	EntrySentRequests: eventRequest, ExitReceivedRequests: eventRequest,
+	EntryReceivedStatuses: eventStatus, ExitSentStatuses: eventStatus,
+	EntryReceivedReplies: eventReply, ExitSentReplies: eventReply,
+	EntrySentUploads: eventUpload, ExitReceivedUploads: eventUpload,
+}
+
+func (t *eventTimes) recordFirst(observed Observation) {
+	event := eventsByKind[observed.Kind]
+	t[event] = cmp.Or(t[event], observed.Time)
+}
+
+func (b *viewBuilder) addEntryFrame(observed Observation) {
+	for _, element := range observed.Items {
+		key := linkCircuit{observed.PeerIndex, element.CircuitID}
+		if requested := b.entryCircuits[element.Tag]; requested != nil {
+			group := cohort{observed.PeerIndex, requested.heights}
+			b.toMiddle[key], b.cohorts[group] = requested, append(b.cohorts[group], requested)
+		}
+		if circuit := b.toMiddle[key]; circuit != nil {
+			circuit.times.recordFirst(observed)
+			if observed.Kind == EntrySentUploads {
+				b.uploads.add(observed.Time, circuit.node)
+			}
+		}
+	}
+}
+
+func (b *viewBuilder) addExitFrame(observed Observation) {
+	for _, element := range observed.Items {
+		key := linkCircuit{observed.PeerIndex, element.CircuitID}
+		if len(element.Seed) == len(onion.Seed{}) {
+			requested := &exitCircuit{
+				cohort: cohort{observed.PeerIndex, element.Heights}, tag: element.Tag, seed: onion.Seed(element.Seed),
+				exitIndex: b.relayIndex, purpose: inferPurpose(element.Heights, b.head, b.spanLength),
+			}
+			b.fromMiddle[key], b.exitCircuits[requested.seed] = requested, append(b.exitCircuits[requested.seed], requested)
+		}
+		if circuit := b.fromMiddle[key]; circuit != nil {
+			circuit.times.recordFirst(observed)
+			if observed.Kind == ExitReceivedUploads {
+				b.pooledCells[element.Tag] = append(b.pooledCells[element.Tag], circuit.seed)
+			}
+		}
+	}
+}
+
+// addRelease ignores a batch that another storage node has already read.
+func (b *viewBuilder) addRelease(observed Observation) {
+	previousTime := b.lastReleases[observed.Height]
+	for _, released := range observed.Items {
+		for _, seed := range b.pooledCells[released.Tag] {
+			b.releases[cell{seed, observed.Height}] = &release{seed, b.relayIndex, previousTime, observed.Time}
+			b.lastReleases[observed.Height] = observed.Time
+		}
+		delete(b.pooledCells, released.Tag)
+	}
+}
