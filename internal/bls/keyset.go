@@ -1,33 +1,90 @@
 package bls
 
-import curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+import (
+	"math/bits"
+	"slices"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
+
+// windowSize is the number of keys per table of subset sums; it divides 8.
+// journal/certificate.md compares the alternatives.
+const windowSize = 4
 
 // KeySet is an immutable list of public keys with verified proofs of possession.
-type KeySet struct{ keys []*PublicKey }
+// Its methods run on the calling goroutine and keep no results between calls.
+type KeySet struct {
+	keyCount int
+	total    curve.G2Jac
+	// subsetSums[i][mask] is the sum of the keys i*windowSize + j with bit j set
+	// in mask. The last table is shorter if its window is incomplete.
+	subsetSums [][]curve.G2Affine
+}
 
 // NewKeySet verifies the proofs of possession. Its error is a *PossessionError.
 func NewKeySet(keys []*PublicKey) (*KeySet, error) {
 	if err := verifyPossession(keys); err != nil {
 		return nil, err
 	}
-	return &KeySet{keys}, nil
+	return buildKeySet(keys), nil
 }
 
-// Verify reports whether signature is the sum of the signers' signatures of message.
-func (s *KeySet) Verify(signers Bitmap, message []byte, signature Signature) bool {
-	var sum curve.G2Jac
-	for i, key := range s.keys {
-		if signers.Has(i) {
-			sum.AddMixed(&key.point)
+func buildKeySet(keys []*PublicKey) *KeySet {
+	set := &KeySet{keyCount: len(keys)}
+	for window := range slices.Chunk(keys, windowSize) {
+		sums := make([]curve.G2Affine, 1<<len(window))
+		for mask := 1; mask < len(sums); mask++ {
+			sums[mask].Add(&sums[mask&(mask-1)], &window[bits.TrailingZeros(uint(mask))].point)
 		}
+		set.total.AddMixed(&sums[len(sums)-1])
+		set.subsetSums = append(set.subsetSums, sums)
 	}
-	var left [2]curve.G1Affine
-	var right [2]curve.G2Affine
-	base := hashToGroup(message, signatureDomain)
-	left[0].FromJacobian(&base)
-	right[0].FromJacobian(&sum)
-	left[1].Neg(&signature.point)
-	_, _, _, right[1] = curve.Generators()
-	valid, err := curve.PairingCheck(left[:], right[:])
-	return err == nil && valid && !right[0].IsInfinity() && signature.point.IsInSubGroup()
+	return set
+}
+
+// Verify reports whether signature is the sum of the signers' signatures of
+// message. signers must have the size that NewBitmap gives it.
+func (s *KeySet) Verify(signers Bitmap, message []byte, signature Signature) bool {
+	equation, ok := s.buildEquation(signers, message, signature)
+	if !ok {
+		return false
+	}
+	product := equation.runMillerLoop(new(curve.GT).SetOne())
+	product = curve.FinalExponentiation(&product)
+	return product.IsOne()
+}
+
+// ComputeWitness returns the witness for arguments that Verify accepts. It costs
+// several times as much as Verify.
+func (s *KeySet) ComputeWitness(signers Bitmap, message []byte, signature Signature) Witness {
+	equation, _ := s.buildEquation(signers, message, signature)
+	return equation.computeWitness()
+}
+
+// VerifyWithWitness reports whether both signature and witness are valid. It
+// costs about half as much as Verify and accepts no signature that Verify refuses.
+func (s *KeySet) VerifyWithWitness(signers Bitmap, message []byte, signature Signature, witness *Witness) bool {
+	equation, ok := s.buildEquation(signers, message, signature)
+	return ok && equation.verifyWitness(witness)
+}
+
+func (s *KeySet) buildEquation(signers Bitmap, message []byte, signature Signature) (e equation, ok bool) {
+	if len(signers) != GetBitmapSize(s.keyCount) || signature.point.IsInfinity() || !signature.point.IsInSubGroup() {
+		return e, false
+	}
+	hash := hashToCurve(message, signatureDomain)
+	e.message.FromJacobian(&hash)
+	e.signature, e.key = signature.point, s.aggregateKeys(signers)
+	return e, !e.key.IsInfinity()
+}
+
+// aggregateKeys subtracts the absent keys, a third at most in a certificate, from the total.
+func (s *KeySet) aggregateKeys(signers Bitmap) (key curve.G2Affine) {
+	var absentSum curve.G2Jac
+	for windowIndex, sums := range s.subsetSums {
+		firstKey := windowIndex * windowSize
+		absentMask := int(^signers[firstKey/8]>>(firstKey%8)) & (len(sums) - 1)
+		absentSum.AddMixed(&sums[absentMask])
+	}
+	return *key.FromJacobian(absentSum.Neg(&absentSum).AddAssign(&s.total))
 }
