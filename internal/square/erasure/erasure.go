@@ -5,7 +5,7 @@
 //
 // The library builds 74 MiB of tables for GF(2^16), more than a light node's
 // memory budget, so this package also has a bit-identical additive FFT with
-// small tables. See journal/square-hashing.md.
+// small tables. See journal/square-kernels.md.
 package erasure
 
 import (
@@ -37,7 +37,7 @@ func (e Elements) get(index int) []byte {
 }
 
 // prefersLibrary reports whether the library is the faster engine for bulk work.
-func prefersLibrary(k int) bool { return k <= maxGF8K || !hasVectorKernels }
+func prefersLibrary(k int) bool { return k <= maxGF8K || getKernels() == portableKernels{} }
 
 // Encode computes the k parity elements of the k contiguous elements in data.
 // k is a power of two in [16, MaxK]. parity has the length of data.
@@ -55,14 +55,17 @@ type Pattern struct {
 	present []bool
 	// sourceEnd is the index after the k-th present element.
 	sourceEnd int
-	// locatorLogs is set for GF(2^16) when a data element is absent.
-	locatorLogs []uint16
+	kernels   kernelSet
+	// multipliers is set for GF(2^16) when a data element is absent.
+	multipliers Elements
 }
 
 // NewPattern prepares the repair of codewords that have the elements marked in
 // present, which has length 2k, at least k true values, and is not copied.
-func NewPattern(present []bool) *Pattern {
-	p := &Pattern{k: len(present) / 2, present: present}
+func NewPattern(present []bool) *Pattern { return newPatternWithKernels(present, getKernels()) }
+
+func newPatternWithKernels(present []bool, kernels kernelSet) *Pattern {
+	p := &Pattern{k: len(present) / 2, present: present, kernels: kernels}
 	for count := 0; count < p.k; p.sourceEnd++ {
 		if p.sourceEnd == len(present) {
 			panic(fmt.Sprintf("%d elements present, expected at least %d", count, p.k))
@@ -72,7 +75,7 @@ func NewPattern(present []bool) *Pattern {
 		}
 	}
 	if p.k > maxGF8K && !p.isSystematic() {
-		p.locatorLogs = p.computeLocatorLogs()
+		p.multipliers = p.computeMultipliers()
 	}
 	return p
 }

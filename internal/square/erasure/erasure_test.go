@@ -32,32 +32,34 @@ func TestFFTEncodingEqualsLibrary(t *testing.T) {
 		if !bytes.Equal(parity, expected) {
 			t.Error("parity of the selected kernels differs from the library's")
 		}
-		interpolatePortable(parity, data, size, dataCoset)
-		evaluatePortable(parity, size, parityCoset)
-		if !bytes.Equal(parity, expected) {
-			t.Error("parity of the portable kernels differs from the library's")
+		for index, kernels := range listKernels() {
+			clear(parity)
+			kernels.interpolate(parity, data, size, dataCoset)
+			kernels.evaluate(parity, size, parityCoset)
+			if !bytes.Equal(parity, expected) {
+				t.Errorf("parity of kernel set %d differs from the library's", index)
+			}
 		}
 	})
 }
 
 func TestRepairRestoresErasuresAndDetectsWrongSurplus(t *testing.T) {
 	runForEachShape(t, []int{16, 32, 128, 256, 512}, func(t *testing.T, k, size int) {
-		engines := []func(*Pattern, Elements) bool{(*Pattern).repairWithLibrary}
-		if k > maxGF8K {
-			engines = append(engines, (*Pattern).repairWithFFT)
-		}
 		codeword := newCodeword(k, size)
 		shuffled := rand.New(rand.NewPCG(uint64(k), uint64(size))).Perm(2 * k)
 		ascending := slices.Sorted(slices.Values(shuffled))
-		for _, repair := range engines {
-			for _, indices := range [][]int{ascending[:k], ascending[k:], ascending[:k+3], ascending, shuffled[:k], shuffled[:k+5]} {
-				checkRepair(t, repair, codeword, size, indices)
+		for _, indices := range [][]int{ascending[:k], ascending[k:], ascending[:k+3], ascending, shuffled[:k], shuffled[:k+5]} {
+			checkRepair(t, getKernels(), (*Pattern).repairWithLibrary, codeword, size, indices)
+			if k > maxGF8K {
+				for _, kernels := range listKernels() {
+					checkRepair(t, kernels, (*Pattern).repairWithFFT, codeword, size, indices)
+				}
 			}
 		}
 	})
 }
 
-func checkRepair(t *testing.T, repair func(*Pattern, Elements) bool, codeword []byte, size int, presentIndices []int) {
+func checkRepair(t *testing.T, kernels kernelSet, repair func(*Pattern, Elements) bool, codeword []byte, size int, presentIndices []int) {
 	t.Helper()
 	present := make([]bool, len(codeword)/size)
 	elements := newContiguousElements(bytes.Repeat([]byte{0xA5}, len(codeword)), size)
@@ -65,7 +67,7 @@ func checkRepair(t *testing.T, repair func(*Pattern, Elements) bool, codeword []
 		present[index] = true
 		copy(elements.get(index), codeword[index*size:])
 	}
-	pattern := NewPattern(present)
+	pattern := newPatternWithKernels(present, kernels)
 	if !repair(pattern, elements) || !bytes.Equal(elements.Data, codeword) {
 		t.Fatalf("repair from %d elements did not restore the codeword", len(presentIndices))
 	}

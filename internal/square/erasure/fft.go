@@ -13,9 +13,9 @@ const (
 )
 
 func encodeWithFFT(k int, parity, data []byte) {
-	size := len(data) / k
-	interpolateValues(parity, data, size, dataCoset)
-	evaluatePolynomial(parity, size, parityCoset)
+	size, kernels := len(data)/k, getKernels()
+	kernels.interpolate(parity, data, size, dataCoset)
+	kernels.evaluate(parity, size, parityCoset)
 }
 
 func (p *Pattern) repairWithFFT(elements Elements) bool {
@@ -47,17 +47,17 @@ func (p *Pattern) repairParity(elements Elements) bool {
 func (p *Pattern) repairErasures(elements Elements) bool {
 	scratch := buffer.GetScratch(2 * p.k * elements.Size)
 	defer scratch.Release()
-	work, f := newContiguousElements(scratch.Bytes, elements.Size), getField()
+	work := newContiguousElements(scratch.Bytes, elements.Size)
 	for index := range p.present {
 		if point := index ^ p.k; p.isSource(index) {
-			multiplyElement(work.get(point), elements.get(index), f.exp[p.locatorLogs[index]])
+			p.kernels.multiply(work.get(point), elements.get(index), p.multipliers.get(index))
 		} else {
 			clear(work.get(point))
 		}
 	}
-	interpolateValues(work.Data, work.Data, work.Size, 0)
-	addDerivative(work.Data, work.Size)
-	evaluatePolynomial(work.Data, work.Size, 0)
+	p.kernels.interpolate(work.Data, work.Data, work.Size, 0)
+	p.kernels.addDerivative(work.Data, work.Size)
+	p.kernels.evaluate(work.Data, work.Size, 0)
 	for index, present := range p.present {
 		if p.isSource(index) {
 			continue
@@ -66,25 +66,15 @@ func (p *Pattern) repairErasures(elements Elements) bool {
 		if present {
 			destination = value
 		}
-		multiplyElement(destination, value, f.exp[groupOrder-p.locatorLogs[index]])
+		p.kernels.multiply(destination, value, p.multipliers.get(index))
 	}
 	return p.matchesSurplus(elements, func(index int) []byte { return work.get(index ^ p.k) })
 }
 
-// addDerivative adds its formal derivative to a polynomial. With a Cantor
-// basis, basis polynomial i differentiates to the sum of those whose index is
-// i with one bit cleared.
-func addDerivative(coefficients []byte, size int) {
-	for index := 1; index*size < len(coefficients); index++ {
-		offset, length := index*size, (index&-index)*size
-		addElement(coefficients[offset-length:offset], coefficients[offset:offset+length])
-	}
-}
-
-// computeLocatorLogs returns log L at each source index and log L' at each
-// other index. Both are the sum of log(index XOR e) over the erased indices
+// computeMultipliers returns L at each source index and 1/L' at each other
+// index. log L and log L' are the sum of log(index XOR e) over the erased indices
 // e != index: an XOR convolution, computed with Walsh-Hadamard transforms.
-func (p *Pattern) computeLocatorLogs() []uint16 {
+func (p *Pattern) computeMultipliers() Elements {
 	count, f := len(p.present), getField()
 	var erased, logs [2 * MaxK]int64
 	for index := range count {
@@ -99,11 +89,15 @@ func (p *Pattern) computeLocatorLogs() []uint16 {
 		logs[index] *= erased[index]
 	}
 	transformWalshHadamard(logs[:count])
-	locatorLogs := make([]uint16, count)
-	for index := range locatorLogs {
-		locatorLogs[index] = uint16(logs[index] / int64(count) % groupOrder)
+	var multipliers []byte
+	for index := range count {
+		factorLog := logs[index] / int64(count) % groupOrder
+		if !p.isSource(index) {
+			factorLog = groupOrder - factorLog
+		}
+		multipliers = p.kernels.appendMultiplier(multipliers, f.exp[factorLog])
 	}
-	return locatorLogs
+	return newContiguousElements(multipliers, len(multipliers)/count)
 }
 
 func transformWalshHadamard(values []int64) {

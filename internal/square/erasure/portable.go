@@ -1,40 +1,43 @@
 package erasure
 
-import "crypto/subtle"
+import (
+	"crypto/subtle"
+	"encoding/binary"
+)
 
-// With a Cantor basis, the twiddle factor of coset c is the symbol 2c at every
-// transform size, and the halves of coset c are the cosets 2c and 2c+1.
+// portableKernels is the kernelSet without vector instructions.
+type portableKernels struct{}
 
-// evaluatePortable replaces coefficients of size bytes with values on coset.
-func evaluatePortable(data []byte, size, coset int) {
+func (k portableKernels) evaluate(data []byte, size, coset int) {
 	if len(data) == size {
 		return
 	}
 	low, high := data[:len(data)/2], data[len(data)/2:]
 	getField().addProduct(low, high, uint16(2*coset))
-	addPortable(high, low)
-	evaluatePortable(low, size, 2*coset)
-	evaluatePortable(high, size, 2*coset+1)
+	addSymbols(high, low)
+	k.evaluate(low, size, 2*coset)
+	k.evaluate(high, size, 2*coset+1)
 }
 
-// interpolatePortable is the inverse of evaluatePortable. coefficients may be
-// the same slice as values.
-func interpolatePortable(coefficients, values []byte, size, coset int) {
+func (k portableKernels) interpolate(coefficients, values []byte, size, coset int) {
 	if len(values) == size {
 		copy(coefficients, values)
 		return
 	}
 	half := len(values) / 2
 	low, high := coefficients[:half], coefficients[half:]
-	interpolatePortable(low, values[:half], size, 2*coset)
-	interpolatePortable(high, values[half:], size, 2*coset+1)
-	addPortable(high, low)
+	k.interpolate(low, values[:half], size, 2*coset)
+	k.interpolate(high, values[half:], size, 2*coset+1)
+	addSymbols(high, low)
 	getField().addProduct(low, high, uint16(2*coset))
 }
 
-// multiplyPortable sets destination, which may be source, to factor*source.
-func multiplyPortable(destination, source []byte, factor uint16) {
-	f := getField()
+func (portableKernels) appendMultiplier(dst []byte, factor uint16) []byte {
+	return binary.LittleEndian.AppendUint16(dst, factor)
+}
+
+func (portableKernels) multiply(destination, source, multiplier []byte) {
+	f, factor := getField(), binary.LittleEndian.Uint16(multiplier)
 	for offset := 0; offset < len(source); offset += symbolBlockSize {
 		var product [symbolBlockSize]byte
 		f.addProduct(product[:], source[offset:offset+symbolBlockSize], factor)
@@ -42,5 +45,13 @@ func multiplyPortable(destination, source []byte, factor uint16) {
 	}
 }
 
-// addPortable adds source to destination.
-func addPortable(destination, source []byte) { subtle.XORBytes(destination, destination, source) }
+// With a Cantor basis, basis polynomial i differentiates to the sum of those
+// whose index is i with one bit cleared.
+func (portableKernels) addDerivative(coefficients []byte, size int) {
+	for index := 1; index*size < len(coefficients); index++ {
+		offset, length := index*size, (index&-index)*size
+		addSymbols(coefficients[offset-length:offset], coefficients[offset:offset+length])
+	}
+}
+
+func addSymbols(destination, source []byte) { subtle.XORBytes(destination, destination, source) }

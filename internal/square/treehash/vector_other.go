@@ -1,3 +1,5 @@
+//go:build !amd64 || purego
+
 package treehash
 
 // hashVectors returns 0: this build has no vector kernel.
