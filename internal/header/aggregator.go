@@ -65,7 +65,10 @@ func (a *Aggregator) Add(storageIndex int, vote Vote) (Certificate, error) {
 		return nil, fmt.Errorf("%w of storage node %d: signature mismatch", ErrInvalidVote, storageIndex)
 	}
 	if a.Count() >= a.network.Quorum() {
-		a.certificate = encodeCertificate(a.aggregateVotes(slices.Collect(maps.Keys(a.votes))))
+		var fields certificateFields
+		fields.signers, fields.signature = a.aggregateVotes(slices.Collect(maps.Keys(a.votes)))
+		fields.witness = a.network.StorageKeys().ComputeWitness(fields.signers, a.message, fields.signature)
+		a.certificate = fields.encode()
 	}
 	return a.certificate, nil
 }

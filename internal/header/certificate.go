@@ -16,7 +16,7 @@ const (
 	MaxCertificateSize = bitmapOffset + (roster.MaxStorageCount+7)/8
 
 	certificateVersion = 1
-	bitmapOffset       = 1 + bls.SignatureSize
+	bitmapOffset       = 1 + bls.SignatureSize + bls.WitnessSize
 	voteDomain         = "dasnet/vote/v1"
 )
 
@@ -32,8 +32,8 @@ func SignVote(key *roster.PrivateKey, hash Hash) Vote {
 func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomain), hash[:]) }
 
 // Certificate is the encoded aggregate of a quorum of votes: a version byte, the
-// aggregate signature and the signer bitmap. A header may have many valid
-// certificates, one for each set of signers.
+// aggregate signature, its verification witness and the signer bitmap. A header
+// has many valid certificates.
 type Certificate []byte
 
 // GetCertificateSize returns the length in bytes of every certificate of network.
@@ -41,41 +41,52 @@ func GetCertificateSize(network *roster.Network) int {
 	return bitmapOffset + bls.GetBitmapSize(len(network.Storage))
 }
 
-func encodeCertificate(signers bls.Bitmap, signature bls.Signature) Certificate {
-	encoded := signature.Bytes()
-	return slices.Concat([]byte{certificateVersion}, encoded[:], []byte(signers))
+// certificateFields is a decoded Certificate.
+type certificateFields struct {
+	signature bls.Signature
+	witness   bls.Witness
+	signers   bls.Bitmap
+}
+
+func (f *certificateFields) encode() Certificate {
+	signature, witness := f.signature.Bytes(), f.witness.Bytes()
+	return slices.Concat([]byte{certificateVersion}, signature[:], witness[:], []byte(f.signers))
 }
 
 // Verify checks that a quorum of network's storage nodes voted for hash. It
 // computes a pairing on the calling goroutine and caches nothing.
 func (c Certificate) Verify(network *roster.Network, hash Hash) error {
-	signers, signature, err := c.decode(len(network.Storage))
+	fields, err := c.decode(len(network.Storage))
 	if err != nil {
 		return fmt.Errorf("decode certificate: %w", err)
 	}
-	if signerCount := signers.Count(); signerCount < network.Quorum() {
+	if signerCount := fields.signers.Count(); signerCount < network.Quorum() {
 		return fmt.Errorf("certificate has %d signers, expected at least %d", signerCount, network.Quorum())
 	}
-	if !network.StorageKeys().Verify(signers, encodeVoteMessage(hash), signature) {
+	if !network.StorageKeys().VerifyWithWitness(fields.signers, encodeVoteMessage(hash), fields.signature, &fields.witness) {
 		return fmt.Errorf("certificate signature is invalid for header %s", hash)
 	}
 	return nil
 }
 
-func (c Certificate) decode(storageCount int) (bls.Bitmap, bls.Signature, error) {
+func (c Certificate) decode(storageCount int) (fields certificateFields, err error) {
+	var signature [bls.SignatureSize]byte
+	var witness [bls.WitnessSize]byte
 	reader := wire.NewReader(c)
 	reader.ExpectVersion(certificateVersion)
-	var encoded [bls.SignatureSize]byte
-	reader.ReadInto(encoded[:])
-	signers := bls.Bitmap(reader.ReadBytes(bls.GetBitmapSize(storageCount)))
-	for index := storageCount; index < 8*len(signers); index++ {
-		if signers.Has(index) {
+	reader.ReadInto(signature[:])
+	reader.ReadInto(witness[:])
+	fields.signers = reader.ReadBytes(bls.GetBitmapSize(storageCount))
+	for index := storageCount; index < 8*len(fields.signers); index++ {
+		if fields.signers.Has(index) {
 			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
 		}
 	}
-	signature, err := bls.DecodeSignature(encoded)
+	fields.signature, err = bls.DecodeSignature(signature)
 	reader.Fail(err)
-	return signers, signature, reader.Finish()
+	fields.witness, err = bls.DecodeWitness(witness)
+	reader.Fail(err)
+	return fields, reader.Finish()
 }
 
 // HasSigner reports whether the certificate lists storageIndex. It does not verify.
