@@ -27,7 +27,7 @@ func computeUnion(a, b nodeSet) (nodeSet, int) {
 // storage nodes whose failure leaves the fewest distinct shards on the others.
 // The search is exhaustive and deterministic, and visits a few million shard sets.
 func FindWorstFailureSet(storageCount int) []int {
-	search := failureSearch{failureCount: (storageCount + 2) / 3}
+	search := failureSearch{failureCount: getFailureCount(storageCount)}
 	for index := range storageCount {
 		for _, shard := range GetStorageShards(storageCount, index) {
 			search.holders[shard].add(index)
