@@ -70,7 +70,7 @@ func (l *RootList) verify(g Geometry, commitment Commitment) error {
 	if err := l.checkShape(g); err != nil {
 		return err
 	}
-	if computed := l.computeCommitment(g); computed != commitment {
+	if computed := l.ComputeCommitment(g); computed != commitment {
 		return fmt.Errorf("root list has RowRoot %x and ColumnRoot %x, expected %x and %x",
 			computed.RowRoot, computed.ColumnRoot, commitment.RowRoot, commitment.ColumnRoot)
 	}
@@ -101,6 +101,7 @@ func (l *RootList) checkShape(g Geometry) error {
 		checkLength("column root list", len(l.Columns), g.Width()))
 }
 
-func (l *RootList) computeCommitment(g Geometry) Commitment {
+// ComputeCommitment returns the commitment to l, which has the shape of g.
+func (l *RootList) ComputeCommitment(g Geometry) Commitment {
 	return Commitment{BlockLength: g.BlockLength, RowRoot: buildTree(l.Rows).root(), ColumnRoot: buildTree(l.Columns).root()}
 }

@@ -47,7 +47,7 @@ func (d *Decoder) rebuildSquare() (*RootList, error) {
 		}
 		return d.grid.hashRow(rowIndex)
 	})
-	computed := roots.computeCommitment(d.geometry)
+	computed := roots.ComputeCommitment(d.geometry)
 	d.acceptMatchingRoots(roots, computed)
 	if computed != d.commitment {
 		d.proveRootMismatch(roots)

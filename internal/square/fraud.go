@@ -126,7 +126,7 @@ func verifySquareProof(reader *wire.Reader, g Geometry, commitment Commitment) e
 		present[halfRow.Row], previousRow = true, halfRow.Row
 	}
 	cells.repairLeftHalves(present)
-	if cells.computeRoots(cells.hashRow).computeCommitment(g) == commitment {
+	if cells.computeRoots(cells.hashRow).ComputeCommitment(g) == commitment {
 		return errNoContradiction
 	}
 	return nil

@@ -20,7 +20,7 @@ type Square struct {
 func newSquare(cells *grid, roots *RootList) *Square {
 	s := &Square{
 		geometry:   cells.Geometry,
-		commitment: roots.computeCommitment(cells.Geometry),
+		commitment: roots.ComputeCommitment(cells.Geometry),
 		roots:      roots,
 		rowRoots:   buildTree(roots.Rows),
 	}
