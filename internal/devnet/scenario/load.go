@@ -46,6 +46,9 @@ func (timeline *Timeline) addBlocks(spec BlockSpec) error {
 		block.At = *spec.At
 	}
 	count := cmp.Or(spec.Count, 1)
+	if spec.VerdictCount > 0 {
+		count = min(count, (spec.VerdictCount-1)/max(timeline.Network.LightCount, 1)+1)
+	}
 	if err := errors.Join(
 		checkRange("count", count, 1, maxItemCount-len(timeline.Blocks)),
 		checkRange("size", block.Size, 1, int(maxBlockSize)),

@@ -98,6 +98,8 @@ type BlockSpec struct {
 	Expect   history.Expectation `toml:"expect"`
 	// Delayed exempts the blocks from latency limits.
 	Delayed bool `toml:"delayed"`
+	// VerdictCount, if set, lowers Count to the fewest blocks that yield that many verdicts.
+	VerdictCount int `toml:"verdicts"`
 }
 
 // Schedule places an event or a reader on the timeline.
