@@ -116,7 +116,7 @@ func parseSubmitReply(statusCode int, headerText string, content []byte) (Receip
 		message := cmp.Or(reply.Error, fmt.Sprintf("%.200q", bytes.TrimSpace(content)))
 		return Receipt{}, &SubmitError{StatusCode: statusCode, Message: message, Receipt: reply.Receipt}
 	}
-	if err != nil || reply.Height == 0 {
+	if err != nil || reply.Height == 0 || reply.HeaderHash == (Hash{}) {
 		return Receipt{}, fmt.Errorf("reply %.200q is not a receipt", content)
 	}
 	return reply.Receipt, nil
