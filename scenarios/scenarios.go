@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -40,10 +41,26 @@ func Load(nameOrPath string) (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
-	parsed, err := scenario.Parse(content)
+	parsed, err := parseWithBase(content)
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", nameOrPath, err)
 	}
 	parsed.Name = cmp.Or(parsed.Name, strings.TrimSuffix(filepath.Base(nameOrPath), extension))
 	return parsed, nil
+}
+
+// parseWithBase parses content on top of the built-in scenario that it extends, if any.
+func parseWithBase(content []byte) (*scenario.Scenario, error) {
+	parsed, err := scenario.Parse(content)
+	if err != nil || parsed.Extends == "" {
+		return parsed, err
+	}
+	if !slices.Contains(ListNames(), parsed.Extends) {
+		return nil, fmt.Errorf("extends %q, expected one of: %s", parsed.Extends, strings.Join(ListNames(), ", "))
+	}
+	base, err := Load(parsed.Extends)
+	if err != nil {
+		return nil, err
+	}
+	return base.Extend(content)
 }

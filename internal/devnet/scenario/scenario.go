@@ -6,6 +6,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -22,6 +23,8 @@ type Scenario struct {
 	Version     int    `toml:"version"`
 	Name        string `toml:"name"`
 	Description string `toml:"description"`
+	// Extends names a built-in scenario. This file overrides its settings and adds to its tables.
+	Extends string `toml:"extends"`
 	// Seed determines group members, churn and reads.
 	Seed uint64 `toml:"seed"`
 	// Settle is the longest wait for verdicts after the last block, event or read.
@@ -159,11 +162,17 @@ func NewDefault() *Scenario {
 }
 
 // Parse decodes a scenario file and refuses unknown keys. Compile validates the values.
-func Parse(content []byte) (*Scenario, error) {
-	parsed := NewDefault()
+func Parse(content []byte) (*Scenario, error) { return NewDefault().Extend(content) }
+
+// Extend is Parse for a file that starts from the settings and tables of scenario.
+func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
+	parsed := new(*scenario)
+	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
 	}
+	parsed.Groups, parsed.Blocks = slices.Concat(scenario.Groups, parsed.Groups), slices.Concat(scenario.Blocks, parsed.Blocks)
+	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
 	if parsed.Version != FormatVersion {
 		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
 	}
