@@ -125,7 +125,7 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		},
 		{requestTiming: true}:                    {{served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.95, 1}, {third, asker, 0.9 * endsRate, 1.3 * endsRate}},
 		{requestTiming: true, formerEntry: true}: {{served, asker, 0.95, 1}},
-		{releaseTiming: true}:                    {{"one relay, uploaded cells", asker, 0.8 / testRelayCount, 1}},
+		{releaseTiming: true}:                    {{"one relay, uploaded cells", asker, 4 * chance, 1}},
 	} {
 		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
 			results, err := Analyze(generateRecording(faults))

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"bytes"
+	"crypto/hpke"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/baltra/dasnet/internal/adversary/linkability"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/onion"
+)
+
+// sampleSize is the size of a cell of an 8 MiB block with its proof.
+const sampleSize = 544
+
+// stopwatch charges consecutive periods to counters.
+type stopwatch struct {
+	start      time.Time
+	isDisabled bool
+}
+
+func (s *stopwatch) chargeTime(nanoseconds *atomic.Int64) {
+	now := time.Now()
+	if !s.isDisabled {
+		nanoseconds.Add(int64(now.Sub(s.start)))
+	}
+	s.start = now
+}
+
+// runCircuit performs all the cryptography of one circuit, in every role.
+func (n *network) runCircuit(c *circuit) error {
+	watch, sealRequest := &stopwatch{start: time.Now(), isDisabled: c.isStartUp}, n.sendThroughMiddle
+	if n.pathLength == 2 {
+		sealRequest = n.sendThroughEntry
+	}
+	var lightKeys, relayKeys onion.Keys
+	entryLayer, exitLayer, err := sealRequest(c.Request, &lightKeys, &relayKeys, watch)
+	if err != nil {
+		return err
+	}
+	subscription, exitKey, err := exitLayer.Open(n.roster, n.keys[c.Exit].Onion, c.Middle, c.Heights)
+	if err != nil {
+		return err
+	}
+	watch.chargeTime(&n.relayNanoseconds)
+	if !c.isStartUp {
+		n.requestBytes.Add(int64(len(entryLayer)))
+	}
+	relayKeys.Exit, c.openedSeed = exitKey, subscription.Seed
+	c.entryTag, c.exitTag = linkability.ComputeTag(entryLayer), linkability.ComputeTag(exitLayer[:])
+	return n.sendReplies(c, &lightKeys, &relayKeys)
+}
+
+// sendThroughMiddle is the product's request: a layer for the middle around a layer for the exit.
+func (n *network) sendThroughMiddle(request onion.Request, lightKeys, relayKeys *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
+	layer, keys, err := onion.Seal(n.roster, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	watch.chargeTime(&n.lightNanoseconds)
+	forward, middleKey, err := layer.Open(n.roster, n.keys[request.Middle].Onion, request.Entry, request.Heights)
+	*lightKeys, relayKeys.Middle = keys, middleKey
+	return layer[:], &forward.Layer, err
+}
+
+// sendThroughEntry seals the exit's layer alone, which the entry forwards unchanged.
+func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
+	info := binary.BigEndian.AppendUint16(append([]byte("dasnet/1 exit"), n.roster.ID[:]...), uint16(request.Entry))
+	encapsulatedKey, sender, err := hpke.NewSender(n.roster.Relays[request.Exit].OnionKey, hpke.HKDFSHA256(), hpke.AES128GCM(), request.Heights.Append(info))
+	if err != nil {
+		return nil, nil, err
+	}
+	ciphertext, err := sender.Seal(nil, append([]byte{byte(request.ShardIndex)}, request.Seed[:]...))
+	if err != nil {
+		return nil, nil, err
+	}
+	exitKey, err := sender.Export("dasnet/1 circuit key", len(lightKeys.Exit))
+	copy(lightKeys.Exit[:], exitKey)
+	layer := onion.ExitLayer(append(encapsulatedKey, ciphertext...))
+	watch.chargeTime(&n.lightNanoseconds)
+	return layer[:], &layer, err
+}
+
+// sendReplies sends a sample of each block of the span, even after the light node has left.
+func (n *network) sendReplies(c *circuit, lightKeys, relayKeys *onion.Keys) error {
+	sample := bytes.Repeat(c.Seed[:], sampleSize/len(c.Seed))
+	var buffers [3][2 * sampleSize]byte
+	watch := &stopwatch{start: time.Now()}
+	for height := c.Heights.First; height <= min(c.Heights.Last, uint64(n.blockCount)); height++ {
+		var hash header.Hash
+		binary.BigEndian.PutUint64(hash[:], height)
+		reply := relayKeys.Exit.SealReply(buffers[0][:0], &hash, sample)
+		if n.pathLength == 3 {
+			n.replyBytes.Add(int64(len(reply)))
+			reply = relayKeys.Middle.WrapReply(buffers[1][:0], uint16(height-c.Heights.First), reply)
+		}
+		n.replyBytes.Add(int64(len(reply)))
+		if watch.chargeTime(&n.relayNanoseconds); getBlockTime(height) > c.departure {
+			continue
+		}
+		received, err := n.openReply(buffers[2][:0], lightKeys, &hash, reply)
+		if err != nil {
+			return fmt.Errorf("open reply for height %d: %w", height, err)
+		}
+		if !bytes.Equal(received, sample) {
+			return fmt.Errorf("reply for height %d differs from the exit's sample", height)
+		}
+		watch.chargeTime(&n.lightNanoseconds)
+	}
+	return nil
+}
+
+func (n *network) openReply(dst []byte, keys *onion.Keys, hash *header.Hash, reply []byte) ([]byte, error) {
+	if n.pathLength == 3 {
+		return keys.OpenReply(dst, hash, reply)
+	}
+	aead, err := chacha20poly1305.NewX(keys.Exit[:])
+	if err != nil {
+		return nil, err
+	}
+	return aead.Open(dst, hash[:aead.NonceSize()], reply, hash[:])
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/baltra/dasnet/internal/adversary/linkability"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	blockInterval = 4 * time.Second
+	// A light node renews a circuit within renewalWindow after the block that precedes its span.
+	renewalWindow = time.Second
+)
+
+func getBlockTime(height uint64) history.Time {
+	return history.Time(0).Add(time.Duration(height+1) * blockInterval)
+}
+
+// findSpan returns the span that contains height. Spans are staggered by shard.
+func (c config) findSpan(shardIndex int, height uint64) onion.HeightRange {
+	spanLength := uint64(c.spanLength)
+	last := height + spanLength - 1 - (height+uint64(shardIndex))%spanLength
+	return onion.HeightRange{First: max(last, spanLength) - spanLength + 1, Last: last}
+}
+
+func (c config) deriveSeed(node history.LightID, shardIndex int, height uint64) onion.Seed {
+	input := binary.BigEndian.AppendUint32([]byte{byte(shardIndex)}, uint32(node))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(input, c.findSpan(shardIndex, height).Last))
+	return onion.Seed(digest[:])
+}
+
+func (n *network) drawTime(start history.Time, window time.Duration) history.Time {
+	return start.Add(time.Duration(n.random.Int64N(int64(window))))
+}
+
+// planLightNodes starts every light node before the first block, and replaces churnCount of them at random times.
+func (n *network) planLightNodes() {
+	end := getBlockTime(uint64(n.blockCount + 1))
+	for index := range n.lightCount {
+		departure := end
+		if index < n.churnCount {
+			departure = n.drawTime(getBlockTime(1), end.Sub(getBlockTime(1)))
+			n.planLightNode(history.LightID(n.lightCount+index), departure, end)
+		}
+		n.planLightNode(history.LightID(index), n.drawTime(getBlockTime(0), renewalWindow), departure)
+	}
+}
+
+func (n *network) planLightNode(node history.LightID, arrival, departure history.Time) {
+	address, entryIndex := strconv.Itoa(int(node)), n.random.IntN(n.relayCount)
+	n.connections = append(n.connections, scenario.Connection{Time: arrival, Light: node, LocalAddress: address})
+	n.logs[entryIndex] = append(n.logs[entryIndex],
+		linkability.Observation{Kind: linkability.EntryConnected, Time: arrival, Address: address},
+		linkability.Observation{Kind: linkability.EntryDisconnected, Time: departure, Address: address})
+	// Consecutive shards use distinct exits.
+	exitOrder := slices.DeleteFunc(n.random.Perm(n.relayCount), func(index int) bool { return index == entryIndex })
+	head := uint64(arrival.Sub(getBlockTime(0)) / blockInterval)
+	for shardIndex := range square.ShardCount {
+		first, sendTime := max(head, 1), arrival
+		for sendTime < departure {
+			path := onion.Path{Entry: entryIndex, Middle: entryIndex, Exit: exitOrder[shardIndex%len(exitOrder)]}
+			for n.pathLength == 3 && (path.Middle == path.Entry || path.Middle == path.Exit) {
+				path.Middle = n.random.IntN(n.relayCount)
+			}
+			heights := onion.HeightRange{First: first, Last: n.findSpan(shardIndex, first).Last}
+			n.circuits = append(n.circuits, &circuit{
+				Request: onion.Request{Path: path, Heights: heights, Subscription: onion.Subscription{ShardIndex: shardIndex, Seed: n.deriveSeed(node, shardIndex, first)}},
+				address: address, time: sendTime, departure: departure, isStartUp: sendTime < getBlockTime(1),
+			})
+			first, sendTime = heights.Last+1, max(arrival, n.drawTime(getBlockTime(heights.Last), renewalWindow))
+		}
+	}
+}
