@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())
 
 	// Test network.
-	root.AddCommand(newCheckCommand())
+	root.AddCommand(newDevnetCommand(), newSwarmCommand(), newCheckCommand())
 
 	return root
 }

@@ -76,6 +76,8 @@ type Limits struct {
 // Ready marks the end of start-up.
 type Ready struct {
 	Time Time `json:"time"`
+	// ResumedHeight is the highest height that earlier runs of this network certified.
+	ResumedHeight uint64 `json:"resumed_height,omitzero"`
 }
 
 // End marks the end of observation. It is recorded before any node is shut down.

@@ -34,10 +34,13 @@ func Select[E Event](recorded *History) []E {
 	return selected
 }
 
-// FindDirectory returns the "history" subdirectory of a devnet's data
-// directory, which holds its latest run, or directory itself if it has none.
+// DirectoryName is the subdirectory of a devnet's data directory that holds its latest run.
+const DirectoryName = "history"
+
+// FindDirectory returns the DirectoryName subdirectory of directory, or
+// directory itself if it has none.
 func FindDirectory(directory string) string {
-	latest := filepath.Join(directory, "history")
+	latest := filepath.Join(directory, DirectoryName)
 	if info, err := os.Stat(latest); err == nil && info.IsDir() {
 		return latest
 	}

@@ -19,6 +19,8 @@ type Block struct {
 	Behavior   string              `json:"behavior"`
 	Expected   history.Expectation `json:"expected,omitzero"`
 	Error      string              `json:"error,omitzero"`
+	// Released means that the producer published a withheld block late.
+	Released bool `json:"released,omitzero"`
 
 	// LightNodes counts the online nodes; Available, Unknown and Rejected divide
 	// them by final verdict. Departed counts the nodes left out because the
@@ -58,6 +60,7 @@ func (t *Tally) summarize(observation *Observation) Block {
 	block := Block{
 		Height: observation.Height, HeaderHash: observation.Header, Sequence: observation.Sequence, Variant: observation.Variant,
 		SizeBytes: observation.Size, Behavior: observation.Behavior, Expected: observation.Expected, Error: observation.Error,
+		Released:       observation.Released != 0,
 		UnknownReasons: maps.Clone(observation.verdicts.reasons),
 		Certified:      observation.measureSinceSchedule(observation.Certified),
 		VerdictFirst:   observation.measureSinceSchedule(observation.FirstAvailable),

@@ -21,6 +21,7 @@ type submissionKey struct{ sequence, variant int }
 type Tally struct {
 	mutex       sync.Mutex
 	run         history.Run
+	ready       history.Ready
 	end         history.End
 	lights      []*Light
 	lightsByID  map[history.LightID]*Light
@@ -67,6 +68,8 @@ func (t *Tally) Add(events ...history.Event) {
 			delete(t.summaries, key)
 		case history.Run:
 			t.run = event
+		case history.Ready:
+			t.ready = event
 		case history.End:
 			t.addEnd(event)
 		case history.Release:
@@ -167,6 +170,36 @@ func (t *Tally) ListBlocks(lastCount int) []Block {
 	return blocks
 }
 
+// HasBacklog reports whether a running light node lacks the expected verdict on
+// a retained block that was scheduled after the node's first start.
+func (t *Tally) HasBacklog() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := history.Now()
+	return slices.ContainsFunc(t.listObservations(), func(observation *Observation) bool {
+		expected := observation.GetExpectedStatus()
+		if expected == history.StatusUnknown || !observation.IsRetained(now, t.run.Retention) {
+			return false
+		}
+		return slices.ContainsFunc(t.lights, func(light *Light) bool {
+			return observation.GetVerdict(light).GetFinalStatus() != expected && light.IsOnline(now, 0) && light.Sessions[0].Start <= observation.Scheduled
+		})
+	})
+}
+
+// ListOnlineLights returns the light nodes that are running according to the events so far.
+func (t *Tally) ListOnlineLights() []history.LightID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var online []history.LightID
+	for _, light := range t.lights {
+		if light.IsOnline(Forever, 0) {
+			online = append(online, light.ID)
+		}
+	}
+	return online
+}
+
 // ListReporters returns the light nodes that recorded any verdict on a header.
 func (t *Tally) ListReporters(header history.Hash) []history.LightID {
 	t.mutex.Lock()
@@ -204,7 +237,7 @@ func (t *Tally) listObservations() []*Observation {
 	}
 	for hash, verdicts := range t.verdicts {
 		concluded := verdicts.anyNode.FirstAvailable != 0 || verdicts.anyNode.FirstRejected != 0
-		if submitted[hash] || verdicts.firstSeen >= firstPending || (!concluded && !t.run.ExternalBlocks) {
+		if submitted[hash] || verdicts.height <= t.ready.ResumedHeight || verdicts.firstSeen >= firstPending || (!concluded && !t.run.ExternalBlocks) {
 			continue
 		}
 		external := t.observe(history.Submission{Sequence: -1, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash})

@@ -171,6 +171,11 @@ func ToNodeID(node scenario.Node) roster.NodeID {
 	return roster.NodeID{Role: role, Index: node.Index}
 }
 
+// FromNodeID is the inverse of ToNodeID for a server.
+func FromNodeID(id roster.NodeID) scenario.Node {
+	return scenario.Node{Role: scenario.Role(id.Role.String()), Index: id.Index}
+}
+
 // DeriveLightSecret returns the secret of a light node, the ground truth of linkability experiments.
 func (plan *Plan) DeriveLightSecret(id history.LightID) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "dasnet devnet light %s %d", plan.LightSeed, id))

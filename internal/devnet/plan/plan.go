@@ -11,13 +11,20 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
 )
 
 const (
 	formatVersion = 1
 	fileName      = "plan.json"
+
+	liveFlushInterval = 200 * time.Millisecond
+
+	// LoopbackAddress is the address of every HTTP API, and of the only host of a local devnet.
+	LoopbackAddress = "127.0.0.1"
 )
 
 // Plan describes a run on one or more hosts. It is immutable once written.
@@ -47,6 +54,8 @@ type Settings struct {
 	Resumed   bool   `json:"resumed,omitempty"`
 	LogLevel  string `json:"log_level,omitempty"`
 	Profiling bool   `json:"profiling,omitempty"`
+	// Environment holds "NAME=value" entries for the processes of each role in nodes.json.
+	Environment map[string][]string `json:"environment,omitempty"`
 }
 
 // Host is one machine's share of a plan.
@@ -58,6 +67,19 @@ type Host struct {
 	StatusPort int      `json:"status_port"`
 	Servers    []Server `json:"servers,omitempty"`
 	Swarms     []Swarm  `json:"swarms,omitempty"`
+}
+
+// IsLoopback reports whether only this machine can reach the host's address.
+func (host Host) IsLoopback() bool {
+	return host.Address == "localhost" || net.ParseIP(host.Address).IsLoopback()
+}
+
+// GetListenAddress returns the address to bind for a port that other hosts dial.
+func (host Host) GetListenAddress(port int) string {
+	if host.IsLoopback() {
+		return JoinAddress(host.Address, port)
+	}
+	return JoinAddress("0.0.0.0", port)
 }
 
 // Server is a producer, storage node or relay and its ports.
@@ -109,6 +131,19 @@ func (plan *Plan) GetKeyPath(node scenario.Node) string {
 
 // HasScenario reports whether the timeline comes from a scenario file.
 func (plan *Plan) HasScenario() bool { return plan.Timeline.Name != "" }
+
+// IsDistributed reports whether the plan has several hosts.
+func (plan *Plan) IsDistributed() bool { return len(plan.Hosts) > 1 }
+
+// OpenHistory creates the history file of a process. One host flushes
+// often for its live output; many hosts flush rarely, which keeps their files small.
+func (plan *Plan) OpenHistory(directory, hostName, processName string) (*history.Writer, error) {
+	options := history.Options{Host: hostName, Process: processName}
+	if !plan.IsDistributed() {
+		options.FlushInterval = liveFlushInterval
+	}
+	return history.NewWriter(directory, options)
+}
 
 // FindHost returns the host called name.
 func (plan *Plan) FindHost(name string) (Host, error) {

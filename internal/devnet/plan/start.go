@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/baltra/dasnet/internal/atomicfile"
@@ -18,6 +19,11 @@ const startPollInterval = 100 * time.Millisecond
 // process that starts or restarts at any time derives its state without a
 // control channel.
 type Start struct{ Time time.Time }
+
+// GetStartPath returns the path of the file that holds the start time of the run in historyDirectory.
+func GetStartPath(historyDirectory string) string {
+	return filepath.Join(historyDirectory, "start-time")
+}
 
 // GetTime returns the wall-clock time of a timeline offset.
 func (start Start) GetTime(offset scenario.Duration) time.Time {
@@ -99,4 +105,14 @@ func (plan *Plan) ReplayEvents(startPath string, apply func(scenario.Event)) (fu
 		}
 		return nil
 	}, err
+}
+
+// Poll calls isDone every interval until it returns true. It returns false if ctx ended first.
+func Poll(ctx context.Context, interval time.Duration, isDone func() bool) bool {
+	for !isDone() {
+		if !Sleep(ctx, interval) {
+			return false
+		}
+	}
+	return true
 }

@@ -18,15 +18,15 @@ type Process struct {
 	done    chan struct{}
 }
 
-// Start runs arguments[0] with this process's environment, in which defaults
-// ("NAME=value") apply to unset variables. Output is appended to logPath.
-func (group *Group) Start(arguments, defaults []string, logPath string) (*Process, error) {
+// Start runs arguments[0] with this process's environment and the entries of
+// environment ("NAME=value"). Output is appended to logPath.
+func (group *Group) Start(arguments, environment []string, logPath string) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Env = append(append([]string{}, defaults...), os.Environ()...) // The last duplicate wins.
+	command.Env = append(os.Environ(), environment...) // The last duplicate wins.
 	// Hiding *os.File makes exec use a pipe, so the child still logs under SetWritesFail.
 	output := struct{ io.Writer }{logFile}
 	command.Stdout, command.Stderr = output, output

@@ -1,0 +1,130 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	prometheusmodel "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/swarm"
+	"github.com/baltra/dasnet/internal/history"
+)
+
+const (
+	maxConcurrentRequests = 16
+	// A run is sampled about targetSampleCount times, and each process adds
+	// sampleIntervalPerProcess to the shortest interval between samples.
+	targetSampleCount        = 40
+	minSampleInterval        = time.Second
+	sampleIntervalPerProcess = 50 * time.Millisecond
+	// openEndedDuration stands for the length of a run that lasts until a signal.
+	openEndedDuration  = 10 * time.Minute
+	maxProfileDuration = time.Minute
+)
+
+func (r *runner) getLoadDuration() time.Duration {
+	if r.Plan.UntilSignal {
+		return openEndedDuration
+	}
+	return time.Duration(r.timeline.End)
+}
+
+func (r *runner) sampleCostsPeriodically(ctx context.Context) {
+	interval := max(minSampleInterval, r.getLoadDuration()/targetSampleCount, time.Duration(len(r.listNodes()))*sampleIntervalPerProcess)
+	for plan.Sleep(ctx, interval) {
+		r.sampleCosts(ctx, false)
+	}
+}
+
+// sampleCosts records the metrics of every responsive process. Stage timings
+// are needed only before and after the load.
+func (r *runner) sampleCosts(ctx context.Context, includeStages bool) {
+	forEach(r.listNodes(), maxConcurrentRequests, func(n *node) {
+		sampled := n.current.Load()
+		if sampled == nil || n.isPaused.Load() {
+			return
+		}
+		var families metricFamilies
+		err := fetchRoute(ctx, n.HTTP, "/metrics", requestTimeout, func(body io.Reader) (err error) {
+			parser := expfmt.NewTextParser(model.UTF8Validation)
+			families, err = parser.TextToMetricFamilies(body)
+			return err
+		})
+		if err != nil || n.current.Load() != sampled {
+			return
+		}
+		for _, event := range families.listSamples(n.Node, sampled.PID(), measureDirectory(n.DataDirectory), includeStages) {
+			r.recorder.Record(event)
+		}
+	})
+}
+
+type metricFamilies map[string]*prometheusmodel.MetricFamily
+
+// sumValues adds up the named counters and gauges.
+func (families metricFamilies) sumValues(names ...string) (sum float64) {
+	for _, name := range names {
+		for _, metric := range families[name].GetMetric() {
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sum
+}
+
+func (families metricFamilies) listSamples(name history.Node, pid int, diskBytes int64, includeStages bool) []history.Event {
+	resources := history.ResourceSample{
+		Node: name, PID: pid, DiskBytes: diskBytes,
+		CPUSeconds:      families.sumValues("process_cpu_seconds_total"),
+		ReceivedBytes:   int64(families.sumValues("dasnet_mesh_received_bytes_total", swarm.MetricReceivedBytes)),
+		SentBytes:       int64(families.sumValues("dasnet_mesh_sent_bytes_total", swarm.MetricSentBytes)),
+		ResidentBytes:   int64(families.sumValues("process_resident_memory_bytes")),
+		Goroutines:      int(families.sumValues("go_goroutines")),
+		FileDescriptors: int(families.sumValues("process_open_fds")),
+	}
+	samples := []history.Event{resources}
+	if name.Role == history.RoleSwarm {
+		samples = append(samples, history.LightBytes{
+			Node: name, PID: pid, DownloadBytes: resources.ReceivedBytes, UploadBytes: resources.SentBytes,
+			StoredBytes: int64(families.sumValues(swarm.MetricStoredBytes)), StoredRecords: int64(families.sumValues(swarm.MetricStoredRecords)),
+		})
+	}
+	for _, metric := range families["dasnet_stage_seconds"].GetMetric() {
+		if histogram := metric.GetHistogram(); includeStages {
+			samples = append(samples, history.StageSample{
+				Node: name, PID: pid, Stage: metric.GetLabel()[0].GetValue(), Count: int64(histogram.GetSampleCount()), Seconds: histogram.GetSampleSum(),
+			})
+		}
+	}
+	return samples
+}
+
+// captureProfiles saves a CPU profile of the load, and then a heap profile, for the host's first process of each role.
+func (r *runner) captureProfiles(ctx context.Context) {
+	if !r.Plan.Profiling || !r.Start.WaitUntil(ctx, 0) {
+		return
+	}
+	duration := min(max(r.getLoadDuration()-time.Second, time.Second), maxProfileDuration)
+	directory := filepath.Join(r.DataDirectory, "profiles")
+	nodes := slices.CompactFunc(r.listNodes(), func(left, right *node) bool { return left.Role == right.Role })
+	forEach(nodes, len(nodes), func(n *node) {
+		saveProfile := func(kind, route string) error {
+			return fetchRoute(ctx, n.HTTP, "/debug/pprof/"+route, duration+fetchTimeout, func(body io.Reader) error {
+				content, err := io.ReadAll(body)
+				return errors.Join(err, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s.%s.pprof", n.Node, kind)), content, 0o600))
+			})
+		}
+		err := errors.Join(os.MkdirAll(directory, 0o700), saveProfile("cpu", fmt.Sprintf("profile?seconds=%d", duration/time.Second)), saveProfile("heap", "heap"))
+		if err != nil {
+			r.console.Printf("cannot profile %s: %v", n.Node, err)
+		}
+	})
+}

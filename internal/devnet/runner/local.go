@@ -1,0 +1,119 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/baltra/dasnet/internal/checker"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/service"
+)
+
+// LocalConfig describes a devnet on this machine.
+type LocalConfig struct {
+	Request
+	// Directory holds the plan, the data and the history. If it is empty, a
+	// temporary directory is used, and deleted unless the run fails.
+	Directory string
+	// ReportPath, if set, receives the JSON report.
+	ReportPath string
+	Output     io.Writer
+}
+
+// RunLocal runs a whole devnet on loopback, checks its history and prints the
+// summary. It returns an error if a check is violated.
+func RunLocal(ctx context.Context, config LocalConfig) (err error) {
+	if _, _, err := config.compileTimeline(nil); err != nil {
+		return err
+	}
+	if info, err := os.Stat(filepath.Dir(config.ReportPath)); err != nil || !info.IsDir() {
+		return fmt.Errorf("the directory of report file %s does not exist", config.ReportPath)
+	}
+	if config.Directory == "" {
+		if config.Directory, err = os.MkdirTemp("", "dasnet-devnet-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err != nil {
+				err = fmt.Errorf("%w (logs and history are in %s)", err, config.Directory)
+			} else {
+				err = os.RemoveAll(config.Directory)
+			}
+		}()
+	}
+	lock, err := service.LockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err = config.runNetwork(ctx); errors.Is(err, errStartupInterrupted) {
+		_, err = fmt.Fprintln(config.Output, "verdict p99 not measured:", err)
+		return err
+	} else if err != nil {
+		return err
+	}
+	return config.checkHistory()
+}
+
+func (config LocalConfig) runNetwork(ctx context.Context) error {
+	previous, err := plan.Load(config.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	timeline, settings, err := config.compileTimeline(previous)
+	if err != nil {
+		return err
+	}
+	verb, preferredPort := "starting", 0
+	if previous != nil {
+		// The same ports keep copies of the network file valid.
+		verb, preferredPort = "resuming", previous.Hosts[0].StatusPort
+		if err := archiveRun(config.Directory); err != nil {
+			return err
+		}
+	}
+	ports := plan.NewPortReservation(preferredPort)
+	defer ports.Close()
+	host := plan.HostSpec{Name: "local", Address: plan.LoopbackAddress}
+	localPlan, err := plan.Create(config.Directory, timeline, settings, []plan.HostSpec{host}, ports.NextPort)
+	if err != nil {
+		return err
+	}
+	network := timeline.Network
+	fmt.Fprintf(config.Output, "%s %d storage nodes, %d relays and %d light nodes in %s\n", verb, network.StorageCount, network.RelayCount, network.LightCount, localPlan.Directory)
+	return runShare(ctx, Config{
+		Plan: localPlan, HostName: host.Name, Output: config.Output,
+		DataDirectory: localPlan.Directory, HistoryDirectory: filepath.Join(localPlan.Directory, history.DirectoryName),
+	})
+}
+
+// archiveRun removes the nodes file of the previous run and moves its history aside.
+func archiveRun(directory string) error {
+	if err := os.RemoveAll(filepath.Join(directory, NodesFileName)); err != nil {
+		return err
+	}
+	latest := filepath.Join(directory, history.DirectoryName)
+	if err := os.Rename(latest, latest+time.Now().UTC().Format("-until-20060102T150405.000")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (config LocalConfig) checkHistory() error {
+	recorded, err := history.Load(history.FindDirectory(config.Directory))
+	if err != nil {
+		return err
+	}
+	result := checker.Check(recorded)
+	if config.ReportPath != "" {
+		err = result.WriteFile(config.ReportPath)
+	}
+	return errors.Join(err, result.WriteSummary(config.Output), result.Err())
+}

@@ -1,0 +1,94 @@
+package runner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/report"
+)
+
+const (
+	monitorInterval = 250 * time.Millisecond
+	// printTimeout is the age at which a block is printed although verdicts are outstanding.
+	printTimeout = scenario.Duration(10 * time.Second)
+)
+
+// monitorHistory follows this host's history and reacts to it until ctx ends.
+func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebuilds *rebuilder) {
+	for plan.Sleep(ctx, monitorInterval) {
+		r.updateBlocks(ctx)
+		printer.printBlocks(false)
+		if r.isReaderHost() {
+			rebuilds.startDueAttempts(ctx)
+		}
+		if r.isNodesFileStale.Load() {
+			r.recordFailure(r.writeNodesFile())
+		}
+	}
+}
+
+func (r *runner) updateTally() {
+	r.followerMutex.Lock()
+	defer r.followerMutex.Unlock()
+	events, _ := r.follower.Poll() // The final check reports an unreadable file.
+	r.tally.Add(events...)
+}
+
+// updateBlocks refreshes listBlocks. A reader host without the producer copies the list of the producer's host.
+func (r *runner) updateBlocks(ctx context.Context) {
+	r.updateTally()
+	if r.isProducerHost() || !r.isReaderHost() {
+		r.blocks.Store(new(r.tally.ListBlocks(0)))
+	} else if blocks, err := fetchStatus[[]report.Block](ctx, r.Plan, r.Plan.ProducerHost, routeBlocks); err == nil {
+		r.blocks.Store(&blocks)
+	}
+}
+
+// listBlocks returns the known headers in scheduled order. The caller must not modify them.
+func (r *runner) listBlocks() []report.Block { return *r.blocks.Load() }
+
+// findBlock returns the first header of the block at blockIndex in the timeline.
+func (r *runner) findBlock(blockIndex int) (report.Block, bool) {
+	blocks := r.listBlocks()
+	index := slices.IndexFunc(blocks, func(block report.Block) bool { return block.Sequence == blockIndex })
+	if index < 0 {
+		return report.Block{}, false
+	}
+	return blocks[index], true
+}
+
+// blockKey identifies a submitted header by sequence and variant, and an external one by hash.
+type blockKey struct {
+	sequence, variant int
+	externalHeader    history.Hash
+}
+
+// blockPrinter prints a line per block, and a second one if an overdue block settles later.
+type blockPrinter struct {
+	runner *runner
+	// wasSettled has an entry for each printed block.
+	wasSettled map[blockKey]bool
+}
+
+func newBlockPrinter(r *runner) *blockPrinter { return &blockPrinter{r, map[blockKey]bool{}} }
+
+func (p *blockPrinter) printBlocks(isRunFinished bool) {
+	for _, block := range p.runner.listBlocks() {
+		key, timeout := blockKey{sequence: block.Sequence, variant: block.Variant}, observationPeriod
+		if block.Sequence < 0 {
+			key.externalHeader = block.HeaderHash
+		}
+		if expectsFinalVerdict(block) {
+			timeout = printTimeout
+		}
+		wasSettled, wasPrinted := p.wasSettled[key]
+		if block.Settled && !wasSettled || !wasPrinted && (isRunFinished || p.runner.isOlderThan(block, timeout)) {
+			p.wasSettled[key] = block.Settled
+			p.runner.console.Print(block)
+		}
+	}
+}

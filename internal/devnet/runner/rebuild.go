@@ -1,0 +1,141 @@
+package runner
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/report"
+)
+
+// destruction is a destroy-copies event and the time at which the emptied servers restart.
+type destruction struct {
+	scenario.Event
+	restartAt scenario.Duration
+}
+
+func listDestructions(timeline *scenario.Timeline) (destructions []destruction) {
+	for index, event := range timeline.Events {
+		if event.Action != scenario.ActionDestroyCopies {
+			continue
+		}
+		later := timeline.Events[index:]
+		restart := slices.IndexFunc(later, func(other scenario.Event) bool {
+			return other.Action == scenario.ActionRestart && other.Group == event.Group
+		})
+		destructions = append(destructions, destruction{event, later[restart].At})
+	}
+	return destructions
+}
+
+// rebuildKey identifies one rebuild: that after a destruction, or with time 0 that after the first verdict.
+type rebuildKey struct {
+	header    history.Hash
+	restartAt scenario.Duration
+}
+
+// rebuilder collects the evidence of P1: it rebuilds, from honest servers, each
+// block that a scenario touched and that light nodes report available.
+type rebuilder struct {
+	*runner
+	destructions []destruction
+	// isStarted belongs to the goroutine that calls startDueAttempts.
+	isStarted map[rebuildKey]bool
+	attempts  sync.WaitGroup
+	// pendingCount counts the rebuilds that have recorded no result yet.
+	pendingCount atomic.Int64
+	// passCount counts the completed calls of startDueAttempts.
+	passCount atomic.Int64
+}
+
+func newRebuilder(r *runner) *rebuilder {
+	return &rebuilder{runner: r, destructions: listDestructions(r.timeline), isStarted: map[rebuildKey]bool{}}
+}
+
+// isOwed reports whether honest servers may have to produce a submitted block.
+// A host does not see the verdicts of other hosts, so it assumes that any
+// certified block which may be available is.
+func (r *runner) isOwed(block report.Block) bool {
+	if block.Sequence < 0 || block.Expected == history.ExpectSamplingOnly {
+		return false
+	}
+	mayBeAvailable := block.Released || block.Expected == history.ExpectAvailable || block.Expected == history.ExpectRebuildable && r.Plan.IsDistributed()
+	return block.EverAvailable > 0 || mayBeAvailable && block.Certified.IsFinite()
+}
+
+func (b *rebuilder) startDueAttempts(ctx context.Context) {
+	defer b.passCount.Add(1)
+	for _, block := range b.listBlocks() {
+		if block.Behavior == history.BehaviorHonest || !b.isOwed(block) {
+			continue
+		}
+		scheduled, _ := b.getScheduledBlock(block.Sequence)
+		isDestroyed := false
+		for _, event := range b.destructions {
+			// Light nodes may prune an older block during its recovery.
+			if age := event.At - scheduled.At; age < 0 || age > b.timeline.Network.Retention/2 {
+				continue
+			}
+			isDestroyed = true
+			if key := (rebuildKey{block.HeaderHash, event.restartAt}); b.Start.HasPassed(event.restartAt) && !b.isStarted[key] {
+				b.recorder.Record(history.Destruction{Time: history.FromTime(b.Start.GetTime(event.restartAt)), Header: key.header, Unrecoverable: event.Unrecoverable})
+				b.startAttempts(ctx, key)
+			}
+		}
+		if key := (rebuildKey{header: block.HeaderHash}); !isDestroyed && !b.isStarted[key] {
+			b.startAttempts(ctx, key)
+		}
+	}
+}
+
+// startAttempts rebuilds a block. It goes on after a failure, because the block may become available later.
+func (b *rebuilder) startAttempts(ctx context.Context, key rebuildKey) {
+	b.isStarted[key] = true
+	b.pendingCount.Add(1)
+	b.attempts.Go(func() {
+		isRebuilt := b.rebuildBlock(ctx, key.header)
+		b.pendingCount.Add(-1)
+		for !isRebuilt && ctx.Err() == nil {
+			isRebuilt = b.rebuildBlock(ctx, key.header)
+		}
+	})
+}
+
+// waitForAttempts waits until every rebuild that is due now has a result.
+func (b *rebuilder) waitForAttempts(ctx context.Context) {
+	// The pass that is running may have started with an older list of blocks.
+	requiredPassCount := b.passCount.Load() + 2
+	plan.Poll(ctx, monitorInterval/5, func() bool { return b.passCount.Load() >= requiredPassCount && b.pendingCount.Load() == 0 })
+}
+
+// rebuildLastHonestBlock checks P1 with the faults that last to the end of the run.
+func (r *runner) rebuildLastHonestBlock(ctx context.Context) {
+	for _, block := range slices.Backward(r.listBlocks()) {
+		if block.Behavior == history.BehaviorHonest && r.isOwed(block) && !r.isOlderThan(block, r.timeline.Network.Retention/2) {
+			r.rebuildBlock(ctx, block.HeaderHash)
+			return
+		}
+	}
+}
+
+// rebuildBlock records one rebuild from honest servers, unless ctx ends first.
+func (r *runner) rebuildBlock(ctx context.Context, hash history.Hash) (isRebuilt bool) {
+	rebuild := history.Rebuild{Started: history.Now(), Header: hash, Sources: r.honestServers}
+	data, err := retryFetch(ctx, func(ctx context.Context) ([]byte, error) {
+		signed, err := r.honestReader.FindSignedHeader(ctx, client.Hash(hash))
+		if err != nil {
+			return nil, err
+		}
+		return r.honestReader.ReadBlock(ctx, signed)
+	})
+	rebuild.Time = history.Now()
+	if rebuild.Digest, rebuild.Error = describeResult(data, err); ctx.Err() == nil {
+		r.recorder.Record(rebuild)
+	}
+	return err == nil
+}

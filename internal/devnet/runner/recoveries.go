@@ -1,0 +1,51 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/recovery"
+)
+
+const recoveryPollInterval = 2 * time.Second
+
+// watchRecoveries records what this host's storage nodes say about their
+// recoveries from light nodes, from the first destruction until ctx ends.
+func (r *runner) watchRecoveries(ctx context.Context) {
+	destructions := listDestructions(r.timeline)
+	if len(destructions) == 0 || !r.Start.WaitUntil(ctx, destructions[0].restartAt) {
+		return
+	}
+	var recorded sync.Map // The keys are history.Recovery values without CellCount and Reason.
+	for isRunning := true; isRunning; {
+		isRunning = plan.Sleep(ctx, recoveryPollInterval)
+		forEach(r.servers, maxConcurrentRequests, func(n *node) {
+			if n.Role == history.RoleStorage && n.isResponsive() {
+				r.recordRecoveries(context.WithoutCancel(ctx), n, &recorded)
+			}
+		})
+	}
+}
+
+func (r *runner) recordRecoveries(ctx context.Context, n *node, recorded *sync.Map) {
+	statuses, _ := fetchJSON[[]recovery.Status](ctx, n.HTTP, "/v1/recoveries") // The next poll asks again.
+	for _, status := range statuses {
+		event := history.Recovery{Header: history.Hash(status.HeaderHash), Node: n.Node, Recovered: status.State == recovery.StateRebuilt}
+		if !event.Recovered && status.State != recovery.StateInsufficient {
+			continue
+		}
+		if _, isRepeated := recorded.LoadOrStore(event, nil); isRepeated {
+			continue
+		}
+		if event.CellCount = status.CellCount; event.Recovered {
+			r.console.Printf("%s recovered height %d from %d cells of light nodes", n.Node, status.Height, status.CellCount)
+		} else {
+			event.Reason = fmt.Sprintf("light nodes supplied too few cells (%d)", status.CellCount)
+		}
+		r.recorder.Record(event)
+	}
+}

@@ -1,0 +1,122 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+)
+
+const (
+	readinessPollInterval = 50 * time.Millisecond
+	progressInterval      = 5 * time.Second
+	// readinessTimeout applies to each process in turn.
+	readinessTimeout = 5 * time.Minute
+	// startDelay lets every process read the start time before the first block.
+	startDelay = 300 * time.Millisecond
+	// baselineOffset is when start-up ends if the start time is agreed in advance.
+	baselineOffset = scenario.Duration(-time.Second)
+)
+
+// errStartupInterrupted means that a signal arrived before the network was ready.
+var errStartupInterrupted = errors.New("interrupted during start-up")
+
+// startNetwork starts the processes, takes the baseline of their costs and publishes the start time.
+func (r *runner) startNetwork(ctx context.Context) error {
+	startPath, isScheduled := plan.GetStartPath(r.HistoryDirectory), !r.Start.Time.IsZero()
+	if isScheduled {
+		if err := r.Start.WriteFile(startPath); err != nil {
+			return err
+		}
+		r.console.Printf("host %s: starting %d servers and %d swarms; the timeline starts in %v",
+			r.HostName, len(r.servers), len(r.swarms), time.Until(r.Start.Time).Round(time.Second))
+		// An idle network gives the shortest round trips, and so the tightest bound.
+		defer startTasks(ctx, r.probeClock)()
+	}
+	if err := r.startNodes(ctx, r.servers, "servers"); err != nil {
+		return err
+	}
+	if err := r.startNodes(ctx, r.swarms, "swarms"); err != nil {
+		return err
+	}
+	r.recordReadiness(ctx)
+	if isScheduled && !r.Start.WaitUntil(ctx, baselineOffset) {
+		return errStartupInterrupted
+	}
+	r.sampleCosts(ctx, true)
+	if !isScheduled {
+		r.Start.Time = time.Now().Add(startDelay)
+		if err := r.Start.WriteFile(startPath); err != nil {
+			return err
+		}
+	}
+	return r.writeNodesFile()
+}
+
+func (r *runner) recordReadiness(ctx context.Context) {
+	if !r.isProducerHost() {
+		return
+	}
+	var ready history.Ready
+	if r.Plan.Resumed {
+		head, _ := r.reader.GetHead(ctx) // A network that retains no block has no head.
+		ready.ResumedHeight = head.Header.Height
+	}
+	r.recorder.Record(ready)
+	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
+}
+
+// findProducer requires the producer's host.
+func (r *runner) findProducer() *node {
+	return r.servers[slices.IndexFunc(r.servers, func(n *node) bool { return n.Role == history.RoleProducer })]
+}
+
+// startNodes waits until nodes are ready, or until an agreed start time is near.
+func (r *runner) startNodes(ctx context.Context, nodes []*node, kind string) error {
+	for _, n := range nodes {
+		if err := n.startProcess(); err != nil {
+			return fmt.Errorf("start %s: %w", n.Node, err)
+		}
+	}
+	progress := time.NewTicker(progressInterval)
+	defer progress.Stop()
+	for readyCount, n := range nodes {
+		timeout := time.After(readinessTimeout)
+		for n.state.Running && !r.Start.HasPassed(baselineOffset) && !n.isReady(ctx) {
+			select {
+			case <-ctx.Done():
+				return errStartupInterrupted
+			case err := <-r.crashes:
+				return fmt.Errorf("start-up failed: %w", err)
+			case <-timeout:
+				return fmt.Errorf("%s is not ready after %v; see %s", n.Node, readinessTimeout, n.logPath)
+			case <-progress.C:
+				if n.current.Load() == nil {
+					return fmt.Errorf("%s was stopped during start-up", n.Node)
+				}
+				r.console.Printf("waiting for %s (%d of %d %s are ready)", n.Node, readyCount, len(nodes), kind)
+			case <-time.After(readinessPollInterval):
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) isReady(ctx context.Context) bool {
+	return fetchRoute(ctx, n.HTTP, "/readyz", requestTimeout, func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}) == nil
+}
+
+// stopNodes stops the swarms first, so that light nodes do not fail over.
+func (r *runner) stopNodes() {
+	forEach(r.swarms, len(r.swarms), (*node).terminateProcess)
+	forEach(r.servers, len(r.servers), (*node).terminateProcess)
+}

@@ -1,0 +1,144 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/dashboard"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// The read-only routes of a host's status port.
+const (
+	routeClock       = "/v1/clock"
+	routeBlocks      = "/v1/blocks"
+	routeConnections = "/v1/connections"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	// Clock probes begin minProbeInterval apart, and the interval doubles after each reply.
+	minProbeInterval = 250 * time.Millisecond
+	maxProbeInterval = time.Minute
+	// The reader host has finished once it has not answered for readerHostTimeout.
+	readerHostTimeout = 3 * time.Second
+)
+
+// httpClient ignores proxy settings, because every peer belongs to the devnet.
+var httpClient = &http.Client{Transport: &http.Transport{}}
+
+func fetchRoute(ctx context.Context, address, route string, timeout time.Duration, readBody func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+route, nil)
+	if err != nil {
+		return err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return readBody(response.Body)
+}
+
+func fetchJSON[Reply any](ctx context.Context, address, route string) (reply Reply, err error) {
+	err = fetchRoute(ctx, address, route, requestTimeout, func(body io.Reader) error { return json.NewDecoder(body).Decode(&reply) })
+	return reply, err
+}
+
+func fetchStatus[Reply any](ctx context.Context, runPlan *plan.Plan, hostName, route string) (reply Reply, err error) {
+	host, err := runPlan.FindHost(hostName)
+	if err != nil {
+		return reply, err
+	}
+	return fetchJSON[Reply](ctx, plan.JoinAddress(host.Address, host.StatusPort), route)
+}
+
+func newJSONHandler(getReply func() (any, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		reply, err := getReply()
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(reply) // It fails only if the client disconnected.
+	}
+}
+
+// startStatusServer serves the routes that other hosts read and, on a local devnet, the live page.
+func (r *runner) startStatusServer() (stop func(), err error) {
+	listener, err := net.Listen("tcp", r.host.GetListenAddress(r.host.StatusPort))
+	if err != nil {
+		return nil, fmt.Errorf("serve the status of host %s: %w", r.HostName, err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+routeClock, newJSONHandler(func() (any, error) { return history.Now(), nil }))
+	mux.Handle("GET "+routeBlocks, newJSONHandler(func() (any, error) { return r.listBlocks(), nil }))
+	mux.Handle("GET "+routeConnections, newJSONHandler(func() (any, error) { return scenario.LoadConnections(r.HistoryDirectory) }))
+	if !r.Plan.IsDistributed() && r.host.IsLoopback() {
+		mux.Handle("GET /", r.newDashboard())
+		r.console.Printf("live page: http://%s/", listener.Addr())
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
+	return startTasks(context.Background(), func(ctx context.Context) { r.recordFailure(service.RunHTTPServer(ctx, server, listener)) }), nil
+}
+
+func (r *runner) newDashboard() http.Handler {
+	var nodes []dashboard.Node
+	for _, n := range r.listNodes() {
+		isMalicious := r.timeline.IsMalicious(scenario.Node{Role: scenario.Role(n.Role), Index: n.Index})
+		nodes = append(nodes, dashboard.Node{Role: n.Role, Index: n.Index, HTTP: n.HTTP, Colluding: isMalicious})
+	}
+	return dashboard.NewHandler(dashboard.Sources{
+		Tally:      r.tally,
+		ListNodes:  func() []dashboard.Node { return nodes },
+		FindHeader: r.reader.FindSignedHeader,
+		ListCellIndices: func(id history.LightID, sampled header.Header) (cellIndices [square.ShardCount]int) {
+			secret := sampler.Secret(r.Plan.DeriveLightSecret(id))
+			for shardIndex := range cellIndices {
+				cellIndices[shardIndex] = secret.DeriveCellIndex(sampled, shardIndex)
+			}
+			return cellIndices
+		},
+	})
+}
+
+// probeClock records round trips to the producer's host, from which dasnet check bounds the clock error.
+func (r *runner) probeClock(ctx context.Context) {
+	for interval := minProbeInterval; !r.isProducerHost() && plan.Sleep(ctx, interval/2+rand.N(interval)); {
+		sent := history.Now()
+		if peerTime, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ProducerHost, routeClock); err == nil {
+			r.recorder.Record(history.ClockProbe{Sent: sent, PeerHost: r.Plan.ProducerHost, PeerUnixMicro: peerTime})
+			interval = min(2*interval, maxProbeInterval)
+		}
+	}
+}
+
+// waitForReaderHost keeps this host's nodes up for the final rebuilds and reads.
+func (r *runner) waitForReaderHost(ctx context.Context) {
+	lastReply := time.Now()
+	plan.Poll(ctx, readerHostTimeout/3, func() bool {
+		sent := time.Now()
+		if _, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ReaderHost, routeClock); err == nil {
+			lastReply = time.Now()
+		}
+		return sent.Sub(lastReply) >= readerHostTimeout
+	})
+}

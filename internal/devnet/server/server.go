@@ -1,0 +1,83 @@
+// Package server runs a devnet server that the plain producer, storage and relay
+// commands cannot be: a malicious one, or one with emulated links or clock.
+package server
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/adversary"
+	"github.com/baltra/dasnet/internal/devnet/conditions"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/producer"
+	"github.com/baltra/dasnet/internal/relay"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/storage"
+)
+
+// Config holds the parameters of one server. Its key determines its role.
+type Config struct {
+	Service            service.Config
+	Plan               *plan.Plan
+	HistoryDirectory   string
+	LightListenAddress string
+}
+
+// Run runs the server until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	self, err := config.Service.Network.IdentifyKey(config.Service.Key)
+	if err != nil {
+		return err
+	}
+	node := plan.FromNodeID(self)
+	if !conditions.AffectsServer(config.Plan.Timeline, node) {
+		return runRole(ctx, config)
+	}
+	injector := conditions.NewInjector(config.Plan.Timeline, config.Service.Network, node)
+	endpoint := injector.GetEndpoint(node)
+	config.Service.Dial, config.Service.WrapListener, config.Service.Now = endpoint.WrapDial(nil), endpoint.WrapListener, endpoint.Now
+	followEvents, err := config.Plan.ReplayEvents(plan.GetStartPath(config.HistoryDirectory), injector.Apply)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return followEvents(ctx) })
+	group.Go(func() error { return runRole(ctx, config) })
+	return group.Wait()
+}
+
+func runRole(ctx context.Context, config Config) error {
+	runtime, err := service.Open(config.Service, config.Service.Key.Role)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	switch {
+	case config.Plan.Timeline.IsMalicious(plan.FromNodeID(runtime.Self)):
+		return runAdversary(ctx, runtime, config)
+	case runtime.Self.Role == roster.RoleProducer:
+		return producer.Run(ctx, runtime, producer.Options{})
+	case runtime.Self.Role == roster.RoleStorage:
+		return storage.Run(ctx, runtime, storage.Options{})
+	default:
+		return relay.Run(ctx, runtime, relay.Options{LightListenAddress: config.LightListenAddress})
+	}
+}
+
+func runAdversary(ctx context.Context, runtime *service.Runtime, config Config) (err error) {
+	knowledge := adversary.Config{
+		Timeline:     config.Plan.Timeline,
+		StartPath:    plan.GetStartPath(config.HistoryDirectory),
+		LogDirectory: runtime.DataDirectory + ".observations",
+	}
+	if runtime.Self.Role == roster.RoleProducer {
+		if knowledge.History, err = config.Plan.OpenHistory(config.HistoryDirectory, config.Plan.ProducerHost, runtime.Self.String()); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, knowledge.History.Close()) }()
+	}
+	return adversary.RunServer(ctx, runtime, knowledge)
+}

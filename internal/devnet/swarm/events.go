@@ -1,0 +1,134 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/devnet/conditions"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+)
+
+const (
+	// maxConcurrency bounds the nodes that build their first circuits at one
+	// time, so that start-up does not overload the relays.
+	maxConcurrency = 256
+	// subscriptionTimeout lets start-up proceed although relays refuse circuits.
+	subscriptionTimeout      = 10 * time.Second
+	subscriptionPollInterval = 50 * time.Millisecond
+)
+
+func (s *swarm) createMembers() error {
+	restartCount, err := countRestart(filepath.Join(s.DataDirectory, "start-count"))
+	if err != nil {
+		return err
+	}
+	timeline := s.Plan.Timeline
+	nodes := make([]scenario.Node, s.share.LightCount)
+	for index := range nodes {
+		nodes[index] = scenario.Node{Role: scenario.RoleLight, Index: s.share.FirstLight + index}
+	}
+	s.injector = conditions.NewInjector(timeline, s.network, nodes...)
+	for _, node := range nodes {
+		s.members = append(s.members, &member{Node: node, swarm: s, isMalicious: timeline.IsMalicious(node), state: timeline.GetInitialState(node)})
+	}
+	// A restarted process has lost its stores, so its nodes skip every
+	// generation, and so every ID, that its predecessors can have used.
+	for _, m := range s.members {
+		m.state.Generation = restartCount
+	}
+	for _, event := range timeline.Events {
+		for _, m := range s.selectMembers(event) {
+			if event.ErasesData() {
+				m.state.Generation += restartCount
+			}
+		}
+	}
+	return nil
+}
+
+// countRestart increments the counter in the file at path and returns its previous value.
+func countRestart(path string) (count int, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		count, err = strconv.Atoi(string(content))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("read %s: %w", path, err)
+	}
+	return count, atomicfile.Write(path, []byte(strconv.Itoa(count+1)), 0o600)
+}
+
+func (s *swarm) selectMembers(event scenario.Event) (selected []*member) {
+	indices := event.Nodes[scenario.RoleLight]
+	first, _ := slices.BinarySearch(indices, s.share.FirstLight)
+	end, _ := slices.BinarySearch(indices, s.share.FirstLight+s.share.LightCount)
+	for _, lightIndex := range indices[first:end] {
+		selected = append(selected, s.members[lightIndex-s.share.FirstLight])
+	}
+	return selected
+}
+
+// startMembers starts the nodes and waits for their circuits.
+func (s *swarm) startMembers(ctx context.Context) {
+	s.isStarted = true
+	s.recordPresence(listOnlineIDs(s.members), true)
+	forEachMember(s.members, func(m *member) {
+		if ctx.Err() != nil {
+			return
+		}
+		m.activateNode()
+		ctx, cancel := context.WithTimeout(ctx, subscriptionTimeout)
+		defer cancel()
+		plan.Poll(ctx, subscriptionPollInterval, func() bool { return m.node == nil || m.node.GetStatus().Subscribed })
+	})
+}
+
+// applyEvent executes event. Before startMembers it only updates the states.
+func (s *swarm) applyEvent(event scenario.Event) {
+	s.injector.Apply(event)
+	members := s.selectMembers(event)
+	onlineBefore := listOnlineIDs(members)
+	forEachMember(members, func(m *member) { m.applyEvent(event) })
+	if !s.isStarted {
+		return
+	}
+	if event.StopsNode() || event.Action == scenario.ActionPause {
+		s.recordPresence(onlineBefore, false)
+		onlineBefore = nil
+	}
+	if online := listOnlineIDs(members); !slices.Equal(online, onlineBefore) {
+		s.recordPresence(online, true)
+	}
+	forEachMember(members, (*member).activateNode)
+}
+
+// listOnlineIDs returns the IDs of the honest members that the scenario lets run.
+func listOnlineIDs(members []*member) (ids []history.LightID) {
+	for _, m := range members {
+		if m.isOnline() && !m.isMalicious {
+			ids = append(ids, m.getID())
+		}
+	}
+	return ids
+}
+
+func forEachMember(members []*member, visit func(*member)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for _, m := range members {
+		group.Go(func() error { visit(m); return nil })
+	}
+	_ = group.Wait() // No task returns an error.
+}

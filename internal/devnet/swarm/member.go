@@ -1,0 +1,113 @@
+package swarm
+
+import (
+	"context"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/adversary"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/light"
+)
+
+var recordedStatuses = map[light.Status]history.Status{
+	light.StatusUnknown:   history.StatusUnknown,
+	light.StatusAvailable: history.StatusAvailable,
+	light.StatusRejected:  history.StatusRejected,
+}
+
+// member is one light index of the scenario, across restarts of its node.
+type member struct {
+	scenario.Node
+	swarm       *swarm
+	isMalicious bool
+	state       scenario.NodeState
+	dialer      dialer
+
+	store, snapshot *store      // nil if empty
+	node            *light.Node // nil unless an honest node is running or paused
+	stopAttack      func()      // nil unless a malicious node is running
+}
+
+func (m *member) isOnline() bool { return m.state.Running && !m.state.Paused }
+
+func (m *member) getID() history.LightID {
+	return m.swarm.Plan.Timeline.GetLightID(m.Index, m.state.Generation)
+}
+
+// applyEvent executes all of event except a start or a resumption, which activateNode does.
+func (m *member) applyEvent(event scenario.Event) {
+	m.state = m.state.Apply(event)
+	if event.StopsNode() || m.state.Paused && m.isMalicious {
+		m.stopNode()
+	}
+	switch {
+	case event.Action == scenario.ActionPause && m.node != nil:
+		m.node.Pause()
+	case event.Action == scenario.ActionSnapshot:
+		m.snapshot = m.store.clone(new(storeUsage))
+	case event.ErasesData():
+		m.store.clear()
+		m.store, m.snapshot = nil, nil
+	case event.Disk == scenario.DiskOld:
+		m.store.clear()
+		m.store = m.snapshot.clone(&m.swarm.usage)
+	}
+	m.dialer.changeAddress(m.state.AddressChangeCount)
+}
+
+// activateNode starts or resumes the node if the scenario lets it run.
+func (m *member) activateNode() {
+	switch {
+	case !m.isOnline() || m.stopAttack != nil:
+	case m.isMalicious:
+		m.startAttack()
+	case m.node != nil:
+		m.node.Resume()
+	default:
+		if err := m.startNode(); err != nil {
+			m.swarm.recordFailure(m, err)
+		}
+	}
+}
+
+func (m *member) startNode() (err error) {
+	s, id := m.swarm, m.getID()
+	if m.store == nil {
+		m.store = newStore(&s.usage, s.Plan.DeriveLightSecret(id))
+	}
+	m.node, err = light.Start(light.Config{
+		Network: s.network,
+		Store:   m.store,
+		Dial:    s.traffic.WrapDial(m.newDialFunc()),
+		Now:     s.injector.GetEndpoint(m.Node).Now,
+		Logger:  s.logger.With("light", id),
+		OnVerdict: func(verdict light.Verdict) {
+			s.recorder.RecordVerdict(history.Verdict{
+				Light: id, Height: verdict.Height, Header: history.Hash(verdict.HeaderHash), Status: recordedStatuses[verdict.Status], Reason: verdict.Reason,
+			})
+		},
+	})
+	return err
+}
+
+func (m *member) startAttack() {
+	ctx, cancel := context.WithCancel(context.Background())
+	dial := m.newDialFunc()
+	var attack sync.WaitGroup
+	attack.Go(func() { adversary.RunClient(ctx, m.swarm.Plan.Timeline, m.swarm.network, m.Index, dial) })
+	m.stopAttack = func() {
+		cancel()
+		attack.Wait()
+	}
+}
+
+func (m *member) stopNode() {
+	if m.node != nil {
+		m.node.Close()
+	}
+	if m.stopAttack != nil {
+		m.stopAttack()
+	}
+	m.node, m.stopAttack = nil, nil
+}

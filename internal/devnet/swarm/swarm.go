@@ -1,0 +1,139 @@
+// Package swarm runs many light nodes in one process. Each is a light.Node with
+// its own secret, store, connection, circuits and verification; they share only
+// the parsed network file.
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/devnet/conditions"
+	"github.com/baltra/dasnet/internal/devnet/netem"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
+)
+
+// The metrics of a swarm. They total its honest light nodes.
+const (
+	MetricReceivedBytes = "dasnet_swarm_received_bytes_total"
+	MetricSentBytes     = "dasnet_swarm_sent_bytes_total"
+	MetricStoredBytes   = "dasnet_swarm_stored_bytes"
+	MetricStoredRecords = "dasnet_swarm_stored_records"
+)
+
+// Config selects one swarm of a plan.
+type Config struct {
+	Plan             *plan.Plan
+	SwarmIndex       int
+	DataDirectory    string
+	HistoryDirectory string
+}
+
+type swarm struct {
+	Config
+	host        plan.Host
+	share       plan.Swarm
+	network     *roster.Network
+	logger      *slog.Logger
+	recorder    *history.Writer
+	connections *connectionLog // nil unless the run measures linkability
+	injector    *conditions.Injector
+	// isEmulated means that connections pass through the injector's emulators.
+	isEmulated bool
+	traffic    netem.Counter
+	usage      storeUsage
+
+	// Only the goroutine that applies events uses these fields.
+	members   []*member // by light index minus share.FirstLight
+	isStarted bool
+}
+
+// Run runs the swarm until ctx ends.
+func Run(ctx context.Context, config Config) (err error) {
+	s := &swarm{Config: config, isEmulated: conditions.AffectsLinks(config.Plan.Timeline)}
+	if s.host, s.share, err = s.Plan.FindSwarm(s.SwarmIndex); err != nil {
+		return err
+	}
+	if s.logger, err = service.NewLogger(os.Stderr, s.Plan.LogLevel); err != nil {
+		return err
+	}
+	if s.network, err = roster.LoadNetwork(s.Plan.GetNetworkPath()); err != nil {
+		return err
+	}
+	lock, err := service.LockDirectory(s.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	name := history.Node{Role: history.RoleSwarm, Index: s.SwarmIndex}.String()
+	if s.recorder, err = s.Plan.OpenHistory(s.HistoryDirectory, s.host.Name, name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.recorder.Close()) }()
+	if s.connections, err = openConnectionLog(s.Config); err != nil {
+		return err
+	}
+	defer s.connections.Close()
+	return s.serve(ctx)
+}
+
+func (s *swarm) serve(ctx context.Context) error {
+	server, err := service.NewHTTPServer(plan.JoinAddress(plan.LoopbackAddress, s.share.HTTPPort))
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	if s.Plan.Profiling {
+		server.EnableProfiling()
+	}
+	s.registerMetrics(server.Metrics)
+	if err := s.createMembers(); err != nil {
+		return err
+	}
+	followEvents, err := s.Plan.ReplayEvents(plan.GetStartPath(s.HistoryDirectory), s.applyEvent)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error {
+		s.startMembers(ctx)
+		server.SetReady(true)
+		return followEvents(ctx)
+	})
+	err = group.Wait()
+	forEachMember(s.members, (*member).stopNode)
+	s.recordPresence(listOnlineIDs(s.members), false)
+	return err
+}
+
+func (s *swarm) registerMetrics(registry *prometheus.Registry) {
+	factory := promauto.With(registry)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricReceivedBytes, Help: "Bytes read from light nodes' sockets."},
+		func() float64 { return float64(s.traffic.ReceivedBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricSentBytes, Help: "Bytes written to light nodes' sockets."},
+		func() float64 { return float64(s.traffic.SentBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricStoredBytes, Help: "Size of the block records that light nodes hold."},
+		func() float64 { return float64(s.usage.byteCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricStoredRecords, Help: "Block records that light nodes hold."},
+		func() float64 { return float64(s.usage.recordCount.Load()) })
+}
+
+func (s *swarm) recordPresence(ids []history.LightID, online bool) {
+	if len(ids) > 0 {
+		s.recorder.Record(history.Presence{Lights: ids, Online: online})
+	}
+}
+
+func (s *swarm) recordFailure(m *member, err error) {
+	s.recorder.Record(history.Failure{Message: fmt.Sprintf("%s: %v", m.Node, err)})
+}
