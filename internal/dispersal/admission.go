@@ -139,7 +139,7 @@ func (a *admission) verifyFacts(c candidate, hash header.Hash, missing ledger.Fl
 	if missing.Has(ledger.FlagShardRoots) && c.record.ShardRoots.ComputeRowRoot() != commitment.RowRoot {
 		return errors.New("shard roots do not hash to the row root")
 	}
-	if missing.Has(ledger.FlagCertified) {
+	if missing.Has(ledger.FlagCertified) && c.origin != originLocal {
 		if err := c.record.Certificate.Verify(a.network, hash); err != nil {
 			return err
 		}

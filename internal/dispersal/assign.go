@@ -19,10 +19,10 @@ const rowMessageSize = 160 << 10
 // forwarders delays nobody. See journal/dispersal.md.
 func getPushedRowCount(geometry square.Geometry) int { return geometry.K + geometry.K/4 }
 
-// getRowShare returns the most half-rows assigned to one storage node at once:
-// its share when only a quorum is connected.
+// getRowShare returns the most half-rows assigned to one storage node at once,
+// such that a quorum of forwarders holds K rows.
 func getRowShare(network *roster.Network, geometry square.Geometry) int {
-	return (getPushedRowCount(geometry) + network.Quorum() - 1) / network.Quorum()
+	return (geometry.K + network.Quorum() - 1) / network.Quorum()
 }
 
 // sendRows queues encoded half-rows, which must stay unmodified, to each node.
@@ -39,24 +39,33 @@ func sendRows(runtime *service.Runtime, nodes []roster.NodeID, blockHeader heade
 	}
 }
 
-// assignRows distributes the broadcast's half-rows round-robin over the
-// connected storage nodes, so each forwards its systematic rows before its
-// parity rows. It returns the encoded rows by index.
-func assignRows(runtime *service.Runtime, peers peerSet, blockHeader header.Header, extended *square.Square, flags RowFlags) [][]byte {
-	geometry := extended.Geometry()
-	rows := make([][]byte, getPushedRowCount(geometry))
-	share := getRowShare(runtime.Network, geometry)
-	forwarders := peers.sampleConnected(peers.storage, len(rows))
-	// With less than a quorum connected, some rows stay unassigned.
-	stride := max(len(forwarders), (len(rows)+share-1)/share)
-	for forwarderIndex := range stride {
-		var assigned [][]byte
-		for rowIndex := forwarderIndex; rowIndex < len(rows); rowIndex += stride {
-			rows[rowIndex] = extended.HalfRow(rowIndex).Append(make([]byte, 0, geometry.EncodedHalfRowSize()))
-			assigned = append(assigned, rows[rowIndex])
+// selectForwarders returns the connected storage nodes in random order, the
+// signers of latest first. They answered fastest for that block, whereas a
+// paused node stays connected until its link times out. latest may be nil.
+func selectForwarders(peers peerSet, latest header.Certificate) []roster.NodeID {
+	var signers, others []roster.NodeID
+	for _, node := range peers.sampleConnected(peers.storage, len(peers.storage)) {
+		if latest.HasSigner(node.Index) {
+			signers = append(signers, node)
+		} else {
+			others = append(others, node)
 		}
-		if forwarderIndex < len(forwarders) {
-			sendRows(runtime, forwarders[forwarderIndex:][:1], blockHeader, flags|RowsAssigned, assigned)
+	}
+	return append(signers, others...)
+}
+
+// assignRows sends one share of consecutive half-rows to each forwarder in
+// turn, so the first ones get the systematic rows. It returns all encoded rows
+// of the broadcast by index, including those for which no forwarder was left.
+func assignRows(runtime *service.Runtime, forwarders []roster.NodeID, blockHeader header.Header, extended *square.Square, flags RowFlags) [][]byte {
+	geometry := extended.Geometry()
+	rows, share := make([][]byte, getPushedRowCount(geometry)), getRowShare(runtime.Network, geometry)
+	for shareIndex, assigned := range slices.Collect(slices.Chunk(rows, share)) {
+		for offset := range assigned {
+			assigned[offset] = extended.HalfRow(shareIndex*share + offset).Append(make([]byte, 0, geometry.EncodedHalfRowSize()))
+		}
+		if shareIndex < len(forwarders) {
+			sendRows(runtime, forwarders[shareIndex:][:1], blockHeader, flags|RowsAssigned, assigned)
 		}
 	}
 	return rows

@@ -50,14 +50,18 @@ type progress struct {
 	version         int // changes with every addition to the decoder
 	attemptCount    int // announcements that reset the backoff
 
-	lastData      time.Time // latest new row or cell, initially the start
-	lastBroadcast time.Time // latest new row of the producer's first broadcast
-	decodableTime time.Time // when rowCount reached K
+	lastData       time.Time // latest new row or cell, initially the start
+	lastPush       time.Time // latest new row that was not pulled
+	lastBroadcast  time.Time // latest new row of the producer's first broadcast
+	decodableTime  time.Time // when rowCount reached K
+	repairDeadline time.Time // when the producer should have repaired the first stall
 
 	// isSealed means that K rows are being decoded, so further data is dropped.
 	isSealed bool
-	// isStalled means that pulling has begun. The decoder may then be evicted.
+	// isStalled means that pulling has begun.
 	isStalled bool
+	// isRepeated means that this node verified the block before.
+	isRepeated bool
 	// wasEvicted restricts pulls to peers with the whole block. Otherwise nodes
 	// would pull the rows of an undecodable block from each other forever.
 	wasEvicted bool
@@ -66,6 +70,22 @@ type progress struct {
 }
 
 func (p progress) hasData() bool { return p.rowCount+p.cellCount > 0 }
+
+// canPull reports whether to request rows from a peer. Until repairDeadline,
+// pulls from an incomplete peer, or while pushed rows arrive, would duplicate
+// rows in transit.
+func (p progress) canPull(isPeerComplete bool, stallTimeout time.Duration) bool {
+	if time.Now().Before(p.repairDeadline) {
+		return isPeerComplete && time.Since(p.lastPush) >= stallTimeout/shortTimeoutDivisor
+	}
+	return isPeerComplete || !p.wasEvicted
+}
+
+// isEvictable reports whether another download may take this one's memory. Any
+// peer can create a decoder, with invalid data or with the rows of an old block.
+func (p progress) isEvictable() bool {
+	return !p.isSealed && (p.isStalled || p.isRepeated || !p.hasData())
+}
 
 func newDownload(ctx context.Context, blockHeader header.Header) *download {
 	d := &download{
@@ -130,8 +150,17 @@ func (d *download) needsRow(rowIndex int) bool {
 	return !d.isSealed && !d.heldRows.Has(rowIndex) && (rowIndex < d.geometry.K || d.rowCount < d.geometry.K)
 }
 
+// delivery is the way in which a row reached this node.
+type delivery uint8
+
+const (
+	deliveryBroadcast delivery = iota
+	deliveryRepair
+	deliveryPull
+)
+
 // recordRow notes that the decoder accepted a row.
-func (d *download) recordRow(rowIndex int, isBroadcast bool) {
+func (d *download) recordRow(rowIndex int, source delivery) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.heldRows.Has(rowIndex) {
@@ -144,7 +173,10 @@ func (d *download) recordRow(rowIndex int, isBroadcast bool) {
 	if rowIndex < d.geometry.K {
 		d.systematicCount++
 	}
-	if isBroadcast {
+	if source != deliveryPull {
+		d.lastPush = d.lastData
+	}
+	if source == deliveryBroadcast {
 		d.lastBroadcast = d.lastData
 	}
 	if d.rowCount == d.geometry.K {

@@ -157,7 +157,7 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	totalBytes := d.getDecoderSize()
 	for _, other := range t.reserved {
 		totalBytes += other.getDecoderSize()
-		if state := other.getProgress(); state.isStalled && !state.isSealed && (victim == nil || other.start.Before(victim.start)) {
+		if other.getProgress().isEvictable() && (victim == nil || other.start.Before(victim.start)) {
 			victim = other
 		}
 	}

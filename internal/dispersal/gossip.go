@@ -106,9 +106,9 @@ func (r *Replica) OfferHeader(blockHeader header.Header) error {
 	return err
 }
 
-// PublishCertificate verifies and stores the certificate of a known header, and
-// sends it to the producer and every server. It does nothing if the header is
-// already certified.
+// PublishCertificate stores a known header's certificate, which the caller has
+// verified, and sends it to the producer and every server. It does nothing if
+// the header is already certified.
 func (r *Replica) PublishCertificate(hash header.Hash, certificate header.Certificate) {
 	record, found := r.ledger.Get(hash)
 	if !found {

@@ -22,7 +22,7 @@ const (
 
 	heightRangeSize   = 1 + 8 + 8
 	summarySize       = 8 + len(header.Hash{}) + 1
-	maxInventorySize  = 8 + 8 + 4 + maxInventoryCount*summarySize
+	maxInventorySize  = 3*8 + 4 + maxInventoryCount*summarySize
 	maxHashListSize   = 1 + 4 + maxRecordsPerRequest*len(header.Hash{})
 	maxRecordListSize = 4 + maxRecordsPerRequest*ledger.MaxRecordSize
 )
@@ -46,6 +46,8 @@ func decodeHeightRange(payload []byte) (HeightRange, error) {
 type Inventory struct {
 	// Head is the server's highest certified height.
 	Head uint64
+	// PrunedHeight is the highest certified height that it has pruned, or 0.
+	PrunedHeight uint64
 	// PreviousHeight is its highest height below the range with a record, or 0.
 	PreviousHeight uint64
 	// Summaries are in ascending order of height.
@@ -54,7 +56,10 @@ type Inventory struct {
 
 // Encode returns the reply to KindGetInventory.
 func (i Inventory) Encode() []byte {
-	reply := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, i.Head), i.PreviousHeight)
+	var reply []byte
+	for _, height := range []uint64{i.Head, i.PrunedHeight, i.PreviousHeight} {
+		reply = binary.BigEndian.AppendUint64(reply, height)
+	}
 	return wire.AppendList(reply, i.Summaries, func(summary ledger.Summary, dst []byte) []byte {
 		return append(appendHash(summary.Hash, binary.BigEndian.AppendUint64(dst, summary.Height)), byte(summary.Flags))
 	})
@@ -62,7 +67,7 @@ func (i Inventory) Encode() []byte {
 
 func decodeInventory(reply []byte) (Inventory, error) {
 	reader := wire.NewReader(reply)
-	inventory := Inventory{Head: reader.ReadUint64(), PreviousHeight: reader.ReadUint64()}
+	inventory := Inventory{Head: reader.ReadUint64(), PrunedHeight: reader.ReadUint64(), PreviousHeight: reader.ReadUint64()}
 	inventory.Summaries = wire.ReadList(reader, summarySize, func(reader *wire.Reader) ledger.Summary {
 		return ledger.Summary{Height: reader.ReadUint64(), Hash: reader.ReadHash(), Flags: ledger.Flags(reader.ReadUint8())}
 	})
@@ -99,6 +104,7 @@ func (r *Replica) serveInventory(_ context.Context, _ roster.NodeID, payload []b
 	}
 	return Inventory{
 		Head:           head,
+		PrunedHeight:   r.ledger.PrunedHeight(),
 		PreviousHeight: r.ledger.FindHeightBelow(heights.First),
 		Summaries:      r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount),
 	}.Encode(), nil

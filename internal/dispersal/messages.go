@@ -194,7 +194,6 @@ func (s *RowSet) Add(rowIndex int) { s[rowIndex/8] |= 1 << (rowIndex % 8) }
 // Has reports whether s contains rowIndex.
 func (s *RowSet) Has(rowIndex int) bool { return s[rowIndex/8]>>(rowIndex%8)&1 != 0 }
 
-// appendTo appends the bitmap without its trailing zero bytes.
 // Count returns the number of row indices in s.
 func (s *RowSet) Count() (rowCount int) {
 	for _, octet := range s {
@@ -203,6 +202,7 @@ func (s *RowSet) Count() (rowCount int) {
 	return rowCount
 }
 
+// appendTo appends the bitmap without its trailing zero bytes.
 func (s *RowSet) appendTo(dst []byte) []byte { return append(dst, bytes.TrimRight(s[:], "\x00")...) }
 
 // readRowSet consumes a bitmap, which is always the last field.

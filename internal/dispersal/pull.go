@@ -44,8 +44,9 @@ func (r *Replica) pullFromPeer(d *download, peer roster.NodeID) {
 		d.updateState(func() { d.hasStoredShards = true })
 	}
 	rowLimit := min(d.geometry.K/pullSpread, MaxBodySize/d.geometry.EncodedHalfRowSize())
-	for hasDelivered := false; holdings.Complete || !d.getProgress().wasEvicted; hasDelivered = true {
-		expiry := time.Now().Add(max(minClaimDuration, 2*r.downloads.stall.getTimeout(d.geometry.BlockLength)))
+	stallTimeout := r.downloads.stall.getTimeout(d.geometry.BlockLength)
+	for hasDelivered := false; d.getProgress().canPull(holdings.Complete, stallTimeout); hasDelivered = true {
+		expiry := time.Now().Add(max(minClaimDuration, 2*stallTimeout))
 		rowIndices, retryTime := d.claimRows(&holdings.Rows, rowLimit, expiry)
 		if len(rowIndices) == 0 {
 			// A peer that has delivered takes over the claims of slower ones.
@@ -81,7 +82,7 @@ func (r *Replica) pullRows(d *download, peer roster.NodeID, rowIndices []int) er
 		if !d.needsRow(row.Row) {
 			continue
 		}
-		if err := r.addRow(d, row, false); err != nil {
+		if err := r.addRow(d, row, deliveryPull); err != nil {
 			r.countDataError(d, err)
 			return err
 		}

@@ -60,11 +60,11 @@ func decodeRows(geometry square.Geometry, body []byte) ([]square.HalfRow, [][]by
 	return rows, encodedRows, err
 }
 
-func (r *Replica) addRow(d *download, row square.HalfRow, isBroadcast bool) error {
+func (r *Replica) addRow(d *download, row square.HalfRow, source delivery) error {
 	return r.downloads.useDecoder(d, func(decoder *square.Decoder) error {
 		err := decoder.AddHalfRow(row)
 		if err == nil {
-			d.recordRow(row.Row, isBroadcast)
+			d.recordRow(row.Row, source)
 		}
 		return err
 	})
@@ -76,11 +76,15 @@ func (r *Replica) addPushedRows(d *download, message BlockMessage) error {
 		return err
 	}
 	isAssigned := message.Flags&RowsAssigned != 0 && r.runtime.Self.Role == roster.RoleStorage
+	source := deliveryBroadcast
+	if message.Flags&RowsRepair != 0 {
+		source = deliveryRepair
+	}
 	var forwarded [][]byte
 	for index, row := range rows {
 		var err error
 		if d.needsRow(row.Row) {
-			err = r.addRow(d, row, message.Flags&RowsRepair == 0)
+			err = r.addRow(d, row, source)
 		} else if isAssigned {
 			err = row.Verify(d.header.Commitment)
 		}

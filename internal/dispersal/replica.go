@@ -24,8 +24,6 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-const expiryInterval = time.Second
-
 // Events are a Replica's callbacks. Each is optional, and is called after the
 // ledger is updated, concurrently and without the Replica's locks. OnHeader,
 // OnCertificate and OnFraud may run on a link's reader goroutine, so they must
@@ -133,14 +131,20 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 // Run synchronizes with peers until ctx ends, and then closes the Replica.
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(r.runSync)
-	r.startTask(func() {
-		for sleepFor(r.ctx, expiryInterval) {
-			r.cache.expireBlocks(time.Now())
-			r.downloads.expireDecoders(time.Now())
-		}
-	})
+	r.startTask(r.runMaintenance)
 	<-ctx.Done()
 	return r.Close()
+}
+
+// runMaintenance compares tips with two peers and releases expired memory.
+func (r *Replica) runMaintenance() {
+	for sleepFor(r.ctx, tipInterval) {
+		for _, peer := range r.peers.sampleEachRole(1) {
+			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
+		}
+		r.cache.expireBlocks(time.Now())
+		r.downloads.expireDecoders(time.Now())
+	}
 }
 
 // Close waits for the Replica's goroutines and closes the ledger. It may be

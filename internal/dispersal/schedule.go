@@ -17,6 +17,11 @@ const (
 	// maxTimeoutExtensions bounds how often arriving rows extend a timeout, so a
 	// peer cannot delay a block by sending rows slowly.
 	maxTimeoutExtensions = 4
+	// repairHopCount counts the stall report, the assignment and the forwarding.
+	// The stall timeout is at least the duration of one hop.
+	repairHopCount = 3
+	// maxRepairWait bounds how long pulls defer to the producer's repair.
+	maxRepairWait = time.Second
 
 	// A failed decode is repeated after decodeBackoffFactor times its duration.
 	decodeBackoffFactor = 8
@@ -40,6 +45,7 @@ type scheduler struct {
 	decodedVersion int       // progress.version at the last failed decode
 	decodeBackoff  time.Time // no decode starts earlier
 
+	lastReport     time.Time // zero before the first stall report
 	lastRound      time.Time // zero before the first pull round
 	idleRoundCount int       // pull rounds since the last data or attempt
 	roundProgress  progress  // at lastRound
@@ -54,6 +60,7 @@ func (r *Replica) startDownload(record ledger.Record) *download {
 		return r.cache.getBlock(hash) != nil || r.isRejected(hash)
 	})
 	if isNew {
+		d.updateState(func() { d.isRepeated = record.Verified })
 		r.startTask((&scheduler{replica: r, download: d}).runDownload)
 	}
 	return d
@@ -135,7 +142,7 @@ func (s *scheduler) getPullTime(state progress) time.Time {
 	case !state.hasData(): // The rows need one more hop than the header.
 		pullTime = d.start.Add(2 * timeout)
 	case s.replica.downloads.stall.hasLinkFailedSince(d.start.Add(-timeout)):
-		pullTime = getIdleDeadline(d.start, state.lastData.Add(timeout/linkFailureDivisor-timeout), timeout)
+		pullTime = getIdleDeadline(d.start, selectLaterTime(d.start, state.lastData.Add(timeout/shortTimeoutDivisor-timeout)), timeout)
 	default:
 		pullTime = getIdleDeadline(d.start, state.lastData, timeout)
 	}
@@ -151,13 +158,13 @@ func (s *scheduler) runPullRound(state progress) {
 		d.cancel()
 		return
 	}
-	// A broadcast that is slow but still delivering needs no help from the producer.
-	isDelivering := !s.lastRound.IsZero() && time.Since(state.lastBroadcast) < s.getStallTimeout()
-	var heldRows RowSet
-	d.updateState(func() { d.isStalled, heldRows = true, d.heldRows })
+	if s.lastRound.IsZero() {
+		repairDeadline := time.Now().Add(min(repairHopCount*s.getStallTimeout(), maxRepairWait))
+		d.updateState(func() { d.isStalled, d.repairDeadline = true, repairDeadline })
+	}
 	isBackground := s.idleRoundCount >= unavailableRoundCount || !state.hasData() && record.Certificate == nil && !d.hasHolders()
-	if r.runtime.Self.Role == roster.RoleStorage && record.Certificate == nil && !isDelivering && s.idleRoundCount < unavailableRoundCount {
-		r.runtime.Mesh.Send(producerID, KindStallReport, transport.PriorityHigh, EncodeRowSelection(d.hash, &heldRows))
+	if r.runtime.Self.Role == roster.RoleStorage && record.Certificate == nil {
+		s.reportStall(state)
 	}
 	isUnavailable := s.idleRoundCount >= unavailableRoundCount && time.Since(state.lastData) >= unavailableDelay
 	s.lastRound, s.roundProgress = time.Now(), state
@@ -171,6 +178,18 @@ func (s *scheduler) runPullRound(state progress) {
 	if isUnavailable {
 		s.handleUnavailable(record, state)
 	}
+}
+
+// reportStall asks the producer for repair, unless the broadcast is still
+// delivering or the rows of the previous report may be in transit.
+func (s *scheduler) reportStall(state progress) {
+	timeout := s.getStallTimeout()
+	isDelivering := !s.lastRound.IsZero() && time.Since(state.lastBroadcast) < timeout
+	if isDelivering || time.Since(s.lastReport) < repairHopCount*timeout || s.idleRoundCount > unavailableRoundCount {
+		return
+	}
+	s.lastReport = time.Now()
+	s.replica.runtime.Mesh.Send(producerID, KindStallReport, transport.PriorityHigh, EncodeRowSelection(s.download.hash, new(s.download.getHeldRows())))
 }
 
 // handleUnavailable tries the shards on the peers' disks before it reports that

@@ -40,6 +40,7 @@ type outgoingBlock struct {
 	rows   [][]byte // encoded half-rows by index; nil after eviction
 
 	// The remaining fields are reset by each attempt.
+	isRetry         bool
 	reportCounts    map[roster.NodeID]int // a node's nth report belongs to round n
 	reassignedRound []int                 // by row index; 0 if never reassigned
 	reassignedCount int
@@ -62,10 +63,10 @@ func NewSender(runtime *service.Runtime, onCertificate func(header.Header, heade
 // not block, and does not use extended after it returns.
 func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, attempt int) {
 	shardRoots := extended.RootList().ShardRoots()
-	block, hasRows := s.beginAttempt(blockHeader)
+	block, hasRows := s.beginAttempt(blockHeader, attempt > 0)
 	s.peers.sendControl(s.peers.listConnected(), KindRecord, EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: &shardRoots}))
 	if attempt == 0 || !hasRows {
-		s.retainRows(block, assignRows(s.runtime, s.peers, blockHeader, extended, 0))
+		s.retainRows(block, assignRows(s.runtime, selectForwarders(s.peers, s.getLatest().Certificate), blockHeader, extended, 0))
 	}
 	rootList := EncodeRootList(blockHeader, extended.RootList())
 	for _, node := range s.peers.sampleEachRole(rootListFanout) {
@@ -83,11 +84,15 @@ func (s *Sender) SetLatestCertificate(blockHeader header.Header, certificate hea
 	}
 }
 
-func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
+func (s *Sender) getLatest() ledger.Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if connected && s.latest.Certificate != nil {
-		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.latest))
+	return s.latest
+}
+
+func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
+	if latest := s.getLatest(); connected && latest.Certificate != nil {
+		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(latest))
 	}
 }
 
@@ -95,12 +100,13 @@ func (s *Sender) findIndexLocked(hash header.Hash) int {
 	return slices.IndexFunc(s.blocks, func(block *outgoingBlock) bool { return block.hash == hash })
 }
 
-func (s *Sender) beginAttempt(blockHeader header.Header) (block *outgoingBlock, hasRows bool) {
+func (s *Sender) beginAttempt(blockHeader header.Header, isRetry bool) (block *outgoingBlock, hasRows bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block = &outgoingBlock{
 		header:          blockHeader,
 		hash:            blockHeader.Hash(),
+		isRetry:         isRetry,
 		reportCounts:    make(map[roster.NodeID]int),
 		reassignedRound: make([]int, getPushedRowCount(blockHeader.Commitment.Geometry())),
 	}
@@ -148,8 +154,7 @@ func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 }
 
 // reassignRows selects the rows for a reporter that holds heldRows. Rows already
-// reassigned in this round count as delivered. The budget keeps a receiver
-// within 1.5 times the block in round 1, and the producer within 3 times.
+// reassigned in this round count as delivered.
 func (b *outgoingBlock) reassignRows(network *roster.Network, heldRows *RowSet, round int) [][]byte {
 	geometry := b.header.Commitment.Geometry()
 	var missingIndices []int
@@ -159,7 +164,7 @@ func (b *outgoingBlock) reassignRows(network *roster.Network, heldRows *RowSet, 
 		}
 	}
 	deficit := geometry.K + geometry.K/16 - (len(b.rows) - len(missingIndices))
-	budget := min(round*round*geometry.K/5, geometry.K*3/2) - b.reassignedCount
+	budget := b.getRepairLimit(network, round) - b.reassignedCount
 	var rows [][]byte
 	for _, rowIndex := range missingIndices[:max(0, min(len(missingIndices), deficit, budget, getRowShare(network, geometry)))] {
 		b.reassignedRound[rowIndex] = round
@@ -167,6 +172,21 @@ func (b *outgoingBlock) reassignRows(network *roster.Network, heldRows *RowSet, 
 	}
 	b.reassignedCount += len(rows)
 	return rows
+}
+
+// getRepairLimit returns the most rows reassigned in one attempt, up to round.
+// Spurious reports of a few nodes keep each receiver within 1.5 times the block,
+// one round replaces any third of the nodes, and the producer stays within 3 times.
+func (b *outgoingBlock) getRepairLimit(network *roster.Network, round int) int {
+	k := b.header.Commitment.Geometry().K
+	switch {
+	case b.isRetry:
+		return k * 3 / 2
+	case len(b.reportCounts) <= len(network.Storage)-network.Quorum():
+		return k / 5
+	default:
+		return min(round*round*k/3, k*3/2)
+	}
 }
 
 func (s *Sender) handleRecord(_ roster.NodeID, payload []byte) error {

@@ -10,16 +10,16 @@ const (
 	minStallTimeout          = 60 * time.Millisecond
 	stallTimeoutPerMiB       = 8 * time.Millisecond // added to the minimum
 	maxStallTimeout          = 1500 * time.Millisecond
-	// linkFailureDivisor shortens the timeout when a forwarder is known to have failed.
-	linkFailureDivisor = 4
+	// shortTimeoutDivisor applies after a forwarder's link has failed or a stall has begun.
+	shortTimeoutDivisor = 4
 )
 
 // stallEstimator derives the stall timeout from the duration of recent
-// broadcasts. A loaded machine or a slow network therefore waits longer, and a
-// stall at most doubles the duration of dispersal.
+// broadcasts. A loaded machine or a slow network therefore waits longer.
 type stallEstimator struct {
 	mutex           sync.Mutex
 	duration        time.Duration
+	hasSample       bool
 	lastLinkFailure time.Time
 }
 
@@ -31,6 +31,9 @@ func newStallEstimator() *stallEstimator { return &stallEstimator{duration: init
 func (e *stallEstimator) recordBroadcast(duration time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if !e.hasSample {
+		e.duration, e.hasSample = duration, true
+	}
 	e.duration = min(maxStallTimeout, max(duration, (3*e.duration+duration)/4))
 }
 
@@ -44,7 +47,7 @@ func (e *stallEstimator) recordLinkFailure(now time.Time) {
 func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return max(e.duration, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
+	return max(e.duration*5/4, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
 }
 
 func (e *stallEstimator) hasLinkFailedSince(start time.Time) bool {

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +18,9 @@ const (
 	tipInterval = time.Second
 	// pageInterval separates the pages of the continuous comparison of history.
 	pageInterval = 4 * time.Second
-	// startupRetryInterval separates the requests to a peer that failed before Ready.
-	startupRetryInterval = 250 * time.Millisecond
-	syncTimeout          = 3 * time.Second
+	// syncRetryInterval follows a failed request that catch-up depends on.
+	syncRetryInterval = 250 * time.Millisecond
+	syncTimeout       = 3 * time.Second
 	// syncHedgeDelay is how long one peer may delay asking the next.
 	syncHedgeDelay = 300 * time.Millisecond
 	// pagePeersPerRole storage nodes, and as many relays, are asked for a page
@@ -39,15 +40,47 @@ type syncState struct {
 	ready       chan struct{}
 	linkUp      chan struct{}
 	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
+
+	mutex         sync.Mutex
+	prunedHeights map[roster.NodeID]uint64 // last reported by each peer of this node's role
 }
 
 func newSyncState(initialHead uint64) *syncState {
-	return &syncState{initialHead: initialHead, ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1)}
+	return &syncState{
+		initialHead: initialHead, ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1),
+		prunedHeights: make(map[roster.NodeID]uint64),
+	}
 }
+
+func (r *Replica) recordPeerHeights(peer roster.NodeID, inventory Inventory) {
+	r.admission.setPeerHead(peer, inventory.Head)
+	if peer.Role == r.runtime.Self.Role {
+		r.syncState.mutex.Lock()
+		defer r.syncState.mutex.Unlock()
+		r.syncState.prunedHeights[peer] = inventory.PrunedHeight
+	}
+}
+
+// GetPeerPrunedHeight returns the median of the pruned heights that peers of
+// this node's role have reported, and at most the local head. The reports are
+// unverified: use the result to skip work, never to delete data.
+func (r *Replica) GetPeerPrunedHeight() uint64 {
+	r.syncState.mutex.Lock()
+	heights := slices.Sorted(maps.Values(r.syncState.prunedHeights))
+	r.syncState.mutex.Unlock()
+	if len(heights) == 0 {
+		return 0
+	}
+	return min(heights[(len(heights)-1)/2], r.ledger.Head())
+}
+
+// getSyncFloor returns the highest height that anti-entropy skips. A fetched
+// record starts a new retention window, so without the peers' pruned height
+// nodes with empty disks would pass expired records on indefinitely.
+func (r *Replica) getSyncFloor() uint64 { return max(r.ledger.PrunedHeight(), r.GetPeerPrunedHeight()) }
 
 // runSync catches up, closes Ready, and then compares history with peers forever.
 func (r *Replica) runSync() {
-	r.startTask(r.runTipSync)
 	if !r.collectTips() {
 		return
 	}
@@ -64,18 +97,10 @@ func (r *Replica) runSync() {
 			syncedHead = head
 		}
 		if time.Since(pageTime) >= pageInterval {
-			if cursor <= r.ledger.PrunedHeight() {
+			if cursor <= r.getSyncFloor() {
 				cursor = syncedHead - min(syncedHead, tipHeightCount)
 			}
 			pageTime, cursor = time.Now(), r.syncPage(cursor)
-		}
-	}
-}
-
-func (r *Replica) runTipSync() {
-	for sleepFor(r.ctx, tipInterval) {
-		for _, peer := range r.peers.sampleEachRole(1) {
-			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
 		}
 	}
 }
@@ -112,7 +137,7 @@ func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEn
 			sendSignal(r.syncState.linkUp)
 			return
 		}
-		if !sleepFor(r.ctx, startupRetryInterval) {
+		if !sleepFor(r.ctx, syncRetryInterval) {
 			return
 		}
 	}
@@ -133,7 +158,7 @@ func (r *Replica) hasEnoughTips(storageCount, relayCount int) bool {
 // at which it began.
 func (r *Replica) fillGaps(syncedHead uint64) uint64 {
 	head := r.ledger.Head()
-	for cursor := head; cursor > r.ledger.PrunedHeight() && r.ctx.Err() == nil; {
+	for cursor := head; cursor > r.getSyncFloor() && r.ctx.Err() == nil; {
 		if page := r.getPage(cursor); cursor+header.HeightWindow < syncedHead && r.hasEveryHeight(page) {
 			cursor = page.First - 1
 		} else {
@@ -144,7 +169,7 @@ func (r *Replica) fillGaps(syncedHead uint64) uint64 {
 }
 
 func (r *Replica) getPage(lastHeight uint64) HeightRange {
-	return HeightRange{First: max(r.ledger.PrunedHeight(), lastHeight-min(lastHeight, pageHeightCount)) + 1, Last: lastHeight}
+	return HeightRange{First: max(r.getSyncFloor(), lastHeight-min(lastHeight, pageHeightCount)) + 1, Last: lastHeight}
 }
 
 func (r *Replica) hasEveryHeight(page HeightRange) bool {
@@ -155,7 +180,8 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 
 // syncPage merges the page that ends at lastHeight from one peer after another,
 // until two have answered and no height is missing. It returns the highest
-// height below the page at which one of them has a record, or 0.
+// height below the page at which one of them has a record, or 0. If nobody
+// answers, it returns lastHeight after a delay.
 func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	page := r.getPage(lastHeight)
 	if page.First > page.Last {
@@ -185,6 +211,10 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 		}
 	}
 	requests.Wait()
+	if answerCount == 0 {
+		sleepFor(r.ctx, syncRetryInterval)
+		return lastHeight
+	}
 	return previousHeight
 }
 
@@ -199,7 +229,7 @@ func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights 
 		r.runtime.CountDrop("invalid_reply")
 		return Inventory{}, false
 	}
-	r.admission.setPeerHead(peer, inventory.Head)
+	r.recordPeerHeights(peer, inventory)
 	for batch := range slices.Chunk(inventory.Summaries, maxRecordsPerRequest) {
 		if !r.fetchRecords(ctx, peer, batch) {
 			return Inventory{}, false
@@ -212,9 +242,10 @@ func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights 
 }
 
 func (r *Replica) listIncompleteRecords(summaries []ledger.Summary) (hashes []header.Hash) {
+	floor := r.getSyncFloor()
 	for _, summary := range summaries {
 		_, missing := r.admission.findMissingFacts(summary.Hash, summary.Flags&transferableFlags)
-		if missing != 0 && !r.ledger.IsPruned(summary.Height, summary.Hash) {
+		if missing != 0 && summary.Height > floor && !r.ledger.IsPruned(summary.Height, summary.Hash) {
 			hashes = append(hashes, summary.Hash)
 		}
 	}

@@ -17,11 +17,8 @@ const (
 	formatVersion = 1
 	checksumSize  = 4
 
-	// maxCertificateSize leaves room for the signer bitmap of the largest roster.
-	maxCertificateSize = 512
-
 	// MaxRecordSize is the largest number of bytes that Record.Append adds.
-	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + maxCertificateSize
+	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize
 )
 
 // Flags is the set of facts that a node knows about one header. Facts are only
@@ -104,9 +101,7 @@ func (r Record) Append(dst []byte) []byte {
 // ReadRecord consumes the output of Record.Append and reports failures through
 // reader. It verifies nothing. The result does not alias the input.
 func ReadRecord(reader *wire.Reader) Record {
-	decoded, err := header.Decode(reader.ReadBytes(header.Size))
-	reader.Fail(err)
-	flags := Flags(reader.ReadUint8())
+	decoded, flags := header.Read(reader), Flags(reader.ReadUint8())
 	record := Record{Header: decoded, Rejected: flags.Has(FlagRejected), Verified: flags.Has(FlagVerified)}
 	if flags.Has(FlagShardRoots) {
 		record.ShardRoots = new(square.ShardRoots)
@@ -116,8 +111,8 @@ func ReadRecord(reader *wire.Reader) Record {
 	}
 	if flags.Has(FlagCertified) {
 		size := int(reader.ReadUint16())
-		if size > maxCertificateSize {
-			reader.Fail(fmt.Errorf("certificate size %d exceeds %d", size, maxCertificateSize))
+		if size > header.MaxCertificateSize {
+			reader.Fail(fmt.Errorf("certificate size %d exceeds %d", size, header.MaxCertificateSize))
 		}
 		record.Certificate = bytes.Clone(reader.ReadBytes(size))
 	}

@@ -16,7 +16,7 @@ import (
 // maxPrunedPerCommit bounds the memory of one transaction after a long downtime.
 const maxPrunedPerCommit = 4096
 
-// Buckets, with their keys and values. See docs/formats/ledger.md.
+// Buckets, with their keys and values. See docs/formats/dispersal.md.
 var (
 	metadataBucket = []byte("metadata") // boundsKey -> bounds
 	recordBucket   = []byte("records")  // hash -> record

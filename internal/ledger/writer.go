@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maintenanceInterval = 500 * time.Millisecond
+	maintenanceInterval = time.Second
 	// logSyncDelay is the longest time that an update is exposed to power loss.
 	logSyncDelay          = 5 * time.Second
 	maxCheckpointInterval = time.Minute

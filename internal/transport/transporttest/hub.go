@@ -1,14 +1,16 @@
 // Package transporttest runs the real transport over in-memory connections,
-// with partitions, so that tests need no ports.
+// with partitions and link conditions, so that tests need no ports.
 package transporttest
 
 import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -18,29 +20,32 @@ const convergenceTimeout = 30 * time.Second
 // Hub is the in-memory network of one roster. Its methods, and Start and Close
 // of its meshes, return once all resulting link events have been delivered.
 type Hub struct {
-	network *roster.Network
-	keys    map[roster.NodeID]*roster.PrivateKey
+	network   *roster.Network
+	keys      map[roster.NodeID]*roster.PrivateKey
+	emulators map[roster.NodeID]*netem.Emulator
 
 	mutex sync.Mutex
 	// meshes holds the started meshes.
 	meshes map[roster.NodeID]*Mesh
 	// sides maps nodes to partition sides. Absent nodes are on side 0.
-	sides map[roster.NodeID]int
-	pipes map[*pipe]struct{}
+	sides  map[roster.NodeID]int
+	pipes  map[*pipe]struct{}
+	paused []roster.NodeID
 }
 
 // NewHub returns a Hub for the node IDs of network. Links authenticate with
 // keys that the Hub generates.
 func NewHub(network *roster.Network) *Hub {
 	h := &Hub{
-		keys:   make(map[roster.NodeID]*roster.PrivateKey),
-		meshes: make(map[roster.NodeID]*Mesh),
-		pipes:  make(map[*pipe]struct{}),
+		keys:      make(map[roster.NodeID]*roster.PrivateKey),
+		emulators: make(map[roster.NodeID]*netem.Emulator),
+		meshes:    make(map[roster.NodeID]*Mesh),
+		pipes:     make(map[*pipe]struct{}),
 	}
 	var members []roster.Member
 	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		member, _ := network.GetMember(id)
-		h.keys[id] = requireValue(roster.GenerateKey(id.Role))
+		h.keys[id], h.emulators[id] = requireValue(roster.GenerateKey(id.Role)), netem.NewEmulator()
 		members = append(members, h.keys[id].NewMember(getAddress(id), member.LightURL))
 	}
 	h.network = requireValue(roster.NewNetwork(roster.Parameters{Name: network.Name}, members))
@@ -59,8 +64,10 @@ func requireValue[T any](value T, err error) T {
 // Join returns a new, unstarted mesh for id. To restart a node, close its mesh
 // and join again.
 func (h *Hub) Join(id roster.NodeID) *Mesh {
-	listener := NewListener()
-	node := requireValue(transport.NewNode(transport.Config{Network: h.network, Key: h.keys[id], Listener: listener, Dial: h.newDialFunc(id)}))
+	listener, emulator := NewListener(), h.emulators[id]
+	node := requireValue(transport.NewNode(transport.Config{
+		Network: h.network, Key: h.keys[id], Listener: emulator.WrapListener(listener), Dial: emulator.WrapDial(h.newDialFunc(id)),
+	}))
 	return &Mesh{Node: node, hub: h, listener: listener, connected: make(map[roster.NodeID]bool)}
 }
 
@@ -91,6 +98,42 @@ func (h *Hub) Partition(sides ...[]roster.NodeID) {
 
 // Heal ends the partition.
 func (h *Hub) Heal() { h.Partition() }
+
+// Conditions impair the links between members. The zero value impairs nothing.
+type Conditions struct {
+	// Delay is the one-way delay of every link.
+	Delay time.Duration
+	// BitsPerSecond limits each node's uplink and downlink. 0 means unlimited.
+	BitsPerSecond int64
+	// The links of Slow nodes have the one-way delay SlowDelay.
+	Slow      []roster.NodeID
+	SlowDelay time.Duration
+	// The links of Paused nodes carry no data, and stay open until they time out.
+	Paused []roster.NodeID
+}
+
+// SetConditions replaces the conditions of current and future links. It does
+// not wait for link events.
+func (h *Hub) SetConditions(conditions Conditions) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.paused = conditions.Paused
+	for source, emulator := range h.emulators {
+		links := make(map[string]netem.Link)
+		for target := range h.keys {
+			direction := netem.Direction{Delay: conditions.Delay, Blocked: containsEither(conditions.Paused, source, target)}
+			if containsEither(conditions.Slow, source, target) {
+				direction.Delay = conditions.SlowDelay
+			}
+			links[getAddress(target)] = netem.Link{Send: direction, Receive: direction}
+		}
+		emulator.SetRules(netem.Rules{Targets: links, UplinkBitsPerSecond: conditions.BitsPerSecond, DownlinkBitsPerSecond: conditions.BitsPerSecond})
+	}
+}
+
+func containsEither(nodes []roster.NodeID, first, second roster.NodeID) bool {
+	return slices.Contains(nodes, first) || slices.Contains(nodes, second)
+}
 
 func (h *Hub) newDialFunc(source roster.NodeID) transport.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -130,13 +173,14 @@ func (h *Hub) checkLinks() (err error) {
 	for id, mesh := range h.meshes {
 		for peer := range h.keys {
 			expected := peer != id && h.meshes[peer] != nil && h.sides[id] == h.sides[peer]
-			if mesh.connected[peer] == expected {
+			if mesh.connected[peer] == expected || containsEither(h.paused, id, peer) {
 				continue
 			}
-			if expected {
-				mesh.Redial(peer)
-			}
 			err = fmt.Errorf("link from %v to %v did not reach connected=%t", id, peer, expected)
+			if !expected {
+				return err
+			}
+			mesh.Redial(peer)
 		}
 	}
 	return err

@@ -1,0 +1,74 @@
+package dispersal
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// newCorruptBlock returns a block whose square has one wrong cell.
+func (c *cluster) newCorruptBlock(height uint64, rowIndex, column int) testBlock {
+	geometry, cells, err := square.ExtendCells(generateBytes(smallBlockLength, byte(height)))
+	requireNoError(c.t, err)
+	cells[(rowIndex*geometry.Width()+column)*geometry.CellSize] ^= 1
+	return c.signSquare(height, square.CommitCells(geometry, cells))
+}
+
+func TestWrongCellInEachQuadrantIsRejectedEverywhere(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		for index, cell := range [][2]int{{1, 2}, {1, 20}, {17, 2}, {17, 20}, {30, 2}, {30, 20}} {
+			block := c.newCorruptBlock(uint64(2*index+1), cell[0], cell[1])
+			c.sender.Disperse(block.header, block.extended, 0)
+			c.waitForNodes("rejected", time.Second, block.isRejectedBy)
+
+			block = c.newCorruptBlock(uint64(2*index+2), cell[0], cell[1])
+			for rowIndex := range block.extended.Geometry().Width() {
+				c.sendFromProducer(c.nodes[0], KindRows, block.encodeRows(0, rowIndex, 1))
+				time.Sleep(time.Millisecond)
+			}
+			c.waitForNodes("rejected without the root list", time.Second, block.isRejectedBy)
+		}
+		c.waitForNodes("no downloads", time.Second, func(n *testNode) bool { return n.downloads.countDownloads() == 0 })
+	})
+}
+
+func TestFraudProofReachesNodesAfterAPartition(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		isolated, ids := c.excludeNodes(2)
+		c.hub.Partition(ids)
+		block := c.newCorruptBlock(1, 30, 2)
+		c.sender.Disperse(block.header, block.extended, 0)
+		c.waitForNodes("rejected", time.Second, block.isRejectedBy)
+		c.commitHeaders(2, 2*tipHeightCount)
+		c.hub.Heal()
+		c.nodes = isolated
+		c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)
+		if err := isolated[0].FetchBlock(t.Context(), block.header); !errors.As(err, new(*square.FraudError)) {
+			t.Errorf("FetchBlock returned %v, expected a fraud error", err)
+		}
+	})
+}
+
+func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		honest, corrupt, target := c.commitBlock(1, smallBlockLength), c.newCorruptBlock(1, 1, 2), c.nodes[0]
+		c.sender.Disperse(corrupt.header, corrupt.extended, 0)
+		c.waitForNodes("rejected", time.Second, corrupt.isRejectedBy)
+		time.Sleep(time.Second)
+		for index := range 200 {
+			c.sendFromProducer(target, KindFraudNotice, EncodeHash(header.Hash{byte(index)}))
+		}
+		countPulls := func(n *testNode) int {
+			n.fraudPulls.mutex.Lock()
+			defer n.fraudPulls.mutex.Unlock()
+			return len(n.fraudPulls.announcers)
+		}
+		c.waitForNodes("bounded pulls", 0, func(n *testNode) bool { return countPulls(n) <= maxFraudNoticesPerPeer })
+		proof, _ := target.ledger.GetFraudProof(corrupt.hash)
+		c.sendFromProducer(target, KindFraudProof, EncodeFraudProof(honest.header, proof))
+		c.waitForNodes("no pulls or rejection", time.Second, func(n *testNode) bool { return countPulls(n) == 0 && !n.isRejected(honest.hash) })
+	})
+}
