@@ -53,6 +53,13 @@ type Submission struct {
 	PassProbability float64 `json:"pass_probability,omitzero"`
 }
 
+// ExternalHeader gives the size of a block that someone other than the devnet submitted.
+type ExternalHeader struct {
+	Time   Time `json:"time"`
+	Header Hash `json:"header"`
+	Size   int  `json:"size"`
+}
+
 // Release is recorded just before an ExpectUnknown block becomes obtainable.
 type Release struct {
 	Time   Time `json:"time"`
@@ -126,10 +133,11 @@ type VerdictBatch struct {
 	Times  []Time
 }
 
-func (e Submission) getTime() Time   { return e.Time }
-func (e Release) getTime() Time      { return e.Time }
-func (e Destruction) getTime() Time  { return e.Time }
-func (e Recovery) getTime() Time     { return e.Time }
-func (e Rebuild) getTime() Time      { return e.Time }
-func (e Read) getTime() Time         { return e.Time }
-func (e VerdictBatch) getTime() Time { return e.Times[0] }
+func (e Submission) getTime() Time     { return e.Time }
+func (e ExternalHeader) getTime() Time { return e.Time }
+func (e Release) getTime() Time        { return e.Time }
+func (e Destruction) getTime() Time    { return e.Time }
+func (e Recovery) getTime() Time       { return e.Time }
+func (e Rebuild) getTime() Time        { return e.Time }
+func (e Read) getTime() Time           { return e.Time }
+func (e VerdictBatch) getTime() Time   { return e.Times[0] }

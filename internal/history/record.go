@@ -50,6 +50,7 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Recovery](),
 	reflect.TypeFor[Rebuild](),
 	reflect.TypeFor[Read](),
+	reflect.TypeFor[ExternalHeader](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

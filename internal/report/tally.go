@@ -19,18 +19,19 @@ type submissionKey struct{ sequence, variant int }
 // output, the dashboard, the report and the checker all read from it. It holds
 // 24 bytes per light node and header, and is safe for concurrent use.
 type Tally struct {
-	mutex       sync.Mutex
-	run         history.Run
-	ready       history.Ready
-	end         history.End
-	lights      []*Light
-	lightsByID  map[history.LightID]*Light
-	submissions map[submissionKey]history.Submission
-	verdicts    map[history.Hash]*headerVerdicts
-	releases    map[history.Hash]history.Time
-	destroyed   map[history.Hash]history.Time
-	rebuilds    map[history.Hash][]history.Rebuild
-	summaries   map[submissionKey]cachedBlock
+	mutex         sync.Mutex
+	run           history.Run
+	ready         history.Ready
+	end           history.End
+	lights        []*Light
+	lightsByID    map[history.LightID]*Light
+	submissions   map[submissionKey]history.Submission
+	verdicts      map[history.Hash]*headerVerdicts
+	externalSizes map[history.Hash]int
+	releases      map[history.Hash]history.Time
+	destroyed     map[history.Hash]history.Time
+	rebuilds      map[history.Hash][]history.Rebuild
+	summaries     map[submissionKey]cachedBlock
 }
 
 // cachedBlock is valid while its header has changeCount verdict changes.
@@ -42,13 +43,14 @@ type cachedBlock struct {
 // NewTally returns an empty Tally.
 func NewTally() *Tally {
 	return &Tally{
-		lightsByID:  make(map[history.LightID]*Light),
-		submissions: make(map[submissionKey]history.Submission),
-		verdicts:    make(map[history.Hash]*headerVerdicts),
-		releases:    make(map[history.Hash]history.Time),
-		destroyed:   make(map[history.Hash]history.Time),
-		rebuilds:    make(map[history.Hash][]history.Rebuild),
-		summaries:   make(map[submissionKey]cachedBlock),
+		lightsByID:    make(map[history.LightID]*Light),
+		submissions:   make(map[submissionKey]history.Submission),
+		verdicts:      make(map[history.Hash]*headerVerdicts),
+		externalSizes: make(map[history.Hash]int),
+		releases:      make(map[history.Hash]history.Time),
+		destroyed:     make(map[history.Hash]history.Time),
+		rebuilds:      make(map[history.Hash][]history.Rebuild),
+		summaries:     make(map[submissionKey]cachedBlock),
 	}
 }
 
@@ -66,6 +68,8 @@ func (t *Tally) Add(events ...history.Event) {
 			key := submissionKey{event.Sequence, event.Variant}
 			t.submissions[key] = t.submissions[key].Merge(event)
 			delete(t.summaries, key)
+		case history.ExternalHeader:
+			t.externalSizes[event.Header] = event.Size
 		case history.Run:
 			t.run = event
 		case history.Ready:
@@ -240,7 +244,9 @@ func (t *Tally) listObservations() []*Observation {
 		if submitted[hash] || verdicts.height <= t.ready.ResumedHeight || verdicts.firstSeen >= firstPending || (!concluded && !t.run.ExternalBlocks) {
 			continue
 		}
-		external := t.observe(history.Submission{Sequence: -1, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash})
+		external := t.observe(history.Submission{
+			Sequence: -1, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash, Size: t.externalSizes[hash],
+		})
 		external.External = true
 		observations = append(observations, external)
 	}

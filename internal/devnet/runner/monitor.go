@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
@@ -19,8 +20,12 @@ const (
 
 // monitorHistory follows this host's history and reacts to it until ctx ends.
 func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebuilds *rebuilder) {
+	isDescribed := map[history.Hash]bool{}
 	for plan.Sleep(ctx, monitorInterval) {
 		r.updateBlocks(ctx)
+		for r.isProducerHost() && r.describeExternalBlocks(ctx, isDescribed) {
+			r.updateBlocks(ctx)
+		}
 		printer.printBlocks(false)
 		if r.isReaderHost() {
 			rebuilds.startDueAttempts(ctx)
@@ -29,6 +34,22 @@ func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebu
 			r.recordFailure(r.writeNodesFile())
 		}
 	}
+}
+
+// describeExternalBlocks records the sizes of users' blocks that isDescribed lacks, and reports whether it found any.
+func (r *runner) describeExternalBlocks(ctx context.Context, isDescribed map[history.Hash]bool) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for _, block := range r.listBlocks() {
+		if block.Sequence >= 0 || isDescribed[block.HeaderHash] {
+			continue
+		}
+		isDescribed[block.HeaderHash], found = true, true
+		if signed, err := r.reader.FindSignedHeader(ctx, client.Hash(block.HeaderHash)); err == nil {
+			r.recorder.Record(history.ExternalHeader{Header: block.HeaderHash, Size: signed.Commitment.BlockLength})
+		}
+	}
+	return found
 }
 
 func (r *runner) updateTally() {

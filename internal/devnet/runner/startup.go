@@ -56,7 +56,11 @@ func (r *runner) startNetwork(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.writeNodesFile()
+	if err := r.writeNodesFile(); err != nil || !r.isProducerHost() {
+		return err
+	}
+	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
+	return nil
 }
 
 func (r *runner) recordReadiness(ctx context.Context) {
@@ -69,7 +73,6 @@ func (r *runner) recordReadiness(ctx context.Context) {
 		ready.ResumedHeight = head.Header.Height
 	}
 	r.recorder.Record(ready)
-	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
 }
 
 // findProducer requires the producer's host.

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
@@ -21,15 +22,18 @@ const (
 // runTimeline returns when this host's nodes are no longer needed or ctx ends.
 func (r *runner) runTimeline(ctx context.Context) {
 	printer, rebuilds := newBlockPrinter(r), newRebuilder(r)
-	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries, r.probeClock, r.captureProfiles,
+	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries, r.probeClock,
 		func(ctx context.Context) { r.monitorHistory(ctx, printer, rebuilds) })
 	stopSampling := startTasks(ctx, r.sampleCostsPeriodically)
 	stopSubmissions := startTasks(ctx, r.submitBlocks)
 
+	var measurements sync.WaitGroup
+	measurements.Go(func() { r.captureProfiles(ctx) })
 	if r.isReaderHost() {
-		r.runReads(ctx)
+		measurements.Go(func() { r.runReads(ctx) })
 	}
 	r.waitForVerdicts(ctx)
+	measurements.Wait()
 	stopSubmissions()
 	stopSampling()
 	r.sampleCosts(context.WithoutCancel(ctx), true)
