@@ -18,6 +18,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
@@ -66,10 +67,15 @@ func (m clusterMesh) IsConnected(peer roster.NodeID) bool {
 	return m.cluster.GetFault(peer) != retrievaltest.FaultCrashed
 }
 
+func newClusterRuntime(t testing.TB, cluster *retrievaltest.Cluster, dataDirectory string) *service.Runtime {
+	key := cluster.Keys[roster.NodeID{Role: roster.RoleProducer}]
+	runtime := servicetest.NewRuntime(t, transporttest.NewHub(cluster.Network), cluster.Network, key, dataDirectory)
+	runtime.Mesh = clusterMesh{runtime.Mesh, cluster}
+	return runtime
+}
+
 func (f *fixture) startProducer(dataDirectory string, options Options) (err error) {
-	runtime := servicetest.NewRuntime(f.t, transporttest.NewHub(f.Network), f.Network, f.Keys[roster.NodeID{Role: roster.RoleProducer}], dataDirectory)
-	runtime.Mesh = clusterMesh{runtime.Mesh, f.Cluster}
-	if f.producer, err = newProducer(runtime, options); err != nil {
+	if f.producer, err = newProducer(newClusterRuntime(f.t, f.Cluster, dataDirectory), options); err != nil {
 		return err
 	}
 	f.producer.sender = f

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 // uploadChunkSize is the unit in which received bytes are passed to the file writer.
@@ -17,7 +19,8 @@ const uploadChunkSize = 512 << 10
 type upload struct {
 	pending     *pendingSet
 	reservation int // bytes; 0 once a pendingBlock owns it
-	data        []byte
+	scratch     *buffer.Scratch
+	data        []byte // the received prefix of scratch
 	path        string // "" once the file is committed
 
 	chunks      chan []byte
@@ -67,7 +70,9 @@ func (u *upload) growBuffer(capacity int) error {
 		return err
 	}
 	u.reservation = getReservationSize(capacity)
-	u.data = append(make([]byte, 0, capacity+1), u.data...)
+	// The previous scratch is not recycled, because queued chunks may alias it.
+	u.scratch = buffer.GetScratch(capacity + 1)
+	u.data = append(u.scratch.Bytes[:0:capacity+1], u.data...)
 	return nil
 }
 
@@ -128,6 +133,7 @@ func (u *upload) waitForSync() error {
 func (u *upload) releaseResources() {
 	u.closeChunks()
 	<-u.written
+	u.scratch.Release()
 	if u.path != "" {
 		_ = os.Remove(u.path) // The next start deletes a remaining file.
 	}
