@@ -1,0 +1,77 @@
+// Package altda_test runs the OP Stack's own Alt-DA client against a devnet. It
+// is a separate module so that dasnet does not depend on the OP Stack.
+package altda_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	altda "github.com/ethereum-optimism/optimism/op-alt-da"
+)
+
+func TestOPStackClient(t *testing.T) {
+	network := startDevnet(t)
+	producer := altda.NewDAClient("http://"+network.listNodes("producer")[0].HTTP, true, false)
+	gatewayAddress := reserveAddress(t)
+	startProcess(t, network.binary, "gateway", "--network", filepath.Join(network.directory, "network.toml"), "--http", gatewayAddress)
+	waitUntil(t, "the gateway is ready", func() bool { return isReady(gatewayAddress) })
+	gateway := altda.NewDAClient("http://"+gatewayAddress, true, false)
+
+	var inputs [][]byte
+	var commitments []altda.CommitmentData
+	for _, size := range []int{1, 130_000, 8 << 20} {
+		input := make([]byte, size)
+		rand.Read(input)
+		commitment, err := producer.SetInput(t.Context(), input)
+		if err != nil {
+			t.Fatalf("SetInput of %d bytes: %v", size, err)
+		}
+		if commitment.CommitmentType() != altda.GenericCommitmentType || commitment.Encode()[1] >= 127 {
+			t.Fatalf("commitment %x is not generic with a layer byte below 127", commitment.Encode())
+		}
+		inputs, commitments = append(inputs, input), append(commitments, commitment)
+	}
+	checkReads := func(t *testing.T, client *altda.DAClient) {
+		for i, commitment := range commitments {
+			if actual, err := client.GetInput(t.Context(), commitment); err != nil || !bytes.Equal(actual, inputs[i]) {
+				t.Errorf("GetInput of input %d returned %d bytes and error %v, expected the %d submitted bytes", i, len(actual), err, len(inputs[i]))
+			}
+		}
+	}
+	const lastHeightByte, lastHashByte = 10, 42
+	getModified := func(byteIndices ...int) error {
+		encoded := commitments[0].Encode()
+		for _, byteIndex := range byteIndices {
+			encoded[byteIndex] ^= 0x80
+		}
+		_, err := gateway.GetInput(t.Context(), altda.NewGenericCommitment(encoded[1:]))
+		return err
+	}
+
+	t.Run("ProducerReturnsInputs", func(t *testing.T) { checkReads(t, producer) })
+	t.Run("WrongHashIsNotFound", func(t *testing.T) {
+		if err := getModified(lastHashByte); !errors.Is(err, altda.ErrNotFound) {
+			t.Errorf("error is %v, expected ErrNotFound", err)
+		}
+	})
+	t.Run("UnknownBlockIsTemporaryError", func(t *testing.T) {
+		if err := getModified(lastHeightByte, lastHashByte); err == nil || !strings.Contains(err.Error(), "503") {
+			t.Errorf("error is %v, expected status 503", err)
+		}
+	})
+	storage := network.listNodes("storage")
+	t.Run("GatewayReadsWithoutProducerAndOneThirdOfStorage", func(t *testing.T) {
+		killNodes(t, append(network.listNodes("producer"), storage[:len(storage)/3]...))
+		checkReads(t, gateway)
+	})
+	t.Run("OutageIsTemporaryError", func(t *testing.T) {
+		killNodes(t, append(network.listNodes("relay"), storage[len(storage)/3:]...))
+		if _, err := gateway.GetInput(t.Context(), commitments[2]); err == nil || !strings.Contains(err.Error(), "503") {
+			t.Errorf("error is %v, expected status 503", err)
+		}
+	})
+}
