@@ -154,11 +154,15 @@ func (d *Decoder) repairColumns() (progress bool) {
 // Otherwise it calls use, whose arguments are valid during the call.
 func (d *Decoder) useColumn(column int, use func(cells []byte, nodes tree)) {
 	g := d.geometry
-	present := make([]bool, g.Width())
+	// Exactly K cells, as in a fraud proof: a further cell must be recomputed to be checked.
+	present, presentCount := make([]bool, g.Width()), 0
 	for rowIndex := range present {
-		present[rowIndex] = d.canProveCell(rowIndex, column)
+		if presentCount < g.K && d.canProveCell(rowIndex, column) {
+			present[rowIndex] = true
+			presentCount++
+		}
 	}
-	if countTrue(present) < g.K {
+	if presentCount < g.K {
 		return
 	}
 	line := buffer.GetScratch(2 * g.HalfRowSize())
