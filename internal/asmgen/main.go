@@ -1,5 +1,5 @@
-// Command asmgen generates the amd64 kernels of the treehash and erasure
-// packages. Run it with "go generate ./internal/square/...".
+// Command asmgen generates the amd64 kernels of the treehash, erasure and
+// fp2vector packages. Run it with "go generate ./internal/...".
 package main
 
 import (
@@ -11,10 +11,10 @@ import (
 )
 
 func main() {
-	generators := map[string]func(){"treehash": generateHashKernels, "erasure": generateFFTKernels}
+	generators := map[string]func(){"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels}
 	generate, found := generators[os.Getenv("GOPACKAGE")]
 	if !found {
-		log.Fatalf("GOPACKAGE is %q, expected treehash or erasure", os.Getenv("GOPACKAGE"))
+		log.Fatalf("GOPACKAGE is %q, expected treehash, erasure or fp2vector", os.Getenv("GOPACKAGE"))
 	}
 	asm.ConstraintExpr("!purego")
 	generate()

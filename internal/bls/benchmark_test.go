@@ -52,7 +52,8 @@ func BenchmarkStages(b *testing.B) {
 		_, err := curve.MillerLoopFixedQ(left, [][2][63]curve.LineEvaluationAff{curve.PrecomputeLines(e.key), *getGeneratorLines()})
 		return err == nil
 	})
-	runStage("miller/mixed", func() bool { return e.runMillerLoop(one) == product })
+	runStage("miller/scalar", func() bool { return e.runScalarMillerLoop(one) == product })
+	runStage("miller/selected", func() bool { return e.runMillerLoop(one) == product })
 	runStage("finalExponentiation", func() bool { return curve.FinalExponentiation(&product) == *one })
 	runStage("computeWitness", func() bool { return e.computeWitness() == witness })
 	runStage("load/subsetSums", func() bool { return buildKeySet(f.publicKeys).total == f.set.total })

@@ -35,10 +35,10 @@ type equation struct {
 	key                curve.G2Affine
 }
 
-// runMillerLoop returns the product of both Miller functions and base^loopCount.
+// runScalarMillerLoop returns the product of both Miller functions and base^loopCount.
 // The three factors share one chain of squarings; the library's loops can
 // neither mix precomputed and computed lines nor start from a base.
-func (e *equation) runMillerLoop(base *curve.GT) curve.GT {
+func (e *equation) runScalarMillerLoop(base *curve.GT) curve.GT {
 	generatorLines := getGeneratorLines()
 	signature := newNormalizedPoint(&e.signature)
 	multiple := projectivePoint{x: e.key.X, y: e.key.Y}
