@@ -60,7 +60,7 @@ func TestColludingStorageVariantKeepsItsBase(t *testing.T) {
 
 func TestValidateNamesInvalidValue(t *testing.T) {
 	for content, expected := range map[string]string{
-		`block = [{behavior = "withold"}]`:                                `block 1: unknown behavior "withold"`,
+		`block = [{behavior = "misspelled"}]`:                             `block 1: unknown behavior "misspelled"`,
 		`block = [{behavior = "withhold", options = {defect = "row"}}]`:   `does not accept option "defect"`,
 		`block = [{behavior = "bad-encoding", options = {quadrant = 4}}]`: `option "quadrant" has value 4`,
 		`block = [{behavior = "huge-height", options = {height = 0}}]`:    `height 0 out of range`,

@@ -98,11 +98,14 @@ func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.K
 }
 
 func sendMessages[M lightproto.Message](c *client, messages ...M) error {
-	var data []byte
+	return c.conn.Write(encodeMessages(messages...))
+}
+
+func encodeMessages[M lightproto.Message](messages ...M) (data []byte) {
 	for _, message := range messages {
 		data = lightproto.Append(data, message)
 	}
-	return c.conn.Write(data)
+	return data
 }
 
 // openCircuits seals and sends one request for each shard.

@@ -64,6 +64,9 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	case attack.Equivocate, attack.HugeHeight, attack.HeaderFlood:
 		r.entry.announceRecords(received.records)
 		return nil
+	case attack.DelayDelivery:
+		r.entry.delayBlock(ctx, attacked.Hash())
+		return nil
 	case attack.Steer:
 		r.entry.forgeHints(ctx, r.relays.honest)
 		r.steeringMethods.Store(attacked.Hash(), planned.Method)

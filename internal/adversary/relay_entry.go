@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -16,14 +17,25 @@ import (
 // headerAudienceCount connections of each entry form attack.AudienceHeaderToFew.
 const headerAudienceCount = 3
 
+// connClass is how an entry hides a mis-encoded block from a connection.
+type connClass int
+
+const (
+	classSampling connClass = iota // gets the header and samples, but no fraud proof
+	classLagging                   // gets everything except that block
+	classSilent                    // gets no message
+	classCount
+)
+
 // colludingEntry removes and adds messages on the connections of light nodes.
 type colludingEntry struct {
 	// isTargetEntry is true at the one relay whose clients an attack singles out.
 	isTargetEntry bool
 
-	mutex   sync.Mutex
-	conns   []*filteredConn // oldest first
-	filters []messageFilter // replaced, never modified
+	mutex     sync.Mutex
+	nextClass connClass
+	conns     []*filteredConn // oldest first
+	filters   []messageFilter // replaced, never modified
 }
 
 // messageFilter removes the messages for which shouldDrop is true, until ctx ends.
@@ -35,13 +47,14 @@ type messageFilter struct {
 type filteredConn struct {
 	lightlink.Conn
 	entry      *colludingEntry
+	class      connClass
 	writeMutex sync.Mutex
 }
 
 func (e *colludingEntry) serveClient(conn lightlink.Conn, serveHonestly func(lightlink.Conn)) {
-	filtered := &filteredConn{Conn: conn, entry: e}
 	e.mutex.Lock()
-	e.conns = append(e.conns, filtered)
+	filtered := &filteredConn{Conn: conn, entry: e, class: e.nextClass}
+	e.conns, e.nextClass = append(e.conns, filtered), (e.nextClass+1)%classCount
 	e.mutex.Unlock()
 	serveHonestly(filtered)
 	e.mutex.Lock()
@@ -88,10 +101,7 @@ func (c *filteredConn) writeUnfiltered(data []byte) error {
 
 // injectMessages does not block. A failed write closes its connection.
 func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
-	var data []byte
-	for _, message := range messages {
-		data = lightproto.Append(data, message)
-	}
+	data := encodeMessages(messages...)
 	for _, conn := range conns {
 		go func() { _ = conn.writeUnfiltered(data) }()
 	}
@@ -117,22 +127,27 @@ func (e *colludingEntry) sendFraudProofs(accused header.Header, proofs [][]byte)
 	}
 }
 
-// forgeHints tells the clients, until ctx ends, that every honest relay is down.
+// forgeHints tells the clients that every honest relay is down, and suppresses
+// corrections until ctx ends. Clients believe only a prefix of the list, so
+// each call uses a new order to displace further circuits.
 func (e *colludingEntry) forgeHints(ctx context.Context, honestRelays []roster.NodeID) {
 	e.addFilter(ctx, func(_ *filteredConn, message lightproto.Message) bool {
 		_, isHints := message.(*lightproto.Hints)
 		return isHints
 	})
 	hints := &lightproto.Hints{}
-	for _, id := range honestRelays {
-		hints.RelayIndices = append(hints.RelayIndices, id.Index)
+	for _, index := range rand.Perm(len(honestRelays)) {
+		hints.RelayIndices = append(hints.RelayIndices, honestRelays[index].Index)
 	}
 	injectMessages(e.listConns(), hints)
 }
 
 // restrictAudience keeps the samples of a block from the clients outside audience.
 func (e *colludingEntry) restrictAudience(ctx context.Context, hash header.Hash, audience string) {
-	ranks := rankConns(e.listConns())
+	ranks := map[*filteredConn]int{}
+	for rank, conn := range e.listConns() {
+		ranks[conn] = rank
+	}
 	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
 		rank, wasConnected := ranks[conn]
 		switch audience {
@@ -150,22 +165,34 @@ func (e *colludingEntry) restrictAudience(ctx context.Context, hash header.Hash,
 	})
 }
 
-// concealBlock splits the clients of an entry that has no fraud proof to send:
-// a third gets no message at all, a third nothing about the block, and the
-// others its header and samples.
+// concealBlock treats each class of clients differently. The entry has no fraud proof to send.
 func (e *colludingEntry) concealBlock(ctx context.Context, hash header.Hash) {
-	ranks := rankConns(e.listConns())
 	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
-		return ranks[conn]%3 == 0 || ranks[conn]%3 == 1 && revealsBlock(message, hash)
+		return conn.class == classSilent || conn.class == classLagging && revealsBlock(message, hash)
 	})
 }
 
-func rankConns(conns []*filteredConn) map[*filteredConn]int {
-	ranks := make(map[*filteredConn]int, len(conns))
-	for rank, conn := range conns {
-		ranks[conn] = rank
-	}
-	return ranks
+// delayBlock holds back a valid block from classLagging until ctx ends. These
+// clients then see progress while the entry conceals a later block.
+func (e *colludingEntry) delayBlock(ctx context.Context, hash header.Hash) {
+	var mutex sync.Mutex
+	delayed := map[*filteredConn][]byte{}
+	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
+		if conn.class != classLagging || !revealsBlock(message, hash) {
+			return false
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if delayed[conn] == nil {
+			context.AfterFunc(ctx, func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				_ = conn.writeUnfiltered(delayed[conn]) // A failed write closes the connection.
+			})
+		}
+		delayed[conn] = lightproto.Append(delayed[conn], message)
+		return true
+	})
 }
 
 func hasSamples(message lightproto.Message, hash header.Hash) bool {

@@ -23,6 +23,7 @@ const (
 	WithholdAllCollude  = "withhold-all-collude"
 	SelectiveDisclosure = "selective-disclosure"
 	Steer               = "steer"
+	DelayDelivery       = "delay-delivery"
 	BadEncoding         = "bad-encoding"
 	ForgedFraudProof    = "forged-fraud-proof"
 	Equivocate          = "equivocate"
@@ -91,6 +92,7 @@ var behaviors = map[string]behavior{
 		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding},
 		"quadrant": {"0", "1", "2", "3"}, "hide_roots": nil, "silent_entries": nil,
 	}},
+	DelayDelivery:    {history.ExpectAvailable, nil},
 	ForgedFraudProof: {history.ExpectAvailable, nil},
 	Equivocate:       {history.ExpectRebuildable, map[string][]string{"split": nil}},
 	HugeHeight:       {history.ExpectRebuildable, map[string][]string{"height": nil}},

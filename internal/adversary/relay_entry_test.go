@@ -1,0 +1,113 @@
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/baltra/dasnet/internal/adversary/attack"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+var attackedHeader = header.Header{Height: 7, Commitment: square.Commitment{BlockLength: 1}, Signature: [64]byte{1, 2, 3, 63: 4}}
+
+// recordingConn records the initial of the type of each written message.
+type recordingConn struct {
+	lightlink.Conn
+	initials string
+}
+
+func (c *recordingConn) Write(data []byte) error {
+	return lightproto.Decode(data, func(message lightproto.Message) error {
+		c.initials += strings.TrimPrefix(fmt.Sprintf("%T", message), "*lightproto.")[:1]
+		return nil
+	})
+}
+
+// connectClients must run in a synctest bubble.
+func connectClients(t *testing.T, entry *colludingEntry, count int) {
+	for range count {
+		go entry.serveClient(&recordingConn{}, func(lightlink.Conn) { <-t.Context().Done() })
+		synctest.Wait()
+	}
+}
+
+// broadcastBlock writes an Announcement, Replies and a Heartbeat as the honest entry would.
+func broadcastBlock(t *testing.T, entry *colludingEntry) {
+	for _, conn := range entry.listConns() {
+		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Heartbeat{})
+		if err := conn.Write(data); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func checkReceived(t *testing.T, entry *colludingEntry, expected ...string) {
+	t.Helper()
+	synctest.Wait()
+	var received []string
+	for _, conn := range entry.listConns() {
+		received = append(received, conn.Conn.(*recordingConn).initials)
+	}
+	if !slices.Equal(received, expected) {
+		t.Errorf("clients received %q, expected %q", received, expected)
+	}
+}
+
+func TestEntryDisclosesOnlyToAudience(t *testing.T) {
+	for _, test := range []struct {
+		audience      string
+		isTargetEntry bool
+		expected      []string // The last client connects after the block.
+	}{
+		{attack.AudienceOneEntry, true, []string{"ARH", "ARH", "ARH", "ARH", "ARH"}},
+		{attack.AudienceOneEntry, false, []string{"AH", "AH", "AH", "AH", "AH"}},
+		{attack.AudienceVictim, true, []string{"ARH", "AH", "AH", "AH", "AH"}},
+		{attack.AudienceLateJoiners, false, []string{"AH", "AH", "AH", "AH", "ARH"}},
+		{attack.AudienceHeaderToFew, false, []string{"ARH", "ARH", "ARH", "H", "H"}},
+	} {
+		t.Run(test.audience, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				entry := &colludingEntry{isTargetEntry: test.isTargetEntry}
+				connectClients(t, entry, 4)
+				entry.restrictAudience(t.Context(), attackedHeader.Hash(), test.audience)
+				connectClients(t, entry, 1)
+				broadcastBlock(t, entry)
+				checkReceived(t, entry, test.expected...)
+			})
+		})
+	}
+}
+
+func TestEntryConcealsBlockUntilAttackEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 3)
+		ctx, cancel := context.WithCancel(t.Context())
+		entry.concealBlock(ctx, attackedHeader.Hash())
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARH", "H", "")
+		cancel()
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARHARH", "HARH", "ARH")
+	})
+}
+
+func TestEntryDeliversDelayedBlockWhenAttackEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		entry.delayBlock(ctx, attackedHeader.Hash())
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARH", "H")
+		cancel()
+		checkReceived(t, entry, "ARH", "HAR")
+	})
+}
