@@ -210,8 +210,7 @@ func (p *Pool) advanceCall(entry *call) (shouldAnnounce, isRemoved bool) {
 }
 
 func (p *Pool) isSettled(hash header.Hash) bool {
-	record, _ := p.replica.Ledger().Get(hash)
-	return record.Rejected || p.replica.UseSquare(hash, func(*square.Square) {})
+	return !NeedsBlock(p.runtime, p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
 }
 
 // sleepContext waits for duration or until ctx is cancelled.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -16,7 +17,7 @@ import (
 const (
 	pollInterval   = 200 * time.Millisecond
 	requestTimeout = 10 * time.Second
-	// emptyTimeout ends an attempt that has no cell this long after relays opened the call.
+	// emptyTimeout replaces idleTimeout if an open call has yielded no cell, or if hasPeerFailed.
 	emptyTimeout = 4 * time.Second
 	// idleTimeout ends an attempt without a new cell. It exceeds the interval at
 	// which entries ask a light node again, so lost uploads get a second try.
@@ -35,6 +36,8 @@ type collector struct {
 	decoder *square.Decoder
 	// onClosed is called when a relay claims to have the block or its fraud proof.
 	onClosed func()
+	// hasPeerFailed means that earlier collectors have waited for idleTimeout already.
+	hasPeerFailed atomic.Bool
 
 	lock           sync.Mutex
 	received       cellSet
@@ -85,8 +88,8 @@ func (c *collector) decodeUntilTimeout(ctx context.Context) (*square.Square, err
 			}
 			nextDecodeCount = cellCount + 1
 		}
-		isEmpty := isOpen && cellCount == 0 && idleDuration >= emptyTimeout
-		if isEmpty || idleDuration >= idleTimeout || time.Now().After(deadline) {
+		isExhausted := isOpen && (cellCount == 0 || c.hasPeerFailed.Load()) && idleDuration >= emptyTimeout
+		if isExhausted || idleDuration >= idleTimeout || time.Now().After(deadline) {
 			if isOpen {
 				return nil, square.ErrNotEnoughCells
 			}

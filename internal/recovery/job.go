@@ -47,6 +47,8 @@ type job struct {
 	hasFetched bool
 }
 
+func (j *job) isInRound() bool { return j.state == StateStandby || j.state == StateCollecting }
+
 // listCollectors returns the nodes that have taken part in the round by now.
 func (j *job) listCollectors(now time.Time) []roster.NodeID {
 	collectorCount := initialCollectorCount << (min(now.Sub(j.roundStartTime), roundDuration) / takeoverInterval)
@@ -55,7 +57,7 @@ func (j *job) listCollectors(now time.Time) []roster.NodeID {
 
 // addFailureReport reports whether enough of the round's collectors have failed to end it early.
 func (j *job) addFailureReport(from roster.NodeID, cellCount int, now time.Time) bool {
-	if j.state != StateStandby || !slices.Contains(j.listCollectors(now), from) || slices.Contains(j.failedNodes, from) {
+	if !j.isInRound() || !slices.Contains(j.listCollectors(now), from) || slices.Contains(j.failedNodes, from) {
 		return false
 	}
 	j.failedNodes, j.cellCount = append(j.failedNodes, from), cellCount

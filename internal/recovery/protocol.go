@@ -1,7 +1,7 @@
 // Package recovery rebuilds a block that no server holds from the cells that
 // light nodes retain. A storage node's Recoverer calls the relays. Each relay's
 // Pool passes the call to light nodes and releases their uploads in sorted
-// batches. docs/formats/recovery.md specifies the messages and the timing.
+// batches. docs/formats/storage.md specifies the messages and the timing.
 package recovery
 
 import (
@@ -110,21 +110,14 @@ type report struct {
 }
 
 func (r report) encode() []byte {
-	var outcome byte
-	if r.isRebuilt {
-		outcome = 1
-	}
 	payload := append([]byte{protocolVersion}, r.hash[:]...)
-	return binary.BigEndian.AppendUint32(append(payload, outcome), r.cellCount)
+	return binary.BigEndian.AppendUint32(wire.AppendBool(payload, r.isRebuilt), r.cellCount)
 }
 
 func decodeReport(payload []byte) (report, error) {
 	reader := newMessageReader(payload)
-	hash, outcome, cellCount := reader.ReadHash(), reader.ReadUint8(), reader.ReadUint32()
-	if outcome > 1 {
-		reader.Fail(fmt.Errorf("unknown outcome %d", outcome))
-	}
-	return report{hash: hash, isRebuilt: outcome == 1, cellCount: cellCount}, finishMessage(reader, "recovery report")
+	message := report{hash: reader.ReadHash(), isRebuilt: reader.ReadBool(), cellCount: reader.ReadUint32()}
+	return message, finishMessage(reader, "recovery report")
 }
 
 func newMessageReader(payload []byte) *wire.Reader {

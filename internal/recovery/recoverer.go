@@ -194,7 +194,13 @@ func (r *Recoverer) handleReport(from roster.NodeID, payload []byte) error {
 	case entry == nil:
 	case message.isRebuilt:
 		entry.requestFetch(time.Now().Add(dispersalTimeout))
-	case entry.addFailureReport(from, int(message.cellCount), time.Now()):
+	case !entry.addFailureReport(from, int(message.cellCount), time.Now()):
+	case entry.state == StateCollecting:
+		// Reports are unverified, so they never end an attempt that still receives cells.
+		if attempt := r.findCollector(entry.hash); attempt != nil {
+			attempt.hasPeerFailed.Store(true)
+		}
+	default:
 		r.recordInsufficient(entry)
 	}
 	return nil

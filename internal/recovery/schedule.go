@@ -95,7 +95,7 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 		}
 	}
 	for _, entry := range selected {
-		if entry.state != StateStandby && entry.state != StateCollecting {
+		if !entry.isInRound() {
 			r.startRound(entry, now)
 		}
 		switch {
@@ -108,9 +108,9 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 	}
 }
 
-// startRound ranks the round's collectors, or removes a job whose header was pruned.
+// startRound ranks the round's collectors, or removes a job whose block has expired.
 func (r *Recoverer) startRound(entry *job, now time.Time) {
-	if record, found := r.replica.Ledger().Get(entry.hash); !found || record.Rejected {
+	if !NeedsBlock(r.runtime, r.replica, entry.hash) {
 		r.removeJob(entry)
 		return
 	}

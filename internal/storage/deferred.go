@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -67,12 +66,8 @@ func (v *voter) restoreVotes() {
 			v.deferVote(blockHeader)
 		}
 	}
-	head := headers.Head()
-	for _, summary := range headers.ListSummaries(head-min(head, slotCount), math.MaxUint64, math.MaxInt) {
-		if !summary.Flags.Has(ledger.FlagVerified) || summary.Flags.Has(ledger.FlagCertified) {
-			continue
-		}
-		if record, found := headers.Get(summary.Hash); found {
+	for hash := range v.listUndecidedHeaders(v.findLowestHeight()) {
+		if record, _ := headers.Get(hash); record.Verified {
 			v.deferVote(record.Header)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"time"
 
 	"github.com/baltra/dasnet/internal/custody"
 	"github.com/baltra/dasnet/internal/dispersal"
@@ -30,8 +31,8 @@ const (
 // Defaults of Options, in bytes per second. At the reference load they restore
 // a lost disk in 80 minutes and verify every stored byte within 2 days.
 const (
-	DefaultRepairRate = 32 << 20
-	DefaultScrubRate  = 1 << 20
+	DefaultRepairRate        = 32 << 20
+	defaultScrubRatePerShard = 512 << 10
 )
 
 // Options configures a storage node. Zero values select the defaults.
@@ -55,6 +56,7 @@ type node struct {
 	health    *health
 	voter     *voter
 	repairs   *repairQueue
+	writes    writeLimiter
 }
 
 // Run runs a storage node until ctx is cancelled. The caller closes runtime.
@@ -80,7 +82,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 		n.replica.Run, n.shards.Run, n.certifier.Run, n.recoverer.Run, n.health.run, n.voter.run,
 		newScanner(n).run,
 		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
-		newScrubber(n, cmp.Or(options.ScrubRate, DefaultScrubRate)).run,
+		newScrubber(n, cmp.Or(options.ScrubRate, defaultScrubRatePerShard*len(n.custodyShards))).run,
 	}, nil
 }
 
@@ -122,6 +124,18 @@ func (n *node) getCustodySize(blockHeader header.Header) int {
 	return len(n.custodyShards) * blockHeader.Commitment.Geometry().ShardSize()
 }
 
+// writeDurably calls write, which stores the custody shards of one block, and
+// marks the disk as failed if it fails or if too many writes are in progress.
+func (n *node) writeDurably(blockHeader header.Header, write func() error) error {
+	startTime := time.Now()
+	if err := n.writes.runWrite(blockHeader.Commitment.BlockLength, write); err != nil {
+		n.health.reportWriteFailure(n.getCustodySize(blockHeader), err)
+		return err
+	}
+	n.runtime.ObserveStage("fsync", time.Since(startTime))
+	return nil
+}
+
 // listHeight returns every header of height in the ledger, which bounds their number.
 func (n *node) listHeight(height uint64) []ledger.Summary {
 	return n.replica.Ledger().ListSummaries(height, height, math.MaxInt)
@@ -135,6 +149,7 @@ func (n *node) handleBlock(record ledger.Record, extended *square.Square) {
 }
 
 func (n *node) handleCertificate(record ledger.Record) {
+	n.certifier.RecordCertificate(record.Header.Height, record.Certificate)
 	if elapsed, wasPending := n.certifier.CancelHeader(record.Header.Hash()); wasPending {
 		n.runtime.ObserveStage("certify", elapsed)
 	}

@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/storage"
 	"github.com/baltra/dasnet/internal/storage/storagetest"
 )
@@ -36,8 +38,7 @@ func TestBlocksSurviveSuccessiveLossOfEveryThird(t *testing.T) {
 func TestRunningNodeRepairsDamagedFiles(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		blocks, node := certifyOldBlocks(cluster), cluster.Storage[0]
-		paths, err := filepath.Glob(cluster.GetPath(node, storage.ShardDirectoryName, "*", "*"))
-		cluster.RequireNoError(err)
+		paths := listShardFiles(cluster, node)
 		data, err := os.ReadFile(paths[0])
 		cluster.RequireNoError(err)
 		data[len(data)-1] ^= 1
@@ -55,4 +56,36 @@ func TestRunningNodeRepairsDamagedFiles(t *testing.T) {
 			t.Errorf("%d corrupt files counted, expected 2", count)
 		}
 	})
+}
+
+func TestExpiredBlocksArePrunedAndNotRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storagetest.NewCluster(t, 6)
+		cluster.Network.Retention = 100 * time.Second
+		cluster.StartNodes(cluster.ListNodes()...)
+		cluster.WaitUntilReady(cluster.Storage...)
+		block, node := certifyOldBlocks(cluster)[0], cluster.Storage[0]
+		cluster.RestartWithout("", node) // its retention window starts 70 s after that of its peers
+		cluster.WaitForCustody(block, node)
+		time.Sleep(45 * time.Second)
+		cluster.RemovePath(storage.ShardDirectoryName, node)
+		time.Sleep(10 * time.Second)
+
+		for _, metric := range []string{"dasnet_storage_repair_backlog", "dasnet_recovery_pending_blocks"} {
+			if value := cluster.SumMetric(metric, cluster.Storage...); value != 0 {
+				t.Errorf("%s is %d, expected 0", metric, value)
+			}
+		}
+		for _, node := range cluster.Storage {
+			if paths := listShardFiles(cluster, node); len(paths) > 0 {
+				t.Errorf("%s keeps expired files %v", node, paths)
+			}
+		}
+	})
+}
+
+func listShardFiles(cluster *storagetest.Cluster, node roster.NodeID) []string {
+	paths, err := filepath.Glob(cluster.GetPath(node, storage.ShardDirectoryName, "*", "*"))
+	cluster.RequireNoError(err)
+	return paths
 }

@@ -58,11 +58,20 @@ func (r *repairer) runTask(ctx context.Context, key shardstore.Key) {
 	r.repairs.finishTask(key, err == nil)
 }
 
+// findShardsToRepair returns the missing custody shards of a block that is still needed.
+func (n *node) findShardsToRepair(key shardstore.Key) []int {
+	missingShards := n.shards.FindMissingShards(key, n.custodyShards)
+	if len(missingShards) > 0 && recovery.NeedsBlock(n.runtime, n.replica, key.Hash) {
+		return missingShards
+	}
+	return nil
+}
+
 // repairBlock returns nil if the block needs no further repair.
 func (r *repairer) repairBlock(ctx context.Context, key shardstore.Key) error {
-	record, found := r.replica.Ledger().Get(key.Hash)
-	missingShards := r.shards.FindMissingShards(key, r.custodyShards)
-	if !found || record.Rejected || len(missingShards) == 0 {
+	record, _ := r.replica.Ledger().Get(key.Hash)
+	missingShards := r.findShardsToRepair(key)
+	if len(missingShards) == 0 {
 		return nil
 	}
 	if err := waitForBytes(ctx, r.limiter, max(r.getCustodySize(record.Header), minRepairCost)); err != nil {
@@ -70,8 +79,8 @@ func (r *repairer) repairBlock(ctx context.Context, key shardstore.Key) error {
 	}
 	roots, shards, err := r.fetchShards(ctx, record.Header, missingShards)
 	if err != nil {
-		if len(r.shards.FindMissingShards(key, r.custodyShards)) == 0 {
-			return nil // dispersal delivered the block meanwhile
+		if len(r.findShardsToRepair(key)) == 0 {
+			return nil // dispersal delivered the block meanwhile, or it expired
 		}
 		r.recoverer.StartRecovery(record)
 		return err

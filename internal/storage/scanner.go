@@ -70,11 +70,11 @@ func (s *scanner) scanRange(ctx context.Context, heights heightRange) (taskCount
 	for !heights.isEmpty() && heights.first <= heights.last && ctx.Err() == nil {
 		firstHeight := max(heights.first, getRangeEndingAt(heights.last, scanPageSize).first)
 		for _, summary := range slices.Backward(headers.ListSummaries(firstHeight, heights.last, math.MaxInt)) {
-			if !summary.Flags.Has(ledger.FlagCertified) || summary.Flags.Has(ledger.FlagRejected) {
+			if !summary.Flags.Has(ledger.FlagCertified) {
 				continue
 			}
 			key := shardstore.Key{Height: summary.Height, Hash: summary.Hash}
-			if len(s.shards.FindMissingShards(key, s.custodyShards)) > 0 && s.repairs.addTask(key, headers.Head()) {
+			if len(s.findShardsToRepair(key)) > 0 && s.repairs.addTask(key, headers.Head()) {
 				taskCount++
 			}
 		}

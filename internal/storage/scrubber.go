@@ -37,7 +37,9 @@ func (s *scrubber) run(ctx context.Context) error {
 func (s *scrubber) scrubFiles(ctx context.Context) {
 	for key := range s.shards.ListKeys() {
 		size, err := s.shards.VerifyFile(key)
-		if err != nil && !errors.Is(err, shardstore.ErrCorrupt) && !errors.Is(err, shardstore.ErrNotFound) {
+		if errors.Is(err, shardstore.ErrCorrupt) {
+			size = 0 // corruption is often correlated, so the next file follows without delay
+		} else if err != nil && !errors.Is(err, shardstore.ErrNotFound) {
 			s.runtime.Logger.Warn("cannot verify shard file", "height", key.Height, "error", err)
 		}
 		s.metrics.scrubbedBytes.Add(float64(size))

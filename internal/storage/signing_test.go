@@ -109,3 +109,41 @@ func TestFailingDiskSuspendsVotesUntilItRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestSigningRecordAloneRefusesSecondHeader(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		signers := cluster.Storage[:4]
+		cluster.StopNodes(cluster.Storage[4:]...)
+		cluster.CertifyBlock(1)
+		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.RemovePath(storage.ShardDirectoryName, signers...)
+		cluster.RestartWithout("ledger", cluster.ListNodes()...)
+		cluster.WaitUntilReady(cluster.Storage...)
+
+		cluster.DisperseBlock(cluster.NewBlock(1, 1))
+		cluster.WaitUntil("every signer abstained", func() bool {
+			return cluster.SumMetric(`dasnet_storage_abstentions_total{reason="signed_other_header"}`, signers...) >= len(signers)
+		})
+		if voteCount := cluster.SumMetric(votesMetric, signers...); voteCount != 0 {
+			t.Errorf("%d votes for the second header, expected 0", voteCount)
+		}
+	})
+}
+
+func TestNodeWithEmptyDiskSignsOnlyAfterCatchUp(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		node, block := cluster.Storage[0], cluster.NewBlock(1, 0)
+		cluster.StopNodes(cluster.Storage[3:]...)
+		cluster.DisperseBlock(block)
+		cluster.WaitForCustody(block, cluster.Storage[:3]...)
+		cluster.StopNodes(cluster.Storage...)
+		cluster.RestartWithout("", node)
+		cluster.WaitForCustody(block, node) // from relays
+		time.Sleep(10 * time.Second)
+		if voteCount := cluster.SumMetric(votesMetric, node); voteCount != 0 || cluster.IsReady(node) {
+			t.Fatalf("before catch-up: %d votes, ready %t", voteCount, cluster.IsReady(node))
+		}
+		cluster.StartNodes(cluster.Storage[1:4]...)
+		cluster.WaitForCertificate(block)
+	})
+}

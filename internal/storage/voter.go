@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,10 +43,15 @@ type voter struct {
 // cannot tell whether its disk is current, so it assumes at every start that
 // the signing record is incomplete.
 type catchUpState struct {
-	// endTime: a header first seen by then may predate this run.
-	endTime time.Time
+	// priorHeaders holds the undecided headers that may predate this run. It is
+	// nil until catchUpMargin has passed, which means that every header may.
+	priorHeaders map[header.Hash]bool
 	// lowestHeight: peers no longer know the headers of lower heights.
 	lowestHeight uint64
+}
+
+func (s *catchUpState) mayPredateRun(hash header.Hash) bool {
+	return s.priorHeaders == nil || s.priorHeaders[hash]
 }
 
 func newVoter(n *node, record *signingRecord) *voter {
@@ -61,16 +67,35 @@ func (v *voter) run(ctx context.Context) error {
 	if !waitForSignal(ctx, v.replica.Ready()) {
 		return nil
 	}
-	catchUp := &catchUpState{endTime: v.runtime.Now().Add(catchUpMargin)}
-	// A shorter history does not imply pruning: blocks are certified out of
-	// order, and after the loss of every disk, recovery goes newest first.
-	if oldest := v.replica.Ledger().Oldest(); oldest+header.HeightWindow <= v.replica.Ledger().Head() {
-		catchUp.lowestHeight = oldest
-	}
-	v.catchUp.Store(catchUp)
+	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
+	v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight})
 	v.health.markCaughtUp()
-	runPeriodically(ctx, deferredRetryInterval, func() { v.retryDeferredVotes(ctx) })
+	runPeriodically(ctx, deferredRetryInterval, func() {
+		select {
+		case <-marginEnd:
+			v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight, priorHeaders: v.listUndecidedHeaders(lowestHeight)})
+		default:
+		}
+		v.retryDeferredVotes(ctx)
+	})
 	return nil
+}
+
+// findLowestHeight returns the lowest height that may still need this node's vote.
+func (v *voter) findLowestHeight() uint64 {
+	head := v.replica.Ledger().Head()
+	return max(head-min(head, slotCount), v.replica.Ledger().PrunedHeight(), v.replica.GetPeerPrunedHeight()) + 1
+}
+
+// listUndecidedHeaders returns the headers from firstHeight on that are neither certified nor rejected.
+func (v *voter) listUndecidedHeaders(firstHeight uint64) map[header.Hash]bool {
+	headers := make(map[header.Hash]bool)
+	for _, summary := range v.replica.Ledger().ListSummaries(firstHeight, math.MaxUint64, math.MaxInt) {
+		if !summary.Flags.Has(ledger.FlagCertified | ledger.FlagRejected) {
+			headers[summary.Hash] = true
+		}
+	}
+	return headers
 }
 
 // commitBlock stores a block that this node verified whole, by calling
@@ -82,10 +107,10 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 	switch catchUp := v.catchUp.Load(); {
 	case len(record.Certificate) > 0:
 		if len(v.shards.FindMissingShards(key, v.custodyShards)) > 0 {
-			v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
+			_ = v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
 		}
 	case catchUp == nil:
-		v.writeDurably(blockHeader, storeShards)
+		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
 		isComplete = false
 	default:
 		reason := v.claimHeader(key, catchUp)
@@ -96,7 +121,7 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 		v.metrics.abstentions.WithLabelValues(string(reason)).Inc()
 		v.runtime.Logger.Warn("not signing block", "height", key.Height, "header_hash", key.Hash, "reason", reason)
 		if reason == abstainUnknownHistory {
-			v.writeDurably(blockHeader, storeShards) // it may be a recovered block whose certificate was lost
+			_ = v.writeDurably(blockHeader, storeShards) // it may be a recovered block whose certificate was lost
 		}
 	}
 	if isComplete {
@@ -116,7 +141,7 @@ func (v *voter) claimHeader(key shardstore.Key, catchUp *catchUpState) abstentio
 		if other.Flags.Has(ledger.FlagCertified) {
 			return abstainCertifiedOther
 		}
-		if record, _ := v.replica.Ledger().Get(other.Hash); !record.Rejected && !record.FirstSeen.After(catchUp.endTime) {
+		if !other.Flags.Has(ledger.FlagRejected) && catchUp.mayPredateRun(other.Hash) {
 			mayHaveSignedOther = true
 		}
 	}
@@ -132,25 +157,14 @@ func (v *voter) claimHeader(key shardstore.Key, catchUp *catchUpState) abstentio
 // storeAndVote makes the shards and the claim durable concurrently, since either
 // is harmless without the other, and signs only if both succeed.
 func (v *voter) storeAndVote(blockHeader header.Header, storeShards func() error) (hasVoted bool) {
-	isDurable := v.writeDurably(blockHeader, func() error {
+	err := v.writeDurably(blockHeader, func() error {
 		var claimWrite errgroup.Group
 		claimWrite.Go(func() error { return v.record.persistClaim(blockHeader.Height) })
 		return errors.Join(storeShards(), claimWrite.Wait())
 	})
-	if isDurable {
+	if err == nil {
 		v.metrics.votes.Inc()
 		v.certifier.SubmitVote(blockHeader, header.SignVote(v.runtime.Key, blockHeader.Hash()))
 	}
-	return isDurable
-}
-
-// writeDurably times write and reports whether it succeeded.
-func (v *voter) writeDurably(blockHeader header.Header, write func() error) bool {
-	startTime := time.Now()
-	if err := write(); err != nil {
-		v.health.reportWriteFailure(v.getCustodySize(blockHeader), err)
-		return false
-	}
-	v.runtime.ObserveStage("fsync", time.Since(startTime))
-	return true
+	return err == nil
 }

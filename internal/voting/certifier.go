@@ -59,6 +59,12 @@ func (c *Certifier) CancelHeader(hash header.Hash) (elapsed time.Duration, wasPe
 	return c.sender.removeVote(hash)
 }
 
+// RecordCertificate takes the signers of the highest certificate as evidence of
+// which aggregators are running. certificate must be verified and stay unmodified.
+func (c *Certifier) RecordCertificate(height uint64, certificate header.Certificate) {
+	c.sender.recordCertificate(height, certificate)
+}
+
 // CountPendingVotes returns the number of this node's votes that await a certificate.
 func (c *Certifier) CountPendingVotes() int { return c.sender.countVotes() }
 

@@ -91,6 +91,28 @@ func TestVotesWidenPastMaliciousAggregators(t *testing.T) {
 	})
 }
 
+func TestPausedAggregatorsCauseNoTimeoutAfterOneCertificate(t *testing.T) {
+	runElection(t, func(t *testing.T, e *election) {
+		e.startCertifiers(e.rankedNodes[:4], false)
+		running := e.startCertifiers(e.rankedNodes[4:], true)
+		aggregator := header.NewAggregator(e.Network, header.Hash{1})
+		var previous header.Certificate
+		for node := range running {
+			var err error
+			previous, err = aggregator.Add(node.Index, header.SignVote(e.Keys[node], header.Hash{1}))
+			e.RequireNoError(err)
+		}
+		for _, certifier := range running {
+			certifier.RecordCertificate(1, previous)
+		}
+		e.submitVotes(running, e.block.Hash)
+		time.Sleep(10 * time.Millisecond)
+		if !e.isCertified.Load() {
+			t.Error("not certified before the first timeout")
+		}
+	})
+}
+
 func TestVotesAreResentWhenLinksReturn(t *testing.T) {
 	runElection(t, func(t *testing.T, e *election) {
 		certifiers := e.startCertifiers(e.rankedNodes[4:], true)

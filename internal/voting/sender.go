@@ -17,7 +17,7 @@ import (
 
 const (
 	// initialAggregatorCount leaves a 1 in 81 chance of a first timeout when a
-	// third of the connected nodes are paused or malicious.
+	// third of the nodes are malicious, or have paused since the last certificate.
 	initialAggregatorCount = 4
 	// Each timeout doubles both the next timeout and the aggregator count.
 	initialTimeout = 200 * time.Millisecond
@@ -35,6 +35,9 @@ type sender struct {
 
 	lock    sync.Mutex
 	pending map[header.Hash]*pendingVote
+	// headCertificate belongs to headHeight. Its signers were running recently.
+	headCertificate header.Certificate
+	headHeight      uint64
 }
 
 type pendingVote struct {
@@ -107,18 +110,29 @@ func (s *sender) countVotes() int {
 	return len(s.pending)
 }
 
-// sendToAggregators sends the vote to the first aggregatorCount reachable
-// nodes. The local copy comes last, because it may trigger a pairing.
+func (s *sender) recordCertificate(height uint64, certificate header.Certificate) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if height > s.headHeight {
+		s.headHeight, s.headCertificate = height, certificate
+	}
+}
+
+// sendToAggregators sends the vote to the first aggregatorCount reachable nodes,
+// and to further ones until a recipient signed headCertificate, because a paused
+// node keeps its links. The local copy comes last, because it may trigger a pairing.
 func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int) {
-	includesSelf := false
+	s.lock.Lock()
+	certificate := s.headCertificate
+	s.lock.Unlock()
+	includesSelf, includesSigner := false, certificate == nil
 	for _, node := range entry.rankedNodes {
-		if aggregatorCount == 0 {
+		if aggregatorCount <= 0 && includesSigner {
 			break
 		}
-		if node == s.runtime.Self {
-			includesSelf = true
-			aggregatorCount--
-		} else if s.sendVote(node, entry) {
+		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry) {
+			includesSelf = includesSelf || isSelf
+			includesSigner = includesSigner || certificate.HasSigner(node.Index)
 			aggregatorCount--
 		}
 	}
