@@ -153,6 +153,7 @@ type LightBytes struct {
 	PID           int   `json:"pid"`
 	DownloadBytes int64 `json:"download_bytes"` // at the socket, since the process started
 	UploadBytes   int64 `json:"upload_bytes"`   // at the socket, since the process started
+	DialCount     int64 `json:"dial_count"`     // connection attempts since the process started
 	StoredBytes   int64 `json:"stored_bytes"`   // size of the block records now held
 	StoredRecords int64 `json:"stored_records"` // number of block records now held
 }

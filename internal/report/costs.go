@@ -115,6 +115,7 @@ func (r *Report) addLightCosts(samples []history.LightBytes, load workload) {
 		startup.UploadBytes += counters.baseline.UploadBytes
 		total.DownloadBytes += counters.last.DownloadBytes
 		total.UploadBytes += counters.last.UploadBytes
+		r.LightDialCount += counters.last.DialCount - counters.baseline.DialCount
 		total.StoredBytes += counters.last.StoredBytes
 		total.StoredRecords += counters.last.StoredRecords
 	}

@@ -37,6 +37,8 @@ type Report struct {
 	CPUSecondsPerBlock map[string]float64  `json:"cpu_seconds_per_block"` // summed over a role's processes
 	Roles              map[string]RoleCost `json:"roles"`
 	Startup            Startup             `json:"startup"`
+	// LightDialCount counts the connection attempts of all light nodes after start-up.
+	LightDialCount int64 `json:"light_dial_count"`
 
 	HostCount int `json:"host_count"`
 	// ClockError bounds the error of an interval measured between any two hosts.

@@ -62,6 +62,7 @@ func (r *Report) writeMeasurements(table io.Writer) {
 		r.Run.StorageCount, r.Run.RelayCount, r.Run.LightCount, r.Startup.Duration)
 	if cost := r.LightNodePerBlock; cost != (LightCost{}) {
 		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes)
+		fmt.Fprintf(table, "light node dials\t%d in all after start-up\n", r.LightDialCount)
 	}
 	for _, row := range []struct {
 		name string

@@ -28,6 +28,9 @@ func (m *member) newDialFunc() netem.DialFunc {
 		if hasOwnAddress {
 			tcp.LocalAddr = m.dialer.getAddress(m.Index)
 		}
+		if !m.isMalicious {
+			s.dialCount.Add(1)
+		}
 		dialTime := history.Now()
 		conn, err := tcp.DialContext(ctx, network, address)
 		if err != nil {

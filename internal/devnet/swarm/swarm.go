@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -26,6 +27,7 @@ import (
 const (
 	MetricReceivedBytes = "dasnet_swarm_received_bytes_total"
 	MetricSentBytes     = "dasnet_swarm_sent_bytes_total"
+	MetricDials         = "dasnet_swarm_dials_total"
 	MetricStoredBytes   = "dasnet_swarm_stored_bytes"
 	MetricStoredRecords = "dasnet_swarm_stored_records"
 )
@@ -50,6 +52,7 @@ type swarm struct {
 	// isEmulated means that connections pass through the injector's emulators.
 	isEmulated bool
 	traffic    netem.Counter
+	dialCount  atomic.Int64
 	usage      storeUsage
 
 	// Only the goroutine that applies events uses these fields.
@@ -122,6 +125,8 @@ func (s *swarm) registerMetrics(registry *prometheus.Registry) {
 		func() float64 { return float64(s.traffic.ReceivedBytes()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricSentBytes, Help: "Bytes written to light nodes' sockets."},
 		func() float64 { return float64(s.traffic.SentBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricDials, Help: "Connection attempts of light nodes."},
+		func() float64 { return float64(s.dialCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricStoredBytes, Help: "Size of the block records that light nodes hold."},
 		func() float64 { return float64(s.usage.byteCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricStoredRecords, Help: "Block records that light nodes hold."},
