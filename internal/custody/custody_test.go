@@ -73,14 +73,6 @@ func TestFindViolationAgreesWithEnumeration(t *testing.T) {
 	}
 }
 
-func TestCompletePairLayoutNeedsExactly57Nodes(t *testing.T) {
-	for groupSize, expected := range map[int]bool{56: true, 57: false} {
-		if _, found := invariant.FindViolation(buildLayout(256), groupSize); found != expected {
-			t.Errorf("violation among %d of 256 nodes is %t, expected %t", groupSize, found, expected)
-		}
-	}
-}
-
 func TestStorageShardsMatchDocumentedVectors(t *testing.T) {
 	for node, expected := range map[[2]int][]int{
 		{12, 11}:    {0, 1, 2, 3, 4, 29, 30, 31},

@@ -57,6 +57,8 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 		{"version = 1", strings.Repeat(" ", 8<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},
+		{"'7d'", "7", "retention 7ns is below"},
+		{"'32MiB'", "-1", "max_block_size -1B out of range"},
 		{"'32MiB'", "'33MiB'", "max_block_size 33MiB out of range"},
 		{"'test'", "'<b>'", "invalid name"},
 		{"id = '", "id = '00", "id has 33 bytes"},

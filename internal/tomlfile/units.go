@@ -49,6 +49,7 @@ func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
 // Duration is a time.Duration whose text may begin with a whole number of
 // 24-hour days: "250ms", "-1h30m", "7d", "1d12h".
+// The TOML decoder stores a bare integer as nanoseconds, so callers enforce a minimum.
 // *Duration is a flag.Value and a pflag.Value.
 type Duration time.Duration
 
