@@ -1,7 +1,6 @@
-// Command layoutsearch prints layouts.txt: for each small number of storage
-// nodes, a custody layout with the fewest shards per node that it can find.
-// Its output depends only on its flags. Changing the committed table changes
-// the protocol, because nodes locate shards by it.
+// Command custodysearch prints, for each small number of storage nodes, a custody
+// layout with the fewest shards per node that it can find. Such a table is the
+// alternative to the closed-form layouts; see journal/custody.md.
 package main
 
 import (

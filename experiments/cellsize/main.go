@@ -1,0 +1,112 @@
+// Command cellsize compares cells of 128 and 512 bytes for an 8 MiB block:
+// server and light node CPU, light node bytes, and the number of light nodes
+// whose retained cells rebuild the block. See journal/cell-size.md.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	blockLength = 8 << 20
+	// A light node retains 4 KiB: the header, 3 hashes, and samples from one
+	// aligned group of shards.
+	retainedSampleBytes = 4096 - header.Size - 3*32
+	groupShardCount     = 8
+	// nodeBatchSize is the resolution of the light node count.
+	nodeBatchSize = 100
+)
+
+func main() {
+	runtime.GOMAXPROCS(1)
+	block := make([]byte, blockLength)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(block)
+	for _, k := range []int{256, 128} {
+		measureGeometry(square.Geometry{BlockLength: blockLength, K: k, CellSize: blockLength / k / k}, block)
+	}
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func extendBlock(g square.Geometry, block []byte) *square.Square {
+	s, err := square.ExtendWithGeometry(g, block)
+	exitOnError(err)
+	return s
+}
+
+func openDecoder(s *square.Square) *square.Decoder {
+	decoder, err := square.NewDecoderWithGeometry(s.Geometry(), s.Commitment())
+	exitOnError(err)
+	return decoder
+}
+
+func measureMedian(operation func()) time.Duration {
+	durations := make([]time.Duration, 21)
+	for index := range durations {
+		start := time.Now()
+		operation()
+		durations[index] = time.Since(start)
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}
+
+func measureGeometry(g square.Geometry, block []byte) {
+	s, retainedCount := extendBlock(g, block), retainedSampleBytes/g.SampleSize()
+	defer s.Release()
+	var checks []square.SampleCheck
+	for shardIndex, root := range s.RootList().ShardRoots() {
+		checks = append(checks, square.SampleCheck{ShardRoot: root, Sample: s.AppendSample(nil, shardIndex, 0)})
+	}
+	fmt.Printf("%d x %d cells of %d B\n", g.Width(), g.Width(), g.CellSize)
+	fmt.Println("  extend and commit:", measureMedian(func() { extendBlock(g, block).Release() }))
+	fmt.Println("  decode and verify:", measureMedian(func() { decodeRandomRows(s) }))
+	fmt.Println("  verify 32 samples:", measureMedian(func() { square.VerifySamples(g, checks) }))
+	fmt.Println("  bytes in 32 samples:", len(checks)*g.SampleSize())
+	fmt.Println("  retained cells:", retainedCount)
+	for seed := range uint64(3) {
+		fmt.Printf("  light nodes to rebuild, seed %d: %d\n", seed, countNodesToRebuild(s, retainedCount, seed))
+	}
+}
+
+func decodeRandomRows(s *square.Square) {
+	decoder := openDecoder(s)
+	defer decoder.Release()
+	for _, rowIndex := range rand.Perm(s.Geometry().Width())[:s.Geometry().K] {
+		exitOnError(decoder.AddHalfRow(s.HalfRow(rowIndex)))
+	}
+	decoded, err := decoder.Decode()
+	exitOnError(err)
+	decoded.Release()
+}
+
+// countNodesToRebuild adds light nodes' retained cells to a decoder until it succeeds.
+func countNodesToRebuild(s *square.Square, retainedCount int, seed uint64) int {
+	g, decoder, random := s.Geometry(), openDecoder(s), rand.New(rand.NewPCG(seed, 0))
+	defer decoder.Release()
+	for nodeCount := nodeBatchSize; ; nodeCount += nodeBatchSize {
+		for range nodeBatchSize {
+			firstShard := random.IntN(square.ShardCount/groupShardCount) * groupShardCount
+			for _, offset := range random.Perm(groupShardCount)[:retainedCount] {
+				exitOnError(decoder.AddCell(s.ProveCell(g.LocateCell(firstShard+offset, random.IntN(g.CellsPerShard())))))
+			}
+		}
+		if _, err := decoder.Decode(); !errors.Is(err, square.ErrNotEnoughCells) {
+			exitOnError(err)
+			return nodeCount
+		}
+	}
+}
