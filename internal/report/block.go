@@ -140,9 +140,15 @@ func (t *Tally) measureRebuild(observation *Observation) Milliseconds {
 
 // String returns the block's line of live output.
 func (b Block) String() string {
-	line := fmt.Sprintf("block %s (%s, %s): %d/%d available, %d unknown, %d rejected",
-		b.formatHeight(), b.formatSize(), b.Behavior, b.Available, b.LightNodes, b.Unknown, b.Rejected)
-	if b.Expected == history.ExpectRejected {
+	description := b.Behavior
+	if b.SizeBytes > 0 {
+		description = b.formatSize() + ", " + description
+	}
+	line := fmt.Sprintf("block %s (%s): %d/%d available, %d unknown, %d rejected",
+		b.formatHeight(), description, b.Available, b.LightNodes, b.Unknown, b.Rejected)
+	if b.LightNodes == 0 && b.Certified.IsFinite() {
+		line += fmt.Sprintf("; certified in %s", b.Certified)
+	} else if b.Expected == history.ExpectRejected {
 		line += fmt.Sprintf("; last rejection %s", b.RejectionMax)
 	} else if b.Expected == history.ExpectAvailable || b.VerdictP50.IsFinite() {
 		line += "; " + Distribution{P50: b.VerdictP50, P99: b.VerdictP99, Max: b.VerdictMax}.String()
@@ -168,7 +174,7 @@ func (b Block) formatHeight() string {
 
 func (b Block) formatSize() string {
 	if b.SizeBytes == 0 {
-		return "? B"
+		return "-"
 	}
 	return humanize.IBytes(uint64(b.SizeBytes))
 }

@@ -38,7 +38,7 @@ func (r *runner) createNodes() error {
 		n := r.newNode(string(server.Role), server.Index, server.HTTPPort)
 		n.Command = append([]string{executable}, r.listServerArguments(server, n)...)
 		n.state, n.pendingEvents = r.timeline.GetInitialState(server.Node), r.timeline.ListEvents(server.Node)
-		for len(n.pendingEvents) > 0 && r.Start.HasPassed(n.pendingEvents[0].At) {
+		for len(n.pendingEvents) > 0 && n.pendingEvents[0].At < r.launchOffset {
 			n.state, n.pendingEvents = n.state.Apply(n.pendingEvents[0]), n.pendingEvents[1:]
 		}
 		r.servers = append(r.servers, n)

@@ -23,7 +23,7 @@ func (r *runner) measureLinkability(ctx context.Context) error {
 	for index, host := range r.Plan.Hosts {
 		if len(host.Swarms) > 0 {
 			group.Go(func() (err error) {
-				connections[index], err = retryFetch(ctx, func(ctx context.Context) ([]scenario.Connection, error) {
+				connections[index], err = retryFetch(ctx, fetchRetryInterval, func(ctx context.Context) ([]scenario.Connection, error) {
 					return fetchStatus[[]scenario.Connection](ctx, r.Plan, host.Name, routeConnections)
 				})
 				return err

@@ -98,7 +98,11 @@ type blockPrinter struct {
 func newBlockPrinter(r *runner) *blockPrinter { return &blockPrinter{r, map[blockKey]bool{}} }
 
 func (p *blockPrinter) printBlocks(isRunFinished bool) {
-	for _, block := range p.runner.listBlocks() {
+	blocks := p.runner.listBlocks()
+	if !p.runner.isProducerHost() {
+		blocks = p.runner.tally.ListBlocks(0)
+	}
+	for _, block := range blocks {
 		key, timeout := blockKey{sequence: block.Sequence, variant: block.Variant}, observationPeriod
 		if block.Sequence < 0 {
 			key.externalHeader = block.HeaderHash

@@ -35,10 +35,10 @@ func (r *runner) openReaders(network *roster.Network) {
 }
 
 // retryFetch repeats fetch until it succeeds, for fetchTimeout at most.
-func retryFetch[Result any](ctx context.Context, fetch func(context.Context) (Result, error)) (result Result, err error) {
+func retryFetch[Result any](ctx context.Context, interval time.Duration, fetch func(context.Context) (Result, error)) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	plan.Poll(ctx, fetchRetryInterval, func() bool {
+	plan.Poll(ctx, interval, func() bool {
 		previousErr := err
 		if result, err = fetch(ctx); err != nil && previousErr != nil && ctx.Err() != nil {
 			err = previousErr // It says more than the expired deadline.
@@ -59,7 +59,7 @@ func describeResult(data []byte, err error) (digest history.Hash, message string
 // runReads executes the timeline's reads. It skips those of blocks that have no height yet.
 func (r *runner) runReads(ctx context.Context) {
 	forEach(r.timeline.Reads, maxConcurrentReads, func(scheduled scenario.Read) {
-		if !r.Start.WaitUntil(ctx, scheduled.At) {
+		if scheduled.At < r.launchOffset || !r.Start.WaitUntil(ctx, scheduled.At) {
 			return
 		}
 		if block, _ := r.findBlock(scheduled.BlockIndex); block.Height != 0 {
@@ -92,7 +92,7 @@ func (r *runner) readBlock(ctx context.Context, read history.Read) {
 		return block.Data, err
 	}
 	if read.Final {
-		read.Digest, read.Error = describeResult(retryFetch(ctx, fetch))
+		read.Digest, read.Error = describeResult(retryFetch(ctx, fetchRetryInterval, fetch))
 	} else {
 		read.Digest, read.Error = describeResult(fetch(ctx))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/devnet/plan"
@@ -12,6 +13,9 @@ import (
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/report"
 )
+
+// slowRetryInterval limits the load that a block causes after its first rebuild has failed.
+const slowRetryInterval = 5 * time.Second
 
 // destruction is a destroy-copies event and the time at which the emptied servers restart.
 type destruction struct {
@@ -98,10 +102,10 @@ func (b *rebuilder) startAttempts(ctx context.Context, key rebuildKey) {
 	b.isStarted[key] = true
 	b.pendingCount.Add(1)
 	b.attempts.Go(func() {
-		isRebuilt := b.rebuildBlock(ctx, key.header)
+		isRebuilt := b.rebuildBlock(ctx, key.header, fetchRetryInterval)
 		b.pendingCount.Add(-1)
 		for !isRebuilt && ctx.Err() == nil {
-			isRebuilt = b.rebuildBlock(ctx, key.header)
+			isRebuilt = b.rebuildBlock(ctx, key.header, slowRetryInterval)
 		}
 	})
 }
@@ -117,16 +121,16 @@ func (b *rebuilder) waitForAttempts(ctx context.Context) {
 func (r *runner) rebuildLastHonestBlock(ctx context.Context) {
 	for _, block := range slices.Backward(r.listBlocks()) {
 		if block.Behavior == history.BehaviorHonest && r.isOwed(block) && !r.isOlderThan(block, r.timeline.Network.Retention/2) {
-			r.rebuildBlock(ctx, block.HeaderHash)
+			r.rebuildBlock(ctx, block.HeaderHash, fetchRetryInterval)
 			return
 		}
 	}
 }
 
 // rebuildBlock records one rebuild from honest servers, unless ctx ends first.
-func (r *runner) rebuildBlock(ctx context.Context, hash history.Hash) (isRebuilt bool) {
+func (r *runner) rebuildBlock(ctx context.Context, hash history.Hash, retryInterval time.Duration) (isRebuilt bool) {
 	rebuild := history.Rebuild{Started: history.Now(), Header: hash, Sources: r.honestServers}
-	data, err := retryFetch(ctx, func(ctx context.Context) ([]byte, error) {
+	data, err := retryFetch(ctx, retryInterval, func(ctx context.Context) ([]byte, error) {
 		signed, err := r.honestReader.FindSignedHeader(ctx, client.Hash(hash))
 		if err != nil {
 			return nil, err

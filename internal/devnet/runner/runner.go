@@ -45,6 +45,8 @@ type runner struct {
 	group    *process.Group
 	servers  []*node
 	swarms   []*node
+	// launchOffset is the part of the timeline that had passed when this runner started.
+	launchOffset scenario.Duration
 	// reader asks every server, and honestReader only those in honestServers.
 	reader, honestReader *client.Reader
 	honestServers        history.ServerSet
@@ -91,6 +93,9 @@ func runShare(ctx context.Context, config Config) (err error) {
 		tally: report.NewTally(), follower: history.NewFollower(config.HistoryDirectory), crashes: make(chan error, 1),
 	}
 	r.blocks.Store(new([]report.Block))
+	if r.Start.HasPassed(0) {
+		r.launchOffset = scenario.Duration(time.Since(r.Start.Time))
+	}
 	if r.host, err = r.Plan.FindHost(r.HostName); err != nil {
 		return err
 	}
@@ -118,6 +123,8 @@ func runShare(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer stopStatusServer()
+	stopClockProbes := startTasks(ctx, r.probeClock)
+	defer stopClockProbes()
 	if err := r.startNetwork(ctx); err != nil {
 		return err
 	}

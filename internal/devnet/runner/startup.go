@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
@@ -34,10 +36,8 @@ func (r *runner) startNetwork(ctx context.Context) error {
 		if err := r.Start.WriteFile(startPath); err != nil {
 			return err
 		}
-		r.console.Printf("host %s: starting %d servers and %d swarms; the timeline starts in %v",
-			r.HostName, len(r.servers), len(r.swarms), time.Until(r.Start.Time).Round(time.Second))
-		// An idle network gives the shortest round trips, and so the tightest bound.
-		defer startTasks(ctx, r.probeClock)()
+		r.console.Printf("host %s: starting %s and %s at %v of the timeline", r.HostName,
+			english.Plural(len(r.servers), "server", ""), english.Plural(len(r.swarms), "swarm", ""), time.Since(r.Start.Time).Round(time.Second))
 	}
 	if err := r.startNodes(ctx, r.servers, "servers"); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (r *runner) startNetwork(ctx context.Context) error {
 }
 
 func (r *runner) recordReadiness(ctx context.Context) {
-	if !r.isProducerHost() {
+	if !r.isProducerHost() || r.launchOffset > 0 {
 		return
 	}
 	var ready history.Ready

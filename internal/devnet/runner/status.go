@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/dashboard"
@@ -29,11 +30,12 @@ const (
 
 const (
 	requestTimeout = 5 * time.Second
-	// Clock probes begin minProbeInterval apart, and the interval doubles after each reply.
-	minProbeInterval = 250 * time.Millisecond
-	maxProbeInterval = time.Minute
-	// The reader host has finished once it has not answered for readerHostTimeout.
-	readerHostTimeout = 3 * time.Second
+	// Hosts poll another host at most every minPollInterval, and all together at most every pollIntervalPerHost.
+	minPollInterval     = 250 * time.Millisecond
+	pollIntervalPerHost = 5 * time.Millisecond
+	maxProbeInterval    = time.Minute
+	// readerHostTimeout ends the wait for a reader host that neither answers nor refuses connections.
+	readerHostTimeout = time.Minute
 )
 
 // httpClient ignores proxy settings, because every peer belongs to the devnet.
@@ -120,25 +122,40 @@ func (r *runner) newDashboard() http.Handler {
 	})
 }
 
-// probeClock records round trips to the producer's host, from which dasnet check bounds the clock error.
+func (r *runner) getPollInterval() time.Duration {
+	return max(minPollInterval, time.Duration(len(r.Plan.Hosts))*pollIntervalPerHost)
+}
+
+// probeClock records round trips to the producer's host, from which dasnet check
+// bounds the clock error. Most precede the load, when round trips are shortest.
 func (r *runner) probeClock(ctx context.Context) {
-	for interval := minProbeInterval; !r.isProducerHost() && plan.Sleep(ctx, interval/2+rand.N(interval)); {
-		sent := history.Now()
-		if peerTime, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ProducerHost, routeClock); err == nil {
-			r.recorder.Record(history.ClockProbe{Sent: sent, PeerHost: r.Plan.ProducerHost, PeerUnixMicro: peerTime})
+	for interval := r.getPollInterval(); !r.isProducerHost() && plan.Sleep(ctx, interval/2+rand.N(interval)); {
+		// The second round trip excludes the connection set-up of the first.
+		if r.recordClockProbe(ctx) {
+			r.recordClockProbe(ctx)
 			interval = min(2*interval, maxProbeInterval)
 		}
 	}
 }
 
-// waitForReaderHost keeps this host's nodes up for the final rebuilds and reads.
+func (r *runner) recordClockProbe(ctx context.Context) (isAnswered bool) {
+	sent := history.Now()
+	peerTime, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ProducerHost, routeClock)
+	if err == nil {
+		r.recorder.Record(history.ClockProbe{Sent: sent, PeerHost: r.Plan.ProducerHost, PeerUnixMicro: peerTime})
+	}
+	return err == nil
+}
+
+// waitForReaderHost keeps this host's nodes up for the final rebuilds and reads,
+// until the reader host has closed its status port.
 func (r *runner) waitForReaderHost(ctx context.Context) {
 	lastReply := time.Now()
-	plan.Poll(ctx, readerHostTimeout/3, func() bool {
-		sent := time.Now()
-		if _, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ReaderHost, routeClock); err == nil {
+	plan.Poll(ctx, r.getPollInterval(), func() bool {
+		_, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ReaderHost, routeClock)
+		if err == nil {
 			lastReply = time.Now()
 		}
-		return sent.Sub(lastReply) >= readerHostTimeout
+		return err != nil && (!os.IsTimeout(err) || time.Since(lastReply) > readerHostTimeout)
 	})
 }

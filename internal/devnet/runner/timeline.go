@@ -118,6 +118,9 @@ func (r *runner) recordFaults(ctx context.Context) {
 		if !r.Start.WaitUntil(ctx, event.At) {
 			return
 		}
+		if event.At < r.launchOffset {
+			continue
+		}
 		fault := describeFault(event)
 		r.recorder.Record(fault)
 		line := fault.Action + " " + fault.Group
