@@ -98,6 +98,9 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	if err != nil {
 		return Receipt{}, fmt.Errorf("read the producer's reply: %w", err)
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", request.URL.Redacted())
+	}
 	return parseSubmitReply(response.StatusCode, response.Header.Get("Dasnet-Header"), content)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,14 +15,15 @@ import (
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/atomicfile"
 	"github.com/baltra/dasnet/internal/progress"
+	"github.com/baltra/dasnet/internal/tomlfile"
 )
 
 type getFlags struct {
-	networkFile, headerHash, output string
-	height                          uint64
-	offset, length                  int
-	hasLength                       bool
-	timeout                         time.Duration
+	networkFile, output string
+	height, headerHash  string
+	offset, length      tomlfile.Size
+	hasLength           bool
+	timeout             time.Duration
 }
 
 func newGetCommand() *cobra.Command {
@@ -48,11 +50,12 @@ func newGetCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.networkFile, "network", "", "network `FILE` (required)")
-	flags.Uint64Var(&options.height, "height", 0, "height `H` of the block")
+	flags.StringVar(&options.height, "height", "", "height `H` of the block")
 	flags.StringVar(&options.headerHash, "header-hash", "", "select the block by its header `HASH` instead of its height")
 	flags.StringVarP(&options.output, "output", "o", "", "output `FILE`, or - for standard output (required)")
-	flags.IntVar(&options.offset, "offset", 0, "offset of the range in `BYTES`")
-	flags.IntVar(&options.length, "length", 0, "length of the range in `BYTES` (default: to the end of the block)")
+	flags.Var(&options.offset, "offset", "offset of the range in `BYTES`, such as 4096 or 64KiB")
+	flags.Var(&options.length, "length", "length of the range in `BYTES`")
+	flags.Lookup("length").DefValue = "to the end of the block"
 	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "limit for the whole read")
 	command.MarkFlagsOneRequired("height", "header-hash")
 	command.MarkFlagsMutuallyExclusive("height", "header-hash")
@@ -80,15 +83,21 @@ func (f getFlags) readData(ctx context.Context, line *progress.Line) ([]byte, er
 	if f.offset == 0 && !f.hasLength {
 		return reader.ReadBlock(ctx, certified.Header)
 	}
+	offset, length := int(f.offset), int(f.length)
 	if !f.hasLength {
-		f.length = max(0, certified.Header.Commitment.BlockLength-f.offset)
+		length = max(0, certified.Header.Commitment.BlockLength-offset)
 	}
-	return reader.ReadRange(ctx, certified.Header, f.offset, f.length)
+	return reader.ReadRange(ctx, certified.Header, offset, length)
 }
 
 func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client.CertifiedHeader, error) {
-	if f.headerHash == "" {
-		return reader.FindByHeight(ctx, f.height)
+	if f.height != "" {
+		// An integer flag would read a zero-padded height as octal.
+		height, err := strconv.ParseUint(f.height, 10, 64)
+		if err != nil {
+			return client.CertifiedHeader{}, fmt.Errorf("--height %q is not a positive decimal integer", f.height)
+		}
+		return reader.FindByHeight(ctx, height)
 	}
 	hash, err := client.ParseHash(f.headerHash)
 	if err != nil {

@@ -139,7 +139,7 @@ func (p *producer) listTasks() []func(context.Context) error {
 func (p *producer) handleCertificate(h header.Header, _ header.Certificate) {
 	if block := p.pending.finishBlock(h.Hash(), nil); block != nil {
 		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.id.Hash,
-			"bytes", h.Commitment.BlockLength, "elapsed", time.Since(block.submittedAt))
+			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())
 	}
 }
 
