@@ -3,13 +3,10 @@ package square
 import (
 	"bytes"
 	"encoding/hex"
-	"encoding/json"
-	"flag"
-	"os"
 	"testing"
-)
 
-var updateVectors = flag.Bool("update", false, "rewrite testdata/vectors.json")
+	"github.com/baltra/dasnet/internal/wire/wiretest"
+)
 
 // encodingCase is a valid encoding and a function that decodes and verifies its format.
 type encodingCase struct {
@@ -95,14 +92,5 @@ func TestEncodingsMatchCommittedVectors(t *testing.T) {
 		vector["proof"] = hex.EncodeToString(fraud.proof)
 		vectors["fraud_proofs"] = append(vectors["fraud_proofs"], vector)
 	}
-	encoded, err := json.MarshalIndent(vectors, "", "  ")
-	requireSuccess(t, err)
-	if *updateVectors {
-		requireSuccess(t, os.WriteFile(path, encoded, 0o644))
-	}
-	expected, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	if !bytes.Equal(encoded, expected) {
-		t.Errorf("encodings differ from %s; a format change needs a new version and -update", path)
-	}
+	wiretest.CheckVectors(t, vectors)
 }

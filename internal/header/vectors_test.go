@@ -1,0 +1,63 @@
+package header_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/header/headertest"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/wire/wiretest"
+)
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newVectorNetwork returns a network whose producer has a zero Ed25519 seed, and
+// in which the BLS secret of storage node i is 32 bytes of value i+1.
+func newVectorNetwork(t *testing.T) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
+	random, keys := rostertest.NewNetwork(t, 6, 6)
+	producerKey := keys[roster.NodeID{Role: roster.RoleProducer}]
+	producerKey.Identity = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	members := append(slices.Clone(random.Relays), producerKey.NewMember(random.Producer.Address, ""))
+	for _, id := range random.ListNodes(roster.RoleStorage) {
+		var err error
+		keys[id].BLS, err = bls.DecodePrivateKey(bytes.Repeat([]byte{byte(id.Index + 1)}, bls.PrivateKeySize))
+		requireSuccess(t, err)
+		members = append(members, keys[id].NewMember(random.Storage[id.Index].Address, ""))
+	}
+	network, err := roster.NewNetwork(roster.Parameters{Name: "vectors"}, members)
+	requireSuccess(t, err)
+	return network, keys
+}
+
+func TestEncodingsMatchCommittedVectors(t *testing.T) {
+	const path = "testdata/vectors.json"
+	network, keys := newVectorNetwork(t)
+	extended, err := square.Extend([]byte{0})
+	requireSuccess(t, err)
+	signed := header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], 7, extended.Commitment())
+	var storageKeys []string
+	for _, member := range network.Storage {
+		storageKeys = append(storageKeys, hex.EncodeToString(member.BLSKey.Bytes()))
+	}
+	vote := header.SignVote(keys[roster.NodeID{Role: roster.RoleStorage}], signed.Hash())
+	wiretest.CheckVectors(t, map[string]any{
+		"producer_key":   hex.EncodeToString(network.Producer.IdentityKey),
+		"storage_keys":   storageKeys,
+		"header":         hex.EncodeToString(signed.Append(nil)),
+		"header_hash":    signed.Hash(),
+		"vote_of_node_0": hex.EncodeToString(vote[:]),
+		"certificate":    hex.EncodeToString(headertest.Certify(t, network, keys, signed.Hash())),
+	})
+}
