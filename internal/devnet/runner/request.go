@@ -23,7 +23,7 @@ var environmentPattern = regexp.MustCompile(`^(producer|storage|relay|swarm):(\w
 type Request struct {
 	// Scenario is the name of a built-in scenario, the path of a file, or empty.
 	Scenario string
-	// OverrideNetwork replaces the sizes that the user gave explicitly.
+	// OverrideNetwork, if set, replaces the sizes that the user gave explicitly.
 	OverrideNetwork func(*scenario.Network)
 	// BlockCount, if not nil, replaces the number of blocks.
 	BlockCount *int
@@ -105,7 +105,9 @@ func (request Request) loadScenario(previous *plan.Plan) (source *scenario.Scena
 	} else if previous != nil {
 		source.Network = previous.Timeline.Network
 	}
-	request.OverrideNetwork(&source.Network)
+	if request.OverrideNetwork != nil {
+		request.OverrideNetwork(&source.Network)
+	}
 	return source, nil
 }
 

@@ -25,18 +25,6 @@ func GetLightAddress(lightIndex, addressChangeCount int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, byte(rangeIndex<<4 | lightIndex>>16), byte(lightIndex >> 8), byte(lightIndex)})
 }
 
-// FindLightIndex is the inverse of GetLightAddress.
-func FindLightIndex(address netip.Addr) (lightIndex int, found bool) {
-	if address = address.Unmap(); !address.Is4() {
-		return 0, false
-	}
-	octets := address.As4()
-	if rangeIndex := octets[1] >> 4; octets[0] != 127 || rangeIndex < 1 || rangeIndex > addressRangeCount {
-		return 0, false
-	}
-	return int(octets[1]&0x0f)<<16 | int(octets[2])<<8 | int(octets[3]), true
-}
-
 // Connection is the ground truth of which light node opened a socket.
 type Connection struct {
 	Time          history.Time    `json:"time"`

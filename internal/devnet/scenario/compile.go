@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/baltra/dasnet/internal/history"
 )
 
 const (
@@ -61,6 +63,12 @@ func addTables[Spec any](tableName string, specs []Spec, add func(Spec) error) e
 }
 
 func (scenario *Scenario) validateSettings() error {
+	processRoles := []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, history.RoleSwarm}
+	for role := range scenario.Limits.Resident {
+		if !slices.Contains(processRoles, role) {
+			return fmt.Errorf("unknown role %q in limits.resident, expected one of %v", role, processRoles)
+		}
+	}
 	network := scenario.Network
 	return errors.Join(
 		checkRange("storage", network.StorageCount, minServerCount, maxServerCount),

@@ -1,0 +1,55 @@
+package conditions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/netem"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
+)
+
+const eventsScenario = `
+network.storage = 6
+group = [{ name = "distant", role = "relay", delay = "10ms" }]
+event = [
+  { at = "1s", action = "set-link", group = "light", delay = "5ms", duration = "4s" },
+  { at = "2s", action = "partition", group = "relays", one_way = true },
+  { at = "3s", action = "partition", group = "light", duration = "1s" },
+  { at = "6s", action = "heal" },
+  { at = "7s", action = "clock-offset", group = "light", offset = "-2h" },
+]`
+
+func TestEventsChangeLinksAndClocks(t *testing.T) {
+	parsed, err := scenario.Parse([]byte(eventsScenario))
+	if err != nil {
+		t.Fatal(err)
+	}
+	timeline, err := parsed.Compile("seed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	light := scenario.Node{Role: scenario.RoleLight}
+	injector := NewInjector(timeline, network, light)
+	newLink := func(delayMilliseconds time.Duration, isSendBlocked, isReceiveBlocked bool) netem.Link {
+		delay := delayMilliseconds * time.Millisecond
+		return netem.Link{Send: netem.Direction{Delay: delay, Blocked: isSendBlocked}, Receive: netem.Direction{Delay: delay, Blocked: isReceiveBlocked}}
+	}
+	for index, expected := range []netem.Link{
+		newLink(15, false, false), newLink(15, false, true), newLink(15, true, true), newLink(15, false, true),
+		newLink(10, false, true), newLink(10, false, false), newLink(10, false, false),
+	} {
+		event := timeline.Events[index]
+		injector.Apply(event)
+		if actual := injector.computeRules(light).Targets[network.Relays[0].Address]; actual != expected {
+			t.Errorf("after %s at %v the link is %+v, expected %+v", event.Action, event.At, actual, expected)
+		}
+	}
+	if offset := time.Until(injector.GetEndpoint(light).Now()).Round(time.Hour); offset != -2*time.Hour {
+		t.Errorf("clock offset %v, expected -2h", offset)
+	}
+	if storage := (scenario.Node{Role: scenario.RoleStorage}); !AffectsServer(timeline, storage) || AffectsServer(&scenario.Timeline{Events: timeline.Events[:1]}, storage) {
+		t.Error("only an event on links between servers should affect a server")
+	}
+}

@@ -1,0 +1,70 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// startScript runs script in a new group. waitForLog waits until its output ends with expected.
+func startScript(t *testing.T, script string) (group *Group, started *Process, waitForLog func(expected string)) {
+	t.Helper()
+	directory := t.TempDir()
+	logPath := filepath.Join(directory, "log")
+	group, err := NewGroup()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(group.Close)
+	if started, err = group.Start([]string{"/bin/sh", "-c", script}, []string{"TARGET=" + filepath.Join(directory, "target")}, logPath); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(started.Kill)
+	return group, started, func(expected string) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if content, _ := os.ReadFile(logPath); strings.HasSuffix(string(content), expected+"\n") {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("log %q does not end with %q", content, expected)
+			}
+		}
+	}
+}
+
+func TestClosingTheGroupKillsPausedMembers(t *testing.T) {
+	group, started, _ := startScript(t, "exec sleep 60")
+	if err := started.SetPaused(true); err != nil {
+		t.Fatal(err)
+	}
+	group.Close()
+	if state := started.Wait(); state.String() != "signal: killed" {
+		t.Errorf("the member ended with %v", state)
+	}
+}
+
+func TestTerminateKillsOnlyAfterTheTimeout(t *testing.T) {
+	for _, test := range []struct {
+		trap, expected string
+		timeout        time.Duration
+	}{{"-", "signal: terminated", time.Minute}, {"''", "signal: killed", time.Millisecond}} {
+		_, started, waitForLog := startScript(t, "trap "+test.trap+" TERM; echo ready; exec sleep 600")
+		waitForLog("ready")
+		started.Terminate(test.timeout)
+		if state := started.Wait(); state.String() != test.expected {
+			t.Errorf("with trap %s the process ended with %v, expected %s", test.trap, state, test.expected)
+		}
+	}
+}
+
+func TestWritesFailUntilRestoredWhileTheLogContinues(t *testing.T) {
+	_, started, waitForLog := startScript(t, `trap '' XFSZ; while sleep 0.02; do echo x 2>/dev/null >"$TARGET" && echo written || echo failed; done`)
+	for _, expected := range []string{"written", "failed", "written"} {
+		if err := started.SetWritesFail(expected == "failed"); err != nil {
+			t.Fatal(err)
+		}
+		waitForLog(expected)
+	}
+}
