@@ -42,6 +42,8 @@ type Sources struct {
 	// ListCellIndices returns the cell that a light node samples in each shard.
 	// Only a devnet knows this, because it created the nodes' secrets.
 	ListCellIndices func(history.LightID, header.Header) [square.ShardCount]int
+	// FindWithheldCells returns a test for the cells that the scenario's producer withheld from a block.
+	FindWithheldCells func(header.Header) func(rowIndex, columnIndex int) bool
 }
 
 // NewHandler returns the handler of the page and its JSON routes. It refuses

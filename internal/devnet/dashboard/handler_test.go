@@ -37,6 +37,9 @@ func newTestHandler(tally *report.Tally, nodes ...Node) http.Handler {
 			}
 			return indices
 		},
+		FindWithheldCells: func(header.Header) func(int, int) bool {
+			return func(rowIndex, columnIndex int) bool { return rowIndex == 0 && columnIndex < 2 }
+		},
 	})
 }
 
@@ -67,11 +70,10 @@ func getJSON[T any](t *testing.T, handler http.Handler, route string) (reply T) 
 func TestSquareCombinesSampledWithheldAndRecoveredCells(t *testing.T) {
 	hash := testHeader.Hash().String()
 	newBitmap := func(firstByte byte) []byte { return append([]byte{firstByte}, make([]byte, 127)...) }
-	producer := startNode(t, history.RoleProducer, "/v1/withheld/"+hash, cellReply{Bitmap: newBitmap(0b0011)})
-	storage := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, cellReply{State: "rebuilt", Bitmap: newBitmap(0b0100)})
-	malformed := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, cellReply{State: "standby", Bitmap: []byte{0xff}})
+	storage := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, recoveryReply{State: "rebuilt", Bitmap: newBitmap(0b0100)})
+	malformed := startNode(t, history.RoleStorage, "/v1/recoveries/"+hash, recoveryReply{State: "standby", Bitmap: []byte{0xff}})
 	tally := report.NewTally()
-	handler := newTestHandler(tally, producer, storage, malformed)
+	handler := newTestHandler(tally, storage, malformed)
 
 	expected := append([]byte{flagWithheld, flagWithheld, flagRecovered}, make([]byte, 32*32-3)...)
 	for _, light := range []history.LightID{1, 2} {

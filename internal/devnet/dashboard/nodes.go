@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/history"
 )
 
 const (
@@ -70,23 +73,22 @@ func fetchRoute(ctx context.Context, node Node, route string) (statusCode int, b
 	return response.StatusCode, body
 }
 
-// cellReply is the common part of a malicious producer's reply on withheld
-// cells and a storage node's reply on a recovery.
-type cellReply struct {
+// recoveryReply is the part of a storage node's reply on a recovery that the page shows.
+type recoveryReply struct {
 	State string `json:"state"`
 	// Bitmap has one bit per cell, row-major: bit i is Bitmap[i/8] >> (i%8) & 1.
 	Bitmap []byte `json:"bitmap"`
 }
 
-// fetchCellReplies asks every node of a role for route. A node that has no
+// fetchRecoveries asks every storage node about hash. A node that has no
 // answer yields the zero reply.
-func fetchCellReplies(ctx context.Context, nodes []Node, role, route string) []cellReply {
-	return queryNodes(ctx, nodes, func(ctx context.Context, node Node) (reply cellReply) {
-		if node.Role != role {
+func fetchRecoveries(ctx context.Context, nodes []Node, hash header.Hash) []recoveryReply {
+	return queryNodes(ctx, nodes, func(ctx context.Context, node Node) (reply recoveryReply) {
+		if node.Role != history.RoleStorage {
 			return reply
 		}
-		if statusCode, body := fetchRoute(ctx, node, route); statusCode != http.StatusOK || json.Unmarshal(body, &reply) != nil {
-			return cellReply{}
+		if statusCode, body := fetchRoute(ctx, node, "/v1/recoveries/"+hash.String()); statusCode != http.StatusOK || json.Unmarshal(body, &reply) != nil {
+			return recoveryReply{}
 		}
 		return reply
 	})

@@ -33,7 +33,7 @@ type squareSource struct {
 
 	mutex    sync.Mutex
 	header   header.Header
-	sampled  []byte                   // flagSampled or 0 for each cell of header; nil at first
+	cells    []byte                   // flagSampled and flagWithheld for each cell of header; nil at first
 	included map[history.LightID]bool // the nodes whose cells are in sampled
 }
 
@@ -49,11 +49,8 @@ func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, err.Error(), http.StatusNotFound)
 		return
 	}
-	for _, withheld := range fetchCellReplies(ctx, nodes, history.RoleProducer, "/v1/withheld/"+hash.String()) {
-		setFlags(reply.Cells, withheld.Bitmap, flagWithheld)
-	}
-	for _, recovery := range fetchCellReplies(ctx, nodes, history.RoleStorage, "/v1/recoveries/"+hash.String()) {
-		setFlags(reply.Cells, recovery.Bitmap, flagRecovered)
+	for _, recovery := range fetchRecoveries(ctx, nodes, hash) {
+		markRecoveredCells(reply.Cells, recovery.Bitmap)
 		if recovery.State != "" {
 			reply.Recoveries[recovery.State]++
 		}
@@ -61,12 +58,12 @@ func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Req
 	writeJSON(writer, reply)
 }
 
-// getSampledSquare marks the cells of the light nodes that reported on hash.
+// getSampledSquare marks the withheld cells and those of the light nodes that reported on hash.
 // The caller owns the reply.
 func (s *squareSource) getSampledSquare(ctx context.Context, hash header.Hash) (squareReply, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sampled == nil || s.header.Hash() != hash {
+	if s.cells == nil || s.header.Hash() != hash {
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
 		found, err := s.FindHeader(ctx, hash)
@@ -74,7 +71,13 @@ func (s *squareSource) getSampledSquare(ctx context.Context, hash header.Hash) (
 			return squareReply{}, fmt.Errorf("find header %s: %w", hash, err)
 		}
 		width := found.Commitment.Geometry().Width()
-		s.header, s.sampled, s.included = found, make([]byte, width*width), make(map[history.LightID]bool)
+		s.header, s.cells, s.included = found, make([]byte, width*width), make(map[history.LightID]bool)
+		isWithheld := s.FindWithheldCells(found)
+		for index := range s.cells {
+			if isWithheld(index/width, index%width) {
+				s.cells[index] = flagWithheld
+			}
+		}
 	}
 	geometry := s.header.Commitment.Geometry()
 	for _, light := range s.Tally.ListReporters(history.Hash(hash)) {
@@ -83,18 +86,18 @@ func (s *squareSource) getSampledSquare(ctx context.Context, hash header.Hash) (
 		}
 		s.included[light] = true
 		for shardIndex, cellIndex := range s.ListCellIndices(light, s.header) {
-			s.sampled[shardIndex*geometry.CellsPerShard()+cellIndex] = flagSampled
+			s.cells[shardIndex*geometry.CellsPerShard()+cellIndex] |= flagSampled
 		}
 	}
-	return squareReply{geometry.Width(), geometry.CellSize, slices.Clone(s.sampled), make(map[string]int)}, nil
+	return squareReply{geometry.Width(), geometry.CellSize, slices.Clone(s.cells), make(map[string]int)}, nil
 }
 
-// setFlags sets flag on the cells in bitmap, unless that has the wrong length.
-func setFlags(cells, bitmap []byte, flag byte) {
+// markRecoveredCells sets flagRecovered on the cells in bitmap, unless that has the wrong length.
+func markRecoveredCells(cells, bitmap []byte) {
 	if 8*len(bitmap) != len(cells) {
 		return
 	}
 	for index := range cells {
-		cells[index] |= flag * (bitmap[index/8] >> (index % 8) & 1)
+		cells[index] |= flagRecovered * (bitmap[index/8] >> (index % 8) & 1)
 	}
 }

@@ -1,4 +1,4 @@
-package netem
+package netem_test
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -38,13 +39,13 @@ func requireElapsed(t *testing.T, start time.Time, expected time.Duration) {
 	}
 }
 
-func newEmulatorWithRules(rules Rules) *Emulator {
-	emulator := NewEmulator()
+func newEmulatorWithRules(rules netem.Rules) *netem.Emulator {
+	emulator := netem.NewEmulator()
 	emulator.SetRules(rules)
 	return emulator
 }
 
-func connect(t testing.TB, dial DialFunc, listener net.Listener, address string) (client, server net.Conn) {
+func connect(t testing.TB, dial netem.DialFunc, listener net.Listener, address string) (client, server net.Conn) {
 	client, err := dial(t.Context(), "tcp", address)
 	requireError(t, err, nil)
 	server, err = listener.Accept()
@@ -54,13 +55,13 @@ func connect(t testing.TB, dial DialFunc, listener net.Listener, address string)
 }
 
 // connectPipe connects two nodes in memory, inside a synctest bubble.
-func connectPipe(t *testing.T, dialer, acceptor *Emulator) (client, server net.Conn) {
-	t.Cleanup(func() { time.Sleep(2 * lingerTimeout) })
+func connectPipe(t *testing.T, dialer, acceptor *netem.Emulator) (client, server net.Conn) {
+	t.Cleanup(func() { time.Sleep(2 * netem.LingerTimeout) })
 	listener := transporttest.NewListener()
 	return connect(t, dialer.WrapDial(listener.Dial), acceptor.WrapListener(listener), target)
 }
 
-func connectTCP(t testing.TB, dial DialFunc) (client, server net.Conn) {
+func connectTCP(t testing.TB, dial netem.DialFunc) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireError(t, err, nil)
 	return connect(t, dial, listener, listener.Addr().String())
@@ -79,8 +80,8 @@ func transferBytes(t *testing.T, writer, reader net.Conn, size int) {
 
 func TestDelaysApplyPerDirectionAndOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link := Link{Send: Direction{Delay: 30 * time.Millisecond}, Receive: Direction{Delay: 70 * time.Millisecond}}
-		rules := Rules{Default: Link{Send: Direction{Blocked: true}}, Targets: map[string]Link{target: link}}
+		link := netem.Link{Send: netem.Direction{Delay: 30 * time.Millisecond}, Receive: netem.Direction{Delay: 70 * time.Millisecond}}
+		rules := netem.Rules{Default: netem.Link{Send: netem.Direction{Blocked: true}}, Targets: map[string]netem.Link{target: link}}
 		start := time.Now()
 		// The acceptor's link rules must not apply a second time.
 		client, server := connectPipe(t, newEmulatorWithRules(rules), newEmulatorWithRules(rules))
@@ -94,7 +95,7 @@ func TestDelaysApplyPerDirectionAndOverlap(t *testing.T) {
 
 func TestJitterVariesTheDelayWithinItsBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, server := connectPipe(t, newEmulatorWithRules(Rules{Default: Link{Send: Direction{Delay: time.Second, Jitter: time.Second}}}), NewEmulator())
+		client, server := connectPipe(t, newEmulatorWithRules(netem.Rules{Default: netem.Link{Send: netem.Direction{Delay: time.Second, Jitter: time.Second}}}), netem.NewEmulator())
 		delays := make(map[time.Duration]bool)
 		for range 20 {
 			start := time.Now()
@@ -114,13 +115,13 @@ func TestJitterVariesTheDelayWithinItsBound(t *testing.T) {
 func TestBandwidthIsSharedPerNodeOrLimitedPerConnection(t *testing.T) {
 	const rate = 8e6
 	for name, test := range map[string]struct {
-		dialer, acceptor Rules
+		dialer, acceptor netem.Rules
 		expected         time.Duration
 	}{
-		"dialer uplink":     {dialer: Rules{UplinkBitsPerSecond: rate}, expected: 3 * time.Second},
-		"acceptor downlink": {acceptor: Rules{DownlinkBitsPerSecond: rate}, expected: 3 * time.Second},
-		"per connection":    {dialer: Rules{Default: Link{Send: Direction{BitsPerSecond: rate}}}, expected: time.Second},
-		"other direction":   {dialer: Rules{DownlinkBitsPerSecond: rate}},
+		"dialer uplink":     {dialer: netem.Rules{UplinkBitsPerSecond: rate}, expected: 3 * time.Second},
+		"acceptor downlink": {acceptor: netem.Rules{DownlinkBitsPerSecond: rate}, expected: 3 * time.Second},
+		"per connection":    {dialer: netem.Rules{Default: netem.Link{Send: netem.Direction{BitsPerSecond: rate}}}, expected: time.Second},
+		"other direction":   {dialer: netem.Rules{DownlinkBitsPerSecond: rate}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -138,15 +139,15 @@ func TestBandwidthIsSharedPerNodeOrLimitedPerConnection(t *testing.T) {
 }
 
 func TestOneWayPartitionHoldsDataAndEndOfStreamUntilHealed(t *testing.T) {
-	for name, link := range map[string]Link{"send": {Send: Direction{Blocked: true}}, "receive": {Receive: Direction{Blocked: true}}} {
+	for name, link := range map[string]netem.Link{"send": {Send: netem.Direction{Blocked: true}}, "receive": {Receive: netem.Direction{Blocked: true}}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				emulator := NewEmulator()
-				writer, reader := connectPipe(t, emulator, NewEmulator())
+				emulator := netem.NewEmulator()
+				writer, reader := connectPipe(t, emulator, netem.NewEmulator())
 				if link.Receive.Blocked {
 					writer, reader = reader, writer
 				}
-				emulator.SetRules(Rules{Default: link})
+				emulator.SetRules(netem.Rules{Default: link})
 				start := time.Now()
 				transferBytes(t, reader, writer, 100)
 				requireElapsed(t, start, 0)
@@ -154,7 +155,7 @@ func TestOneWayPartitionHoldsDataAndEndOfStreamUntilHealed(t *testing.T) {
 					_, _ = writer.Write([]byte("held"))
 					_ = writer.Close()
 				}()
-				time.AfterFunc(10*time.Second, func() { emulator.SetRules(Rules{}) })
+				time.AfterFunc(10*time.Second, func() { emulator.SetRules(netem.Rules{}) })
 				if data, err := io.ReadAll(reader); err != nil || string(data) != "held" {
 					t.Fatalf("read %q, error %v", data, err)
 				}
@@ -166,9 +167,9 @@ func TestOneWayPartitionHoldsDataAndEndOfStreamUntilHealed(t *testing.T) {
 
 func TestDeadlinesAndCloseInterruptBlockedCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		emulator := NewEmulator()
-		client, server := connectPipe(t, emulator, NewEmulator())
-		emulator.SetRules(Rules{Default: Link{Send: Direction{Blocked: true}, Receive: Direction{Blocked: true}}})
+		emulator := netem.NewEmulator()
+		client, server := connectPipe(t, emulator, netem.NewEmulator())
+		emulator.SetRules(netem.Rules{Default: netem.Link{Send: netem.Direction{Blocked: true}, Receive: netem.Direction{Blocked: true}}})
 		go func() { _, _ = server.Write([]byte{1}) }()
 		requireError(t, client.SetDeadline(time.Now().Add(time.Second)), nil)
 		time.AfterFunc(2*time.Second, func() { _ = client.Close() })
@@ -178,7 +179,7 @@ func TestDeadlinesAndCloseInterruptBlockedCalls(t *testing.T) {
 				_, err := client.Read(make([]byte, 1))
 				readResult <- err
 			}()
-			_, err := client.Write(make([]byte, maxUnsentBytes+1))
+			_, err := client.Write(make([]byte, netem.MaxUnsentBytes+1))
 			requireError(t, err, expected)
 			requireError(t, <-readResult, expected)
 			requireElapsed(t, start, time.Second)
@@ -192,16 +193,16 @@ func TestDeadlinesAndCloseInterruptBlockedCalls(t *testing.T) {
 }
 
 func TestRuleChangesKeepTCPStreamsIntactAndCounted(t *testing.T) {
-	var counter Counter
-	emulator := NewEmulator()
+	var counter netem.Counter
+	emulator := netem.NewEmulator()
 	client, server := connectTCP(t, emulator.WrapDial(counter.WrapDial(nil)))
-	impaired := Direction{Delay: time.Millisecond, Jitter: time.Millisecond, BitsPerSecond: 1e9}
-	links := []Link{{}, {Send: impaired, Receive: impaired}, {Send: Direction{Blocked: true}}, {Receive: Direction{Blocked: true}}}
+	impaired := netem.Direction{Delay: time.Millisecond, Jitter: time.Millisecond, BitsPerSecond: 1e9}
+	links := []netem.Link{{}, {Send: impaired, Receive: impaired}, {Send: netem.Direction{Blocked: true}}, {Receive: netem.Direction{Blocked: true}}}
 	go func() {
 		for random := rand.New(rand.NewPCG(1, 1)); t.Context().Err() == nil; time.Sleep(time.Millisecond) {
-			emulator.SetRules(Rules{Default: links[random.IntN(len(links))]})
+			emulator.SetRules(netem.Rules{Default: links[random.IntN(len(links))]})
 		}
-		emulator.SetRules(Rules{})
+		emulator.SetRules(netem.Rules{})
 	}()
 	for range 100 {
 		transferBytes(t, client, server, 100_000)
@@ -213,18 +214,18 @@ func TestRuleChangesKeepTCPStreamsIntactAndCounted(t *testing.T) {
 }
 
 func TestRulesSurviveJSON(t *testing.T) {
-	link := Link{Send: Direction{Delay: 1, Jitter: 2, BitsPerSecond: 3}, Receive: Direction{Blocked: true}}
-	expected := Rules{Default: link, Targets: map[string]Link{target: {}}, UplinkBitsPerSecond: 4, DownlinkBitsPerSecond: 5}
+	link := netem.Link{Send: netem.Direction{Delay: 1, Jitter: 2, BitsPerSecond: 3}, Receive: netem.Direction{Blocked: true}}
+	expected := netem.Rules{Default: link, Targets: map[string]netem.Link{target: {}}, UplinkBitsPerSecond: 4, DownlinkBitsPerSecond: 5}
 	encoded, err := json.Marshal(expected)
 	requireError(t, err, nil)
-	var actual Rules
+	var actual netem.Rules
 	if err := json.Unmarshal(encoded, &actual); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("%s decoded as %+v, error %v", encoded, actual, err)
 	}
 }
 
 func BenchmarkRoundTripWithoutRules(b *testing.B) {
-	for name, dial := range map[string]DialFunc{"plain": new(net.Dialer).DialContext, "wrapped": NewEmulator().WrapDial(new(Counter).WrapDial(nil))} {
+	for name, dial := range map[string]netem.DialFunc{"plain": new(net.Dialer).DialContext, "wrapped": netem.NewEmulator().WrapDial(new(netem.Counter).WrapDial(nil))} {
 		b.Run(name, func(b *testing.B) {
 			client, server := connectTCP(b, dial)
 			data := make([]byte, 18_000)

@@ -11,14 +11,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/dashboard"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/sampler"
 	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 // The read-only routes of a host's status port.
@@ -100,26 +96,6 @@ func (r *runner) startStatusServer() (stop func(), err error) {
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
 	return startTasks(context.Background(), func(ctx context.Context) { r.recordFailure(service.RunHTTPServer(ctx, server, listener)) }), nil
-}
-
-func (r *runner) newDashboard() http.Handler {
-	var nodes []dashboard.Node
-	for _, n := range r.listNodes() {
-		isMalicious := r.timeline.IsMalicious(scenario.Node{Role: scenario.Role(n.Role), Index: n.Index})
-		nodes = append(nodes, dashboard.Node{Role: n.Role, Index: n.Index, HTTP: n.HTTP, Colluding: isMalicious})
-	}
-	return dashboard.NewHandler(dashboard.Sources{
-		Tally:      r.tally,
-		ListNodes:  func() []dashboard.Node { return nodes },
-		FindHeader: r.reader.FindSignedHeader,
-		ListCellIndices: func(id history.LightID, sampled header.Header) (cellIndices [square.ShardCount]int) {
-			secret := sampler.Secret(r.Plan.DeriveLightSecret(id))
-			for shardIndex := range cellIndices {
-				cellIndices[shardIndex] = secret.DeriveCellIndex(sampled, shardIndex)
-			}
-			return cellIndices
-		},
-	})
 }
 
 func (r *runner) getPollInterval() time.Duration {

@@ -1,0 +1,6 @@
+package netem
+
+const (
+	LingerTimeout  = lingerTimeout
+	MaxUnsentBytes = maxUnsentBytes
+)
