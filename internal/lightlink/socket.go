@@ -125,10 +125,10 @@ func (w *upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, err
 	}
 	w.stream = &coalescingConn{Conn: conn}
-	if buffers.Reader.Buffered() > 0 {
-		// RFC 6455, section 4.1, forbids data before the upgrade response.
-		_ = w.stream.Close()
+	// net/http sends the upgrade response before it hijacks, so it may have buffered the start of the first message.
+	if buffers.Reader.Buffered() == 0 {
+		buffers.Reader = bufio.NewReaderSize(w.stream, serverReadBufferSize)
 	}
-	reader, writer := bufio.NewReaderSize(w.stream, serverReadBufferSize), bufio.NewWriterSize(w.stream, serverWriteBufferSize)
-	return w.stream, bufio.NewReadWriter(reader, writer), nil
+	buffers.Writer = bufio.NewWriterSize(w.stream, serverWriteBufferSize)
+	return w.stream, buffers, nil
 }

@@ -21,7 +21,7 @@ const (
 
 	beaconLabel    = "dasnet/1 beacon"
 	fraudClaimSize = 8 + 16
-	minBeaconSize  = 2 + 8 + 8 + 4 + ed25519.SignatureSize
+	minBeaconSize  = 2 + 8 + len(Token{}) + 8 + 4 + ed25519.SignatureSize
 )
 
 // GetBeaconQuorum returns how many relays' beacons pass an audit: more than a third, rounded up.
@@ -46,6 +46,7 @@ func NewFraudClaim(height uint64, hash header.Hash) FraudClaim {
 type Beacon struct {
 	RelayIndex int
 	Time       time.Time
+	Token      Token
 	// Head is the highest certified height whose block the relay verified.
 	Head      uint64
 	Frauds    []FraudClaim
@@ -73,7 +74,7 @@ func (b Beacon) Append(dst []byte) []byte { return append(b.appendFields(dst), b
 
 // ReadBeacon decodes a beacon without verifying it.
 func ReadBeacon(reader *wire.Reader) Beacon {
-	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Head: reader.ReadUint64()}
+	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64()}
 	beacon.Frauds = wire.ReadList(reader, fraudClaimSize, func(reader *wire.Reader) FraudClaim {
 		claim := FraudClaim{Height: reader.ReadUint64()}
 		reader.ReadInto(claim.HashPrefix[:])
@@ -91,7 +92,7 @@ func (b Beacon) encodeSignedMessage(network *roster.Network) []byte {
 }
 
 func (b Beacon) appendFields(dst []byte) []byte {
-	dst = appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time)
+	dst = append(appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time), b.Token[:]...)
 	return wire.AppendList(binary.BigEndian.AppendUint64(dst, b.Head), b.Frauds, func(claim FraudClaim, dst []byte) []byte {
 		return append(binary.BigEndian.AppendUint64(dst, claim.Height), claim.HashPrefix[:]...)
 	})

@@ -154,16 +154,21 @@ func (m *Hints) readBody(reader *wire.Reader) {
 	m.RelayIndices = wire.ReadList(reader, 2, func(reader *wire.Reader) int { return int(reader.ReadUint16()) })
 }
 
-// Beacons answers an Audit.
-type Beacons struct{ Beacons []Beacon }
+// Beacons answers an Audit with one beacon or one renewal from each of a quorum of relays.
+type Beacons struct {
+	Beacons []Beacon
+	// Renewals are for relays that were in the connection's previous answer.
+	Renewals []Renewal
+}
 
 func (*Beacons) getType() messageType { return typeBeacons }
+
 func (m *Beacons) appendBody(dst []byte) []byte {
-	return wire.AppendList(dst, m.Beacons, Beacon.Append)
+	return wire.AppendList(wire.AppendList(dst, m.Beacons, Beacon.Append), m.Renewals, Renewal.append)
 }
 
 func (m *Beacons) readBody(reader *wire.Reader) {
-	m.Beacons = wire.ReadList(reader, minBeaconSize, ReadBeacon)
+	*m = Beacons{Beacons: wire.ReadList(reader, minBeaconSize, ReadBeacon), Renewals: wire.ReadList(reader, renewalSize, readRenewal)}
 }
 
 // RecoveryCall asks for the cells that the light node retains of a block.

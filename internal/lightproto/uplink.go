@@ -51,11 +51,21 @@ func (m *GetHeaders) appendBody(dst []byte) []byte { return m.Heights.Append(dst
 func (m *GetHeaders) readBody(reader *wire.Reader) { m.Heights = onion.ReadHeightRange(reader) }
 
 // Audit asks for a quorum of beacons that are fresh at Time.
-type Audit struct{ Time time.Time }
+type Audit struct {
+	Time time.Time
+	// AcceptsRenewals is false if the node needs current Head claims, which only signed beacons have.
+	AcceptsRenewals bool
+}
 
-func (*Audit) getType() messageType           { return typeAudit }
-func (m *Audit) appendBody(dst []byte) []byte { return appendTime(dst, m.Time) }
-func (m *Audit) readBody(reader *wire.Reader) { m.Time = readTime(reader) }
+func (*Audit) getType() messageType { return typeAudit }
+
+func (m *Audit) appendBody(dst []byte) []byte {
+	return wire.AppendBool(appendTime(dst, m.Time), m.AcceptsRenewals)
+}
+
+func (m *Audit) readBody(reader *wire.Reader) {
+	*m = Audit{Time: readTime(reader), AcceptsRenewals: reader.ReadBool()}
+}
 
 // Offer gives the entry a header that it lacks and whose cells the light node retains.
 type Offer struct{ Header header.Header }

@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/wire"
@@ -15,38 +13,25 @@ import (
 
 const (
 	monitorInterval = 100 * time.Millisecond
-	beaconInterval  = 400 * time.Millisecond
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
 	silenceTickCount = 15
-	// fraudClaimLifetime is how long beacons mention a fraud proof.
-	fraudClaimLifetime = 20 * time.Second
 )
 
-// monitor exchanges beacons with the other relays. From them, and from the
-// timing of pushes, it derives the hints and the audit answers for light nodes.
+// monitor exchanges beacons with the other relays. From their arrival, and from
+// the timing of pushes, it derives the hints for light nodes.
 type monitor struct {
 	*peers
+	beacons *beaconTable
 
-	mutex        sync.Mutex
-	relays       []relayState
-	pushes       pushTracker
-	verifiedHead uint64
-	frauds       []recentFraud
-	beaconAt     time.Time
+	mutex  sync.Mutex
+	relays []relayState
+	pushes pushTracker
 }
 
 type relayState struct {
 	silentTickCount int
 	findsUsSlow     bool
-	// beacon is the relay's newest beacon whose claims this relay can back. Its signature is checked on first use.
-	beacon       lightproto.Beacon
-	verifyBeacon func() error
-}
-
-type recentFraud struct {
-	claim    lightproto.FraudClaim
-	deadline time.Time
 }
 
 type health struct {
@@ -66,66 +51,19 @@ func decodeBeaconFrame(payload []byte) (beaconFrame, error) {
 }
 
 func newMonitor(links *peers) *monitor {
-	m := &monitor{peers: links, relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount())}
+	m := &monitor{peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount())}
 	handleFrames(links, relayproto.KindBeacon, lightproto.MaxBeaconSize+1, decodeBeaconFrame, m.handleBeacon)
 	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return len(m.listHints()) })
 	return m
 }
 
 func (m *monitor) handleBeacon(relayIndex int, frame beaconFrame) {
-	isBacked := m.canBack(frame.beacon)
+	if frame.beacon.RelayIndex == relayIndex {
+		m.beacons.addBeacon(frame.beacon)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	state := &m.relays[relayIndex]
-	state.silentTickCount, state.findsUsSlow = 0, frame.findsUsSlow
-	if isBacked && frame.beacon.RelayIndex == relayIndex {
-		state.beacon = frame.beacon
-		state.verifyBeacon = sync.OnceValue(func() error { return frame.beacon.Verify(m.runtime.Network) })
-	}
-}
-
-// canBack reports whether this relay can give a light node everything that beacon claims.
-func (m *monitor) canBack(beacon lightproto.Beacon) bool {
-	for _, claim := range beacon.Frauds {
-		if !slices.ContainsFunc(m.ledger.List(claim.Height, claim.Height, maxListedRecordCount), func(record ledger.Record) bool {
-			return record.Rejected && lightproto.NewFraudClaim(claim.Height, record.Header.Hash()) == claim
-		}) {
-			return false
-		}
-	}
-	return beacon.Head <= m.ledger.Head()
-}
-
-// listBeacons returns up to a quorum of valid beacons, those nearest to auditTime.
-func (m *monitor) listBeacons(auditTime time.Time) []lightproto.Beacon {
-	m.mutex.Lock()
-	states := slices.Clone(m.relays)
-	m.mutex.Unlock()
-	slices.SortFunc(states, func(a, b relayState) int {
-		return cmp.Compare(a.beacon.Time.Sub(auditTime).Abs(), b.beacon.Time.Sub(auditTime).Abs())
-	})
-	var beacons []lightproto.Beacon
-	for _, state := range states {
-		if len(beacons) < lightproto.GetBeaconQuorum(len(states)) && state.verifyBeacon != nil && state.verifyBeacon() == nil {
-			beacons = append(beacons, state.beacon)
-		}
-	}
-	return beacons
-}
-
-func (m *monitor) observeRecord(hash header.Hash) {
-	if record, found := m.ledger.Get(hash); found && record.Verified && record.Certificate != nil {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.verifiedHead = max(m.verifiedHead, record.Header.Height)
-	}
-}
-
-func (m *monitor) observeFraud(rejected header.Header) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.frauds = append(m.frauds, recentFraud{lightproto.NewFraudClaim(rejected.Height, rejected.Hash()), time.Now().Add(fraudClaimLifetime)})
-	m.frauds = m.frauds[max(0, len(m.frauds)-lightproto.MaxFraudClaimCount):]
+	m.relays[relayIndex] = relayState{findsUsSlow: frame.findsUsSlow}
 }
 
 // observePush records an exit's push, and reports whether every healthy exit has now pushed that block.
@@ -189,21 +127,13 @@ func (m *monitor) update(now time.Time) health {
 			complaintCount++
 		}
 	}
-	if now.Sub(m.beaconAt) >= beaconInterval {
-		m.sendBeacon(now)
+	if beacon, isDue := m.beacons.signBeacon(); isDue {
+		m.sendBeacon(beacon)
 	}
 	return health{hasPeers: connectedCount >= m.runtime.Network.RequiredExitCount(), isSlow: complaintCount > len(m.relays)/2}
 }
 
-func (m *monitor) sendBeacon(now time.Time) {
-	m.beaconAt = now
-	m.frauds = slices.DeleteFunc(m.frauds, func(fraud recentFraud) bool { return now.After(fraud.deadline) })
-	beacon := lightproto.Beacon{RelayIndex: m.runtime.Self.Index, Time: m.runtime.Now(), Head: m.verifiedHead}
-	for _, fraud := range m.frauds {
-		beacon.Frauds = append(beacon.Frauds, fraud.claim)
-	}
-	beacon.Sign(m.runtime.Network, m.runtime.Key.Identity)
-	m.relays[beacon.RelayIndex] = relayState{beacon: beacon, verifyBeacon: func() error { return nil }}
+func (m *monitor) sendBeacon(beacon lightproto.Beacon) {
 	encoded := beacon.Append(nil)
 	for index := range m.relays {
 		if m.isConnected(index) {

@@ -56,7 +56,7 @@ func estimateSize(message lightproto.Message) int {
 	case *lightproto.Announcement:
 		return 1536
 	case *lightproto.Beacons:
-		return overhead + len(typed.Beacons)*lightproto.MaxBeaconSize
+		return overhead + (len(typed.Beacons)+len(typed.Renewals))*lightproto.MaxBeaconSize
 	}
 	return overhead
 }

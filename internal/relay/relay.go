@@ -6,7 +6,9 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/dispersal"
@@ -86,15 +88,18 @@ func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lig
 		return err
 	}
 	defer listener.Close()
-	tasks := []task{r.shards.Run, r.replica.Run, r.pool.Run,
-		repeatTask(monitorInterval, r.updateHealth),
-		func(ctx context.Context) error {
-			defer r.entry.clients.shutDown()
-			return serveClients(ctx, r.runtime, listener, serveClient)
-		},
+	return r.runtime.Run(ctx, r.ListTasks(listener, serveClient)...)
+}
+
+// ListTasks returns the tasks that Serve runs, for a caller that owns the mesh and the listener.
+func (r *Relay) ListTasks(listener net.Listener, serveClient func(lightlink.Conn)) []func(context.Context) error {
+	acceptClients := func(ctx context.Context) error {
+		defer r.entry.clients.shutDown()
+		return serveClients(ctx, r.runtime, listener, serveClient)
 	}
-	tasks = append(append(append(tasks, r.entry.listTasks()...), r.middle.listTasks()...), r.exit.listTasks()...)
-	return r.runtime.Run(ctx, tasks...)
+	return slices.Concat(
+		[]task{r.shards.Run, r.replica.Run, r.pool.Run, repeatTask(monitorInterval, r.updateHealth), acceptClients},
+		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks())
 }
 
 // ServeClient acts as the entry of one light node until its connection ends.
@@ -102,17 +107,17 @@ func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
 
 func (r *Relay) handleCertificate(record ledger.Record) {
 	r.entry.clients.announce(record)
-	r.monitor.observeRecord(record.Header.Hash())
+	r.monitor.beacons.observeRecord(record.Header.Hash())
 }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.exit.pushBlock(record.Header, verified)
-	r.monitor.observeRecord(record.Header.Hash())
+	r.monitor.beacons.observeRecord(record.Header.Hash())
 }
 
 func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
 	r.entry.clients.announceFraud(record.Header, proof)
-	r.monitor.observeFraud(record.Header)
+	r.monitor.beacons.observeFraud(record.Header)
 }
 
 // updateHealth admits light nodes only while this relay can serve them well.

@@ -34,6 +34,7 @@ type client struct {
 	outbox               outbox
 	disconnect           context.CancelFunc
 	liveQuota, workQuota *rate.Limiter
+	chainIDs             []uint64 // The token chains of the last audit answer.
 
 	connectedAt time.Time // Guarded by clientSet.mutex.
 
@@ -101,7 +102,9 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	case *lightproto.Upload:
 		e.queueUpload(c, typed)
 	case *lightproto.Audit:
-		c.outbox.send(&lightproto.Beacons{Beacons: e.monitor.listBeacons(typed.Time)})
+		var answer *lightproto.Beacons
+		answer, c.chainIDs = e.monitor.beacons.answerAudit(typed, c.chainIDs)
+		c.outbox.send(answer)
 	case *lightproto.Offer:
 		if e.offerHeader(typed.Header) != nil {
 			e.runtime.CountDrop("offer_refused")

@@ -6,28 +6,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
 const (
-	// stallTimeout is how long after a verdict the first audit is due, and auditInterval how often it repeats.
-	stallTimeout, auditInterval = 5500 * time.Millisecond, 4 * time.Second
-	// gapAuditDelay is how long after a height was skipped an audit is due.
-	gapAuditDelay = 1500 * time.Millisecond
-	auditTimeout  = time.Second
+	auditInterval = 4 * time.Second
+	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
+	stallTimeout = 5500 * time.Millisecond
+	auditTimeout = time.Second
 	// starvationTimeout is how long an entry may yield no available block while relays claim to have verified one.
 	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 10 * time.Minute
 )
 
-// auditState detects an entry that hides headers, fraud proofs or samples. When
-// verdicts stall, the entry must show fresh beacons of more than a third of the
-// relays that claim nothing the node lacks. This tells a silent entry from a
-// silent producer without a new connection.
+// auditState detects an entry that hides or delays headers, fraud proofs or
+// samples. Each auditInterval the entry must show fresh beacons of more than a
+// third of the relays that claim nothing the node lacks. This tells a silent
+// entry from a silent producer without a new connection.
 type auditState struct {
-	auditAt      time.Time
-	hasGap       bool                  // A recent height was skipped since the last audit.
-	clockOffsets map[int]time.Duration // Each entry's clock minus the node's.
+	auditAt, stalledAt time.Time
+	clockOffsets       map[int]time.Duration // Each entry's clock minus the node's.
 
 	highestAvailable uint64
 	starvedAt        time.Time // When the entry counts as starving the node; zero if no newer block is certified.
@@ -35,7 +32,8 @@ type auditState struct {
 }
 
 type pendingAudit struct {
-	time, deadline time.Time
+	time, deadline  time.Time
+	acceptsRenewals bool
 }
 
 func (s *Sampler) observeVerdict(b *block) {
@@ -43,9 +41,7 @@ func (s *Sampler) observeVerdict(b *block) {
 		return
 	}
 	s.highestAvailable, s.starvedAt, s.starvationCount = b.height, time.Time{}, 0
-	if !s.hasGap && !s.isPrimarySuspect() {
-		s.auditAt, s.search = s.now.Add(stallTimeout), entrySearch{}
-	}
+	s.stalledAt = s.now.Add(stallTimeout)
 }
 
 func (s *Sampler) observeCertified(b *block) {
@@ -54,15 +50,9 @@ func (s *Sampler) observeCertified(b *block) {
 	}
 }
 
-func (s *Sampler) observeGap(height uint64) {
-	if deadline := s.now.Add(gapAuditDelay); height+header.HeightWindow > s.head && deadline.Before(s.auditAt) {
-		s.auditAt, s.hasGap = deadline, true
-	}
-}
-
 func (s *Sampler) observeAdoption() {
 	if s.auditAt.IsZero() {
-		s.auditAt = s.now.Add(stallTimeout)
+		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	if !s.starvedAt.IsZero() {
 		s.restartStarvationTimeout()
@@ -80,15 +70,15 @@ func (s *Sampler) auditPrimary() {
 		}
 	}
 	if s.primary != nil && !s.now.Before(s.auditAt) {
-		s.auditAt, s.hasGap = s.now.Add(auditInterval), false
+		s.auditAt = s.now.Add(auditInterval)
 		s.startAudit(s.primary)
 	}
 }
 
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
-		c.audit = &pendingAudit{time: s.estimateNetworkTime(), deadline: s.now.Add(auditTimeout)}
-		s.sendMessage(c, &lightproto.Audit{Time: c.audit.time})
+		c.audit = &pendingAudit{time: s.estimateNetworkTime(), deadline: s.now.Add(auditTimeout), acceptsRenewals: s.now.Before(s.stalledAt) && !c.hasFailedAudit}
+		s.sendMessage(c, &lightproto.Audit{Time: c.audit.time, AcceptsRenewals: c.audit.acceptsRenewals})
 	}
 }
 
@@ -103,21 +93,21 @@ func (s *Sampler) estimateNetworkTime() time.Time {
 	return s.WallClock().Add(offsets[len(offsets)/2])
 }
 
-func (s *Sampler) handleBeacons(c *connection, beacons []lightproto.Beacon) error {
+func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error {
 	quorum := lightproto.GetBeaconQuorum(len(s.Network.Relays))
-	if c.audit == nil || len(beacons) > quorum {
-		return fmt.Errorf("%d beacons without an audit, or more than the quorum of %d", len(beacons), quorum)
+	if count := len(answer.Beacons) + len(answer.Renewals); c.audit == nil || count > quorum {
+		return fmt.Errorf("%d beacons without an audit, or more than the quorum of %d", count, quorum)
 	}
-	witnesses, claimedHead := map[int]bool{}, uint64(0)
-	for _, beacon := range beacons {
-		if err := beacon.Verify(s.Network); err != nil {
-			return err
-		}
+	if err := s.updateBeacons(c, answer); err != nil {
+		return err
+	}
+	witnessCount, claimedHead := 0, uint64(0)
+	for _, beacon := range c.beacons {
 		if beacon.Time.Sub(c.audit.time).Abs() <= lightproto.BeaconTolerance && s.checkClaims(beacon) {
-			witnesses[beacon.RelayIndex], claimedHead = true, max(claimedHead, beacon.Head)
+			witnessCount, claimedHead = witnessCount+1, max(claimedHead, beacon.Head)
 		}
 	}
-	c.audit, c.hasFailedAudit = nil, len(witnesses) < quorum
+	c.audit, c.hasFailedAudit = nil, witnessCount < quorum
 	switch {
 	case c == s.primary && c.hasFailedAudit:
 		s.auditAt = s.now.Add(auditTimeout)
@@ -133,9 +123,28 @@ func (s *Sampler) handleBeacons(c *connection, beacons []lightproto.Beacon) erro
 	return nil
 }
 
+// updateBeacons replaces the connection's beacons with those of answer, one for each relay.
+func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error {
+	previous := c.beacons
+	c.beacons = make(map[int]*lightproto.Beacon, len(previous))
+	for _, renewal := range answer.Renewals {
+		beacon := previous[renewal.RelayIndex]
+		if beacon != nil && c.audit.acceptsRenewals && beacon.Renew(renewal.Token) {
+			c.beacons[renewal.RelayIndex] = beacon
+		}
+	}
+	for _, beacon := range answer.Beacons {
+		if err := beacon.Verify(s.Network); err != nil {
+			return err
+		}
+		c.beacons[beacon.RelayIndex] = &beacon
+	}
+	return nil
+}
+
 // checkClaims reports whether the node knows all that beacon claims. It opens the height of each fraud proof that it lacks.
-func (s *Sampler) checkClaims(beacon lightproto.Beacon) bool {
-	isKnown := beacon.Head <= s.head || s.hasEntryPruned(beacon.Head)
+func (s *Sampler) checkClaims(beacon *lightproto.Beacon) bool {
+	isKnown := beacon.Head <= s.head
 	for _, claim := range beacon.Frauds {
 		isRejected := slices.ContainsFunc(s.blocksByHeight[claim.Height], func(b *block) bool {
 			return b.status == StatusRejected && lightproto.NewFraudClaim(b.height, b.hash) == claim
@@ -149,9 +158,4 @@ func (s *Sampler) checkClaims(beacon lightproto.Beacon) bool {
 		}
 	}
 	return isKnown
-}
-
-// hasEntryPruned covers a node that connects after a silence longer than the network's retention.
-func (s *Sampler) hasEntryPruned(height uint64) bool {
-	return s.primary != nil && height == s.primary.hello.Head && height < s.primary.hello.Oldest
 }

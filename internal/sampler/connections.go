@@ -56,6 +56,7 @@ type connection struct {
 	hints                            []int
 	replacementQuota                 *rate.Limiter
 	audit                            *pendingAudit
+	beacons                          map[int]*lightproto.Beacon // From the last audit, by relay index.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -116,6 +117,9 @@ func (s *Sampler) maintainConnections() {
 
 func (s *Sampler) dialWave() {
 	relayCount := len(s.entryOrder)
+	if s.primary != nil {
+		s.search.dialCount = max(s.search.dialCount, 1) // The primary was the first wave.
+	}
 	waveSize := min(s.search.dialCount+1, relayCount-s.search.dialCount)
 	s.search.waveAt, s.search.earlyWaveAt = s.now.Add(waveInterval), s.addJitter(minWaveInterval*time.Duration(max(waveSize, 1)))
 	if s.search.dialCount >= relayCount {

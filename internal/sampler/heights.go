@@ -120,7 +120,6 @@ func (s *Sampler) openBacklog() {
 		for _, height := range s.backlog[remainingCount:] {
 			if s.openHeights[height] == nil && s.GetVerdict(height).Status == StatusUnknown {
 				s.openHeights[height] = &openHeight{queryAt: queryAt}
-				s.observeGap(height)
 			}
 		}
 		s.backlog = s.backlog[:remainingCount]

@@ -147,7 +147,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 			s.flushConnection(c)
 		}
 	}
-	s.output.TickDelay = idleTickInterval
+	s.output.TickDelay = min(idleTickInterval, s.auditAt.Sub(now))
 	if s.primary == nil || len(s.connections) > 1 || s.primary.needsAttention(now) || s.hasActiveWork() {
 		s.output.TickDelay = busyTickInterval
 	}
@@ -155,7 +155,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 }
 
 func (s *Sampler) hasActiveWork() bool {
-	return s.countActiveHeights() > 0 || len(s.recoveryCalls) > 0 || s.auditAt.Sub(s.now) < idleTickInterval || s.hasReopenDelay()
+	return s.countActiveHeights() > 0 || len(s.recoveryCalls) > 0 || s.hasReopenDelay()
 }
 
 func (s *Sampler) takeOutput() Output {
@@ -175,7 +175,7 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.Hello:
 		return s.handleHello(c, typed)
 	case *lightproto.Beacons:
-		return s.handleBeacons(c, typed.Beacons)
+		return s.handleBeacons(c, typed)
 	case *lightproto.Hints:
 		s.handleHints(c, typed.RelayIndices)
 	case *lightproto.Replies:
