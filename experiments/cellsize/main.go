@@ -53,15 +53,14 @@ func openDecoder(s *square.Square) *square.Decoder {
 	return decoder
 }
 
-func measureMedian(operation func()) time.Duration {
+func measureFastest(operation func()) time.Duration {
 	durations := make([]time.Duration, 21)
 	for index := range durations {
 		start := time.Now()
 		operation()
 		durations[index] = time.Since(start)
 	}
-	slices.Sort(durations)
-	return durations[len(durations)/2]
+	return slices.Min(durations)
 }
 
 func measureGeometry(g square.Geometry, block []byte) {
@@ -72,9 +71,9 @@ func measureGeometry(g square.Geometry, block []byte) {
 		checks = append(checks, square.SampleCheck{ShardRoot: root, Sample: s.AppendSample(nil, shardIndex, 0)})
 	}
 	fmt.Printf("%d x %d cells of %d B\n", g.Width(), g.Width(), g.CellSize)
-	fmt.Println("  extend and commit:", measureMedian(func() { extendBlock(g, block).Release() }))
-	fmt.Println("  decode and verify:", measureMedian(func() { decodeRandomRows(s) }))
-	fmt.Println("  verify 32 samples:", measureMedian(func() { square.VerifySamples(g, checks) }))
+	fmt.Println("  extend and commit:", measureFastest(func() { extendBlock(g, block).Release() }))
+	fmt.Println("  decode and verify:", measureFastest(func() { decodeRandomRows(s) }))
+	fmt.Println("  verify 32 samples:", measureFastest(func() { square.VerifySamples(g, checks) }))
 	fmt.Println("  bytes in 32 samples:", len(checks)*g.SampleSize())
 	fmt.Println("  retained cells:", retainedCount)
 	for seed := range uint64(3) {

@@ -36,11 +36,6 @@ func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomai
 // has many valid certificates.
 type Certificate []byte
 
-// GetCertificateSize returns the length in bytes of every certificate of network.
-func GetCertificateSize(network *roster.Network) int {
-	return bitmapOffset + bls.GetBitmapSize(len(network.Storage))
-}
-
 // certificateFields is a decoded Certificate.
 type certificateFields struct {
 	signature bls.Signature

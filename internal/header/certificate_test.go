@@ -17,7 +17,7 @@ func (f *fixture) signVote(storageIndex int, hash header.Hash) header.Vote {
 
 func TestChangedCertificateIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if err := f.certificate.Verify(f.network, f.header.Hash()); err != nil || len(f.certificate) != header.GetCertificateSize(f.network) {
+	if err := f.certificate.Verify(f.network, f.header.Hash()); err != nil {
 		t.Fatalf("valid certificate of %d bytes: error %v", len(f.certificate), err)
 	}
 	variants := []header.Certificate{nil, f.certificate[:len(f.certificate)-1], append(slices.Clone(f.certificate), 0)}

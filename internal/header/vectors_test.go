@@ -42,7 +42,6 @@ func newVectorNetwork(t *testing.T) (*roster.Network, map[roster.NodeID]*roster.
 }
 
 func TestEncodingsMatchCommittedVectors(t *testing.T) {
-	const path = "testdata/vectors.json"
 	network, keys := newVectorNetwork(t)
 	extended, err := square.Extend([]byte{0})
 	requireSuccess(t, err)

@@ -79,7 +79,7 @@ func BenchmarkSamples(b *testing.B) {
 	})
 	b.Run("verify-1", func(b *testing.B) {
 		for b.Loop() {
-			requireSuccess(b, VerifySample(g, checks[0].ShardRoot, checks[0].CellIndex, checks[0].Sample))
+			requireSuccess(b, verifySample(g, checks[0].ShardRoot, checks[0].CellIndex, checks[0].Sample))
 		}
 	})
 	b.Run("verify-32", func(b *testing.B) {

@@ -33,7 +33,7 @@ func listEncodingCases(t testing.TB) map[string]encodingCase {
 	s := extendBlock(t, newBlock(16<<10))
 	sample, shardRoot := s.AppendSample(nil, 3, 7), s.RootList().ShardRoots()[3]
 	return map[string]encodingCase{
-		"sample":      {sample, func(encoded []byte) ([]byte, error) { return sample, VerifySample(s.Geometry(), shardRoot, 7, encoded) }},
+		"sample":      {sample, func(encoded []byte) ([]byte, error) { return sample, verifySample(s.Geometry(), shardRoot, 7, encoded) }},
 		"proven cell": newEncodingCase(s, s.ProveCell(3, 7), DecodeProvenCell, func(c ProvenCell) []byte { return s.ProveCell(c.Row, c.Column).Append(nil) }),
 		"half-row":    newEncodingCase(s, s.HalfRow(3), DecodeHalfRow, func(h HalfRow) []byte { return s.HalfRow(h.Row).Append(nil) }),
 		"root list":   newEncodingCase(s, s.RootList(), DecodeRootList, func(*RootList) []byte { return s.RootList().Encode() }),
@@ -77,7 +77,7 @@ func describeCommitment(c Commitment) map[string]any {
 }
 
 func TestEncodingsMatchCommittedVectors(t *testing.T) {
-	const path, shardIndex, cellIndex = "testdata/vectors.json", 21, 19
+	const shardIndex, cellIndex = 21, 19
 	vectors := map[string][]any{}
 	for _, length := range []int{1, 100_000, referenceBlockLength, 17 << 20} {
 		s := extendBlock(t, newVectorBlock(length))

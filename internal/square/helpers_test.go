@@ -3,6 +3,7 @@ package square
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 )
@@ -36,6 +37,18 @@ func openDecoder(t testing.TB, commitment Commitment) *Decoder {
 	requireSuccess(t, err)
 	t.Cleanup(decoder.Release)
 	return decoder
+}
+
+// verifySample returns nil if sample proves the cell at cellIndex under shardRoot.
+func verifySample(g Geometry, shardRoot Hash, cellIndex int, sample []byte) error {
+	root, err := ComputeSampleRoot(g, cellIndex, sample)
+	if err != nil {
+		return err
+	}
+	if root != shardRoot {
+		return fmt.Errorf("sample for cellIndex %d does not match shard root %x", cellIndex, shardRoot)
+	}
+	return nil
 }
 
 // listRange returns the integers in [start, end).

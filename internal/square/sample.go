@@ -2,7 +2,6 @@ package square
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/square/buffer"
@@ -64,19 +63,7 @@ func ComputeSampleRoot(g Geometry, cellIndex int, sample []byte) (Hash, error) {
 	return computePathRoot(HashCell(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
 }
 
-// VerifySample returns nil if sample proves the cell at cellIndex under shardRoot.
-func VerifySample(g Geometry, shardRoot Hash, cellIndex int, sample []byte) error {
-	root, err := ComputeSampleRoot(g, cellIndex, sample)
-	if err != nil {
-		return err
-	}
-	if root != shardRoot {
-		return fmt.Errorf("sample for cellIndex %d does not match shard root %x", cellIndex, shardRoot)
-	}
-	return nil
-}
-
-// SampleCheck holds the arguments and the result of one VerifySample.
+// SampleCheck asks whether Sample proves the cell at CellIndex under ShardRoot.
 type SampleCheck struct {
 	ShardRoot Hash
 	CellIndex int

@@ -116,7 +116,7 @@ func checkCellProofs(t *testing.T, s *Square, shardIndex, cellIndex int) {
 	g, shardRoots := s.Geometry(), s.RootList().ShardRoots()
 	rowIndex, column := g.LocateCell(shardIndex, cellIndex)
 	sample := s.AppendSample(nil, shardIndex, cellIndex)
-	requireSuccess(t, VerifySample(g, shardRoots[shardIndex], cellIndex, sample))
+	requireSuccess(t, verifySample(g, shardRoots[shardIndex], cellIndex, sample))
 
 	halfRow, err := DecodeHalfRow(g, s.HalfRow(rowIndex).Append(nil))
 	requireSuccess(t, err)
@@ -156,8 +156,8 @@ func TestProofsForAnotherPositionOrBlockAreRefused(t *testing.T) {
 	sample, cell, halfRow := s.AppendSample(nil, 1, 5), s.ProveCell(2, 5), s.HalfRow(2)
 	_, halfRowError := AppendSampleFromHalfRow(nil, g, s.RootList(), 0, 5, halfRow.Data)
 	results := map[string]error{
-		"sample of another shard":   VerifySample(g, shardRoots[2], 5, sample),
-		"sample of another block":   VerifySample(g, other.RootList().ShardRoots()[1], 5, sample),
+		"sample of another shard":   verifySample(g, shardRoots[2], 5, sample),
+		"sample of another block":   verifySample(g, other.RootList().ShardRoots()[1], 5, sample),
 		"sample from another row":   halfRowError,
 		"cell of another block":     cell.Verify(other.Commitment()),
 		"cell of an empty block":    ProvenCell{}.Verify(Commitment{}),
@@ -166,7 +166,7 @@ func TestProofsForAnotherPositionOrBlockAreRefused(t *testing.T) {
 	}
 	// All offsets but the first keep the low bits of a valid index.
 	for _, offset := range []int{1, g.Width(), g.CellsPerShard(), -g.CellsPerShard(), 1 << 16} {
-		results[fmt.Sprint("cellIndex offset ", offset)] = VerifySample(g, shardRoots[1], 5+offset, sample)
+		results[fmt.Sprint("cellIndex offset ", offset)] = verifySample(g, shardRoots[1], 5+offset, sample)
 		results[fmt.Sprint("row offset ", offset)] = ProvenCell{2 + offset, 5, cell.Data, cell.Proof}.Verify(s.Commitment())
 		results[fmt.Sprint("column offset ", offset)] = ProvenCell{2, 5 + offset, cell.Data, cell.Proof}.Verify(s.Commitment())
 		results[fmt.Sprint("half-row offset ", offset)] = HalfRow{2 + offset, halfRow.Data, halfRow.Proof}.Verify(s.Commitment())
