@@ -119,6 +119,9 @@ func (b *rebuilder) waitForAttempts(ctx context.Context) {
 
 // rebuildLastHonestBlock checks P1 with the faults that last to the end of the run.
 func (r *runner) rebuildLastHonestBlock(ctx context.Context) {
+	if len(r.honestServers.Storage)+len(r.honestServers.Relays) == 0 {
+		return // P1 does not apply when every server colludes.
+	}
 	for _, block := range slices.Backward(r.listBlocks()) {
 		if block.Behavior == history.BehaviorHonest && r.isOwed(block) && !r.isOlderThan(block, r.timeline.Network.Retention/2) {
 			r.rebuildBlock(ctx, block.HeaderHash, fetchRetryInterval)
