@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/relay"
 	"github.com/baltra/dasnet/internal/relayproto"
@@ -27,9 +28,26 @@ type colludingRelay struct {
 	relays   serverSet
 	mesh     *censoredMesh
 	entry    *colludingEntry
+	middle   *colludingMiddle
 	exit     *colludingExit
 	// steeringMethods maps a header.Hash to an attack.Options.Method.
 	steeringMethods sync.Map
+}
+
+// colludingMiddle keeps a block's samples from the entries outside an audience.
+type colludingMiddle struct {
+	transport.Mesh
+	// audiences maps a header.Hash to a []roster.NodeID of entries.
+	audiences sync.Map
+}
+
+func (m *colludingMiddle) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
+	if kind == relayproto.KindEntryReplies { // The frame starts with the header hash.
+		if entries, found := m.audiences.Load(header.Hash(parts[0])); found && !slices.Contains(entries.([]roster.NodeID), to) {
+			return true
+		}
+	}
+	return m.Mesh.Send(to, kind, priority, parts...)
 }
 
 func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline) error {
@@ -38,7 +56,8 @@ func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.
 		timeline: timeline, relays: relays, mesh: &censoredMesh{Mesh: runtime.Mesh},
 		entry: &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]}, exit: newColludingExit(runtime),
 	}
-	runtime.Mesh = interceptedMesh{r.mesh, map[transport.Kind]middleware{
+	r.middle = &colludingMiddle{Mesh: r.mesh}
+	runtime.Mesh = interceptedMesh{r.middle, map[transport.Kind]middleware{
 		relayproto.KindExitRequests:  r.exit.observeRequests,
 		relayproto.KindMiddleReplies: r.obstructHonestRelays,
 		relayproto.KindEntryReplies:  r.obstructHonestRelays,
@@ -84,7 +103,7 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 		return err
 	case planned.Block.Behavior == attack.SelectiveDisclosure:
 		r.entry.forgeHints(ctx, r.relays.honest)
-		r.entry.restrictAudience(ctx, attacked.Hash(), planned.Audience)
+		r.restrictAudience(ctx, attacked.Hash(), planned.Audience)
 	case planned.SilentEntries:
 		r.entry.concealBlock(ctx, attacked.Hash())
 	}
@@ -93,6 +112,17 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	}
 	r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
 	return nil
+}
+
+func (r *colludingRelay) restrictAudience(ctx context.Context, hash header.Hash, audience string) {
+	r.entry.restrictAudience(ctx, hash, audience)
+	switch audience {
+	case attack.AudienceOneEntry, attack.AudienceVictim:
+		r.middle.audiences.Store(hash, r.relays.colluding[:1])
+	case attack.AudienceHeaderToFew:
+		r.middle.audiences.Store(hash, r.relays.colluding)
+	}
+	context.AfterFunc(ctx, func() { r.middle.audiences.Delete(hash) })
 }
 
 // obstructHonestRelays drops or delays the replies that arrive from honest
