@@ -154,7 +154,9 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 
 // handleHints believes at most a third of the roster to be down, so that an entry cannot narrow the choice to its accomplices.
 func (s *Sampler) handleHints(c *connection, relayIndices []int) {
-	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(len(s.Network.Relays)))])
+	relayCount := len(s.Network.Relays)
+	spareExitCount := relayCount - 1 - s.Network.RequiredExitCount()
+	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(relayCount), spareExitCount)])
 	if c != s.primary {
 		return
 	}
