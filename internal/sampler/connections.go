@@ -39,8 +39,7 @@ type connectionTable struct {
 	nextEntry        int // Index into entryOrder.
 	search           entrySearch
 	needsSecondEntry bool
-	// recentEntries holds the last relays that saw this node's address, newest last.
-	recentEntries []int
+	contacts         []contact // Newest last.
 }
 
 type entrySearch struct {
@@ -156,10 +155,7 @@ func (s *Sampler) closeConnection(c *connection) {
 	delete(s.connections, c.relayIndex)
 	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
 	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool { return message.RelayIndex == c.relayIndex })
-	if c.hello != nil {
-		s.recentEntries = append(removeElement(s.recentEntries, c.relayIndex), c.relayIndex)
-		s.recentEntries = s.recentEntries[max(0, len(s.recentEntries)-len(s.entryOrder)/6):]
-	}
+	s.recordContact(c.relayIndex)
 	if c == s.primary {
 		s.primary = nil
 		s.removeAllCircuits()
@@ -202,6 +198,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		b.roundCount = min(b.roundCount, stalledRoundCount)
 		s.extendRetryTimeout(b)
 	}
+	s.storeEntry()
 	s.observeAdoption()
 	s.offerHeaders(c)
 	s.Logger.Debug("connected", "entry", c.relayIndex)

@@ -15,28 +15,28 @@ const middlesPerExit = 2
 // choosePath follows the span's secret orders of exits and middles, so a
 // relay that drops a circuit moves it along a fixed sequence, not to a new draw.
 func (s *Sampler) choosePath(c *circuit, isOld bool) onion.Path {
-	exits := s.listUsableRelays("exits", c.span())
+	contacts := s.listContacts()
+	exits := s.listUsableRelays("exits", c.span(), contacts)
 	shardsByExit, repeatCount := s.mapExitUse(c)
 	if repeatCount >= s.getMaxExitRepeatCount() {
 		exits = preferRelays(exits, func(exitIndex int) bool { return shardsByExit[exitIndex] == 0 })
 	}
 	if isOld && c.attempt < 2*middlesPerExit {
 		exits = preferRelays(exits, func(exitIndex int) bool {
-			return slices.Contains(custody.GetRelayShards(len(s.Network.Relays), exitIndex), c.ShardIndex)
+			return slices.Contains(custody.GetRelayShards(len(s.Network.Relays), exitIndex), c.ShardIndex) && !slices.Contains(contacts, exitIndex)
 		})
 	}
-	// A former entry could link a circuit that arrives just after its client left.
-	if c.attempt < middlesPerExit && c.Heights.First <= s.head+1 {
-		exits = preferRelays(exits, func(exitIndex int) bool { return !slices.Contains(s.recentEntries, exitIndex) })
-	}
 	exitIndex := exits[c.attempt/middlesPerExit%len(exits)]
-	middles := removeElement(s.listUsableRelays("middles", c.span()), exitIndex)
+	middles := removeElement(s.listUsableRelays("middles", c.span(), contacts), exitIndex)
 	return onion.Path{Entry: s.primary.relayIndex, Middle: middles[c.attempt%len(middles)], Exit: exitIndex}
 }
 
 // listUsableRelays returns at least three relays, because a roster has six and hints cover at most a third.
-func (s *Sampler) listUsableRelays(label string, key span) []int {
-	return slices.DeleteFunc(s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays)), func(relayIndex int) bool {
+// contacts come last.
+func (s *Sampler) listUsableRelays(label string, key span, contacts []int) []int {
+	order := s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays))
+	order = append(slices.DeleteFunc(order, func(relayIndex int) bool { return slices.Contains(contacts, relayIndex) }), contacts...)
+	return slices.DeleteFunc(order, func(relayIndex int) bool {
 		return relayIndex == s.primary.relayIndex || slices.Contains(s.primary.hints, relayIndex)
 	})
 }

@@ -79,7 +79,7 @@ func (s *Sampler) loadStore() error {
 		s.queueHeights(s.firstHeight, s.head)
 	}
 	s.updateAvailableThrough()
-	return nil
+	return s.loadEntry()
 }
 
 // loadBlock deletes a damaged record, whose block is then sampled again.

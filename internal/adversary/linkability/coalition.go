@@ -17,8 +17,8 @@ type coalition struct {
 	views, members []*view
 	timing         *timingModel
 	*connectionIndex
-	// clientSessions holds the sessions that built circuits through a member.
-	clientSessions map[nodeID][]*session
+	// sessions holds each node's connections to members.
+	sessions map[nodeID][]*session
 }
 
 // challenge is a cell that the scorer asks about.
@@ -31,13 +31,11 @@ type challenge struct {
 
 // newCoalition pools the views of the relays with memberIndices.
 func newCoalition(allViews []*view, memberIndices []int, timing *timingModel) *coalition {
-	c := &coalition{views: make([]*view, len(allViews)), timing: timing, clientSessions: map[nodeID][]*session{}}
+	c := &coalition{views: make([]*view, len(allViews)), timing: timing, sessions: map[nodeID][]*session{}}
 	for _, index := range memberIndices {
 		c.views[index], c.members = allViews[index], append(c.members, allViews[index])
 		for _, client := range allViews[index].sessions {
-			if client.heights.First != 0 {
-				c.clientSessions[client.node] = append(c.clientSessions[client.node], client)
-			}
+			c.sessions[client.node] = append(c.sessions[client.node], client)
 		}
 	}
 	c.connectionIndex = indexConnections(c.members)
@@ -96,21 +94,32 @@ func (c *coalition) traceCircuit(circuit *exitCircuit) (entryIndex int, origin *
 	return hop.entryIndex, origin
 }
 
+// minStrangerRatio keeps the baseline from resting on a few nodes: with fewer
+// than one in this many that a coalition never saw, it adds its former clients.
+const minStrangerRatio = 10
+
 // baseline defines chance: the guesser that knows only the protocol's rules and
-// its own clients. An entry is never its client's exit, so it suspects the
-// others of a cell that it served, and its clients of any other cell.
+// its own clients. A node avoids the relays that it connected to as
+// exits, so a relay suspects nodes that it never saw of a cell that it served,
+// and its clients of any other cell. Both lists are sorted.
 type baseline struct{ clients, others []nodeID }
 
 // newBaseline splits the nodes that ask about height.
 func (c *coalition) newBaseline(askers []nodeID, height uint64) (split baseline) {
+	var formerClients []nodeID
 	for _, node := range askers {
-		sessions := c.clientSessions[node]
+		sessions := c.sessions[node]
 		switch {
-		case slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead < height && height <= s.endHead }):
+		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits && s.startHead < height && height <= s.endHead }):
 			split.clients = append(split.clients, node)
-		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.heights.Contains(height) }):
+		case len(sessions) == 0:
 			split.others = append(split.others, node)
+		default:
+			formerClients = append(formerClients, node)
 		}
+	}
+	if len(split.others) < len(askers)/minStrangerRatio {
+		split.others = slices.Sorted(slices.Values(append(split.others, formerClients...)))
 	}
 	if len(split.clients) == 0 || len(split.others) == 0 {
 		return baseline{askers, askers}

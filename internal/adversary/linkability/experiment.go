@@ -158,17 +158,18 @@ func (e *experiment) playAskers(guesser *coalition, population []sample, askers 
 	}
 }
 
-// playPairs draws a cell, another cell of its asker and a cell of another asker, and shows one
-// of the two pairs. Both pairs have distinct shards, because the protocol's rules decide any other pair.
+// playPairs draws a cell, another cell of its asker and a cell of another asker, and shows the
+// two pairs separately. Both have distinct shards, because the protocol's rules decide any other pair.
 func (e *experiment) playPairs(guesser *coalition, population []sample, trialCount int) {
-	for range trialCount {
+	for range trialCount / 2 {
 		index, other := e.random.IntN(len(population)), population[e.random.IntN(len(population))]
 		first, siblings := population[index], listSiblings(population, index)
 		if len(siblings) == 0 || other.owner == first.owner || other.shardIndex == first.shardIndex {
 			continue
 		}
-		second := []sample{population[siblings[e.random.IntN(len(siblings))]], other}[e.random.IntN(2)]
-		e.pairs.addTrial(first, second, guesser.comparePair(first.challenge, second.challenge))
+		for _, second := range []sample{population[siblings[e.random.IntN(len(siblings))]], other} {
+			e.pairs.addTrial(first, second, guesser.comparePair(first.challenge, second.challenge))
+		}
 	}
 }
 

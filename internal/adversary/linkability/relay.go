@@ -5,7 +5,6 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"fmt"
-	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,9 +20,9 @@ import (
 const Behavior = "record"
 
 // RunRelay runs the honest relay behind recording wrappers until ctx ends. The
-// log goes to a subdirectory of logDirectory, and anyone may download it.
+// log goes to logDirectory, which is this relay's own, and anyone may download it.
 func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, logDirectory string) error {
-	log, err := openLog(filepath.Join(logDirectory, "observations-"+runtime.Self.String()))
+	log, err := openLog(logDirectory)
 	if err != nil {
 		return fmt.Errorf("open observation log: %w", err)
 	}

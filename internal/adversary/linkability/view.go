@@ -67,8 +67,7 @@ type session struct {
 	start, end history.Time
 	// startHead and endHead are the newest heights at start and at end.
 	startHead, endHead uint64
-	// heights spans the session's circuits. It is zero without any.
-	heights onion.HeightRange
+	hasCircuits        bool
 }
 
 // cohort holds the fields of a circuit that are equal at its entry and its exit.

@@ -76,13 +76,8 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 	}
 	for _, request := range observed.Items {
 		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
-		client.heights = mergeRanges(client.heights, request.Heights)
 	}
-}
-
-// mergeRanges returns the smallest range that contains both. existing may be zero.
-func mergeRanges(existing, added onion.HeightRange) onion.HeightRange {
-	return onion.HeightRange{First: min(cmp.Or(existing.First, added.First), added.First), Last: max(existing.Last, added.Last)}
+	client.hasCircuits = true
 }
 
 var eventsByKind = [...]int{
