@@ -51,6 +51,8 @@ type circuit struct {
 	isStartUp bool
 	// time is when the request, and later its status, is at its current relay.
 	time history.Time
+	// releaseTime is when the request left for the exit.
+	releaseTime history.Time
 
 	entryTag, exitTag linkability.Tag
 	openedSeed        onion.Seed
@@ -121,6 +123,7 @@ func (n *network) logRequests() {
 		n.delayUntilRelease()
 	}
 	for id, c := range n.circuits {
+		c.releaseTime = c.time
 		n.crossLink(c, c.Middle, c.Exit)
 		n.logItem(c.Exit, linkability.ExitReceivedRequests, c.time, c.Middle,
 			linkability.Item{CircuitID: uint64(id), Tag: c.exitTag, Heights: c.Heights, Seed: c.openedSeed[:]})
@@ -131,6 +134,9 @@ func (n *network) logStatuses() {
 	for id, c := range n.circuits {
 		n.logItem(c.Exit, linkability.ExitSentStatuses, c.time, c.Middle, linkability.Item{CircuitID: uint64(id)})
 		n.crossLink(c, c.Exit, c.Middle)
+		if !c.isStartUp && c.Heights.Len() == n.spanLength && c.releaseTime < getBlockTime(c.Heights.First) {
+			c.time = c.releaseTime // The relay before the exit confirms a renewal itself.
+		}
 	}
 	if n.pathLength == 3 {
 		n.delayUntilBatch(func(c *circuit) int { return c.Middle })

@@ -73,11 +73,9 @@ func (x *exit) processRequests(middleIndex int, requests []relayproto.Request) {
 		}
 	}
 	head, link := x.ledger.Head(), &x.middles[middleIndex]
-	statuses := make([]relayproto.Status, len(requests))
 	var accepted []*exitCircuit
 	link.mutex.Lock()
-	for index, circuit := range opened {
-		statuses[index].CircuitID = requests[index].CircuitID
+	for _, circuit := range opened {
 		switch {
 		case circuit == nil || link.byID[circuit.id] != nil:
 			x.runtime.CountDrop("request_invalid")
@@ -85,12 +83,12 @@ func (x *exit) processRequests(middleIndex int, requests []relayproto.Request) {
 			x.runtime.CountDrop("peer_circuit_quota")
 		default:
 			link.circuits, link.byID[circuit.id] = append(link.circuits, circuit), circuit
-			accepted, statuses[index].Established = append(accepted, circuit), true
+			accepted = append(accepted, circuit)
 		}
 	}
 	link.lastBatchID = requests[0].CircuitID
 	link.mutex.Unlock()
-	x.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, statuses)
+	x.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, []relayproto.Status{{CircuitID: requests[0].CircuitID, Established: len(accepted) > 0}})
 	// A block verified from here on is pushed; the archive serves those verified earlier.
 	x.archive.serveBatch(middleIndex, requests[0].CircuitID, accepted)
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -137,6 +138,10 @@ func (m *middle) flushRequests() {
 			isDue := head == 0 || queued.circuit.heights.First <= dueHeight
 			if isDue && !queued.circuit.isRemoved {
 				due = append(due, queued)
+				// No verdict waits for a renewal's confirmation, and the exit's would identify the exit by its timing.
+				if heights := queued.circuit.heights; head > 0 && heights.First > head && heights.Len() == onion.SpanLength {
+					m.reportStatus(queued.circuit, true)
+				}
 			}
 			return isDue || queued.circuit.isRemoved
 		})
@@ -165,16 +170,24 @@ func (m *middle) sendRequests(exitIndex int, due []queuedRequest[middleCircuit])
 	}
 }
 
+// listBatches returns the circuits of the request batches firstBatchID to lastBatchID.
+func (l *exitLink) listBatches(firstBatchID, lastBatchID uint64) []*middleCircuit {
+	later := l.circuits[sort.Search(len(l.circuits), func(index int) bool { return l.circuits[index].batchID >= firstBatchID }):]
+	return later[:sort.Search(len(later), func(index int) bool { return later[index].batchID > lastBatchID })]
+}
+
 func (l *exitLink) findCircuit(exitID uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(l.circuits, exitID, func(circuit *middleCircuit, id uint64) int { return cmp.Compare(circuit.exitID, id) })
 }
 
+// handleStatuses applies the status of a batch's first circuit to the whole batch and ignores any
+// other, so that an exit cannot mark one circuit for a colluding entry by delaying or refusing it.
 func (m *middle) handleStatuses(exitIndex int, statuses []relayproto.Status) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, status := range statuses {
-		if index, found := m.exits[exitIndex].findCircuit(status.CircuitID); found {
-			m.reportStatus(m.exits[exitIndex].circuits[index], status.Established)
+		for _, circuit := range m.exits[exitIndex].listBatches(status.CircuitID, status.CircuitID) {
+			m.reportStatus(circuit, status.Established)
 		}
 	}
 }

@@ -51,13 +51,8 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	link := &m.exits[exitIndex]
-	first, _ := slices.BinarySearchFunc(link.circuits, replies.FirstBatchID, func(circuit *middleCircuit, id uint64) int { return cmp.Compare(circuit.batchID, id) })
 	answered := exitLink{}
-	for _, circuit := range link.circuits[first:] {
-		if circuit.batchID > replies.LastBatchID {
-			break
-		}
+	for _, circuit := range m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID) {
 		if !circuit.isRemoved && circuit.heights.Contains(replies.Height) && circuit.replyCount < maxCircuitReplyCount {
 			answered.circuits = append(answered.circuits, circuit)
 		}

@@ -68,7 +68,8 @@ func DecodeRequests(data []byte, layerSize int) ([]Request, error) {
 	})
 }
 
-// Status reports that the exit accepted a circuit, or that a relay refused or lost it.
+// Status reports that a circuit is established, or that a relay refused or lost it.
+// An exit's status names a batch ID and covers that batch. The middle confirms renewals itself.
 type Status struct {
 	CircuitID   uint64
 	Established bool

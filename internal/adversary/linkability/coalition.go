@@ -95,12 +95,12 @@ func (c *coalition) traceCircuit(circuit *exitCircuit) (entryIndex int, origin *
 }
 
 // minStrangerRatio keeps the baseline from resting on a few nodes: with fewer
-// than one in this many that a coalition never saw, it adds its former clients.
+// than one in this many that a coalition has not seen, it adds its former clients.
 const minStrangerRatio = 10
 
 // baseline defines chance: the guesser that knows only the protocol's rules and
 // its own clients. A node avoids the relays that it connected to as
-// exits, so a relay suspects nodes that it never saw of a cell that it served,
+// exits, so a relay suspects nodes that it has not seen of a cell that it served,
 // and its clients of any other cell. Both lists are sorted.
 type baseline struct{ clients, others []nodeID }
 
@@ -112,7 +112,7 @@ func (c *coalition) newBaseline(askers []nodeID, height uint64) (split baseline)
 		switch {
 		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits && s.startHead < height && height <= s.endHead }):
 			split.clients = append(split.clients, node)
-		case len(sessions) == 0:
+		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
 			split.others = append(split.others, node)
 		default:
 			formerClients = append(formerClients, node)

@@ -17,6 +17,7 @@ type viewBuilder struct {
 	openSessions map[string]*session
 	toMiddle     map[linkCircuit]*entryCircuit
 	fromMiddle   map[linkCircuit]*exitCircuit
+	batches      map[linkCircuit][]*exitCircuit // By the first circuit.
 	pooledCells  map[Tag][]onion.Seed
 	lastReleases map[uint64]history.Time // By height.
 }
@@ -29,7 +30,7 @@ func newViewBuilder(relayIndex, spanLength int, identify func(string, history.Ti
 		},
 		relayIndex: int32(relayIndex), spanLength: spanLength, identify: identify, openSessions: map[string]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
-		pooledCells: map[Tag][]onion.Seed{}, lastReleases: map[uint64]history.Time{},
+		batches: map[linkCircuit][]*exitCircuit{}, pooledCells: map[Tag][]onion.Seed{}, lastReleases: map[uint64]history.Time{},
 	}
 }
 
@@ -54,7 +55,13 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		for _, request := range observed.Items {
 			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag}
 		}
-	case ExitReceivedRequests, ExitSentStatuses, ExitSentReplies, ExitReceivedUploads:
+	case ExitSentStatuses:
+		for _, status := range observed.Items {
+			for _, circuit := range b.batches[linkCircuit{observed.PeerIndex, status.CircuitID}] {
+				circuit.times.recordFirst(observed)
+			}
+		}
+	case ExitReceivedRequests, ExitSentReplies, ExitReceivedUploads:
 		b.head = max(b.head, observed.Height)
 		b.addExitFrame(observed)
 	case ExitReleasedCells:
@@ -117,6 +124,8 @@ func (b *viewBuilder) addExitFrame(observed Observation) {
 				exitIndex: b.relayIndex, purpose: inferPurpose(element.Heights, b.head, b.spanLength),
 			}
 			b.fromMiddle[key], b.exitCircuits[requested.seed] = requested, append(b.exitCircuits[requested.seed], requested)
+			batch := linkCircuit{observed.PeerIndex, observed.Items[0].CircuitID}
+			b.batches[batch] = append(b.batches[batch], requested)
 		}
 		if circuit := b.fromMiddle[key]; circuit != nil {
 			circuit.times.recordFirst(observed)
