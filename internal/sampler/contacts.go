@@ -29,8 +29,9 @@ func (s *Sampler) recordContact(relayIndex int) {
 	s.contacts = append(s.contacts, contact{relayIndex, s.now})
 }
 
-// listContacts returns the relays, besides the entry, that recently saw the node's address, newest
-// last. They are fewer than half of the roster, so that enough others remain for the circuits.
+// listContacts returns the relays, besides the entry, that saw the node's address recently or
+// will see it in the next failover, in that order. They are fewer than half of the roster, so
+// that enough others remain for the circuits.
 func (s *Sampler) listContacts() (relayIndices []int) {
 	for _, ended := range s.contacts {
 		if s.connections[ended.relayIndex] == nil && s.now.Sub(ended.endedAt) < contactLifetime {
@@ -41,6 +42,10 @@ func (s *Sampler) listContacts() (relayIndices []int) {
 		if open := s.connections[relayIndex]; open != nil && open != s.primary {
 			relayIndices = append(relayIndices, relayIndex)
 		}
+	}
+	for offset := range len(s.entryOrder) / 6 {
+		relayIndex := s.entryOrder[(s.nextEntry+offset)%len(s.entryOrder)]
+		relayIndices = append(removeElement(relayIndices, relayIndex), relayIndex)
 	}
 	return relayIndices[max(0, len(relayIndices)-(len(s.entryOrder)-1)/2):]
 }
