@@ -6,11 +6,13 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"text/tabwriter"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 )
@@ -27,6 +29,28 @@ func ListNames() []string {
 		names[index] = strings.TrimSuffix(name, extension)
 	}
 	return names
+}
+
+// WriteList prints the name and the description of each built-in scenario.
+func WriteList(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, name := range ListNames() {
+		loaded, err := Load(name)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(table, "%s\t%s\n", name, loaded.Description)
+	}
+	return table.Flush()
+}
+
+// WriteSource prints the file of the built-in scenario called name.
+func WriteSource(output io.Writer, name string) error {
+	content, err := files.ReadFile(name + extension)
+	if err == nil {
+		_, err = output.Write(content)
+	}
+	return err
 }
 
 // Load parses the built-in scenario named nameOrPath or, if there is none, the file at that path.

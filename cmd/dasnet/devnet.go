@@ -1,7 +1,6 @@
 package main
 
 import (
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,10 +20,8 @@ func newDevnetCommand() *cobra.Command {
 random blocks, and print each block's verdicts and latency.
 
 Without --blocks or --scenario, the network runs until SIGINT or SIGTERM. The
-exit status is non-zero if a promise was violated.
-
-Built-in scenarios:
-  ` + strings.Join(scenarios.ListNames(), "\n  "),
+exit status is non-zero if a promise was violated. "dasnet devnet scenarios"
+lists the built-in scenarios.`,
 		Example: "  dasnet devnet\n  dasnet devnet --light 3000 --blocks 20 --report report.json\n  dasnet devnet --scenario storage-crash",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -35,8 +32,24 @@ Built-in scenarios:
 	flags.register(command)
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "keep keys, data, logs and the history in `DIR`, and resume a network that it holds (default: a temporary directory)")
 	command.Flags().StringVar(&config.ReportPath, "report", "", "write the JSON report to `FILE`")
-	command.AddCommand(newPlanCommand(), newHostCommand(), newScenarioServerCommand())
+	command.AddCommand(newScenariosCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand())
 	return command
+}
+
+func newScenariosCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:       "scenarios [NAME]",
+		Short:     "List the built-in scenarios, or print the file of one",
+		Example:   "  dasnet devnet scenarios\n  dasnet devnet scenarios relay-crash > mine.toml",
+		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: scenarios.ListNames(),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return scenarios.WriteList(command.OutOrStdout())
+			}
+			return scenarios.WriteSource(command.OutOrStdout(), arguments[0])
+		},
+	}
 }
 
 // requestFlags holds the flags that "devnet" and "devnet plan" share.

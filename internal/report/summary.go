@@ -39,6 +39,7 @@ func (r *Report) WriteBlocks(output io.Writer) error {
 func (r *Report) WriteSummary(output io.Writer) error {
 	return writeTable(output, func(table io.Writer) {
 		r.writeRoles(table)
+		r.writeStages(table)
 		r.writeMeasurements(table)
 		r.writeLinkability(table)
 		r.writeChecks(table)
@@ -52,6 +53,22 @@ func (r *Report) writeRoles(table io.Writer) {
 		if cost := r.Roles[role]; cost.NodeCount > 0 {
 			fmt.Fprintf(table, "%s%s\t%d\t%.2f s\t%s\t%s\t%s\n", heading, role, cost.NodeCount, r.CPUSecondsPerBlock[role],
 				formatBytes(cost.ReceivedBytesPerBlock), formatBytes(cost.DiskBytesPerBlock), formatBytes(cost.MaxResidentBytes))
+			heading = ""
+		}
+	}
+}
+
+func (r *Report) writeStages(table io.Writer) {
+	heading := "\nROLE\tMEAN TIME PER STAGE\n"
+	for _, role := range reportedRoles {
+		var times []string
+		for _, stage := range r.Stages {
+			if stage.Role == role {
+				times = append(times, fmt.Sprint(stage.Name, " ", stage.Mean))
+			}
+		}
+		if len(times) > 0 {
+			fmt.Fprintf(table, "%s%s\t%s\n", heading, role, strings.Join(times, ", "))
 			heading = ""
 		}
 	}

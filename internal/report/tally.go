@@ -13,7 +13,24 @@ import (
 // and still be excused for missing verdicts.
 const inFlightWindow = 10 * time.Second
 
-type submissionKey struct{ sequence, variant int }
+// BlockKey identifies a submitted header by sequence and variant, and an external one by hash.
+type BlockKey struct {
+	sequence, variant int
+	externalHeader    history.Hash
+}
+
+// externalSequence is the Sequence of every external header.
+const externalSequence = -1
+
+func newBlockKey(sequence, variant int, header history.Hash) BlockKey {
+	if sequence == externalSequence {
+		return BlockKey{sequence: sequence, externalHeader: header}
+	}
+	return BlockKey{sequence: sequence, variant: variant}
+}
+
+// GetKey returns an identifier that stays the same while the block's other fields change.
+func (b Block) GetKey() BlockKey { return newBlockKey(b.Sequence, b.Variant, b.HeaderHash) }
 
 // Tally accumulates events in any order and summarizes them per block. The live
 // output, the dashboard, the report and the checker all read from it. It holds
@@ -25,18 +42,19 @@ type Tally struct {
 	end           history.End
 	lights        []*Light
 	lightsByID    map[history.LightID]*Light
-	submissions   map[submissionKey]history.Submission
+	submissions   map[BlockKey]history.Submission
 	verdicts      map[history.Hash]*headerVerdicts
 	externalSizes map[history.Hash]int
 	releases      map[history.Hash]history.Time
 	destroyed     map[history.Hash]history.Time
 	rebuilds      map[history.Hash][]history.Rebuild
-	summaries     map[submissionKey]cachedBlock
+	summaries     map[BlockKey]cachedBlock
 }
 
 // cachedBlock is valid while its header has changeCount verdict changes.
 type cachedBlock struct {
 	block       Block
+	scheduled   history.Time
 	changeCount int
 }
 
@@ -44,13 +62,13 @@ type cachedBlock struct {
 func NewTally() *Tally {
 	return &Tally{
 		lightsByID:    make(map[history.LightID]*Light),
-		submissions:   make(map[submissionKey]history.Submission),
+		submissions:   make(map[BlockKey]history.Submission),
 		verdicts:      make(map[history.Hash]*headerVerdicts),
 		externalSizes: make(map[history.Hash]int),
 		releases:      make(map[history.Hash]history.Time),
 		destroyed:     make(map[history.Hash]history.Time),
 		rebuilds:      make(map[history.Hash][]history.Rebuild),
-		summaries:     make(map[submissionKey]cachedBlock),
+		summaries:     make(map[BlockKey]cachedBlock),
 	}
 }
 
@@ -65,11 +83,12 @@ func (t *Tally) Add(events ...history.Event) {
 		case history.Presence:
 			t.addPresence(event)
 		case history.Submission:
-			key := submissionKey{event.Sequence, event.Variant}
+			key := BlockKey{sequence: event.Sequence, variant: event.Variant}
 			t.submissions[key] = t.submissions[key].Merge(event)
 			delete(t.summaries, key)
 		case history.ExternalHeader:
 			t.externalSizes[event.Header] = event.Size
+			delete(t.summaries, newBlockKey(externalSequence, 0, event.Header))
 		case history.Run:
 			t.run = event
 		case history.Ready:
@@ -121,8 +140,8 @@ func (t *Tally) addPresence(presence history.Presence) {
 		light.addTransition(transition{presence.Time, presence.Online})
 		light.updateSessions(t.end.Time)
 	}
-	for key := range t.summaries {
-		if presence.Time <= t.submissions[key].Scheduled.Add(OnlineWindow) {
+	for key, cached := range t.summaries {
+		if presence.Time <= cached.scheduled.Add(OnlineWindow) {
 			delete(t.summaries, key)
 		}
 	}
@@ -151,7 +170,7 @@ func (t *Tally) GetRun() history.Run {
 func (t *Tally) GetBlock(sequence, variant int) (Block, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	submission, found := t.submissions[submissionKey{sequence, variant}]
+	submission, found := t.submissions[BlockKey{sequence: sequence, variant: variant}]
 	if !found {
 		return Block{}, false
 	}
@@ -245,7 +264,7 @@ func (t *Tally) listObservations() []*Observation {
 			continue
 		}
 		external := t.observe(history.Submission{
-			Sequence: -1, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash, Size: t.externalSizes[hash],
+			Sequence: externalSequence, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash, Size: t.externalSizes[hash],
 		})
 		external.External = true
 		observations = append(observations, external)
@@ -269,13 +288,10 @@ func (t *Tally) observe(submission history.Submission) *Observation {
 }
 
 func (t *Tally) getSummary(observation *Observation) Block {
-	if observation.External {
-		return t.summarize(observation)
-	}
-	key := submissionKey{observation.Sequence, observation.Variant}
+	key := newBlockKey(observation.Sequence, observation.Variant, observation.Header)
 	cached, found := t.summaries[key]
 	if !found || cached.changeCount != observation.verdicts.changeCount {
-		cached = cachedBlock{t.summarize(observation), observation.verdicts.changeCount}
+		cached = cachedBlock{t.summarize(observation), observation.Scheduled, observation.verdicts.changeCount}
 		t.summaries[key] = cached
 	}
 	return cached.block

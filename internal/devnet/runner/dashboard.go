@@ -38,11 +38,8 @@ func (r *runner) listCellIndices(id history.LightID, sampled header.Header) (cel
 func (r *runner) findWithheldCells(signed header.Header) func(rowIndex, columnIndex int) bool {
 	hash := history.Hash(signed.Hash())
 	for _, block := range r.listBlocks() {
-		if block.HeaderHash != hash || block.Sequence < 0 || block.Sequence >= len(r.timeline.Blocks) {
-			continue
-		}
-		if planned, err := attack.New(r.timeline, block.Sequence); err == nil {
-			return planned.SelectWithheldCells(signed.Commitment.Geometry()).Contains
+		if block.HeaderHash == hash {
+			return r.findAttack(block).SelectWithheldCells(signed.Commitment.Geometry()).Contains
 		}
 	}
 	return attack.CellSet{}.Contains

@@ -82,20 +82,14 @@ func (r *runner) findBlock(blockIndex int) (report.Block, bool) {
 	return blocks[index], true
 }
 
-// blockKey identifies a submitted header by sequence and variant, and an external one by hash.
-type blockKey struct {
-	sequence, variant int
-	externalHeader    history.Hash
-}
-
 // blockPrinter prints a line per block, and a second one if an overdue block settles later.
 type blockPrinter struct {
 	runner *runner
 	// wasSettled has an entry for each printed block.
-	wasSettled map[blockKey]bool
+	wasSettled map[report.BlockKey]bool
 }
 
-func newBlockPrinter(r *runner) *blockPrinter { return &blockPrinter{r, map[blockKey]bool{}} }
+func newBlockPrinter(r *runner) *blockPrinter { return &blockPrinter{r, map[report.BlockKey]bool{}} }
 
 func (p *blockPrinter) printBlocks(isRunFinished bool) {
 	blocks := p.runner.listBlocks()
@@ -103,17 +97,17 @@ func (p *blockPrinter) printBlocks(isRunFinished bool) {
 		blocks = p.runner.tally.ListBlocks(0)
 	}
 	for _, block := range blocks {
-		key, timeout := blockKey{sequence: block.Sequence, variant: block.Variant}, observationPeriod
-		if block.Sequence < 0 {
-			key.externalHeader = block.HeaderHash
-		}
-		if expectsFinalVerdict(block) {
-			timeout = printTimeout
-		}
-		wasSettled, wasPrinted := p.wasSettled[key]
-		if block.Settled && !wasSettled || !wasPrinted && (isRunFinished || p.runner.isOlderThan(block, timeout)) {
-			p.wasSettled[key] = block.Settled
+		wasSettled, wasPrinted := p.wasSettled[block.GetKey()]
+		if block.Settled && !wasSettled || !wasPrinted && (isRunFinished || p.isOverdue(block)) {
+			p.wasSettled[block.GetKey()] = block.Settled
 			p.runner.console.Print(block)
 		}
 	}
+}
+
+func (p *blockPrinter) isOverdue(block report.Block) bool {
+	if p.runner.expectsFinalVerdict(block) {
+		return p.runner.isOlderThan(block, printTimeout)
+	}
+	return p.runner.isOlderThan(block, observationPeriod)
 }

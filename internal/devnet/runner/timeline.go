@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
@@ -70,14 +71,22 @@ func (r *runner) isSettled() bool {
 		return false
 	}
 	isOutstanding := func(block report.Block) bool {
-		return !block.Settled && block.Sequence >= 0 && (expectsFinalVerdict(block) || !r.isOlderThan(block, observationPeriod))
+		return !block.Settled && block.Sequence >= 0 && (r.expectsFinalVerdict(block) || !r.isOlderThan(block, observationPeriod))
 	}
 	return !slices.ContainsFunc(r.listBlocks(), isOutstanding) && !r.tally.HasBacklog()
 }
 
 // expectsFinalVerdict reports whether block should become available or rejected, or has no expectation yet.
-func expectsFinalVerdict(block report.Block) bool {
-	return block.Released || slices.Contains([]history.Expectation{"", history.ExpectAvailable, history.ExpectRejected}, block.Expected)
+func (r *runner) expectsFinalVerdict(block report.Block) bool {
+	return r.findAttack(block).Release != "" || slices.Contains([]history.Expectation{"", history.ExpectAvailable, history.ExpectRejected}, block.Expected)
+}
+
+// findAttack returns what the scenario's producer does to block, or the zero Attack.
+func (r *runner) findAttack(block report.Block) (planned attack.Attack) {
+	if scheduled, found := r.getScheduledBlock(block.Sequence); found && scheduled.Behavior != scenario.BehaviorHonest {
+		planned, _ = attack.New(r.timeline, block.Sequence) // The plan was validated.
+	}
+	return planned
 }
 
 // isOlderThan reports whether age has passed since the scheduled time of a submitted block.
@@ -112,8 +121,7 @@ func (r *runner) recordFaults(ctx context.Context) {
 	if !r.isProducerHost() {
 		return
 	}
-	// Churn repeats one action several times a second, and is printed once.
-	lastTimes := map[string]scenario.Duration{}
+	isChurning := map[string]bool{}
 	for _, event := range r.timeline.Events {
 		if !r.Start.WaitUntil(ctx, event.At) {
 			return
@@ -123,10 +131,12 @@ func (r *runner) recordFaults(ctx context.Context) {
 		}
 		fault := describeFault(event)
 		r.recorder.Record(fault)
-		line := fault.Action + " " + fault.Group
-		if last, found := lastTimes[line]; !found || event.At-last > r.timeline.Network.Interval {
-			r.console.Printf("event at %v: %s (%s)", event.At, line, fault.Detail)
+		switch {
+		case !event.Churn:
+			r.console.Printf("event at %v: %s %s (%s)", event.At, event.Action, event.Group, fault.Detail)
+		case !isChurning[event.Group]:
+			isChurning[event.Group] = true
+			r.console.Printf("event at %v: churn of %s begins", event.At, event.Group)
 		}
-		lastTimes[line] = event.At
 	}
 }

@@ -185,7 +185,7 @@ func (timeline *Timeline) addChurn(churn Event, spec EventSpec) error {
 		at := churn.At + offset/churnTick*churnTick
 		batches[at] = append(batches[at], members[order[index%len(members)]])
 	}
-	spec.Disk = cmp.Or(spec.Disk, DiskEmpty)
+	spec.Disk, churn.Churn = cmp.Or(spec.Disk, DiskEmpty), true
 	for _, at := range slices.Sorted(maps.Keys(batches)) {
 		churn.At, churn.Action, churn.Nodes = at, ActionKill, newNodeSet(batches[at])
 		if spec.Downtime > 0 {

@@ -149,6 +149,8 @@ type Event struct {
 	Offset        Duration `json:"offset,omitempty"`
 	Link          Link     `json:"link,omitzero"`
 	Unrecoverable bool     `json:"unrecoverable,omitempty"`
+	// Churn marks one of the many events into which Compile expands ActionChurn.
+	Churn bool `json:"churn,omitempty"`
 	// External events are recorded in the history and not executed.
 	External bool `json:"external,omitempty"`
 }
