@@ -21,7 +21,7 @@ const (
 
 	beaconLabel    = "dasnet/1 beacon"
 	fraudClaimSize = 8 + 16
-	minBeaconSize  = 2 + 8 + len(Token{}) + 8 + 4 + ed25519.SignatureSize
+	minBeaconSize  = 2 + 8 + len(Token{}) + 8 + 8 + 4 + ed25519.SignatureSize
 )
 
 // GetBeaconQuorum returns how many relays' beacons pass an audit: more than a third, rounded up.
@@ -48,9 +48,16 @@ type Beacon struct {
 	Time       time.Time
 	Token      Token
 	// Head is the highest certified height whose block the relay verified.
-	Head      uint64
-	Frauds    []FraudClaim
-	Signature [ed25519.SignatureSize]byte
+	Head uint64
+	// VerifiedMask has bit i set if the relay verified a certified block at height Head - i.
+	VerifiedMask uint64
+	Frauds       []FraudClaim
+	Signature    [ed25519.SignatureSize]byte
+}
+
+// ClaimsVerified reports whether the relay claims to have verified a certified block at height.
+func (b *Beacon) ClaimsVerified(height uint64) bool {
+	return height <= b.Head && b.VerifiedMask>>(b.Head-height)&1 == 1
 }
 
 // Sign sets the signature.
@@ -74,7 +81,7 @@ func (b Beacon) Append(dst []byte) []byte { return append(b.appendFields(dst), b
 
 // ReadBeacon decodes a beacon without verifying it.
 func ReadBeacon(reader *wire.Reader) Beacon {
-	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64()}
+	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64(), VerifiedMask: reader.ReadUint64()}
 	beacon.Frauds = wire.ReadList(reader, fraudClaimSize, func(reader *wire.Reader) FraudClaim {
 		claim := FraudClaim{Height: reader.ReadUint64()}
 		reader.ReadInto(claim.HashPrefix[:])
@@ -93,7 +100,8 @@ func (b Beacon) encodeSignedMessage(network *roster.Network) []byte {
 
 func (b Beacon) appendFields(dst []byte) []byte {
 	dst = append(appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time), b.Token[:]...)
-	return wire.AppendList(binary.BigEndian.AppendUint64(dst, b.Head), b.Frauds, func(claim FraudClaim, dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, b.Head), b.VerifiedMask)
+	return wire.AppendList(dst, b.Frauds, func(claim FraudClaim, dst []byte) []byte {
 		return append(binary.BigEndian.AppendUint64(dst, claim.Height), claim.HashPrefix[:]...)
 	})
 }

@@ -23,11 +23,11 @@ const (
 type beaconTable struct {
 	*peers
 
-	mutex        sync.Mutex
-	newest       []*storedBeacon // By relay index.
-	lastChainID  uint64
-	verifiedHead uint64
-	frauds       []recentFraud
+	mutex                      sync.Mutex
+	newest                     []*storedBeacon // By relay index.
+	lastChainID                uint64
+	verifiedHead, verifiedMask uint64
+	frauds                     []recentFraud
 	// tokens is the rest of this relay's chain. tokens[0] was revealed at tokenTime.
 	tokens    []lightproto.Token
 	tokenTime time.Time
@@ -119,7 +119,8 @@ func (t *beaconTable) observeRecord(hash header.Hash) {
 	if record, found := t.ledger.Get(hash); found && record.Verified && record.Certificate != nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.verifiedHead = max(t.verifiedHead, record.Header.Height)
+		head := max(t.verifiedHead, record.Header.Height)
+		t.verifiedHead, t.verifiedMask = head, t.verifiedMask<<(head-t.verifiedHead)|1<<(head-record.Header.Height)
 	}
 }
 
@@ -137,7 +138,7 @@ func (t *beaconTable) signBeacon() (lightproto.Beacon, bool) {
 	isDue := t.advanceChain(time.UnixMilli(t.runtime.Now().UnixMilli()))
 	beacon := lightproto.Beacon{RelayIndex: t.runtime.Self.Index, Time: t.tokenTime, Token: t.tokens[0]}
 	if t.verifiedHead > prunedHeight {
-		beacon.Head = t.verifiedHead
+		beacon.Head, beacon.VerifiedMask = t.verifiedHead, t.verifiedMask
 	}
 	t.frauds = slices.DeleteFunc(t.frauds, func(fraud recentFraud) bool { return time.Now().After(fraud.deadline) })
 	for _, fraud := range t.frauds {

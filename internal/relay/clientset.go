@@ -95,11 +95,16 @@ func (s *clientSet) setAccepting(isAccepting bool) {
 	s.isAccepting = isAccepting
 }
 
-func (s *clientSet) disconnectAll() {
+// disconnectClients ends percent of the sessions, and at least one.
+func (s *clientSet) disconnectClients(percent int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	remainingCount := len(s.clients) * percent / 100
 	for c := range s.clients {
 		c.disconnect()
+		if remainingCount--; remainingCount <= 0 {
+			return
+		}
 	}
 }
 
@@ -108,7 +113,7 @@ func (s *clientSet) shutDown() {
 	s.mutex.Lock()
 	s.isShutDown = true
 	s.mutex.Unlock()
-	s.disconnectAll()
+	s.disconnectClients(100)
 	s.sessions.Wait()
 }
 

@@ -15,7 +15,7 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
-	silenceTickCount = 15
+	silenceTickCount = 12
 )
 
 // monitor exchanges beacons with the other relays. From their arrival, and from

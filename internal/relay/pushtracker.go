@@ -11,11 +11,11 @@ const (
 	// roundDuration is how long after a block's first push the exits are scored.
 	roundDuration = 3 * time.Second
 	// An exit is late if it trails the median by minLateness, and by lateSpreadFactor times the median's own delay.
-	minLateness      = 300 * time.Millisecond
+	minLateness      = 500 * time.Millisecond
 	lateSpreadFactor = 3
 	// An exit is slow after slowRoundCount consecutive late rounds, until recoveryRoundCount
 	// consecutive punctual ones, or until slowTimeout passes without a late round.
-	slowRoundCount     = 2
+	slowRoundCount     = 3
 	recoveryRoundCount = 4
 	slowTimeout        = time.Minute
 	// maxOpenRoundCount bounds the rounds that one exit has started.

@@ -133,6 +133,6 @@ func (r *Relay) updateHealth() {
 	r.entry.clients.setAccepting(isReady)
 	r.entry.clients.setHints(r.monitor.listHints)
 	if health.isSlow {
-		r.entry.clients.disconnectAll()
+		r.entry.clients.disconnectClients(1) // Gradually, because each client then opens 32 circuits elsewhere.
 	}
 }

@@ -10,12 +10,15 @@ import (
 )
 
 const (
+	// claimedHeightCount is the number of bits of a beacon's VerifiedMask.
+	claimedHeightCount = 64
+
 	auditInterval = 4 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
 	auditTimeout = time.Second
-	// starvationTimeout is how long an entry may yield no available block while relays claim to have verified one.
-	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 10 * time.Minute
+	// starvationTimeout is how long an entry may fail to deliver the samples of a block that a relay claims to have verified.
+	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 4 * time.Minute
 )
 
 // auditState detects an entry that hides or delays headers, fraud proofs or
@@ -25,10 +28,7 @@ const (
 type auditState struct {
 	auditAt, stalledAt time.Time
 	clockOffsets       map[int]time.Duration // Each entry's clock minus the node's.
-
-	highestAvailable uint64
-	starvedAt        time.Time // When the entry counts as starving the node; zero if no newer block is certified.
-	starvationCount  int       // Entries replaced since the last available block.
+	starvationCount    int                   // Entries replaced since that last made a block available.
 }
 
 type pendingAudit struct {
@@ -36,31 +36,24 @@ type pendingAudit struct {
 	acceptsRenewals bool
 }
 
-func (s *Sampler) observeVerdict(b *block) {
-	if b.status != StatusAvailable || b.height <= s.highestAvailable {
-		return
+func (s *Sampler) observeAvailable(b *block) {
+	if b.height == s.head {
+		s.stalledAt = s.now.Add(stallTimeout)
 	}
-	s.highestAvailable, s.starvedAt, s.starvationCount = b.height, time.Time{}, 0
-	s.stalledAt = s.now.Add(stallTimeout)
-}
-
-func (s *Sampler) observeCertified(b *block) {
-	if b.height > s.highestAvailable && s.starvedAt.IsZero() {
-		s.restartStarvationTimeout()
+	if s.now.Sub(b.startedAt) > starvationTimeout {
+		s.starvationCount = 0
 	}
 }
 
-func (s *Sampler) observeAdoption() {
-	if s.auditAt.IsZero() {
-		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
+// listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.
+func (s *Sampler) listStarvedHeights() (heights []uint64) {
+	cutoff := s.now.Add(-computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount))
+	for _, b := range s.pending {
+		if b.isCertified && b.height+claimedHeightCount > s.head && b.startedAt.Before(cutoff) && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
+			heights = append(heights, b.height)
+		}
 	}
-	if !s.starvedAt.IsZero() {
-		s.restartStarvationTimeout()
-	}
-}
-
-func (s *Sampler) restartStarvationTimeout() {
-	s.starvedAt = s.addJitter(computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount))
+	return heights
 }
 
 func (s *Sampler) auditPrimary() {
@@ -77,7 +70,8 @@ func (s *Sampler) auditPrimary() {
 
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
-		c.audit = &pendingAudit{time: s.estimateNetworkTime(), deadline: s.now.Add(auditTimeout), acceptsRenewals: s.now.Before(s.stalledAt) && !c.hasFailedAudit}
+		acceptsRenewals := s.now.Before(s.stalledAt) && !c.hasFailedAudit && len(s.listStarvedHeights()) == 0
+		c.audit = &pendingAudit{time: s.estimateNetworkTime(), deadline: s.now.Add(auditTimeout), acceptsRenewals: acceptsRenewals}
 		s.sendMessage(c, &lightproto.Audit{Time: c.audit.time, AcceptsRenewals: c.audit.acceptsRenewals})
 	}
 }
@@ -101,10 +95,11 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	if err := s.updateBeacons(c, answer); err != nil {
 		return err
 	}
-	witnessCount, claimedHead := 0, uint64(0)
+	witnessCount, isStarved, starvedHeights := 0, false, s.listStarvedHeights()
 	for _, beacon := range c.beacons {
 		if beacon.Time.Sub(c.audit.time).Abs() <= lightproto.BeaconTolerance && s.checkClaims(beacon) {
-			witnessCount, claimedHead = witnessCount+1, max(claimedHead, beacon.Head)
+			witnessCount++
+			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
 		}
 	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum
@@ -113,7 +108,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		s.auditAt = s.now.Add(auditTimeout)
 	case c == s.primary:
 		s.search = entrySearch{}
-		if claimedHead > s.highestAvailable && !s.starvedAt.IsZero() && s.now.After(s.starvedAt) && !c.isFaulty {
+		if isStarved && !c.isFaulty {
 			c.isFaulty = true
 			s.starvationCount++
 		}

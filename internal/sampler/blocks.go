@@ -180,16 +180,16 @@ func (s *Sampler) findPending(height uint64) int {
 }
 
 func (s *Sampler) markCertified(b *block) {
-	b.isCertified = true
+	b.isCertified, b.startedAt = true, s.now
 	s.advanceHead(b)
 	s.extendRetryTimeout(b)
-	s.observeCertified(b)
 	s.decideVerdict(b)
 }
 
 // decideVerdict is the only source of StatusAvailable.
 func (s *Sampler) decideVerdict(b *block) {
 	if b.isCertified && b.verifiedShards == allShards && len(b.distinctExits) >= s.Network.RequiredExitCount() {
+		s.observeAvailable(b)
 		s.finishBlock(b, StatusAvailable)
 	}
 }
@@ -201,7 +201,6 @@ func (s *Sampler) finishBlock(b *block, status Status) {
 	s.storeBlock(b)
 	s.stopSampling(b)
 	s.closeHeight(b.height)
-	s.observeVerdict(b)
 }
 
 // reportOverdueBlocks reports, and stores the cells of, the blocks whose verdict is late.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// silenceTimeout is how long an entry may send nothing before others are dialed.
-	silenceTimeout = 2 * lightproto.HeartbeatInterval
+	silenceTimeout = lightproto.HeartbeatInterval + 600*time.Millisecond
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
 	abandonTimeout = 6 * time.Second
 	// closeTimeout is the silence after which any connection is closed.
@@ -195,11 +195,14 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		open.queryAt = s.now
 	}
 	for _, b := range s.pending {
-		b.roundCount = min(b.roundCount, stalledRoundCount)
-		s.extendRetryTimeout(b)
+		if s.extendRetryTimeout(b); b.roundCount >= stalledRoundCount {
+			b.roundCount, b.retryAt = stalledRoundCount, s.now
+		}
+	}
+	if s.auditAt.IsZero() {
+		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	s.storeEntry()
-	s.observeAdoption()
 	s.offerHeaders(c)
 	s.Logger.Debug("connected", "entry", c.relayIndex)
 }

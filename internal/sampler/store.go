@@ -94,7 +94,7 @@ func (s *Sampler) loadBlock(key string) {
 	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
 	b.status, b.isFirstAvailable = Status(record.Status&^firstAvailableFlag), record.Status == uint8(StatusAvailable)|firstAvailableFlag
 	if b.status == StatusAvailable && b.height > s.head {
-		s.head, s.highestAvailable, s.headFirstSeen = b.height, b.height, b.firstSeen
+		s.head, s.headFirstSeen = b.height, b.firstSeen
 	}
 }
 

@@ -1,0 +1,138 @@
+package relay_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/relay/relaytest"
+	"github.com/baltra/dasnet/light"
+)
+
+// rawClient speaks the light protocol to relay 0, and records circuit statuses.
+type rawClient struct {
+	cluster *relaytest.Cluster
+	conn    lightlink.Conn
+
+	mutex    sync.Mutex
+	statuses map[uint16]bool
+	isClosed bool
+}
+
+func connectRawClient(t *testing.T, c *relaytest.Cluster) *rawClient {
+	conn, err := lightlink.Dial(t.Context(), c.Network, 0, c.Dial)
+	c.RequireNoError(err)
+	t.Cleanup(func() { _ = conn.Close() })
+	client := &rawClient{cluster: c, conn: conn, statuses: map[uint16]bool{}}
+	go func() {
+		for client.readMessage() {
+		}
+	}()
+	return client
+}
+
+func (r *rawClient) readMessage() bool {
+	data, err := r.conn.Read()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = err != nil || lightproto.Decode(data, func(message lightproto.Message) error {
+		if status, isStatus := message.(*lightproto.CircuitStatus); isStatus {
+			r.statuses[status.CircuitID] = status.Established
+		}
+		return nil
+	}) != nil
+	return !r.isClosed
+}
+
+// exchangeData sends data, and returns the totals of established and refused circuits after the relays have answered.
+func (r *rawClient) exchangeData(data []byte) (establishedCount, refusedCount int, isClosed bool) {
+	_ = r.conn.Write(data) // isClosed reports a failure.
+	time.Sleep(3 * time.Second)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, isEstablished := range r.statuses {
+		if isEstablished {
+			establishedCount++
+		}
+	}
+	return establishedCount, len(r.statuses) - establishedCount, r.isClosed
+}
+
+func (r *rawClient) newOpen(circuitID uint16, path onion.Path) *lightproto.Open {
+	heights := onion.HeightRange{First: 1, Last: 1}
+	layer, _, err := onion.Seal(r.cluster.Network, onion.Request{Path: path, Heights: heights})
+	r.cluster.RequireNoError(err)
+	return &lightproto.Open{CircuitID: circuitID, MiddleIndex: path.Middle, Heights: heights, Layer: layer}
+}
+
+var validPath = onion.Path{Entry: 0, Middle: 1, Exit: 2}
+
+func TestRelaysRefuseReplayedTaggedAndLoopingRequests(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c)
+		valid, tagged := client.newOpen(1, validPath), client.newOpen(2, validPath)
+		replayed := *valid
+		replayed.CircuitID, tagged.Heights.Last = 3, 2
+		var data []byte
+		for _, open := range []*lightproto.Open{valid, tagged, &replayed, client.newOpen(4, onion.Path{Middle: 1, Exit: 0}), client.newOpen(5, onion.Path{Middle: 1, Exit: 1})} {
+			data = lightproto.Append(data, open)
+		}
+		if established, refused, isClosed := client.exchangeData(data); established != 1 || refused != 4 || isClosed {
+			t.Errorf("%d established, %d refused, closed %t: expected 1, 4, false", established, refused, isClosed)
+		}
+	})
+}
+
+func TestConnectionHasACircuitQuota(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlock(1)
+		client := connectRawClient(t, c)
+		for circuitID := range uint16(lightproto.MaxCircuitCount) {
+			c.RequireNoError(client.conn.Write(lightproto.Append(nil, client.newOpen(circuitID, validPath))))
+		}
+		if established, refused, _ := client.exchangeData(lightproto.Append(nil, client.newOpen(9999, validPath))); established != lightproto.MaxCircuitCount || refused != 1 {
+			t.Errorf("%d established and %d refused, expected %d and 1", established, refused, lightproto.MaxCircuitCount)
+		}
+	})
+}
+
+func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node, bystander := c.StartLightNode(light.Config{}), connectRawClient(t, c)
+		for name, data := range map[string][]byte{
+			"unknown type":     {0xff, 0, 0, 0, 0},
+			"huge length":      {32, 0xff, 0xff, 0xff, 0xff},
+			"downlink message": lightproto.Append(nil, &lightproto.Heartbeat{}),
+			"absent middle":    lightproto.Append(nil, &lightproto.Open{MiddleIndex: 6, Heights: onion.HeightRange{First: 1, Last: 1}}),
+		} {
+			if _, _, isClosed := connectRawClient(t, c).exchangeData(data); !isClosed {
+				t.Errorf("%s: connection is still open", name)
+			}
+		}
+		if established, _, _ := bystander.exchangeData(lightproto.Append(nil, bystander.newOpen(1, validPath))); established != 1 {
+			t.Error("another connection to the same entry cannot open a circuit")
+		}
+		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlock(1))
+	})
+}
+
+func TestCircuitsOutliveTheirNodeAndThenExpire(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c)
+		client.exchangeData(lightproto.Append(nil, client.newOpen(1, validPath)))
+		c.RequireNoError(client.conn.Close())
+		c.CertifyBlock(1)
+		countCircuits := func() int {
+			return c.SumMetric("dasnet_relay_middle_circuits", c.Relays...) + c.SumMetric("dasnet_relay_exit_circuits", c.Relays...)
+		}
+		if time.Sleep(lightproto.CircuitLinger / 2); countCircuits() != 2 {
+			t.Errorf("%d relays hold the circuit after its node left, expected the middle and the exit", countCircuits())
+		}
+		if time.Sleep(lightproto.CircuitLinger); countCircuits() != 0 {
+			t.Errorf("%d relays hold the expired circuit", countCircuits())
+		}
+	})
+}

@@ -1,0 +1,57 @@
+package sampler
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// requireUniform applies a chi-squared test with a tolerance of five standard deviations on each side.
+func requireUniform(t *testing.T, name string, binCount int, drawBin func(trial uint64) int) {
+	t.Helper()
+	const expected = 10
+	counts := make([]float64, binCount)
+	for trial := range uint64(expected * binCount) {
+		counts[drawBin(trial)]++
+	}
+	statistic, degrees := 0.0, float64(binCount-1)
+	for _, count := range counts {
+		statistic += (count - expected) * (count - expected) / expected
+	}
+	if math.Abs(statistic-degrees) > 5*math.Sqrt(2*degrees) {
+		t.Errorf("%s: chi-squared is %.0f with %.0f degrees of freedom", name, statistic, degrees)
+	}
+}
+
+func TestChoicesAreUniformAndIndependent(t *testing.T) {
+	sampled := header.Header{Height: 9, Commitment: square.Commitment{BlockLength: 8 << 20}}
+	cellCount := sampled.Commitment.Geometry().CellsPerShard()
+	newSecret := func(trial uint64) (secret Secret) {
+		binary.BigEndian.PutUint64(secret[:], trial)
+		return secret
+	}
+	requireUniform(t, "cells over nodes", cellCount, func(trial uint64) int { return newSecret(trial).DeriveCellIndex(sampled, 5) })
+	requireUniform(t, "cells over headers", cellCount, func(trial uint64) int {
+		varied := sampled
+		varied.Commitment.RowRoot = newSecret(trial)
+		return Secret{}.DeriveCellIndex(varied, 5)
+	})
+	requireUniform(t, "pairs of shards", 64*64, func(trial uint64) int {
+		return newSecret(trial).DeriveCellIndex(sampled, 5)%64*64 + newSecret(trial).DeriveCellIndex(sampled, 6)%64
+	})
+	requireUniform(t, "retained shards", square.ShardCount, func(trial uint64) int { return newSecret(trial).deriveRetentionOrder(header.Hash{})[6] })
+}
+
+func TestExactlyOneSeedChangesPerHeight(t *testing.T) {
+	for height := uint64(1); height < 100; height++ {
+		for shardIndex := range square.ShardCount {
+			isChanged := Secret{}.DeriveSeed(shardIndex, height) != Secret{}.DeriveSeed(shardIndex, height+1)
+			if isChanged != (height%square.ShardCount == uint64(shardIndex)) {
+				t.Fatalf("seed of shard %d changed after height %d: %t", shardIndex, height, isChanged)
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package sampler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/retained"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
+	const head = 200
+	s := newSimulation(t, 64)
+	s.publishBlock(s.newBlock(1))
+	for height := uint64(2); height <= head; height++ {
+		s.published = append(s.published, s.newBlock(height))
+	}
+	s.verdicts, s.clock = nil, s.clock.Add(head*time.Second)
+	s.restartNode()
+	s.advanceClock(10 * time.Second)
+	if progress := s.GetProgress(); progress.AvailableThrough != head || progress.Backlog != 0 {
+		t.Fatalf("progress = %+v, expected all %d heights available", progress, head)
+	}
+	if first, last := s.verdicts[0].Height, s.verdicts[len(s.verdicts)-1].Height; first < head-oldHeightDistance || last > head-maxActiveHeightCount {
+		t.Errorf("verdicts run from height %d to %d, expected newest first", first, last)
+	}
+}
+
+func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.Retention = 20 * time.Second
+	for height := uint64(1); height <= 100; height++ {
+		s.publishBlock(s.newBlock(height))
+		s.advanceClock(time.Second)
+	}
+	for name, count := range map[string]int{"keys": len(s.store), "blocks": len(s.blocks), "heights": len(s.blocksByHeight)} {
+		if count < 20 || count > 24 {
+			t.Errorf("%d %s, expected those of about 20 blocks", count, name)
+		}
+	}
+	if len(s.circuits) > square.ShardCount+subscriptionLookahead || s.GetVerdict(50).Reason != reasonTooOld {
+		t.Errorf("%d circuits, pruned verdict %+v", len(s.circuits), s.GetVerdict(50))
+	}
+	if s.restartNode(); s.GetProgress().AvailableThrough != 100 || len(s.verdicts) != 100 {
+		t.Errorf("after a restart: progress %+v and %d verdicts, expected nothing to be sampled again", s.GetProgress(), len(s.verdicts))
+	}
+}
+
+func TestDamagedRecordIsSampledAgain(t *testing.T) {
+	s := newSimulation(t, 6)
+	b := s.publishBlock(s.newBlock(1))
+	s.publishBlock(s.newBlock(2))
+	s.store[getBlockKey(b.hash)] = s.store[getBlockKey(b.hash)][:100]
+	if s.restartNode(); len(s.verdicts) != 3 {
+		t.Errorf("verdicts = %+v, expected height 1 twice", s.verdicts)
+	}
+	s.requireStatus(b, StatusAvailable)
+}
+
+func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
+	s := newSimulation(t, 12)
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.ShardIndex%3 != 0 })
+	b := s.publishBlock(s.newBlock(1))
+	s.advanceClock(2 * reportDelay)
+	s.published = nil
+	s.restartNode()
+	for range 2 {
+		s.deliverMessage(s.primary.relayIndex, &lightproto.RecoveryCall{HeaderHash: b.hash})
+		s.settleEvents()
+	}
+	if offer, isOffer := s.uplink[0].(*lightproto.Offer); !isOffer || offer.Header != b.Header || len(s.uplink) != 1+retained.MaxCellCount {
+		t.Fatalf("uplink = %v, expected one offer and %d uploads", s.uplink, retained.MaxCellCount)
+	}
+	for _, message := range s.uplink[1:] {
+		upload := message.(*lightproto.Upload)
+		c := s.entries[s.primary.relayIndex][upload.CircuitID]
+		_, packet, err := c.keys.Middle.OpenUpload(upload.Packet)
+		s.requireNoError(err)
+		payload, err := c.keys.Exit.OpenUpload(packet)
+		s.requireNoError(err)
+		cell, err := square.DecodeProvenCell(b.cells.Geometry(), payload[len(b.hash):])
+		s.requireNoError(err)
+		if s.requireNoError(cell.Verify(b.Header.Commitment)); cell.Row/b.cells.Geometry().RowsPerShard() != c.ShardIndex {
+			t.Errorf("row %d was uploaded on the circuit of shard %d", cell.Row, c.ShardIndex)
+		}
+	}
+}
