@@ -1,0 +1,152 @@
+// Package mobile wraps package light in the types that gomobile can bind to
+// Java and Objective-C. docs/wallets.md describes how to build and use it.
+package mobile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/baltra/dasnet/light"
+)
+
+// The values of Verdict.Status. Act only on StatusAvailable.
+const (
+	StatusUnknown   = "unknown"
+	StatusAvailable = "available"
+	StatusRejected  = "rejected"
+)
+
+// Verdict is the answer about one block.
+type Verdict struct {
+	Height int64
+	// HeaderHash has 64 hexadecimal digits, or is empty if the node knows no header.
+	HeaderHash string
+	Status     string
+	Reason     string
+}
+
+// NodeStatus is light.NodeStatus with signed heights.
+type NodeStatus struct {
+	Head, FirstHeight, AvailableThrough int64
+	Backlog                             int
+	Connected, Subscribed               bool
+}
+
+// VerdictListener is implemented by the app.
+type VerdictListener interface {
+	// OnVerdict runs on a background thread, and sampling waits for it. It may
+	// call the node's Get methods only.
+	OnVerdict(verdict *Verdict)
+}
+
+// Config holds the parameters of a Node.
+type Config struct {
+	// Network is the text of a network file.
+	Network string
+	// DataDirectory is private to one node of the app. It is created if absent.
+	DataDirectory string
+	// RetentionMillis is light.Config.Retention; 0 selects its default.
+	RetentionMillis int64
+	// Listener is optional.
+	Listener VerdictListener
+}
+
+// Node is a running light node. Its methods may be called from any thread.
+type Node struct{ node *light.Node }
+
+// Start validates the network file and starts a node. Call it off the UI thread.
+func Start(config *Config) (*Node, error) {
+	lightConfig, err := convertConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	node, err := light.Start(lightConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{node}, nil
+}
+
+func convertConfig(config *Config) (converted light.Config, err error) {
+	if config == nil || config.DataDirectory == "" {
+		return converted, errors.New("config with a DataDirectory is required")
+	}
+	if converted.Network, err = light.ParseNetwork([]byte(config.Network)); err != nil {
+		return converted, fmt.Errorf("network file: %w", err)
+	}
+	if listener := config.Listener; listener != nil {
+		converted.OnVerdict = func(verdict light.Verdict) { listener.OnVerdict(convertVerdict(verdict)) }
+	}
+	converted.Retention = convertMillis(config.RetentionMillis)
+	converted.Store, err = light.OpenDirectoryStore(config.DataDirectory)
+	return converted, err
+}
+
+// GetVerdict returns the current verdict at height.
+func (n *Node) GetVerdict(height int64) (*Verdict, error) { return n.WaitForHeight(height, 0) }
+
+// GetHeaderVerdict returns the current verdict on the header with headerHash.
+func (n *Node) GetHeaderVerdict(headerHash string) (*Verdict, error) {
+	return n.WaitForHeader(headerHash, 0)
+}
+
+// WaitForHeight blocks until the verdict at height is available or rejected.
+// After timeoutMillis, or Close, it returns the unknown verdict and no error,
+// because the bindings would discard the verdict's reason beside an error.
+func (n *Node) WaitForHeight(height, timeoutMillis int64) (*Verdict, error) {
+	if height < 0 {
+		return nil, fmt.Errorf("height %d is negative", height)
+	}
+	return waitForVerdict(n.node.WaitForHeight, uint64(height), timeoutMillis), nil
+}
+
+// WaitForHeader is WaitForHeight for the header with headerHash.
+func (n *Node) WaitForHeader(headerHash string, timeoutMillis int64) (*Verdict, error) {
+	hash, err := light.ParseHash(headerHash)
+	if err != nil {
+		return nil, err
+	}
+	return waitForVerdict(n.node.WaitForHeader, hash, timeoutMillis), nil
+}
+
+// GetStatus returns the node's progress.
+func (n *Node) GetStatus() *NodeStatus {
+	status := n.node.GetStatus()
+	return &NodeStatus{
+		Head: int64(status.Head), FirstHeight: int64(status.FirstHeight), AvailableThrough: int64(status.AvailableThrough),
+		Backlog: status.Backlog, Connected: status.Connected, Subscribed: status.Subscribed,
+	}
+}
+
+// Pause closes the node's connections. Call it when the app enters the background.
+func (n *Node) Pause() { n.node.Pause() }
+
+// Resume reverts Pause. The node samples the newest block first, then those that it missed.
+func (n *Node) Resume() { n.node.Resume() }
+
+// Close stops the node. It is idempotent.
+func (n *Node) Close() { n.node.Close() }
+
+func waitForVerdict[Key any](wait func(context.Context, Key) (light.Verdict, error), key Key, timeoutMillis int64) *Verdict {
+	ctx, cancel := context.WithTimeout(context.Background(), convertMillis(timeoutMillis))
+	defer cancel()
+	verdict, _ := wait(ctx, key) // An error accompanies exactly the unknown verdicts.
+	return convertVerdict(verdict)
+}
+
+// convertMillis saturates, so that Long.MAX_VALUE means no limit.
+func convertMillis(millis int64) time.Duration {
+	const maxMillis = math.MaxInt64 / int64(time.Millisecond)
+	return time.Duration(max(-maxMillis, min(millis, maxMillis))) * time.Millisecond
+}
+
+func convertVerdict(verdict light.Verdict) *Verdict {
+	converted := &Verdict{Height: int64(verdict.Height), Status: verdict.Status.String(), Reason: verdict.Reason}
+	if verdict.HeaderHash != (light.Hash{}) {
+		converted.HeaderHash = verdict.HeaderHash.String()
+	}
+	return converted
+}

@@ -1,0 +1,83 @@
+package mobile
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/relay/relaytest"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/light"
+)
+
+type channelListener chan *Verdict
+
+func (l channelListener) OnVerdict(verdict *Verdict) { l <- verdict }
+
+func encodeNetwork(t *testing.T, network *light.Network) string {
+	content, err := network.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestEveryMethodReportsABlockPostedDuringAPause(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		listener := make(channelListener, 8)
+		config, err := convertConfig(&Config{Network: encodeNetwork(t, c.Network), DataDirectory: t.TempDir(), Listener: listener})
+		c.RequireNoError(err)
+		node := &Node{c.StartLightNode(config)}
+		defer node.Close()
+
+		node.Pause()
+		headerHash := c.CertifyBlock(1).Hash.String()
+		if verdict, err := node.WaitForHeight(1, 5000); err != nil || verdict.Status != StatusUnknown || verdict.HeaderHash != "" {
+			t.Errorf("WaitForHeight during the pause = %+v, %v, expected unknown without a header", verdict, err)
+		}
+		node.Resume()
+		checkVerdict := func(verdict *Verdict, err error) {
+			t.Helper()
+			if err != nil || verdict.Height != 1 || verdict.HeaderHash != headerHash || verdict.Status != StatusAvailable {
+				t.Errorf("verdict = %+v, %v, expected header %s available at height 1", verdict, err, headerHash)
+			}
+		}
+		checkVerdict(node.WaitForHeight(1, math.MaxInt64))
+		checkVerdict(node.GetVerdict(1))
+		checkVerdict(node.GetHeaderVerdict(headerHash))
+		checkVerdict(<-listener, nil)
+		if status := node.GetStatus(); status.Head != 1 || status.AvailableThrough != 1 || !status.Connected {
+			t.Errorf("status = %+v, expected a connection and height 1 available", status)
+		}
+		if _, err := node.GetVerdict(-1); err == nil {
+			t.Error("GetVerdict accepted height -1")
+		}
+		if _, err := node.GetHeaderVerdict("abc"); err == nil {
+			t.Error("GetHeaderVerdict accepted a hash of 3 digits")
+		}
+	})
+}
+
+func TestStartNamesTheInvalidParameter(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	for expected, config := range map[string]*Config{
+		"config":        nil,
+		"DataDirectory": {Network: encodeNetwork(t, network)},
+		"network file":  {DataDirectory: t.TempDir()},
+		"retention":     {Network: encodeNetwork(t, network), DataDirectory: t.TempDir(), RetentionMillis: math.MinInt64},
+	} {
+		if _, err := Start(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestStatusConstantsMatchPackageLight(t *testing.T) {
+	for status, constant := range map[light.Status]string{
+		light.StatusUnknown: StatusUnknown, light.StatusAvailable: StatusAvailable, light.StatusRejected: StatusRejected,
+	} {
+		if constant != status.String() {
+			t.Errorf("constant is %q, expected %q", constant, status)
+		}
+	}
+}

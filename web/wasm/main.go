@@ -1,0 +1,90 @@
+//go:build js
+
+// Command wasm exposes package light to the worker in ../src/worker.ts.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall/js"
+	"time"
+
+	"github.com/baltra/dasnet/light"
+)
+
+func main() {
+	var b binding
+	js.Global().Set("callLightNode", js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+		method, parameter, signal := arguments[0].String(), arguments[1], arguments[2]
+		return newPromise(signal, func(ctx context.Context) (any, error) { return b.callMethod(ctx, method, parameter) })
+	}))
+	select {}
+}
+
+// binding holds the node of this worker. The page calls "start" first, and once.
+type binding struct{ node *light.Node }
+
+// callMethod implements the interface Methods of ../src/messages.ts.
+func (b *binding) callMethod(ctx context.Context, method string, parameter js.Value) (result any, err error) {
+	switch method {
+	case "start":
+		b.node, err = startNode(parameter)
+	case "getVerdict":
+		result = convertVerdict(b.node.GetVerdict(uint64(parameter.Int())))
+	case "getHeaderVerdict":
+		hash, err := light.ParseHash(parameter.String())
+		return convertVerdict(b.node.GetHeaderVerdict(hash)), err
+	case "waitForHeight":
+		verdict, err := b.node.WaitForHeight(ctx, uint64(parameter.Int()))
+		return convertVerdict(verdict), err
+	case "waitForHeader":
+		hash, err := light.ParseHash(parameter.String())
+		if err != nil {
+			return nil, err
+		}
+		verdict, err := b.node.WaitForHeader(ctx, hash)
+		return convertVerdict(verdict), err
+	case "getStatus":
+		result = convertStatus(b.node.GetStatus())
+	case "pause":
+		b.node.Pause()
+	case "resume":
+		b.node.Resume()
+	case "close":
+		b.node.Close()
+	default:
+		err = fmt.Errorf("unknown method %q", method)
+	}
+	return result, err
+}
+
+func startNode(parameters js.Value) (*light.Node, error) {
+	store := browserStore{parameters.Get("store")}
+	network, err := parseNetwork(store, []byte(parameters.Get("network").String()))
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	retentionMillis := min(int64(parameters.Get("retentionMs").Int()), network.Retention.Milliseconds())
+	return light.Start(light.Config{
+		Network: network, Store: store, Retention: time.Duration(retentionMillis) * time.Millisecond,
+		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		OnVerdict: func(verdict light.Verdict) { parameters.Call("onVerdict", convertVerdict(verdict)) },
+	})
+}
+
+func convertVerdict(verdict light.Verdict) map[string]any {
+	var headerHash any
+	if verdict.HeaderHash != (light.Hash{}) {
+		headerHash = verdict.HeaderHash.String()
+	}
+	return map[string]any{"height": verdict.Height, "headerHash": headerHash, "status": verdict.Status.String(), "reason": verdict.Reason}
+}
+
+func convertStatus(status light.NodeStatus) map[string]any {
+	return map[string]any{
+		"head": status.Head, "firstHeight": status.FirstHeight, "availableThrough": status.AvailableThrough,
+		"backlog": status.Backlog, "connected": status.Connected, "subscribed": status.Subscribed,
+	}
+}
