@@ -3,6 +3,7 @@
 package bls
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
@@ -83,20 +84,35 @@ func (k *PrivateKey) signInDomain(message []byte, domain string) (signature curv
 type PublicKey struct {
 	point curve.G2Affine
 	proof curve.G1Affine
+	// isVerified exempts the key from that verification.
+	isVerified bool
 }
 
 // DecodePublicKey is the inverse of PublicKey.Bytes and PublicKey.ProofBytes.
 // It checks that both points are in their prime-order subgroups.
-func DecodePublicKey(key, proof []byte) (*PublicKey, error) {
+func DecodePublicKey(key, proof []byte) (*PublicKey, error) { return decodePublicKey(key, proof) }
+
+// DecodeVerifiedPublicKey is DecodePublicKey for bytes that DecodePublicKey and
+// NewKeySet have accepted before. It skips the subgroup checks, and NewKeySet
+// skips the result's proof of possession.
+func DecodeVerifiedPublicKey(key, proof []byte) (*PublicKey, error) {
+	public, err := decodePublicKey(key, proof, curve.NoSubgroupChecks())
+	if err == nil {
+		public.isVerified = true
+	}
+	return public, err
+}
+
+func decodePublicKey(key, proof []byte, options ...func(*curve.Decoder)) (*PublicKey, error) {
 	if len(key) != PublicKeySize || len(proof) != ProofSize {
 		return nil, fmt.Errorf("key and proof have %d and %d bytes, expected %d and %d",
 			len(key), len(proof), PublicKeySize, ProofSize)
 	}
 	public := new(PublicKey)
-	if _, err := public.point.SetBytes(key); err != nil {
+	if err := curve.NewDecoder(bytes.NewReader(key), options...).Decode(&public.point); err != nil {
 		return nil, fmt.Errorf("key is not an element of G2: %w", err)
 	}
-	if _, err := public.proof.SetBytes(proof); err != nil {
+	if err := curve.NewDecoder(bytes.NewReader(proof), options...).Decode(&public.proof); err != nil {
 		return nil, fmt.Errorf("proof is not an element of G1: %w", err)
 	}
 	if public.point.IsInfinity() {

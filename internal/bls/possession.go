@@ -41,6 +41,9 @@ func verifyPossessionBatch(keys []*PublicKey) bool {
 	var weight big.Int
 	var entropy [16]byte
 	for i, key := range keys {
+		if key.isVerified {
+			continue // The pairing ignores the identity elements at index i.
+		}
 		rand.Read(entropy[:])
 		weight.SetBytes(entropy[:])
 		base := hashToGroup(key.Bytes(), possessionDomain)

@@ -46,6 +46,8 @@ func Run(ctx context.Context, config Config) error {
 	server.SetLogger(config.Logger)
 	verdictCount := promauto.With(server.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "dasnet_light_verdicts_total", Help: "Verdicts reported, by status."}, []string{"status"})
+	// Prometheus's increase() misses the first event of a series that does not start at 0.
+	verdictCount.WithLabelValues(light.StatusRejected.String())
 	node, err := light.Start(light.Config{
 		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger,
 		OnVerdict: func(verdict light.Verdict) {

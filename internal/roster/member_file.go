@@ -37,8 +37,10 @@ func newMemberTable(member Member) memberTable {
 	return table
 }
 
+type blsKeyDecoder func(key, proof []byte) (*bls.PublicKey, error)
+
 // decodeMember decodes the keys that are present; Member.Validate decides which are required.
-func (t memberTable) decodeMember(role Role) (member Member, err error) {
+func (t memberTable) decodeMember(role Role, decodeBLSKey blsKeyDecoder) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
 	if !t.OnionKey.IsZero() {
 		if member.OnionKey, err = onionKEM.NewPublicKey(t.OnionKey.Bytes()); err != nil {
@@ -52,7 +54,7 @@ func (t memberTable) decodeMember(role Role) (member Member, err error) {
 		member.LinkKey = [32]byte(t.LinkKey.Bytes())
 	}
 	if !t.BLSKey.IsZero() || !t.BLSProof.IsZero() {
-		if member.BLSKey, err = bls.DecodePublicKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
+		if member.BLSKey, err = decodeBLSKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
 		}
 	}
@@ -77,7 +79,7 @@ func parseMember(data []byte) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	member, err := file.decodeMember(role)
+	member, err := file.decodeMember(role, bls.DecodePublicKey)
 	if err != nil {
 		return Member{}, err
 	}

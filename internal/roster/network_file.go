@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/tomlfile"
 )
 
@@ -26,7 +27,15 @@ type networkFile struct {
 func LoadNetwork(path string) (*Network, error) { return loadFile("network file", path, ParseNetwork) }
 
 // ParseNetwork decodes and validates a network file, including every proof of possession.
-func ParseNetwork(data []byte) (*Network, error) {
+func ParseNetwork(data []byte) (*Network, error) { return parseNetwork(data, bls.DecodePublicKey) }
+
+// ParseVerifiedNetwork is ParseNetwork without the costly checks of the BLS keys.
+// It is safe only for the exact data that ParseNetwork has accepted before.
+func ParseVerifiedNetwork(data []byte) (*Network, error) {
+	return parseNetwork(data, bls.DecodeVerifiedPublicKey)
+}
+
+func parseNetwork(data []byte, decodeBLSKey blsKeyDecoder) (*Network, error) {
 	file := networkFile{
 		Epoch:            1,
 		MaxBlockSize:     DefaultMaxBlockSize,
@@ -39,7 +48,7 @@ func ParseNetwork(data []byte) (*Network, error) {
 	if err := checkLength("id", file.ID.Bytes(), 32); err != nil {
 		return nil, err
 	}
-	members, err := file.decodeMembers()
+	members, err := file.decodeMembers(decodeBLSKey)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +66,7 @@ func ParseNetwork(data []byte) (*Network, error) {
 	return network, nil
 }
 
-func (f *networkFile) decodeMembers() ([]Member, error) {
+func (f *networkFile) decodeMembers(decodeBLSKey blsKeyDecoder) ([]Member, error) {
 	tablesByRole := [...][]memberTable{RoleStorage: f.Storage, RoleRelay: f.Relays}
 	if f.Producer != nil {
 		tablesByRole[RoleProducer] = []memberTable{*f.Producer}
@@ -65,7 +74,7 @@ func (f *networkFile) decodeMembers() ([]Member, error) {
 	var members []Member
 	for role, tables := range tablesByRole {
 		for index, table := range tables {
-			member, err := table.decodeMember(Role(role))
+			member, err := table.decodeMember(Role(role), decodeBLSKey)
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", NodeID{Role(role), index}, err)
 			}

@@ -1,0 +1,96 @@
+groups:
+  - name: dasnet-servers
+    rules:
+      - alert: DasnetNodeDown
+        expr: up{job="dasnet"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+      - alert: DasnetNodeNotReady
+        expr: dasnet_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with its peers"
+      - alert: DasnetNodeIsolated
+        expr: dasnet_mesh_links == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no link to another server"
+      - alert: DasnetHeadBehind
+        expr: max by (job) (dasnet_ledger_head or dasnet_light_head) - on (job) group_right dasnet_ledger_head > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} heights behind"
+      - alert: DasnetFileDescriptorsLow
+        expr: process_open_fds{job="dasnet"} / process_max_fds > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its file descriptor limit"
+
+  - name: dasnet-producer
+    rules:
+      - alert: DasnetCertificationStalled
+        expr: dasnet_producer_pending_blocks > 0 and increase(dasnet_producer_certified_blocks_total[1m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Blocks get no certificate; more than a third of the storage nodes may be down"
+
+  - name: dasnet-storage
+    rules:
+      - alert: DasnetDiskFailing
+        expr: dasnet_storage_disk_healthy == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk and does not sign"
+      - alert: DasnetShardsCorrupt
+        expr: increase(dasnet_storage_corrupt_files_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt shard files; check its disk"
+      - alert: DasnetRepairStalled
+        expr: dasnet_storage_repair_backlog > 0 and increase(dasnet_storage_repaired_blocks_total[5m]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair the shards of {{ $value }} blocks"
+      - alert: DasnetBlockUnrecoverable
+        expr: increase(dasnet_recovery_insufficient_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Neither servers nor light nodes hold enough cells of a block"
+
+  - name: dasnet-relay
+    rules:
+      - alert: DasnetRelayPeersUnhealthy
+        expr: dasnet_relay_peers_unhealthy > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} finds {{ $value }} relays down or slow"
+      - alert: DasnetRelayNearlyFull
+        expr: dasnet_relay_clients > 0.8 * 16000 # the default of --max-clients
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} light nodes"
+
+  - name: dasnet-light
+    rules:
+      - alert: DasnetVerdictsStalled
+        expr: delta(dasnet_light_head[2m]) > 0 unless ignoring (status) increase(dasnet_light_verdicts_total{status="available"}[2m]) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Blocks are certified, but {{ $labels.instance }} finds none available"
+      - alert: DasnetBlockRejected
+        expr: increase(dasnet_light_verdicts_total{status="rejected"}[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The producer signed an incorrectly encoded block"
