@@ -18,7 +18,7 @@ var allowedTrees = strings.Fields(`
 	github.com/bits-and-blooms/bitset github.com/coder/websocket github.com/consensys/gnark-crypto
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/klauspost/cpuid
 	github.com/klauspost/reedsolomon github.com/pelletier/go-toml
-	golang.org/x/crypto golang.org/x/sys golang.org/x/text golang.org/x/time
+	golang.org/x/crypto golang.org/x/sys golang.org/x/text golang.org/x/time lukechampine.com/blake3
 `)
 
 func TestWalletsLinkNoServerDependency(t *testing.T) {
