@@ -6,12 +6,13 @@ import (
 	"net"
 )
 
-// The range lies below the default ephemeral ports of Linux (32768), macOS and
-// Windows (49152), and above DefaultBasePort's ranges.
+// The range lies below the ephemeral ports of Linux (32768 by default, 16384
+// on some cloud images), macOS and Windows, and above DefaultBasePort's ranges.
 const (
-	firstLocalPort = 16384
+	firstLocalPort = 10240
+	localPortLimit = 16384
 	portBlockSize  = 64
-	portBlockCount = (32768 - firstLocalPort) / portBlockSize
+	portBlockCount = (localPortLimit - firstLocalPort) / portBlockSize
 )
 
 // PortReservation hands out free local ports. It takes them in blocks and
@@ -61,7 +62,7 @@ func (reservation *PortReservation) lockNextBlock(address string) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("too few free ports at %s in [%d, 32768)", address, firstLocalPort)
+	return fmt.Errorf("too few free ports at %s in [%d, %d)", address, firstLocalPort, localPortLimit)
 }
 
 // Close releases the blocks.
