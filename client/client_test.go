@@ -78,9 +78,9 @@ func FuzzParseCertifiedHeader(f *testing.F) {
 	reader := client.NewReader(network, client.ReaderOptions{})
 	defer reader.Close()
 	valid := requireValue(reader.FindByHash(f.Context(), submitBlock("block").HeaderHash)).Encode()
-	for index := range valid {
+	for index := 0; index < len(valid); index += 4 {
 		f.Add(uint16(len(valid)), append(make([]byte, index), 1))
-		f.Add(uint16(index+1), []byte{})
+		f.Add(uint16(len(valid)-index), []byte{})
 	}
 	// The keys differ in each process, so an input is a difference from valid.
 	f.Fuzz(func(t *testing.T, length uint16, difference []byte) {

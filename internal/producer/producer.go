@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -129,6 +130,9 @@ func (p *producer) listTasks() []func(context.Context) error {
 		if err := p.synchronizeHeight(ctx); err != nil {
 			return err
 		}
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		poller.Go(func() { p.pollNetworkHeight(ctx) })
 		p.runRetries(ctx)
 		return nil
 	}

@@ -3,6 +3,7 @@ package producer
 import (
 	"context"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -10,12 +11,17 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 )
 
-const synchronizeInterval = 100 * time.Millisecond
+const (
+	synchronizeInterval = 100 * time.Millisecond
+	heightPollInterval  = 500 * time.Millisecond
+	// overdueAge leaves time for one poll before a block's first retry.
+	overdueAge = retryDelayStep - 3*heightPollInterval/2
+)
 
 // restorePending registers the blocks found on disk and sets nextHeight to the
 // first height that this disk has not used.
 func (p *producer) restorePending(ids []blockID) {
-	p.nextHeight = p.store.getLastHeight() + 1
+	p.nextHeight = p.store.lastHeight.Load() + 1
 	for _, id := range ids {
 		block := &pendingBlock{id: id, reservation: minReservation}
 		if info, err := os.Stat(p.store.getBlockPath(id)); err == nil {
@@ -52,16 +58,40 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 		p.runtime.Logger.Warn("the data directory is behind the network", "local_height", p.nextHeight-1,
 			"network_height", getNetworkHeight(latest), "skipped_heights", lastHeight-getNetworkHeight(latest))
 	}
-	if err := p.store.raiseLastHeight(lastHeight); err != nil {
+	if err := p.adoptHeights(lastHeight, latest); err != nil {
 		return err
 	}
 	p.nextHeight = lastHeight + 1
-	p.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
-	p.pending.raiseCertifiedHeight(max(latest.Certified.Header.Height, latest.ReportedHead))
 	p.runtime.Logger.Info("accepting blocks", "next_height", p.nextHeight, "pending_blocks", p.pending.getStatus().blockCount)
 	p.sequencer.Release(1)
 	p.runtime.SetReady(true)
 	return nil
+}
+
+// adoptHeights excludes the heights up to lastHeight and records the network's head.
+func (p *producer) adoptHeights(lastHeight uint64, latest retrieval.Latest) error {
+	p.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
+	p.pending.raiseCertifiedHeight(max(latest.Certified.Header.Height, latest.ReportedHead))
+	return p.store.raiseLastHeight(lastHeight)
+}
+
+// pollNetworkHeight finds headers that appear after synchronizeHeight: if every
+// server lost its disk, light nodes bring them back later. It polls until the
+// first certificate, and afterwards while a block is overdue.
+func (p *producer) pollNetworkHeight(ctx context.Context) {
+	isOverdue := func(block *pendingBlock) bool { return time.Since(block.submittedAt) > overdueAge }
+	for waitForDuration(ctx, heightPollInterval) {
+		if p.pending.getStatus().certifiedCount > 0 && !slices.ContainsFunc(p.pending.listBlocks(), isOverdue) {
+			continue
+		}
+		latest, err := p.fetcher.FindLatest(ctx)
+		if err == nil {
+			err = p.adoptHeights(getNetworkHeight(latest), latest)
+		}
+		if err != nil {
+			p.runtime.Logger.Debug("cannot update the network's height", "error", err)
+		}
+	}
 }
 
 // waitForCompleteReplies avoids skipping heights only because the links to some

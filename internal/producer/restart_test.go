@@ -96,6 +96,21 @@ func TestEmptyDiskSkipsHeightsThatUnreachableNodeMayKnow(t *testing.T) {
 	}
 }
 
+func TestHeadersRecoveredAfterStartAreNotSignedAgain(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.AddUncertifiedSquare(3, f.ExtendData([]byte("offered by a light node")))
+		time.Sleep(2 * heightPollInterval)
+		f.submitData("first", http.StatusOK, 4)
+
+		f.AddBlock(5, []byte("recovered after the first certificate"))
+		f.AddBlock(9, []byte("recovered head"))
+		f.dropsBlocks.Store(true)
+		f.submitData("second", http.StatusServiceUnavailable, 0)
+		f.dropsBlocks.Store(false)
+		f.submitData("second", http.StatusOK, 10)
+	})
+}
+
 func TestNothingIsSignedBeforeQuorumAnswers(t *testing.T) {
 	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
 		f.submitData("first", http.StatusOK, 1)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/atomicfile"
 	"github.com/baltra/dasnet/internal/header"
@@ -39,8 +40,8 @@ type store struct {
 	pendingDirectory string
 	lastHeightPath   string
 
-	mutex      sync.Mutex
-	lastHeight uint64 // as on disk
+	writeMutex sync.Mutex    // serializes writes of the last height
+	lastHeight atomic.Uint64 // as on disk
 }
 
 // openStore deletes interrupted uploads and returns the pending blocks in
@@ -58,7 +59,9 @@ func openStore(dataDirectory string) (*store, []blockID, error) {
 	}
 	content, err := os.ReadFile(s.lastHeightPath)
 	if err == nil {
-		s.lastHeight, err = decodeLastHeight(content)
+		var height uint64
+		height, err = decodeLastHeight(content)
+		s.lastHeight.Store(height)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("read %s (delete it to learn the height from storage nodes): %w", s.lastHeightPath, err)
@@ -120,22 +123,16 @@ func (s *store) removeBlock(id blockID) error {
 	return nil
 }
 
-func (s *store) getLastHeight() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.lastHeight
-}
-
 func (s *store) raiseLastHeight(height uint64) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if height <= s.lastHeight {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if height <= s.lastHeight.Load() {
 		return nil
 	}
 	if err := atomicfile.Write(s.lastHeightPath, encodeLastHeight(height), 0o600); err != nil {
 		return err
 	}
-	s.lastHeight = height
+	s.lastHeight.Store(height)
 	return nil
 }
 

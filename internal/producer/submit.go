@@ -76,6 +76,7 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	}
 
 	start = time.Now()
+	p.nextHeight = max(p.nextHeight, p.store.lastHeight.Load()+1)
 	id := p.computeBlockID(p.nextHeight, commitment)
 	if err := p.store.commitUpload(received.path, id); err != nil {
 		// The height may be bound on disk, so the sequencer stays locked.

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/baltra/dasnet/internal/custody"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -31,7 +30,7 @@ func runForEachFault(t *testing.T, cluster *retrievaltest.Cluster, nodes []roste
 	}
 }
 
-func requireData(t rapid.TB, actual []byte, err error, expected []byte) {
+func requireData(t testing.TB, actual []byte, err error, expected []byte) {
 	t.Helper()
 	if err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("read returned %d bytes and error %v, expected the %d original bytes", len(actual), err, len(expected))
@@ -129,21 +128,27 @@ func TestFetchBlockProvesBadEncoding(t *testing.T) {
 }
 
 func TestFetchRangeDownloadsLittleMoreThanTheRange(t *testing.T) {
-	cluster := retrievaltest.NewCluster(t, 6)
-	data := retrievaltest.GenerateData(6, 200_001)
-	signed := cluster.AddBlock(1, data)
-	// A single server excludes duplicate downloads by hedging.
-	fetcher := retrieval.NewFetcher(cluster, cluster.Network, retrieval.Options{Nodes: listCustodians(cluster, 0)[:1]})
-	rapid.Check(t, func(t *rapid.T) {
-		offset := rapid.IntRange(0, len(data)).Draw(t, "offset")
-		length := rapid.IntRange(0, len(data)-offset).Draw(t, "length")
-		cluster.ReplyBytes.Store(0)
-		actual, err := fetcher.FetchRange(t.Context(), signed, offset, length)
-		requireData(t, actual, err, data[offset:][:length])
-		if downloaded, limit := int(cluster.ReplyBytes.Load()), length*9/8+2048; downloaded > limit {
-			t.Fatalf("downloaded %d bytes, expected at most %d", downloaded, limit)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		data := retrievaltest.GenerateData(6, 200_001)
+		signed, random := cluster.AddBlock(1, data), rand.New(rand.NewPCG(1, 2))
+		for iteration := range 100 {
+			length := len(data) >> (iteration % 20)
+			for _, offset := range []int{random.IntN(len(data) - length + 1), iteration / 20 % 2 * (len(data) - length)} {
+				cluster.ReplyBytes.Store(0)
+				actual, err := cluster.NewFetcher().FetchRange(t.Context(), signed, offset, length)
+				requireData(t, actual, err, data[offset:][:length])
+				if downloaded, limit := int(cluster.ReplyBytes.Load()), length*9/8+2048; downloaded > limit {
+					t.Fatalf("offset %d, length %d: downloaded %d bytes, expected at most %d", offset, length, downloaded, limit)
+				}
+			}
 		}
 	})
+}
+
+func TestFetchRangeRefusesRangeOutsideBlock(t *testing.T) {
+	cluster, data := retrievaltest.NewCluster(t, 6), []byte("block")
+	signed, fetcher := cluster.AddBlock(1, data), cluster.NewFetcher()
 	for _, invalid := range [][2]int{{-1, 1}, {0, -1}, {0, len(data) + 1}, {len(data), 1}, {len(data) + 1, 0}} {
 		if _, err := fetcher.FetchRange(t.Context(), signed, invalid[0], invalid[1]); err == nil {
 			t.Errorf("offset %d and length %d were accepted", invalid[0], invalid[1])
