@@ -23,13 +23,15 @@ func TestSimultaneousDialsYieldOneLinkThatSurvivesIdleness(t *testing.T) {
 		for _, node := range nodes {
 			node.Start()
 		}
-		time.Sleep(61 * time.Second)
+		time.Sleep(time.Second)
 		for index, node := range nodes {
+			initialBytes := node.GetStatistics().SentBytes
+			time.Sleep(time.Minute)
 			for _, peer := range nodes[:index] {
 				requireEqual(t, "link events at both ends", node.getEventCount(peer.Self())+peer.getEventCount(node.Self()), 2)
 			}
-			const peerCount, keepaliveCount, keepaliveSize = 5, 12, 18
-			requireEqual(t, "sent bytes", node.GetStatistics().SentBytes, peerCount*keepaliveCount*keepaliveSize)
+			const peerCount, keepaliveCount, keepaliveSize = 5, 3, 18
+			requireEqual(t, "sent bytes", node.GetStatistics().SentBytes-initialBytes, peerCount*keepaliveCount*keepaliveSize)
 		}
 	})
 }
@@ -83,7 +85,7 @@ func TestLinkTimesOutInPartitionAndReturnsAfterIt(t *testing.T) {
 				start := time.Now()
 				_, err := second.Request(t.Context(), first.Self(), kindEcho, nil, 0)
 				requireError(t, err, transport.ErrNotConnected)
-				requireEqual(t, "time until the request failed", time.Since(start), 20*time.Second)
+				requireEqual(t, "time until the request failed", time.Since(start), time.Minute)
 				time.Sleep(100 * time.Second)
 				requireEqual(t, "connected", first.IsConnected(second.Self()), false)
 				first.setLink(netem.Link{})

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// keepaliveInterval is how long a link sends nothing before an empty record.
-	keepaliveInterval = 5 * time.Second
-	// linkTimeout bounds the wait for one record and the write of one batch.
-	linkTimeout = 20 * time.Second
+	// A link that sent no frame during one keepaliveInterval sends an empty record.
+	keepaliveInterval = 20 * time.Second
+	// readTimeout bounds the wait for one record.
+	readTimeout = 3 * keepaliveInterval
+	// writeTimeout bounds the write of one batch, and the wait for its acknowledgement.
+	writeTimeout = 20 * time.Second
 )
 
 // errProtocol marks the errors that a peer caused by sending invalid data.
@@ -33,9 +35,11 @@ type endpoint struct {
 	messageRoutes [256]atomic.Pointer[messageRoute]
 	requestRoutes [256]atomic.Pointer[requestRoute]
 	countDrop     func(reason string)
-	sentBytes     atomic.Uint64
-	receivedBytes atomic.Uint64
-	goroutines    sync.WaitGroup
+	// keepaliveEpoch aligns the keepalives of all links, so that one wakeup sends them.
+	keepaliveEpoch time.Time
+	sentBytes      atomic.Uint64
+	receivedBytes  atomic.Uint64
+	goroutines     sync.WaitGroup
 }
 
 // link multiplexes frames over a session, with one reader and one writer
@@ -50,6 +54,8 @@ type link struct {
 	queues [priorityCount]sendQueue
 	// writeSignal tells the writer that a queue has frames.
 	writeSignal chan struct{}
+	// probeSignal tells the writer to send a keepalive now.
+	probeSignal chan struct{}
 	// incoming belongs to the reader goroutine.
 	incoming [priorityCount]incomingFrame
 
@@ -60,7 +66,7 @@ type link struct {
 // newLink returns a link that runs the peer's requests in pool. pool may be nil
 // if endpoint has no request handlers.
 func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *requestPool) *link {
-	l := &link{session: session, endpoint: endpoint, writeSignal: make(chan struct{}, 1)}
+	l := &link{session: session, endpoint: endpoint, writeSignal: make(chan struct{}, 1), probeSignal: make(chan struct{}, 1)}
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/roster"
 )
@@ -38,6 +39,7 @@ type Node struct {
 	endpoint    endpoint
 	// peers is immutable after NewNode.
 	peers      map[roster.NodeID]*peer
+	dialSlots  chan struct{}
 	memberPool *requestPool
 	anonymous  *anonymousLinks
 
@@ -68,7 +70,8 @@ func NewNode(config Config) (*Node, error) {
 		config:      config,
 		self:        self,
 		credentials: credentials{network: config.Network, key: config.Key.Identity, incarnation: rand.Uint64()},
-		endpoint:    endpoint{countDrop: config.CountDrop},
+		endpoint:    endpoint{countDrop: config.CountDrop, keepaliveEpoch: time.Now().Add(-rand.N(keepaliveInterval))},
+		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
 		memberPool:  newRequestPool(memberRequestLimits),
 		anonymous:   newAnonymousLinks(config.CountDrop),

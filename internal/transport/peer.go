@@ -26,6 +26,14 @@ const (
 	stableLinkAge = time.Second
 )
 
+// Without a limit on dials, nodes that start together dial every pair from both
+// ends, and the handshakes time out behind each other.
+const (
+	maxConcurrentDials = 24
+	// dialSlotLifetime is how long a dial to a silent peer counts toward the limit.
+	dialSlotLifetime = time.Second
+)
+
 var (
 	errDuplicateLink = errors.New("a link to this peer already exists")
 	errReplaced      = errors.New("replaced by a newer link")
@@ -100,6 +108,13 @@ func (n *Node) Redial(id roster.NodeID) {
 }
 
 func (n *Node) dialPeer(p *peer) error {
+	n.dialSlots <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-n.dialSlots })
+	defer releaseSlot()
+	defer time.AfterFunc(dialSlotLifetime, releaseSlot).Stop()
+	if p.link.Load().isOpen() {
+		return nil
+	}
 	s, err := n.credentials.dialSession(n.ctx, n.config.Dial, p.id)
 	if err != nil {
 		return err
@@ -121,6 +136,8 @@ func (n *Node) installLink(p *peer, s *session) error {
 	defer p.installMutex.Unlock()
 	if previous := p.link.Load(); previous != nil {
 		if isArbiter && previous.isOpen() && previous.peerIncarnation == s.peerIncarnation {
+			// If the peer has lost the previous link, its host resets it in reply.
+			notify(previous.probeSignal)
 			_ = s.conn.Close()
 			return errDuplicateLink
 		}

@@ -50,7 +50,7 @@ func (l *link) readFrames() error {
 		defer l.incoming[priority].reset()
 	}
 	for {
-		if err := l.conn.SetReadDeadline(time.Now().Add(linkTimeout)); err != nil {
+		if err := l.conn.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
 			return err
 		}
 		plaintext, err := l.readPlaintext(noise.MaxMsgLen)

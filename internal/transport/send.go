@@ -11,30 +11,36 @@ import (
 const maxBatchSize = 256 << 10
 
 // writeFrames is the link's writer goroutine.
-func (l *link) writeFrames() error {
+func (l *link) writeFrames() (err error) {
 	for priority := range l.queues {
 		defer l.queues[priority].close()
 	}
-	keepalive := time.NewTimer(keepaliveInterval)
+	keepalive := time.NewTimer(l.endpoint.getKeepaliveDelay())
 	defer keepalive.Stop()
-	for {
+	for hasSentFrames := false; err == nil; {
 		select {
 		case <-l.ctx.Done():
 			return nil
 		case <-keepalive.C:
-			if err := l.writeEmptyRecord(); err != nil {
-				return err
+			if !hasSentFrames {
+				notify(l.probeSignal)
 			}
+			hasSentFrames = false
+			keepalive.Reset(l.endpoint.getKeepaliveDelay())
+		case <-l.probeSignal:
 			l.endpoint.sentBytes.Add(recordOverhead)
+			err = l.writeEmptyRecord()
 		case <-l.writeSignal:
-			for size := l.getQueuedBytes(); size > 0; size = l.getQueuedBytes() {
-				if err := l.writeBatch(min(size, maxBatchSize)); err != nil {
-					return err
-				}
+			for size := l.getQueuedBytes(); size > 0 && err == nil; size = l.getQueuedBytes() {
+				hasSentFrames, err = true, l.writeBatch(min(size, maxBatchSize))
 			}
 		}
-		keepalive.Reset(keepaliveInterval)
 	}
+	return err
+}
+
+func (e *endpoint) getKeepaliveDelay() time.Duration {
+	return keepaliveInterval - time.Since(e.keepaliveEpoch)%keepaliveInterval
 }
 
 func (l *link) getQueuedBytes() int {
@@ -96,7 +102,7 @@ func (s *session) writeEmptyRecord() error {
 }
 
 func (s *session) writeRecords(records []byte) error {
-	if err := s.conn.SetWriteDeadline(time.Now().Add(linkTimeout)); err != nil {
+	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
 	_, err := s.conn.Write(records)

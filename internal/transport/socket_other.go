@@ -1,8 +1,8 @@
-//go:build !linux && !darwin
+//go:build !linux
 
 package transport
 
 import "net"
 
-// limitUnsentBytes has no effect: this platform lacks TCP_NOTSENT_LOWAT.
-func limitUnsentBytes(net.Conn) {}
+// tuneSocket returns conn: the socket options are specific to Linux.
+func tuneSocket(conn net.Conn) net.Conn { return conn }
