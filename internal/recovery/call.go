@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -160,7 +161,7 @@ func (p *Pool) runCall(ctx context.Context, entry *call) {
 			announceTime = time.Now()
 			p.onCall(entry.header)
 		}
-		sleepContext(ctx, releaseInterval)
+		timing.Sleep(ctx, releaseInterval)
 	}
 }
 
@@ -174,7 +175,7 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	if err == nil {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
 	}
-	sleepContext(ctx, time.Until(earliestOpenTime))
+	timing.Sleep(ctx, time.Until(earliestOpenTime))
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	entry.status, entry.progressTime = CallOpen, time.Now()
@@ -211,12 +212,4 @@ func (p *Pool) advanceCall(entry *call) (shouldAnnounce, isRemoved bool) {
 
 func (p *Pool) isSettled(hash header.Hash) bool {
 	return !NeedsBlock(p.runtime, p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
-}
-
-// sleepContext waits for duration or until ctx is cancelled.
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

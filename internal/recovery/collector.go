@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -95,7 +96,7 @@ func (c *collector) decodeUntilTimeout(ctx context.Context) (*square.Square, err
 			}
 			return nil, errCallNotOpened
 		}
-		sleepContext(ctx, pollInterval/2)
+		timing.Sleep(ctx, pollInterval/2)
 	}
 	return nil, ctx.Err()
 }
@@ -153,7 +154,7 @@ func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 			}
 		}
 		if newCellCount == 0 {
-			sleepContext(ctx, pollInterval)
+			timing.Sleep(ctx, pollInterval)
 		}
 	}
 }

@@ -60,8 +60,8 @@ type StatusDetail struct {
 	Bitmap []byte `json:"bitmap,omitzero"`
 }
 
-// ListStatuses returns the pending and the recently finished recoveries, newest block first.
-func (r *Recoverer) ListStatuses() []Status {
+// listStatuses returns the pending and the recently finished recoveries, newest block first.
+func (r *Recoverer) listStatuses() []Status {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	statuses := append([]Status{}, r.finished...)
@@ -104,7 +104,7 @@ func (r *Recoverer) findCollector(hash header.Hash) *collector {
 }
 
 func (r *Recoverer) serveStatusList(writer http.ResponseWriter, _ *http.Request) {
-	writeJSON(writer, r.ListStatuses())
+	writeJSON(writer, r.listStatuses())
 }
 
 func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.Request) {
@@ -113,7 +113,7 @@ func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	statuses := r.ListStatuses()
+	statuses := r.listStatuses()
 	index := slices.IndexFunc(statuses, func(status Status) bool { return status.HeaderHash == hash })
 	if index < 0 {
 		http.Error(writer, fmt.Sprintf("no recovery of header %s", hash), http.StatusNotFound)

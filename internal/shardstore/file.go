@@ -5,20 +5,15 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
-	"sync"
 
+	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// bufferPool recycles the scratch buffers of reads and writes.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// acquireBuffer returns size bytes of scratch space to be returned to bufferPool.
-func acquireBuffer(size int) *[]byte {
-	buffer := bufferPool.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	return buffer
+// acquireBuffer returns size bytes of scratch space that are valid until release is called.
+func acquireBuffer(size int) (scratch []byte, release func()) {
+	buffer := bufferpool.Get(size)
+	return buffer.Bytes[:size], buffer.Release
 }
 
 // blockFile is an open block file with valid metadata.
@@ -61,15 +56,15 @@ func (f blockFile) readRange(destination []byte, offset int64) error {
 
 func (f blockFile) readRootList() (*square.RootList, error) {
 	geometry := f.header.Commitment.Geometry()
-	buffer := acquireBuffer(geometry.RootListSize())
-	defer bufferPool.Put(buffer)
-	if err := f.readRange(*buffer, metadataSize); err != nil {
+	buffer, release := acquireBuffer(geometry.RootListSize())
+	defer release()
+	if err := f.readRange(buffer, metadataSize); err != nil {
 		return nil, err
 	}
-	if err := verifyChecksum("root list", *buffer, f.rootListChecksum); err != nil {
+	if err := verifyChecksum("root list", buffer, f.rootListChecksum); err != nil {
 		return nil, err
 	}
-	return square.DecodeRootList(geometry, *buffer)
+	return square.DecodeRootList(geometry, buffer)
 }
 
 // readShard fills destination, which has the geometry's ShardSize.
@@ -82,13 +77,13 @@ func (f blockFile) readShard(destination []byte, shardIndex int) error {
 
 // findCorruptShards reads every stored shard. The error joins the failures.
 func (f blockFile) findCorruptShards() (shardIndices []int, err error) {
-	buffer := acquireBuffer(f.header.Commitment.Geometry().ShardSize())
-	defer bufferPool.Put(buffer)
+	buffer, release := acquireBuffer(f.header.Commitment.Geometry().ShardSize())
+	defer release()
 	for shardIndex := range f.shards {
 		if !f.hasShard(shardIndex) {
 			continue
 		}
-		if readErr := f.readShard(*buffer, shardIndex); readErr != nil {
+		if readErr := f.readShard(buffer, shardIndex); readErr != nil {
 			shardIndices, err = append(shardIndices, shardIndex), errors.Join(err, readErr)
 		}
 	}

@@ -65,13 +65,13 @@ func (s *Store) AppendSample(dst []byte, blockHeader header.Header, shardIndex, 
 		if cellIndex < 0 || cellIndex >= geometry.CellsPerShard() {
 			return fmt.Errorf("cellIndex %d out of range [0, %d)", cellIndex, geometry.CellsPerShard())
 		}
-		halfRow := acquireBuffer(geometry.HalfRowSize())
-		defer bufferPool.Put(halfRow)
+		halfRow, release := acquireBuffer(geometry.HalfRowSize())
+		defer release()
 		rowOffset := int64(cellIndex / geometry.Width() * geometry.HalfRowSize())
-		if err := file.readRange(*halfRow, file.getShardOffset(shardIndex)+rowOffset); err != nil {
+		if err := file.readRange(halfRow, file.getShardOffset(shardIndex)+rowOffset); err != nil {
 			return err
 		}
-		extended, err := square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, *halfRow)
+		extended, err := square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}

@@ -19,10 +19,10 @@ import (
 // PutSquare stores the header, the root list and the given shards of a verified
 // square. Shards already in the block's file are kept.
 func (s *Store) PutSquare(blockHeader header.Header, extended *square.Square, shardIndices []int) error {
-	buffer := acquireBuffer(extended.Geometry().ShardSize())
-	defer bufferPool.Put(buffer)
+	buffer, release := acquireBuffer(extended.Geometry().ShardSize())
+	defer release()
 	return s.putBlock(blockHeader, extended.RootList(), shardIndices, func(shardIndex int) []byte {
-		return extended.AppendShard((*buffer)[:0], shardIndex)
+		return extended.AppendShard(buffer[:0], shardIndex)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const probeInterval = time.Second
@@ -76,7 +77,7 @@ func (h *health) isDiskHealthy() bool { return h.getFailedSize() == 0 }
 
 // run probes a failed disk until it accepts writes again.
 func (h *health) run(ctx context.Context) error {
-	runPeriodically(ctx, probeInterval, func() {
+	timing.RunPeriodically(ctx, probeInterval, func() {
 		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil {
 			h.runtime.Logger.Info("disk accepts writes again")
 			h.updateState(func() { h.failedSize = 0 })

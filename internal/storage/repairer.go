@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/recovery"
 	"github.com/baltra/dasnet/internal/shardstore"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -34,7 +35,7 @@ func newRepairer(n *node, bytesPerSecond int) *repairer {
 func (r *repairer) run(ctx context.Context) error {
 	var workers errgroup.Group
 	workers.SetLimit(repairWorkerCount)
-	runPeriodically(ctx, repairPollInterval, func() {
+	timing.RunPeriodically(ctx, repairPollInterval, func() {
 		for ctx.Err() == nil && r.health.isDiskHealthy() {
 			key, found := r.repairs.startTask(time.Now())
 			if !found {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -36,9 +37,9 @@ func newScanner(n *node) *scanner {
 }
 
 func (s *scanner) run(ctx context.Context) error {
-	if waitForSignal(ctx, s.replica.Ready()) {
+	if timing.WaitForSignal(ctx, s.replica.Ready()) {
 		s.markAllUnscanned()
-		runPeriodically(ctx, scanInterval, func() { s.scanOnce(ctx) })
+		timing.RunPeriodically(ctx, scanInterval, func() { s.scanOnce(ctx) })
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -30,7 +31,7 @@ func newScrubber(n *node, bytesPerSecond int) *scrubber {
 }
 
 func (s *scrubber) run(ctx context.Context) error {
-	runPeriodically(ctx, scrubPassInterval, func() { s.scrubFiles(ctx) })
+	timing.RunPeriodically(ctx, scrubPassInterval, func() { s.scrubFiles(ctx) })
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // catchUpMargin extends catch-up to the headers of peers that connect just after it.
@@ -64,13 +65,13 @@ func (v *voter) run(ctx context.Context) error {
 		v.health.reportWriteFailure(slotCount*slotSize, err)
 	}
 	v.restoreVotes()
-	if !waitForSignal(ctx, v.replica.Ready()) {
+	if !timing.WaitForSignal(ctx, v.replica.Ready()) {
 		return nil
 	}
 	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
 	v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight})
 	v.health.markCaughtUp()
-	runPeriodically(ctx, deferredRetryInterval, func() {
+	timing.RunPeriodically(ctx, deferredRetryInterval, func() {
 		select {
 		case <-marginEnd:
 			v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight, priorHeaders: v.listUndecidedHeaders(lowestHeight)})
