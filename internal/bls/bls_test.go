@@ -230,3 +230,14 @@ func FuzzMillerLoopEqualsScalarLoop(f *testing.F) {
 		}
 	})
 }
+
+func TestNewKeySetChecksEveryTaskOfLargeSet(t *testing.T) {
+	f := newFixture(t, 51)
+	for _, index := range []int{50, 25, 24} {
+		f.publicKeys[index].proof = f.publicKeys[0].proof
+		_, err := NewKeySet(f.publicKeys)
+		if invalid, ok := errors.AsType[*PossessionError](err); !ok || invalid.Index != index {
+			t.Errorf("error %v, expected an invalid proof at index %d", err, index)
+		}
+	}
+}

@@ -4,8 +4,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math/big"
+	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/baltra/dasnet/internal/parallel"
 )
 
 // PossessionError identifies the first key whose proof of possession is invalid.
@@ -31,10 +34,19 @@ func verifyPossession(keys []*PublicKey) error {
 	return &PossessionError{Index: first}
 }
 
-// verifyPossessionBatch checks e(sum of w*proof, g2) = product of e(w*H(key), key)
+// verifyPossessionBatch reports whether all proofs are valid, using all cores.
+func verifyPossessionBatch(keys []*PublicKey) bool {
+	const keysPerTask = 25 // Each task adds a final exponentiation, the cost of about one key.
+	chunks := slices.Collect(slices.Chunk(keys, keysPerTask))
+	valid := make([]bool, len(chunks))
+	parallel.RunTasks(len(chunks), func(index int) { valid[index] = verifyWeightedProofs(chunks[index]) })
+	return !slices.Contains(valid, false)
+}
+
+// verifyWeightedProofs checks e(sum of w*proof, g2) = product of e(w*H(key), key)
 // with a secret random 128-bit weight w per key, so invalid proofs cancel with
 // probability 2^-128.
-func verifyPossessionBatch(keys []*PublicKey) bool {
+func verifyWeightedProofs(keys []*PublicKey) bool {
 	left := make([]curve.G1Jac, len(keys)+1)
 	right := make([]curve.G2Affine, len(keys)+1)
 	var proofSum, term curve.G1Jac

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/tomlfile"
 )
 
@@ -73,13 +74,16 @@ func (f *networkFile) decodeMembers(decodeBLSKey blsKeyDecoder) ([]Member, error
 	}
 	var members []Member
 	for role, tables := range tablesByRole {
-		for index, table := range tables {
-			member, err := table.decodeMember(Role(role), decodeBLSKey)
+		decoded, decodeErrors := make([]Member, len(tables)), make([]error, len(tables))
+		parallel.RunTasks(len(tables), func(index int) {
+			decoded[index], decodeErrors[index] = tables[index].decodeMember(Role(role), decodeBLSKey)
+		})
+		for index, err := range decodeErrors {
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", NodeID{Role(role), index}, err)
 			}
-			members = append(members, member)
 		}
+		members = append(members, decoded...)
 	}
 	return members, nil
 }

@@ -145,3 +145,13 @@ func FuzzParsedNetworkEncodesToValidFile(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkParseNetwork(b *testing.B) {
+	network, _ := rostertest.NewNetwork(b, 200, 64)
+	encoded := encodeNetwork(b, network)
+	b.ResetTimer()
+	for range b.N {
+		_, err := roster.ParseNetwork(encoded)
+		requireSuccess(b, err)
+	}
+}

@@ -3,6 +3,8 @@ package square
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/baltra/dasnet/internal/parallel"
 )
 
 // canProveCell reports whether the decoder has a cell and its path to RowRoot.
@@ -71,7 +73,7 @@ func (d *Decoder) proveRootMismatch(computed *RootList) {
 
 // searchColumns checks the selected columns until it has a fraud proof.
 func (d *Decoder) searchColumns(isSelected func(column int) bool) {
-	runParallel(d.geometry.Width(), func(column int) {
+	parallel.RunTasks(d.geometry.Width(), func(column int) {
 		if !d.hasFraudProof() && isSelected(column) {
 			d.useColumn(column, func([]byte, tree) {})
 		}

@@ -3,6 +3,7 @@ package square
 import (
 	"fmt"
 
+	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func newSubtreeProof(cells *grid, rowRoots tree, height, nodeIndex int) *subtree
 		leaves:      getChunk(cells.base.hashes, nodeIndex, width<<height),
 		columnPaths: make([]Hash, width*pathLength),
 	}
-	runParallel(width, func(column int) {
+	parallel.RunTasks(width, func(column int) {
 		leaves := make([]Hash, width)
 		for rowIndex := range leaves {
 			leaves[rowIndex] = cells.getLeaves(rowIndex)[column]

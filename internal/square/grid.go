@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"
@@ -138,7 +139,7 @@ func (g *grid) repairLeftHalves(present []bool) (consistent bool) {
 	pattern := erasure.NewPattern(present)
 	stride, stripSize := g.HalfRowSize(), pattern.StripSize()
 	var mismatch atomic.Bool
-	runParallel(stride/stripSize, func(stripIndex int) {
+	parallel.RunTasks(stride/stripSize, func(stripIndex int) {
 		if !pattern.Repair(erasure.Elements{Data: g.base.halfRows[stripIndex*stripSize:], Stride: stride, Size: stripSize}) {
 			mismatch.Store(true)
 		}
@@ -155,7 +156,7 @@ func (g *grid) computeRoots(hashRow func(rowIndex int) Hash) *RootList {
 	scratch := buffer.GetScratch(ShardCount * width * hashSize)
 	defer scratch.Release()
 	shardNodes := treehash.AsHashes(scratch.Bytes)
-	runParallel(ShardCount, func(shardIndex int) {
+	parallel.RunTasks(ShardCount, func(shardIndex int) {
 		for offset := range g.RowsPerShard() {
 			rowIndex := shardIndex*g.RowsPerShard() + offset
 			roots.Rows[rowIndex] = hashRow(rowIndex)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func visitShardRows(g Geometry, shardIndex int, shard []byte, visit func(rowInde
 		return err
 	}
 	rowErrors := make([]error, g.RowsPerShard())
-	runParallel(len(rowErrors), func(offset int) {
+	parallel.RunTasks(len(rowErrors), func(offset int) {
 		rowErrors[offset] = visit(shardIndex*g.RowsPerShard()+offset, getChunk(shard, offset, g.HalfRowSize()))
 	})
 	return cmp.Or(rowErrors...)

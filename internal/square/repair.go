@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 )
@@ -105,7 +106,7 @@ func (d *Decoder) hasPartialRows() bool {
 func (d *Decoder) repairRows() (mismatch bool) {
 	g := d.geometry
 	var anyMismatch atomic.Bool
-	runParallel(len(d.rows), func(rowIndex int) {
+	parallel.RunTasks(len(d.rows), func(rowIndex int) {
 		partial := d.rows[rowIndex].partial
 		if partial == nil {
 			return
@@ -132,7 +133,7 @@ func (d *Decoder) repairRows() (mismatch bool) {
 // rows, and reports whether there was such a column.
 func (d *Decoder) repairColumns() (progress bool) {
 	g, previousCount := d.geometry, countTrue(d.repairedColumns)
-	runParallel(g.Width(), func(column int) {
+	parallel.RunTasks(g.Width(), func(column int) {
 		if d.repairedColumns[column] || d.hasFraudProof() {
 			return
 		}

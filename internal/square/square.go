@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/parallel"
 )
 
 // Square is an extended block with its Merkle trees. Concurrent reads are
@@ -44,7 +46,7 @@ func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
 		return nil, err
 	}
 	cells := newGrid(g)
-	runParallel(RequiredShardCount, func(shardIndex int) {
+	parallel.RunTasks(RequiredShardCount, func(shardIndex int) {
 		shard := getChunk(cells.base.halfRows, shardIndex, g.ShardSize())
 		copied := copy(shard, block[min(shardIndex*g.ShardSize(), len(block)):])
 		clear(shard[copied:])

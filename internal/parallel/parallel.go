@@ -1,4 +1,5 @@
-package square
+// Package parallel divides CPU-bound loops among the cores.
+package parallel
 
 import (
 	"runtime"
@@ -6,9 +7,9 @@ import (
 	"sync/atomic"
 )
 
-// runParallel calls task for each index in [0, taskCount) on up to GOMAXPROCS
+// RunTasks calls task for each index in [0, taskCount) on up to GOMAXPROCS
 // goroutines, the calling one included, and waits for all calls.
-func runParallel(taskCount int, task func(index int)) {
+func RunTasks(taskCount int, task func(index int)) {
 	var startedCount atomic.Int64
 	runTasks := func() {
 		for {

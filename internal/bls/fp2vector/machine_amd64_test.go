@@ -1,0 +1,41 @@
+//go:build !purego
+
+package fp2vector
+
+import (
+	"slices"
+	"testing"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
+
+func TestCompileRefusesFormAboveWeightLimit(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("Compile accepted a form whose value could be negative")
+		}
+	}()
+	Compile(0, Products{NewForm(0).Scale(-maxFormWeight + 1i), NewForm(0)})
+}
+
+// Each round feeds an unreduced result back in, with the most products and the heaviest forms.
+func TestExtremeInstructionsEqualScalarArithmetic(t *testing.T) {
+	coefficients := []complex128{maxFormWeight, -maxFormWeight, maxFormWeight * 1i, -maxFormWeight * 1i}
+	for index := range len(coefficients) * len(coefficients) {
+		left, right := coefficients[index/len(coefficients)], coefficients[index%len(coefficients)]
+		program := []Instruction{Compile(0, slices.Repeat(Products{NewForm(0).Scale(left), NewForm(0).Scale(right)}, maxProductCount))}
+		var factor, expected curve.E2
+		factor.A0.SetInt64(maxProductCount * int64(real(left*right)))
+		factor.A1.SetInt64(maxProductCount * int64(imag(left*right)))
+		expected.A1.Neg(montgomeryFactorInverse) // Stored as p-1.
+		machine := new(Machine)
+		machine.Set(0, NewElement(expected))
+		for round := 0; Supported && round < 1000; round++ {
+			machine.Run(program)
+			expected.Square(&expected).Mul(&expected, &factor)
+		}
+		if machine.Get(0) != expected {
+			t.Errorf("coefficients %v and %v: result differs from scalar arithmetic", left, right)
+		}
+	}
+}
