@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -61,6 +62,7 @@ type entry struct {
 // signatures, certificates and proofs first.
 type Ledger struct {
 	options  Options
+	clock    *timing.RetentionClock
 	database *database
 	log      *writeLog // used by the writer goroutine only
 
@@ -93,6 +95,7 @@ func Open(directory string, options Options) (*Ledger, error) {
 	}
 	l := &Ledger{
 		options: options,
+		clock:   timing.NewRetentionClock(options.Now, options.Retention),
 		entries: make(map[header.Hash]entry),
 		wake:    make(chan struct{}, 1),
 		stop:    make(chan struct{}),
@@ -132,7 +135,7 @@ func (l *Ledger) replayEntry(value []byte) error {
 // The only error is ErrPruned.
 func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) {
 	hash := update.Header.Hash()
-	update.FirstSeen = l.options.Now().Round(0)
+	update.FirstSeen = l.clock.GetTimestamp()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isPrunedLocked(update.Header.Height, hash) {

@@ -75,7 +75,7 @@ func (l *Ledger) writeCheckpoint(savedSequence uint64) uint64 {
 	if !l.database.corrupt.Load() {
 		maps.DeleteFunc(modified, func(_ header.Hash, current entry) bool { return current.sequence <= savedSequence })
 	}
-	pruned, err := l.database.commit(modified, currentBounds, l.options.Now().Add(-l.options.Retention))
+	pruned, err := l.database.commit(modified, currentBounds, l.clock.GetCutoff())
 	if err != nil {
 		l.reportFailure("checkpoint", err)
 		return savedSequence

@@ -27,8 +27,7 @@ func (s *Store) PruneExpired() {
 	if s.options.Retention <= 0 {
 		return
 	}
-	now := s.options.Now()
-	cutoff := now.Add(-s.options.Retention)
+	now, cutoff := s.options.Now(), s.clock.GetCutoff()
 	for _, bucket := range s.listBuckets() {
 		s.bucketLock.Lock()
 		isDue := s.earliestWrites[bucket].Before(cutoff)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 var (
@@ -52,6 +53,7 @@ func NewKey(blockHeader header.Header) Key {
 type Store struct {
 	directory string
 	options   Options
+	clock     *timing.RetentionClock
 
 	// fileLocks are striped by header hash. They are not held during fsync.
 	fileLocks [64]sync.RWMutex
@@ -79,6 +81,7 @@ func Open(directory string, options Options) (*Store, error) {
 	return &Store{
 		directory:      filepath.Clean(directory),
 		options:        options,
+		clock:          timing.NewRetentionClock(options.Now, options.Retention),
 		durableBuckets: make(map[uint64]bool),
 		earliestWrites: make(map[uint64]time.Time),
 	}, nil

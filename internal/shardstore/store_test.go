@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -174,28 +175,29 @@ func TestFileOfNewerVersionIsRefusedButKept(t *testing.T) {
 }
 
 func TestPruningFollowsWriteTimeNotHeight(t *testing.T) {
-	now := time.Unix(1_000_000, 0)
-	f := newFixture(t, 1000, Options{Retention: time.Hour, Now: func() time.Time { return now }})
-	f.putHeight(1 << 50)
-	expectHeights := func(elapsed time.Duration, expected ...uint64) {
-		t.Helper()
-		now = now.Add(elapsed)
-		f.PruneExpired()
-		var heights []uint64
-		for key := range f.ListKeys() {
-			heights = append(heights, key.Height)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1000, Options{Retention: time.Hour})
+		f.putHeight(1 << 50)
+		expectHeights := func(elapsed time.Duration, expected ...uint64) {
+			t.Helper()
+			time.Sleep(elapsed)
+			f.PruneExpired()
+			var heights []uint64
+			for key := range f.ListKeys() {
+				heights = append(heights, key.Height)
+			}
+			if !slices.Equal(heights, expected) {
+				t.Fatalf("heights %v, expected %v", heights, expected)
+			}
 		}
-		if !slices.Equal(heights, expected) {
-			t.Fatalf("heights %v, expected %v", heights, expected)
+		expectHeights(59*time.Minute, 1<<50, 1)
+		f.putHeight(2)
+		expectHeights(2*time.Minute, 2)
+		expectHeights(time.Hour)
+		if bucketCount := len(f.listBuckets()) + len(f.earliestWrites); bucketCount != 0 {
+			t.Errorf("%d buckets remain on disk or in memory", bucketCount)
 		}
-	}
-	expectHeights(59*time.Minute, 1<<50, 1)
-	f.putHeight(2)
-	expectHeights(2*time.Minute, 2)
-	expectHeights(time.Hour)
-	if bucketCount := len(f.listBuckets()) + len(f.earliestWrites); bucketCount != 0 {
-		t.Errorf("%d buckets remain on disk or in memory", bucketCount)
-	}
+	})
 }
 
 func FuzzDecodeMetadata(f *testing.F) {

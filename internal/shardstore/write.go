@@ -125,7 +125,7 @@ func (s *Store) createFile(blockHeader header.Header) (blockFile, error) {
 	s.directoryLock.RLock()
 	defer s.directoryLock.RUnlock()
 	const flag = os.O_RDWR | os.O_CREATE | os.O_TRUNC
-	path, bucket, now := s.getFilePath(NewKey(blockHeader)), getBucket(blockHeader.Height), s.options.Now()
+	path, bucket, now := s.getFilePath(NewKey(blockHeader)), getBucket(blockHeader.Height), s.clock.GetTimestamp()
 	handle, err := os.OpenFile(path, flag, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.resetBucket(bucket)
