@@ -34,6 +34,7 @@ require (
 	golang.org/x/text v0.40.0 // indirect
 	golang.org/x/time v0.15.0 // indirect
 	google.golang.org/protobuf v1.36.11 // indirect
+	lukechampine.com/blake3 v1.5.2 // indirect
 )
 
 replace github.com/baltra/dasnet => ../
