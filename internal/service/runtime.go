@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +20,10 @@ import (
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
+
+// gcPercent replaces the default of GOGC. A server's heap is mostly cached
+// blocks, which cost nothing to scan but would double the resident set.
+const gcPercent = 25
 
 // Config holds the parameters of a server. Open fills in the defaults.
 type Config struct {
@@ -67,8 +73,12 @@ type Runtime struct {
 }
 
 // Open checks that config.Key belongs to a member with the given role, locks
-// the data directory and binds the ports. The caller must call Close.
+// the data directory and binds the ports. It sets the process's garbage
+// collection target unless GOGC is set. The caller must call Close.
 func Open(config Config, role roster.Role) (*Runtime, error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	return OpenWithMesh(config, role, nil)
 }
 
