@@ -48,7 +48,7 @@ func checkGuesser(result report.Linkability, significance float64, found *findin
 		limit = maxAskerAdvantage * result.Chance
 	}
 	sample := binomialSample{result.Trials, result.Successes}
-	problem := ""
+	var problem string
 	switch {
 	case result.Claim == history.ClaimControl && result.LowerBound <= limit:
 		problem = "the control guesser does not beat"

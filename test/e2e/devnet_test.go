@@ -97,3 +97,21 @@ func TestDevnetFailsOnViolation(t *testing.T) {
 		}
 	}
 }
+
+// The producer receives nothing, so it dies with the block certified and no receipt sent.
+const lostReceiptScenario = `
+settle = "4s"
+block = [{ at = "200ms" }]
+event = [
+  { action = "partition", group = "storage", peers = ["producer"], one_way = true },
+  { action = "partition", group = "relays", peers = ["producer"], one_way = true },
+  { at = "3s", action = "kill", group = "producer" },
+]`
+
+func TestDevnetAttributesBlockWhoseReceiptWasLost(t *testing.T) {
+	result := runScenario(t, writeTestFile(t, "lost-receipt.toml", lostReceiptScenario), smallNetwork...)
+	requireAllAvailable(t, result, 1)
+	if block := result.Blocks[0]; block.Behavior != "honest" || block.Error == "" {
+		t.Errorf("expected an honest block without a receipt: %v", block)
+	}
+}

@@ -32,8 +32,8 @@ func TestEventsChangeLinksAndClocks(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 6)
 	light := scenario.Node{Role: scenario.RoleLight}
 	injector := NewInjector(timeline, network, light)
-	newLink := func(delayMilliseconds time.Duration, isSendBlocked, isReceiveBlocked bool) netem.Link {
-		delay := delayMilliseconds * time.Millisecond
+	newLink := func(delayMilliseconds int, isSendBlocked, isReceiveBlocked bool) netem.Link {
+		delay := time.Duration(delayMilliseconds) * time.Millisecond
 		return netem.Link{Send: netem.Direction{Delay: delay, Blocked: isSendBlocked}, Receive: netem.Direction{Delay: delay, Blocked: isReceiveBlocked}}
 	}
 	for index, expected := range []netem.Link{

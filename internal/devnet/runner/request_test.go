@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +46,7 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 	previous := &plan.Plan{Timeline: &scenario.Timeline{Network: scenario.NewDefault().Network}}
 	for expected, request := range map[string]Request{
 		"neither a file nor one of":   {Scenario: "absent"},
+		"has no [[block]] table":      {Scenario: os.DevNull},
 		"blocks -1 out of range":      {BlockCount: new(-1)},
 		`unknown log level "loud"`:    {LogLevel: "loud"},
 		"expected ROLE:NAME=value":    {Environment: []string{"GOGC=50"}},

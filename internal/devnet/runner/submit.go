@@ -48,6 +48,9 @@ func (r *runner) submitBlocks(ctx context.Context) {
 	isMalicious := r.timeline.IsMalicious(scenario.Node{Role: scenario.RoleProducer})
 	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
 	var submissions sync.WaitGroup
+	// uncertain holds, by digest, the submissions that may have a header without a receipt.
+	uncertain, uncertainMutex := map[history.Hash]history.Submission{}, new(sync.Mutex)
+	defer r.claimExternalBlocks(ctx, uncertain)
 	defer submissions.Wait()
 	for blockIndex := 0; ; blockIndex++ {
 		block, found := r.getScheduledBlock(blockIndex)
@@ -76,56 +79,75 @@ func (r *runner) submitBlocks(ctx context.Context) {
 		if !isMalicious && submission.Error == "" {
 			submissions.Go(func() {
 				defer pendingBytes.Release(int64(len(data)))
-				r.submitBlock(ctx, submitter, submission, data)
+				if result, attemptCount := r.submitBlock(ctx, submitter, submission, data); attemptCount > 1 || block.At < r.launchOffset {
+					uncertainMutex.Lock()
+					defer uncertainMutex.Unlock()
+					uncertain[result.Digest] = result
+				}
 			})
 		}
 	}
 }
 
-// submitBlock retries like a rollup, until the block is certified or refused for good.
-func (r *runner) submitBlock(ctx context.Context, submitter *client.Submitter, submission history.Submission, data []byte) {
-	// An earlier runner may have submitted a block that is overdue.
-	for isRepeated := history.Now().Sub(submission.Scheduled) > submitRetryInterval; ; isRepeated = true {
+// submitBlock retries like a rollup, until the block is certified or refused for
+// good. It returns the recorded submission and the number of attempts.
+func (r *runner) submitBlock(ctx context.Context, submitter *client.Submitter, submission history.Submission, data []byte) (history.Submission, int) {
+	for attemptCount := 1; ; attemptCount++ {
 		receipt, err := submitter.Submit(ctx, data)
-		if err == nil {
-			submission.Height, submission.Header, submission.Certified = receipt.Height, history.Hash(receipt.HeaderHash), history.Now()
-			r.recorder.Record(submission)
-			if isRepeated {
-				r.recordDuplicates(ctx, submission, receipt.Header.Commitment)
-			}
-			return
-		}
 		refusal, isRefusal := errors.AsType[*client.SubmitError](err)
-		if isRefusal && refusal.Receipt.Height != 0 {
-			submission.Height, submission.Header = refusal.Receipt.Height, history.Hash(refusal.Receipt.HeaderHash)
+		if err == nil {
+			submission.Certified = history.Now()
+		} else if isRefusal {
+			receipt = refusal.Receipt
+		}
+		if receipt.Height != 0 {
+			submission.Height, submission.Header = receipt.Height, history.Hash(receipt.HeaderHash)
 			r.recorder.Record(submission)
 		}
-		if isRefusal && refusal.StatusCode < http.StatusInternalServerError || !plan.Sleep(ctx, submitRetryInterval) {
-			if submission.Error = err.Error(); errors.Is(err, context.Canceled) {
-				submission.Error = "not certified before the end of the run"
-			}
-			r.recorder.Record(submission)
-			return
+		switch {
+		case err == nil:
+			return submission, attemptCount
+		case isRefusal && refusal.StatusCode < http.StatusInternalServerError:
+			submission.Error = err.Error()
+		case plan.Sleep(ctx, submitRetryInterval):
+			continue
+		default:
+			submission.Error = "no receipt before the end of the run"
 		}
+		r.recorder.Record(submission)
+		return submission, attemptCount
 	}
 }
 
-// recordDuplicates records, as variants, the earlier heights at which attempts
-// whose replies were lost got the same block certified.
-func (r *runner) recordDuplicates(ctx context.Context, submission history.Submission, commitment client.Commitment) {
+// claimExternalBlocks attributes to submissions, by digest, the headers whose
+// receipts a crash lost. A retry may have put the same block at a second height,
+// which becomes a variant.
+func (r *runner) claimExternalBlocks(ctx context.Context, submissions map[history.Hash]history.Submission) {
+	if len(submissions) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
-	hasReceipt := map[uint64]bool{}
+	r.updateTally()
+	isSubmitted := map[uint64]bool{}
 	for _, block := range r.tally.ListBlocks(0) {
-		hasReceipt[block.Height] = block.Certified.IsFinite()
+		isSubmitted[block.Height] = block.Sequence >= 0
 	}
-	for height := submission.Height - 1; height > 0 && ctx.Err() == nil; height-- {
-		if hasReceipt[height] {
+	head, _ := r.reader.GetHead(ctx) // Without a quorum, no header is claimed.
+	for height := head.Header.Height; height > 0 && ctx.Err() == nil; height-- {
+		if isSubmitted[height] {
 			continue
 		}
-		if certified, err := r.reader.FindByHeight(ctx, height); err == nil && certified.Header.Commitment == commitment {
-			submission.Variant++
-			submission.Height, submission.Header = height, history.Hash(certified.Header.Hash())
+		block, err := r.reader.GetByHeight(ctx, height)
+		if errors.Is(err, client.ErrPruned) {
+			return
+		}
+		if submission, found := submissions[history.ComputeDigest(block.Data)]; found {
+			if submission.Height != 0 {
+				submission.Variant++
+			}
+			submission.Height, submission.Header, submission.Certified = height, history.Hash(block.Header.Hash()), 0
+			submissions[submission.Digest] = submission
 			r.recorder.Record(submission)
 		}
 	}
