@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightlink"
@@ -14,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const reconnectDelay = 500 * time.Millisecond
@@ -35,7 +35,7 @@ type client struct {
 func RunClient(ctx context.Context, timeline *scenario.Timeline, network *roster.Network, lightIndex int, dial lightlink.DialFunc) {
 	runBehavior := clientBehaviors[findBehavior(timeline, scenario.Node{Role: scenario.RoleLight, Index: lightIndex})]
 	geometries := map[header.Hash]square.Geometry{}
-	for isRunning := true; isRunning; isRunning = plan.Sleep(ctx, reconnectDelay) {
+	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, reconnectDelay) {
 		entryIndex := rand.IntN(len(network.Relays))
 		conn, err := lightlink.Dial(ctx, network, entryIndex, dial)
 		if err != nil {

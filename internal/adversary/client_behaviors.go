@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // burstInterval paces the clients, which share a process with honest light
@@ -29,7 +29,7 @@ var getOldestHeaders = &lightproto.GetHeaders{Heights: onion.HeightRange{First: 
 
 // stopReading keeps requesting samples and headers, and never reads them.
 func (c *client) stopReading(ctx context.Context) (err error) {
-	for burstIndex := 0; err == nil && plan.Sleep(ctx, burstInterval); burstIndex++ {
+	for burstIndex := 0; err == nil && timing.Sleep(ctx, burstInterval); burstIndex++ {
 		if burstIndex < lightproto.MaxCircuitCount/square.ShardCount {
 			_, _, err = c.openCircuits(1)
 		} else {
@@ -43,7 +43,7 @@ func (c *client) stopReading(ctx context.Context) (err error) {
 func (c *client) replayRequests(ctx context.Context) error {
 	go c.discardMessages()
 	opens, _, err := c.openCircuits(c.head + 1)
-	for err == nil && plan.Sleep(ctx, burstInterval) {
+	for err == nil && timing.Sleep(ctx, burstInterval) {
 		for _, open := range opens {
 			open.CircuitID += uint16(len(opens))
 		}
@@ -61,7 +61,7 @@ func (c *client) floodRequests(ctx context.Context) (err error) {
 	for _, message := range []lightproto.Message{getOldestHeaders, &lightproto.Audit{Time: time.Now()}, &lightproto.Offer{Header: unsigned}} {
 		bursts = append(bursts, func() error { return sendMessages(c, slices.Repeat([]lightproto.Message{message}, 128)...) })
 	}
-	for sendBurst := bursts[rand.IntN(len(bursts))]; err == nil && plan.Sleep(ctx, burstInterval); {
+	for sendBurst := bursts[rand.IntN(len(bursts))]; err == nil && timing.Sleep(ctx, burstInterval); {
 		err = sendBurst()
 	}
 	return err

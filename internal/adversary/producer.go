@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -48,7 +49,7 @@ func (p *producer) waitForLinks(ctx context.Context) error {
 		return !p.runtime.Mesh.IsConnected(id) && !p.Timeline.StartsOffline(convertNodeID(id))
 	}
 	for slices.ContainsFunc(p.listServers(), isMissing) {
-		if !plan.Sleep(ctx, pollInterval) {
+		if !timing.Sleep(ctx, pollInterval) {
 			return nil
 		}
 	}

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/adversary/attack"
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/dispersal"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -60,7 +60,7 @@ func (p *publication) disperseBlock(ctx context.Context) error {
 	}
 	for attempt, isPending := 0, true; isPending && ctx.Err() == nil; attempt++ {
 		p.sender.Disperse(block.Header, block.Square, attempt)
-		plan.Sleep(ctx, dispersalRetryInterval)
+		timing.Sleep(ctx, dispersalRetryInterval)
 		_, isPending = p.uncertified.Load(block.Header.Hash())
 	}
 	return nil
@@ -78,7 +78,7 @@ func (p *publication) withholdBlock(ctx context.Context) error {
 	for cells := range slices.Chunk(block.ListCells(withheld), dispersal.MaxBodySize/geometry.ProvenCellSize()) {
 		p.sendMessage(ctx, p.recipients, dispersal.KindCells, dispersal.EncodeCells(block.Header, cells...))
 	}
-	if p.Release == "" || !plan.Sleep(ctx, time.Duration(p.Duration)) {
+	if p.Release == "" || !timing.Sleep(ctx, time.Duration(p.Duration)) {
 		return nil
 	}
 	p.History.Record(history.Release{Header: history.Hash(block.Header.Hash())})
@@ -121,7 +121,7 @@ func (p *publication) publishTwoBlocks(ctx context.Context) error {
 		lastRows[variant] = dispersal.EncodeRows(block.Header, 0, rows[k-1])
 	}
 	for step := range lastRows {
-		plan.Sleep(ctx, equivocationStepDelay)
+		timing.Sleep(ctx, equivocationStepDelay)
 		for _, servers := range []serverSet{p.storage, p.relays} {
 			boundary := int(min(max(float64(p.Split), 0), 1) * float64(len(servers.honest)))
 			p.sendMessage(ctx, servers.honest[:boundary], dispersal.KindRows, lastRows[step])

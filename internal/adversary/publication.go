@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/adversary/attack"
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/dispersal"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -139,7 +139,7 @@ func (p *producer) sendMessage(ctx context.Context, servers []roster.NodeID, kin
 	mesh := p.runtime.Mesh
 	for _, server := range servers {
 		for mesh.IsConnected(server) && !mesh.Send(server, kind, transport.PriorityLow, payload) {
-			if !plan.Sleep(ctx, pollInterval) {
+			if !timing.Sleep(ctx, pollInterval) {
 				return
 			}
 		}

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/wire"
 )
@@ -100,7 +100,7 @@ func (l *observationLog) flush() error {
 
 // run flushes periodically until ctx ends, and then closes the file.
 func (l *observationLog) run(ctx context.Context) (err error) {
-	for err == nil && plan.Sleep(ctx, flushInterval) {
+	for err == nil && timing.Sleep(ctx, flushInterval) {
 		err = l.flush()
 	}
 	return errors.Join(err, l.flush(), l.file.Close())

@@ -11,6 +11,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/atomicfile"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const startPollInterval = 100 * time.Millisecond
@@ -37,7 +38,7 @@ func (start Start) HasPassed(offset scenario.Duration) bool {
 
 // WaitUntil waits for offset. It returns false if ctx ended first.
 func (start Start) WaitUntil(ctx context.Context, offset scenario.Duration) bool {
-	return Sleep(ctx, time.Until(start.GetTime(offset)))
+	return timing.Sleep(ctx, time.Until(start.GetTime(offset)))
 }
 
 // WriteFile publishes the start time at path.
@@ -66,19 +67,10 @@ func WaitForStart(ctx context.Context, path string) (Start, error) {
 		if start, err := ReadStart(path); err != nil || !start.Time.IsZero() {
 			return start, err
 		}
-		if !Sleep(ctx, startPollInterval) {
+		if !timing.Sleep(ctx, startPollInterval) {
 			return Start{}, ctx.Err()
 		}
 	}
-}
-
-// Sleep waits for duration. It returns false if ctx has ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // ReplayEvents calls apply for the events that have already passed, and returns
@@ -110,7 +102,7 @@ func (plan *Plan) ReplayEvents(startPath string, apply func(scenario.Event)) (fu
 // Poll calls isDone every interval until it returns true. It returns false if ctx ended first.
 func Poll(ctx context.Context, interval time.Duration, isDone func() bool) bool {
 	for !isDone() {
-		if !Sleep(ctx, interval) {
+		if !timing.Sleep(ctx, interval) {
 			return false
 		}
 	}

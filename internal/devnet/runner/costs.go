@@ -14,13 +14,14 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/swarm"
 	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
 	maxConcurrentRequests = 16
+	boundarySampleTimeout = 20 * time.Second
 	// A run is sampled about targetSampleCount times, and each process adds
 	// sampleIntervalPerProcess to the shortest interval between samples.
 	targetSampleCount        = 40
@@ -40,29 +41,36 @@ func (r *runner) getLoadDuration() time.Duration {
 
 func (r *runner) sampleCostsPeriodically(ctx context.Context) {
 	interval := max(minSampleInterval, r.getLoadDuration()/targetSampleCount, time.Duration(len(r.listNodes()))*sampleIntervalPerProcess)
-	for plan.Sleep(ctx, interval) {
+	for timing.Sleep(ctx, interval) {
 		r.sampleCosts(ctx, false)
 	}
 }
 
-// sampleCosts records the metrics of every responsive process. Stage timings
-// are needed only before and after the load.
-func (r *runner) sampleCosts(ctx context.Context, includeStages bool) {
+// sampleCosts records the metrics of every responsive process. The two boundary
+// samples, before and after the load, determine per-block costs and stage timings.
+func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
+	timeout := requestTimeout
+	if isBoundary {
+		timeout = boundarySampleTimeout
+	}
 	forEach(r.listNodes(), maxConcurrentRequests, func(n *node) {
 		sampled := n.current.Load()
 		if sampled == nil || n.isPaused.Load() {
 			return
 		}
 		var families metricFamilies
-		err := fetchRoute(ctx, n.HTTP, "/metrics", requestTimeout, func(body io.Reader) (err error) {
+		err := fetchRoute(ctx, n.HTTP, "/metrics", timeout, func(body io.Reader) (err error) {
 			parser := expfmt.NewTextParser(model.UTF8Validation)
 			families, err = parser.TextToMetricFamilies(body)
 			return err
 		})
+		if err != nil && isBoundary && ctx.Err() == nil {
+			r.console.Printf("warning: the costs of %s are inexact: %v", n.Node, err)
+		}
 		if err != nil || n.current.Load() != sampled {
 			return
 		}
-		for _, event := range families.listSamples(n.Node, sampled.PID(), measureDirectory(n.DataDirectory), includeStages) {
+		for _, event := range families.listSamples(n.Node, sampled.PID(), measureDirectory(n.DataDirectory), isBoundary) {
 			r.recorder.Record(event)
 		}
 	})

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/client"
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 // monitorHistory follows this host's history and reacts to it until ctx ends.
 func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebuilds *rebuilder) {
 	isDescribed := map[history.Hash]bool{}
-	for plan.Sleep(ctx, monitorInterval) {
+	for timing.Sleep(ctx, monitorInterval) {
 		r.updateBlocks(ctx)
 		for r.isProducerHost() && r.describeExternalBlocks(ctx, isDescribed) {
 			r.updateBlocks(ctx)

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/recovery"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const recoveryPollInterval = 2 * time.Second
@@ -22,7 +22,7 @@ func (r *runner) watchRecoveries(ctx context.Context) {
 	}
 	var recorded sync.Map // The keys are history.Recovery values without CellCount and Reason.
 	for isRunning := true; isRunning; {
-		isRunning = plan.Sleep(ctx, recoveryPollInterval)
+		isRunning = timing.Sleep(ctx, recoveryPollInterval)
 		forEach(r.servers, maxConcurrentRequests, func(n *node) {
 			if n.Role == history.RoleStorage && n.isResponsive() {
 				r.recordRecoveries(context.WithoutCancel(ctx), n, &recorded)

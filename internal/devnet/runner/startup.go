@@ -89,7 +89,8 @@ func (r *runner) startNodes(ctx context.Context, nodes []*node, kind string) err
 	}
 	progress := time.NewTicker(progressInterval)
 	defer progress.Stop()
-	for readyCount, n := range nodes {
+	// The producer is first in nodes, and the last to become ready.
+	for index, n := range slices.Backward(nodes) {
 		timeout := time.After(readinessTimeout)
 		for n.state.Running && !r.Start.HasPassed(baselineOffset) && !n.isReady(ctx) {
 			select {
@@ -103,7 +104,7 @@ func (r *runner) startNodes(ctx context.Context, nodes []*node, kind string) err
 				if n.current.Load() == nil {
 					return fmt.Errorf("%s was stopped during start-up", n.Node)
 				}
-				r.console.Printf("waiting for %s (%d of %d %s are ready)", n.Node, readyCount, len(nodes), kind)
+				r.console.Printf("waiting for %s (%d of %d %s are ready)", n.Node, len(nodes)-1-index, len(nodes), kind)
 			case <-time.After(readinessPollInterval):
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // The read-only routes of a host's status port.
@@ -105,7 +106,7 @@ func (r *runner) getPollInterval() time.Duration {
 // probeClock records round trips to the producer's host, from which dasnet check
 // bounds the clock error. Most precede the load, when round trips are shortest.
 func (r *runner) probeClock(ctx context.Context) {
-	for interval := r.getPollInterval(); !r.isProducerHost() && plan.Sleep(ctx, interval/2+rand.N(interval)); {
+	for interval := r.getPollInterval(); !r.isProducerHost() && timing.Sleep(ctx, interval/2+rand.N(interval)); {
 		// The second round trip excludes the connection set-up of the first.
 		if r.recordClockProbe(ctx) {
 			r.recordClockProbe(ctx)

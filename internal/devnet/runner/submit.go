@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/client"
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/producer"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -109,7 +109,7 @@ func (r *runner) submitBlock(ctx context.Context, submitter *client.Submitter, s
 			return submission, attemptCount
 		case isRefusal && refusal.StatusCode < http.StatusInternalServerError:
 			submission.Error = err.Error()
-		case plan.Sleep(ctx, submitRetryInterval):
+		case timing.Sleep(ctx, submitRetryInterval):
 			continue
 		default:
 			submission.Error = "no receipt before the end of the run"
