@@ -22,7 +22,7 @@ host = [
   { name = "producer", address = "127.0.0.1", roles = ["producer"] },
   { name = "storage{1..2}", address = "127.0.0.1", roles = ["storage"] },
   { name = "relays", address = "127.0.0.1", roles = ["relay"] },
-  { name = "light", address = "127.0.0.1", roles = ["light"] },
+  { name = "light", address = "localhost", roles = ["light"] },
   { name = "reader", address = "127.0.0.1", roles = ["light", "reader"] },
 ]`
 

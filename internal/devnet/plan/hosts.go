@@ -99,6 +99,9 @@ func (spec HostSpec) expand(limit int) ([]HostSpec, error) {
 func (file *HostsFile) NewPortSource() PortSource {
 	usedCounts := map[string]int{}
 	return func(address string) (int, error) {
+		if (Host{Address: address}).IsLoopback() {
+			address = LoopbackAddress // All loopback addresses belong to one machine.
+		}
 		port := file.BasePort + usedCounts[address]
 		usedCounts[address]++
 		if port < 1 || port > 65535 {
