@@ -3,6 +3,7 @@ package sampler
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// contactLifetime exceeds the time in which a node rebuilds its circuits and catches up after a change of entry.
 	contactLifetime = time.Minute
+	// freshContactAge exceeds the duration of a failover.
+	freshContactAge = 8 * time.Second
 
 	entryKey     = "entry"
 	entryVersion = 1
@@ -29,23 +32,25 @@ func (s *Sampler) recordContact(relayIndex int) {
 	s.contacts = append(s.contacts, contact{relayIndex, s.now})
 }
 
-// listContacts returns the relays, besides the entry, that saw the node's address recently or
-// will see it in the next failover, in that order. They are fewer than half of the roster, so
-// that enough others remain for the circuits.
-func (s *Sampler) listContacts() (relayIndices []int) {
+// listContacts returns the relays, besides the entry, that saw the node's address recently or will
+// see it in the next failover, those that could infer the most last. They are fewer than half
+// of the roster, so that enough others remain for the circuits.
+func (s *Sampler) listContacts() []int {
+	var older, upcoming, fresh, relayIndices []int
 	for _, ended := range s.contacts {
-		if s.connections[ended.relayIndex] == nil && s.now.Sub(ended.endedAt) < contactLifetime {
-			relayIndices = append(relayIndices, ended.relayIndex)
+		if age := s.now.Sub(ended.endedAt); age < freshContactAge {
+			fresh = append(fresh, ended.relayIndex)
+		} else if age < contactLifetime {
+			older = append(older, ended.relayIndex)
 		}
 	}
-	for _, relayIndex := range s.entryOrder {
-		if open := s.connections[relayIndex]; open != nil && open != s.primary {
-			relayIndices = append(relayIndices, relayIndex)
-		}
+	for offset := len(s.entryOrder)/6 - 1; offset >= 0; offset-- {
+		upcoming = append(upcoming, s.entryOrder[(s.nextEntry+offset)%len(s.entryOrder)])
 	}
-	for offset := range len(s.entryOrder) / 6 {
-		relayIndex := s.entryOrder[(s.nextEntry+offset)%len(s.entryOrder)]
-		relayIndices = append(removeElement(relayIndices, relayIndex), relayIndex)
+	for _, relayIndex := range slices.Concat(older, upcoming, fresh, slices.Sorted(maps.Keys(s.connections))) {
+		if relayIndex != s.primary.relayIndex {
+			relayIndices = append(removeElement(relayIndices, relayIndex), relayIndex)
+		}
 	}
 	return relayIndices[max(0, len(relayIndices)-(len(s.entryOrder)-1)/2):]
 }

@@ -1,0 +1,86 @@
+package sampler
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// entryStore holds only the value of entryKey.
+type entryStore []byte
+
+func (entryStore) List() ([]string, error) { return nil, nil }
+
+func (s entryStore) Get(key string) ([]byte, error) {
+	return map[string][]byte{entryKey: s}[key], nil
+}
+
+func newUnconnectedSampler(t *testing.T, network *roster.Network, secret Secret, store entryStore) *Sampler {
+	t.Helper()
+	s, err := New(Config{
+		Network: network, Secret: secret, Store: store, Retention: time.Hour,
+		WallClock: time.Now, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.now = time.Now()
+	return s
+}
+
+// connectAfterFailures fails failureCount dials and greets the next. It returns every dialed relay and the output of the adoption.
+func connectAfterFailures(s *Sampler, failureCount int) (dialed []int, adoption Output) {
+	for s.primary == nil {
+		for _, relayIndex := range s.Advance(s.now.Add(busyTickInterval)).Dials {
+			if dialed = append(dialed, relayIndex); len(dialed) == failureCount+1 {
+				s.HandleData(s.now, relayIndex, lightproto.Append(nil, &lightproto.Hello{Time: time.Now()}))
+			} else {
+				s.HandleDisconnect(s.now, relayIndex)
+			}
+		}
+	}
+	return dialed, s.Advance(s.now)
+}
+
+func TestCircuitsAvoidPastAndNextEntries(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 20)
+	for secretByte := range byte(8) {
+		s := newUnconnectedSampler(t, network, Secret{secretByte}, nil)
+		first, _ := connectAfterFailures(s, 0)
+		s.HandleDisconnect(s.now, s.primary.relayIndex)
+		second, _ := connectAfterFailures(s, 1)
+		var used []int
+		for _, c := range s.circuits {
+			used = append(used, c.Middle, c.Exit)
+		}
+		if len(used) < 2*square.ShardCount {
+			t.Fatalf("%d circuits, expected one for each shard", len(used)/2)
+		}
+		s.HandleDisconnect(s.now, s.primary.relayIndex)
+		third, _ := connectAfterFailures(s, 0)
+		for _, relayIndex := range slices.Concat(first, second, third[:1]) {
+			if slices.Contains(used, relayIndex) {
+				t.Errorf("secret %d: dialed relay %d is a middle or an exit", secretByte, relayIndex)
+			}
+		}
+	}
+}
+
+func TestRestartReturnsToLastEntry(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 20)
+	s := newUnconnectedSampler(t, network, Secret{}, nil)
+	_, adoption := connectAfterFailures(s, 2)
+	stored := adoption.Writes[slices.IndexFunc(adoption.Writes, func(write Write) bool { return write.Key == entryKey })].Value
+	for expected, value := range map[int][]byte{s.primary.relayIndex: stored, s.entryOrder[0]: stored[:2]} {
+		if dialed, _ := connectAfterFailures(newUnconnectedSampler(t, network, Secret{}, value), 0); dialed[0] != expected {
+			t.Errorf("stored value %x: dialed relay %d, expected %d", value, dialed[0], expected)
+		}
+	}
+}
