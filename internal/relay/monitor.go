@@ -16,6 +16,9 @@ const (
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
 	silenceTickCount = 12
+	// startUpTickCount is how long a new relay waits for all its links before it settles for enough of them. Hints
+	// about relays that are merely still starting would push circuits onto exits that saw the light node's address.
+	startUpTickCount = 20
 )
 
 // monitor exchanges beacons with the other relays. From their arrival, and from
@@ -27,6 +30,8 @@ type monitor struct {
 	mutex  sync.Mutex
 	relays []relayState
 	pushes pushTracker
+	// startUpTicksLeft is 0 once all links were up.
+	startUpTicksLeft int
 }
 
 type relayState struct {
@@ -51,7 +56,7 @@ func decodeBeaconFrame(payload []byte) (beaconFrame, error) {
 }
 
 func newMonitor(links *peers) *monitor {
-	m := &monitor{peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount())}
+	m := &monitor{peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount()), startUpTicksLeft: startUpTickCount}
 	handleFrames(links, relayproto.KindBeacon, lightproto.MaxBeaconSize+1, decodeBeaconFrame, m.handleBeacon)
 	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return len(m.listHints()) })
 	return m
@@ -130,7 +135,11 @@ func (m *monitor) update(now time.Time) health {
 	if beacon, isDue := m.beacons.signBeacon(); isDue {
 		m.sendBeacon(beacon)
 	}
-	return health{hasPeers: connectedCount >= m.runtime.Network.RequiredExitCount(), isSlow: complaintCount > len(m.relays)/2}
+	if m.startUpTicksLeft = max(m.startUpTicksLeft-1, 0); connectedCount == len(m.relays)-1 {
+		m.startUpTicksLeft = 0
+	}
+	hasPeers := m.startUpTicksLeft == 0 && connectedCount >= m.runtime.Network.RequiredExitCount()
+	return health{hasPeers: hasPeers, isSlow: complaintCount > len(m.relays)/2}
 }
 
 func (m *monitor) sendBeacon(beacon lightproto.Beacon) {
