@@ -87,7 +87,7 @@ var behaviors = map[string]behavior{
 	SelectiveDisclosure: {history.ExpectRebuildable, map[string][]string{"audience": {
 		AudienceEveryone, AudienceFirstAskers, AudienceOneEntry, AudienceVictim, AudienceRetries, AudienceLateJoiners, AudienceHeaderToFew,
 	}}},
-	Steer: {history.ExpectAvailable, map[string][]string{"method": {MethodDrop, MethodDelay}}},
+	Steer: {history.ExpectRebuildable, map[string][]string{"method": {MethodDrop, MethodDelay}}},
 	BadEncoding: {history.ExpectRejected, map[string][]string{
 		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding},
 		"quadrant": {"0", "1", "2", "3"}, "hide_roots": nil, "silent_entries": nil,
