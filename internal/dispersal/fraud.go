@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -83,7 +84,7 @@ func (r *Replica) pullFraudProof(hash header.Hash) {
 		}
 		asked = r.fraudPulls.takeAnnouncers(hash, asked, limit)
 		r.peers.sendControl(asked, KindFraudRequest, EncodeHash(hash))
-		if len(asked) == 0 || !sleepFor(r.ctx, fraudHedgeDelay) {
+		if len(asked) == 0 || !timing.Sleep(r.ctx, fraudHedgeDelay) {
 			return
 		}
 	}

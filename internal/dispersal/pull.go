@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -50,7 +51,7 @@ func (r *Replica) pullFromPeer(d *download, peer roster.NodeID) {
 		rowIndices, retryTime := d.claimRows(&holdings.Rows, rowLimit, expiry)
 		if len(rowIndices) == 0 {
 			// A peer that has delivered takes over the claims of slower ones.
-			if !hasDelivered || retryTime.IsZero() || !sleepFor(d.ctx, time.Until(retryTime)) {
+			if !hasDelivered || retryTime.IsZero() || !timing.Sleep(d.ctx, time.Until(retryTime)) {
 				return
 			}
 		} else if r.pullRows(d, peer, rowIndices) != nil {

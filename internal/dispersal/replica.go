@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/shardstore"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -138,7 +139,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 // runMaintenance compares tips with two peers and releases expired memory.
 func (r *Replica) runMaintenance() {
-	for sleepFor(r.ctx, tipInterval) {
+	for timing.Sleep(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
 		}
@@ -187,11 +188,6 @@ func isClosed(channel <-chan struct{}) bool {
 	default:
 		return false
 	}
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	return waitForSignal(ctx, nil, duration)
 }
 
 // waitForSignal waits for signal or timeout, and returns false if ctx has ended.

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -90,7 +91,7 @@ func (r *Replica) runSync() {
 	}
 	close(r.syncState.ready)
 	var cursor uint64
-	for pageTime := time.Now(); sleepFor(r.ctx, tipInterval); {
+	for pageTime := time.Now(); timing.Sleep(r.ctx, tipInterval); {
 		if head := r.ledger.Head(); head > syncedHead+tipHeightCount/2 {
 			syncedHead = r.fillGaps(syncedHead)
 		} else {
@@ -137,7 +138,7 @@ func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEn
 			sendSignal(r.syncState.linkUp)
 			return
 		}
-		if !sleepFor(r.ctx, syncRetryInterval) {
+		if !timing.Sleep(r.ctx, syncRetryInterval) {
 			return
 		}
 	}
@@ -212,7 +213,7 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	}
 	requests.Wait()
 	if answerCount == 0 {
-		sleepFor(r.ctx, syncRetryInterval)
+		timing.Sleep(r.ctx, syncRetryInterval)
 		return lastHeight
 	}
 	return previousHeight

@@ -10,8 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +18,6 @@ import (
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
-
-// gcPercent replaces the default of GOGC. A server's heap is mostly cached
-// blocks, which cost nothing to scan but would double the resident set.
-const gcPercent = 25
 
 // Config holds the parameters of a server. Open fills in the defaults.
 type Config struct {
@@ -76,9 +70,7 @@ type Runtime struct {
 // the data directory and binds the ports. It sets the process's garbage
 // collection target unless GOGC is set. The caller must call Close.
 func Open(config Config, role roster.Role) (*Runtime, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	configureGarbageCollector()
 	return OpenWithMesh(config, role, nil)
 }
 
