@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -89,6 +90,7 @@ type Node struct {
 	stepMutex          sync.Mutex
 	links              map[int]*link // By relay index.
 	timer              *time.Timer
+	tickAt             time.Time
 	isPaused, isClosed bool
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
@@ -120,14 +122,15 @@ func Start(config Config) (*Node, error) {
 	n.sampler, err = sampler.New(sampler.Config{
 		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
 		Retention: min(cmp.Or(config.Retention, DefaultRetention), config.Network.Retention),
-		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random:    rand.New(rand.NewChaCha8(generateSecret())),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load light node store: %w", err)
 	}
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
-	n.timer = time.AfterFunc(0, func() { n.runStep(nil, func(time.Time) {}) })
+	n.timer = time.AfterFunc(time.Hour, n.handleTick)
+	n.scheduleTick(0)
 	return n, nil
 }
 
@@ -144,7 +147,7 @@ func (n *Node) Resume() {
 	defer n.stepMutex.Unlock()
 	if !n.isClosed {
 		n.isPaused = false
-		n.timer.Reset(0)
+		n.scheduleTick(0)
 	}
 }
 
@@ -172,6 +175,16 @@ func (n *Node) suspendSampler() {
 	n.performActions(output)
 }
 
+func (n *Node) scheduleTick(delay time.Duration) {
+	n.tickAt = time.Now().Add(delay)
+	n.timer.Reset(delay)
+}
+
+func (n *Node) handleTick() {
+	runtime.Gosched() // Timers overtake readers whose data has arrived, and the lag must include their wait.
+	n.runStep(nil, func(now time.Time) { n.sampler.SetLag(max(0, now.Sub(n.tickAt))) })
+}
+
 // runStep passes an event to the sampler, unless it comes from a link that is no longer current.
 func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	n.stepMutex.Lock()
@@ -185,7 +198,7 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	output := n.sampler.Advance(now)
 	n.stateMutex.Unlock()
 	n.performActions(output)
-	n.timer.Reset(output.TickDelay)
+	n.scheduleTick(output.TickDelay)
 }
 
 func (n *Node) performActions(output sampler.Output) {

@@ -47,9 +47,12 @@ func loadSecret(store Store, network *Network) (sampler.Secret, error) {
 	if networkID != network.ID {
 		return sampler.Secret{}, fmt.Errorf("store belongs to network %x, not to network %q (%x)", networkID, network.Name, network.ID)
 	}
-	var secret sampler.Secret
+	return loadOrInitialize(store, secretKey, generateSecret())
+}
+
+func generateSecret() (secret [32]byte) {
 	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
-	return loadOrInitialize(store, secretKey, secret)
+	return secret
 }
 
 func loadOrInitialize(store Store, key string, initial [32]byte) ([32]byte, error) {

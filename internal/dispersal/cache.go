@@ -22,6 +22,8 @@ const (
 	maxRelayHistoricalBytes   = 4 * square.MaxBlockLength
 
 	maxConcurrentExtensions = 2
+	// After a failover, requests for the last few blocks keep arriving for seconds.
+	maxIdleSquareCount, idleSquareLifetime = 3, 2 * time.Second
 )
 
 // cachedBlock is a verified block. It has an extended square only while in use.
@@ -73,7 +75,7 @@ func (b *cachedBlock) acquireSquare(extensionSlots chan struct{}) (*square.Squar
 	defer b.mutex.Unlock()
 	if b.extended == nil {
 		extensionSlots <- struct{}{}
-		extended, err := square.Extend(b.data)
+		extended, err := square.Restore(b.data, b.roots)
 		<-extensionSlots
 		if err != nil {
 			return nil, err
@@ -104,6 +106,12 @@ type blockCache struct {
 	mutex  sync.RWMutex
 	blocks []*cachedBlock // oldest first
 	pinned *cachedBlock   // the block whose square the cache itself uses
+	idle   []idleSquare   // other squares that a relay's cache uses, least recently used first
+}
+
+type idleSquare struct {
+	block  *cachedBlock
+	expiry time.Time
 }
 
 func newBlockCache(role roster.Role, records *ledger.Ledger) *blockCache {
@@ -174,8 +182,11 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 // expireBlocks also copies the pinned block out of its square, so that the
 // copy is not made on the critical path of the next block.
 func (c *blockCache) expireBlocks(now time.Time) {
+	c.releaseIdleSquares(now)
 	c.mutex.Lock()
-	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool { return now.After(block.expiry) })
+	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool {
+		return now.After(block.expiry) || c.ledger.IsPruned(block.header.Height, block.hash)
+	})
 	pinned := c.pinned
 	isExpired := pinned != nil && now.After(pinned.expiry)
 	if isExpired {
@@ -200,7 +211,38 @@ func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool 
 	if err != nil {
 		return false
 	}
-	defer block.releaseSquare()
 	use(extended)
+	c.retainSquare(block)
 	return true
+}
+
+// retainSquare takes over the caller's use of the block's square.
+func (c *blockCache) retainSquare(block *cachedBlock) {
+	c.mutex.Lock()
+	index := slices.IndexFunc(c.idle, func(idle idleSquare) bool { return idle.block == block })
+	if index >= 0 {
+		c.idle = slices.Delete(c.idle, index, index+1)
+	}
+	isKept := index >= 0 || (c.pinsNewest && block != c.pinned)
+	if isKept {
+		c.idle = append(c.idle, idleSquare{block, time.Now().Add(idleSquareLifetime)})
+	}
+	c.mutex.Unlock()
+	if index >= 0 || !isKept {
+		block.releaseSquare()
+	}
+	c.releaseIdleSquares(time.Now())
+}
+
+func (c *blockCache) releaseIdleSquares(now time.Time) {
+	var released []*cachedBlock
+	c.mutex.Lock()
+	for len(c.idle) > maxIdleSquareCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
+		released = append(released, c.idle[0].block)
+		c.idle = slices.Delete(c.idle, 0, 1)
+	}
+	c.mutex.Unlock()
+	for _, block := range released {
+		block.releaseSquare()
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/shardstore"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -68,7 +69,7 @@ func limitDutyCycle(process func(context.Context, *blockJobs)) func(context.Cont
 		startedAt := time.Now()
 		process(ctx, block)
 		if busy += time.Since(startedAt); busy >= minPause {
-			sleep(ctx, min(busy, maxPause))
+			timing.Sleep(ctx, min(busy, maxPause))
 			busy = 0
 		}
 	}

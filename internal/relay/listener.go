@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	goruntime "runtime"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -22,6 +23,15 @@ const (
 
 	upgradeTimeout = 10 * time.Second
 )
+
+// yieldingListener accepts one connection per pass of the scheduler, so that on
+// a busy relay a burst of handshakes waits in the kernel and delays no client.
+type yieldingListener struct{ net.Listener }
+
+func (l yieldingListener) Accept() (net.Conn, error) {
+	goruntime.Gosched()
+	return l.Listener.Accept()
+}
 
 func listenForClients(runtime *service.Runtime, options Options) (net.Listener, error) {
 	address, err := getListenAddress(runtime.Network.Relays[runtime.Self.Index].LightURL, options)
@@ -43,7 +53,7 @@ func listenForClients(runtime *service.Runtime, options Options) (net.Listener, 
 	if err != nil {
 		return nil, fmt.Errorf("listen for light nodes: %w", err)
 	}
-	listener = netutil.LimitListener(listener, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
+	listener = netutil.LimitListener(yieldingListener{listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}

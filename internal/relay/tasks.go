@@ -3,6 +3,8 @@ package relay
 import (
 	"context"
 	"time"
+
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // task runs until its context ends.
@@ -21,31 +23,12 @@ func (s signal) notify() {
 }
 
 // wait returns false if ctx ends first.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
+func (s signal) wait(ctx context.Context) bool { return timing.WaitForSignal(ctx, s) }
 
 // repeatTask calls action after every interval.
 func repeatTask(interval time.Duration, action func()) task {
 	return func(ctx context.Context) error {
-		for sleep(ctx, interval) {
-			action()
-		}
+		timing.RunPeriodically(ctx, interval, action)
 		return nil
 	}
 }
@@ -53,7 +36,7 @@ func repeatTask(interval time.Duration, action func()) task {
 // batchTask calls flush one delay after trigger is notified, so that work arriving meanwhile joins the batch.
 func batchTask(trigger signal, delay time.Duration, flush func()) task {
 	return func(ctx context.Context) error {
-		for trigger.wait(ctx) && sleep(ctx, delay) {
+		for trigger.wait(ctx) && timing.Sleep(ctx, delay) {
 			flush()
 		}
 		return nil

@@ -13,6 +13,8 @@ const (
 	// claimedHeightCount is the number of bits of a beacon's VerifiedMask.
 	claimedHeightCount = 64
 
+	spotCheckCount = 2
+
 	auditInterval = 4 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
@@ -32,8 +34,8 @@ type auditState struct {
 }
 
 type pendingAudit struct {
-	time, deadline  time.Time
-	acceptsRenewals bool
+	lightproto.Audit
+	deadline time.Time
 }
 
 func (s *Sampler) observeAvailable(b *block) {
@@ -58,11 +60,11 @@ func (s *Sampler) listStarvedHeights() (heights []uint64) {
 
 func (s *Sampler) auditPrimary() {
 	for _, c := range s.connections {
-		if c.audit != nil && s.now.After(c.audit.deadline) {
+		if c.audit != nil && s.hasTimedOut(c.audit.deadline) {
 			c.hasFailedAudit = true // A late answer still counts.
 		}
 	}
-	if s.primary != nil && !s.now.Before(s.auditAt) {
+	if s.primary != nil && s.isDue(s.auditAt) {
 		s.auditAt = s.now.Add(auditInterval)
 		s.startAudit(s.primary)
 	}
@@ -71,8 +73,8 @@ func (s *Sampler) auditPrimary() {
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
 		acceptsRenewals := s.now.Before(s.stalledAt) && !c.hasFailedAudit && len(s.listStarvedHeights()) == 0
-		c.audit = &pendingAudit{time: s.estimateNetworkTime(), deadline: s.now.Add(auditTimeout), acceptsRenewals: acceptsRenewals}
-		s.sendMessage(c, &lightproto.Audit{Time: c.audit.time, AcceptsRenewals: c.audit.acceptsRenewals})
+		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(auditTimeout)}
+		s.sendMessage(c, &c.audit.Audit)
 	}
 }
 
@@ -97,7 +99,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	}
 	witnessCount, isStarved, starvedHeights := 0, false, s.listStarvedHeights()
 	for _, beacon := range c.beacons {
-		if beacon.Time.Sub(c.audit.time).Abs() <= lightproto.BeaconTolerance && s.checkClaims(beacon) {
+		if beacon.Time.Sub(c.audit.Time).Abs() <= lightproto.BeaconTolerance && s.checkClaims(beacon) {
 			witnessCount++
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
 		}
@@ -119,20 +121,27 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 }
 
 // updateBeacons replaces the connection's beacons with those of answer, one for each relay.
+// Freshness and fraud claims always rest on a verified signature or token. The other
+// claims of a renewed beacon affect only progress, so a random few of those are verified.
 func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error {
 	previous := c.beacons
 	c.beacons = make(map[int]*lightproto.Beacon, len(previous))
 	for _, renewal := range answer.Renewals {
-		beacon := previous[renewal.RelayIndex]
-		if beacon != nil && c.audit.acceptsRenewals && beacon.Renew(renewal.Token) {
-			c.beacons[renewal.RelayIndex] = beacon
+		if known := previous[renewal.RelayIndex]; known != nil && c.audit.AcceptsRenewals && known.Renew(renewal.Token) {
+			c.beacons[renewal.RelayIndex] = known
 		}
 	}
-	for _, beacon := range answer.Beacons {
-		if err := beacon.Verify(s.Network); err != nil {
+	for checkIndex, index := range s.Random.Perm(len(answer.Beacons)) {
+		beacon := &answer.Beacons[index]
+		known := previous[beacon.RelayIndex]
+		if checkIndex >= spotCheckCount && known != nil && known.Renew(beacon.Token) && known.Time.Equal(beacon.Time) {
+			known.Head, known.VerifiedMask = beacon.Head, beacon.VerifiedMask
+		} else if err := beacon.Verify(s.Network); err != nil {
 			return err
+		} else {
+			known = new(*beacon)
 		}
-		c.beacons[beacon.RelayIndex] = &beacon
+		c.beacons[beacon.RelayIndex] = known
 	}
 	return nil
 }

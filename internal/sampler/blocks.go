@@ -206,7 +206,7 @@ func (s *Sampler) finishBlock(b *block, status Status) {
 // reportOverdueBlocks reports, and stores the cells of, the blocks whose verdict is late.
 func (s *Sampler) reportOverdueBlocks() {
 	for _, b := range s.pending {
-		if s.now.Sub(b.startedAt) < reportDelay {
+		if !s.isDue(b.startedAt.Add(reportDelay)) {
 			continue
 		}
 		s.storeBlock(b)

@@ -126,10 +126,6 @@ func (s *Sampler) isSubscribed() bool {
 	return true
 }
 
-func (s *Sampler) hasReopenDelay() bool {
-	return slices.ContainsFunc(s.shards[:], func(shard shardCircuits) bool { return shard.reopenAt.After(s.now) })
-}
-
 func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 	c := s.circuits[status.CircuitID]
 	if c == nil {

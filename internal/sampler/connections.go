@@ -23,6 +23,8 @@ const (
 	// While it needs an entry, a node dials twice as many each waveInterval. Once it has tried
 	// the whole roster, it dials one per outageWaveInterval and per 16 relays.
 	waveInterval, minWaveInterval, outageWaveInterval = time.Second, 100 * time.Millisecond, time.Second
+	// maxCandidateCount unanswered dials indicate congestion rather than faulty relays, so they pause the waves.
+	maxCandidateCount = 12
 
 	// An entry that makes the node replace circuits faster than this is replaced itself, which bounds its steering.
 	replacementRate, replacementBurst = 0.25, 96
@@ -63,10 +65,6 @@ type connection struct {
 	shouldFlush bool
 }
 
-func (c *connection) needsAttention(now time.Time) bool {
-	return c.audit != nil || c.hasFailedAudit || c.isFaulty || now.Sub(c.receivedAt) > lightproto.HeartbeatInterval
-}
-
 // queueMessage adds message to the connection's next write.
 func (s *Sampler) queueMessage(c *connection, message lightproto.Message) {
 	if c.outgoing = lightproto.Append(c.outgoing, message); len(c.outgoing) > maxOutgoingSize {
@@ -86,18 +84,18 @@ func (s *Sampler) flushConnection(c *connection) {
 
 // isPrimaryLost reports whether any entry that greets should become the primary.
 func (s *Sampler) isPrimaryLost() bool {
-	return s.primary == nil || s.primary.isFaulty || s.now.Sub(s.primary.receivedAt) > abandonTimeout
+	return s.primary == nil || s.primary.isFaulty || s.hasTimedOut(s.primary.receivedAt.Add(abandonTimeout))
 }
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.now.Sub(s.primary.receivedAt) > silenceTimeout
+	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.hasTimedOut(s.primary.receivedAt.Add(silenceTimeout))
 }
 
 func (s *Sampler) maintainConnections() {
 	candidateCount := 0
 	for _, c := range s.connections {
-		if s.now.Sub(c.receivedAt) > closeTimeout || (c != s.primary && c.hello != nil && s.now.Sub(c.greetedAt) > secondaryLifetime) {
+		if s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime))) {
 			s.closeConnection(c)
 		} else if c != s.primary && !c.hasFailedAudit {
 			candidateCount++
@@ -105,7 +103,7 @@ func (s *Sampler) maintainConnections() {
 	}
 	switch {
 	case s.isPrimarySuspect():
-		if !s.now.Before(s.search.waveAt) || (candidateCount == 0 && !s.now.Before(s.search.earlyWaveAt)) {
+		if (candidateCount < maxCandidateCount && s.hasTimedOut(s.search.waveAt)) || (candidateCount == 0 && s.isDue(s.search.earlyWaveAt)) {
 			s.dialWave()
 		}
 	case s.needsSecondEntry && candidateCount == 0:

@@ -38,7 +38,7 @@ func newUnconnectedSampler(t *testing.T, network *roster.Network, secret Secret,
 // connectAfterFailures fails failureCount dials and greets the next. It returns every dialed relay and the output of the adoption.
 func connectAfterFailures(s *Sampler, failureCount int) (dialed []int, adoption Output) {
 	for s.primary == nil {
-		for _, relayIndex := range s.Advance(s.now.Add(busyTickInterval)).Dials {
+		for _, relayIndex := range s.Advance(s.now.Add(100 * time.Millisecond)).Dials {
 			if dialed = append(dialed, relayIndex); len(dialed) == failureCount+1 {
 				s.HandleData(s.now, relayIndex, lightproto.Append(nil, &lightproto.Hello{Time: time.Now()}))
 			} else {

@@ -130,7 +130,7 @@ func (s *Sampler) queryOpenHeights() {
 	s.openBacklog()
 	var due []uint64
 	for height, open := range s.openHeights {
-		if s.now.Before(open.queryAt) {
+		if !s.isDue(open.queryAt) || (open.queryCount > 0 && !s.hasTimedOut(open.queryAt)) {
 			continue
 		}
 		blocks := s.blocksByHeight[height]

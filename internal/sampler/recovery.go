@@ -50,7 +50,7 @@ func (s *Sampler) uploadCalledCells() {
 				delete(call.cells, shardIndex)
 			}
 		}
-		if s.now.After(call.deadline) {
+		if s.isDue(call.deadline) {
 			delete(s.recoveryCalls, hash)
 		}
 	}

@@ -66,7 +66,8 @@ func (s *Sampler) acceptSample(b *block, c *circuit) bool {
 	b.exits[c.ShardIndex] = c.Exit
 	c.highestAnswered = max(c.highestAnswered, b.height)
 	if c.isRetry {
-		b.roundCount, b.dueShards = 0, ^b.retriedShards
+		b.roundCount = 0
+		b.scheduleProbes()
 		s.replaceFailedCircuits(c, b.height)
 	}
 	return true

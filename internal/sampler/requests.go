@@ -22,8 +22,8 @@ const (
 	oldHeightDistance, oldAge = 4, 45 * time.Second
 	oldSampleTimeout          = 3 * time.Second
 
-	// probeCount is the number of missing samples that a retry requests first. The others
-	// follow if one of these arrives, so a withheld block costs few circuits.
+	// probeCount is the number of missing samples that each timeout, and each successful
+	// retry, requests. A withheld block or a slow network thus costs few circuits.
 	probeCount = 2
 	// stalledRoundCount is the number of failed retries after which a block gets only probes.
 	stalledRoundCount = 2
@@ -69,27 +69,31 @@ func (s *Sampler) extendRetryTimeout(b *block) {
 	b.retryAt = s.now.Add(computeBackoff(timeout, maxSampleTimeout, max(0, b.roundCount-1)))
 }
 
-// startRetryRound marks the missing samples that were retried least as due.
 func (s *Sampler) startRetryRound(b *block) {
-	missing := slices.SortedStableFunc(iterateBits(^b.verifiedShards), func(x, y int) int { return b.retryCounts[x] - b.retryCounts[y] })
 	b.dueShards, b.retriedShards = 0, 0
+	b.scheduleProbes()
+	b.roundCount++
+	s.extendRetryTimeout(b)
+}
+
+// scheduleProbes marks as due the missing samples that were retried least, and not yet in this round.
+func (b *block) scheduleProbes() {
+	missing := slices.SortedStableFunc(iterateBits(^(b.verifiedShards | b.dueShards | b.retriedShards)), func(x, y int) int { return b.retryCounts[x] - b.retryCounts[y] })
 	for _, shardIndex := range missing[:min(probeCount, len(missing))] {
 		b.dueShards |= 1 << shardIndex
 	}
-	b.roundCount++
-	s.extendRetryTimeout(b)
 }
 
 // requestSamples opens a circuit for every sample that none covers or whose retry is due, newest first.
 func (s *Sampler) requestSamples() {
 	for _, b := range s.pending {
-		if b.isCertified && !s.now.Before(b.retryAt) {
+		if b.isCertified && s.hasTimedOut(b.retryAt) {
 			s.startRetryRound(b)
 		}
 	}
 	var requests []sampleRequest
 	for shardIndex := range s.shards {
-		if !s.now.Before(s.shards[shardIndex].reopenAt) {
+		if s.isDue(s.shards[shardIndex].reopenAt) {
 			requests = s.appendShardRequests(requests, shardIndex)
 		}
 	}
@@ -122,7 +126,7 @@ func (s *Sampler) admitRetry(request sampleRequest) bool {
 // appendShardRequests appends the requests of one shard in descending order of height.
 func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) []sampleRequest {
 	lookahead := uint64(subscriptionLookahead)
-	if s.now.Before(s.renewAt) {
+	if !s.isDue(s.renewAt) {
 		lookahead = urgentLookahead
 	}
 	for height := s.head + lookahead; height > s.head; height-- {

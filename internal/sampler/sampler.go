@@ -16,7 +16,11 @@ import (
 	"github.com/baltra/dasnet/internal/roster"
 )
 
-const busyTickInterval, idleTickInterval = 100 * time.Millisecond, 1100 * time.Millisecond
+const (
+	maxTickDelay, pollInterval = 2 * time.Second, 250 * time.Millisecond
+	// lagFactor scales the caller's scheduling lag into extra time for the network's answers.
+	lagFactor = 8
+)
 
 // StoreReader reads what the caller persisted from Output.Writes.
 type StoreReader interface {
@@ -33,7 +37,7 @@ type Config struct {
 	Retention time.Duration
 	// WallClock dates records and audits. Timeouts use the times passed to the Sampler's methods.
 	WallClock func() time.Time
-	// Random spreads timeouts. No secret choice depends on it.
+	// Random spreads timeouts and chooses spot checks.
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -64,8 +68,9 @@ type Write struct {
 // Sampler is one light node. It is not safe for concurrent use.
 type Sampler struct {
 	Config
-	now    time.Time
-	output Output
+	now, tickAt time.Time
+	lag         time.Duration
+	output      Output
 
 	blockTable
 	heightTable
@@ -131,7 +136,7 @@ func (s *Sampler) Suspend() Output {
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
 func (s *Sampler) Advance(now time.Time) Output {
-	s.now = now
+	s.now, s.tickAt = now, now.Add(maxTickDelay)
 	s.auditPrimary()
 	s.maintainConnections()
 	s.reportOverdueBlocks()
@@ -147,15 +152,32 @@ func (s *Sampler) Advance(now time.Time) Output {
 			s.flushConnection(c)
 		}
 	}
-	s.output.TickDelay = min(idleTickInterval, s.auditAt.Sub(now))
-	if s.primary == nil || len(s.connections) > 1 || s.primary.needsAttention(now) || s.hasActiveWork() {
-		s.output.TickDelay = busyTickInterval
-	}
+	s.output.TickDelay = s.tickAt.Sub(now)
 	return s.takeOutput()
 }
 
-func (s *Sampler) hasActiveWork() bool {
-	return s.countActiveHeights() > 0 || len(s.recoveryCalls) > 0 || s.hasReopenDelay()
+// SetLag records how late the last tick ran. A node that is short of CPU time has
+// unread answers, and must not add load by treating them as timeouts.
+func (s *Sampler) SetLag(lag time.Duration) { s.lag = lag }
+
+// isDue reports whether deadline has passed, and otherwise schedules a tick for it.
+func (s *Sampler) isDue(deadline time.Time) bool {
+	if deadline.After(s.now) && deadline.Before(s.tickAt) {
+		s.tickAt = deadline
+	}
+	return !deadline.After(s.now)
+}
+
+// hasTimedOut is isDue for the deadline of an answer from the network.
+func (s *Sampler) hasTimedOut(deadline time.Time) bool {
+	if !s.isDue(deadline) {
+		return false
+	}
+	if s.isDue(deadline.Add(lagFactor * s.lag)) {
+		return true
+	}
+	s.isDue(s.now.Add(pollInterval)) // That tick measures the lag again.
+	return false
 }
 
 func (s *Sampler) takeOutput() Output {

@@ -161,7 +161,7 @@ func (s *simulation) newReplies(b *testBlock, circuits ...testCircuit) *lightpro
 
 func (s *simulation) advanceClock(duration time.Duration) {
 	for deadline := s.clock.Add(duration); s.clock.Before(deadline); s.settleEvents() {
-		s.clock = s.clock.Add(busyTickInterval)
+		s.clock = s.clock.Add(100 * time.Millisecond)
 		for entryIndex := range s.entries {
 			s.deliverMessage(entryIndex, &lightproto.Heartbeat{})
 		}

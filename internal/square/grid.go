@@ -81,8 +81,9 @@ func (p *plane) recycle() {
 // samples never allocates the expansion.
 type grid struct {
 	Geometry
-	referenceCount atomic.Int32
-	base           plane // Left halves and leaf hashes.
+	referenceCount  atomic.Int32
+	base            plane // Left halves and leaf hashes.
+	lacksLeafHashes bool  // getRow computes them.
 
 	expansionOnce sync.Once
 	expansion     plane       // Right halves and the interior nodes of row trees.
@@ -125,8 +126,11 @@ func (g *grid) initializeRow(rowIndex int, initialize func(row, Geometry)) row {
 	return g.viewRow(rowIndex)
 }
 
-// getRow returns a full row. Its left half and leaf hashes must be final.
+// getRow returns a full row. Its left half and any leaf hashes must be final.
 func (g *grid) getRow(rowIndex int) row {
+	if g.lacksLeafHashes {
+		return g.initializeRow(rowIndex, row.extendLeft)
+	}
 	return g.initializeRow(rowIndex, func(r row, g Geometry) {
 		erasure.Encode(g.K, r.right, r.left)
 		r.hashInterior()

@@ -45,6 +45,26 @@ func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
 	if err := cmp.Or(g.validate(), checkLength("block", len(block), g.BlockLength)); err != nil {
 		return nil, err
 	}
+	cells := extendColumns(g, block)
+	return newSquare(cells, cells.computeRoots(func(rowIndex int) Hash {
+		return cells.initializeRow(rowIndex, row.extendLeft).root()
+	})), nil
+}
+
+// Restore returns the square of a block that was verified against roots. It
+// costs a fraction of Extend, because it extends and hashes a row on first use.
+func Restore(block []byte, roots *RootList) (*Square, error) {
+	g, err := NewGeometry(len(block))
+	if err := cmp.Or(err, roots.checkShape(g)); err != nil {
+		return nil, err
+	}
+	cells := extendColumns(g, block)
+	cells.lacksLeafHashes = true
+	return newSquare(cells, roots), nil
+}
+
+// extendColumns returns a grid with the left half of every row.
+func extendColumns(g Geometry, block []byte) *grid {
 	cells := newGrid(g)
 	parallel.RunTasks(RequiredShardCount, func(shardIndex int) {
 		shard := getChunk(cells.base.halfRows, shardIndex, g.ShardSize())
@@ -56,9 +76,7 @@ func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
 		present[rowIndex] = true
 	}
 	cells.repairLeftHalves(present)
-	return newSquare(cells, cells.computeRoots(func(rowIndex int) Hash {
-		return cells.initializeRow(rowIndex, row.extendLeft).root()
-	})), nil
+	return cells
 }
 
 // ExtendCells returns the cells of the extended square of block, row-major.
