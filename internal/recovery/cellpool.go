@@ -9,6 +9,9 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
+// maxHoldTickCount is the number of release intervals after a release during which only a full pool is released.
+const maxHoldTickCount = 4
+
 // cellPool holds one relay's verified uploads for one block and releases them
 // in an order that is independent of their arrival. It is not safe for
 // concurrent use.
@@ -18,9 +21,13 @@ type cellPool struct {
 	// minReleaseCount is the fewest cells released together. A smaller
 	// remainder is never released: it could be linked to a late joiner.
 	minReleaseCount int
-	received        cellSet
-	pending         map[int][]byte // encoded cells by row-major index
-	batches         [][]byte       // immutable once appended
+	// fullCount is this relay's share of a quarter of the square. Each release divides the uploaders
+	// into those before and those after it, which an entry can tell apart, so releases are few.
+	fullCount     int
+	holdTickCount int
+	received      cellSet
+	pending       map[int][]byte // encoded cells by row-major index
+	batches       [][]byte       // immutable once appended
 }
 
 func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
@@ -31,6 +38,7 @@ func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
 		id:              rand.Uint64(),
 		cellSize:        geometry.ProvenCellSize(),
 		minReleaseCount: minReleaseCount,
+		fullCount:       geometry.K * geometry.K / relayCount,
 		received:        newCellSet(geometry),
 		pending:         make(map[int][]byte),
 	}
@@ -49,10 +57,13 @@ func (p *cellPool) addCell(cell square.ProvenCell, encoded []byte) bool {
 }
 
 // releasePending turns the pending cells into sorted batches if there are enough.
+// It runs once per releaseInterval.
 func (p *cellPool) releasePending() {
-	if len(p.pending) < p.minReleaseCount {
+	p.holdTickCount = max(p.holdTickCount-1, 0)
+	if len(p.pending) < p.minReleaseCount || (p.holdTickCount > 0 && len(p.pending) < p.fullCount) {
 		return
 	}
+	p.holdTickCount = maxHoldTickCount
 	for indices := range slices.Chunk(slices.Sorted(maps.Keys(p.pending)), maxBatchSize/p.cellSize) {
 		batch := make([]byte, 0, len(indices)*p.cellSize)
 		for _, index := range indices {

@@ -34,3 +34,20 @@ func TestCellPoolReleasesOnlyLargeSortedDeduplicatedBatches(t *testing.T) {
 		t.Errorf("%d bytes after the last batch", len(batch))
 	}
 }
+
+func TestCellPoolHoldsLaterReleasesUntilFullOrTimeout(t *testing.T) {
+	geometry := square.Geometry{BlockLength: 1, K: 16, CellSize: 64}
+	// The minimum is 8 cells, and a full pool has 42.
+	for cellsPerTick, expectedReleaseCount := range map[int]int{8: 3, 21: 5, 42: 9} {
+		pool := newCellPool(geometry, 6)
+		for index := range (2*maxHoldTickCount + 1) * cellsPerTick {
+			pool.addCell(square.ProvenCell{Row: index / geometry.Width(), Column: index % geometry.Width()}, nil)
+			if (index+1)%cellsPerTick == 0 {
+				pool.releasePending()
+			}
+		}
+		if len(pool.batches) != expectedReleaseCount {
+			t.Errorf("%d cells per tick gave %d releases, expected %d", cellsPerTick, len(pool.batches), expectedReleaseCount)
+		}
+	}
+}

@@ -51,7 +51,7 @@ func listExperiments(views []*view) []*experiment {
 	experiments := []*experiment{
 		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: unlinkable, pairCount: claimedPairCount, isItemized: true},
 		{name: "one relay, high precision", coalitions: singles, pairClaim: measured},
-		{name: "one relay, cells that it served", coalitions: singles, askerClaim: unlinkable, pairClaim: measured, selectCells: groupByExit},
+		{name: "one relay, cells that it served", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: groupByExit},
 		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: selectUploaded},
 		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, timing, true), askerClaim: measured, pairClaim: measured},
 	}
