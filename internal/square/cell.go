@@ -55,25 +55,26 @@ func (c ProvenCell) Append(dst []byte) []byte {
 
 // Verify returns nil if commitment binds c.Data at c.Row and c.Column.
 func (c ProvenCell) Verify(commitment Commitment) error {
-	_, _, err := c.verify(commitment.Geometry(), commitment.RowRoot)
-	return err
+	g := commitment.Geometry()
+	if err := c.checkShape(g); err != nil {
+		return err
+	}
+	return c.checkRoot(computePathRoot(HashCell(c.Data), c.Row*g.Width()+c.Column, c.Proof), commitment)
 }
 
-// verify checks c under root, and returns its leaf hash and its row's root.
-func (c ProvenCell) verify(g Geometry, root Hash) (leaf, rowRoot Hash, err error) {
-	if err := cmp.Or(g.validate(),
+func (c ProvenCell) checkShape(g Geometry) error {
+	return cmp.Or(g.validate(),
 		checkIndex("row", c.Row, g.Width()),
 		checkIndex("column", c.Column, g.Width()),
 		checkLength("cell", len(c.Data), g.CellSize),
-		checkLength("cell proof", len(c.Proof), 2*g.lineDepth())); err != nil {
-		return Hash{}, Hash{}, err
+		checkLength("cell proof", len(c.Proof), 2*g.lineDepth()))
+}
+
+func (c ProvenCell) checkRoot(computed Hash, commitment Commitment) error {
+	if computed != commitment.RowRoot {
+		return fmt.Errorf("cell (%d, %d) does not match root %x", c.Row, c.Column, commitment.RowRoot)
 	}
-	leaf = treehash.HashLeaf(c.Data)
-	rowRoot = computePathRoot(leaf, c.Column, c.Proof[:g.lineDepth()])
-	if computePathRoot(rowRoot, c.Row, c.Proof[g.lineDepth():]) != root {
-		return Hash{}, Hash{}, fmt.Errorf("cell (%d, %d) does not match root %x", c.Row, c.Column, root)
-	}
-	return leaf, rowRoot, nil
+	return nil
 }
 
 func appendIndex(dst []byte, index int) []byte {

@@ -151,11 +151,15 @@ func (d *Decoder) AddShard(roots *RootList, shardIndex int, shard []byte) error 
 // AddCell adds a cell.
 func (d *Decoder) AddCell(cell ProvenCell) error {
 	g := d.geometry
-	leaf, rowRoot, err := cell.verify(g, d.commitment.RowRoot)
-	if err != nil {
+	if err := cell.checkShape(g); err != nil {
 		return err
 	}
+	leaf := HashCell(cell.Data)
 	return d.updateRow(cell.Row, func(state *decoderRow) error {
+		rowRoot, err := d.verifyCell(cell, leaf, state.partial)
+		if err != nil {
+			return err
+		}
 		if state.verified.Load() {
 			return nil
 		}
@@ -172,6 +176,19 @@ func (d *Decoder) AddCell(cell ProvenCell) error {
 		}
 		return nil
 	})
+}
+
+// verifyCell is ProvenCell.Verify without rehashing opened nodes. It returns the
+// root of the cell's row, whose partial may be nil.
+func (d *Decoder) verifyCell(cell ProvenCell, leaf Hash, partial *partialRow) (rowRoot Hash, err error) {
+	depth, computeRoot := d.geometry.lineDepth(), computePathRoot
+	if partial != nil {
+		computeRoot = partial.nodes.computeRoot
+	}
+	rowRoot = computeRoot(leaf, cell.Column, cell.Proof[:depth])
+	d.rowRootsMutex.Lock()
+	defer d.rowRootsMutex.Unlock()
+	return rowRoot, cell.checkRoot(d.rowRoots.computeRoot(rowRoot, cell.Row, cell.Proof[depth:]), d.commitment)
 }
 
 // updateRow calls update with exclusive access to one row.

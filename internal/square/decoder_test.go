@@ -148,6 +148,16 @@ func TestDecoderRefusesInvalidInputWithoutLosingState(t *testing.T) {
 	}
 }
 
+func TestDecoderChecksWholeProofOfCellUnderOpenedNodes(t *testing.T) {
+	s := extendBlock(t, newBlock(16<<10))
+	decoder := openDecoder(t, s.Commitment())
+	receiveCells(decoder, s, 1, 30)
+	requireEveryByteChecked(t, "cell", s.ProveCell(3, 7).Append(nil), func(encoded []byte) error {
+		cell, err := DecodeProvenCell(s.Geometry(), encoded)
+		return errors.Join(err, decoder.AddCell(cell))
+	})
+}
+
 func TestDecoderAllowsConcurrentUse(t *testing.T) {
 	block := newBlock(100_000)
 	s := extendBlock(t, block)

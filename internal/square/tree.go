@@ -109,6 +109,20 @@ func (t partialTree) contradictsLeaf(leafIndex int, hash Hash) bool {
 	return t.hasLeaf(leafIndex) && t.leaves[leafIndex] != hash
 }
 
+// computeRoot returns the result of computePathRoot, but looks up the parent of
+// two known nodes instead of hashing them.
+func (t partialTree) computeRoot(node Hash, leafIndex int, path []Hash) Hash {
+	for level := range path {
+		position := (len(t.leaves) + leafIndex) >> level
+		if t.known[position] && *t.getNode(position) == node && *t.getNode(position ^ 1) == path[level] {
+			node = t.interior[position/2]
+		} else {
+			node = hashParent(&node, &path[level], position)
+		}
+	}
+	return node
+}
+
 // addPath records a verified leaf with its siblings up to the root.
 func (t partialTree) addPath(leafIndex int, leaf Hash, path []Hash) {
 	node, position := leaf, len(t.leaves)+leafIndex
