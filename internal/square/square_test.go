@@ -111,6 +111,18 @@ func TestProofsVerifyForRandomLengthOfEachMagnitude(t *testing.T) {
 	}
 }
 
+func TestRestoredSquareServesValidProofs(t *testing.T) {
+	for _, length := range []int{1, 100_000, 3<<20 + 1} {
+		block := newBlock(length)
+		restored, err := Restore(block, extendBlock(t, block).RootList())
+		requireSuccess(t, err)
+		for shardIndex, cellIndex := range newRandom(length).Perm(restored.Geometry().CellsPerShard())[:ShardCount] {
+			checkCellProofs(t, restored, shardIndex, cellIndex)
+		}
+		restored.Release()
+	}
+}
+
 // checkCellProofs verifies every form of proof of one cell after encoding and decoding it.
 func checkCellProofs(t *testing.T, s *Square, shardIndex, cellIndex int) {
 	g, shardRoots := s.Geometry(), s.RootList().ShardRoots()
