@@ -18,8 +18,10 @@ import (
 const (
 	pollInterval   = 200 * time.Millisecond
 	requestTimeout = 10 * time.Second
-	// emptyTimeout replaces idleTimeout if an open call has yielded no cell, or if hasPeerFailed.
+	// emptyTimeout replaces idleTimeout if an open call has yielded no cell.
 	emptyTimeout = 4 * time.Second
+	// takeoverIdleTimeout replaces it if hasPeerFailed. It exceeds the time for which exits hold cells.
+	takeoverIdleTimeout = (maxHoldTickCount + 1) * releaseInterval
 	// idleTimeout ends an attempt without a new cell. It exceeds the interval at
 	// which entries ask a light node again, so lost uploads get a second try.
 	idleTimeout = 12 * time.Second
@@ -89,7 +91,7 @@ func (c *collector) decodeUntilTimeout(ctx context.Context) (*square.Square, err
 			}
 			nextDecodeCount = cellCount + 1
 		}
-		isExhausted := isOpen && (cellCount == 0 || c.hasPeerFailed.Load()) && idleDuration >= emptyTimeout
+		isExhausted := isOpen && (cellCount == 0 && idleDuration >= emptyTimeout || c.hasPeerFailed.Load() && idleDuration >= takeoverIdleTimeout)
 		if isExhausted || idleDuration >= idleTimeout || time.Now().After(deadline) {
 			if isOpen {
 				return nil, square.ErrNotEnoughCells
