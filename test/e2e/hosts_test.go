@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/runner"
 	"github.com/baltra/dasnet/internal/report"
 )
@@ -35,8 +35,12 @@ block = [{ count = 2 }, { count = 2, gap = "8s" }]
 func TestHostsContinueAfterPowerLoss(t *testing.T) {
 	directory := t.TempDir()
 	planDirectory, historyDirectory := filepath.Join(directory, "plan"), filepath.Join(directory, "histories")
-	// A hosts file has fixed ports. These lie below those that local devnets reserve.
-	hostsPath := writeTestFile(t, "hosts.toml", fmt.Sprintf(hostsFileFormat, 12000+50*rand.IntN(80)))
+	// The hosts' ports fit in the reserved block.
+	reservation := plan.NewPortReservation(0)
+	t.Cleanup(reservation.Close)
+	basePort, err := reservation.NextPort(plan.LoopbackAddress)
+	requireNoError(t, err)
+	hostsPath := writeTestFile(t, "hosts.toml", fmt.Sprintf(hostsFileFormat, basePort))
 	scenarioPath := writeTestFile(t, "power-loss.toml", powerLossScenario)
 	runDasnet(t, append([]string{"devnet", "plan"}, withSmallNetwork("--hosts", hostsPath, "--scenario", scenarioPath, "--output", planDirectory)...)...)
 
