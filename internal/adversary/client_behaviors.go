@@ -29,8 +29,9 @@ var getOldestHeaders = &lightproto.GetHeaders{Heights: onion.HeightRange{First: 
 
 // stopReading keeps requesting samples and headers, and never reads them.
 func (c *client) stopReading(ctx context.Context) (err error) {
+	const circuitBurstCount = 8 // An entry throttles further circuits, and the queries behind them.
 	for burstIndex := 0; err == nil && timing.Sleep(ctx, burstInterval); burstIndex++ {
-		if burstIndex < lightproto.MaxCircuitCount/square.ShardCount {
+		if burstIndex < circuitBurstCount {
 			_, _, err = c.openCircuits(1)
 		} else {
 			err = sendMessages(c, slices.Repeat([]lightproto.Message{getOldestHeaders}, 16)...)

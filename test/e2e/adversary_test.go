@@ -4,23 +4,31 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/devnet/runner"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/report"
 )
 
-// runAttack runs a built-in scenario on a small network. It removes only the
+// startAttack starts a built-in scenario on a small network. It removes only the
 // latency limit of honest blocks; the deadlines of the promises still apply.
-func runAttack(t *testing.T, name string, flags ...string) *report.Report {
+func startAttack(t *testing.T, name string, flags ...string) *devnet {
 	t.Helper()
 	path := writeTestFile(t, "scenario.toml", fmt.Sprintf("extends = %q\nlimits.verdict_p99 = \"0s\"\n", name))
-	result := runScenario(t, path, withSmallNetwork(flags...)...)
+	return startDevnet(t, append(withSmallNetwork(flags...), "--scenario", path)...)
+}
+
+// finishAttack is waitForReport, and requires that every honest block is available everywhere.
+func (d *devnet) finishAttack() *report.Report {
+	d.t.Helper()
+	result := d.waitForReport()
 	for _, block := range result.Blocks {
 		if block.Behavior == history.BehaviorHonest && (block.LightNodes == 0 || block.Available != block.LightNodes) {
-			t.Errorf("expected only available verdicts: %v", block)
+			d.t.Errorf("expected only available verdicts: %v", block)
 		}
 	}
 	return result
@@ -37,21 +45,45 @@ func TestPromisesHoldUnderAttack(t *testing.T) {
 		"equivocate-colluding-storage":           nil,
 		"selective-disclosure":                   {"--relays", "7"},
 		"selective-disclosure-colluding-storage": {"--relays", "7"},
-		"light-recovery":                         {"--light", "200"},
 		"light-recovery-server-churn":            {"--light", "200"},
 		"light-recovery-too-few":                 nil,
-		"misbehaving-clients":                    {"--light", "50"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runAttack(t, name, flags...)
+			startAttack(t, name, flags...).finishAttack()
 		})
 	}
 }
 
+// waitForRelayDrop shows that an attack reached the guard that counts reason.
+func waitForRelayDrop(t *testing.T, network *devnet, reason string) {
+	t.Helper()
+	waitUntil(t, "a relay counts a drop for "+reason, func() bool {
+		return slices.ContainsFunc(network.listNodes("relay"), func(relay runner.NodeEntry) bool {
+			url := "http://" + relay.HTTP + "/metrics"
+			return fetchStatusCode(url) == http.StatusOK && strings.Contains(fetchResponseBody(t, http.MethodGet, url, ""), reason)
+		})
+	})
+}
+
+func TestRecoveryRefusesGarbageUploads(t *testing.T) {
+	t.Parallel()
+	network := startAttack(t, "light-recovery", "--light", "200")
+	network.waitForOutput("recovered height 1")
+	waitForRelayDrop(t, network, "invalid_upload")
+	network.finishAttack()
+}
+
+func TestRelaysContainMisbehavingClients(t *testing.T) {
+	t.Parallel()
+	network := startAttack(t, "misbehaving-clients", "--light", "50")
+	waitForRelayDrop(t, network, "request_replayed_or_stale")
+	network.finishAttack()
+}
+
 func TestSamplingAloneDetectsWithholding(t *testing.T) {
 	t.Parallel()
-	result := runAttack(t, "withhold-all-collude", "--light", "100", "--blocks", "12")
+	result := startAttack(t, "withhold-all-collude", "--light", "100", "--blocks", "12").finishAttack()
 	if result.Sampling.Verdicts != 1100 {
 		t.Errorf("%d verdicts were pooled, expected 1100", result.Sampling.Verdicts)
 	}
