@@ -15,7 +15,8 @@ const (
 	// BeaconTolerance is the largest difference between a fresh beacon's time and the audit's.
 	BeaconTolerance = 2 * time.Second
 	// MaxFraudClaimCount is the number of fraud claims that a beacon holds at most.
-	MaxFraudClaimCount = 8
+	// A full beacon may have omitted claims, so it does not pass an audit.
+	MaxFraudClaimCount = 128
 	// MaxBeaconSize is the largest encoded size of a Beacon.
 	MaxBeaconSize = minBeaconSize + MaxFraudClaimCount*fraudClaimSize
 

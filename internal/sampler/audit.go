@@ -148,7 +148,7 @@ func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error
 
 // checkClaims reports whether the node knows all that beacon claims. It opens the height of each fraud proof that it lacks.
 func (s *Sampler) checkClaims(beacon *lightproto.Beacon) bool {
-	isKnown := beacon.Head <= s.head
+	isKnown := beacon.Head <= s.head && len(beacon.Frauds) < lightproto.MaxFraudClaimCount
 	for _, claim := range beacon.Frauds {
 		isRejected := slices.ContainsFunc(s.blocksByHeight[claim.Height], func(b *block) bool {
 			return b.status == StatusRejected && lightproto.NewFraudClaim(b.height, b.hash) == claim

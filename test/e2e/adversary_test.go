@@ -89,6 +89,18 @@ func TestSamplingAloneDetectsWithholding(t *testing.T) {
 	}
 }
 
+func TestBurstOfFraudDoesNotHideEarlierFraud(t *testing.T) {
+	t.Parallel()
+	runScenario(t, writeTestFile(t, "burst.toml", `
+		require = ["P3"]
+		group = [{ name = "silent-entries", role = "relay", fraction = "1/3", collude = true }]
+		block = [
+		  { behavior = "honest" },
+		  { behavior = "bad-encoding", options = { silent_entries = true } },
+		  { behavior = "bad-encoding", count = 10, every = "20ms" },
+		]`), smallNetwork...)
+}
+
 // This control shows that the attack and the check of P1 both work.
 func TestColludingMajorityDeceivesOneVictim(t *testing.T) {
 	t.Parallel()
