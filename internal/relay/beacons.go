@@ -87,14 +87,14 @@ func (t *beaconTable) answerAudit(audit *lightproto.Audit, knownChainIDs []uint6
 		isKnown bool
 		cost    time.Duration
 	}
-	candidates := make([]candidate, 0, t.relayCount())
+	candidates, now := make([]candidate, 0, t.relayCount()), t.runtime.Now()
 	t.mutex.Lock()
 	for _, stored := range t.newest {
 		if stored == nil {
 			continue
 		}
-		c := candidate{stored, audit.AcceptsRenewals && slices.Contains(knownChainIDs, stored.chainID), stored.Time.Sub(audit.Time).Abs()}
-		if c.isKnown && c.cost <= lightproto.BeaconTolerance {
+		c := candidate{stored, slices.Contains(knownChainIDs, stored.chainID), stored.Time.Sub(audit.Time).Abs()}
+		if c.isKnown && stored.IsFresh(audit.Time, now) {
 			c.cost = -1
 		}
 		candidates = append(candidates, c)
@@ -106,7 +106,7 @@ func (t *beaconTable) answerAudit(audit *lightproto.Audit, knownChainIDs []uint6
 		switch {
 		case len(chainIDs) == lightproto.GetBeaconQuorum(t.relayCount()):
 			return answer, chainIDs
-		case c.isKnown:
+		case c.isKnown && audit.AcceptsRenewals:
 			answer.Renewals, chainIDs = append(answer.Renewals, lightproto.Renewal{RelayIndex: c.RelayIndex, Token: c.Token}), append(chainIDs, c.chainID)
 		case c.verify() == nil:
 			answer.Beacons, chainIDs = append(answer.Beacons, c.Beacon), append(chainIDs, c.chainID)

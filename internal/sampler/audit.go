@@ -98,8 +98,9 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		return err
 	}
 	witnessCount, isStarved, starvedHeights := 0, false, s.listStarvedHeights()
+	networkTime := s.estimateNetworkTime()
 	for _, beacon := range c.beacons {
-		if beacon.Time.Sub(c.audit.Time).Abs() <= lightproto.BeaconTolerance && s.checkClaims(beacon) {
+		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkClaims(beacon) {
 			witnessCount++
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
 		}

@@ -23,7 +23,7 @@ import (
 const (
 	// maxConcurrency bounds the nodes that build their first circuits at one
 	// time, so that start-up does not overload the relays.
-	maxConcurrency = 256
+	maxConcurrency = 192
 	// subscriptionTimeout lets start-up proceed although relays refuse circuits.
 	subscriptionTimeout      = 10 * time.Second
 	subscriptionPollInterval = 50 * time.Millisecond
