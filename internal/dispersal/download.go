@@ -182,7 +182,8 @@ func (d *download) recordRow(rowIndex int, source delivery) {
 	if d.rowCount == d.geometry.K {
 		d.decodableTime = d.lastData
 	}
-	if d.rowCount == d.geometry.K || d.systematicCount == d.geometry.K || d.isStalled {
+	// The first row shortens the stall deadline; later ones only extend it.
+	if d.rowCount == 1 || d.rowCount == d.geometry.K || d.systematicCount == d.geometry.K || d.isStalled {
 		sendSignal(d.wake)
 	}
 }
