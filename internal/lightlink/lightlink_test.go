@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -217,7 +218,10 @@ func TestRelayClosesSilentClientAfterHandshakeTimeout(t *testing.T) {
 
 func TestDialTimesOutOnSilentRelay(t *testing.T) {
 	runWithPipeRelay(t, handshakeTimeout, func(t *testing.T, relay *testRelay) {
-		_, err := Dial(t.Context(), relay.network, 0, transporttest.NewListener().Dial)
+		// The relay reads the request, so writeTimeout cannot end the dial in place of handshakeTimeout.
+		client, server := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, server) }()
+		_, err := Dial(t.Context(), relay.network, 0, func(context.Context, string, string) (net.Conn, error) { return client, nil })
 		requireError(t, err, context.DeadlineExceeded)
 	})
 }
