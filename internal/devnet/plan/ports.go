@@ -7,7 +7,7 @@ import (
 )
 
 // The range lies below the ephemeral ports of Linux (32768 by default, 16384
-// on some cloud images), macOS and Windows, and above DefaultBasePort's ranges.
+// on some cloud images), macOS and Windows.
 const (
 	firstLocalPort = 10240
 	localPortLimit = 16384
