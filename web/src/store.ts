@@ -30,8 +30,12 @@ export class Store {
     return this.runTransaction("readwrite", (entries) => entries.delete(key));
   }
 
-  list(): Promise<IDBValidKey[]> {
-    return this.runTransaction("readonly", (entries) => entries.getAllKeys());
+  /** Returns all keys, and their values in the same order. */
+  list(): Promise<[IDBValidKey[], Uint8Array[]]> {
+    return Promise.all([
+      this.runTransaction("readonly", (entries) => entries.getAllKeys()),
+      this.runTransaction("readonly", (entries) => entries.getAll()),
+    ]);
   }
 
   private runTransaction<Result>(

@@ -61,7 +61,7 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 }
 
 func startNode(parameters js.Value) (*light.Node, error) {
-	store := browserStore{parameters.Get("store")}
+	store := newBrowserStore(parameters.Get("store"))
 	network, err := parseNetwork(store, []byte(parameters.Get("network").String()))
 	if err != nil {
 		return nil, fmt.Errorf("network file: %w", err)
