@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // Defaults of Options.
@@ -151,7 +152,7 @@ func (p *producer) handleCertificate(h header.Header, _ header.Certificate) {
 func (p *producer) runPruner(ctx context.Context) error {
 	const pruneInterval = 500 * time.Millisecond
 	for isRunning := true; isRunning; {
-		isRunning = waitForDuration(ctx, pruneInterval)
+		isRunning = timing.Sleep(ctx, pruneInterval)
 		for _, id := range p.pending.listFinished() {
 			if err := p.store.removeBlock(id); err != nil {
 				p.runtime.Logger.Warn("cannot delete a finished block", "height", id.Height, "error", err)
@@ -161,15 +162,4 @@ func (p *producer) runPruner(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// waitForDuration reports whether duration elapsed before ctx ended.
-func waitForDuration(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -47,7 +48,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	latest, err := p.fetcher.FindLatest(ctx)
 	for ; err != nil; latest, err = p.fetcher.FindLatest(ctx) {
-		if !waitForDuration(ctx, synchronizeInterval) {
+		if !timing.Sleep(ctx, synchronizeInterval) {
 			return nil
 		}
 		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes", "error", err) })
@@ -80,7 +81,7 @@ func (p *producer) adoptHeights(lastHeight uint64, latest retrieval.Latest) erro
 // first certificate, and afterwards while a block is overdue.
 func (p *producer) pollNetworkHeight(ctx context.Context) {
 	isOverdue := func(block *pendingBlock) bool { return time.Since(block.submittedAt) > overdueAge }
-	for waitForDuration(ctx, heightPollInterval) {
+	for timing.Sleep(ctx, heightPollInterval) {
 		if p.pending.getStatus().certifiedCount > 0 && !slices.ContainsFunc(p.pending.listBlocks(), isOverdue) {
 			continue
 		}
@@ -100,7 +101,7 @@ func (p *producer) waitForCompleteReplies(ctx context.Context, latest retrieval.
 	const completionTimeout = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
-	for getNetworkHeight(latest) >= p.nextHeight && !latest.IsComplete && waitForDuration(ctx, synchronizeInterval) {
+	for getNetworkHeight(latest) >= p.nextHeight && !latest.IsComplete && timing.Sleep(ctx, synchronizeInterval) {
 		if repeated, err := p.fetcher.FindLatest(ctx); err == nil && getNetworkHeight(repeated) >= getNetworkHeight(latest) {
 			latest = repeated
 		}

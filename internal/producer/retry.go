@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -32,7 +33,7 @@ func getRetryDelay(attemptCount int) time.Duration {
 // them from disk, so waiting blocks hold no memory. It pauses while fewer than
 // a quorum of storage nodes are connected.
 func (p *producer) runRetries(ctx context.Context) {
-	for waitForDuration(ctx, retryPollInterval) {
+	for timing.Sleep(ctx, retryPollInterval) {
 		var due []*pendingBlock
 		for _, block := range p.pending.listBlocks() {
 			if time.Now().After(block.retryAt) {

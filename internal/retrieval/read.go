@@ -1,11 +1,14 @@
 package retrieval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/roster"
@@ -48,37 +51,45 @@ func (f *Fetcher) fetchRootList(ctx context.Context, h header.Header) (roots *sq
 	return roots, nil
 }
 
-func (f *Fetcher) fetchShards(ctx context.Context, h header.Header, usableShards uint32, requiredCount int, accept func(int, []byte) error) error {
+// fetchShards passes shards to accept together with the root list, which it
+// fetches in parallel.
+func (f *Fetcher) fetchShards(ctx context.Context, h header.Header, usableShards uint32, requiredCount int, accept func(*square.RootList, int, []byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var rootFetch errgroup.Group
+	var roots *square.RootList
+	rootFetch.Go(func() (err error) {
+		if roots, err = f.fetchRootList(ctx, h); err != nil {
+			cancel()
+		}
+		return err
+	})
 	hash := h.Hash()
-	return f.runShardJob(ctx, shardJob{
-		hash: hash, usableShards: usableShards, requiredCount: requiredCount, acceptReply: accept,
+	err := f.runShardJob(ctx, shardJob{
+		hash: hash, usableShards: usableShards, requiredCount: requiredCount,
 		buildRequest: func(shardIndex int) (request, int) {
 			return request{kind: KindReadShard, hash: hash, shardIndex: shardIndex}, h.Commitment.Geometry().ShardSize()
 		},
+		acceptReply: func(shardIndex int, reply []byte) error {
+			if err := rootFetch.Wait(); err != nil {
+				return err
+			}
+			return accept(roots, shardIndex, reply)
+		},
 	})
+	return cmp.Or(rootFetch.Wait(), err)
 }
 
 // FetchSquare rebuilds the block of a verified header and recomputes all of its
 // roots. The error may be ErrUnavailable or a *square.FraudError. The caller
 // owns the square.
 func (f *Fetcher) FetchSquare(ctx context.Context, h header.Header) (*square.Square, error) {
-	roots, err := f.fetchRootList(ctx, h)
-	if err != nil {
-		return nil, err
-	}
-	return f.decodeSquare(ctx, h, roots)
-}
-
-func (f *Fetcher) decodeSquare(ctx context.Context, h header.Header, roots *square.RootList) (*square.Square, error) {
 	decoder, err := square.NewDecoder(h.Commitment)
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Release()
-	err = f.fetchShards(ctx, h, allShards, square.RequiredShardCount, func(shardIndex int, shard []byte) error {
-		return decoder.AddShard(roots, shardIndex, shard)
-	})
-	if err != nil {
+	if err := f.fetchShards(ctx, h, allShards, square.RequiredShardCount, decoder.AddShard); err != nil {
 		return nil, fmt.Errorf("read height %d: %w", h.Height, err)
 	}
 	return decoder.Decode()
@@ -100,28 +111,25 @@ func (f *Fetcher) FetchShard(ctx context.Context, h header.Header, shardIndex in
 	if shardIndex < 0 || shardIndex >= square.ShardCount {
 		return nil, nil, fmt.Errorf("shardIndex %d out of range [0, %d)", shardIndex, square.ShardCount)
 	}
-	roots, err := f.fetchRootList(ctx, h)
-	if err != nil {
-		return nil, nil, err
-	}
 	var once sync.Once
+	var roots *square.RootList
 	var shard []byte
-	err = f.fetchShards(ctx, h, 1<<shardIndex, 1, func(_ int, reply []byte) error {
-		if err := square.VerifyShard(h.Commitment.Geometry(), roots, shardIndex, reply); err != nil {
-			return err
+	err := f.fetchShards(ctx, h, 1<<shardIndex, 1, func(fetchedRoots *square.RootList, _ int, reply []byte) error {
+		err := square.VerifyShard(h.Commitment.Geometry(), fetchedRoots, shardIndex, reply)
+		if err == nil {
+			once.Do(func() { roots, shard = fetchedRoots, reply })
 		}
-		once.Do(func() { shard = reply })
-		return nil
+		return err
 	})
 	if !errors.Is(err, ErrUnavailable) {
 		return roots, shard, err
 	}
-	decoded, err := f.decodeSquare(ctx, h, roots)
+	decoded, err := f.FetchSquare(ctx, h)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer decoded.Release()
-	return roots, decoded.AppendShard(nil, shardIndex), nil
+	return decoded.RootList(), decoded.AppendShard(nil, shardIndex), nil
 }
 
 // FetchRange returns length bytes of the block from offset, verified by Merkle

@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 var allFaults = []retrievaltest.Fault{
@@ -154,6 +155,28 @@ func TestFetchRangeRefusesRangeOutsideBlock(t *testing.T) {
 			t.Errorf("offset %d and length %d were accepted", invalid[0], invalid[1])
 		}
 	}
+}
+
+const roundTripTime = 100 * time.Millisecond
+
+// delayingRequester adds roundTripTime to each request.
+type delayingRequester struct{ transport.Requester }
+
+func (r delayingRequester) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	time.Sleep(roundTripTime)
+	return r.Requester.Request(ctx, to, kind, payload, maxReplySize)
+}
+
+func TestFetchBlockTakesTwoRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, data := retrievaltest.NewCluster(t, 24), []byte("block")
+		signed, start := cluster.AddBlock(1, data), time.Now()
+		actual, err := retrieval.NewFetcher(delayingRequester{cluster}, cluster.Network, retrieval.Options{}).FetchBlock(t.Context(), signed)
+		requireData(t, actual, err, data)
+		if elapsed := time.Since(start); elapsed != 2*roundTripTime {
+			t.Errorf("read took %v of simulated time, expected %v", elapsed, 2*roundTripTime)
+		}
+	})
 }
 
 func TestCancellationEndsRead(t *testing.T) {
