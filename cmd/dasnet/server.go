@@ -3,16 +3,12 @@ package main
 import (
 	"context"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
 )
-
-// serverGCPercent is low because a server's heap is mostly blocks, which cost nothing to scan.
-const serverGCPercent = 25
 
 // nodeFlags holds the flags of every node, light nodes included.
 type nodeFlags struct {
@@ -63,11 +59,6 @@ func (f *nodeFlags) register(command *cobra.Command) {
 
 func (f *serverFlags) register(command *cobra.Command) {
 	f.nodeFlags.register(command)
-	command.PreRun = func(*cobra.Command, []string) {
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(serverGCPercent)
-		}
-	}
 	flags := command.Flags()
 	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` written by dasnet keygen (required)")
 	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` for server links (default: this node's address in the network file)")

@@ -28,7 +28,7 @@ func (r *Replica) acceptBlock(blockHeader header.Header, extended *square.Square
 // announceBlock records a newly cached block, calls OnBlock, and ends the first
 // use of its square.
 func (r *Replica) announceBlock(block *cachedBlock) error {
-	defer block.releaseSquare()
+	defer r.cache.retainSquare(block)
 	shardRoots := block.roots.ShardRoots()
 	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: block.header, ShardRoots: &shardRoots, Verified: true}, origin: originData})
 	if err != nil {

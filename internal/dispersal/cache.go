@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 const (
@@ -23,7 +24,9 @@ const (
 
 	maxConcurrentExtensions = 2
 	// After a failover, requests for the last few blocks keep arriving for seconds.
-	maxIdleSquareCount, idleSquareLifetime = 3, 2 * time.Second
+	maxRelayIdleSquareCount = 3
+	// idleSquareLifetime also keeps the copy of a new block out of its square off the critical path.
+	idleSquareLifetime = 1500 * time.Millisecond
 )
 
 // cachedBlock is a verified block. It has an extended square only while in use.
@@ -45,7 +48,7 @@ type cachedBlock struct {
 func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistorical bool) *cachedBlock {
 	roots := extended.RootList()
 	return &cachedBlock{
-		header: blockHeader, hash: blockHeader.Hash(), expiry: time.Now().Add(blockCacheLifetime), isHistorical: isHistorical,
+		header: blockHeader, hash: blockHeader.Hash(), isHistorical: isHistorical,
 		roots:    &square.RootList{Rows: slices.Clone(roots.Rows), Columns: slices.Clone(roots.Columns)},
 		extended: extended, userCount: 1,
 	}
@@ -53,7 +56,7 @@ func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistor
 
 func (b *cachedBlock) getDataLocked() []byte {
 	if b.data == nil {
-		b.data = b.extended.AppendBlock(make([]byte, 0, b.header.Commitment.BlockLength))
+		b.data = b.extended.AppendBlock(buffer.Allocate(b.header.Commitment.BlockLength)[:0])
 	}
 	return b.data
 }
@@ -101,12 +104,14 @@ type blockCache struct {
 	ledger             *ledger.Ledger
 	pinsNewest         bool
 	maxHistoricalBytes int
+	maxIdleCount       int
+	lifetime           time.Duration
 	extensionSlots     chan struct{}
 
 	mutex  sync.RWMutex
 	blocks []*cachedBlock // oldest first
 	pinned *cachedBlock   // the block whose square the cache itself uses
-	idle   []idleSquare   // other squares that a relay's cache uses, least recently used first
+	idle   []idleSquare   // other squares that the cache uses, least recently used first
 }
 
 type idleSquare struct {
@@ -114,10 +119,13 @@ type idleSquare struct {
 	expiry time.Time
 }
 
-func newBlockCache(role roster.Role, records *ledger.Ledger) *blockCache {
-	c := &blockCache{ledger: records, maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions)}
+func newBlockCache(role roster.Role, records *ledger.Ledger, retention time.Duration) *blockCache {
+	c := &blockCache{
+		ledger: records, lifetime: min(blockCacheLifetime, retention), maxIdleCount: 1,
+		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),
+	}
 	if role == roster.RoleRelay {
-		c.pinsNewest, c.maxHistoricalBytes = true, maxRelayHistoricalBytes
+		c.pinsNewest, c.maxHistoricalBytes, c.maxIdleCount = true, maxRelayHistoricalBytes, maxRelayIdleSquareCount
 	}
 	return c
 }
@@ -136,6 +144,7 @@ func (c *blockCache) getBlock(hash header.Hash) *cachedBlock {
 
 // addBlock replaces any earlier copy. No other goroutine may know block yet.
 func (c *blockCache) addBlock(block *cachedBlock) {
+	block.expiry = time.Now().Add(c.lifetime)
 	c.mutex.Lock()
 	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
 	c.evictLocked(block.isHistorical)
@@ -185,7 +194,7 @@ func (c *blockCache) expireBlocks(now time.Time) {
 	c.releaseIdleSquares(now)
 	c.mutex.Lock()
 	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool {
-		return now.After(block.expiry) || c.ledger.IsPruned(block.header.Height, block.hash)
+		return now.After(block.expiry)
 	})
 	pinned := c.pinned
 	isExpired := pinned != nil && now.After(pinned.expiry)
@@ -223,7 +232,7 @@ func (c *blockCache) retainSquare(block *cachedBlock) {
 	if index >= 0 {
 		c.idle = slices.Delete(c.idle, index, index+1)
 	}
-	isKept := index >= 0 || (c.pinsNewest && block != c.pinned)
+	isKept := index >= 0 || block != c.pinned
 	if isKept {
 		c.idle = append(c.idle, idleSquare{block, time.Now().Add(idleSquareLifetime)})
 	}
@@ -237,7 +246,7 @@ func (c *blockCache) retainSquare(block *cachedBlock) {
 func (c *blockCache) releaseIdleSquares(now time.Time) {
 	var released []*cachedBlock
 	c.mutex.Lock()
-	for len(c.idle) > maxIdleSquareCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
+	for len(c.idle) > c.maxIdleCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
 		released = append(released, c.idle[0].block)
 		c.idle = slices.Delete(c.idle, 0, 1)
 	}

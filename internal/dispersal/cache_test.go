@@ -18,7 +18,7 @@ func TestUncertifiedAndHistoricalBlocksDoNotEvictACertifiedBlock(t *testing.T) {
 	_, _, err = records.Merge(ledger.Record{Header: c.signHeader(1, 0), Certificate: header.Certificate{1}}, nil)
 	requireNoError(t, err)
 
-	cache := newBlockCache(roster.RoleStorage, records)
+	cache := newBlockCache(roster.RoleStorage, records, blockCacheLifetime)
 	for height := uint64(1); height <= 30; height++ {
 		largest := c.signHeader(height, 0)
 		cache.addBlock(&cachedBlock{header: largest, hash: largest.Hash(), isHistorical: height > 20})

@@ -81,7 +81,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		ledger:     records,
 		peers:      newPeerSet(runtime.Mesh, runtime.Network),
 		admission:  newAdmission(runtime.Network, records),
-		cache:      newBlockCache(runtime.Self.Role, records),
+		cache:      newBlockCache(runtime.Self.Role, records, runtime.Network.Retention),
 		downloads:  newDownloadTable(),
 		fetches:    newFetchTable(runtime),
 		fraudPulls: newFraudPullTable(),

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxFreeBytes bounds the free list. It holds both 24 MiB buffers of an
-	// 8 MiB block. One larger buffer is retained if it is the only entry.
-	maxFreeBytes = 48 << 20
+	// maxFreeBytes bounds the free list. It holds the 24 MiB buffers of two
+	// 8 MiB blocks. One larger buffer is retained if it is the only entry.
+	maxFreeBytes = 96 << 20
 	// maxFreeCount bounds the number of entries in the free list.
 	maxFreeCount = 8
 )
