@@ -48,11 +48,7 @@ func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, 
 	probabilities := [ruleCount + 1]float64{ruleCount: chance}
 	for applied, suspects := range guess.suspects {
 		evidence.hasSuspects[applied] = len(suspects) > 0
-		for _, suspect := range suspects {
-			if suspect == asked.owner {
-				probabilities[applied] += 1 / float64(len(suspects))
-			}
-		}
+		probabilities[applied] = estimateFrequency(random, suspects, asked.owner)
 	}
 	for _, circuit := range guess.circuits {
 		evidence.purpose = max(evidence.purpose, circuit.purpose)
@@ -68,6 +64,22 @@ func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, 
 			outcomes.successCounts[applied]++
 		}
 	}
+}
+
+// estimateFrequency returns the fraction of suspects that equal owner. Of a long
+// list it reads a random cyclic window, which leaves the estimate unbiased.
+func estimateFrequency(random *rand.Rand, suspects []nodeID, owner nodeID) (frequency float64) {
+	const maxWindowLength = 128
+	if len(suspects) == 0 {
+		return 0
+	}
+	first, windowLength := random.IntN(len(suspects)), min(len(suspects), maxWindowLength)
+	for offset := range windowLength {
+		if suspects[(first+offset)%len(suspects)] == owner {
+			frequency += 1 / float64(windowLength)
+		}
+	}
+	return frequency
 }
 
 func (t askerTally) computeScores() (total score, byExposure [exposureCount]score) {
