@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,17 +11,22 @@ import (
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/recovery"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/shardstore"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
-	repairWorkerCount  = 8
+	// repairWorkerCount blocks of the largest size leave room for a new one within maxWritingBytes.
+	repairWorkerCount  = 3
 	repairPollInterval = 250 * time.Millisecond
 	// minRepairCost is the least that a repair is charged, in bytes, so that the
 	// rate limit also bounds the requests for tiny blocks.
 	minRepairCost = 512 << 10
+	// Above maxFetchedShardCount missing shards, the whole block is fetched once,
+	// because each shard that no peer holds costs a whole block by itself.
+	maxFetchedShardCount = 3
 )
 
 // repairer fetches the custody shards that the repair queue names.
@@ -75,30 +82,38 @@ func (r *repairer) repairBlock(ctx context.Context, key shardstore.Key) error {
 	if len(missingShards) == 0 {
 		return nil
 	}
-	if err := waitForBytes(ctx, r.limiter, max(r.getCustodySize(record.Header), minRepairCost)); err != nil {
+	restoreShards, downloadSize := r.fetchShards, r.getCustodySize(record.Header)
+	if len(missingShards) > maxFetchedShardCount {
+		restoreShards, downloadSize = r.fetchBlock, record.Header.Commitment.BlockLength
+	}
+	if err := waitForBytes(ctx, r.limiter, max(downloadSize, minRepairCost)); err != nil {
 		return err
 	}
-	roots, shards, err := r.fetchShards(ctx, record.Header, missingShards)
-	if err != nil {
-		if len(r.findShardsToRepair(key)) == 0 {
-			return nil // dispersal delivered the block meanwhile, or it expired
-		}
-		r.recoverer.StartRecovery(record)
-		return err
-	}
-	r.recoverer.FinishRecovery(key.Hash, recovery.StateAvailable)
-	if err := r.shards.PutShards(record.Header, roots, shards); err != nil {
-		r.health.reportWriteFailure(r.getCustodySize(record.Header), err)
-		return err
-	}
-	r.metrics.repairedBlocks.Inc()
-	return nil
-}
-
-func (r *repairer) fetchShards(ctx context.Context, blockHeader header.Header, shardIndices []int) (*square.RootList, map[int][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return loadShards(shardIndices, func(shardIndex int) (*square.RootList, []byte, error) {
+	err := restoreShards(ctx, record.Header, missingShards)
+	switch {
+	case len(r.shards.FindMissingShards(key, r.custodyShards)) == 0: // also if dispersal delivered the block meanwhile
+		r.recoverer.FinishRecovery(key.Hash, recovery.StateAvailable)
+		r.metrics.repairedBlocks.Inc()
+		return nil
+	case errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded):
+		r.recoverer.StartRecovery(record)
+	}
+	return cmp.Or(err, errors.New("the fetched block was not stored"))
+}
+
+// fetchBlock relies on handleBlock to store the custody shards.
+func (r *repairer) fetchBlock(ctx context.Context, blockHeader header.Header, _ []int) error {
+	return r.replica.FetchBlock(ctx, blockHeader)
+}
+
+func (r *repairer) fetchShards(ctx context.Context, blockHeader header.Header, shardIndices []int) error {
+	roots, shards, err := loadShards(shardIndices, func(shardIndex int) (*square.RootList, []byte, error) {
 		return r.replica.FetchShard(ctx, blockHeader, shardIndex)
 	})
+	if err != nil {
+		return err
+	}
+	return r.writeDurably(blockHeader, func() error { return r.shards.PutShards(blockHeader, roots, shards) })
 }
