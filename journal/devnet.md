@@ -28,6 +28,20 @@ Swarms append verdicts to their own history files, and the runner follows those 
 come from each process's `/metrics`, about 40 times per run and at most 20 scrapes per second on average. With 266
 processes and 500 light nodes the runner used 0.07 core-seconds per block of 64 KiB and 63 MiB; the nodes used 20.
 
+## Runtime settings of the children
+
+By default every Go process assumes that it owns all cores. With 24 storage nodes, 8 relays and a 1 MiB block per second, in
+alternating runs:
+
+| Servers' `GOMAXPROCS` | Storage CPU per block | Relay CPU per block | Largest storage process | p99 |
+|---|---|---|---|---|
+| 8 | 1.73 s, 1.79 s | 0.69 s, 0.71 s | 78 MiB, 66 MiB | 596 ms, 906 ms |
+| 2 (chosen) | 0.62 s, 0.74 s | 0.28 s, 0.30 s | 41 MiB, 47 MiB | 416 ms, 283 ms |
+
+The guess that swarms need a larger `GOGC` was wrong. For 2,000 light nodes and 64 KiB blocks, background marking is 3% of
+the profile. In one pair of runs `GOGC=400` gave 1.93 instead of 2.08 core-seconds per block, for 502 instead of 338 MiB.
+Memory is the scarcer resource at 50,000 nodes, so the default stays.
+
 ## What went wrong
 
 - A producer killed between certification and its reply left an available header with no submission, which the checker
