@@ -40,7 +40,7 @@ type pendingAudit struct {
 
 func (s *Sampler) observeAvailable(b *block) {
 	if b.height == s.head {
-		s.stalledAt = s.now.Add(stallTimeout)
+		s.stalledAt, s.renewAt = s.now.Add(stallTimeout), s.addJitter(renewalDelay)
 	}
 	if s.now.Sub(b.startedAt) > starvationTimeout {
 		s.starvationCount = 0
@@ -51,7 +51,7 @@ func (s *Sampler) observeAvailable(b *block) {
 func (s *Sampler) listStarvedHeights() (heights []uint64) {
 	cutoff := s.now.Add(-computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount))
 	for _, b := range s.pending {
-		if b.isCertified && b.height+claimedHeightCount > s.head && b.startedAt.Before(cutoff) && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
+		if b.roundCount > stalledRoundCount && b.height+claimedHeightCount > s.head && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
 			heights = append(heights, b.height)
 		}
 	}
@@ -115,8 +115,8 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 			c.isFaulty = true
 			s.starvationCount++
 		}
-	case !c.hasFailedAudit && s.isPrimarySuspect():
-		s.adoptPrimary(c)
+	case !c.hasFailedAudit:
+		c.adoptAt = s.now.Add(s.now.Sub(c.dialedAt))
 	}
 	return nil
 }

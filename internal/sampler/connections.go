@@ -51,13 +51,15 @@ type entrySearch struct {
 }
 
 type connection struct {
-	relayIndex                       int
-	receivedAt, greetedAt, adoptedAt time.Time
-	hello                            *lightproto.Hello
-	hints                            []int
-	replacementQuota                 *rate.Limiter
-	audit                            *pendingAudit
-	beacons                          map[int]*lightproto.Beacon // From the last audit, by relay index.
+	relayIndex                                 int
+	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
+	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
+	adoptAt          time.Time
+	hello            *lightproto.Hello
+	hints            []int
+	replacementQuota *rate.Limiter
+	audit            *pendingAudit
+	beacons          map[int]*lightproto.Beacon // From the last audit, by relay index.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -95,9 +97,16 @@ func (s *Sampler) isPrimarySuspect() bool {
 func (s *Sampler) maintainConnections() {
 	candidateCount := 0
 	for _, c := range s.connections {
-		if s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime))) {
+		isChosen := c != s.primary && !c.adoptAt.IsZero() && s.isPrimarySuspect()
+		switch {
+		case isChosen && s.hasTimedOut(c.adoptAt):
+			s.adoptPrimary(c)
+			return
+		case isChosen:
+			return
+		case s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime))):
 			s.closeConnection(c)
-		} else if c != s.primary && !c.hasFailedAudit {
+		case c != s.primary && !c.hasFailedAudit:
 			candidateCount++
 		}
 	}
@@ -135,7 +144,7 @@ func (s *Sampler) dialNextEntry() {
 		relayIndex := s.entryOrder[s.nextEntry]
 		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
 		if s.connections[relayIndex] == nil {
-			s.connections[relayIndex] = &connection{relayIndex: relayIndex, receivedAt: s.now}
+			s.connections[relayIndex] = &connection{relayIndex: relayIndex, dialedAt: s.now, receivedAt: s.now}
 			s.output.Dials = append(s.output.Dials, relayIndex)
 			return
 		}

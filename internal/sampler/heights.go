@@ -50,7 +50,7 @@ func (s *Sampler) advanceHead(b *block) {
 		s.queueHeights(s.head+1, b.height-1)
 	}
 	s.head, s.headFirstSeen = b.height, b.firstSeen
-	s.renewAt = s.addJitter(renewalDelay)
+	s.renewAt = s.addJitter(maxRenewalDelay)
 }
 
 func (s *Sampler) queueHeights(first, last uint64) {

@@ -13,11 +13,12 @@ import (
 
 const (
 	// subscriptionLookahead is how many heights past the head have circuits.
-	// Beyond urgentLookahead a renewal waits for renewalDelay, off the newest block's critical path.
+	// Beyond urgentLookahead a renewal waits until renewalDelay after the newest verdict, off that block's critical path.
 	subscriptionLookahead, urgentLookahead = 4, 2
-	renewalDelay                           = 1200 * time.Millisecond
+	renewalDelay, maxRenewalDelay          = 800 * time.Millisecond, 3 * time.Second
 
 	sampleTimeout, maxSampleTimeout = 1500 * time.Millisecond, 30 * time.Second
+	timeoutPerMissingSample         = 100 * time.Millisecond
 	// A block is old if exits no longer keep its square in memory, and then only some have its shards.
 	oldHeightDistance, oldAge = 4, 45 * time.Second
 	oldSampleTimeout          = 3 * time.Second
@@ -34,8 +35,9 @@ const (
 )
 
 type retryState struct {
-	retryAt    time.Time
-	roundCount int // Timeouts since a retry last succeeded.
+	retryAt     time.Time
+	roundCount  int // Timeouts since a retry last succeeded.
+	hasTimedOut bool
 	// dueShards await a retry circuit. retriedShards have had one since the last timeout.
 	dueShards, retriedShards uint32
 	retryCounts              [square.ShardCount]int
@@ -66,13 +68,17 @@ func (s *Sampler) extendRetryTimeout(b *block) {
 	if s.isOld(b) {
 		timeout = oldSampleTimeout
 	}
+	// Before the first retry, many missing or slowly arriving samples suggest a slow network, which retries would only load.
+	if !b.hasTimedOut {
+		timeout += time.Duration(bits.OnesCount32(^b.verifiedShards))*timeoutPerMissingSample + s.now.Sub(b.startedAt)
+	}
 	b.retryAt = s.now.Add(computeBackoff(timeout, maxSampleTimeout, max(0, b.roundCount-1)))
 }
 
 func (s *Sampler) startRetryRound(b *block) {
 	b.dueShards, b.retriedShards = 0, 0
 	b.scheduleProbes()
-	b.roundCount++
+	b.roundCount, b.hasTimedOut = b.roundCount+1, true
 	s.extendRetryTimeout(b)
 }
 
