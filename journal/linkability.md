@@ -20,7 +20,8 @@ guesser to find each, and to stay at chance without them.
 ## Leaks to one relay
 
 Success as a multiple of chance, from single runs on 8 heavily shared cores. Stalls from that load caused most of the failovers,
-which made these runs harder than a quiet one. Rows 2 to 5 use 12 relays, 160 light nodes and 25 blocks.
+which made these runs harder than a quiet one. Rows 2 to 5 use 12 relays, 160 light nodes and 25 blocks,
+so row 1 is not directly comparable with them.
 
 | Protocol | All cells | Cells that the relay served | What the guesser used |
 |---|---|---|---|
@@ -63,6 +64,7 @@ In `experiments/circuits` (20 relays, 500 nodes), that change alone gave for ren
 | 7 | 4.88% | 4.25% | 3.07% |
 
 The rest is chance (0.2%) and the size of a middle's batch, nodes/relays, which adds about f x relays/nodes: by that formula 0.04% at the reference load.
+The devnet with 2,000 nodes (`linkability-steady`) agrees: 0.15%, 0.55% and 3.32%.
 
 Circuits built off schedule are a miss. With 7 of 20 relays the devnet gives 19% for joins and retries and 27% for catch-up, above the
 11% of circuits with a colluding entry and exit, because each rebuild through another entry is another draw for the same seed.

@@ -22,10 +22,10 @@ The last column is the sum of the medians for 50,000 light nodes; 32 cores have 
 
 | Span | Path | Light node | Relays | Request bytes | Reply bytes between relays | Core-seconds |
 |---|---|---|---|---|---|---|
-| **32** | **3** | 215 us (204 to 288) | 187 us (180 to 246) | 189 | 35,904 | 20 |
-| 32 | 2 | 110 us (110 to 151) | 96 us (92 to 133) | 98 | 17,920 | 10 |
-| 1 | 3 | 5,697 us (5,030 to 6,847) | 4,828 us (4,253 to 5,756) | 6,048 | 35,904 | 526 |
-| 1 | 2 | 3,572 us (2,551 to 3,825) | 2,992 us (2,230 to 3,221) | 3,136 | 17,920 | 328 |
+| **32** | **3** | 266 us (260 to 301) | 228 us (228 to 257) | 189 | 35,904 | 25 |
+| 32 | 2 | 153 us (151 to 164) | 131 us (126 to 141) | 98 | 17,920 | 14 |
+| 1 | 3 | 5,393 us (4,995 to 6,917) | 4,595 us (4,263 to 5,875) | 6,048 | 35,904 | 499 |
+| 1 | 2 | 3,506 us (2,714 to 3,790) | 3,036 us (2,342 to 3,251) | 3,136 | 17,920 | 327 |
 
 Success at naming the asker, with 20 relays, 500 light nodes, 32 blocks and 10% churn; at least 400,000 trials each. Chance is 0.21%.
 
@@ -40,10 +40,10 @@ Success at naming the asker, with 20 relays, 500 light nodes, 32 blocks and 10% 
 
 Span 32 with three relays stays.
 
-- The third relay doubles the cost, and divides a large coalition's success by 2.4. Two relays give exactly f^2 at either span.
+- The third relay nearly doubles the cost, and divides a large coalition's success by 2.4. Two relays give exactly f^2 at either span.
   They also tell the exit which entry a circuit came from, which links pairs.
 - A span of 1 is the most anonymous, within 0.5 points of the whole-path rate (0, 0.35% and 3.07%). Its batches are 32 times as
-  large, and a join exposes one or two blocks, not half a span. But it costs 26 times as much, and misses both the 2 ms of CPU and the
+  large, and a join exposes one or two blocks, not half a span. But it costs 20 times as much, and misses both the 2 ms of CPU and the
   1 KiB of upload that a light node has per block.
 - The span's penalty is mostly the small batch, 25 circuits per middle here. The reference load has 780, so this experiment overstates it.
 - Against one relay, all four are at chance.
