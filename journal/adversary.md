@@ -1,0 +1,71 @@
+# The adversary
+
+## Problem
+
+The promises must be tested against malicious servers that speak the real protocol, without attack switches in honest
+packages and without a second copy of them. A weak adversary passes every check, so its strength needs evidence too.
+
+## Options
+
+Only the last was built; the others were rejected by argument.
+
+| Option | Why not, or why |
+|---|---|
+| Hooks in honest code | Ships the attacks in every server |
+| Separate malicious implementations | Honest blocks pass through colluding servers too, so each would be a whole second relay or storage node |
+| A producer that holds the colluders' keys | Gives certificates, but no relay that steers or lies |
+| The honest server behind a wrapped mesh and wrapped client connections | Chosen |
+
+Three decisions keep the wrappers small:
+
+- Every colluder derives a block's bytes, defect and withheld set from the timeline. The producer sends one private
+  request per attacked header, which also collects the storage nodes' votes.
+- A colluder must not help with an attacked block. Its mesh drops every server message that contains the header's hash
+  or signature, so it needs no knowledge of dispersal, voting or recovery formats.
+- An honest exit serves only blocks that it verified. The colluding exit is therefore a second consumer of the same
+  circuit requests, not a change to the first. It opens every request a second time: 14% of a colluding relay's CPU in
+  `withhold-all-collude`.
+
+The proven cells of a minimally withheld 8 MiB block take 46 MB, so they go to two honest servers of each role, not to
+all 264. That is also the harder case for repair and for fraud proof gossip.
+
+## What the attacks found
+
+Small networks: 6 storage nodes, 6 to 9 relays, 60 to 200 light nodes.
+
+| Attack | Result | Cause | After the fix |
+|---|---|---|---|
+| A valid row that breaks only columns | No fraud proof once all rows had arrived | The column check kept the surplus cells that it should have recomputed | Rejected |
+| An entry delivers two earlier blocks 4 s and 8 s late while it hides a fraud proof | Last rejection after 13.4 s (P3) | Every verdict postponed the audit of the entry | 5.2 s, with an audit every 4 s |
+| Ten more mis-encoded blocks just after a hidden one | 14 of 60 nodes had not rejected it when the run ended (P3) | A beacon named only the last 8 fraud proofs | 6.0 s, with 128 claims; a full beacon fails the audit |
+| False hints with 7 relays | 12 of 120 nodes missed the last three honest blocks | 3 hints left 3 exits where 4 are required | None missed; hints are capped by the spare exits |
+| An entry drops the samples of one height | Its clients kept retrying through it | A newer available block cleared the starvation timer | Nodes change entry; 6 of 57 still lacked the block after a minute with 4 of 9 relays dropping |
+| Every disk wiped, then a new block | The producer signed a second header for height 1 | It read the network's height before light nodes had offered their headers | It polls until its first certificate |
+
+A completely silent entry, the obvious reading of "silent", is the weakest one: missing heartbeats expose it. Both
+violations of P3 came from entries that looked healthy.
+
+## Wrong guesses
+
+- I expected light nodes' cells to rebuild a selectively disclosed block. Storage nodes collected 0 cells: a cell is
+  uploaded through its shard's circuit, so it returns to the colluding exit that served it. Using another shard's circuit
+  would link two cells of one node, and a new circuit per call would let an entry steer with false calls. It is unfixed.
+  No promise depends on it while fewer than half of the relays collude, because nobody reports such a block available.
+- The first `victim` attack filtered only at colluding entries. The control with 5 of 6 relays colluding deceived 10 of
+  80 nodes instead of 1, through the honest entry. Colluding middles now filter too.
+- I first required every node to obtain a block whose samples its own entry drops. P4 allows "unknown" there, so the
+  scenario now requires that only of the honest blocks in between.
+
+## Evidence that the attacks are real
+
+- With a colluding majority, exactly one victim is deceived and the check of P1 fails.
+- Each forged fraud proof passes the parser and fails on its content.
+- Replayed requests and garbage uploads appear in the relays' drop counters.
+- The number of false verdicts in `withhold-all-collude` is tested in both directions against the exact probability of
+  the withheld set, so exits that serve nothing would eventually fail too.
+
+## Coverage arithmetic
+
+The number of uncovered cells, taken as normal with its exact mean and variance, reproduces all six published figures of
+Al-Bassam, Sonnino and Buterin exactly (561, 280, 112; 2,258, 1,129, 451). For k=256 and 32 samples it gives 11,340. The
+real sampler, with one cell per shard, matches the same formula within 1% at k=64.
