@@ -141,6 +141,20 @@ func TestRepeatedAttemptReachesNodesThatMissedTheBroadcast(t *testing.T) {
 	})
 }
 
+func TestRepeatedStallReportsOfOneNodeDoNotTakeEveryRepair(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.hub.Partition([]roster.NodeID{producerID})
+		block := c.newBlock(1, smallBlockLength)
+		for attempt, nodeIndex := range []int{0, 0, 1} {
+			c.sender.Disperse(block.header, block.extended, attempt)
+			requireNoError(t, c.sender.handleStallReport(c.nodes[nodeIndex].runtime.Self, EncodeRowSelection(block.hash, new(RowSet))))
+			if rowCount := c.sender.blocks[0].reassignedCount; (rowCount == 0) != (attempt == 1) {
+				t.Errorf("attempt %d assigned %d rows to storage node %d", attempt, rowCount, nodeIndex)
+			}
+		}
+	})
+}
+
 func TestPublishedBlockReachesEveryServer(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block := c.newBlock(1, smallBlockLength)

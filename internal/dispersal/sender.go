@@ -19,6 +19,10 @@ const (
 	// rootListFanout is the number of storage nodes, and of relays, that get the
 	// root list. It is needed only to prove fraud, and one prover is enough.
 	rootListFanout = 8
+
+	// skippedReportCount reports of a node get no rows after one that did. Otherwise
+	// nodes that report first but never forward would get the rows of every round.
+	skippedReportCount = 2
 )
 
 // Sender is the producer's side of dispersal. It is safe for concurrent use and
@@ -35,9 +39,10 @@ type Sender struct {
 
 // outgoingBlock is the repair state of one uncertified block.
 type outgoingBlock struct {
-	header header.Header
-	hash   header.Hash
-	rows   [][]byte // encoded half-rows by index; nil after eviction
+	header     header.Header
+	hash       header.Hash
+	rows       [][]byte              // encoded half-rows by index; nil after eviction
+	skipCounts map[roster.NodeID]int // reports still to skip
 
 	// The remaining fields are reset by each attempt.
 	isRetry         bool
@@ -107,11 +112,12 @@ func (s *Sender) beginAttempt(blockHeader header.Header, isRetry bool) (block *o
 		header:          blockHeader,
 		hash:            blockHeader.Hash(),
 		isRetry:         isRetry,
+		skipCounts:      make(map[roster.NodeID]int),
 		reportCounts:    make(map[roster.NodeID]int),
 		reassignedRound: make([]int, getPushedRowCount(blockHeader.Commitment.Geometry())),
 	}
 	if index := s.findIndexLocked(block.hash); index >= 0 {
-		block.rows = s.blocks[index].rows
+		block.rows, block.skipCounts = s.blocks[index].rows, s.blocks[index].skipCounts
 		s.blocks = slices.Delete(s.blocks, index, index+1)
 	} else if len(s.blocks) == maxOutgoingBlockCount {
 		s.runtime.CountDrop("outgoing_block_limit")
@@ -147,7 +153,14 @@ func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 	if index := s.findIndexLocked(hash); index >= 0 {
 		block := s.blocks[index]
 		block.reportCounts[from]++
+		if block.skipCounts[from] > 0 {
+			block.skipCounts[from]--
+			return nil
+		}
 		rows := block.reassignRows(s.runtime.Network, &heldRows, block.reportCounts[from])
+		if len(rows) > 0 {
+			block.skipCounts[from] = skippedReportCount
+		}
 		sendRows(s.runtime, []roster.NodeID{from}, block.header, RowsAssigned|RowsRepair, rows)
 	}
 	return nil

@@ -133,7 +133,9 @@ func (r *Replica) collectTips() bool {
 
 func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEnough func() bool) {
 	for !isEnough() {
-		if _, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{}); isMerged {
+		// A tip whose head exceeds this node's height limit does not count yet.
+		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{})
+		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
 			answerCount.Add(1)
 			sendSignal(r.syncState.linkUp)
 			return

@@ -77,8 +77,10 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
-	for byteCount := 0; writtenCount < len(data) && err == nil; writtenCount += byteCount {
+	for writtenCount < len(data) && err == nil {
+		var byteCount int
 		byteCount, err = s.write(data[writtenCount:])
+		writtenCount += byteCount
 	}
 	return writtenCount, err
 }
