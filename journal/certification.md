@@ -27,6 +27,9 @@ disk blocks, which a store that keeps its data cannot avoid. One node alone need
 would save under 1% of a 32-core block budget, need code for each platform, and send every later read to the disk, so neither is used.
 The separate signing record stays, because it survives pruning and the deletion of a corrupt shard file.
 
+At a lower load, that benchmark gave 92 to 116 ms with one fsync, 133 to 146 ms with three in series, and 71 to 76 ms for overwriting.
+The real store (`BenchmarkPutSquare`, without the signing record) took 104 to 139 ms for all 200 nodes and 2 ms for one.
+
 ## Who aggregates
 
 | Option | Vote messages per block, by arithmetic | Weakness |
