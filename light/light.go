@@ -182,7 +182,7 @@ func (n *Node) scheduleTick(delay time.Duration) {
 
 func (n *Node) handleTick() {
 	runtime.Gosched() // Timers overtake readers whose data has arrived, and the lag must include their wait.
-	n.runStep(nil, func(now time.Time) { n.sampler.SetLag(max(0, now.Sub(n.tickAt))) })
+	n.runStep(nil, func(time.Time) {})
 }
 
 // runStep passes an event to the sampler, unless it comes from a link that is no longer current.
@@ -194,6 +194,9 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	}
 	now := time.Now()
 	n.stateMutex.Lock()
+	if lag := now.Sub(n.tickAt); lag >= 0 {
+		n.sampler.SetLag(lag)
+	}
 	handleEvent(now)
 	output := n.sampler.Advance(now)
 	n.stateMutex.Unlock()

@@ -13,7 +13,7 @@ import (
 )
 
 // HeartbeatInterval is how long an entry leaves a connection idle.
-const HeartbeatInterval = time.Second
+const HeartbeatInterval = 1500 * time.Millisecond
 
 // Hello ends the entry's greeting, which carries its hints and its newest headers.
 type Hello struct {

@@ -24,13 +24,17 @@ const (
 	upgradeTimeout = 10 * time.Second
 )
 
-// yieldingListener accepts one connection per pass of the scheduler, so that on
-// a busy relay a burst of handshakes waits in the kernel and delays no client.
-type yieldingListener struct{ net.Listener }
+// pacedListener slows down as the scheduler's queue grows. On a busy relay a burst of new
+// clients thus waits in the kernel, and their handshakes and circuits delay no existing client.
+type pacedListener struct{ net.Listener }
 
-func (l yieldingListener) Accept() (net.Conn, error) {
+func (l pacedListener) Accept() (net.Conn, error) {
+	const pauseFactor, maxPause = 8, 250 * time.Millisecond
+	conn, err := l.Listener.Accept()
+	acceptedAt := time.Now()
 	goruntime.Gosched()
-	return l.Listener.Accept()
+	time.Sleep(min(pauseFactor*time.Since(acceptedAt), maxPause))
+	return conn, err
 }
 
 func listenForClients(runtime *service.Runtime, options Options) (net.Listener, error) {
@@ -53,7 +57,7 @@ func listenForClients(runtime *service.Runtime, options Options) (net.Listener, 
 	if err != nil {
 		return nil, fmt.Errorf("listen for light nodes: %w", err)
 	}
-	listener = netutil.LimitListener(yieldingListener{listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
+	listener = netutil.LimitListener(pacedListener{listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}

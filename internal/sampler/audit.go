@@ -18,7 +18,7 @@ const (
 	auditInterval = 4 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
-	auditTimeout = time.Second
+	auditTimeout = 1500 * time.Millisecond
 	// starvationTimeout is how long an entry may fail to deliver the samples of a block that a relay claims to have verified.
 	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 4 * time.Minute
 )
@@ -98,14 +98,16 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		return err
 	}
 	witnessCount, isStarved, starvedHeights := 0, false, s.listStarvedHeights()
-	networkTime := s.estimateNetworkTime()
+	// A beacon can overtake the announcement of its head, so the entry has until the next audit.
+	networkTime, isHeadHidden := s.estimateNetworkTime(), c.claimedHead > s.head
+	c.claimedHead = 0
 	for _, beacon := range c.beacons {
-		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkClaims(beacon) {
-			witnessCount++
+		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon) {
+			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
 		}
 	}
-	c.audit, c.hasFailedAudit = nil, witnessCount < quorum
+	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
 	switch {
 	case c == s.primary && c.hasFailedAudit:
 		s.auditAt = s.now.Add(auditTimeout)
@@ -147,9 +149,9 @@ func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error
 	return nil
 }
 
-// checkClaims reports whether the node knows all that beacon claims. It opens the height of each fraud proof that it lacks.
-func (s *Sampler) checkClaims(beacon *lightproto.Beacon) bool {
-	isKnown := beacon.Head <= s.head && len(beacon.Frauds) < lightproto.MaxFraudClaimCount
+// checkFraudClaims reports whether the node has every fraud proof that beacon claims. It opens the height of each that it lacks.
+func (s *Sampler) checkFraudClaims(beacon *lightproto.Beacon) bool {
+	isKnown := len(beacon.Frauds) < lightproto.MaxFraudClaimCount
 	for _, claim := range beacon.Frauds {
 		isRejected := slices.ContainsFunc(s.blocksByHeight[claim.Height], func(b *block) bool {
 			return b.status == StatusRejected && lightproto.NewFraudClaim(b.height, b.hash) == claim

@@ -12,7 +12,7 @@ import (
 
 const (
 	// silenceTimeout is how long an entry may send nothing before others are dialed.
-	silenceTimeout = lightproto.HeartbeatInterval + 600*time.Millisecond
+	silenceTimeout = lightproto.HeartbeatInterval + 700*time.Millisecond
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
 	abandonTimeout = 6 * time.Second
 	// closeTimeout is the silence after which any connection is closed.
@@ -52,6 +52,7 @@ type entrySearch struct {
 
 type connection struct {
 	relayIndex                                 int
+	isCandidate                                bool // Dialed to replace the primary.
 	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
 	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
 	adoptAt          time.Time
@@ -60,6 +61,7 @@ type connection struct {
 	replacementQuota *rate.Limiter
 	audit            *pendingAudit
 	beacons          map[int]*lightproto.Beacon // From the last audit, by relay index.
+	claimedHead      uint64                     // The highest Head of those beacons.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -104,7 +106,7 @@ func (s *Sampler) maintainConnections() {
 			return
 		case isChosen:
 			return
-		case s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime))):
+		case s.isExpired(c):
 			s.closeConnection(c)
 		case c != s.primary && !c.hasFailedAudit:
 			candidateCount++
@@ -117,11 +119,34 @@ func (s *Sampler) maintainConnections() {
 		}
 	case s.needsSecondEntry && candidateCount == 0:
 		s.needsSecondEntry = false
-		s.dialNextEntry()
+		s.dialNextEntry(false)
 	}
 }
 
+func (s *Sampler) isExpired(c *connection) bool {
+	if c != s.primary && c.isCandidate && !s.isPrimarySuspect() {
+		return true
+	}
+	return s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime)))
+}
+
+// describePrimary returns why the node needs another entry.
+func (s *Sampler) describePrimary() string {
+	switch {
+	case s.primary == nil:
+		return "disconnected"
+	case s.primary.isFaulty:
+		return "circuits fail"
+	case !s.primary.hasFailedAudit:
+		return "silent"
+	case s.primary.audit != nil:
+		return "audit timed out"
+	}
+	return "audit failed"
+}
+
 func (s *Sampler) dialWave() {
+	s.Logger.Debug("dialing entries", "reason", s.describePrimary(), "dial_count", s.search.dialCount)
 	relayCount := len(s.entryOrder)
 	if s.primary != nil {
 		s.search.dialCount = max(s.search.dialCount, 1) // The primary was the first wave.
@@ -135,16 +160,16 @@ func (s *Sampler) dialWave() {
 	}
 	s.search.dialCount += waveSize
 	for range waveSize {
-		s.dialNextEntry()
+		s.dialNextEntry(true)
 	}
 }
 
-func (s *Sampler) dialNextEntry() {
+func (s *Sampler) dialNextEntry(isCandidate bool) {
 	for range s.entryOrder {
 		relayIndex := s.entryOrder[s.nextEntry]
 		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
 		if s.connections[relayIndex] == nil {
-			s.connections[relayIndex] = &connection{relayIndex: relayIndex, dialedAt: s.now, receivedAt: s.now}
+			s.connections[relayIndex] = &connection{relayIndex: relayIndex, isCandidate: isCandidate, dialedAt: s.now, receivedAt: s.now}
 			s.output.Dials = append(s.output.Dials, relayIndex)
 			return
 		}
@@ -174,7 +199,9 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 		return errors.New("second Hello on one connection")
 	}
 	c.hello, c.greetedAt = hello, s.now
-	s.clockOffsets[c.relayIndex] = hello.Time.Sub(s.WallClock())
+	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
+	offset := hello.Time.Sub(s.WallClock())
+	s.clockOffsets[c.relayIndex] = max(offset, min(0, offset+s.now.Sub(c.dialedAt)))
 	if s.isPrimaryLost() {
 		s.adoptPrimary(c)
 		return nil

@@ -76,6 +76,7 @@ func (s *Sampler) extendRetryTimeout(b *block) {
 }
 
 func (s *Sampler) startRetryRound(b *block) {
+	s.Logger.Debug("samples timed out", "height", b.height, "missing_count", bits.OnesCount32(^b.verifiedShards), "round", b.roundCount)
 	b.dueShards, b.retriedShards = 0, 0
 	b.scheduleProbes()
 	b.roundCount, b.hasTimedOut = b.roundCount+1, true
