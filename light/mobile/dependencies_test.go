@@ -13,7 +13,7 @@ const modulePath = "github.com/baltra/dasnet/"
 var allowedTrees = strings.Fields(`
 	light
 	internal/atomicfile internal/bls internal/bufferpool internal/custody internal/header
-	internal/lightlink internal/lightproto internal/noisecipher internal/onion internal/retained
+	internal/lightlink internal/lightproto internal/noisecipher internal/onion internal/parallel internal/retained
 	internal/roster internal/sampler internal/square internal/tomlfile internal/wire
 	github.com/bits-and-blooms/bitset github.com/coder/websocket github.com/consensys/gnark-crypto
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/klauspost/cpuid
