@@ -101,10 +101,11 @@ func (t *beaconTable) answerAudit(audit *lightproto.Audit, knownChainIDs []uint6
 	}
 	t.mutex.Unlock()
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
-	answer = &lightproto.Beacons{}
+	quorum := lightproto.GetBeaconQuorum(t.relayCount())
+	answer, chainIDs = &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, quorum)}, make([]uint64, 0, quorum)
 	for _, c := range candidates {
 		switch {
-		case len(chainIDs) == lightproto.GetBeaconQuorum(t.relayCount()):
+		case len(chainIDs) == quorum:
 			return answer, chainIDs
 		case c.isKnown && audit.AcceptsRenewals:
 			answer.Renewals, chainIDs = append(answer.Renewals, lightproto.Renewal{RelayIndex: c.RelayIndex, Token: c.Token}), append(chainIDs, c.chainID)

@@ -14,7 +14,9 @@ import (
 
 const (
 	// announcementDelay is how long a header waits for its certificate, so that both travel in one message.
-	announcementDelay = 500 * time.Millisecond
+	announcementDelay = 2 * time.Second
+	// Within burstInterval of the last announcement, light nodes may need the next one to renew their circuits in time.
+	burstInterval = time.Second
 	// recoveryCallInterval is the least time between two calls to one light node for one block.
 	recoveryCallInterval = 10 * time.Second
 	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
@@ -34,6 +36,7 @@ type clientSet struct {
 	hints       *lightproto.Hints
 	scheduled   map[header.Hash]time.Time
 	announced   map[header.Hash]announcedHeader
+	announcedAt time.Time
 	calls       map[header.Hash]recoveryCall
 }
 
@@ -155,6 +158,11 @@ func (s *clientSet) announce(record ledger.Record) {
 	defer s.mutex.Unlock()
 	previous, isAnnounced := s.announced[hash]
 	switch {
+	case !isAnnounced && time.Since(s.announcedAt) > burstInterval:
+		announcement := newAnnouncement(record)
+		for c := range s.clients {
+			c.outbox.sendLazily(announcement) // It shares a write with the block's samples.
+		}
 	case !isAnnounced:
 		s.broadcastLocked(newAnnouncement(record))
 	case !previous.isCertified && record.Certificate != nil:
@@ -162,6 +170,7 @@ func (s *clientSet) announce(record ledger.Record) {
 	default:
 		return
 	}
+	s.announcedAt = time.Now()
 	s.announced[hash] = announcedHeader{height: record.Header.Height, isCertified: record.Certificate != nil}
 }
 

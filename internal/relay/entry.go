@@ -21,7 +21,7 @@ type entry struct {
 	offerHeader func(header.Header) error
 	outboxSize  atomic.Int64
 
-	hasRequests, hasUploads, hasReplies signal
+	hasRequests, hasRenewals, hasUploads, hasReplies signal
 
 	mutex      sync.Mutex
 	links      []middleLink // By middle index.
@@ -42,6 +42,7 @@ type entryCircuit struct {
 	clientID      uint16
 	middleIndex   int
 	middleID      uint64 // 0 until the request is sent.
+	headAtOpen    uint64
 	replyMask     uint32 // Bit i is set once height heights.First+i had a reply.
 	replyCount    uint16
 	isEstablished bool
@@ -56,7 +57,7 @@ type queuedRequest[T any] struct {
 func newEntry(links *peers, monitor *monitor, offerHeader func(header.Header) error) *entry {
 	e := &entry{
 		peers: links, monitor: monitor, clients: newClientSet(links.ledger), offerHeader: offerHeader,
-		hasRequests: newSignal(), hasUploads: newSignal(), hasReplies: newSignal(),
+		hasRequests: newSignal(), hasRenewals: newSignal(), hasUploads: newSignal(), hasReplies: newSignal(),
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()), waiting: map[*client]struct{}{},
 	}
 	for index := range e.links {
@@ -72,9 +73,10 @@ func newEntry(links *peers, monitor *monitor, offerHeader func(header.Header) er
 func (e *entry) listTasks() []task {
 	return []task{
 		batchTask(e.hasRequests, requestBatchDelay, e.flushRequests),
+		batchTask(e.hasRenewals, renewalBatchDelay, e.flushRequests),
 		batchTask(e.hasUploads, uploadBatchDelay, e.flushUploads),
 		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
-		repeatTask(announcementDelay/2, e.clients.announceDue),
+		repeatTask(announcementDelay/4, e.clients.announceDue),
 		repeatTask(expiryInterval, e.expireCircuits),
 	}
 }
@@ -83,6 +85,7 @@ func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
 	if open.MiddleIndex >= len(e.links) || open.MiddleIndex == e.runtime.Self.Index {
 		return fmt.Errorf("middleIndex %d is the entry or out of range [0, %d)", open.MiddleIndex, len(e.links))
 	}
+	head := e.ledger.Head()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if c.circuits[open.CircuitID] != nil {
@@ -93,11 +96,15 @@ func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
 		c.outbox.send(&lightproto.CircuitStatus{CircuitID: open.CircuitID})
 		return nil
 	}
-	circuit := &entryCircuit{lifetime: lifetime{heights: open.Heights}, client: c, clientID: open.CircuitID, middleIndex: open.MiddleIndex}
+	circuit := &entryCircuit{lifetime: lifetime{heights: open.Heights}, client: c, clientID: open.CircuitID, middleIndex: open.MiddleIndex, headAtOpen: head}
 	c.circuits[open.CircuitID] = circuit
 	link := &e.links[open.MiddleIndex]
 	link.requests = append(link.requests, queuedRequest[entryCircuit]{circuit, open.Layer[:]})
-	e.hasRequests.notify()
+	if open.Heights.First > head+2 {
+		e.hasRenewals.notify()
+	} else {
+		e.hasRequests.notify()
+	}
 	return nil
 }
 

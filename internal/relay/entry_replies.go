@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// bundleTimeout is how long after its last reply an incomplete bundle is sent.
-	bundleTimeout       = 100 * time.Millisecond
-	bundleSweepInterval = 20 * time.Millisecond
+	// An incomplete bundle is sent pushBundleTimeout after its last reply. It yields no verdict, and on a slow network
+	// a shorter timeout multiplies the writes. A circuit opened after its block may supply the last sample, so its reply waits less.
+	pushBundleTimeout, lateBundleTimeout = time.Second, 60 * time.Millisecond
+	bundleSweepInterval                  = 30 * time.Millisecond
 	// earlyRepliesTimeout is how long replies wait for this relay to learn their header.
 	earlyRepliesTimeout = 5 * time.Second
 	// maxEarlyRepliesSize bounds those replies over all middles.
@@ -26,6 +27,7 @@ const (
 type replyBundle struct {
 	message             *lightproto.Replies
 	missingCount        int
+	hasLateReply        bool
 	startedAt, deadline time.Time
 }
 
@@ -75,7 +77,10 @@ func (e *entry) bundleReplies(middleIndex int, replies *relayproto.Replies) {
 			bundle = e.startBundle(c, replies, now)
 		}
 		bundle.message.Add(circuit.clientID, reply)
-		bundle.deadline = now.Add(bundleTimeout)
+		bundle.hasLateReply = bundle.hasLateReply || replies.Height <= circuit.headAtOpen
+		if bundle.deadline = now.Add(pushBundleTimeout); bundle.hasLateReply {
+			bundle.deadline = now.Add(lateBundleTimeout)
+		}
 		circuit.replyMask |= 1 << (replies.Height - circuit.heights.First)
 		if bundle.missingCount--; bundle.missingCount <= 0 {
 			e.sendBundle(c, bundle, now)

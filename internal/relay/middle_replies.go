@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// pushPoolTimeout is how long a middle waits for the pushes of the remaining exits. While
+	// pushPoolTimeout is how long a middle waits for the next of the remaining exits' pushes. While
 	// all pushes leave together, their timing does not tell an entry which exit a circuit uses.
 	pushPoolTimeout   = 200 * time.Millisecond
+	maxPushPoolAge    = time.Second
 	poolSweepInterval = 10 * time.Millisecond
 	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
 	maxCircuitReplyCount = 16 * onion.SpanLength
@@ -31,9 +32,9 @@ type poolKey struct {
 
 // replyPool holds one block's re-encrypted replies until they leave together.
 type replyPool struct {
-	startedAt time.Time
-	replies   [][]pooledReply // By entry index.
-	buffers   []*[]byte       // From bufferPool; they back the replies.
+	startedAt, updatedAt time.Time
+	replies              [][]pooledReply // By entry index.
+	buffers              []*[]byte       // From bufferPool; they back the replies.
 }
 
 type pooledReply struct {
@@ -74,6 +75,7 @@ func (m *middle) getPool(key poolKey) *replyPool {
 }
 
 func (p *replyPool) addReplies(answered *exitLink, replies *relayproto.Replies) {
+	p.updatedAt = time.Now()
 	received := make([][]byte, len(answered.circuits))
 	for exitID, reply := range replies.All() {
 		if index, found := answered.findCircuit(exitID); found {
@@ -121,7 +123,7 @@ func (m *middle) flushOverduePools() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key, pool := range m.pools {
-		if !key.isPush || time.Since(pool.startedAt) > pushPoolTimeout {
+		if !key.isPush || time.Since(pool.updatedAt) > pushPoolTimeout || time.Since(pool.startedAt) > maxPushPoolAge {
 			m.releasePool(key)
 		} else {
 			m.hasReplies.notify()

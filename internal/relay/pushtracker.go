@@ -10,9 +10,9 @@ import (
 const (
 	// roundDuration is how long after a block's first push the exits are scored.
 	roundDuration = 3 * time.Second
-	// An exit is late if it trails the median by minLateness, and by lateSpreadFactor times the median's own delay.
-	minLateness      = 500 * time.Millisecond
-	lateSpreadFactor = 3
+	// An exit is late if it trails the median by minLateness. If the median itself trails the
+	// first push by maxMedianDelay, the whole network is slow and the round is not scored.
+	minLateness, maxMedianDelay = 800 * time.Millisecond, 200 * time.Millisecond
 	// An exit is slow after slowRoundCount consecutive late rounds, until recoveryRoundCount
 	// consecutive punctual ones, or until slowTimeout passes without a late round.
 	slowRoundCount     = 3
@@ -87,7 +87,10 @@ func (t *pushTracker) scoreRound(round *pushRound, now time.Time, isResponsive f
 	}
 	slices.SortFunc(arrived, time.Time.Compare)
 	median := arrived[medianIndex]
-	deadline := median.Add(max(minLateness, lateSpreadFactor*median.Sub(arrived[0])))
+	if median.Sub(arrived[0]) > maxMedianDelay {
+		return
+	}
+	deadline := median.Add(minLateness)
 	for index, arrival := range round.arrivals {
 		if arrival.IsZero() {
 			arrival = now

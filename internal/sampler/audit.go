@@ -15,7 +15,8 @@ const (
 
 	spotCheckCount = 2
 
-	auditInterval = 4 * time.Second
+	// An audit is sent up to auditAdvance early if it can share a packet with a renewal.
+	auditInterval, auditAdvance = 4500 * time.Millisecond, 2 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
 	auditTimeout = 1500 * time.Millisecond
@@ -41,6 +42,9 @@ type pendingAudit struct {
 func (s *Sampler) observeAvailable(b *block) {
 	if b.height == s.head {
 		s.stalledAt, s.renewAt = s.now.Add(stallTimeout), s.addJitter(renewalDelay)
+		if advance := s.auditAt.Sub(s.renewAt); advance > 0 && advance < auditAdvance {
+			s.auditAt = s.renewAt
+		}
 	}
 	if s.now.Sub(b.startedAt) > starvationTimeout {
 		s.starvationCount = 0

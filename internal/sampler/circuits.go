@@ -152,12 +152,17 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 func (s *Sampler) handleHints(c *connection, relayIndices []int) {
 	relayCount := len(s.Network.Relays)
 	spareExitCount := relayCount - 1 - s.Network.RequiredExitCount()
+	previous := c.hints
 	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(relayCount), spareExitCount)])
 	if c != s.primary {
 		return
 	}
+	// The quota keeps an entry from closing working circuits by naming one third after another.
+	failed := slices.DeleteFunc(slices.Clone(c.hints), func(relayIndex int) bool {
+		return slices.Contains(previous, relayIndex) || !c.hintQuota.AllowN(s.now, 1)
+	})
 	for _, open := range s.circuits {
-		if slices.Contains(c.hints, open.Middle) || slices.Contains(c.hints, open.Exit) {
+		if slices.Contains(failed, open.Middle) || slices.Contains(failed, open.Exit) {
 			s.closeCircuit(open)
 			if open.Heights.Last > s.head {
 				s.chargeReplacement()

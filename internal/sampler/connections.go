@@ -28,6 +28,8 @@ const (
 
 	// An entry that makes the node replace circuits faster than this is replaced itself, which bounds its steering.
 	replacementRate, replacementBurst = 0.25, 96
+	// Hints close the circuits through at most a third of the roster per hintQuotaPeriod.
+	hintQuotaPeriod = 20 * time.Second
 
 	maxOutgoingSize = 32 << 10
 )
@@ -55,13 +57,13 @@ type connection struct {
 	isCandidate                                bool // Dialed to replace the primary.
 	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
 	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
-	adoptAt          time.Time
-	hello            *lightproto.Hello
-	hints            []int
-	replacementQuota *rate.Limiter
-	audit            *pendingAudit
-	beacons          map[int]*lightproto.Beacon // From the last audit, by relay index.
-	claimedHead      uint64                     // The highest Head of those beacons.
+	adoptAt                     time.Time
+	hello                       *lightproto.Hello
+	hints                       []int
+	replacementQuota, hintQuota *rate.Limiter
+	audit                       *pendingAudit
+	beacons                     map[int]*lightproto.Beacon // From the last audit, by relay index.
+	claimedHead                 uint64                     // The highest Head of those beacons.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -222,6 +224,8 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	}
 	s.primary, c.adoptedAt = c, s.now
 	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
+	faultLimit := lightproto.GetFaultLimit(len(s.Network.Relays))
+	c.hintQuota = rate.NewLimiter(rate.Every(hintQuotaPeriod/time.Duration(faultLimit)), faultLimit)
 	if s.firstHeight == 0 { // A new node starts at the head.
 		s.raiseFirstHeight(max(s.head, 1))
 	}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+
+	"github.com/baltra/dasnet/internal/hugepage"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// ballastSize keeps collections of a small heap 8 MiB of allocation apart.
 	// The ballast is never written, so it is not resident.
 	ballastSize = 32 << 20
+
+	expectedHeapSize = 512 << 20
 )
 
 // configureGarbageCollector retains its result, the ballast, until the process exits.
@@ -21,5 +25,7 @@ var configureGarbageCollector = sync.OnceValue(func() []byte {
 		return nil
 	}
 	debug.SetGCPercent(gcPercent)
-	return make([]byte, ballastSize)
+	ballast := make([]byte, ballastSize)
+	hugepage.AdviseHeap(expectedHeapSize)
+	return ballast
 })

@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/hugepage"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
 )
@@ -62,6 +63,8 @@ type swarm struct {
 
 // Run runs the swarm until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
+	const expectedHeapSize = 2047 << 20
+	hugepage.AdviseHeap(expectedHeapSize)
 	s := &swarm{Config: config, isEmulated: conditions.AffectsLinks(config.Plan.Timeline)}
 	if s.host, s.share, err = s.Plan.FindSwarm(s.SwarmIndex); err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/baltra/dasnet/internal/hugepage"
 )
 
 const (
@@ -32,7 +34,7 @@ func Allocate(size int) []byte {
 		return recycled
 	}
 	allocated := make([]byte, size)
-	adviseHugePages(allocated)
+	hugepage.Advise(allocated)
 	return allocated
 }
 
