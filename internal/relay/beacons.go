@@ -79,41 +79,40 @@ func (t *beaconTable) canBackClaims(beacon lightproto.Beacon) bool {
 	return beacon.Head <= t.ledger.Head()
 }
 
-// answerAudit selects a quorum of fresh beacons, preferably from the chains that the
-// client knows, and returns their chains.
-func (t *beaconTable) answerAudit(audit *lightproto.Audit, knownChainIDs []uint64) (answer *lightproto.Beacons, chainIDs []uint64) {
-	type candidate struct {
-		*storedBeacon
-		isKnown bool
-		cost    time.Duration
-	}
-	candidates, now := make([]candidate, 0, t.relayCount()), t.runtime.Now()
+// answerAudit selects a quorum of fresh beacons, preferably renewals of those that the client knows, and returns them too.
+func (t *beaconTable) answerAudit(audit *lightproto.Audit, known []*storedBeacon) (*lightproto.Beacons, []*storedBeacon) {
 	t.mutex.Lock()
-	for _, stored := range t.newest {
-		if stored == nil {
-			continue
-		}
-		c := candidate{stored, slices.Contains(knownChainIDs, stored.chainID), stored.Time.Sub(audit.Time).Abs()}
-		if c.isKnown && stored.IsFresh(audit.Time, now) {
-			c.cost = -1
-		}
-		candidates = append(candidates, c)
-	}
+	candidates := slices.Clone(t.newest)
 	t.mutex.Unlock()
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
-	quorum := lightproto.GetBeaconQuorum(t.relayCount())
-	answer, chainIDs = &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, quorum)}, make([]uint64, 0, quorum)
-	for _, c := range candidates {
+	quorum, now := lightproto.GetBeaconQuorum(len(candidates)), t.runtime.Now()
+	answer, selected := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, quorum)}, known[:0]
+	for _, previous := range known {
+		stored := candidates[previous.RelayIndex]
 		switch {
-		case len(chainIDs) == quorum:
-			return answer, chainIDs
-		case c.isKnown && audit.AcceptsRenewals:
-			answer.Renewals, chainIDs = append(answer.Renewals, lightproto.Renewal{RelayIndex: c.RelayIndex, Token: c.Token}), append(chainIDs, c.chainID)
-		case c.verify() == nil:
-			answer.Beacons, chainIDs = append(answer.Beacons, c.Beacon), append(chainIDs, c.chainID)
+		case stored.chainID != previous.chainID || !stored.IsFresh(audit.Time, now):
+			continue
+		case audit.AcceptsRenewals:
+			answer.Renewals = append(answer.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
+		case stored.verify() != nil:
+			continue
+		default:
+			answer.Beacons = append(answer.Beacons, stored.Beacon)
+		}
+		selected, candidates[stored.RelayIndex] = append(selected, stored), nil
+	}
+	if len(selected) == quorum {
+		return answer, selected
+	}
+	candidates = slices.DeleteFunc(candidates, func(stored *storedBeacon) bool { return stored == nil })
+	slices.SortFunc(candidates, func(a, b *storedBeacon) int {
+		return cmp.Compare(a.Time.Sub(audit.Time).Abs(), b.Time.Sub(audit.Time).Abs())
+	})
+	for _, stored := range candidates {
+		if len(selected) < quorum && stored.verify() == nil {
+			answer.Beacons, selected = append(answer.Beacons, stored.Beacon), append(selected, stored)
 		}
 	}
-	return answer, chainIDs
+	return answer, selected
 }
 
 func (t *beaconTable) observeRecord(hash header.Hash) {

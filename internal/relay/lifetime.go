@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	expiryInterval = 2 * time.Second
+	expiryInterval = 8 * time.Second
 	// maxHeadDistance is how far a light node's head may differ from a relay's.
 	maxHeadDistance = 2 * header.HeightWindow
 	// requestBatchDelay is how long an entry or a middle collects requests before it shuffles them.

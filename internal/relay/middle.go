@@ -23,13 +23,15 @@ type middle struct {
 
 	hasRequests, hasUploads, hasReplies signal
 
-	mutex      sync.Mutex
-	entries    []entryLink // By entry index.
-	exits      []exitLink  // By exit index.
-	circuitIDs []uint64    // The last ID used toward each exit.
-	pools      map[poolKey]*replyPool
-	head       uint64
-	headSince  time.Time
+	mutex          sync.Mutex
+	entries        []entryLink // By entry index.
+	exits          []exitLink  // By exit index.
+	circuitIDs     []uint64    // The last ID used toward each exit.
+	pools          map[poolKey]*replyPool
+	head           uint64
+	headSince      time.Time
+	dueHeight      uint64 // Requests that start above it are held.
+	hasDueRequests bool
 }
 
 type entryLink struct {
@@ -112,8 +114,10 @@ func (m *middle) processRequests(entryIndex int, requests []relayproto.Request) 
 			m.runtime.CountDrop(refusal)
 			link.statuses = append(link.statuses, relayproto.Status{CircuitID: request.CircuitID})
 		}
+		isDue := head == 0 || request.Heights.First <= max(m.dueHeight, head+1)
+		m.hasDueRequests = m.hasDueRequests || isDue
 		m.mutex.Unlock()
-		if refusal != "" || request.Heights.First <= head+2 {
+		if refusal != "" || isDue {
 			m.hasRequests.notify()
 		}
 	}
@@ -132,6 +136,20 @@ func (m *middle) flushRequests() {
 	if now.Sub(m.headSince) > renewalReleaseDelay {
 		dueHeight++
 	}
+	if m.hasDueRequests || dueHeight != m.dueHeight {
+		m.dueHeight, m.hasDueRequests = dueHeight, false
+		m.sendDueRequests(head, dueHeight)
+	}
+	for index := range m.entries {
+		statuses := m.entries[index].statuses
+		// Sorted, so that the order does not group circuits by exit.
+		slices.SortStableFunc(statuses, func(a, b relayproto.Status) int { return cmp.Compare(a.CircuitID, b.CircuitID) })
+		m.sendStatuses(index, relayproto.KindEntryStatuses, statuses)
+		m.entries[index].statuses = nil
+	}
+}
+
+func (m *middle) sendDueRequests(head, dueHeight uint64) {
 	for index := range m.exits {
 		var due []queuedRequest[middleCircuit]
 		m.exits[index].requests = slices.DeleteFunc(m.exits[index].requests, func(queued queuedRequest[middleCircuit]) bool {
@@ -146,13 +164,6 @@ func (m *middle) flushRequests() {
 			return isDue || queued.circuit.isRemoved
 		})
 		m.sendRequests(index, due)
-	}
-	for index := range m.entries {
-		statuses := m.entries[index].statuses
-		// Sorted, so that the order does not group circuits by exit.
-		slices.SortStableFunc(statuses, func(a, b relayproto.Status) int { return cmp.Compare(a.CircuitID, b.CircuitID) })
-		m.sendStatuses(index, relayproto.KindEntryStatuses, statuses)
-		m.entries[index].statuses = nil
 	}
 }
 

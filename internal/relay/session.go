@@ -34,7 +34,7 @@ type client struct {
 	outbox               outbox
 	disconnect           context.CancelFunc
 	liveQuota, workQuota *rate.Limiter
-	chainIDs             []uint64 // The token chains of the last audit answer.
+	beacons              []*storedBeacon // Those of the last audit answer.
 
 	connectedAt time.Time // Guarded by clientSet.mutex.
 
@@ -103,7 +103,7 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 		e.queueUpload(c, typed)
 	case *lightproto.Audit:
 		var answer *lightproto.Beacons
-		answer, c.chainIDs = e.monitor.beacons.answerAudit(typed, c.chainIDs)
+		answer, c.beacons = e.monitor.beacons.answerAudit(typed, c.beacons)
 		c.outbox.send(answer)
 	case *lightproto.Offer:
 		if e.offerHeader(typed.Header) != nil {

@@ -20,6 +20,8 @@ type circuitTable struct {
 	// attempts holds, for each span whose first path failed, the position in its order of paths.
 	attempts map[span]int
 	renewAt  time.Time
+	// settledHead is the head for which no circuit needs opening or closing, or 0.
+	settledHead uint64
 }
 
 type shardCircuits struct {
@@ -62,6 +64,7 @@ func (s *Sampler) openCircuit(request sampleRequest) {
 }
 
 func (s *Sampler) removeCircuit(c *circuit) {
+	s.settledHead = 0
 	delete(s.circuits, c.id)
 	s.shards[c.ShardIndex].circuits = removeElement(s.shards[c.ShardIndex].circuits, c)
 }
@@ -74,7 +77,19 @@ func (s *Sampler) closeCircuit(c *circuit) {
 func (s *Sampler) removeAllCircuits() {
 	clear(s.circuits)
 	clear(s.attempts)
-	s.shards = [square.ShardCount]shardCircuits{}
+	s.shards, s.settledHead = [square.ShardCount]shardCircuits{}, 0
+}
+
+func (s *Sampler) maintainCircuits() {
+	if len(s.pending) == 0 && s.head > 0 && s.settledHead == s.head {
+		return
+	}
+	s.closeUnusedCircuits()
+	s.requestSamples()
+	hasReopenDelay := slices.ContainsFunc(s.shards[:], func(shard shardCircuits) bool { return shard.reopenAt.After(s.now) })
+	if len(s.pending) == 0 && !s.renewAt.After(s.now) && !hasReopenDelay {
+		s.settledHead = s.head
+	}
 }
 
 // closeUnusedCircuits closes the circuits that cover no future height and no missing sample.

@@ -143,8 +143,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 	s.pruneExpiredBlocks()
 	if s.primary != nil {
 		s.queryOpenHeights()
-		s.closeUnusedCircuits()
-		s.requestSamples()
+		s.maintainCircuits()
 		s.uploadCalledCells()
 	}
 	for _, c := range s.connections {
