@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -35,16 +36,18 @@ func registerRoutes(mux *http.ServeMux, node *light.Node) {
 	a := api{node}
 	mux.HandleFunc("GET /v1/verdicts/{height}", a.serveVerdict)
 	mux.HandleFunc("GET /v1/verdicts", a.streamVerdicts)
-	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, node.GetStatus()) })
+	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		service.WriteJSON(writer, http.StatusOK, node.GetStatus())
+	})
 }
 
 func (a api) serveVerdict(writer http.ResponseWriter, request *http.Request) {
 	verdict, err := a.findVerdict(request)
 	if err != nil {
-		writeJSON(writer, http.StatusBadRequest, map[string]string{"error": err.Error()})
+		service.WriteJSON(writer, http.StatusBadRequest, map[string]string{"error": err.Error()})
 		return
 	}
-	writeJSON(writer, http.StatusOK, newVerdictReply(verdict))
+	service.WriteJSON(writer, http.StatusOK, newVerdictReply(verdict))
 }
 
 func (a api) findVerdict(request *http.Request) (light.Verdict, error) {
@@ -88,10 +91,4 @@ func (a api) streamVerdicts(writer http.ResponseWriter, request *http.Request) {
 			event = ": keep-alive"
 		}
 	}
-}
-
-func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(body) // A failure means that the client left.
 }

@@ -22,7 +22,9 @@ func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
 		defer cancel()
 		var streaming sync.WaitGroup
 		stream := httptest.NewRecorder()
-		streaming.Go(func() { mux.ServeHTTP(stream, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/verdicts", nil)) })
+		streaming.Go(func() {
+			mux.ServeHTTP(stream, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/verdicts", nil))
+		})
 		time.Sleep(time.Millisecond)
 		hash := c.CertifyBlock(1).Hash.String()
 		streaming.Wait()

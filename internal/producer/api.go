@@ -2,7 +2,6 @@ package producer
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/gateway"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/service"
 )
 
 // uploadTimeout bounds how long an unfinished upload holds its reservation.
@@ -80,7 +80,7 @@ func (p *producer) wrapHandler(handler apiHandler) http.HandlerFunc {
 func (p *producer) handleSubmit(writer http.ResponseWriter, request *http.Request) (blockID, error) {
 	id, err := p.submitRequest(writer, request)
 	if err == nil {
-		writeJSON(writer, http.StatusOK, id)
+		service.WriteJSON(writer, http.StatusOK, id)
 	}
 	return id, err
 }
@@ -135,7 +135,7 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 	}
 	for _, block := range p.pending.listBlocks() {
 		if block.id.Height == height {
-			writeJSON(writer, http.StatusOK, status{block.id, false})
+			service.WriteJSON(writer, http.StatusOK, status{block.id, false})
 			return block.id, nil
 		}
 	}
@@ -144,7 +144,7 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 		err = fmt.Errorf("%w: %w", errNotFound, err)
 	}
 	if err == nil {
-		writeJSON(writer, http.StatusOK, status{blockID{height, entry.Header.Hash()}, true})
+		service.WriteJSON(writer, http.StatusOK, status{blockID{height, entry.Header.Hash()}, true})
 	}
 	return blockID{}, err
 }
@@ -164,14 +164,8 @@ func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error)
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(writer, class.status, struct {
+	service.WriteJSON(writer, class.status, struct {
 		blockID
 		Error string `json:"error"`
 	}{id, err.Error()})
-}
-
-func writeJSON(writer http.ResponseWriter, status int, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(value) // A failure means that the client has disconnected.
 }

@@ -2,13 +2,13 @@ package recovery
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/service"
 )
 
 const (
@@ -104,7 +104,7 @@ func (r *Recoverer) findCollector(hash header.Hash) *collector {
 }
 
 func (r *Recoverer) serveStatusList(writer http.ResponseWriter, _ *http.Request) {
-	writeJSON(writer, r.listStatuses())
+	service.WriteJSON(writer, http.StatusOK, r.listStatuses())
 }
 
 func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.Request) {
@@ -126,10 +126,5 @@ func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.
 	if attempt != nil {
 		detail.Width, detail.Bitmap = attempt.received.width, attempt.copyBitmap()
 	}
-	writeJSON(writer, detail)
-}
-
-func writeJSON(writer http.ResponseWriter, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(value) // fails only if the client disconnected
+	service.WriteJSON(writer, http.StatusOK, detail)
 }

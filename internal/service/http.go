@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -112,6 +113,13 @@ func RunHTTPServer(ctx context.Context, server *http.Server, listener net.Listen
 		return nil
 	}
 	return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+}
+
+// WriteJSON sends a response with body encoded as JSON.
+func WriteJSON(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // A failure means that the client has disconnected.
 }
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) {

@@ -6,7 +6,6 @@ package dashboard
 import (
 	"context"
 	"embed"
-	"encoding/json"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -54,10 +54,10 @@ func NewHandler(sources Sources) http.Handler {
 	mux.HandleFunc("GET /", serveStaticFile)
 	mux.HandleFunc("GET /api/squares/{header_hash}", squares.serveSquare)
 	mux.HandleFunc("GET /api/blocks", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, blocksReply{sources.Tally.GetRun(), sources.Tally.ListBlocks(recentBlockCount)})
+		service.WriteJSON(writer, http.StatusOK, blocksReply{sources.Tally.GetRun(), sources.Tally.ListBlocks(recentBlockCount)})
 	})
 	mux.HandleFunc("GET /api/nodes", func(writer http.ResponseWriter, request *http.Request) {
-		writeJSON(writer, queryNodes(request.Context(), sources.ListNodes(), probeHealth))
+		service.WriteJSON(writer, http.StatusOK, queryNodes(request.Context(), sources.ListNodes(), probeHealth))
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
@@ -77,9 +77,4 @@ type blocksReply struct {
 
 func serveStaticFile(writer http.ResponseWriter, request *http.Request) {
 	http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))
-}
-
-func writeJSON(writer http.ResponseWriter, reply any) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(reply) // It fails only if the page was closed.
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/history/historytest"
 	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -46,7 +47,7 @@ func newTestHandler(tally *report.Tally, nodes ...Node) http.Handler {
 // startNode serves reply on route, and 404 elsewhere.
 func startNode(t *testing.T, role, route string, reply any) Node {
 	mux := http.NewServeMux()
-	mux.HandleFunc(route, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, reply) })
+	mux.HandleFunc(route, func(writer http.ResponseWriter, _ *http.Request) { service.WriteJSON(writer, http.StatusOK, reply) })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return Node{Role: role, HTTP: server.Listener.Addr().String()}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/service"
 )
 
 // The flags of a cell, mirrored in static/square.js.
@@ -55,7 +56,7 @@ func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Req
 			reply.Recoveries[recovery.State]++
 		}
 	}
-	writeJSON(writer, reply)
+	service.WriteJSON(writer, http.StatusOK, reply)
 }
 
 // getSampledSquare marks the withheld cells and those of the light nodes that reported on hash.
