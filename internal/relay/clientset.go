@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/lightproto"
@@ -17,6 +19,9 @@ const (
 	announcementDelay = 2 * time.Second
 	// Within burstInterval of the last announcement, light nodes may need the next one to renew their circuits in time.
 	burstInterval = time.Second
+	// uncertifiedRate (per second) and uncertifiedBurst bound the headers without a certificate that
+	// clients get unasked. The others wait for their certificate or samples, so a flood stops here.
+	uncertifiedRate, uncertifiedBurst = 2, 8
 	// recoveryCallInterval is the least time between two calls to one light node for one block.
 	recoveryCallInterval = 10 * time.Second
 	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
@@ -26,8 +31,9 @@ const (
 // clientSet holds an entry's connections, and broadcasts to them what is the
 // same for all: headers, certificates, fraud proofs, hints and recovery calls.
 type clientSet struct {
-	ledger   *ledger.Ledger
-	sessions sync.WaitGroup
+	ledger           *ledger.Ledger
+	sessions         sync.WaitGroup
+	uncertifiedQuota *rate.Limiter
 
 	mutex       sync.Mutex
 	clients     map[*client]struct{}
@@ -53,7 +59,8 @@ type recoveryCall struct {
 func newClientSet(records *ledger.Ledger) *clientSet {
 	return &clientSet{
 		ledger: records, clients: map[*client]struct{}{}, hints: &lightproto.Hints{},
-		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
+		uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
+		scheduled:        map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
 	}
 }
 
@@ -75,7 +82,16 @@ func (s *clientSet) add(c *client) ([]ledger.Record, bool) {
 	c.outbox.sendLazily(s.hints)
 	head := s.ledger.Head()
 	records := s.ledger.List(max(head, 1), head+header.HeightWindow, maxListedRecordCount)
-	c.queueAnnouncements(records)
+	uncertifiedCount := 0
+	c.queueAnnouncements(slices.DeleteFunc(slices.Clone(records), func(record ledger.Record) bool {
+		if record.Certificate != nil || record.Verified {
+			return false
+		}
+		// An announced header must be included, because its certificate is broadcast alone.
+		_, isAnnounced := s.announced[record.Header.Hash()]
+		uncertifiedCount++
+		return !isAnnounced && uncertifiedCount > uncertifiedBurst
+	}))
 	return records, true
 }
 
@@ -137,7 +153,7 @@ func (s *clientSet) setHints(listHints func() []int) {
 }
 
 func (s *clientSet) scheduleAnnouncement(record ledger.Record) {
-	if s.isOld(record.Header.Height) {
+	if s.isOld(record.Header.Height) || !s.uncertifiedQuota.Allow() {
 		return
 	}
 	s.mutex.Lock()
