@@ -41,6 +41,7 @@ Small networks: 6 storage nodes, 6 to 9 relays, 60 to 200 light nodes.
 | False hints with 7 relays | 12 of 120 nodes missed the last three honest blocks | 3 hints left 3 exits where 4 are required | None missed; hints are capped by the spare exits |
 | An entry drops the samples of one height | Its clients kept retrying through it | A newer available block cleared the starvation timer | Nodes change entry; 6 of 57 still lacked the block after a minute with 4 of 9 relays dropping |
 | Every disk wiped, then a new block | The producer signed a second header for height 1 | It read the network's height before light nodes had offered their headers | It polls until its first certificate |
+| A flood of headers (12 storage nodes, 2,000 light nodes) | About 250 nodes missed each later honest block; 89 KB down per node and block | Entries announced every admitted header, and again in every greeting | None missed, p99 0.72 s, 42 KB, with a quota on uncertified announcements. Measured together with a change that removed needless entry changes |
 
 A completely silent entry, the obvious reading of "silent", is the weakest one: missing heartbeats expose it. Both
 violations of P3 came from entries that looked healthy.
@@ -55,6 +56,14 @@ violations of P3 came from entries that looked healthy.
   80 nodes instead of 1, through the honest entry. Colluding middles now filter too.
 - I first required every node to obtain a block whose samples its own entry drops. P4 allows "unknown" there, so the
   scenario now requires that only of the honest blocks in between.
+
+## Open: the cost of an attack
+
+With 2,000 light nodes and a block every 2 s on 8 cores, two scenarios gave no wrong verdict but overloaded the machine.
+`selective-disclosure-colluding-storage` took 20 core-seconds per block, and up to 333 nodes missed an honest block.
+Each forged hint names a different third of the relays and so replaces many circuits; that is the suspected cause, not
+profiled. In `withhold-all-collude`, 849 nodes were late for an honest block that followed 25 withheld ones; sealing
+circuits was 43% of the light nodes' CPU in a profile with 200 nodes.
 
 ## Evidence that the attacks are real
 
