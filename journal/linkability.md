@@ -30,7 +30,11 @@ so row 1 is not directly comparable with them.
 | Also avoid the next relays/6 entries | 1.09 | 1.96 | When hints left too few relays, the entry just left was reused first |
 | Reuse old contacts first and fresh ones last (4 runs) | 0.97 to 1.08 | 1.04 to 1.82 | After a restart, entries with half of their links reported the rest as down |
 | A starting relay waits up to 2 s for all links (3 runs) | 0.99 to 1.05 | 0.97 to 1.19 | Two nodes that dialed 8 of 12 relays in 6 s |
-| Final: 20 relays, 2,000 nodes | 1.05 | 1.55 | Nodes that changed entry again while all 1,900 reconnected |
+| All of these: 20 relays, 2,000 nodes | 1.05 | 1.55 | Nodes that changed entry again while all 1,900 reconnected |
+| The same on a later commit, with colluding storage nodes: **fails P5** | 1.19 | 3.4 | During that reconnection, nodes dialed two more relays, or a dozen, just as their circuits arrived at those relays |
+
+The last row is open. Candidates, none measured: dial no further relay for a second after sending unscheduled requests; always
+exclude the next entries, even when contacts fill the limit; restrict entries to a fixed half of the roster.
 
 The third row was a wrong guess by itself: it removed one leak and opened another, and helped only with the fourth.
 
@@ -40,7 +44,7 @@ the cost of failover; it was not built.
 
 In that run, with one recovery batch per second, an entry named the uploader of an uploaded cell at 25 x chance: each batch
 holds the cells of the few nodes that had reconnected in that second. Exits now hold later batches until they are large, or for 4 s.
-The final run gives 1.7 x, but it also has a square four times as large and more CPU, so the gain of the change alone is unknown.
+The last two runs give 1.7 and 2.5 x, but they also have a square four times as large and more CPU, so the gain of the change alone is unknown.
 
 ## Two choices of what the check enforces
 
