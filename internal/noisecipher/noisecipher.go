@@ -27,7 +27,7 @@ var (
 )
 
 func newSuite(function cipherFunction) noise.CipherSuite {
-	return noise.NewCipherSuite(noise.DH25519, function, noise.HashSHA256)
+	return noise.NewCipherSuite(keyExchange{}, function, noise.HashSHA256)
 }
 
 func newGCM(key []byte) (cipher.AEAD, error) {
