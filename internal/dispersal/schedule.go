@@ -14,6 +14,9 @@ const (
 	// systematicWaitPerMiB is how long a node with K rows waits for the next
 	// systematic row. With all of them it skips erasure decoding.
 	systematicWaitPerMiB = 2 * time.Millisecond
+	// A slow broadcast has longer gaps between rows, so the wait is at least the
+	// time that K rows took, divided by systematicWaitDivisor.
+	systematicWaitDivisor = 4
 	// maxTimeoutExtensions bounds how often arriving rows extend a timeout, so a
 	// peer cannot delay a block by sending rows slowly.
 	maxTimeoutExtensions = 4
@@ -123,7 +126,8 @@ func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDeco
 		return time.Time{}, false
 	}
 	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled {
-		decodeTime = getIdleDeadline(state.decodableTime, state.lastData, scaleByMiB(systematicWaitPerMiB, geometry.BlockLength))
+		timeout := max(scaleByMiB(systematicWaitPerMiB, geometry.BlockLength), state.decodableTime.Sub(s.download.start)/systematicWaitDivisor)
+		decodeTime = getIdleDeadline(state.decodableTime, state.lastData, timeout)
 	}
 	return selectLaterTime(decodeTime, s.decodeBackoff), true
 }
