@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 const (
@@ -22,82 +21,15 @@ const (
 	maxStorageHistoricalBytes = square.MaxBlockLength
 	maxRelayHistoricalBytes   = 4 * square.MaxBlockLength
 
+	// maxSpareBufferCount bounds the buffers of expired blocks that await reuse.
+	maxSpareBufferCount = 2
+
 	maxConcurrentExtensions = 2
 	// After a failover, requests for the last few blocks keep arriving for seconds.
 	maxRelayIdleSquareCount = 3
 	// idleSquareLifetime also keeps the copy of a new block out of its square off the critical path.
 	idleSquareLifetime = 1500 * time.Millisecond
 )
-
-// cachedBlock is a verified block. It has an extended square only while in use.
-type cachedBlock struct {
-	header       header.Header
-	hash         header.Hash
-	roots        *square.RootList
-	expiry       time.Time
-	isHistorical bool
-
-	mutex     sync.Mutex
-	data      []byte         // the block; nil only before the first square is released
-	extended  *square.Square // nil if userCount is 0
-	userCount int
-}
-
-// newCachedBlock takes ownership of extended. The caller is its first user and
-// must call releaseSquare.
-func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistorical bool) *cachedBlock {
-	roots := extended.RootList()
-	return &cachedBlock{
-		header: blockHeader, hash: blockHeader.Hash(), isHistorical: isHistorical,
-		roots:    &square.RootList{Rows: slices.Clone(roots.Rows), Columns: slices.Clone(roots.Columns)},
-		extended: extended, userCount: 1,
-	}
-}
-
-func (b *cachedBlock) getDataLocked() []byte {
-	if b.data == nil {
-		b.data = b.extended.AppendBlock(buffer.Allocate(b.header.Commitment.BlockLength)[:0])
-	}
-	return b.data
-}
-
-// appendSystematicRows appends the left halves of rowCount rows below K.
-func (b *cachedBlock) appendSystematicRows(dst []byte, firstRow, rowCount int) []byte {
-	b.mutex.Lock()
-	data := b.getDataLocked()
-	b.mutex.Unlock()
-	rowSize := b.header.Commitment.Geometry().HalfRowSize()
-	data = data[min(firstRow*rowSize, len(data)):min((firstRow+rowCount)*rowSize, len(data))]
-	return append(append(dst, data...), make([]byte, rowCount*rowSize-len(data))...)
-}
-
-// acquireSquare returns the square, extending the block again if nobody uses
-// it. extensionSlots bounds the concurrent extensions.
-func (b *cachedBlock) acquireSquare(extensionSlots chan struct{}) (*square.Square, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.extended == nil {
-		extensionSlots <- struct{}{}
-		extended, err := square.Restore(b.data, b.roots)
-		<-extensionSlots
-		if err != nil {
-			return nil, err
-		}
-		b.extended = extended
-	}
-	b.userCount++
-	return b.extended, nil
-}
-
-func (b *cachedBlock) releaseSquare() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.userCount--; b.userCount == 0 {
-		b.getDataLocked()
-		b.extended.Release()
-		b.extended = nil
-	}
-}
 
 // blockCache holds the blocks verified in the last blockCacheLifetime.
 type blockCache struct {
@@ -107,6 +39,7 @@ type blockCache struct {
 	maxIdleCount       int
 	lifetime           time.Duration
 	extensionSlots     chan struct{}
+	spareBuffers       chan []byte
 
 	mutex  sync.RWMutex
 	blocks []*cachedBlock // oldest first
@@ -123,6 +56,7 @@ func newBlockCache(role roster.Role, records *ledger.Ledger, retention time.Dura
 	c := &blockCache{
 		ledger: records, lifetime: min(blockCacheLifetime, retention), maxIdleCount: 1,
 		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),
+		spareBuffers: make(chan []byte, maxSpareBufferCount),
 	}
 	if role == roster.RoleRelay {
 		c.pinsNewest, c.maxHistoricalBytes, c.maxIdleCount = true, maxRelayHistoricalBytes, maxRelayIdleSquareCount
@@ -144,7 +78,7 @@ func (c *blockCache) getBlock(hash header.Hash) *cachedBlock {
 
 // addBlock replaces any earlier copy. No other goroutine may know block yet.
 func (c *blockCache) addBlock(block *cachedBlock) {
-	block.expiry = time.Now().Add(c.lifetime)
+	block.expiry, block.spareBuffers = time.Now().Add(c.lifetime), c.spareBuffers
 	c.mutex.Lock()
 	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
 	c.evictLocked(block.isHistorical)
@@ -192,9 +126,14 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 // copy is not made on the critical path of the next block.
 func (c *blockCache) expireBlocks(now time.Time) {
 	c.releaseIdleSquares(now)
+	var expired []*cachedBlock
 	c.mutex.Lock()
 	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool {
-		return now.After(block.expiry)
+		if !now.After(block.expiry) {
+			return false
+		}
+		expired = append(expired, block)
+		return true
 	})
 	pinned := c.pinned
 	isExpired := pinned != nil && now.After(pinned.expiry)
@@ -202,6 +141,9 @@ func (c *blockCache) expireBlocks(now time.Time) {
 		c.pinned = nil
 	}
 	c.mutex.Unlock()
+	for _, block := range expired {
+		block.recycleData()
+	}
 	if isExpired {
 		pinned.releaseSquare()
 	} else if pinned != nil {

@@ -134,8 +134,8 @@ func (r *Replica) serveRows(_ context.Context, _ roster.NodeID, payload []byte) 
 		if rowIndex >= geometry.K {
 			return square.HalfRow{}, false
 		}
-		data = block.appendSystematicRows(data[:0], rowIndex, 1)
-		return square.HalfRow{Row: rowIndex, Data: data, Proof: block.roots.ProveRow(rowIndex)}, true
+		data, err = block.appendSystematicRows(data[:0], rowIndex, 1)
+		return square.HalfRow{Row: rowIndex, Data: data, Proof: block.roots.ProveRow(rowIndex)}, err == nil
 	}), nil
 }
 

@@ -68,7 +68,7 @@ func (s readSource) ReadRootList(blockHeader header.Header) (*square.RootList, e
 func (s readSource) AppendHalfRows(dst []byte, blockHeader header.Header, shardIndex, firstRow, rowCount int) ([]byte, error) {
 	geometry := blockHeader.Commitment.Geometry()
 	if block := s.cache.getBlock(blockHeader.Hash()); block != nil && shardIndex < square.RequiredShardCount {
-		return block.appendSystematicRows(dst, shardIndex*geometry.RowsPerShard()+firstRow, rowCount), nil
+		return block.appendSystematicRows(dst, shardIndex*geometry.RowsPerShard()+firstRow, rowCount)
 	}
 	_, shard, err := s.shards.ReadShard(blockHeader, shardIndex)
 	if err != nil {
