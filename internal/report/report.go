@@ -26,6 +26,8 @@ type Report struct {
 	VerdictMax       Milliseconds `json:"verdict_max_ms"`
 	WorstBlockHeight uint64       `json:"worst_block_height"`
 	WorstBlockP99    Milliseconds `json:"worst_block_p99_ms"`
+	// VerdictsByBehavior pools the blocks that should become available, by their behavior or label.
+	VerdictsByBehavior map[string]Distribution `json:"verdicts_by_behavior"`
 
 	Rejections  Distribution `json:"rejections"`
 	Reads       Distribution `json:"reads"` // a failed read is infinite
@@ -104,6 +106,7 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	}
 	observations, lights := tally.ListObservations()
 	result.addVerdicts(observations, lights)
+	result.addVerdictsByBehavior(observations, lights)
 	result.addReads(history.Select[history.Read](recorded))
 	result.addSources(recorded)
 	result.CatchUp = measureCatchUp(observations, lights, result.Run.Retention)
@@ -141,6 +144,19 @@ func (r *Report) addVerdicts(observations []*Observation, lights []*Light) {
 	r.VerdictCount, r.VerdictP50, r.VerdictP99, r.VerdictMax = pooled.Count, pooled.P50, pooled.P99, pooled.Max
 	r.WorstBlockHeight, r.WorstBlockP99 = worst.Height, worst.VerdictP99
 	r.Rejections = computeDistribution(rejections)
+}
+
+func (r *Report) addVerdictsByBehavior(observations []*Observation, lights []*Light) {
+	latencies := map[string][]Milliseconds{}
+	for index, block := range r.Blocks {
+		if block.Expected == history.ExpectAvailable && !block.InFlight && block.LightNodes > 0 {
+			latencies[block.Behavior] = observations[index].appendLatencies(latencies[block.Behavior], lights, history.StatusAvailable)
+		}
+	}
+	r.VerdictsByBehavior = map[string]Distribution{}
+	for behavior, pooled := range latencies {
+		r.VerdictsByBehavior[behavior] = computeDistribution(pooled)
+	}
 }
 
 func (r *Report) addReads(reads []history.Read) {

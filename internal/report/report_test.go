@@ -83,3 +83,14 @@ func TestReportFileHasTheDocumentedFields(t *testing.T) {
 		t.Errorf("decoded p50 %s and p99 %s, error %v", decoded.VerdictP50, decoded.VerdictP99, err)
 	}
 }
+
+func TestVerdictsArePooledByBehavior(t *testing.T) {
+	builder := historytest.NewBuilder(2)
+	builder.SubmitHonest(0)
+	builder.Submit("withhold", history.ExpectUnknown)
+	for _, latency := range []time.Duration{time.Second, 3 * time.Second} {
+		builder.AddVerdicts(builder.Submit("partition", history.ExpectAvailable), history.StatusAvailable, latency, builder.Lights...)
+	}
+	expectEqual(t, "VerdictsByBehavior", fmt.Sprint(buildReport(t, builder).VerdictsByBehavior),
+		"map[honest:p50 500 ms, p99 infinite, max infinite partition:p50 1000 ms, p99 3000 ms, max 3000 ms]")
+}

@@ -3,6 +3,8 @@ package report
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -41,6 +43,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		r.writeRoles(table)
 		r.writeStages(table)
 		r.writeMeasurements(table)
+		r.writeBehaviors(table)
 		r.writeLinkability(table)
 		r.writeChecks(table)
 		fmt.Fprintf(table, "\n%s\n", r.formatHeadline())
@@ -94,6 +97,17 @@ func (r *Report) writeMeasurements(table io.Writer) {
 	}
 	if r.UnclosedFiles > 0 {
 		fmt.Fprintf(table, "unclosed histories\t%d, each of which may lack its last verdicts\n", r.UnclosedFiles)
+	}
+}
+
+func (r *Report) writeBehaviors(table io.Writer) {
+	if len(r.VerdictsByBehavior) < 2 {
+		return
+	}
+	fmt.Fprintln(table, "\nBEHAVIOR\tVERDICTS\tP50\tP99\tMAX")
+	for _, behavior := range slices.Sorted(maps.Keys(r.VerdictsByBehavior)) {
+		pooled := r.VerdictsByBehavior[behavior]
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", behavior, pooled.Count, pooled.P50, pooled.P99, pooled.Max)
 	}
 }
 
