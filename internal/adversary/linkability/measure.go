@@ -24,14 +24,15 @@ func IsRecorded(timeline *scenario.Timeline) bool {
 
 // Measure downloads the log of every relay, all of which must be running and
 // recording, and returns the guessers' results. connections must cover all hosts.
-func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connection) ([]history.Linkability, error) {
+// It calls onDownloaded once it no longer needs the relays.
+func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connection, onDownloaded func()) ([]history.Linkability, error) {
 	network, err := roster.LoadNetwork(run.GetNetworkPath())
 	if err != nil {
 		return nil, err
 	}
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
-	return Analyze(Recording{
+	recording := Recording{
 		RelayCount: len(network.Relays), SpanLength: onion.SpanLength, Connections: connections, TrialSeed: run.Timeline.Seed,
 		ReadLog: func(relayIndex int, visit func(Observation)) error {
 			return downloadLog(ctx, reader, relayIndex, visit)
@@ -40,7 +41,13 @@ func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connect
 			secret := sampler.Secret(run.DeriveLightSecret(node))
 			return secret.DeriveSeed(shardIndex, height)
 		},
-	})
+	}
+	views, err := buildViews(recording)
+	if err != nil {
+		return nil, err
+	}
+	onDownloaded()
+	return analyzeViews(views, recording)
 }
 
 // Recording is the logs of a finished run, and its ground truth.
@@ -59,6 +66,14 @@ type Recording struct {
 
 // Analyze plays the guesser of each coalition against recording.
 func Analyze(recording Recording) ([]history.Linkability, error) {
+	views, err := buildViews(recording)
+	if err != nil {
+		return nil, err
+	}
+	return analyzeViews(views, recording)
+}
+
+func buildViews(recording Recording) ([]*view, error) {
 	views, identify := make([]*view, recording.RelayCount), newAddressIndex(recording.Connections).identifyNode
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
@@ -69,9 +84,10 @@ func Analyze(recording Recording) ([]history.Linkability, error) {
 			return recording.ReadLog(relayIndex, builder.addObservation)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
+	return views, group.Wait()
+}
+
+func analyzeViews(views []*view, recording Recording) ([]history.Linkability, error) {
 	known, err := newTruth(views, recording)
 	if err != nil {
 		return nil, err

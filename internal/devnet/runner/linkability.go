@@ -33,7 +33,8 @@ func (r *runner) measureLinkability(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("fetch light nodes' connections: %w", err)
 	}
-	results, err := linkability.Measure(ctx, r.Plan, slices.Concat(connections...))
+	// The guessers need minutes at the reference load, and no other host.
+	results, err := linkability.Measure(ctx, r.Plan, slices.Concat(connections...), r.stopStatusServer)
 	if err != nil {
 		return fmt.Errorf("measure linkability: %w", err)
 	}

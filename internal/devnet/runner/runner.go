@@ -50,6 +50,8 @@ type runner struct {
 	// reader asks every server, and honestReader only those in honestServers.
 	reader, honestReader *client.Reader
 	honestServers        history.ServerSet
+	// stopStatusServer is idempotent. On the reader host it lets the other hosts exit.
+	stopStatusServer func()
 
 	// tally holds this host's history.
 	tally *report.Tally
@@ -118,11 +120,10 @@ func runShare(ctx context.Context, config Config) (err error) {
 	}
 	defer r.group.Close()
 	defer r.stopNodes()
-	stopStatusServer, err := r.startStatusServer()
-	if err != nil {
+	if r.stopStatusServer, err = r.startStatusServer(); err != nil {
 		return err
 	}
-	defer stopStatusServer()
+	defer r.stopStatusServer()
 	stopClockProbes := startTasks(ctx, r.probeClock)
 	defer stopClockProbes()
 	if err := r.startNetwork(ctx); err != nil {

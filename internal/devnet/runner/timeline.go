@@ -23,7 +23,7 @@ const (
 // runTimeline returns when this host's nodes are no longer needed or ctx ends.
 func (r *runner) runTimeline(ctx context.Context) {
 	printer, rebuilds := newBlockPrinter(r), newRebuilder(r)
-	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries, r.probeClock,
+	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries,
 		func(ctx context.Context) { r.monitorHistory(ctx, printer, rebuilds) })
 	stopSampling := startTasks(ctx, r.sampleCostsPeriodically)
 	stopSubmissions := startTasks(ctx, r.submitBlocks)
