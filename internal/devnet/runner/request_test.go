@@ -2,6 +2,7 @@ package runner
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -68,5 +69,17 @@ func TestRunExcludesMaliciousAndOfflineNodes(t *testing.T) {
 	run, honest := describeRun(&plan.Plan{Timeline: timeline}, nil), selectServers(timeline, false)
 	if run.LightCount != 497 || !slices.Equal(run.Colluding.Relays, []int{1, 4}) || !slices.Equal(honest.Relays, []int{0, 2, 3, 5}) {
 		t.Errorf("%d light nodes, colluding %v, honest %v", run.LightCount, run.Colluding, honest)
+	}
+}
+
+func TestMultiMachineScenariosCompile(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/multi-machine/*.toml")
+	if len(paths) == 0 {
+		t.Fatalf("found no scenario file, error %v", err)
+	}
+	for _, path := range paths {
+		if _, _, err := (Request{Scenario: path}).compileTimeline(nil); err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
 	}
 }
