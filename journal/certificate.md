@@ -29,6 +29,15 @@ compares the two, and a test compares verification with the library's pairing. T
 which take 97 us in a profile, 5.4 per nanosecond. Going further needs fewer multiplications: an element of Fp12 fills only 6
 of the 8 lanes, and Fp2 products do not use Karatsuba's method.
 
+## Without AVX-512
+
+The library's assembly products in Fp and Fp2 are 75% of the scalar path, and already reduce lazily. Inversions are about 3%, and its
+21 allocations do not show in the profile. Only fewer products help. Multiplying by a line through evaluation at 0, 1, -1 and infinity
+(`sparse.go`) needs 19 products in Fp2 per step instead of 23. Over 2,000 alternating runs, the 68 pairs of lines took 150 us against the
+library's 179 (medians 220 and 259). A whole verification went from 487 to 477 us (medians 835 and 785, 150 runs each on a
+saturated machine). An AVX2 version of the vector loop was not built: by arithmetic, 14 limbs in 4 lanes need three times the multiply
+instructions of the IFMA loop, which leaves no margin over the scalar one.
+
 ## Rejected
 
 - **The library's loop with precomputed lines** wants them for both points, and the sum of keys changes with every block: 420 us.

@@ -66,7 +66,8 @@ type line struct{ constant, xFactor, yFactor curve.E2 }
 
 // multiplyInto multiplies product by the value of l at point, overwriting l.
 func (l *line) multiplyInto(product *curve.GT, point *curve.G1Affine) {
-	product.MulBy014(&l.constant, l.xFactor.MulByElement(&l.xFactor, &point.X), l.yFactor.MulByElement(&l.yFactor, &point.Y))
+	factor := newLinearFactor(&l.constant, l.xFactor.MulByElement(&l.xFactor, &point.X))
+	multiplyByLine(product, factor, l.yFactor.MulByElement(&l.yFactor, &point.Y))
 }
 
 // normalizedPoint evaluates precomputed lines divided by y, which makes one of
@@ -81,7 +82,8 @@ func newNormalizedPoint(point *curve.G1Affine) (p normalizedPoint) {
 
 func (p *normalizedPoint) multiplyLineInto(product *curve.GT, precomputed *curve.LineEvaluationAff) {
 	var constant, xTerm curve.E2
-	product.MulBy01(constant.MulByElement(&precomputed.R1, &p.yInverse), xTerm.MulByElement(&precomputed.R0, &p.negativeXOverY))
+	factor := newLinearFactor(constant.MulByElement(&precomputed.R1, &p.yInverse), xTerm.MulByElement(&precomputed.R0, &p.negativeXOverY))
+	multiplyByMonicLine(product, factor)
 }
 
 // projectivePoint is the point (x/z, y/z) of the twist y^2 = x^3 + b.
