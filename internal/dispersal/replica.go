@@ -139,7 +139,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 // runMaintenance compares tips with two peers and releases expired memory.
 func (r *Replica) runMaintenance() {
-	for timing.Sleep(r.ctx, tipInterval) {
+	for timing.WaitForTick(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
 		}

@@ -3,6 +3,7 @@ package timing
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -20,10 +21,20 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return WaitForSignal(ctx, time.After(duration))
 }
 
-// RunPeriodically calls task at once, and again interval after each return, until ctx is cancelled.
+// tickPhase keeps the ticks of different processes apart.
+var tickPhase = rand.N(time.Minute)
+
+// WaitForTick sleeps for at most interval, until its next multiple, so that the
+// periodic tasks of a process share wakeups. It returns false if ctx was cancelled.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	now := time.Now().Add(tickPhase)
+	return Sleep(ctx, interval-now.Sub(now.Truncate(interval)))
+}
+
+// RunPeriodically calls task at once, and again at each tick of interval, until ctx is cancelled.
 func RunPeriodically(ctx context.Context, interval time.Duration, task func()) {
 	for ctx.Err() == nil {
 		task()
-		Sleep(ctx, interval)
+		WaitForTick(ctx, interval)
 	}
 }
