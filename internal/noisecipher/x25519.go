@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated for not being post-quantum; the Noise suites specify X25519.
 	"github.com/flynn/noise"
 )
 
