@@ -10,13 +10,3 @@ func Advise(buffer []byte) {
 		_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
 	}
 }
-
-// Populate is Advise, and also maps the pages of a large buffer. Such
-// an allocation starts a garbage collection, which spins while a goroutine is in
-// a page fault, but not while it is in a system call.
-func Populate(buffer []byte) {
-	Advise(buffer)
-	if len(buffer) >= 2*pageSize {
-		_ = unix.Madvise(buffer, unix.MADV_POPULATE_WRITE)
-	}
-}

@@ -4,6 +4,3 @@ package hugepage
 
 // Advise has no effect: only Linux has transparent huge pages on request.
 func Advise([]byte) {}
-
-// Populate has no effect.
-func Populate([]byte) {}

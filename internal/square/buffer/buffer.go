@@ -34,7 +34,7 @@ func Allocate(size int) []byte {
 		return recycled
 	}
 	allocated := make([]byte, size)
-	hugepage.Populate(allocated)
+	hugepage.Advise(allocated)
 	return allocated
 }
 
