@@ -19,7 +19,9 @@ const (
 	auditInterval, auditAdvance = 4500 * time.Millisecond, 2 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
-	auditTimeout = 1500 * time.Millisecond
+	// An audit times out after auditTimeout, or later while the beacons of the last one are younger than maxBeaconAge.
+	// That leaves three waves of dials within 10 s of a hidden fraud proof.
+	auditTimeout, maxBeaconAge = time.Second, 7 * time.Second
 	// starvationTimeout is how long an entry may fail to deliver the samples of a block that a relay claims to have verified.
 	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 4 * time.Minute
 )
@@ -77,7 +79,7 @@ func (s *Sampler) auditPrimary() {
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
 		acceptsRenewals := s.now.Before(s.stalledAt) && !c.hasFailedAudit && len(s.listStarvedHeights()) == 0
-		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(auditTimeout)}
+		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(max(auditTimeout, c.trustedUntil.Sub(s.now)))}
 		s.sendMessage(c, &c.audit.Audit)
 	}
 }
@@ -105,13 +107,16 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	// A beacon can overtake the announcement of its head, so the entry has until the next audit.
 	networkTime, isHeadHidden := s.estimateNetworkTime(), c.claimedHead > s.head
 	c.claimedHead = 0
+	var beaconAge time.Duration
 	for _, beacon := range c.beacons {
 		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon) {
 			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
+			beaconAge = max(beaconAge, networkTime.Sub(beacon.Time))
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
 		}
 	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
+	c.trustedUntil = s.now.Add(maxBeaconAge - beaconAge)
 	switch {
 	case c == s.primary && c.hasFailedAudit:
 		s.auditAt = s.now.Add(auditTimeout)

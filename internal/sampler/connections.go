@@ -63,7 +63,8 @@ type connection struct {
 	replacementQuota, hintQuota *rate.Limiter
 	audit                       *pendingAudit
 	beacons                     map[int]*lightproto.Beacon // From the last audit, by relay index.
-	claimedHead                 uint64                     // The highest Head of those beacons.
+	trustedUntil                time.Time
+	claimedHead                 uint64 // The highest Head of those beacons.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -238,6 +239,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		}
 	}
 	if s.auditAt.IsZero() {
+		c.trustedUntil = s.now.Add(maxBeaconAge)
 		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	s.storeEntry()

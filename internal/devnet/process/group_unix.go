@@ -53,3 +53,8 @@ func (process *Process) SetPaused(paused bool) error {
 	}
 	return process.command.Process.Signal(syscall.SIGCONT)
 }
+
+// WithLowPriority returns a command line that runs arguments, in the same process, at a low scheduling priority.
+func WithLowPriority(arguments []string) []string {
+	return append([]string{"nice", "-n", "10"}, arguments...)
+}

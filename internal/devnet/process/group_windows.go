@@ -66,3 +66,6 @@ func (process *Process) SetPaused(paused bool) error {
 	}
 	return err
 }
+
+// WithLowPriority returns arguments unchanged, because Windows has no equivalent of nice.
+func WithLowPriority(arguments []string) []string { return arguments }
