@@ -21,11 +21,11 @@ const (
 	// MaxSize bounds an encoded record. It leaves 32 bytes of 4 KiB for the record's key.
 	MaxSize = 4096 - 32
 
-	formatVersion = 1
+	formatVersion = 2
 	hashSize      = len(square.Hash{})
 	// The header's version is followed by the network ID, which a record omits.
 	networkIDOffset = 1
-	fixedSize       = 1 + 1 + 8 + 4 + header.Size - hashSize
+	fixedSize       = 1 + 1 + 4 + 4 + header.Size - hashSize + wire.ChecksumSize
 )
 
 // shardTree holds the Merkle tree over the shard roots. The root has index 1, and node i has children 2i and 2i+1.
@@ -80,7 +80,7 @@ func (r *Record) Encode(shardRoots *square.ShardRoots) []byte {
 	siblings := listSiblings(mask)
 	size := fixedSize + bits.OnesCount32(mask)*r.Header.Commitment.Geometry().SampleSize() + len(siblings)*hashSize
 	encoded := append(make([]byte, 0, size), formatVersion, r.Status)
-	encoded = binary.BigEndian.AppendUint64(encoded, uint64(r.FirstSeen.UnixMilli()))
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(r.FirstSeen.Unix()))
 	encoded = binary.BigEndian.AppendUint32(encoded, mask)
 	encoded = append(encoded, slices.Delete(r.Header.Append(nil), networkIDOffset, networkIDOffset+hashSize)...)
 	for _, sample := range r.Samples {
@@ -90,7 +90,7 @@ func (r *Record) Encode(shardRoots *square.ShardRoots) []byte {
 		hash := computeNode(shardRoots, node)
 		encoded = append(encoded, hash[:]...)
 	}
-	return encoded
+	return wire.AppendChecksum(encoded)
 }
 
 func computeNode(shardRoots *square.ShardRoots, node int) square.Hash {
@@ -102,9 +102,9 @@ func computeNode(shardRoots *square.ShardRoots, node int) square.Hash {
 
 // Decode parses a record of the network with networkID. The samples alias data.
 func Decode(networkID [32]byte, data []byte) (*Record, error) {
-	reader := wire.NewReader(data)
+	reader := wire.NewCheckedReader(data)
 	reader.ExpectVersion(formatVersion)
-	record := &Record{Status: reader.ReadUint8(), FirstSeen: time.UnixMilli(int64(reader.ReadUint64()))}
+	record := &Record{Status: reader.ReadUint8(), FirstSeen: time.Unix(int64(reader.ReadUint32()), 0)}
 	mask := reader.ReadUint32()
 	encodedHeader := slices.Concat(reader.ReadBytes(networkIDOffset), networkID[:], reader.ReadBytes(header.Size-networkIDOffset-hashSize))
 	var err error

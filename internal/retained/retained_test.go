@@ -3,11 +3,13 @@ package retained
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 var networkID = [32]byte{0xda}
@@ -25,7 +27,7 @@ func newSquare(t testing.TB, blockLength int) *square.Square {
 }
 
 func encodeRecord(cells *square.Square, shardMask uint32) []byte {
-	record := Record{Header: header.Header{NetworkID: networkID, Height: 3, Commitment: cells.Commitment()}, Status: 1, FirstSeen: time.UnixMilli(5)}
+	record := Record{Header: header.Header{NetworkID: networkID, Height: 3, Commitment: cells.Commitment()}, Status: 1, FirstSeen: time.Unix(5, 0)}
 	for shardIndex := range record.Samples {
 		if shardMask>>shardIndex&1 == 1 {
 			record.Samples[shardIndex] = cells.AppendSample(nil, shardIndex, getCellIndex(shardIndex))
@@ -42,7 +44,7 @@ func TestRecordProvesItsCellsAndFitsAsPredicted(t *testing.T) {
 			t.Errorf("mask %#x: Fits = %t for %d bytes", shardMask, fits, len(encoded))
 		}
 		record, err := Decode(networkID, encoded)
-		if err != nil || record.Header.NetworkID != networkID || record.Status != 1 || record.FirstSeen.UnixMilli() != 5 {
+		if err != nil || record.Header.NetworkID != networkID || record.Status != 1 || record.FirstSeen.Unix() != 5 {
 			t.Fatalf("mask %#x: Decode = %+v, %v", shardMask, record, err)
 		}
 		proven, err := record.ProveCells(getCellIndex)
@@ -59,10 +61,11 @@ func TestRecordProvesItsCellsAndFitsAsPredicted(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	valid := encodeRecord(newSquare(f, 1024), 0x8003)
+	valid = valid[:len(valid)-wire.ChecksumSize]
 	f.Add(valid)
 	f.Add(append(valid[:len(valid)-1:len(valid)-1], ^valid[len(valid)-1]))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		record, err := Decode(networkID, data)
+		record, err := Decode(networkID, wire.AppendChecksum(slices.Clip(data)))
 		if err != nil {
 			return
 		}

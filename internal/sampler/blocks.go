@@ -190,6 +190,7 @@ func (s *Sampler) markCertified(b *block) {
 func (s *Sampler) decideVerdict(b *block) {
 	if b.isCertified && b.verifiedShards == allShards && len(b.distinctExits) >= s.Network.RequiredExitCount() {
 		s.observeAvailable(b)
+		s.shortenRetryTimeouts(b)
 		s.finishBlock(b, StatusAvailable)
 	}
 }

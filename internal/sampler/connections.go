@@ -230,6 +230,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	if s.firstHeight == 0 { // A new node starts at the head.
 		s.raiseFirstHeight(max(s.head, 1))
 	}
+	s.requeueSkippedHeights()
 	for _, open := range s.openHeights {
 		open.queryAt = s.now
 	}

@@ -18,6 +18,8 @@ const (
 	maxHeaderlessQueryCount = 8
 	// secondEntryQueryCount is the query at which another entry is asked too.
 	secondEntryQueryCount = 2
+	// overdueQueryCount is the number of queries, about 30 s, after which that includes heights far below the head.
+	overdueQueryCount = 5
 
 	queryTimeout, maxQueryTimeout = time.Second, time.Minute
 )
@@ -30,12 +32,16 @@ type heightTable struct {
 	// backlog holds, in ascending order, the heights that wait to be opened.
 	backlog     []uint64
 	openHeights map[uint64]*openHeight
+	// hasSkippedHeights is set if a height was closed without a header. The next entry may have it.
+	hasSkippedHeights bool
 }
 
 // openHeight is a height about which the node queries its entry.
 type openHeight struct {
 	queryAt    time.Time
 	queryCount int
+	// wasRejected limits the height to one query, because each answer repeats the fraud proof.
+	wasRejected bool
 }
 
 // advanceHead opens the height of a certified block, and queues the heights that it skips.
@@ -58,9 +64,16 @@ func (s *Sampler) queueHeights(first, last uint64) {
 		s.raiseFirstHeight(last + 1 - maxBacklog)
 	}
 	for height := max(first, s.firstHeight); height <= last; height++ {
-		if s.GetVerdict(height).Status == StatusUnknown {
+		if s.GetVerdict(height).Status != StatusAvailable {
 			s.backlog = append(s.backlog, height)
 		}
+	}
+}
+
+func (s *Sampler) requeueSkippedHeights() {
+	if s.hasSkippedHeights {
+		s.hasSkippedHeights, s.backlog = false, nil
+		s.queueHeights(s.firstHeight, s.head)
 	}
 }
 
@@ -112,14 +125,17 @@ func (s *Sampler) countActiveHeights() (count int) {
 // openBacklog opens the newest queued heights while few are active.
 func (s *Sampler) openBacklog() {
 	queryAt := s.now
-	if s.now.After(s.primary.adoptedAt) && len(s.backlog) <= subscriptionLookahead {
+	isCatchingUp := !s.now.After(s.primary.adoptedAt) || len(s.backlog) > subscriptionLookahead
+	if !isCatchingUp {
 		queryAt = s.addJitter(queryTimeout) // Concurrent blocks are certified in any order.
 	}
 	for len(s.backlog) > 0 && s.countActiveHeights()+onion.SpanLength <= maxActiveHeightCount {
 		remainingCount := max(0, len(s.backlog)-onion.SpanLength)
 		for _, height := range s.backlog[remainingCount:] {
-			if s.openHeights[height] == nil && s.GetVerdict(height).Status == StatusUnknown {
-				s.openHeights[height] = &openHeight{queryAt: queryAt}
+			// While the node was away, another header may have been certified at a rejected height.
+			status := s.GetVerdict(height).Status
+			if s.openHeights[height] == nil && (status == StatusUnknown || (status == StatusRejected && isCatchingUp)) {
+				s.openHeights[height] = &openHeight{queryAt: queryAt, wasRejected: status == StatusRejected}
 			}
 		}
 		s.backlog = s.backlog[:remainingCount]
@@ -139,6 +155,9 @@ func (s *Sampler) queryOpenHeights() {
 		open.queryAt = s.now.Add(computeBackoff(queryTimeout, maxQueryTimeout, open.queryCount))
 		switch {
 		case len(blocks) == 0 && open.queryCount > maxHeaderlessQueryCount:
+			s.hasSkippedHeights = true
+			delete(s.openHeights, height)
+		case open.queryCount > 1 && open.wasRejected && s.GetVerdict(height).Status == StatusRejected:
 			delete(s.openHeights, height)
 		case !isCertified || open.queryCount != secondEntryQueryCount:
 			s.needsSecondEntry = s.needsSecondEntry || (!isCertified && open.queryCount >= secondEntryQueryCount && open.queryCount <= maxHeaderlessQueryCount)
@@ -148,10 +167,11 @@ func (s *Sampler) queryOpenHeights() {
 	s.queryHeights(s.primary, due)
 }
 
-// queryRecentHeights asks an additional entry about the open heights near the head.
+// queryRecentHeights asks an additional entry about the open heights near the head, and about older ones whose certificate is overdue.
 func (s *Sampler) queryRecentHeights(c *connection) {
 	s.queryHeights(c, slices.DeleteFunc(slices.Collect(maps.Keys(s.openHeights)), func(height uint64) bool {
-		return height+maxActiveHeightCount < s.head
+		isOverdue := s.openHeights[height].queryCount >= overdueQueryCount && !slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples)
+		return height+maxActiveHeightCount < s.head && !isOverdue
 	}))
 }
 

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -70,9 +71,25 @@ func (s *Sampler) extendRetryTimeout(b *block) {
 	}
 	// Before the first retry, many missing or slowly arriving samples suggest a slow network, which retries would only load.
 	if !b.hasTimedOut {
-		timeout += time.Duration(bits.OnesCount32(^b.verifiedShards))*timeoutPerMissingSample + s.now.Sub(b.startedAt)
+		timeout += b.getMissingSampleTimeout() + s.now.Sub(b.startedAt)
 	}
 	b.retryAt = s.now.Add(computeBackoff(timeout, maxSampleTimeout, max(0, b.roundCount-1)))
+}
+
+// shortenRetryTimeouts removes the allowance for a slow network from the first timeouts, once a new head has arrived quickly.
+func (s *Sampler) shortenRetryTimeouts(available *block) {
+	if available.height != s.head || s.now.Sub(available.startedAt) > sampleTimeout {
+		return
+	}
+	for _, b := range s.pending {
+		if limit := s.now.Add(oldSampleTimeout + b.getMissingSampleTimeout()); !b.hasTimedOut && b.retryAt.After(limit) {
+			b.retryAt = limit
+		}
+	}
+}
+
+func (b *block) getMissingSampleTimeout() time.Duration {
+	return time.Duration(bits.OnesCount32(^b.verifiedShards)) * timeoutPerMissingSample
 }
 
 func (s *Sampler) startRetryRound(b *block) {
@@ -125,7 +142,7 @@ func (s *Sampler) admitRetry(request sampleRequest) bool {
 	for _, b := range s.listPending(request.heights) {
 		b.dueShards &^= shardBit
 		b.retriedShards |= shardBit
-		b.retryCounts[request.shardIndex] = request.retryCount
+		b.retryCounts[request.shardIndex] = max(b.retryCounts[request.shardIndex], request.retryCount)
 	}
 	return true
 }
@@ -142,19 +159,39 @@ func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) 
 			requests = mergeRequest(requests, sampleRequest{shardIndex: shardIndex, heights: heights})
 		}
 	}
+	retriedFrom := uint64(math.MaxUint64)
 	for _, b := range slices.Backward(s.pending) {
-		if !b.isCertified || b.verifiedShards>>shardIndex&1 == 1 {
+		if !b.isCertified || b.height >= retriedFrom || b.verifiedShards>>shardIndex&1 == 1 {
 			continue
 		}
 		request := sampleRequest{shardIndex: shardIndex, heights: onion.HeightRange{First: b.height, Last: b.height}, isOld: s.isOld(b)}
 		if b.dueShards>>shardIndex&1 == 1 {
-			request.retryCount = b.retryCounts[shardIndex] + 1
+			request.retryCount, request.heights = b.retryCounts[shardIndex]+1, s.findOverdueRun(shardIndex, b.height)
+			retriedFrom = request.heights.First
 		} else if b.roundCount >= stalledRoundCount || s.isCovered(shardIndex, b.height) {
 			continue
 		}
 		requests = mergeRequest(requests, request)
 	}
 	return requests
+}
+
+// findOverdueRun returns the consecutive heights of one span, around height, whose samples of
+// a shard are overdue. A failed circuit loses all of them, so one retry requests all of them.
+func (s *Sampler) findOverdueRun(shardIndex int, height uint64) onion.HeightRange {
+	isOverdue := func(other uint64) bool {
+		return other > 0 && findSpan(shardIndex, other) == findSpan(shardIndex, height) && slices.ContainsFunc(s.blocksByHeight[other], func(b *block) bool {
+			return b.isAwaitingSamples() && b.verifiedShards>>shardIndex&1 == 0 && s.now.Sub(b.startedAt) >= sampleTimeout
+		})
+	}
+	run := onion.HeightRange{First: height, Last: height}
+	for isOverdue(run.First - 1) {
+		run.First--
+	}
+	for isOverdue(run.Last + 1) {
+		run.Last++
+	}
+	return run
 }
 
 // mergeRequest extends the last request downward if one circuit can serve both, and appends request otherwise.

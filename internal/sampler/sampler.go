@@ -20,6 +20,8 @@ const (
 	maxTickDelay, pollInterval = 2 * time.Second, 250 * time.Millisecond
 	// lagFactor scales the caller's scheduling lag into extra time for the network's answers.
 	lagFactor = 8
+	// A lag above maxLag means that the process was suspended.
+	maxLag = 30 * time.Second
 )
 
 // StoreReader reads what the caller persisted from Output.Writes.
@@ -126,12 +128,16 @@ func (s *Sampler) Suspend() Output {
 	for _, b := range s.pending {
 		s.storeBlock(b)
 	}
+	s.closeAllConnections()
+	return s.takeOutput()
+}
+
+func (s *Sampler) closeAllConnections() {
 	s.rewindEntryOrder()
 	for _, c := range s.connections {
 		s.closeConnection(c)
 	}
 	s.search = entrySearch{}
-	return s.takeOutput()
 }
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
@@ -157,7 +163,13 @@ func (s *Sampler) Advance(now time.Time) Output {
 
 // SetLag records how late the last tick ran. A node that is short of CPU time has
 // unread answers, and must not add load by treating them as timeouts.
-func (s *Sampler) SetLag(lag time.Duration) { s.lag = lag }
+// A node that was suspended reconnects, because its unread announcements would be sampled oldest first.
+func (s *Sampler) SetLag(lag time.Duration) {
+	if s.lag = lag; lag > maxLag {
+		s.lag = 0
+		s.closeAllConnections()
+	}
+}
 
 // isDue reports whether deadline has passed, and otherwise schedules a tick for it.
 func (s *Sampler) isDue(deadline time.Time) bool {

@@ -59,9 +59,11 @@ type simulation struct {
 	serveSample func(testCircuit, *testBlock) []byte
 	// beaconDelay is how far behind an entry's beacons are.
 	beaconDelay map[int]time.Duration
-	hints       []int
-	claims      lightproto.Beacon
-	isOffline   bool
+	// hiddenHeights holds the height that an entry omits from its answers to queries.
+	hiddenHeights map[int]uint64
+	hints         []int
+	claims        lightproto.Beacon
+	isOffline     bool
 
 	published []*testBlock
 	entries   map[int]map[uint16]testCircuit // Open circuits, by connected entry.
@@ -73,6 +75,7 @@ type simulation struct {
 func newSimulation(t testing.TB, relayCount int) *simulation {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
 	s := &simulation{t: t, keys: keys, store: mapStore{}, clock: time.UnixMilli(1 << 40), serveSample: serveHonestly, beaconDelay: map[int]time.Duration{}}
+	s.hiddenHeights = map[int]uint64{}
 	s.Sampler = &Sampler{Config: Config{
 		Network: network, Secret: Secret{1}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
 		WallClock: func() time.Time { return s.clock.Add(s.skew) }, Random: rand.New(rand.NewPCG(1, 2)),
@@ -219,7 +222,7 @@ func (s *simulation) answerMessage(entryIndex int, message lightproto.Message) {
 		delete(s.entries[entryIndex], typed.CircuitID)
 	case *lightproto.GetHeaders:
 		for _, b := range s.published {
-			if typed.Heights.Contains(b.Header.Height) {
+			if typed.Heights.Contains(b.Header.Height) && b.Header.Height != s.hiddenHeights[entryIndex] {
 				s.deliverMessage(entryIndex, &b.Announcement)
 			}
 		}

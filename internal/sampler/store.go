@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 const (
 	blockKeyPrefix  = "block-"
 	progressKey     = "progress"
-	progressVersion = 1
+	progressVersion = 2
 	// firstAvailableFlag is set in the stored status of the first available header of a height.
 	firstAvailableFlag = 0x80
 
@@ -50,22 +52,10 @@ func (s *Sampler) storeBlock(b *block) {
 
 func (s *Sampler) storeProgress() {
 	value := binary.BigEndian.AppendUint64([]byte{progressVersion}, s.firstHeight)
-	s.output.Writes = append(s.output.Writes, Write{progressKey, binary.BigEndian.AppendUint64(value, s.availableThrough)})
+	s.output.Writes = append(s.output.Writes, Write{progressKey, wire.AppendChecksum(binary.BigEndian.AppendUint64(value, s.availableThrough))})
 }
 
 func (s *Sampler) loadStore() error {
-	progress, err := s.Store.Get(progressKey)
-	if err != nil {
-		return fmt.Errorf("read key %q: %w", progressKey, err)
-	}
-	if progress != nil {
-		reader := wire.NewReader(progress)
-		reader.ExpectVersion(progressVersion)
-		s.firstHeight, s.availableThrough = reader.ReadUint64(), reader.ReadUint64()
-		if err := reader.Finish(); err != nil {
-			return fmt.Errorf("decode key %q: %w", progressKey, err)
-		}
-	}
 	keys, err := s.Store.List()
 	if err != nil {
 		return fmt.Errorf("list stored keys: %w", err)
@@ -75,11 +65,37 @@ func (s *Sampler) loadStore() error {
 			s.loadBlock(key)
 		}
 	}
+	if err := s.loadProgress(); err != nil {
+		return err
+	}
 	if s.firstHeight > 0 {
 		s.queueHeights(s.firstHeight, s.head)
 	}
 	s.updateAvailableThrough()
 	return s.loadEntry()
+}
+
+// loadProgress continues from the lowest stored block if the stored progress is damaged.
+func (s *Sampler) loadProgress() error {
+	value, err := s.Store.Get(progressKey)
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", progressKey, err)
+	}
+	if value == nil {
+		return nil
+	}
+	reader := wire.NewCheckedReader(value)
+	reader.ExpectVersion(progressVersion)
+	firstHeight, availableThrough := reader.ReadUint64(), reader.ReadUint64()
+	if err := reader.Finish(); err != nil {
+		s.Logger.Warn("replacing a damaged progress record", "error", err)
+		if len(s.blocks) > 0 {
+			s.raiseFirstHeight(slices.Min(slices.Collect(maps.Keys(s.blocksByHeight))))
+		}
+		return nil
+	}
+	s.firstHeight, s.availableThrough = firstHeight, availableThrough
+	return nil
 }
 
 // loadBlock deletes a damaged record, whose block is then sampled again.

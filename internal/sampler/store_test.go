@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -84,5 +85,42 @@ func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
 		if s.requireNoError(cell.Verify(b.Header.Commitment)); cell.Row/b.cells.Geometry().RowsPerShard() != c.ShardIndex {
 			t.Errorf("row %d was uploaded on the circuit of shard %d", cell.Row, c.ShardIndex)
 		}
+	}
+}
+
+func TestBitFlipInTheStoreChangesNoVerdict(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height == 2 })
+	s.publishBlock(s.newBlock(1))
+	withheld := s.publishBlock(s.newBlock(2))
+	s.advanceClock(2 * reportDelay)
+	s.isOffline = true
+	for _, key := range []string{getBlockKey(withheld.hash), progressKey} {
+		intact := s.store[key]
+		for offset := range intact {
+			s.store[key] = bytes.Clone(intact)
+			s.store[key][offset] ^= 1
+			s.restartNode()
+			s.requireStatus(withheld, StatusUnknown)
+			if progress := s.GetProgress(); progress.FirstHeight != 1 || progress.AvailableThrough != 1 {
+				t.Fatalf("key %q, offset %d: progress = %+v, expected only height 1 to be available", key, offset, progress)
+			}
+		}
+		s.store[key] = intact
+	}
+}
+
+func TestCatchUpFindsTheCertifiedHeaderOfARejectedHeight(t *testing.T) {
+	s := newSimulation(t, 6)
+	_, fraud := s.newFraud(1)
+	_, unreplacedFraud := s.newFraud(2)
+	s.deliverMessage(s.primary.relayIndex, fraud)
+	s.deliverMessage(s.primary.relayIndex, unreplacedFraud)
+	s.settleEvents()
+	s.published = []*testBlock{s.newBlock(1), s.newBlock(3)}
+	s.restartNode()
+	s.advanceClock(5 * time.Second)
+	if s.requireStatus(s.published[0], StatusAvailable); s.GetProgress().Backlog != 0 || s.dialCount != 2 {
+		t.Errorf("progress %+v after %d dials, expected no backlog and 2 dials", s.GetProgress(), s.dialCount)
 	}
 }
