@@ -1,0 +1,47 @@
+# Independent promise check
+
+## Method
+
+A script outside the repository, written without the devnet's report or `dasnet check`, ran six loopback networks at once. Each had
+6 storage nodes, 6 relays, 20 swarm nodes and 3 to 11 `dasnet light` processes. It recorded each submission's SHA-256, receipt,
+verdicts and reads, and injected faults through `nodes.json`. The 8 cores were shared, so times are upper bounds.
+
+| Promise | Faults | First run |
+|---|---|---|
+| P1; no certified block is lost | Wiped, rolled-back and corrupted thirds in turn; everything killed twice; reads from 4 storage nodes alone | Every read matched |
+| One block per height | The producer's disk rolled back, then wiped | Held |
+| P4; blocks become available when the quorum returns | Half of the storage nodes killed, or paused, for 77 s | Only `unknown`; all available 15 s after the return |
+| No block is missed when relays fail | Thirds killed or paused; 4 of 6 down for 30 s; all wiped; all paused | None missed, but findings 3 and 4 |
+| Catch-up on 900 blocks: newest in 2 s, all in 30 s | Light nodes killed, stopped, rolled back and corrupted | Killed: 0.1 s and 12 s. Stopped: finding 2 |
+| Bad input gets a clear error | Empty and oversized blocks; wrong keys; bad network files; ports and directories in use; malformed frames | Held |
+| A light node stays within 40 MiB | All of the above | Peaks of 22.5 to 33.4 MiB |
+| Cold start to the first verdict | | 0.12 to 0.44 s |
+
+P2, P3 and P5 need malicious nodes and were not checked here. Neither were partitions, full disks, floods or a 30-minute run.
+
+## Findings
+
+Findings 1 and 5 to 7 came from reading the sampler. Each finding has a test that failed before its fix.
+
+| | Fault | Cause | Fix |
+|---|---|---|---|
+| 1 | One flipped bit on disk made a withheld block `available` | Records had no checksum | CRC-32 on block and progress records. The time shrank to 4 bytes, so 7 cells still fit |
+| 2 | A node stopped for 900 blocks still lacked 326 verdicts after 60 s | It read the announcements in its socket oldest first, past the limit of 128 active heights | Reconnect after a lag above 30 s: the newest verdict in 0.4 s, the backlog still missed 30 s |
+| 3 | After a 30 s relay outage, the backlog took 22 s | Each height spent its own retries, at 2 per second | A retry covers the adjacent overdue heights of its span: 15 s, in one run on a busier machine |
+| 4 | A block waited 13 s for its first retry while newer ones arrived at once | The first timeout grows with elapsed time | A quick verdict on the head removes that allowance |
+| 5 | A height without a header after 8 queries was never queried again | It counted as skipped | It is queued again at the next entry |
+| 6 | An entry could hide a height more than 128 below the head | Second entries were not asked about it | They are, after about 30 s |
+| 7 | A node that rejected one header and went offline never sampled the header certified at that height | Catch-up omitted rejected heights | One query for each |
+
+The test of finding 3 was first written with a guessed limit of 15 s, which the fix missed: the retry quota still applies to each
+shard and span. Its limit is now that arithmetic, 48 s, after which the old code lacked 36 of 40 verdicts.
+
+Not fixed: a hint that exceeds the quota is never reconsidered. When a second third of the relays was paused 9 s after the first
+was killed, one node had no timely verdict for 10 s.
+
+## The longer pruning scenario
+
+The check compares medians of the middle and last thirds. With 270 blocks instead of 100, it detects a steady leak 2.7 times as
+small, but passes any growth that ends within about 135 s instead of 50 s. A 60 s cache under a 15 s retention is such growth,
+and was the fault that the original test found. The longer test was thus not as strict. The scenario has 100 blocks again, and
+passed with 100 light nodes.
