@@ -104,6 +104,18 @@ func TestRestartedNodeSamplesNewestBlockFirstAndThenItsBacklog(t *testing.T) {
 	})
 }
 
+func TestResumedNodeSamplesBlocksThatRelaysStillHoldInMemory(t *testing.T) {
+	relaytest.RunTest(t, func(_ *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		node.Pause()
+		blocks := c.CertifyBlocks(1, 8)
+		c.StopNodes(c.Storage...)
+		c.RemovePath("shards", c.Relays...)
+		node.Resume()
+		c.WaitForStatus(node, light.StatusAvailable, blocks...)
+	})
+}
+
 func TestPausedNodeDisconnectsAndResumes(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})

@@ -25,8 +25,7 @@ const (
 	maxSpareBufferCount = 2
 
 	maxConcurrentExtensions = 2
-	// After a failover, requests for the last few blocks keep arriving for seconds.
-	maxRelayIdleSquareCount = 3
+	maxIdleSquareCount      = 1
 	// idleSquareLifetime also keeps the copy of a new block out of its square off the critical path.
 	idleSquareLifetime = 1500 * time.Millisecond
 )
@@ -36,7 +35,6 @@ type blockCache struct {
 	ledger             *ledger.Ledger
 	pinsNewest         bool
 	maxHistoricalBytes int
-	maxIdleCount       int
 	lifetime           time.Duration
 	extensionSlots     chan struct{}
 	spareBuffers       chan []byte
@@ -54,12 +52,12 @@ type idleSquare struct {
 
 func newBlockCache(role roster.Role, records *ledger.Ledger, retention time.Duration) *blockCache {
 	c := &blockCache{
-		ledger: records, lifetime: min(blockCacheLifetime, retention), maxIdleCount: 1,
+		ledger: records, lifetime: min(blockCacheLifetime, retention),
 		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),
 		spareBuffers: make(chan []byte, maxSpareBufferCount),
 	}
 	if role == roster.RoleRelay {
-		c.pinsNewest, c.maxHistoricalBytes, c.maxIdleCount = true, maxRelayHistoricalBytes, maxRelayIdleSquareCount
+		c.pinsNewest, c.maxHistoricalBytes = true, maxRelayHistoricalBytes
 	}
 	return c
 }
@@ -188,7 +186,7 @@ func (c *blockCache) retainSquare(block *cachedBlock) {
 func (c *blockCache) releaseIdleSquares(now time.Time) {
 	var released []*cachedBlock
 	c.mutex.Lock()
-	for len(c.idle) > c.maxIdleCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
+	for len(c.idle) > maxIdleSquareCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
 		released = append(released, c.idle[0].block)
 		c.idle = slices.Delete(c.idle, 0, 1)
 	}

@@ -21,8 +21,6 @@ const (
 	shardFetcherCount    = 4
 	blockFetcherCount    = 2
 	fetchTimeout         = 5 * time.Second
-	// minSquareSampleCount is the number of samples from which extending a block again is cheaper than reading rows from disk.
-	minSquareSampleCount = 256
 )
 
 // archive serves circuits that arrive after their blocks. It serves a block only
@@ -124,21 +122,13 @@ func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) 
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
 func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
-	cachedMask := a.getCachedShards(block.header)
-	var neededMask uint32
-	sampleCount := 0
-	for _, job := range block.jobs {
-		neededMask |= job.getShardMask()
-		sampleCount += len(job.circuits)
-	}
-	prefersSquare := neededMask&^cachedMask != 0 || sampleCount >= minSquareSampleCount || block.header.Height >= a.ledger.Head()
-	if prefersSquare && a.replica.UseSquare(block.header.Hash(), func(cells *square.Square) {
+	if appendSample := a.replica.GetSampler(block.header.Hash()); appendSample != nil {
 		for _, job := range block.jobs {
-			a.sendReplies(block.header, job, cells.AppendSample)
+			a.sendReplies(block.header, job, appendSample)
 		}
-	}) {
 		return
 	}
+	cachedMask := a.getCachedShards(block.header)
 	for _, job := range block.jobs {
 		if job.getShardMask()&^cachedMask == 0 {
 			a.sendReplies(block.header, job, a.newCacheSource(block.header))
@@ -165,17 +155,9 @@ func (j replyJob) getShardMask() (mask uint32) {
 }
 
 func (a *archive) newCacheSource(sampled header.Header) sampleSource {
-	return func(dst []byte, shardIndex, cellIndex int) []byte {
-		return a.checkSample(a.shards.AppendSample(dst, sampled, shardIndex, cellIndex))
+	return func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
+		return a.shards.AppendSample(dst, sampled, shardIndex, cellIndex)
 	}
-}
-
-func (a *archive) checkSample(sample []byte, err error) []byte {
-	if err != nil {
-		a.runtime.CountDrop("old_sample_unavailable")
-		return nil
-	}
-	return sample
 }
 
 func (a *archive) serveFromFetchedShards(ctx context.Context, block *blockJobs) {
@@ -194,7 +176,7 @@ func (a *archive) serveFromFetchedShards(ctx context.Context, block *blockJobs) 
 		}
 	}
 	for _, job := range block.jobs {
-		a.sendReplies(block.header, job, func(dst []byte, shardIndex, cellIndex int) []byte {
+		a.sendReplies(block.header, job, func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
 			return sources[shardIndex](dst, shardIndex, cellIndex)
 		})
 	}
@@ -204,15 +186,15 @@ func (a *archive) serveFromFetchedShards(ctx context.Context, block *blockJobs) 
 func (a *archive) fetchShard(ctx context.Context, sampled header.Header, shardIndex int) sampleSource {
 	roots, shard, err := a.replica.FetchShard(ctx, sampled, shardIndex)
 	if err != nil {
-		return func([]byte, int, int) []byte { return a.checkSample(nil, err) }
+		return func([]byte, int, int) ([]byte, error) { return nil, err }
 	}
 	if slices.Contains(a.assignedShards, shardIndex) && a.shards.PutShard(sampled, roots, shardIndex, shard) != nil {
 		a.runtime.CountDrop("shard_cache_write_failed")
 	}
 	geometry := sampled.Commitment.Geometry()
-	return func(dst []byte, _, cellIndex int) []byte {
+	return func(dst []byte, _, cellIndex int) ([]byte, error) {
 		halfRow := shard[cellIndex/geometry.Width()*geometry.HalfRowSize():][:geometry.HalfRowSize()]
-		return a.checkSample(square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow))
+		return square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow)
 	}
 }
 

@@ -38,8 +38,8 @@ type exitCircuit struct {
 	key onion.ExitKey
 }
 
-// sampleSource appends a sample of one block to dst, or returns nil if it cannot.
-type sampleSource func(dst []byte, shardIndex, cellIndex int) []byte
+// sampleSource appends a sample of one block to dst.
+type sampleSource func(dst []byte, shardIndex, cellIndex int) ([]byte, error)
 
 // replyJob is one frame that an exit owes a middle.
 type replyJob struct {
@@ -109,7 +109,9 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 			link.mutex.Lock()
 			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height)}
 			link.mutex.Unlock()
-			x.sendReplies(verified, job, cells.AppendSample)
+			x.sendReplies(verified, job, func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
+				return cells.AppendSample(dst, shardIndex, cellIndex), nil
+			})
 			return nil
 		})
 	}
@@ -137,9 +139,12 @@ func (p *peers) sendReplies(sampled header.Header, job replyJob, appendSample sa
 	frame.Grow(len(job.circuits))
 	buffer := make([]byte, 0, geometry.SampleSize())
 	for _, circuit := range job.circuits {
-		if sample := appendSample(buffer, circuit.ShardIndex, circuit.Seed.DeriveCellIndex(hash, geometry)); sample != nil {
-			frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &hash, sample)
+		sample, err := appendSample(buffer, circuit.ShardIndex, circuit.Seed.DeriveCellIndex(hash, geometry))
+		if err != nil {
+			p.runtime.CountDrop("old_sample_unavailable")
+			continue
 		}
+		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &hash, sample)
 	}
 	p.send(job.middleIndex, relayproto.KindMiddleReplies, frame.Encode()...)
 }

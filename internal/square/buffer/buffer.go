@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxFreeBytes bounds the free list. It holds the 24 MiB buffers of two
-	// 8 MiB blocks. One larger buffer is retained if it is the only entry.
-	maxFreeBytes = 96 << 20
+	// maxFreeBytes bounds the free list. It holds the three 24 MiB buffers that a
+	// relay needs for 8 MiB blocks. One larger buffer is retained if it is the only entry.
+	maxFreeBytes = 72 << 20
 	// maxFreeCount bounds the number of entries in the free list.
 	maxFreeCount = 8
 )
