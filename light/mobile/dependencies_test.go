@@ -12,10 +12,10 @@ const modulePath = "github.com/baltra/dasnet/"
 // allowedTrees lists the package trees that a wallet may link, besides the standard library.
 var allowedTrees = strings.Fields(`
 	light
-	internal/atomicfile internal/bls internal/bufferpool internal/custody internal/header
+	internal/atomicfile internal/bls internal/bufferpool internal/custody internal/header internal/hugepage
 	internal/lightlink internal/lightproto internal/noisecipher internal/onion internal/parallel internal/retained
 	internal/roster internal/sampler internal/square internal/tomlfile internal/wire
-	github.com/bits-and-blooms/bitset github.com/coder/websocket github.com/consensys/gnark-crypto
+	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/coder/websocket github.com/consensys/gnark-crypto
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/klauspost/cpuid
 	github.com/klauspost/reedsolomon github.com/pelletier/go-toml
 	golang.org/x/crypto golang.org/x/sys golang.org/x/text golang.org/x/time lukechampine.com/blake3
