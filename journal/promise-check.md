@@ -26,8 +26,8 @@ Findings 1 and 5 to 7 came from reading the sampler. Each finding has a test tha
 | | Fault | Cause | Fix |
 |---|---|---|---|
 | 1 | One flipped bit on disk made a withheld block `available` | Records had no checksum | CRC-32 on block and progress records. The time shrank to 4 bytes, so 7 cells still fit |
-| 2 | A node stopped for 900 blocks still lacked 326 verdicts after 60 s | It read the announcements in its socket oldest first, past the limit of 128 active heights | Reconnect after a lag above 30 s: the newest verdict in 0.4 s, the backlog still missed 30 s |
-| 3 | After a 30 s relay outage, the backlog took 22 s | Each height spent its own retries, at 2 per second | A retry covers the adjacent overdue heights of its span: 15 s, in one run on a busier machine |
+| 2 | A node stopped for 900 blocks still lacked 326 verdicts after 60 s | It read the announcements in its socket oldest first, past the limit of 128 active heights | Reconnect after a lag above 30 s: the newest verdict in 0.4 s |
+| 3 | After a 30 s relay outage, the backlog took 22 s | Each height spent its own retries, at 2 per second | A retry covers the adjacent overdue heights of its span: 15 s and 5 s in two runs |
 | 4 | A block waited 13 s for its first retry while newer ones arrived at once | The first timeout grows with elapsed time | A quick verdict on the head removes that allowance |
 | 5 | A height without a header after 8 queries was never queried again | It counted as skipped | It is queued again at the next entry |
 | 6 | An entry could hide a height more than 128 below the head | Second entries were not asked about it | They are, after about 30 s |
@@ -38,6 +38,13 @@ shard and span. Its limit is now that arithmetic, 48 s, after which the old code
 
 Not fixed: a hint that exceeds the quota is never reconsidered. When a second third of the relays was paused 9 s after the first
 was killed, one node had no timely verdict for 10 s.
+
+## Runs after the fixes
+
+Two runs, at load averages of 100 to 200, gave no wrong verdict, lost block or panic. Neither met every time limit.
+In the first, the catch-up on 900 blocks missed 30 s, also on the killed node, and was complete within 55 s. Cold starts took up to
+2.7 s, and five passes of the script over the verdicts overran their limits. In the second, which omitted the catch-up, one pass took
+4.6 s against 4 s. The catch-up time after the fixes is not confirmed on an idle machine.
 
 ## The longer pruning scenario
 
