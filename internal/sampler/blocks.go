@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxHeadersPerHeight bounds the uncertified headers of a height. Rejected and certified ones each get as many more.
+	// maxHeadersPerHeight bounds the uncertified headers of a height. Rejected and certified ones each get as many more slots.
 	maxHeadersPerHeight = 8
+	// maxCertifiedPerHeight, which servers enforce too, bounds the pairings that colluding storage nodes can cause.
+	maxCertifiedPerHeight = 4
 	// maxPendingCount bounds the blocks whose shard roots and samples are in memory.
 	maxPendingCount = 512
 	// reportDelay is how long a block is sampled before it is reported as unknown.
@@ -69,7 +71,7 @@ func (s *Sampler) handleAnnouncement(announcement *lightproto.Announcement) erro
 	if isCertified {
 		headerLimit *= 3
 	}
-	if b == nil && !s.canAdmit(height, headerLimit) {
+	if (b == nil && !s.canAdmit(height, headerLimit)) || (isCertified && !s.canCertify(height)) {
 		return nil
 	}
 	if err := announcement.Header.Verify(s.Network); err != nil {
@@ -95,7 +97,7 @@ func (s *Sampler) handleAnnouncement(announcement *lightproto.Announcement) erro
 
 func (s *Sampler) handleCertificate(message *lightproto.Certificate) error {
 	b := s.blocks[message.HeaderHash]
-	if b == nil || b.sampling == nil || b.isCertified || len(message.Certificate) == 0 {
+	if b == nil || b.sampling == nil || b.isCertified || len(message.Certificate) == 0 || !s.canCertify(b.height) {
 		return nil
 	}
 	if err := message.Certificate.Verify(s.Network, b.hash); err != nil {
@@ -131,6 +133,16 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 func (s *Sampler) canAdmit(height uint64, headerLimit int) bool {
 	return height >= s.firstHeight && len(s.blocksByHeight[height]) < headerLimit &&
 		height <= header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs())
+}
+
+func (s *Sampler) canCertify(height uint64) bool {
+	certifiedCount := 0
+	for _, b := range s.blocksByHeight[height] {
+		if b.status == StatusAvailable || b.isAwaitingSamples() {
+			certifiedCount++
+		}
+	}
+	return certifiedCount < maxCertifiedPerHeight
 }
 
 func (s *Sampler) addBlock(hash header.Hash, height uint64) *block {

@@ -183,3 +183,12 @@ func TestStatusTextRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+func TestCertifiedHeadersOfAHeightAreBounded(t *testing.T) {
+	s := newSimulation(t, 6)
+	for range maxCertifiedPerHeight {
+		s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable)
+	}
+	s.requireStatus(s.publishBlock(s.newBlock(1)), StatusUnknown)
+	s.requireStatus(s.publishBlock(s.newBlock(2)), StatusAvailable)
+}
