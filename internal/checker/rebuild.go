@@ -95,7 +95,7 @@ func checkRecoveries(in *input, found *finding) {
 		}
 		recovered, explained := false, false
 		for _, recovery := range recoveries[block.Header] {
-			if recovery.Node.Role == history.RoleStorage && !slices.Contains(in.run.Colluding.Storage, recovery.Node.Index) {
+			if isCredibleRecovery(in, recovery) {
 				recovered = recovered || (recovery.Recovered && recovery.CellCount > 0)
 				explained = explained || (!recovery.Recovered && recovery.Reason != "")
 			}
@@ -117,4 +117,11 @@ func checkRecoveries(in *input, found *finding) {
 	}
 	found.setEvidence(recoveredCount+refusedCount > 0, "no recovery of a destroyed block",
 		"%d destroyed blocks recovered from light nodes, %d reported unrecoverable as expected", recoveredCount, refusedCount)
+}
+
+// isCredibleRecovery accepts a colluder's report only if no storage node is honest.
+// The bytes must then still be rebuilt from honest relays, whose copies were destroyed too.
+func isCredibleRecovery(in *input, recovery history.Recovery) bool {
+	colluding := in.run.Colluding.Storage
+	return recovery.Node.Role == history.RoleStorage && (len(colluding) == in.run.StorageCount || !slices.Contains(colluding, recovery.Node.Index))
 }

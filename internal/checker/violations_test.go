@@ -99,6 +99,7 @@ var mutations = map[history.Check][]mutation{
 	},
 	history.CheckRecovery: {
 		{"a copy survived", "no honest storage node recovered", editEvents(func(e *history.Recovery) { e.CellCount = 0 })},
+		{"only a colluder reports", "no honest storage node recovered", func(f *fixture) { f.Run.Colluding.Storage = []int{storageNode.Index} }},
 		{"no explanation", "cannot recover", editEvents(func(e *history.Recovery) { e.Reason = "" })},
 		{"unverified claim", "no later rebuild", removeEvents[history.Rebuild]},
 		{"unrecoverable block rebuilt", "was rebuilt although", func(f *fixture) { f.addRebuild(f.unrecoverable, 9*second) }},

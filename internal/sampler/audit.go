@@ -112,7 +112,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon) {
 			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
 			beaconAge = max(beaconAge, networkTime.Sub(beacon.Time))
-			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified)
+			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified) || (len(starvedHeights) > 0 && s.isHeadContradicted(beacon.Head))
 		}
 	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden

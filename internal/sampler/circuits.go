@@ -37,6 +37,7 @@ type circuit struct {
 	attempt int
 	// isRetry marks a circuit for heights that another circuit failed to answer.
 	isRetry, isEstablished bool
+	establishedAt          time.Time
 	highestAnswered        uint64
 	uploadCount            uint16
 }
@@ -148,7 +149,7 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 	}
 	shard := &s.shards[c.ShardIndex]
 	if status.Established {
-		c.isEstablished, shard.refusalCount = true, 0
+		c.isEstablished, c.establishedAt, shard.refusalCount = true, s.now, 0
 		return
 	}
 	s.removeCircuit(c)

@@ -168,10 +168,11 @@ func (s *Sampler) dialWave() {
 }
 
 func (s *Sampler) dialNextEntry(isCandidate bool) {
+	recentExits := s.listRecentExits()
 	for range s.entryOrder {
 		relayIndex := s.entryOrder[s.nextEntry]
 		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
-		if s.connections[relayIndex] == nil {
+		if s.connections[relayIndex] == nil && !slices.Contains(recentExits, relayIndex) {
 			s.connections[relayIndex] = &connection{relayIndex: relayIndex, isCandidate: isCandidate, dialedAt: s.now, receivedAt: s.now}
 			s.output.Dials = append(s.output.Dials, relayIndex)
 			return
@@ -229,6 +230,8 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	c.hintQuota = rate.NewLimiter(rate.Every(hintQuotaPeriod/time.Duration(faultLimit)), faultLimit)
 	if s.firstHeight == 0 { // A new node starts at the head.
 		s.raiseFirstHeight(max(s.head, 1))
+	} else if c.hello.Head > 0 && s.isHeadContradicted(c.hello.Head) {
+		s.rewindHead(c.hello.Head)
 	}
 	s.requeueSkippedHeights()
 	for _, open := range s.openHeights {

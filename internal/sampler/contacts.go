@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -15,6 +16,8 @@ const (
 	contactLifetime = time.Minute
 	// freshContactAge exceeds the duration of a failover.
 	freshContactAge = 8 * time.Second
+	// recentExitAge is how long after the confirmation of a circuit its exit is not dialed.
+	recentExitAge = 2 * time.Second
 
 	entryKey     = "entry"
 	entryVersion = 1
@@ -32,6 +35,19 @@ func (s *Sampler) recordContact(relayIndex int) {
 	s.contacts = append(s.contacts, contact{relayIndex, s.now})
 }
 
+// listRecentExits returns the relays that a dial could reach together with one of the node's circuits. It omits
+// the least used until a third of the roster remains besides the entry, which thus cannot block every honest relay.
+func (s *Sampler) listRecentExits() []int {
+	circuitCounts := make([]int, len(s.entryOrder))
+	for _, c := range s.circuits {
+		if !c.isEstablished || s.now.Sub(c.establishedAt) < recentExitAge {
+			circuitCounts[c.Exit]++
+		}
+	}
+	order := slices.SortedStableFunc(slices.Values(s.entryOrder), func(a, b int) int { return circuitCounts[a] - circuitCounts[b] })
+	return slices.DeleteFunc(order[lightproto.GetFaultLimit(len(order))+1:], func(relayIndex int) bool { return circuitCounts[relayIndex] == 0 })
+}
+
 // listContacts returns the relays, besides the entry, that saw the node's address recently or will
 // see it in the next failover, those that could infer the most last. They are fewer than half
 // of the roster, so that enough others remain for the circuits.
@@ -44,7 +60,7 @@ func (s *Sampler) listContacts() []int {
 			older = append(older, ended.relayIndex)
 		}
 	}
-	for offset := len(s.entryOrder)/6 - 1; offset >= 0; offset-- {
+	for offset := lightproto.GetFaultLimit(len(s.entryOrder)) - 1; offset >= 0; offset-- {
 		upcoming = append(upcoming, s.entryOrder[(s.nextEntry+offset)%len(s.entryOrder)])
 	}
 	for _, relayIndex := range slices.Concat(older, upcoming, fresh, slices.Sorted(maps.Keys(s.connections))) {

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,6 +82,32 @@ func TestRestartReturnsToLastEntry(t *testing.T) {
 	for expected, value := range map[int][]byte{s.primary.relayIndex: stored, s.entryOrder[0]: stored[:2]} {
 		if dialed, _ := connectAfterFailures(newUnconnectedSampler(t, network, Secret{}, value), 0); dialed[0] != expected {
 			t.Errorf("stored value %x: dialed relay %d, expected %d", value, dialed[0], expected)
+		}
+	}
+}
+
+func TestDialsAvoidTheExitsOfUnconfirmedCircuits(t *testing.T) {
+	for _, relayCount := range []int{6, 9, 20, 64} {
+		network, _ := rostertest.NewNetwork(t, 6, relayCount)
+		for _, failureCount := range []int{0, 3, relayCount + 5} {
+			s := newUnconnectedSampler(t, network, Secret{}, nil)
+			connectAfterFailures(s, failureCount)
+			s.primary.hasFailedAudit = true
+			dialed := map[int]bool{}
+			for range 50 {
+				for _, relayIndex := range s.Advance(s.now.Add(pollInterval)).Dials {
+					dialed[relayIndex] = true
+					s.HandleDisconnect(s.now, relayIndex)
+				}
+			}
+			// Where spans overlap, the rule of distinct exits can force a renewal onto a contact.
+			exposed := slices.DeleteFunc(slices.Collect(maps.Values(s.circuits)), func(c *circuit) bool { return !dialed[c.Exit] })
+			if len(exposed) >= subscriptionLookahead {
+				t.Errorf("%d relays, %d failures: dialed the exits of %d circuits", relayCount, failureCount, len(exposed))
+			}
+			if len(s.circuits) == 0 || len(dialed) < lightproto.GetFaultLimit(relayCount) {
+				t.Errorf("%d circuits and %d of %d relays dialed, expected circuits and a third", len(s.circuits), len(dialed), relayCount)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
@@ -134,5 +135,64 @@ func TestOutageBacksOff(t *testing.T) {
 	s.isOffline = false
 	if s.advanceClock(2 * time.Second); !s.GetProgress().Subscribed {
 		t.Error("node is not subscribed 2 s after the outage")
+	}
+}
+
+func TestNewNodeLeavesAHugeCertifiedHeight(t *testing.T) {
+	for _, hugeHeight := range []uint64{1_000_000, header.MaxHeight} {
+		s := newSimulation(t, 6)
+		s.deliverMessage(s.primary.relayIndex, &s.newBlock(hugeHeight).Announcement)
+		b := s.publishBlock(s.newBlock(5))
+		s.claims = lightproto.Beacon{Head: 5, VerifiedMask: 1}
+		s.requireStatus(b, StatusUnknown)
+		s.advanceClock(starvationTimeout + 2*auditInterval)
+		s.requireStatus(b, StatusAvailable)
+		s.deliverMessage(s.primary.relayIndex, &s.newBlock(hugeHeight).Announcement)
+		s.requireStatus(s.publishBlock(s.newBlock(6)), StatusAvailable)
+	}
+}
+
+func TestEntryCannotRewindAnAvailableHead(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlock(s.newBlock(100))
+	s.published = []*testBlock{s.newBlock(5)}
+	s.HandleDisconnect(s.clock, s.primary.relayIndex)
+	if s.advanceClock(time.Second); s.primary == nil || s.head != 100 {
+		t.Errorf("progress = %+v, expected a connection and head 100", s.GetProgress())
+	}
+}
+
+func TestBeaconWithTheMaximumOfFraudClaimsFailsTheAudit(t *testing.T) {
+	for claimCount, shouldFail := range map[int]bool{lightproto.MaxFraudClaimCount - 1: false, lightproto.MaxFraudClaimCount: true} {
+		s := newSimulation(t, 6)
+		misencoded, fraud := s.newFraud(1)
+		s.deliverMessage(s.primary.relayIndex, fraud)
+		s.claims.Frauds = slices.Repeat([]lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}, claimCount)
+		if s.advanceClock(auditInterval + time.Second); s.primary.hasFailedAudit != shouldFail {
+			t.Errorf("%d known claims: hasFailedAudit = %t, expected %t", claimCount, !shouldFail, shouldFail)
+		}
+	}
+}
+
+func TestHintsLeaveEnoughDistinctExits(t *testing.T) {
+	for relayCount := 6; relayCount <= 10; relayCount++ {
+		s := newSimulation(t, relayCount)
+		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: removeElement(s.Random.Perm(relayCount), s.primary.relayIndex)})
+		s.settleEvents()
+		s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable)
+	}
+}
+
+func TestHintsCloseCircuitsThroughOneThirdPerPeriod(t *testing.T) {
+	s := newSimulation(t, 12)
+	others := removeElement(s.Random.Perm(12), s.primary.relayIndex)
+	countReplacements := func(hints []int) int {
+		openedCount := len(s.opened)
+		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: hints})
+		s.settleEvents()
+		return len(s.opened) - openedCount
+	}
+	if first, second := countReplacements(others[:4]), countReplacements(others[4:8]); first == 0 || second != 0 {
+		t.Errorf("hints replaced %d and %d circuits, expected some and none", first, second)
 	}
 }

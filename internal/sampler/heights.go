@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/onion"
 )
@@ -57,6 +58,34 @@ func (s *Sampler) advanceHead(b *block) {
 	}
 	s.head, s.headFirstSeen = b.height, b.firstSeen
 	s.renewAt = s.addJitter(maxRenewalDelay)
+}
+
+// isHeadContradicted reports whether a relay's head is far below the node's, which no available block supports.
+// A new node accepts any certified height, and colluding storage nodes can certify a huge one.
+func (s *Sampler) isHeadContradicted(relayHead uint64) bool {
+	if relayHead < s.availableThrough || min(relayHead, header.MaxHeight)+header.HeightWindow >= max(s.head, s.firstHeight) {
+		return false
+	}
+	for _, b := range s.blocks {
+		if b.status == StatusAvailable {
+			return false
+		}
+	}
+	return true
+}
+
+// rewindHead starts again at head, and forgets the heights far above it.
+func (s *Sampler) rewindHead(head uint64) {
+	for _, b := range s.blocks {
+		if b.height > head+header.HeightWindow && b.status == StatusUnknown {
+			s.removeBlock(b)
+		}
+	}
+	s.head, s.firstHeight, s.headFirstSeen = head, min(s.firstHeight, head), s.WallClock().Round(0)
+	s.backlog = nil
+	clear(s.openHeights)
+	s.queueHeights(s.firstHeight, head)
+	s.storeProgress()
 }
 
 func (s *Sampler) queueHeights(first, last uint64) {
