@@ -165,7 +165,8 @@ func (s *Sampler) Advance(now time.Time) Output {
 // unread answers, and must not add load by treating them as timeouts.
 // A node that was suspended reconnects, because its unread announcements would be sampled oldest first.
 func (s *Sampler) SetLag(lag time.Duration) {
-	if s.lag = lag; lag > maxLag {
+	// A queue comes in bursts, so one punctual tick reduces the estimate by only a fifth.
+	if s.lag = max(lag, min(s.lag, time.Second)*4/5); lag > maxLag {
 		s.lag = 0
 		s.closeAllConnections()
 	}
