@@ -101,7 +101,7 @@ func TestConnectionHasACircuitQuota(t *testing.T) {
 
 func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		node, bystander := c.StartLightNode(light.Config{}), connectRawClient(t, c)
+		node, otherClient := c.StartLightNode(light.Config{}), connectRawClient(t, c)
 		for name, data := range map[string][]byte{
 			"unknown type":     {0xff, 0, 0, 0, 0},
 			"huge length":      {32, 0xff, 0xff, 0xff, 0xff},
@@ -112,7 +112,7 @@ func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 				t.Errorf("%s: connection is still open", name)
 			}
 		}
-		if established, _, _ := bystander.exchangeData(lightproto.Append(nil, bystander.newOpen(1, validPath))); established != 1 {
+		if established, _, _ := otherClient.exchangeData(lightproto.Append(nil, otherClient.newOpen(1, validPath))); established != 1 {
 			t.Error("another connection to the same entry cannot open a circuit")
 		}
 		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlock(1))
