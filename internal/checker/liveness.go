@@ -8,11 +8,11 @@ import (
 	"github.com/baltra/dasnet/internal/report"
 )
 
-// owesVerdict reports whether light, which started before block was scheduled,
+// requiresVerdict reports whether light, which started before block was scheduled,
 // had time to reach a verdict on it: a session that lasted for
 // report.CatchUpWindow, or to the end of the run, while the block was
 // obtainable.
-func (in *input) owesVerdict(light *report.Light, block block) bool {
+func (in *input) requiresVerdict(light *report.Light, block block) bool {
 	if len(light.Sessions) == 0 || light.Sessions[0].Start > block.Scheduled {
 		return false
 	}
@@ -41,7 +41,7 @@ func checkNoBlockMissed(in *input, found *finding) {
 		}
 		var missing []history.LightID
 		for _, light := range in.lights {
-			if !in.owesVerdict(light, block) {
+			if !in.requiresVerdict(light, block) {
 				continue
 			}
 			if verdictCount++; block.GetVerdict(light).GetFinalStatus() != expected {

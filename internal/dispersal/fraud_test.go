@@ -68,7 +68,7 @@ func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
 		}
 		c.waitForNodes("bounded pulls", 0, func(n *testNode) bool { return countPulls(n) <= maxFraudNoticesPerPeer })
 		proof, _ := target.ledger.GetFraudProof(corrupt.hash)
-		c.sendFromProducer(target, KindFraudProof, EncodeFraudProof(honest.header, proof))
+		c.sendFromProducer(target, KindFraudProof, append(encodeBlockPrefix(honest.header, 0), proof...))
 		c.waitForNodes("no pulls or rejection", time.Second, func(n *testNode) bool { return countPulls(n) == 0 && !n.isRejected(honest.hash) })
 	})
 }

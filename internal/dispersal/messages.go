@@ -22,7 +22,7 @@ const (
 	KindBlockNotice  transport.Kind = 20 // EncodeHash: the sender has the block in memory
 	KindFraudNotice  transport.Kind = 21 // EncodeHash: the sender has a fraud proof
 	KindFraudRequest transport.Kind = 22 // EncodeHash: answered by KindFraudProof
-	KindFraudProof   transport.Kind = 23 // EncodeFraudProof
+	KindFraudProof   transport.Kind = 23 // BlockMessage whose body is the proof
 	KindStallReport  transport.Kind = 24 // EncodeRowSelection of the rows held; to the producer
 )
 
@@ -100,11 +100,6 @@ func EncodeCells(blockHeader header.Header, cells ...square.ProvenCell) []byte {
 // EncodeRootList returns a KindRootList payload.
 func EncodeRootList(blockHeader header.Header, roots *square.RootList) []byte {
 	return append(encodeBlockPrefix(blockHeader, 0), roots.Encode()...)
-}
-
-// EncodeFraudProof returns a KindFraudProof payload.
-func EncodeFraudProof(blockHeader header.Header, proof []byte) []byte {
-	return append(encodeBlockPrefix(blockHeader, 0), proof...)
 }
 
 // EncodeRecord returns a KindRecord payload with the record's header, and with

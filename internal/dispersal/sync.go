@@ -239,7 +239,7 @@ func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights 
 		}
 	}
 	for _, summary := range slices.Backward(inventory.Summaries) {
-		r.reviewSummary(peer, summary, max(inventory.Head, r.ledger.Head()))
+		r.reconcileSummary(peer, summary, max(inventory.Head, r.ledger.Head()))
 	}
 	return inventory, true
 }
@@ -286,9 +286,9 @@ func (r *Replica) fetchRecords(ctx context.Context, peer roster.NodeID, summarie
 	return len(records) > 0
 }
 
-// reviewSummary fetches a missing fraud proof, and downloads a block that is
+// reconcileSummary fetches a missing fraud proof, and downloads a block that is
 // among the newest or still needs a certificate.
-func (r *Replica) reviewSummary(peer roster.NodeID, summary ledger.Summary, head uint64) {
+func (r *Replica) reconcileSummary(peer roster.NodeID, summary ledger.Summary, head uint64) {
 	record, found := r.ledger.Get(summary.Hash)
 	if summary.Flags.Has(ledger.FlagRejected) && !r.ledger.IsPruned(summary.Height, summary.Hash) {
 		r.handleFraudNotice(peer, summary.Hash)

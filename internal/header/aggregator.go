@@ -76,12 +76,6 @@ func (a *Aggregator) Add(storageIndex int, vote Vote) (Certificate, error) {
 // Count returns the number of recorded votes that are not known to be invalid.
 func (a *Aggregator) Count() int { return len(a.votes) }
 
-// Has reports whether Count includes a vote of storageIndex.
-func (a *Aggregator) Has(storageIndex int) bool {
-	_, found := a.votes[storageIndex]
-	return found
-}
-
 func (a *Aggregator) recordVote(storageIndex int, signature bls.Signature) {
 	previous, found := a.votes[storageIndex]
 	switch {

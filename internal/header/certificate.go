@@ -87,7 +87,4 @@ func (c Certificate) decode(storageCount int) (fields certificateFields, err err
 // HasSigner reports whether the certificate lists storageIndex. It does not verify.
 func (c Certificate) HasSigner(storageIndex int) bool { return c.getSigners().Has(storageIndex) }
 
-// CountSigners returns the number of listed signers. It does not verify.
-func (c Certificate) CountSigners() int { return c.getSigners().Count() }
-
 func (c Certificate) getSigners() bls.Bitmap { return bls.Bitmap(c[min(len(c), bitmapOffset):]) }

@@ -92,7 +92,9 @@ func TestBeaconRenewsOnlyForwardAlongItsChain(t *testing.T) {
 	if beacon.Renew(Token{2}) || beacon.Renew(beacon.Token.ComputePrevious()) {
 		t.Error("an unrelated or an earlier token renewed the beacon")
 	}
-	if !beacon.Renew(latest) || !beacon.Renew(latest) || beacon.Time != time.UnixMilli(0).Add(2*BeaconInterval) {
-		t.Errorf("time after renewal = %v, expected two intervals later", beacon.Time)
+	for range 2 { // Repeating a token changes nothing.
+		if !beacon.Renew(latest) || beacon.Time != time.UnixMilli(0).Add(2*BeaconInterval) {
+			t.Errorf("time after renewal = %v, expected two intervals later", beacon.Time)
+		}
 	}
 }

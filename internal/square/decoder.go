@@ -154,7 +154,7 @@ func (d *Decoder) AddCell(cell ProvenCell) error {
 	if err := cell.checkShape(g); err != nil {
 		return err
 	}
-	leaf := HashCell(cell.Data)
+	leaf := hashCell(cell.Data)
 	return d.updateRow(cell.Row, func(state *decoderRow) error {
 		rowRoot, err := d.verifyCell(cell, leaf, state.partial)
 		if err != nil {

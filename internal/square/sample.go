@@ -60,7 +60,7 @@ func ComputeSampleRoot(g Geometry, cellIndex int, sample []byte) (Hash, error) {
 	if err := checkSampleShape(g, cellIndex, sample); err != nil {
 		return Hash{}, err
 	}
-	return computePathRoot(HashCell(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
+	return computePathRoot(hashCell(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
 }
 
 // SampleCheck asks whether Sample proves the cell at CellIndex under ShardRoot.

@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tuneSocket sets the options of a link's TCP socket, and returns the
+// configureSocket sets the options of a link's TCP socket, and returns the
 // connection to use in place of conn. A link also works without the options.
-func tuneSocket(conn net.Conn) net.Conn {
+func configureSocket(conn net.Conn) net.Conn {
 	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		tuneSocket(wrapper.NetConn())
+		configureSocket(wrapper.NetConn())
 	}
 	socket, ok := conn.(*net.TCPConn)
 	if !ok {

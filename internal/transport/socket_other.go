@@ -4,5 +4,5 @@ package transport
 
 import "net"
 
-// tuneSocket returns conn: the socket options are specific to Linux.
-func tuneSocket(conn net.Conn) net.Conn { return conn }
+// configureSocket returns conn: the socket options are specific to Linux.
+func configureSocket(conn net.Conn) net.Conn { return conn }

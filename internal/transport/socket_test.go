@@ -22,7 +22,7 @@ func TestTunedSocketKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		return tuneSocket(conn)
+		return configureSocket(conn)
 	}
 	sender, receiver := tuneConnection(net.Dial("tcp", listener.Addr().String())), tuneConnection(listener.Accept())
 

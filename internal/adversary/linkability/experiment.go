@@ -25,7 +25,7 @@ const (
 
 var colludingPercentages = []int{10, 20, 33}
 
-// experiment is one adversary, played by several coalitions of equal size in turn.
+// experiment is one adversary, current by several coalitions of equal size in turn.
 type experiment struct {
 	name       string
 	coalitions []*coalition
@@ -90,29 +90,29 @@ func listCoalitions(views []*view, size int, timing *timingModel, seesAllConnect
 	return coalitions
 }
 
-// runExperiments plays every experiment on every block.
+// runExperiments runs every experiment on every block.
 func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
 	experiments := listExperiments(known.views)
-	for index, played := range experiments {
-		played.random, played.askers, played.pairs = rand.New(rand.NewPCG(seed, uint64(index))), askerTally{}, pairTally{}
+	for index, current := range experiments {
+		current.random, current.askers, current.pairs = rand.New(rand.NewPCG(seed, uint64(index))), askerTally{}, pairTally{}
 	}
 	for height := uint64(1); height <= known.head; height++ {
 		samples, askers := known.listSamples(height)
-		var players sync.WaitGroup
-		for _, played := range experiments {
-			players.Go(func() { played.playBlock(samples, askers, int(known.head)) })
+		var workers sync.WaitGroup
+		for _, current := range experiments {
+			workers.Go(func() { current.runBlockTrials(samples, askers, int(known.head)) })
 		}
-		players.Wait()
+		workers.Wait()
 	}
-	for _, played := range experiments {
-		results = append(results, played.listResults()...)
+	for _, current := range experiments {
+		results = append(results, current.listResults()...)
 	}
 	return results
 }
 
-// playBlock plays one block's share of the trials. Each trial draws its cells
+// runBlockTrials runs one block's share of the trials. Each trial draws its cells
 // independently, and there are never more trials than cells.
-func (e *experiment) playBlock(samples []sample, askers []nodeID, blockCount int) {
+func (e *experiment) runBlockTrials(samples []sample, askers []nodeID, blockCount int) {
 	askerTrialCount, shareCount := defaultTrialCount, blockCount*len(e.coalitions)
 	if len(e.coalitions[0].members) == 1 {
 		askerTrialCount = chanceSuccessCount * len(askers)
@@ -125,9 +125,9 @@ func (e *experiment) playBlock(samples []sample, askers []nodeID, blockCount int
 		if population := populations[index]; len(population) > 0 {
 			maxTrialCount := min(len(samples)/len(e.coalitions), len(population))
 			if e.askerClaim != "" {
-				e.playAskers(guesser, population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
+				e.runAskerTrials(guesser, population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
 			}
-			e.playPairs(guesser, population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount))
+			e.runPairTrials(guesser, population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount))
 		}
 	}
 }
@@ -154,7 +154,7 @@ func groupByExit(samples []sample, relayCount int) [][]sample {
 	return groups
 }
 
-func (e *experiment) playAskers(guesser *coalition, population []sample, askers []nodeID, trialCount int) {
+func (e *experiment) runAskerTrials(guesser *coalition, population []sample, askers []nodeID, trialCount int) {
 	split := guesser.newBaseline(askers, population[0].height)
 	for range trialCount {
 		asked := population[e.random.IntN(len(population))]
@@ -167,9 +167,9 @@ func (e *experiment) playAskers(guesser *coalition, population []sample, askers 
 	}
 }
 
-// playPairs draws a cell, another cell of its asker and a cell of another asker, and shows the
+// runPairTrials draws a cell, another cell of its asker and a cell of another asker, and shows the
 // two pairs separately. Both have distinct shards, because the protocol's rules decide any other pair.
-func (e *experiment) playPairs(guesser *coalition, population []sample, trialCount int) {
+func (e *experiment) runPairTrials(guesser *coalition, population []sample, trialCount int) {
 	for range trialCount / 2 {
 		index, other := e.random.IntN(len(population)), population[e.random.IntN(len(population))]
 		first, siblings := population[index], listSiblings(population, index)

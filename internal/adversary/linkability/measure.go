@@ -64,7 +64,7 @@ type Recording struct {
 	TrialSeed uint64
 }
 
-// Analyze plays the guesser of each coalition against recording.
+// Analyze runs the guesser of each coalition against recording.
 func Analyze(recording Recording) ([]history.Linkability, error) {
 	views, err := buildViews(recording)
 	if err != nil {

@@ -156,14 +156,14 @@ func (plan *Plan) loadOrCreateKey(node scenario.Node) (*roster.PrivateKey, error
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	if key, err = roster.GenerateKey(ToNodeID(node).Role); err != nil {
+	if key, err = roster.GenerateKey(toNodeID(node).Role); err != nil {
 		return nil, err
 	}
 	return key, key.Save(plan.GetKeyPath(node))
 }
 
-// ToNodeID returns the roster identity of a server. A light node is anonymous.
-func ToNodeID(node scenario.Node) roster.NodeID {
+// toNodeID returns the roster identity of a server. A light node is anonymous.
+func toNodeID(node scenario.Node) roster.NodeID {
 	role, err := roster.ParseRole(string(node.Role))
 	if err != nil {
 		return roster.NodeID{}
@@ -171,7 +171,7 @@ func ToNodeID(node scenario.Node) roster.NodeID {
 	return roster.NodeID{Role: role, Index: node.Index}
 }
 
-// FromNodeID is the inverse of ToNodeID for a server.
+// FromNodeID is the inverse of toNodeID for a server.
 func FromNodeID(id roster.NodeID) scenario.Node {
 	return scenario.Node{Role: scenario.Role(id.Role.String()), Index: id.Index}
 }

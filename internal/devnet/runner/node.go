@@ -47,7 +47,7 @@ func (n *node) startProcess() error {
 	if !n.state.Running || n.current.Load() != nil {
 		return nil
 	}
-	// Swarms stand in for devices with their own CPUs. If several share a saturated machine with servers, the
+	// Swarms simulate devices with their own CPUs. If several share a saturated machine with servers, the
 	// queue must form at the light nodes, which notice their own lag but would treat a starved relay as faulty.
 	command := n.Command
 	if n.swarm != nil && len(n.runner.host.Swarms) > 1 {
