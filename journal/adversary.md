@@ -42,6 +42,7 @@ Small networks: 6 storage nodes, 6 to 9 relays, 60 to 200 light nodes.
 | An entry drops the samples of one height | Its clients kept retrying through it | A newer available block cleared the starvation timer | Nodes change entry; 6 of 57 still lacked the block after a minute with 4 of 9 relays dropping |
 | Every disk wiped, then a new block | The producer signed a second header for height 1 | It read the network's height before light nodes had offered their headers | It polls until its first certificate |
 | A flood of headers (12 storage nodes, 2,000 light nodes) | About 250 nodes missed each later honest block; 89 KB down per node and block | Entries announced every admitted header, and again in every greeting | None missed, p99 0.72 s, 42 KB, with a quota on uncertified announcements. Measured together with a change that removed needless entry changes |
+| A huge certified height is a new node's first header (simulated) | The node ignored every real block | Its head and first height never decreased | Available within 19 s: the head is provisional until a block is available |
 
 A completely silent entry, the obvious reading of "silent", is the weakest one: missing heartbeats expose it. Both
 violations of P3 came from entries that looked healthy.
@@ -55,7 +56,16 @@ violations of P3 came from entries that looked healthy.
 - The first `victim` attack filtered only at colluding entries. The control with 5 of 6 relays colluding deceived 10 of
   80 nodes instead of 1, through the honest entry. Colluding middles now filter too.
 - I first required every node to obtain a block whose samples its own entry drops. P4 allows "unknown" there, so the
-  scenario now requires that only of the honest blocks in between.
+  scenario now requires that only of the honest blocks in between. A review kept this: the requirement on steering is that nobody says
+  "available" for a block that honest nodes cannot rebuild, and that is still checked. It does hide a loss of progress, which the manual
+  now states: with 4 of 9 relays dropping, none of 142 nodes had the block when its line was printed.
+
+## Uploads on a repeated recovery call
+
+Rejected by argument. Another shard's circuit shows one exit two cells of a node, which breaks P5 for a single relay. A new circuit
+per call keeps P5 for one relay, but is off schedule (f^2), costs 350,000 circuits per call at the reference load while the network is
+recovering, and does not get past a colluding entry. Uploads use the shard's current subscription, so they already reach a newly drawn
+exit after each renewal (at most 32 heights). That is too late for the 30 s of P1, and does not happen while no blocks are produced.
 
 ## Open: the cost of an attack
 

@@ -33,8 +33,7 @@ so row 1 is not directly comparable with them.
 | All of these: 20 relays, 2,000 nodes | 1.05 | 1.55 | Nodes that changed entry again while all 1,900 reconnected |
 | The same on a later commit, with colluding storage nodes: **fails P5** | 1.19 | 3.4 | During that reconnection, nodes dialed two more relays, or a dozen, just as their circuits arrived at those relays |
 
-The last row is open. Candidates, none measured: dial no further relay for a second after sending unscheduled requests; always
-exclude the next entries, even when contacts fill the limit; restrict entries to a fixed half of the roster.
+The section on mass reconnections continues from the last row.
 
 The third row was a wrong guess by itself: it removed one leak and opened another, and helped only with the fourth.
 
@@ -54,6 +53,15 @@ Both were made after seeing failures, and both figures stay in the report.
   block, and a few nodes in a dial storm break it. It is now published without a bound.
 - The check first used 387,000 pairs, and 50.36% (12 relays) failed as significant. With fewer than 33 relays some of a node's circuits must
   share an exit, so enough trials always detect an excess. The check now uses 20,000 pairs, which exclude 52%, and a second row has the precise figure.
+
+A review by a second engineer kept both choices.
+
+- **Pairs.** The requirement is no significant advantage "with enough trials to exclude 52%". 20,000 trials do that with a bound of 0.6
+  points, and would flag 51.2% as significant, so the check is as strict as required. It is not evidence of no advantage: every run with
+  387,000 pairs shows 50.2% to 50.4%. A reading that demands no measurable advantage at any number of trials is not met with 20 relays.
+- **Served cells.** The requirement is about "a cell" of a block, and the enforced row draws cells uniformly, served ones included. It
+  still detects this leak: it failed at 1.7, 3.4 and 5.5 x chance on served cells. But it passed once at 2.2 x, and a real relay would
+  choose to guess only on cells that it served. For such a relay 1.25 x chance is not guaranteed in a mass reconnection, and the manual says so.
 
 ## Toward f^3
 

@@ -58,6 +58,7 @@ type connection struct {
 	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
 	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
 	adoptAt                     time.Time
+	closeAt                     time.Time // Set once another entry has been adopted.
 	hello                       *lightproto.Hello
 	hints                       []int
 	replacementQuota, hintQuota *rate.Limiter
@@ -111,7 +112,7 @@ func (s *Sampler) maintainConnections() {
 			return
 		case s.isExpired(c):
 			s.closeConnection(c)
-		case c != s.primary && !c.hasFailedAudit:
+		case c != s.primary && !c.hasFailedAudit && c.closeAt.IsZero():
 			candidateCount++
 		}
 	}
@@ -127,6 +128,9 @@ func (s *Sampler) maintainConnections() {
 }
 
 func (s *Sampler) isExpired(c *connection) bool {
+	if !c.closeAt.IsZero() {
+		return s.isDue(c.closeAt)
+	}
 	if c != s.primary && c.isCandidate && !s.isPrimarySuspect() {
 		return true
 	}
@@ -168,6 +172,9 @@ func (s *Sampler) dialWave() {
 }
 
 func (s *Sampler) dialNextEntry(isCandidate bool) {
+	if len(s.connections) > s.getMaxContactCount() {
+		return
+	}
 	recentExits := s.listRecentExits()
 	for range s.entryOrder {
 		relayIndex := s.entryOrder[s.nextEntry]
@@ -219,11 +226,16 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 
 // adoptPrimary moves the node to entry c. The next Advance opens its circuits and repeats its queries.
 func (s *Sampler) adoptPrimary(c *connection) {
-	for _, other := range s.connections {
-		if other != c {
-			s.closeConnection(other)
+	if s.primary != nil {
+		s.closeConnection(s.primary)
+	}
+	// A relay that saw a disconnection just as a circuit arrived would attribute it to the node.
+	for _, relayIndex := range s.entryOrder {
+		if other := s.connections[relayIndex]; other != nil && other != c {
+			other.adoptAt, other.closeAt = time.Time{}, s.addJitter(recentExitAge)
 		}
 	}
+	c.closeAt = time.Time{}
 	s.primary, c.adoptedAt = c, s.now
 	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
 	faultLimit := lightproto.GetFaultLimit(len(s.Network.Relays))

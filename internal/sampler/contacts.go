@@ -68,8 +68,11 @@ func (s *Sampler) listContacts() []int {
 			relayIndices = append(removeElement(relayIndices, relayIndex), relayIndex)
 		}
 	}
-	return relayIndices[max(0, len(relayIndices)-(len(s.entryOrder)-1)/2):]
+	return relayIndices[max(0, len(relayIndices)-s.getMaxContactCount()):]
 }
+
+// getMaxContactCount is at least a third of the roster, so that many connections and one more include an honest relay.
+func (s *Sampler) getMaxContactCount() int { return (len(s.entryOrder) - 1) / 2 }
 
 // storeEntry makes a restarted node return to its entry, which as an exit would recognize the node's backlog.
 func (s *Sampler) storeEntry() {

@@ -111,3 +111,19 @@ func TestDialsAvoidTheExitsOfUnconfirmedCircuits(t *testing.T) {
 		}
 	}
 }
+
+func TestUnansweredDialsAreBoundedAndOutliveTheAdoption(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 20)
+	s := newUnconnectedSampler(t, network, Secret{}, nil)
+	var dialed []int
+	for range 10 {
+		dialed = append(dialed, s.Advance(s.now.Add(waveInterval)).Dials...)
+	}
+	s.HandleData(s.now, dialed[0], lightproto.Append(nil, &lightproto.Hello{Time: time.Now()}))
+	if closed := s.Advance(s.now).Disconnects; len(dialed) != 10 || len(closed) != 0 {
+		t.Fatalf("%d dials and %d disconnections, expected 10 and 0", len(dialed), len(closed))
+	}
+	if closed := s.Advance(s.now.Add(2 * recentExitAge)).Disconnects; len(closed) != 9 {
+		t.Errorf("%d later disconnections, expected 9", len(closed))
+	}
+}

@@ -99,7 +99,7 @@ func TestEntryWithStaleBeaconsIsReplacedDespiteVerdicts(t *testing.T) {
 }
 
 func TestHiddenFraudClaimMakesTheNodeAskOtherEntries(t *testing.T) {
-	s := newSimulation(t, 12)
+	s := newSimulation(t, 20)
 	misencoded, fraud := s.newFraud(1)
 	s.claims.Frauds = []lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}
 	if s.advanceClock(auditInterval + time.Second); s.dialCount < 7 {
