@@ -196,3 +196,15 @@ func TestHintsCloseCircuitsThroughOneThirdPerPeriod(t *testing.T) {
 		t.Errorf("hints replaced %d and %d circuits, expected some and none", first, second)
 	}
 }
+
+func TestSamplesFromTooFewExitsCauseNoFurtherRetries(t *testing.T) {
+	s := newSimulation(t, 9)
+	colluding := s.entryOrder[5:]
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return !slices.Contains(colluding, c.Exit) })
+	initialCount := len(s.opened)
+	b := s.publishBlock(s.newBlock(1))
+	s.advanceClock(10 * time.Second)
+	if s.requireStatus(b, StatusUnknown); len(s.opened)-initialCount > 1+3*probeCount {
+		t.Errorf("%d circuits, expected at most a renewal and three rounds of probes", len(s.opened)-initialCount)
+	}
+}

@@ -65,7 +65,8 @@ func (s *Sampler) acceptSample(b *block, c *circuit) bool {
 	b.verifiedShards |= 1 << c.ShardIndex
 	b.exits[c.ShardIndex] = c.Exit
 	c.highestAnswered = max(c.highestAnswered, b.height)
-	if c.isRetry {
+	// Colluding exits can serve nearly every sample of a withheld block. That must neither cause more retries nor attract subscriptions.
+	if c.isRetry && (isNewExit || len(b.distinctExits) >= s.Network.RequiredExitCount()) {
 		b.roundCount = 0
 		b.scheduleProbes()
 		s.replaceFailedCircuits(c, b.height)
