@@ -45,6 +45,29 @@ In that run, with one recovery batch per second, an entry named the uploader of 
 holds the cells of the few nodes that had reconnected in that second. Exits now hold later batches until they are large, or for 4 s.
 The last two runs give 1.7 and 2.5 x, but they also have a square four times as large and more CPU, so the gain of the change alone is unknown.
 
+## Mass reconnections
+
+20 relays and 2,000 nodes, single runs on cores that other jobs used to a varying degree. Each row after the second adds to the one before.
+
+| Protocol | All cells | Cells that the relay served | Check |
+|---|---|---|---|
+| Less eager entry failover alone | 1.12 | 1.7 | fails |
+| Do not dial a relay for 2 s after sending it a circuit (reverted) | 1.30 | 5.5 | fails |
+| Do not dial it until 2 s after the confirmation; avoid the next third of the entries, not a sixth | 1.10 | 2.2 | passes narrowly |
+| The same on a starved machine, where verdicts stalled | 1.75 | 11.8 | fails |
+| At most half of the roster dialed at once; surplus dials closed 2 to 3 s after the adoption | 0.99 | 1.03 | passes |
+| The same with colluding storage nodes | 1.03 | 1.10 | passes |
+
+The second row was a wrong guess. In the logs, a node's circuits and its next wave of dials reach the relays together, seconds after it
+connected: in an overloaded swarm the step that seals 35 circuits probably outlasts both the audit's timeout and the 2 s. A confirmation needs no clock.
+After that, most correct guesses came from the disconnections that an adoption caused at the instant at which it sent the circuits.
+The two changes of the fifth row were measured only together, and not on a starved machine.
+
+From the third row on, except the fourth, the interval is 4 s instead of 3 s. The reconnection falls in a fixed gap without blocks, which did not change.
+
+Uploaded cells remain a leak: 11 and 13 x chance in the last two runs, against 1.6 to 3.2 x in earlier ones. The suspected cause is
+slower reconnection, which makes exits release batches by their 4 s timeout. Holding them longer would delay recovery; it was not tried.
+
 ## Two choices of what the check enforces
 
 Both were made after seeing failures, and both figures stay in the report.
@@ -61,7 +84,8 @@ A review by a second engineer kept both choices.
   387,000 pairs shows 50.2% to 50.4%. A reading that demands no measurable advantage at any number of trials is not met with 20 relays.
 - **Served cells.** The requirement is about "a cell" of a block, and the enforced row draws cells uniformly, served ones included. It
   still detects this leak: it failed at 1.7, 3.4 and 5.5 x chance on served cells. But it passed once at 2.2 x, and a real relay would
-  choose to guess only on cells that it served. For such a relay 1.25 x chance is not guaranteed in a mass reconnection, and the manual says so.
+  choose to guess only on cells that it served. The last two runs exclude 1.25 x chance there too, but 1.10 is a significant advantage, so
+  restoring the bound would fail. The manual states that figure.
 
 ## Toward f^3
 
