@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,14 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/report"
 )
-
-// startAttack starts a built-in scenario on a small network. It removes only the
-// latency limit of honest blocks; the deadlines of the promises still apply.
-func startAttack(t *testing.T, name string, flags ...string) *devnet {
-	t.Helper()
-	path := writeTestFile(t, "scenario.toml", fmt.Sprintf("extends = %q\nlimits.verdict_p99 = \"0s\"\n", name))
-	return startDevnet(t, append(withSmallNetwork(flags...), "--scenario", path)...)
-}
 
 // finishAttack is waitForReport, and requires that every honest block is available everywhere.
 func (d *devnet) finishAttack() *report.Report {
@@ -50,7 +41,7 @@ func TestPromisesHoldUnderAttack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			startAttack(t, name, flags...).finishAttack()
+			startSmallScenario(t, name, flags...).finishAttack()
 		})
 	}
 }
@@ -68,7 +59,7 @@ func waitForRelayDrop(t *testing.T, network *devnet, reason string) {
 
 func TestRecoveryRefusesGarbageUploads(t *testing.T) {
 	t.Parallel()
-	network := startAttack(t, "light-recovery", "--light", "200")
+	network := startSmallScenario(t, "light-recovery", "--light", "200")
 	network.waitForOutput("recovered height 1")
 	waitForRelayDrop(t, network, "invalid_upload")
 	network.finishAttack()
@@ -76,14 +67,14 @@ func TestRecoveryRefusesGarbageUploads(t *testing.T) {
 
 func TestRelaysContainMisbehavingClients(t *testing.T) {
 	t.Parallel()
-	network := startAttack(t, "misbehaving-clients", "--light", "50")
+	network := startSmallScenario(t, "misbehaving-clients", "--light", "50")
 	waitForRelayDrop(t, network, "request_replayed_or_stale")
 	network.finishAttack()
 }
 
 func TestSamplingAloneDetectsWithholding(t *testing.T) {
 	t.Parallel()
-	result := startAttack(t, "withhold-all-collude", "--light", "100", "--blocks", "12").finishAttack()
+	result := startSmallScenario(t, "withhold-all-collude", "--light", "100", "--blocks", "12").finishAttack()
 	if result.Sampling.Verdicts != 1100 {
 		t.Errorf("%d verdicts were pooled, expected 1100", result.Sampling.Verdicts)
 	}

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -36,6 +37,14 @@ type devnet struct {
 func runScenario(t testing.TB, nameOrPath string, flags ...string) *report.Report {
 	t.Helper()
 	return launchDevnet(t, t.TempDir(), append([]string{"--scenario", nameOrPath}, flags...)...).waitForReport()
+}
+
+// startSmallScenario starts a built-in scenario on the small network. It removes only the
+// latency limit of honest blocks; the deadlines of the promises still apply.
+func startSmallScenario(t testing.TB, name string, flags ...string) *devnet {
+	t.Helper()
+	path := writeTestFile(t, name+".toml", fmt.Sprintf("extends = %q\nlimits.verdict_p99 = \"0s\"\n", name))
+	return startDevnet(t, append(withSmallNetwork(flags...), "--scenario", path)...)
 }
 
 // startDevnet starts a devnet in a new directory and waits until it is ready.

@@ -30,6 +30,7 @@ func fetchStatusCode(url string) int {
 }
 
 func TestDevnetReportsBlocksAndResumes(t *testing.T) {
+	t.Parallel()
 	first := startDevnet(t, withSmallNetwork("--blocks", "3", "--profile")...)
 	nodes := first.listNodes()
 	result := first.waitForReport()
@@ -64,6 +65,7 @@ func TestDevnetReportsBlocksAndResumes(t *testing.T) {
 }
 
 func TestDevnetLeavesKilledNodesToTheUser(t *testing.T) {
+	t.Parallel()
 	network := startDevnet(t, withSmallNetwork("--no-load")...)
 	if output := launchDevnet(t, network.directory).requireExitCode(1); !strings.Contains(output, "already in use") {
 		t.Errorf("a second devnet in the same directory failed with %q", output)
@@ -89,6 +91,7 @@ func TestDevnetLeavesKilledNodesToTheUser(t *testing.T) {
 }
 
 func TestDevnetFailsOnViolation(t *testing.T) {
+	t.Parallel()
 	path := writeTestFile(t, "impossible.toml", "limits.verdict_p99 = \"100us\"\n[[block]]\n")
 	network := launchDevnet(t, t.TempDir(), withSmallNetwork("--scenario", path)...)
 	for _, output := range []string{network.requireExitCode(1), startDasnet(t, "check", network.directory).requireExitCode(1)} {

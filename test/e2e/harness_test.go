@@ -4,11 +4,14 @@ package e2e
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,6 +31,10 @@ const (
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
+	// A small devnet mostly waits for its timeline, so 2 cores can run more of them than the default of 2.
+	if err := flag.Set("test.parallel", strconv.Itoa(3+runtime.GOMAXPROCS(0)/2)); err != nil {
+		panic(err)
+	}
 	m.Run()
 	_ = os.RemoveAll(binaryDirectory)
 }

@@ -13,8 +13,10 @@ func writeUntimedScenario(t *testing.T, name string) string {
 }
 
 func TestLightNodesMissNoBlockUnderFaults(t *testing.T) {
+	t.Parallel()
 	for name, blockCount := range map[string]int{"relay-crash": 10, "relay-pause": 10, "mobile-links": 3} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			result := runScenario(t, writeUntimedScenario(t, name), withSmallNetwork("--blocks", fmt.Sprint(blockCount))...)
 			requireAllAvailable(t, result, blockCount)
 			if limit := int64(result.Run.LightCount * blockCount); result.LightDialCount > limit {
@@ -29,6 +31,7 @@ func TestLightNodesMissNoBlockUnderFaults(t *testing.T) {
 }
 
 func TestSleepingLightNodesCatchUp(t *testing.T) {
+	t.Parallel()
 	if catchUp := runScenario(t, writeUntimedScenario(t, "light-sleep"), smallNetwork...).CatchUp.All; catchUp.Count != 6+2 || !catchUp.Max.IsFinite() {
 		t.Errorf("catch-up %+v, expected finite times for 8 nodes", catchUp)
 	}

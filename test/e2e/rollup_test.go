@@ -78,6 +78,7 @@ func requireOnlyFile(t testing.TB, path, expected string) {
 }
 
 func TestSubmittedFileIsAvailableAndOutlivesProducer(t *testing.T) {
+	t.Parallel()
 	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1")...)
 	lightURL := startHTTPNode(t, "light", "--network", network.getNetworkPath(), "--data-dir", t.TempDir())
 	gatewayURL := startHTTPNode(t, "gateway", "--network", network.getNetworkPath())
@@ -133,6 +134,7 @@ func submitUntilCertified(ctx context.Context, submitter *client.Submitter, cont
 }
 
 func TestReceiptsSurviveProducerCrashesAndDiskLoss(t *testing.T) {
+	t.Parallel()
 	const blockCount, crashCount, blockLength = 24, 3, 20_001
 	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1")...)
 	submitter, err := client.NewSubmitter(network.getProducerURL(), client.SubmitterOptions{})

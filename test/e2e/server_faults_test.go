@@ -12,13 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/report"
 )
 
-// runWithoutLatencyLimit runs a built-in scenario on the small network.
-func runWithoutLatencyLimit(t *testing.T, name string, flags ...string) *report.Report {
-	t.Helper()
-	content := fmt.Sprintf("version = 1\nextends = %q\n[limits]\nverdict_p99 = \"0s\"\n", name)
-	return runScenario(t, writeTestFile(t, name+".toml", content), withSmallNetwork(flags...)...)
-}
-
 func TestServerFaultsLoseNoBlockAndNoVerdict(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{
@@ -34,7 +27,7 @@ func TestServerFaultsLoseNoBlockAndNoVerdict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runWithoutLatencyLimit(t, name, flags...)
+			startSmallScenario(t, name, flags...).waitForReport()
 		})
 	}
 }
@@ -46,7 +39,7 @@ func TestBlocksStayUnknownUntilQuorumReturns(t *testing.T) {
 	for _, name := range []string{"storage-outage", "full-disk", "partition"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, block := range runWithoutLatencyLimit(t, name).Blocks {
+			for _, block := range startSmallScenario(t, name).waitForReport().Blocks {
 				if block.Behavior == "no-quorum" && block.VerdictP50 < quorumDelay {
 					t.Errorf("available without a quorum: %v", block)
 				}
@@ -58,7 +51,7 @@ func TestBlocksStayUnknownUntilQuorumReturns(t *testing.T) {
 func TestBurstOfOddSizedBlocksBecomesAvailable(t *testing.T) {
 	t.Parallel()
 	const blockCountBeforeSilence = 12
-	requireAllAvailable(t, runWithoutLatencyLimit(t, "bursty", "--blocks", fmt.Sprint(blockCountBeforeSilence)), blockCountBeforeSilence)
+	requireAllAvailable(t, startSmallScenario(t, "bursty", "--blocks", fmt.Sprint(blockCountBeforeSilence)).waitForReport(), blockCountBeforeSilence)
 }
 
 func TestServersPruneBlocksPastRetention(t *testing.T) {

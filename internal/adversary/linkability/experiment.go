@@ -25,7 +25,7 @@ const (
 
 var colludingPercentages = []int{10, 20, 33}
 
-// experiment is one adversary, current by several coalitions of equal size in turn.
+// experiment is one adversary, simulated by several coalitions of equal size in turn.
 type experiment struct {
 	name       string
 	coalitions []*coalition
