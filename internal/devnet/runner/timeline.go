@@ -71,7 +71,9 @@ func (r *runner) isSettled() bool {
 		return false
 	}
 	isOutstanding := func(block report.Block) bool {
-		return !block.Settled && block.Sequence >= 0 && (r.expectsFinalVerdict(block) || !r.isOlderThan(block, observationPeriod))
+		// P2 pools only recorded verdicts, so it also needs the "unknown" of slow nodes.
+		lacksPooledVerdicts := block.Expected == history.ExpectSamplingOnly && block.Reporting < block.LightNodes
+		return !block.Settled && block.Sequence >= 0 && (r.expectsFinalVerdict(block) || lacksPooledVerdicts || !r.isOlderThan(block, observationPeriod))
 	}
 	return !slices.ContainsFunc(r.listBlocks(), isOutstanding) && !r.tally.HasBacklog()
 }
