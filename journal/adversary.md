@@ -75,6 +75,23 @@ Each forged hint names a different third of the relays and so replaces many circ
 profiled. In `withhold-all-collude`, 849 nodes were late for an honest block that followed 25 withheld ones; sealing
 circuits was 43% of the light nodes' CPU in a profile with 200 nodes.
 
+Later runs with 2,000 to 2,110 light nodes shared the 8 cores with a varying load, so the gain of each change is unknown.
+
+| Scenario | Change | Honest blocks |
+|---|---|---|
+| `selective-disclosure-colluding-storage` | Hint quota, 2 s interval | missed |
+| | 4 s interval (2 runs) | missed; with 150 nodes it passes, worst p99 3.3 s |
+| | A retry counts as a success only if its exit is new or enough exits have answered (2 runs) | missed |
+| `selective-disclosure` | All of these | none missed, worst p99 5.6 s |
+| `equivocate-colluding-storage` | 2 s interval | none missed, worst p99 8.4 s |
+| | 4 s interval; 4 certified headers per height instead of 24 | missed |
+| | Also the retry rule, and fewer concurrent dials | passes, worst p99 1.6 s |
+
+In a profile before the retry rule, sealing circuits was 47% of the swarm's CPU, and opening them 29% of a relay's. A small run
+counted 83 retries and about 70 other circuits per node after start-up. Once relays lag, audits time out (about 120 waves of dials
+per second) and 15 to 47 nodes per second change entry, each with at least 32 new circuits, which sustains the overload.
+Not tried: a lower retry quota for blocks that a beacon denies having verified.
+
 ## Evidence that the attacks are real
 
 - With a colluding majority, exactly one victim is deceived and the check of P1 fails.
