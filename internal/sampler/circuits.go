@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/square"
@@ -111,8 +112,13 @@ func (s *Sampler) isCircuitNeeded(c *circuit) bool {
 			return true
 		}
 	}
-	// A block just below the head may not be announced yet.
-	return c.Heights.Last+subscriptionLookahead > s.head && c.highestAnswered < c.Heights.Last && len(s.blocksByHeight[c.Heights.Last]) == 0
+	// A block below the head may not be announced yet.
+	for height := c.Heights.Last; height >= c.Heights.First && height > s.primary.hello.Head && height+header.HeightWindow > s.head; height-- {
+		if len(s.blocksByHeight[height]) == 0 && height >= s.firstHeight {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Sampler) listPending(heights onion.HeightRange) []*block {

@@ -208,3 +208,15 @@ func TestSamplesFromTooFewExitsCauseNoFurtherRetries(t *testing.T) {
 		t.Errorf("%d circuits, expected at most a renewal and three rounds of probes", len(s.opened)-initialCount)
 	}
 }
+
+func TestBurstInAnyOrderCostsOneCircuitPerBlock(t *testing.T) {
+	const blockCount = 30
+	s := newSimulation(t, 6)
+	initialCount := len(s.opened)
+	for _, index := range s.Random.Perm(blockCount) {
+		s.requireStatus(s.publishBlock(s.newBlock(uint64(index+1))), StatusAvailable)
+	}
+	if count := len(s.opened) - initialCount; count > 2*blockCount {
+		t.Errorf("%d circuits for %d blocks", count, blockCount)
+	}
+}

@@ -153,27 +153,39 @@ func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) 
 	if !s.isDue(s.renewAt) {
 		lookahead = urgentLookahead
 	}
+	requestedFrom := uint64(math.MaxUint64)
 	for height := s.head + lookahead; height > s.head; height-- {
 		if !s.isCovered(shardIndex, height) {
-			heights := onion.HeightRange{First: height, Last: findSpan(shardIndex, height).lastHeight()}
-			requests = mergeRequest(requests, sampleRequest{shardIndex: shardIndex, heights: heights})
+			heights := s.findSubscriptionHeights(shardIndex, height)
+			requests = append(requests, sampleRequest{shardIndex: shardIndex, heights: heights})
+			height, requestedFrom = heights.First, heights.First
 		}
 	}
-	retriedFrom := uint64(math.MaxUint64)
 	for _, b := range slices.Backward(s.pending) {
-		if !b.isCertified || b.height >= retriedFrom || b.verifiedShards>>shardIndex&1 == 1 {
+		if !b.isCertified || b.height >= requestedFrom || b.verifiedShards>>shardIndex&1 == 1 {
 			continue
 		}
 		request := sampleRequest{shardIndex: shardIndex, heights: onion.HeightRange{First: b.height, Last: b.height}, isOld: s.isOld(b)}
 		if b.dueShards>>shardIndex&1 == 1 {
 			request.retryCount, request.heights = b.retryCounts[shardIndex]+1, s.findOverdueRun(shardIndex, b.height)
-			retriedFrom = request.heights.First
+			requestedFrom = request.heights.First
 		} else if b.roundCount >= stalledRoundCount || s.isCovered(shardIndex, b.height) {
 			continue
 		}
 		requests = mergeRequest(requests, request)
 	}
 	return requests
+}
+
+// findSubscriptionHeights returns the rest of the span of a future height. It includes the heights that the head
+// skipped on this connection, because a burst is certified in any order and would otherwise cost a circuit per height.
+func (s *Sampler) findSubscriptionHeights(shardIndex int, height uint64) onion.HeightRange {
+	key := findSpan(shardIndex, height)
+	for height-1 > min(s.head, s.primary.hello.Head) && findSpan(shardIndex, height-1) == key &&
+		!s.isCovered(shardIndex, height-1) && s.GetVerdict(height-1).Status == StatusUnknown {
+		height--
+	}
+	return onion.HeightRange{First: height, Last: key.lastHeight()}
 }
 
 // findOverdueRun returns the consecutive heights of one span, around height, whose samples of
