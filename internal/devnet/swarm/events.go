@@ -95,18 +95,38 @@ func (s *swarm) startMembers(ctx context.Context) {
 	})
 }
 
-// applyEvent executes event. Before startMembers it only updates the states.
-func (s *swarm) applyEvent(event scenario.Event) {
+// dispatchEvent orders event only after the earlier events of its own members. Stopping
+// a node is slow in a busy process, so in a single order churn would fall behind the timeline.
+func (s *swarm) dispatchEvent(event scenario.Event) {
 	s.injector.Apply(event)
+	done, predecessors := make(chan struct{}), map[chan struct{}]bool{}
+	for _, m := range s.selectMembers(event) {
+		if m.lastEventDone != nil {
+			predecessors[m.lastEventDone] = true
+		}
+		m.lastEventDone = done
+	}
+	s.runningEvents.Go(func() {
+		defer close(done)
+		for predecessor := range predecessors {
+			<-predecessor
+		}
+		s.applyEvent(event)
+	})
+}
+
+// applyEvent executes event on its members. Before startMembers it only updates their states.
+func (s *swarm) applyEvent(event scenario.Event) {
 	members := s.selectMembers(event)
 	onlineBefore := listOnlineIDs(members)
+	// A node stops sampling when Close begins, which in a busy process is seconds before it returns.
+	if s.isStarted && (event.StopsNode() || event.Action == scenario.ActionPause) {
+		s.recordPresence(onlineBefore, false)
+		onlineBefore = nil
+	}
 	forEachMember(members, func(m *member) { m.applyEvent(event) })
 	if !s.isStarted {
 		return
-	}
-	if event.StopsNode() || event.Action == scenario.ActionPause {
-		s.recordPresence(onlineBefore, false)
-		onlineBefore = nil
 	}
 	if online := listOnlineIDs(members); !slices.Equal(online, onlineBefore) {
 		s.recordPresence(online, true)

@@ -23,6 +23,8 @@ type member struct {
 	isMalicious bool
 	state       scenario.NodeState
 	dialer      dialer
+	// lastEventDone is closed once the latest dispatched event has been applied. It is nil before the first.
+	lastEventDone chan struct{}
 
 	store, snapshot *store      // nil if empty
 	node            *light.Node // nil unless an honest node is running or paused

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,9 +57,9 @@ type swarm struct {
 	dialCount  atomic.Int64
 	usage      storeUsage
 
-	// Only the goroutine that applies events uses these fields.
-	members   []*member // by light index minus share.FirstLight
-	isStarted bool
+	members       []*member // by light index minus share.FirstLight
+	isStarted     bool
+	runningEvents sync.WaitGroup
 }
 
 // Run runs the swarm until ctx ends.
@@ -105,7 +106,8 @@ func (s *swarm) serve(ctx context.Context) error {
 	if err := s.createMembers(); err != nil {
 		return err
 	}
-	followEvents, err := s.Plan.ReplayEvents(plan.GetStartPath(s.HistoryDirectory), s.applyEvent)
+	followEvents, err := s.Plan.ReplayEvents(plan.GetStartPath(s.HistoryDirectory), s.dispatchEvent)
+	s.runningEvents.Wait()
 	if err != nil {
 		return err
 	}
@@ -117,6 +119,7 @@ func (s *swarm) serve(ctx context.Context) error {
 		return followEvents(ctx)
 	})
 	err = group.Wait()
+	s.runningEvents.Wait()
 	forEachMember(s.members, (*member).stopNode)
 	s.recordPresence(listOnlineIDs(s.members), false)
 	return err
