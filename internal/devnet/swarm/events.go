@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -80,12 +82,18 @@ func (s *swarm) selectMembers(event scenario.Event) (selected []*member) {
 	return selected
 }
 
-// startMembers starts the nodes and waits for their circuits.
+// startMembers starts the nodes and waits for their circuits. The swarms of many hosts
+// together would overload the relays, so they spread the starts over the time until an agreed start.
 func (s *swarm) startMembers(ctx context.Context) {
 	s.isStarted = true
 	s.recordPresence(listOnlineIDs(s.members), true)
+	launchTime, rampDuration := time.Now(), time.Duration(0)
+	if start, _ := plan.ReadStart(plan.GetStartPath(s.HistoryDirectory)); start.Time.After(launchTime) { // ReplayEvents has reported any error.
+		rampDuration = start.Time.Sub(launchTime) * 4 / 5
+	}
 	forEachMember(s.members, func(m *member) {
-		if ctx.Err() != nil {
+		fraction := (float64(m.Index-s.share.FirstLight) + rand.Float64()) / float64(len(s.members))
+		if !timing.Sleep(ctx, time.Duration(fraction*float64(rampDuration))-time.Since(launchTime)) {
 			return
 		}
 		m.activateNode()
