@@ -38,3 +38,70 @@ and sending), 250 ms for forwarding, verification and votes, 350 ms for three re
 | CPU per block | light node 2 ms | light node 1.5 ms, storage node 0.12 s, relay 0.3 s |
 | Dials in the fault-free run | | under 0.1 per light node |
 | Clock error, size of all histories | 50 MiB | 10 ms, 40 MiB |
+
+## Rehearsal on 24 one-core machines
+
+Six storage nodes, six relays, ten machines of light nodes, and 8 MiB every 4 s. Each row is one run.
+
+| Run | Result |
+|---|---|
+| `total-power-loss`, 680 light nodes | Every check passed, and all 37 blocks read back. Two power losses on all storage nodes, about 10 s each: p99 11.7 s. Partition: 5.2 s on its first block, then 1.4 s. Replaced machine: under 0.8 s. The delay was applied after the run had ended |
+| `steady`, 780 nodes per relay, started at once under a 100 ms round trip | 2,345 of 4,680 nodes never got a header, also after the delay ended. 122,880 dials; over 120,000 accept queue overflows on each of two relays |
+| The same with the admission timeout described below | Worse: no verdict from block 9 on, 102,389 dials, and no idle time on the relays |
+| `attacks`, 780 nodes per relay | A retry storm. No wrong verdict, but P3 was violated, with rejections after 52 s and never |
+| `linkability`, 780 nodes per relay, starts spread over 29 s | One dial per node in start-up instead of 3.8. Relays saturated once blocks began, so the run was stopped |
+| `attacks`, 195 nodes per relay, first 12 blocks | p99 0.8 to 1.6 s. Last rejection 1.7 s, and 7.4 s with silent entries |
+
+The second row has this cause: relays pace `accept`, so clients wait in the kernel's queue. Once its delay exceeds the dial
+timeout it holds only abandoned connections, and retries keep it full. The attempted fix accepted at once, paced the HTTP
+handler, and answered 503 after 3 s. It admitted more circuit rebuilds than relays could serve, and was not kept. All
+later runs on this page include it, so it may have aggravated their storms. The lock-out remains unfixed.
+
+## Results on 1,000 machines
+
+Commit 2c2f5d5, plus spread starts and that admission timeout. 999 one-core AMD EPYC virtual machines and a 4-core reader
+host were held for 25 minutes, 9.7 of them for start-up. Machine speeds can differ by a factor of 2. Each scenario ran once,
+and all histories take 28 MiB. Because of the rehearsal, `faults`, `attacks` and `linkability` ran with `--light 12500`.
+
+| Phase | Light nodes | Prediction | Result |
+|---|---|---|---|
+| Fault-free, at 12 s and at 4 s | 50,000 | p99 1.3 s | **No "available" verdict at all.** A retry storm began in start-up: 7.1 million dials in 89 s. Certificates still took 0.5 s |
+| Fault-free blocks of `faults` | 12,500 | | p99 3.7 s on block 1, 1.7 s on block 2, then 0.87 to 1.22 s |
+| 100 ms round trip (blocks 18 to 20) | 12,500 | p99 1.9 s | p50 1.02 to 1.24 s, p99 1.10 to 1.34 s, maximum 1.46 s |
+| 67 storage nodes lose power | 12,500 | p99 2.0 s | p50 1.00 s, p99 2.19 s, maximum 2.24 s; no block lost |
+| Rebuild with those nodes down | | 0.5 s | 0.11 to 0.41 s |
+| Partition (blocks 27 to 31) | 12,500 | 6 s, then 2.5 s | **p99 16.3, 18.6, 14.4, 10.4 and 6.5 s**, maximum 22.8 s; no block missed |
+| Withholding, selective disclosure | 12,500 | no false "available" | none in 50,000 verdicts |
+| Honest blocks after those attacks | 12,500 | p99 5 s | **p99 13.5 s after withholding; a storm to the end of the run after selective disclosure**, 25 dials per node |
+| Last rejection | 12,500 | 2.5 s | 3.6 s and 4.1 s |
+| ... with 31 of 64 entries silent | 12,500 | 7 s | **P3 violated: 4,901 nodes took over 10 s, and 4,702 of them stayed "unknown"** |
+| Linkability, one relay | 12,500 | 1.0 x, 50.0% | 1.04 x chance (at most 1.12 x), 50.15% (at most 50.73%); control 100%. No recovery uploads |
+| Linkability, 6, 13 and 21 relays | 12,500 | 0.4%, 2.5%, 7% | 0.70%, 3.4%, 9.0%; on renewed circuits 0.15%, 0.95%, 3.6% |
+| Recovery, 8 MiB | 50,000 | 18 s | **Not exercised**: a storm in start-up left the block unsampled. The erased servers then certified a second header at height 1, which violates `one-certificate` |
+| Recovery, 2 MiB | 12,500 | | **P1 violated: not rebuilt within 30 s.** The mass reconnection became a storm of 1.5 million dials |
+| CPU per block in `faults` | 12,500 | 1.5 ms, 0.12 s, 0.3 s | light node 4.1 ms (17 share a process), storage node 0.12 s, relay 0.49 s |
+| Bound on the clock error | | 10 ms | 23 to 182 ms, and about 300 ms with 50,000 nodes |
+
+A fault needed 10 to 24 s to reach all machines, so the labels of `faults` do not match the faults, and the table gives
+block numbers. For the same reason the power loss cannot be attributed to the peak of one block.
+
+Mean stages in `faults`: submit 25 ms, extend 51 ms, disperse 416 ms, verify 25 ms, fsync 9 ms, certify 102 ms, exit 141 ms,
+middle 404 ms and entry 371 ms. The relay stages overlap.
+
+## Answers
+
+1. At a quarter of the light nodes the p99 is about 1.1 s. Power loss and the partition lost no block and no verdict, and
+   no run had a wrong verdict. P2, P4 and P5 held. P1 failed in recovery from light nodes, and P3 with 31 silent entries.
+2. The 1 s p99 does not hold on these machines. Half of it is spent before the certificate, mostly in dispersal.
+3. The retry storm also occurs on separate machines, and did not end by itself in any run.
+
+The predictions were wrong because they counted bytes and cryptography, not packets. In the storm a relay's machine spent
+14% of its time in user code, 54% in the kernel and 32% in the hypervisor, while light nodes' machines were 80% idle. Even
+195 nodes per relay keep it 40% to 50% busy. A node without an entry dials 1.6 to 3 relays per second and never backs off
+further, so each relay gets 600 to 1,200 dials per second or more, and has no time left to serve an admitted node. Six relays
+hid this in the rehearsal, because the number of parallel dials grows with the roster. The next step is exponential
+backoff once a node has tried the whole roster, tested with 64 relays. It has not been tried.
+
+The P3 violation is not due to load, because the next block's p99 was 1.4 s. From reading the code: an audit passes with
+the beacons of 22 relays, and 31 colluders supply those among themselves. Audits protect P3 only against a third of the
+relays. With six relays, "just under half" is a third, so the rehearsal passed.
