@@ -103,5 +103,5 @@ hid this in the rehearsal, because the number of parallel dials grows with the r
 backoff once a node has tried the whole roster, tested with 64 relays. It has not been tried.
 
 The P3 violation is not due to load, because the next block's p99 was 1.4 s. From reading the code: an audit passes with
-the beacons of 22 relays, and 31 colluders supply those among themselves. Audits protect P3 only against a third of the
+the beacons of 23 relays, and 31 colluders supply those among themselves. Audits protect P3 only against a third of the
 relays. With six relays, "just under half" is a third, so the rehearsal passed.
