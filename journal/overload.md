@@ -22,6 +22,9 @@ changes went into each run, because a run takes 3 to 4 minutes, so only the rows
 | A few entry changes made every relay restore squares in a loop | Late samples from single rows | Relay peak memory 625 to 370 MiB; 92,431 instead of 51,076 verdicts on six blocks at 8 s |
 | Paced accepts left only abandoned connections in the kernel's queue; one punctual tick erased the lag | Pacing in the handler; decaying lag; memory touched before the run | 20,000 nodes at 4 s stable for 50 blocks, p99 1.94 s. 50,000 at 10 s still degrade |
 
+Pacing in the handler, with a 503 after 3 s, measured worse on separate machines and was reverted (`multi-machine.md`). With paced
+accepts, commit 4b3c292 ran the same 20,000 nodes for 50 blocks with a p99 of 2.27 s, and 3.89 s on the first block.
+
 ## Wrong guesses
 
 - I expected public-key work to dominate. Wake-ups, system calls, cache misses and page faults cost as much.
