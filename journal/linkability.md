@@ -77,7 +77,7 @@ Both were made after seeing failures, and both figures stay in the report.
 - The check first used 387,000 pairs, and 50.36% (12 relays) failed as significant. With fewer than 33 relays some of a node's circuits must
   share an exit, so enough trials always detect an excess. The check now uses 20,000 pairs, which exclude 52%, and a second row has the precise figure.
 
-A review by a second engineer kept both choices.
+An independent review kept both choices.
 
 - **Pairs.** The requirement is no significant advantage "with enough trials to exclude 52%". 20,000 trials do that with a bound of 0.6
   points, and would flag 51.2% as significant, so the check is as strict as required. It is not evidence of no advantage: every run with

@@ -183,8 +183,13 @@ func (s *Sampler) handleHints(c *connection, relayIndices []int) {
 	failed := slices.DeleteFunc(slices.Clone(c.hints), func(relayIndex int) bool {
 		return slices.Contains(previous, relayIndex) || !c.hintQuota.AllowN(s.now, 1)
 	})
+	s.closeCircuitsThrough(failed, allShards)
+}
+
+// closeCircuitsThrough closes the circuits of the shards in shardMask whose middle or exit is one of relayIndices.
+func (s *Sampler) closeCircuitsThrough(relayIndices []int, shardMask uint32) {
 	for _, open := range s.circuits {
-		if slices.Contains(failed, open.Middle) || slices.Contains(failed, open.Exit) {
+		if shardMask>>open.ShardIndex&1 == 1 && (slices.Contains(relayIndices, open.Middle) || slices.Contains(relayIndices, open.Exit)) {
 			s.closeCircuit(open)
 			if open.Heights.Last > s.head {
 				s.chargeReplacement()

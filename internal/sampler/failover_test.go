@@ -220,3 +220,19 @@ func TestBurstInAnyOrderCostsOneCircuitPerBlock(t *testing.T) {
 		t.Errorf("%d circuits for %d blocks", count, blockCount)
 	}
 }
+
+func TestHintsOverTheQuotaApplyOnceSamplesAreMissing(t *testing.T) {
+	s := newSimulation(t, 64)
+	others := removeElement(s.Random.Perm(64), s.primary.relayIndex)
+	for _, hints := range [][]int{others[22:44], others[:22]} {
+		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: hints})
+		s.settleEvents()
+	}
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool {
+		return slices.Contains(others[:22], c.Middle) || slices.Contains(others[:22], c.Exit)
+	})
+	s.retryQuota.SetBurst(0)
+	b := s.publishBlock(s.newBlock(1))
+	s.advanceClock(5 * time.Second)
+	s.requireStatus(b, StatusAvailable)
+}

@@ -94,6 +94,7 @@ func (b *block) getMissingSampleTimeout() time.Duration {
 
 func (s *Sampler) startRetryRound(b *block) {
 	s.Logger.Debug("samples timed out", "height", b.height, "missing_count", bits.OnesCount32(^b.verifiedShards), "round", b.roundCount)
+	s.closeCircuitsThrough(s.primary.hints, ^b.verifiedShards) // The missing samples confirm any hints that were over the quota.
 	b.dueShards, b.retriedShards = 0, 0
 	b.scheduleProbes()
 	b.roundCount, b.hasTimedOut = b.roundCount+1, true
@@ -166,10 +167,12 @@ func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) 
 			continue
 		}
 		request := sampleRequest{shardIndex: shardIndex, heights: onion.HeightRange{First: b.height, Last: b.height}, isOld: s.isOld(b)}
-		if b.dueShards>>shardIndex&1 == 1 {
+		switch {
+		case b.roundCount < stalledRoundCount && !s.isCovered(shardIndex, b.height):
+		case b.dueShards>>shardIndex&1 == 1:
 			request.retryCount, request.heights = b.retryCounts[shardIndex]+1, s.findOverdueRun(shardIndex, b.height)
 			requestedFrom = request.heights.First
-		} else if b.roundCount >= stalledRoundCount || s.isCovered(shardIndex, b.height) {
+		default:
 			continue
 		}
 		requests = mergeRequest(requests, request)
