@@ -52,3 +52,15 @@ The check compares medians of the middle and last thirds. With 270 blocks instea
 small, but passes any growth that ends within about 135 s instead of 50 s. A 60 s cache under a 15 s retention is such growth,
 and was the fault that the original test found. The longer test was thus not as strict. The scenario has 100 blocks again, and
 passed with 100 light nodes.
+
+## Repeats after the last fixes
+
+| Run | Result |
+|---|---|
+| ac91ad2 | 2 failures: after a second third of the relays paused, hints over the quota were never applied. They now apply when samples time out |
+| With that fix | No failure, but a leftover load generator was submitting to reused ports, so the run does not count |
+| With that fix, beside a CI run | The relay cases pass. 3 failures, all from one node, described below. No wrong verdict |
+
+**Open.** A node stopped with SIGSTOP for 900 blocks did not reconnect on waking, and read its old announcements up to height 575. That
+restarted the clock of its height limit, so the real head was out of reach. The check posts at the limit's own rate of 4 blocks per
+second, so the node never caught up. Why the reconnect on lag did not fire is not established; a stop inside a step would explain it.
