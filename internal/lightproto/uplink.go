@@ -73,19 +73,3 @@ type Offer struct{ Header header.Header }
 func (*Offer) getType() messageType           { return typeOffer }
 func (m *Offer) appendBody(dst []byte) []byte { return m.Header.Append(dst) }
 func (m *Offer) readBody(reader *wire.Reader) { m.Header = header.Read(reader) }
-
-// Upload sends one retained cell through a circuit.
-type Upload struct {
-	CircuitID uint16
-	Packet    []byte
-}
-
-func (*Upload) getType() messageType { return typeUpload }
-
-func (m *Upload) appendBody(dst []byte) []byte {
-	return wire.AppendVariable(binary.BigEndian.AppendUint16(dst, m.CircuitID), m.Packet)
-}
-
-func (m *Upload) readBody(reader *wire.Reader) {
-	*m = Upload{CircuitID: reader.ReadUint16(), Packet: reader.ReadVariable(onion.MaxUploadSize)}
-}

@@ -2,7 +2,6 @@ package onion
 
 import (
 	"crypto/cipher"
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 
@@ -19,8 +18,6 @@ const (
 	ExitReplyOverhead = tagSize
 	// MiddleReplyOverhead is what the middle's layer adds to the exit's reply.
 	MiddleReplyOverhead = counterSize
-	// MaxUploadSize bounds an upload packet on every hop.
-	MaxUploadSize = 2048
 
 	directionReply  = 0
 	directionUpload = 1
@@ -59,32 +56,6 @@ func (k *Keys) OpenReply(dst []byte, headerHash *header.Hash, wrapped []byte) ([
 	offset := len(dst)
 	dst = k.Middle.applyKeyStream(dst, binary.BigEndian.Uint16(wrapped), wrapped[counterSize:])
 	return k.Exit.newCipher().Open(dst[:offset], headerHash[:chacha20poly1305.NonceSizeX], dst[offset:], headerHash[:])
-}
-
-// SealUpload encrypts payload for the exit. counter starts at 1 and increases with each upload on a circuit.
-func (k *Keys) SealUpload(counter uint16, payload []byte) []byte {
-	exitNonce := make([]byte, chacha20poly1305.NonceSizeX)
-	_, _ = rand.Read(exitNonce) // crypto/rand.Read never returns an error.
-	exitPacket := k.Exit.newCipher().Seal(exitNonce, exitNonce, payload, nil)
-	return k.Middle.newCipher().Seal(binary.BigEndian.AppendUint16(nil, counter), encodeNonce(directionUpload, counter), exitPacket, nil)
-}
-
-// OpenUpload removes the middle's layer. The caller must refuse a counter that does not increase.
-func (k *MiddleKey) OpenUpload(packet []byte) (counter uint16, exitPacket []byte, err error) {
-	if len(packet) < counterSize {
-		return 0, nil, fmt.Errorf("upload of %d bytes lacks a counter", len(packet))
-	}
-	counter = binary.BigEndian.Uint16(packet)
-	exitPacket, err = k.newCipher().Open(nil, encodeNonce(directionUpload, counter), packet[counterSize:], nil)
-	return counter, exitPacket, err
-}
-
-// OpenUpload removes the exit's layer.
-func (k *ExitKey) OpenUpload(packet []byte) ([]byte, error) {
-	if len(packet) < chacha20poly1305.NonceSizeX {
-		return nil, fmt.Errorf("upload of %d bytes lacks a nonce", len(packet))
-	}
-	return k.newCipher().Open(nil, packet[:chacha20poly1305.NonceSizeX], packet[chacha20poly1305.NonceSizeX:], nil)
 }
 
 // applyKeyStream appends input XOR ChaCha20 (from block 1) to dst. It discards the

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -200,27 +199,5 @@ func (e *entry) expireCircuits() {
 				e.failCircuit(circuit)
 			}
 		}
-	}
-}
-
-func (e *entry) queueUpload(c *client, upload *lightproto.Upload) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	circuit := c.circuits[upload.CircuitID]
-	if circuit == nil || circuit.middleID == 0 || len(e.links[circuit.middleIndex].uploads) >= e.getUploadQuota() {
-		e.runtime.CountDrop("upload_refused")
-		return
-	}
-	link := &e.links[circuit.middleIndex]
-	link.uploads = append(link.uploads, relayproto.Upload{CircuitID: circuit.middleID, Packet: bytes.Clone(upload.Packet)})
-	e.hasUploads.notify()
-}
-
-func (e *entry) flushUploads() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for middleIndex := range e.links {
-		e.sendUploads(middleIndex, relayproto.KindMiddleUploads, e.links[middleIndex].uploads)
-		e.links[middleIndex].uploads = nil
 	}
 }

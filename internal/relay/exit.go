@@ -149,24 +149,6 @@ func (p *peers) sendReplies(sampled header.Header, job replyJob, appendSample sa
 	p.send(job.middleIndex, relayproto.KindMiddleReplies, frame.Encode()...)
 }
 
-func (x *exit) handleUploads(middleIndex int, uploads []relayproto.Upload) {
-	link := &x.middles[middleIndex]
-	for _, upload := range uploads {
-		link.mutex.Lock()
-		circuit := link.byID[upload.CircuitID]
-		link.mutex.Unlock()
-		if circuit == nil {
-			x.runtime.CountDrop("upload_refused")
-			continue
-		}
-		const hashSize = len(header.Hash{})
-		payload, err := circuit.key.OpenUpload(upload.Packet)
-		if err != nil || len(payload) < hashSize || x.addUpload(header.Hash(payload), payload[hashSize:]) != nil {
-			x.runtime.CountDrop("upload_refused")
-		}
-	}
-}
-
 func (l *subscriberLink) removeCircuits(shouldRemove func(*exitCircuit) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

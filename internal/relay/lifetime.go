@@ -54,6 +54,3 @@ func newCircuitIDs(relayCount int) []uint64 {
 	}
 	return counters
 }
-
-// getUploadQuota returns how many recovery uploads may be queued for or from one peer.
-func (p *peers) getUploadQuota() int { return 128 * 1024 / p.relayCount() }

@@ -43,14 +43,6 @@ func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []rel
 	}
 }
 
-// sendUploads shuffles uploads and sends them.
-func (p *peers) sendUploads(relayIndex int, kind transport.Kind, uploads []relayproto.Upload) {
-	shuffle(uploads)
-	for batch := range slices.Chunk(uploads, relayproto.MaxBatchLength) {
-		p.send(relayIndex, kind, relayproto.EncodeUploads(batch))
-	}
-}
-
 // onLinkDown calls handler whenever the link to a relay ends.
 func (p *peers) onLinkDown(handler func(relayIndex int)) {
 	p.runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
