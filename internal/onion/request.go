@@ -62,81 +62,137 @@ type Forward struct {
 	Layer       ExitLayer
 }
 
-// Seal encrypts request with fresh HPKE layers and returns the circuit's keys.
-func Seal(network *roster.Network, request Request) (MiddleLayer, Keys, error) {
-	exitLayer, exitKey, err := sealLayer(network.Relays[request.Exit].OnionKey,
-		encodeInfo(exitLabel, network, request.Middle, request.Heights),
-		append([]byte{byte(request.ShardIndex)}, request.Seed[:]...))
-	if err != nil {
-		return MiddleLayer{}, Keys{}, fmt.Errorf("seal layer for exit %d: %w", request.Exit, err)
-	}
-	plaintext := binary.BigEndian.AppendUint16(make([]byte, 0, MiddleLayerSize), uint16(request.Exit))
-	plaintext = append(binary.BigEndian.AppendUint64(plaintext, request.IssueHeight), exitLayer...)
-	middleLayer, middleKey, err := sealLayer(network.Relays[request.Middle].OnionKey,
-		encodeInfo(middleLabel, network, request.Entry, request.Heights), plaintext)
-	if err != nil {
-		return MiddleLayer{}, Keys{}, fmt.Errorf("seal layer for middle %d: %w", request.Middle, err)
-	}
-	return MiddleLayer(middleLayer), Keys{Middle: MiddleKey(middleKey), Exit: ExitKey(exitKey)}, nil
+// SealedRequest is a circuit request and the keys that the light node keeps for it.
+type SealedRequest struct {
+	Layer MiddleLayer
+	Keys  Keys
 }
 
-// Open removes the middle's layer. It fails unless the light node sealed it for entryIndex and heights.
+// ReceivedLayer is a layer and the fields that arrived beside it in the clear.
+// It opens only if the light node sealed it for PreviousHop and Heights.
+type ReceivedLayer struct {
+	PreviousHop int
+	Heights     HeightRange
+	// Layer has MiddleLayerSize or ExitLayerSize bytes.
+	Layer []byte
+}
+
+// OpenedMiddleLayer is the result of opening a MiddleLayer. The other fields are valid if Err is nil.
+type OpenedMiddleLayer struct {
+	Forward
+	Key MiddleKey
+	Err error
+}
+
+// OpenedExitLayer is the result of opening an ExitLayer. The other fields are valid if Err is nil.
+type OpenedExitLayer struct {
+	Subscription
+	Key ExitKey
+	Err error
+}
+
+// SealRequests encrypts each request with two fresh HPKE layers. A batch costs less per request than Seal.
+func SealRequests(network *roster.Network, requests []Request) []SealedRequest {
+	layers, sealed := make([]layer, len(requests)), make([]SealedRequest, len(requests))
+	for index, request := range requests {
+		layers[index] = layer{
+			recipient: network.Relays[request.Exit].OnionKey,
+			info:      encodeInfo(exitLabel, network, request.Middle, request.Heights),
+			plaintext: append([]byte{byte(request.ShardIndex)}, request.Seed[:]...),
+		}
+	}
+	sealLayers(layers)
+	for index, request := range requests {
+		sealed[index].Keys.Exit = layers[index].circuitKey
+		plaintext := binary.BigEndian.AppendUint16(make([]byte, 0, MiddleLayerSize-layerOverhead), uint16(request.Exit))
+		layers[index] = layer{
+			recipient: network.Relays[request.Middle].OnionKey,
+			info:      encodeInfo(middleLabel, network, request.Entry, request.Heights),
+			plaintext: append(binary.BigEndian.AppendUint64(plaintext, request.IssueHeight), layers[index].sealed...),
+		}
+	}
+	sealLayers(layers)
+	for index := range sealed {
+		sealed[index].Layer, sealed[index].Keys.Middle = MiddleLayer(layers[index].sealed), layers[index].circuitKey
+	}
+	return sealed
+}
+
+// OpenMiddleLayers removes the middle's layer from each element of received.
+func OpenMiddleLayers(network *roster.Network, key hpke.PrivateKey, received []ReceivedLayer) []OpenedMiddleLayer {
+	opened := make([]OpenedMiddleLayer, len(received))
+	for index, l := range openReceivedLayers(network, key, middleLabel, MiddleLayerSize, received) {
+		result := &opened[index]
+		if result.Err = l.err; l.err != nil {
+			continue
+		}
+		reader := wire.NewReader(l.plaintext)
+		result.Key, result.ExitIndex, result.IssueHeight = l.circuitKey, int(reader.ReadUint16()), reader.ReadUint64()
+		reader.ReadInto(result.Layer[:])
+		if result.ExitIndex >= len(network.Relays) {
+			result.Err = fmt.Errorf("exitIndex %d out of range [0, %d)", result.ExitIndex, len(network.Relays))
+		}
+	}
+	return opened
+}
+
+// OpenExitLayers removes the exit's layer from each element of received.
+func OpenExitLayers(network *roster.Network, key hpke.PrivateKey, received []ReceivedLayer) []OpenedExitLayer {
+	opened := make([]OpenedExitLayer, len(received))
+	for index, l := range openReceivedLayers(network, key, exitLabel, ExitLayerSize, received) {
+		switch {
+		case l.err != nil:
+			opened[index].Err = l.err
+		case l.plaintext[0] >= square.ShardCount:
+			opened[index].Err = fmt.Errorf("shardIndex %d out of range [0, %d)", l.plaintext[0], square.ShardCount)
+		default:
+			opened[index] = OpenedExitLayer{Subscription: Subscription{ShardIndex: int(l.plaintext[0]), Seed: Seed(l.plaintext[1:])}, Key: l.circuitKey}
+		}
+	}
+	return opened
+}
+
+func openReceivedLayers(network *roster.Network, key hpke.PrivateKey, label string, layerSize int, received []ReceivedLayer) []layer {
+	layers := make([]layer, len(received))
+	for index, r := range received {
+		layers[index] = layer{info: encodeInfo(label, network, r.PreviousHop, r.Heights), sealed: r.Layer}
+	}
+	openLayers(key, layers)
+	for index, r := range received {
+		l := &layers[index]
+		if len(r.Layer) != layerSize {
+			l.err = fmt.Errorf("%d bytes, expected %d", len(r.Layer), layerSize)
+		}
+		if l.err != nil {
+			l.err = fmt.Errorf("open layer from relay %d: %w", r.PreviousHop, l.err)
+		}
+	}
+	return layers
+}
+
+// Seal is SealRequests for one request.
+func Seal(network *roster.Network, request Request) (MiddleLayer, Keys, error) {
+	sealed := SealRequests(network, []Request{request})[0]
+	return sealed.Layer, sealed.Keys, nil
+}
+
+// Open is OpenMiddleLayers for one layer.
 func (l *MiddleLayer) Open(network *roster.Network, key hpke.PrivateKey, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
-	plaintext, circuitKey, err := openLayer(key, encodeInfo(middleLabel, network, entryIndex, heights), l[:])
-	if err != nil {
-		return Forward{}, MiddleKey{}, fmt.Errorf("open layer from entry %d: %w", entryIndex, err)
-	}
-	reader := wire.NewReader(plaintext)
-	forward := Forward{ExitIndex: int(reader.ReadUint16()), IssueHeight: reader.ReadUint64()}
-	reader.ReadInto(forward.Layer[:])
-	if forward.ExitIndex >= len(network.Relays) {
-		return Forward{}, MiddleKey{}, fmt.Errorf("exitIndex %d out of range [0, %d)", forward.ExitIndex, len(network.Relays))
-	}
-	return forward, MiddleKey(circuitKey), nil
+	opened := OpenMiddleLayers(network, key, []ReceivedLayer{{entryIndex, heights, l[:]}})[0]
+	return opened.Forward, opened.Key, opened.Err
+}
+
+// Open is OpenExitLayers for one layer.
+func (l *ExitLayer) Open(network *roster.Network, key hpke.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
+	opened := OpenExitLayers(network, key, []ReceivedLayer{{middleIndex, heights, l[:]}})[0]
+	return opened.Subscription, opened.Key, opened.Err
 }
 
 // ReplayTag returns a prefix of the ephemeral key's x coordinate, which Open authenticates.
 func (l *MiddleLayer) ReplayTag() ReplayTag { return ReplayTag(l[1:]) }
 
-// Open removes the exit's layer. It fails unless the light node sealed it for middleIndex and heights.
-func (l *ExitLayer) Open(network *roster.Network, key hpke.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
-	plaintext, circuitKey, err := openLayer(key, encodeInfo(exitLabel, network, middleIndex, heights), l[:])
-	if err != nil {
-		return Subscription{}, ExitKey{}, fmt.Errorf("open layer from middle %d: %w", middleIndex, err)
-	}
-	if plaintext[0] >= square.ShardCount {
-		return Subscription{}, ExitKey{}, fmt.Errorf("shardIndex %d out of range [0, %d)", plaintext[0], square.ShardCount)
-	}
-	return Subscription{ShardIndex: int(plaintext[0]), Seed: Seed(plaintext[1:])}, ExitKey(circuitKey), nil
-}
-
 // encodeInfo binds a layer to the fields that travel beside it in the clear, so that no relay can use them as a tag.
 func encodeInfo(label string, network *roster.Network, previousHop int, heights HeightRange) []byte {
 	info := append(append(make([]byte, 0, 64), label...), network.ID[:]...)
 	return heights.Append(binary.BigEndian.AppendUint16(info, uint16(previousHop)))
-}
-
-func sealLayer(recipient hpke.PublicKey, info, plaintext []byte) (layer, circuitKey []byte, err error) {
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
-	if err != nil {
-		return nil, nil, err
-	}
-	ciphertext, err := sender.Seal(nil, plaintext)
-	if err != nil {
-		return nil, nil, err
-	}
-	circuitKey, err = sender.Export(exporterContext, keySize)
-	return append(encapsulatedKey, ciphertext...), circuitKey, err
-}
-
-func openLayer(key hpke.PrivateKey, info, layer []byte) (plaintext, circuitKey []byte, err error) {
-	recipient, err := hpke.NewRecipient(layer[:encapsulatedKeySize:encapsulatedKeySize], key, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
-	if err != nil {
-		return nil, nil, err
-	}
-	if plaintext, err = recipient.Open(nil, layer[encapsulatedKeySize:]); err != nil {
-		return nil, nil, err
-	}
-	circuitKey, err = recipient.Export(exporterContext, keySize)
-	return plaintext, circuitKey, err
 }
