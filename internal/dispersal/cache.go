@@ -21,12 +21,8 @@ const (
 	maxStorageHistoricalBytes = square.MaxBlockLength
 	maxRelayHistoricalBytes   = 4 * square.MaxBlockLength
 
-	// maxSpareBufferCount bounds the buffers of expired blocks that await reuse.
-	maxSpareBufferCount = 2
-
 	maxConcurrentExtensions = 2
-	maxIdleSquareCount      = 1
-	// idleSquareLifetime also keeps the copy of a new block out of its square off the critical path.
+	// idleSquareLifetime lets consecutive uses of an old block share one extension.
 	idleSquareLifetime = 1500 * time.Millisecond
 )
 
@@ -37,24 +33,19 @@ type blockCache struct {
 	maxHistoricalBytes int
 	lifetime           time.Duration
 	extensionSlots     chan struct{}
-	spareBuffers       chan []byte
 
 	mutex  sync.RWMutex
 	blocks []*cachedBlock // oldest first
-	pinned *cachedBlock   // the block whose square the cache itself uses
-	idle   []idleSquare   // other squares that the cache uses, least recently used first
-}
-
-type idleSquare struct {
-	block  *cachedBlock
-	expiry time.Time
+	// The cache is a user of the squares of pinned and idle. Either may be nil.
+	pinned     *cachedBlock // a relay's newest block
+	idle       *cachedBlock // the most recently used other block
+	idleExpiry time.Time
 }
 
 func newBlockCache(role roster.Role, records *ledger.Ledger, retention time.Duration) *blockCache {
 	c := &blockCache{
 		ledger: records, lifetime: min(blockCacheLifetime, retention),
 		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),
-		spareBuffers: make(chan []byte, maxSpareBufferCount),
 	}
 	if role == roster.RoleRelay {
 		c.pinsNewest, c.maxHistoricalBytes = true, maxRelayHistoricalBytes
@@ -76,7 +67,7 @@ func (c *blockCache) getBlock(hash header.Hash) *cachedBlock {
 
 // addBlock replaces any earlier copy. No other goroutine may know block yet.
 func (c *blockCache) addBlock(block *cachedBlock) {
-	block.expiry, block.spareBuffers = time.Now().Add(c.lifetime), c.spareBuffers
+	block.expiry = time.Now().Add(c.lifetime)
 	c.mutex.Lock()
 	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
 	c.evictLocked(block.isHistorical)
@@ -100,7 +91,7 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 	}
 	for _, block := range c.blocks {
 		if block.isHistorical == isHistorical {
-			excessBytes += block.header.Commitment.BlockLength
+			excessBytes += block.header.Commitment.Geometry().QuadrantSize()
 			excessCount++
 		}
 	}
@@ -113,17 +104,16 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 			if record, _ := c.ledger.Get(block.hash); record.Certificate != nil && !evictsCertified {
 				return false
 			}
-			excessBytes -= block.header.Commitment.BlockLength
+			excessBytes -= block.header.Commitment.Geometry().QuadrantSize()
 			excessCount--
 			return true
 		})
 	}
 }
 
-// expireBlocks also copies the pinned block out of its square, so that the
-// copy is not made on the critical path of the next block.
 func (c *blockCache) expireBlocks(now time.Time) {
-	c.releaseIdleSquares(now)
+	c.releaseSquareIf(&c.idle, func(*cachedBlock) bool { return now.After(c.idleExpiry) })
+	c.releaseSquareIf(&c.pinned, func(block *cachedBlock) bool { return now.After(block.expiry) })
 	var expired []*cachedBlock
 	c.mutex.Lock()
 	c.blocks = slices.DeleteFunc(c.blocks, func(block *cachedBlock) bool {
@@ -133,22 +123,19 @@ func (c *blockCache) expireBlocks(now time.Time) {
 		expired = append(expired, block)
 		return true
 	})
-	pinned := c.pinned
-	isExpired := pinned != nil && now.After(pinned.expiry)
-	if isExpired {
-		c.pinned = nil
-	}
 	c.mutex.Unlock()
 	for _, block := range expired {
 		block.recycleData()
 	}
-	if isExpired {
-		pinned.releaseSquare()
-	} else if pinned != nil {
-		pinned.mutex.Lock()
-		defer pinned.mutex.Unlock()
-		pinned.getDataLocked()
-	}
+}
+
+// reclaimBuffers lets the download of a block at height reuse the memory of
+// expired blocks and of the squares of lower heights.
+func (c *blockCache) reclaimBuffers(height uint64) {
+	isLower := func(block *cachedBlock) bool { return block.header.Height < height }
+	c.releaseSquareIf(&c.idle, isLower)
+	c.releaseSquareIf(&c.pinned, isLower)
+	c.expireBlocks(time.Now())
 }
 
 func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool {
@@ -167,31 +154,27 @@ func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool 
 
 // retainSquare takes over the caller's use of the block's square.
 func (c *blockCache) retainSquare(block *cachedBlock) {
+	released := block
 	c.mutex.Lock()
-	index := slices.IndexFunc(c.idle, func(idle idleSquare) bool { return idle.block == block })
-	if index >= 0 {
-		c.idle = slices.Delete(c.idle, index, index+1)
-	}
-	isKept := index >= 0 || block != c.pinned
-	if isKept {
-		c.idle = append(c.idle, idleSquare{block, time.Now().Add(idleSquareLifetime)})
+	if block != c.pinned {
+		released, c.idle, c.idleExpiry = c.idle, block, time.Now().Add(idleSquareLifetime)
 	}
 	c.mutex.Unlock()
-	if index >= 0 || !isKept {
-		block.releaseSquare()
+	if released != nil {
+		released.releaseSquare()
 	}
-	c.releaseIdleSquares(time.Now())
 }
 
-func (c *blockCache) releaseIdleSquares(now time.Time) {
-	var released []*cachedBlock
+// releaseSquareIf clears slot, which is pinned or idle, if its block satisfies
+// shouldRelease. It calls shouldRelease under the mutex.
+func (c *blockCache) releaseSquareIf(slot **cachedBlock, shouldRelease func(*cachedBlock) bool) {
+	var released *cachedBlock
 	c.mutex.Lock()
-	for len(c.idle) > maxIdleSquareCount || (len(c.idle) > 0 && now.After(c.idle[0].expiry)) {
-		released = append(released, c.idle[0].block)
-		c.idle = slices.Delete(c.idle, 0, 1)
+	if *slot != nil && shouldRelease(*slot) {
+		released, *slot = *slot, nil
 	}
 	c.mutex.Unlock()
-	for _, block := range released {
-		block.releaseSquare()
+	if released != nil {
+		released.releaseSquare()
 	}
 }

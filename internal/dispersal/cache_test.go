@@ -34,20 +34,40 @@ func TestUncertifiedAndHistoricalBlocksDoNotEvictACertifiedBlock(t *testing.T) {
 	}
 }
 
+// addUniformBlock caches a block of 4,096 bytes of value, at height value.
+func addUniformBlock(t *testing.T, cache *blockCache, value byte) *cachedBlock {
+	t.Helper()
+	extended, err := square.Extend(bytes.Repeat([]byte{value}, 4096))
+	requireNoError(t, err)
+	block := newCachedBlock(header.Header{Height: uint64(value), Commitment: extended.Commitment()}, extended, false)
+	cache.addBlock(block)
+	cache.retainSquare(block)
+	return block
+}
+
+func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
+	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+		cache := newBlockCache(role, nil, blockCacheLifetime)
+		block := addUniformBlock(t, cache, 1)
+		if cache.reclaimBuffers(1); block.extended == nil {
+			t.Errorf("%v: a download at the same height released the square", role)
+		}
+		if cache.reclaimBuffers(2); block.extended != nil {
+			t.Errorf("%v: a download at the next height did not release the square", role)
+		}
+		addUniformBlock(t, cache, 2)
+		if !bytes.Equal(block.data, bytes.Repeat([]byte{1}, 4096)) {
+			t.Errorf("%v: the next square overwrote a cached block", role)
+		}
+	}
+}
+
 func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 	cache := newBlockCache(roster.RoleStorage, nil, blockCacheLifetime)
-	addBlock := func(value byte) *cachedBlock {
-		extended, err := square.Extend(bytes.Repeat([]byte{value}, 4096))
-		requireNoError(t, err)
-		block := newCachedBlock(header.Header{Commitment: extended.Commitment()}, extended, false)
-		cache.addBlock(block)
-		block.releaseSquare()
-		return block
-	}
-	expired := addBlock(1)
-	address := &expired.data[0]
+	expired := addUniformBlock(t, cache, 1)
+	address := &expired.extended.Block()[0]
 	cache.expireBlocks(time.Now().Add(2 * blockCacheLifetime))
-	if next := addBlock(2); &next.data[0] != address || !bytes.Equal(next.data, bytes.Repeat([]byte{2}, 4096)) {
+	if next := addUniformBlock(t, cache, 2); &next.extended.Block()[0] != address {
 		t.Error("the expired block's buffer does not hold the next block")
 	}
 	if _, err := expired.appendSystematicRows(nil, 0, 1); err == nil {

@@ -17,7 +17,6 @@ type cachedBlock struct {
 	roots        *square.RootList
 	expiry       time.Time
 	isHistorical bool
-	spareBuffers chan []byte // that of the cache
 
 	mutex     sync.Mutex
 	data      []byte         // the block; nil before the first square is released, and after recycleData
@@ -37,34 +36,19 @@ func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistor
 	}
 }
 
+// getDataLocked returns the block, which is valid while mutex is held, or nil after recycleData.
 func (b *cachedBlock) getDataLocked() []byte {
-	if b.data == nil && b.extended != nil {
-		b.data = b.extended.AppendBlock(b.allocateData()[:0])
+	if b.extended != nil {
+		return b.extended.Block()
 	}
 	return b.data
-}
-
-// allocateData reuses a spare buffer if it is at most an eighth too large.
-func (b *cachedBlock) allocateData() []byte {
-	size := b.header.Commitment.BlockLength
-	select {
-	case spare := <-b.spareBuffers:
-		if size <= cap(spare) && cap(spare) <= size+size/8 {
-			return spare
-		}
-	default:
-	}
-	return buffer.Allocate(size)
 }
 
 // recycleData gives up the data of a block that has left the cache.
 func (b *cachedBlock) recycleData() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	select {
-	case b.spareBuffers <- b.data:
-	default:
-	}
+	buffer.Recycle(b.data)
 	b.data = nil
 }
 
@@ -106,7 +90,9 @@ func (b *cachedBlock) releaseSquare() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.userCount--; b.userCount == 0 {
-		b.getDataLocked()
+		if b.data == nil {
+			b.data = b.extended.ExtractBlock()
+		}
 		b.extended.Release()
 		b.extended = nil
 	}

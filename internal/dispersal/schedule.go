@@ -63,6 +63,7 @@ func (r *Replica) startDownload(record ledger.Record) *download {
 		return r.cache.getBlock(hash) != nil || r.isRejected(hash)
 	})
 	if isNew {
+		r.cache.reclaimBuffers(record.Header.Height)
 		d.updateState(func() { d.isRepeated = record.Verified })
 		r.startTask((&scheduler{replica: r, download: d}).runDownload)
 	}

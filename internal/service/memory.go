@@ -2,30 +2,40 @@ package service
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 
 	"github.com/baltra/dasnet/internal/hugepage"
 )
 
+// A server's heap is mostly cached blocks, which cost nothing to scan but which
+// the default GOGC would match with garbage. The allocation between two
+// collections is therefore proportional to the memory that they scan.
 const (
-	// gcPercent replaces the default of GOGC. A server's heap is mostly cached
-	// blocks, which cost nothing to scan but would double the resident set.
-	gcPercent = 25
-	// ballastSize keeps collections of a small heap 8 MiB of allocation apart.
-	// The ballast is never written, so it is not resident.
-	ballastSize = 32 << 20
+	headroomPerScannedByte = 2
+	minHeadroomBytes       = 6 << 20
 
 	expectedHeapSize = 512 << 20
 )
 
-// configureGarbageCollector retains its result, the ballast, until the process exits.
-var configureGarbageCollector = sync.OnceValue(func() []byte {
-	if os.Getenv("GOGC") != "" {
-		return nil
+var configureGarbageCollector = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		hugepage.AdviseHeap(expectedHeapSize)
+		updateGCPercent()
 	}
-	debug.SetGCPercent(gcPercent)
-	ballast := make([]byte, ballastSize)
-	hugepage.AdviseHeap(expectedHeapSize)
-	return ballast
 })
+
+// updateGCPercent sets the collector's target now and after every collection.
+func updateGCPercent() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
+	runtime.AddCleanup(new(*byte), func(struct{}) { updateGCPercent() }, struct{}{})
+}
+
+func computeGCPercent(liveBytes, scannedBytes uint64) int {
+	headroomBytes := max(minHeadroomBytes, headroomPerScannedByte*scannedBytes)
+	return int(max(1, 100*headroomBytes/max(liveBytes, minHeadroomBytes)))
+}

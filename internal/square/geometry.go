@@ -73,6 +73,9 @@ func (g Geometry) CellsPerShard() int { return g.RowsPerShard() * g.Width() }
 // HalfRowSize returns the length in bytes of K cells.
 func (g Geometry) HalfRowSize() int { return g.K * g.CellSize }
 
+// QuadrantSize returns the length in bytes of K x K cells: the block with its padding.
+func (g Geometry) QuadrantSize() int { return g.K * g.HalfRowSize() }
+
 // ShardSize returns the length in bytes of the left halves of a shard's rows.
 func (g Geometry) ShardSize() int { return g.RowsPerShard() * g.HalfRowSize() }
 

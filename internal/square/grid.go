@@ -56,23 +56,33 @@ func computeRowRoot(g Geometry, left []byte, leaves []Hash) Hash {
 	return r.root()
 }
 
-// plane is a recyclable buffer with one half-row and Width hashes per row.
+// plane holds one half-row and Width hashes per row, in three recyclable buffers.
 type plane struct {
-	memory   []byte
-	halfRows []byte
-	hashes   []Hash
+	upper, lower []byte // The half-rows below row K, and the others.
+	hashes       []Hash
 }
 
 func allocatePlane(g Geometry) plane {
-	cellBytes := g.Width() * g.HalfRowSize()
-	memory := buffer.Allocate(cellBytes + g.Width()*g.Width()*hashSize)
-	return plane{memory: memory, halfRows: memory[:cellBytes:cellBytes], hashes: treehash.AsHashes(memory[cellBytes:])}
+	return plane{
+		upper:  buffer.Allocate(g.QuadrantSize()),
+		lower:  buffer.Allocate(g.QuadrantSize()),
+		hashes: treehash.AsHashes(buffer.Allocate(g.Width() * g.Width() * hashSize)),
+	}
+}
+
+// getHalfRows returns rowCount half-rows, which must be on one side of row K.
+func (p *plane) getHalfRows(g Geometry, firstRow, rowCount int) []byte {
+	quadrant, size := p.upper, rowCount*g.HalfRowSize()
+	if firstRow >= g.K {
+		quadrant, firstRow = p.lower, firstRow-g.K
+	}
+	return quadrant[firstRow*g.HalfRowSize():][:size:size]
 }
 
 func (p *plane) recycle() {
-	if p.memory != nil {
-		buffer.Recycle(p.memory)
-	}
+	buffer.Recycle(p.upper)
+	buffer.Recycle(p.lower)
+	buffer.Recycle(treehash.AsBytes(p.hashes))
 	*p = plane{}
 }
 
@@ -104,7 +114,7 @@ func (g *grid) release() {
 }
 
 func (g *grid) getLeft(rowIndex int) []byte {
-	return getChunk(g.base.halfRows, rowIndex, g.HalfRowSize())
+	return g.base.getHalfRows(g.Geometry, rowIndex, 1)
 }
 
 func (g *grid) getLeaves(rowIndex int) []Hash { return getChunk(g.base.hashes, rowIndex, g.Width()) }
@@ -112,7 +122,7 @@ func (g *grid) getLeaves(rowIndex int) []Hash { return getChunk(g.base.hashes, r
 func (g *grid) viewRow(rowIndex int) row {
 	return row{
 		left:  g.getLeft(rowIndex),
-		right: getChunk(g.expansion.halfRows, rowIndex, g.HalfRowSize()),
+		right: g.expansion.getHalfRows(g.Geometry, rowIndex, 1),
 		tree:  tree{leaves: g.getLeaves(rowIndex), interior: getChunk(g.expansion.hashes, rowIndex, g.Width())},
 	}
 }
@@ -144,7 +154,8 @@ func (g *grid) repairLeftHalves(present []bool) (consistent bool) {
 	stride, stripSize := g.HalfRowSize(), pattern.StripSize()
 	var mismatch atomic.Bool
 	parallel.RunTasks(stride/stripSize, func(stripIndex int) {
-		if !pattern.Repair(erasure.Elements{Data: g.base.halfRows[stripIndex*stripSize:], Stride: stride, Size: stripSize}) {
+		offset := stripIndex * stripSize
+		if !pattern.Repair(erasure.Codeword{Data: g.base.upper[offset:], Parity: g.base.lower[offset:], K: g.K, Stride: stride, Size: stripSize}) {
 			mismatch.Store(true)
 		}
 	})

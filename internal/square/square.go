@@ -67,7 +67,7 @@ func Restore(block []byte, roots *RootList) (*Square, error) {
 func extendColumns(g Geometry, block []byte) *grid {
 	cells := newGrid(g)
 	parallel.RunTasks(RequiredShardCount, func(shardIndex int) {
-		shard := getChunk(cells.base.halfRows, shardIndex, g.ShardSize())
+		shard := getChunk(cells.base.upper, shardIndex, g.ShardSize())
 		copied := copy(shard, block[min(shardIndex*g.ShardSize(), len(block)):])
 		clear(shard[copied:])
 	})
@@ -121,15 +121,17 @@ func (s *Square) Geometry() Geometry { return s.geometry }
 // They stay valid after Release.
 func (s *Square) RootList() *RootList { return s.roots }
 
+// Block returns the original block. It aliases s: it is read-only, and valid until Release.
+func (s *Square) Block() []byte { return s.getGrid().base.upper[:s.geometry.BlockLength] }
+
 // AppendBlock appends the original block to dst.
-func (s *Square) AppendBlock(dst []byte) []byte {
-	return append(dst, s.getGrid().base.halfRows[:s.geometry.BlockLength]...)
-}
+func (s *Square) AppendBlock(dst []byte) []byte { return append(dst, s.Block()...) }
 
 // AppendShard appends the left halves of the rows of a shard to dst.
 func (s *Square) AppendShard(dst []byte, shardIndex int) []byte {
 	assertIndex("shardIndex", shardIndex, ShardCount)
-	return append(dst, getChunk(s.getGrid().base.halfRows, shardIndex, s.geometry.ShardSize())...)
+	g := s.geometry
+	return append(dst, s.getGrid().base.getHalfRows(g, shardIndex*g.RowsPerShard(), g.RowsPerShard())...)
 }
 
 // HalfRow returns the left half of a row with its proof. Data aliases s: it is
@@ -169,6 +171,19 @@ func (s *Square) Release() {
 	if cells := s.grid.Swap(nil); cells != nil {
 		cells.release()
 	}
+}
+
+// ExtractBlock releases s and returns the original block, which the caller owns
+// and may pass to buffer.Recycle. It copies only if a Decoder or another Square
+// shares the memory of s.
+func (s *Square) ExtractBlock() []byte {
+	defer s.Release()
+	cells, block := s.getGrid(), s.Block()
+	if cells.referenceCount.Load() > 1 {
+		return slices.Clone(block)
+	}
+	cells.base.upper = nil
+	return block
 }
 
 func (s *Square) getGrid() *grid {

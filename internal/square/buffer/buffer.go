@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// maxFreeBytes bounds the free list. It holds the three 24 MiB buffers that a
-	// relay needs for 8 MiB blocks. One larger buffer is retained if it is the only entry.
-	maxFreeBytes = 72 << 20
-	// maxFreeCount bounds the number of entries in the free list.
-	maxFreeCount = 8
+	// maxFreeBytes holds the three buffers that verify one of the largest blocks.
+	maxFreeBytes = 96 << 20
+	// maxFreeCount holds the six buffers of a square and the three of a decoder.
+	maxFreeCount = 9
 )
 
 // freeList holds recycled buffers, oldest first. Unlike a sync.Pool, it has a
@@ -38,8 +37,12 @@ func Allocate(size int) []byte {
 	return allocated
 }
 
-// Recycle takes ownership of a buffer that Allocate returned.
-func Recycle(buffer []byte) { sharedFreeList.put(buffer) }
+// Recycle takes ownership of the whole capacity of buffer, which may be nil.
+func Recycle(buffer []byte) {
+	if cap(buffer) > 0 {
+		sharedFreeList.put(buffer[:cap(buffer)])
+	}
+}
 
 func (l *freeList) take(size int) []byte {
 	l.mutex.Lock()
@@ -58,7 +61,7 @@ func (l *freeList) put(buffer []byte) {
 	defer l.mutex.Unlock()
 	l.buffers = append(l.buffers, buffer)
 	l.byteCount += len(buffer)
-	for len(l.buffers) > maxFreeCount || len(l.buffers) > 1 && l.byteCount > maxFreeBytes {
+	for len(l.buffers) > maxFreeCount || l.byteCount > maxFreeBytes {
 		l.remove(0)
 	}
 }

@@ -20,20 +20,36 @@ const (
 	maxGF8K = 128
 )
 
-// Elements locates the 2k elements of a codeword: element i is the Size bytes
-// at offset i*Stride of Data.
-type Elements struct {
-	Data         []byte
-	Stride, Size int
+// elementList is a sequence of contiguous elements of Size bytes.
+type elementList struct {
+	Data []byte
+	Size int
 }
 
-func newContiguousElements(data []byte, size int) Elements {
-	return Elements{Data: data, Stride: size, Size: size}
+func newContiguousElements(data []byte, size int) elementList {
+	return elementList{Data: data, Size: size}
 }
 
-func (e Elements) get(index int) []byte {
-	offset := index * e.Stride
-	return e.Data[offset : offset+e.Size : offset+e.Size]
+func (e elementList) get(index int) []byte { return e.Data[index*e.Size:][:e.Size:e.Size] }
+
+// Codeword locates 2K elements: element i is the Size bytes at offset i*Stride
+// of Data, and element K+i those at the same offset of Parity.
+type Codeword struct {
+	Data, Parity    []byte
+	K, Stride, Size int
+}
+
+func newContiguousCodeword(line []byte, size int) Codeword {
+	half := len(line) / 2
+	return Codeword{Data: line[:half], Parity: line[half:], K: half / size, Stride: size, Size: size}
+}
+
+func (c Codeword) get(index int) []byte {
+	half := c.Data
+	if index >= c.K {
+		half, index = c.Parity, index-c.K
+	}
+	return half[index*c.Stride:][:c.Size:c.Size]
 }
 
 // prefersLibrary reports whether the library is the faster engine for bulk work.
@@ -57,7 +73,7 @@ type Pattern struct {
 	sourceEnd int
 	kernels   kernelSet
 	// multipliers is set for GF(2^16) when a data element is absent.
-	multipliers Elements
+	multipliers elementList
 }
 
 // NewPattern prepares the repair of codewords that have the elements marked in
@@ -92,7 +108,7 @@ func (p *Pattern) StripSize() int {
 // Repair writes the absent elements of the codeword that the first k present
 // elements determine. It modifies no present element, and reports whether all
 // of them belong to that codeword.
-func (p *Pattern) Repair(elements Elements) (consistent bool) {
+func (p *Pattern) Repair(elements Codeword) (consistent bool) {
 	if prefersLibrary(p.k) {
 		return p.repairWithLibrary(elements)
 	}
@@ -102,7 +118,7 @@ func (p *Pattern) Repair(elements Elements) (consistent bool) {
 // RepairLine is Repair for one codeword of short contiguous elements. It never
 // builds the library's GF(2^16) tables.
 func RepairLine(line []byte, present []bool) (consistent bool) {
-	pattern, elements := NewPattern(present), newContiguousElements(line, len(line)/len(present))
+	pattern, elements := NewPattern(present), newContiguousCodeword(line, len(line)/len(present))
 	if pattern.k <= maxGF8K {
 		return pattern.repairWithLibrary(elements)
 	}
@@ -115,7 +131,7 @@ func (p *Pattern) isSource(index int) bool { return index < p.sourceEnd && p.pre
 
 // matchesSurplus reports whether each present element after the first k equals
 // getComputed(index).
-func (p *Pattern) matchesSurplus(elements Elements, getComputed func(index int) []byte) bool {
+func (p *Pattern) matchesSurplus(elements Codeword, getComputed func(index int) []byte) bool {
 	for index := p.sourceEnd; index < len(p.present); index++ {
 		if p.present[index] && !bytes.Equal(elements.get(index), getComputed(index)) {
 			return false

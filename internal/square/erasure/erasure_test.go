@@ -59,16 +59,17 @@ func TestRepairRestoresErasuresAndDetectsWrongSurplus(t *testing.T) {
 	})
 }
 
-func checkRepair(t *testing.T, kernels kernelSet, repair func(*Pattern, Elements) bool, codeword []byte, size int, presentIndices []int) {
+func checkRepair(t *testing.T, kernels kernelSet, repair func(*Pattern, Codeword) bool, codeword []byte, size int, presentIndices []int) {
 	t.Helper()
 	present := make([]bool, len(codeword)/size)
-	elements := newContiguousElements(bytes.Repeat([]byte{0xA5}, len(codeword)), size)
+	line := bytes.Repeat([]byte{0xA5}, len(codeword))
+	elements := newContiguousCodeword(line, size)
 	for _, index := range presentIndices {
 		present[index] = true
 		copy(elements.get(index), codeword[index*size:])
 	}
 	pattern := newPatternWithKernels(present, kernels)
-	if !repair(pattern, elements) || !bytes.Equal(elements.Data, codeword) {
+	if !repair(pattern, elements) || !bytes.Equal(line, codeword) {
 		t.Fatalf("repair from %d elements did not restore the codeword", len(presentIndices))
 	}
 	if len(presentIndices) > pattern.k {

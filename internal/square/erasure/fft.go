@@ -18,7 +18,7 @@ func encodeWithFFT(k int, parity, data []byte) {
 	kernels.evaluate(parity, size, parityCoset)
 }
 
-func (p *Pattern) repairWithFFT(elements Elements) bool {
+func (p *Pattern) repairWithFFT(elements Codeword) bool {
 	if p.isSystematic() {
 		return p.repairParity(elements)
 	}
@@ -26,7 +26,7 @@ func (p *Pattern) repairWithFFT(elements Elements) bool {
 }
 
 // repairParity encodes the data elements, which are all present.
-func (p *Pattern) repairParity(elements Elements) bool {
+func (p *Pattern) repairParity(elements Codeword) bool {
 	scratch := buffer.GetScratch(p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
@@ -44,7 +44,7 @@ func (p *Pattern) repairParity(elements Elements) bool {
 
 // repairErasures recovers the codeword polynomial f. The locator L vanishes at
 // the erased points, so f*L is known everywhere, and f = (f*L)'/L' at them.
-func (p *Pattern) repairErasures(elements Elements) bool {
+func (p *Pattern) repairErasures(elements Codeword) bool {
 	scratch := buffer.GetScratch(2 * p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
@@ -74,7 +74,7 @@ func (p *Pattern) repairErasures(elements Elements) bool {
 // computeMultipliers returns L at each source index and 1/L' at each other
 // index. log L and log L' are the sum of log(index XOR e) over the erased indices
 // e != index: an XOR convolution, computed with Walsh-Hadamard transforms.
-func (p *Pattern) computeMultipliers() Elements {
+func (p *Pattern) computeMultipliers() elementList {
 	count, f := len(p.present), getField()
 	var erased, logs [2 * MaxK]int64
 	for index := range count {

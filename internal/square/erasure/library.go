@@ -55,7 +55,7 @@ func encodeWithLibrary(k int, parity, data []byte) {
 	assertSuccess(codec.Encode(codec.shards))
 }
 
-func (p *Pattern) repairWithLibrary(elements Elements) bool {
+func (p *Pattern) repairWithLibrary(elements Codeword) bool {
 	codec := getLibraryCodec(p.k)
 	defer codec.release()
 	scratch := buffer.GetScratch(p.k * elements.Size)
