@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/hpke"
 	"encoding/binary"
 	"fmt"
@@ -71,7 +72,11 @@ func (n *network) sendThroughMiddle(request onion.Request, lightKeys, relayKeys 
 // sendThroughEntry seals the exit's layer alone, which the entry forwards unchanged.
 func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
 	info := binary.BigEndian.AppendUint16(append([]byte("dasnet/1 exit"), n.roster.ID[:]...), uint16(request.Entry))
-	encapsulatedKey, sender, err := hpke.NewSender(n.roster.Relays[request.Exit].OnionKey, hpke.HKDFSHA256(), hpke.AES128GCM(), request.Heights.Append(info))
+	recipient, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(n.roster.Relays[request.Exit].OnionKey.Bytes())
+	if err != nil {
+		return nil, nil, err
+	}
+	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), request.Heights.Append(info))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,5 +1,5 @@
-// Command asmgen generates the amd64 kernels of the treehash, erasure and
-// fp2vector packages. Run it with "go generate ./internal/...".
+// Command asmgen generates the amd64 kernels of the treehash, erasure, fp2vector
+// and keyagreement packages. Run it with "go generate ./internal/...".
 package main
 
 import (
@@ -11,10 +11,12 @@ import (
 )
 
 func main() {
-	generators := map[string]func(){"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels}
+	generators := map[string]func(){
+		"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels, "keyagreement": generateLadderKernels,
+	}
 	generate, found := generators[os.Getenv("GOPACKAGE")]
 	if !found {
-		log.Fatalf("GOPACKAGE is %q, expected treehash, erasure or fp2vector", os.Getenv("GOPACKAGE"))
+		log.Fatalf("GOPACKAGE is %q, expected treehash, erasure, fp2vector or keyagreement", os.Getenv("GOPACKAGE"))
 	}
 	asm.ConstraintExpr("!purego")
 	generate()

@@ -1,13 +1,17 @@
 package onion
 
 import (
-	"crypto/hpke"
 	"fmt"
+
+	"github.com/baltra/dasnet/internal/keyagreement"
 )
+
+// layerOverhead covers the encapsulated key and the authentication tag.
+const layerOverhead = keyagreement.Size + tagSize
 
 // layer is one HPKE message.
 type layer struct {
-	recipient hpke.PublicKey
+	recipient *keyagreement.PublicKey
 	info      []byte
 	plaintext []byte
 	// sealed is the encapsulated key and the ciphertext: layerOverhead bytes more than plaintext.
@@ -18,49 +22,33 @@ type layer struct {
 
 // sealLayers sets sealed and circuitKey of each layer from its recipient, info and plaintext.
 func sealLayers(layers []layer) {
+	recipients := make([]*keyagreement.PublicKey, len(layers))
 	for index := range layers {
+		recipients[index] = layers[index].recipient
+	}
+	for index, agreement := range keyagreement.InitiateAgreements(recipients) {
 		l := &layers[index]
-		if l.sealed, l.circuitKey, l.err = sealLayer(l.recipient, l.info, l.plaintext); l.err != nil {
-			panic("onion: HPKE refused a validated public key: " + l.err.Error())
-		}
+		keys := deriveLayerKeys(&agreement, l.recipient, l.info)
+		l.sealed = append(make([]byte, 0, layerOverhead+len(l.plaintext)), agreement.EphemeralKey[:]...)
+		l.sealed, l.circuitKey = sealAEAD(l.sealed, &keys.key, &keys.nonce, l.plaintext), keys.circuitKey
 	}
 }
 
 // openLayers sets plaintext and circuitKey, or err, of each layer from its info and sealed.
-func openLayers(key hpke.PrivateKey, layers []layer) {
+func openLayers(key *keyagreement.PrivateKey, layers []layer) {
+	agreements := make([]keyagreement.Agreement, len(layers))
 	for index := range layers {
+		copy(agreements[index].EphemeralKey[:], layers[index].sealed)
+	}
+	for index, err := range key.CompleteAgreements(agreements) {
 		l := &layers[index]
 		if len(l.sealed) < layerOverhead {
-			l.err = fmt.Errorf("layer of %d bytes is shorter than its overhead", len(l.sealed))
-			continue
+			err = fmt.Errorf("layer of %d bytes is shorter than its overhead", len(l.sealed))
 		}
-		l.plaintext, l.circuitKey, l.err = openLayer(key, l.info, l.sealed)
+		if l.err = err; err == nil {
+			keys := deriveLayerKeys(&agreements[index], key.PublicKey(), l.info)
+			l.circuitKey = keys.circuitKey
+			l.plaintext, l.err = openAEAD(nil, &keys.key, &keys.nonce, l.sealed[keyagreement.Size:])
+		}
 	}
-}
-
-func sealLayer(recipient hpke.PublicKey, info, plaintext []byte) (layer []byte, circuitKey [keySize]byte, err error) {
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
-	if err != nil {
-		return nil, circuitKey, err
-	}
-	ciphertext, err := sender.Seal(nil, plaintext)
-	if err != nil {
-		return nil, circuitKey, err
-	}
-	exported, err := sender.Export(exporterContext, keySize)
-	copy(circuitKey[:], exported)
-	return append(encapsulatedKey, ciphertext...), circuitKey, err
-}
-
-func openLayer(key hpke.PrivateKey, info, layer []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
-	recipient, err := hpke.NewRecipient(layer[:encapsulatedKeySize:encapsulatedKeySize], key, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
-	if err != nil {
-		return nil, circuitKey, err
-	}
-	if plaintext, err = recipient.Open(nil, layer[encapsulatedKeySize:]); err != nil {
-		return nil, circuitKey, err
-	}
-	exported, err := recipient.Export(exporterContext, keySize)
-	copy(circuitKey[:], exported)
-	return plaintext, circuitKey, err
 }

@@ -2,13 +2,12 @@ package onion
 
 import (
 	"bytes"
-	"crypto/ecdh"
-	"crypto/hpke"
 	"encoding/hex"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/keyagreement"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/wire/wiretest"
@@ -21,7 +20,7 @@ var testRequest = Request{
 
 type fixture struct {
 	network     *roster.Network
-	privateKeys []hpke.PrivateKey
+	privateKeys []*keyagreement.PrivateKey
 	layer       MiddleLayer
 	keys        Keys
 }
@@ -30,10 +29,7 @@ type fixture struct {
 func newFixture(t testing.TB) fixture {
 	f := fixture{network: &roster.Network{ID: [32]byte{0xda}}}
 	for relayIndex := range byte(3) {
-		key, err := hpke.DHKEM(ecdh.P256()).NewPrivateKey(bytes.Repeat([]byte{relayIndex + 1}, 32))
-		if err != nil {
-			t.Fatal(err)
-		}
+		key := keyagreement.NewPrivateKey([32]byte(bytes.Repeat([]byte{relayIndex + 1}, 32)))
 		f.privateKeys, f.network.Relays = append(f.privateKeys, key), append(f.network.Relays, roster.Member{OnionKey: key.PublicKey()})
 	}
 	var err error

@@ -4,20 +4,16 @@
 package onion
 
 import (
-	"crypto/hpke"
 	"encoding/binary"
 	"fmt"
 
+	"github.com/baltra/dasnet/internal/keyagreement"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
 const (
-	encapsulatedKeySize = 65 // An uncompressed P-256 point.
-	tagSize             = 16
-	layerOverhead       = encapsulatedKeySize + tagSize
-
 	// ExitLayerSize is the size of a request between the middle and the exit.
 	ExitLayerSize = layerOverhead + 1 + len(Seed{})
 	// MiddleLayerSize is the size of a request between the light node and the middle.
@@ -119,7 +115,7 @@ func SealRequests(network *roster.Network, requests []Request) []SealedRequest {
 }
 
 // OpenMiddleLayers removes the middle's layer from each element of received.
-func OpenMiddleLayers(network *roster.Network, key hpke.PrivateKey, received []ReceivedLayer) []OpenedMiddleLayer {
+func OpenMiddleLayers(network *roster.Network, key *keyagreement.PrivateKey, received []ReceivedLayer) []OpenedMiddleLayer {
 	opened := make([]OpenedMiddleLayer, len(received))
 	for index, l := range openReceivedLayers(network, key, middleLabel, MiddleLayerSize, received) {
 		result := &opened[index]
@@ -137,7 +133,7 @@ func OpenMiddleLayers(network *roster.Network, key hpke.PrivateKey, received []R
 }
 
 // OpenExitLayers removes the exit's layer from each element of received.
-func OpenExitLayers(network *roster.Network, key hpke.PrivateKey, received []ReceivedLayer) []OpenedExitLayer {
+func OpenExitLayers(network *roster.Network, key *keyagreement.PrivateKey, received []ReceivedLayer) []OpenedExitLayer {
 	opened := make([]OpenedExitLayer, len(received))
 	for index, l := range openReceivedLayers(network, key, exitLabel, ExitLayerSize, received) {
 		switch {
@@ -152,7 +148,7 @@ func OpenExitLayers(network *roster.Network, key hpke.PrivateKey, received []Rec
 	return opened
 }
 
-func openReceivedLayers(network *roster.Network, key hpke.PrivateKey, label string, layerSize int, received []ReceivedLayer) []layer {
+func openReceivedLayers(network *roster.Network, key *keyagreement.PrivateKey, label string, layerSize int, received []ReceivedLayer) []layer {
 	layers := make([]layer, len(received))
 	for index, r := range received {
 		layers[index] = layer{info: encodeInfo(label, network, r.PreviousHop, r.Heights), sealed: r.Layer}
@@ -177,19 +173,20 @@ func Seal(network *roster.Network, request Request) (MiddleLayer, Keys, error) {
 }
 
 // Open is OpenMiddleLayers for one layer.
-func (l *MiddleLayer) Open(network *roster.Network, key hpke.PrivateKey, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
+func (l *MiddleLayer) Open(network *roster.Network, key *keyagreement.PrivateKey, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
 	opened := OpenMiddleLayers(network, key, []ReceivedLayer{{entryIndex, heights, l[:]}})[0]
 	return opened.Forward, opened.Key, opened.Err
 }
 
 // Open is OpenExitLayers for one layer.
-func (l *ExitLayer) Open(network *roster.Network, key hpke.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
+func (l *ExitLayer) Open(network *roster.Network, key *keyagreement.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
 	opened := OpenExitLayers(network, key, []ReceivedLayer{{middleIndex, heights, l[:]}})[0]
 	return opened.Subscription, opened.Key, opened.Err
 }
 
-// ReplayTag returns a prefix of the ephemeral key's x coordinate, which Open authenticates.
-func (l *MiddleLayer) ReplayTag() ReplayTag { return ReplayTag(l[1:]) }
+// ReplayTag returns a prefix of the encoded ephemeral key. Several encodings yield the same X25519
+// secret, but HPKE hashes the encoding too, so the layer opens only with the sender's.
+func (l *MiddleLayer) ReplayTag() ReplayTag { return ReplayTag(l[:]) }
 
 // encodeInfo binds a layer to the fields that travel beside it in the clear, so that no relay can use them as a tag.
 func encodeInfo(label string, network *roster.Network, previousHop int, heights HeightRange) []byte {

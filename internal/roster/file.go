@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// fileVersion is the format version of network, member and key files.
-	fileVersion = 1
+	// publicFileVersion is the format version of network and member files.
+	publicFileVersion = 2
+	keyFileVersion    = 1
 	// maxFileSize is several times the largest roster encoded as UTF-16.
 	maxFileSize = 8 << 20
 )
@@ -59,16 +60,16 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 
 // decodeFile decodes data into target, whose version field is *version. A newer
 // version is reported in preference to the unknown keys that it introduces.
-func decodeFile(data []byte, target any, version *int) error {
+func decodeFile(data []byte, target any, version *int, expectedVersion int) error {
 	if len(data) > maxFileSize {
 		return fmt.Errorf("size exceeds the limit of %s", tomlfile.Size(maxFileSize))
 	}
 	err := tomlfile.Decode(data, target)
 	switch {
-	case *version != 0 && *version != fileVersion:
-		return fmt.Errorf("unsupported version %d, expected %d", *version, fileVersion)
+	case *version > expectedVersion, *version != 0 && *version < expectedVersion && err == nil:
+		return fmt.Errorf("unsupported version %d, expected %d", *version, expectedVersion)
 	case *version == 0 && err == nil:
-		return fmt.Errorf("missing \"version = %d\"", fileVersion)
+		return fmt.Errorf("missing \"version = %d\"", expectedVersion)
 	}
 	return err
 }

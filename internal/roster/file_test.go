@@ -13,6 +13,7 @@ func FuzzNoFileIsBothKeyAndMember(f *testing.F) {
 		"role = 'producer'\naddress = 'localhost:1'\nidentity_key = '%s'",
 	} {
 		f.Add(fmt.Appendf([]byte("version = 1\n"), fields, strings.Repeat("01", 32)))
+		f.Add(fmt.Appendf([]byte("version = 2\n"), fields, strings.Repeat("01", 32)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, keyErr := parseKey(data)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hpke"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -12,15 +11,16 @@ import (
 
 	"github.com/baltra/dasnet/internal/atomicfile"
 	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/keyagreement"
 )
 
 // PrivateKey holds all secrets of one server; see Member for their uses.
 type PrivateKey struct {
 	Role     Role
 	Identity ed25519.PrivateKey
-	Onion    hpke.PrivateKey  // relays only
-	Link     *ecdh.PrivateKey // relays only
-	BLS      *bls.PrivateKey  // storage nodes only
+	Onion    *keyagreement.PrivateKey // relays only
+	Link     *ecdh.PrivateKey         // relays only
+	BLS      *bls.PrivateKey          // storage nodes only
 }
 
 // keyFile is the TOML form of a PrivateKey. Its key names differ from those of
@@ -37,19 +37,19 @@ type keyFile struct {
 // GenerateKey returns new random secrets for a server role.
 func GenerateKey(role Role) (*PrivateKey, error) {
 	key := &PrivateKey{Role: role}
-	var identityErr, onionErr, linkErr error
+	var identityErr, linkErr error
 	_, key.Identity, identityErr = ed25519.GenerateKey(rand.Reader)
 	switch role {
 	case RoleProducer:
 	case RoleStorage:
 		key.BLS = bls.GenerateKey()
 	case RoleRelay:
-		key.Onion, onionErr = onionKEM.GenerateKey()
+		key.Onion = keyagreement.GenerateKey()
 		key.Link, linkErr = ecdh.X25519().GenerateKey(rand.Reader)
 	default:
 		return nil, fmt.Errorf("role %s has no key", role)
 	}
-	if err := cmp.Or(identityErr, onionErr, linkErr); err != nil {
+	if err := cmp.Or(identityErr, linkErr); err != nil {
 		return nil, fmt.Errorf("generate %s key: %w", role, err)
 	}
 	return key, nil
@@ -74,16 +74,12 @@ func (k *PrivateKey) NewMember(address, lightURL string) Member {
 // Save writes the key to a new file with mode 0600. If path exists, it is left
 // unchanged and the error wraps fs.ErrExist.
 func (k *PrivateKey) Save(path string) error {
-	file := keyFile{Version: fileVersion, Role: k.Role.String(), Identity: newHexString(k.Identity.Seed())}
+	file := keyFile{Version: keyFileVersion, Role: k.Role.String(), Identity: newHexString(k.Identity.Seed())}
 	switch k.Role {
 	case RoleStorage:
 		file.BLS = newHexString(k.BLS.Bytes())
 	case RoleRelay:
-		onionSecret, err := k.Onion.Bytes()
-		if err != nil {
-			return fmt.Errorf("encode onion_secret: %w", err)
-		}
-		file.Onion, file.Link = newHexString(onionSecret), newHexString(k.Link.Bytes())
+		file.Onion, file.Link = newHexString(k.Onion.Bytes()), newHexString(k.Link.Bytes())
 	}
 	data, err := encodeFile("dasnet PRIVATE key file. Do not share it.", file)
 	if err != nil {
@@ -111,7 +107,7 @@ func LoadKey(path string) (*PrivateKey, error) {
 
 func parseKey(data []byte) (*PrivateKey, error) {
 	var file keyFile
-	if err := decodeFile(data, &file, &file.Version); err != nil {
+	if err := decodeFile(data, &file, &file.Version, keyFileVersion); err != nil {
 		return nil, err
 	}
 	role, err := ParseRole(file.Role)
@@ -129,9 +125,10 @@ func parseKey(data []byte) (*PrivateKey, error) {
 			return nil, fmt.Errorf("bls_secret: %w", err)
 		}
 	case RoleRelay:
-		if key.Onion, err = onionKEM.NewPrivateKey(file.Onion.Bytes()); err != nil {
-			return nil, fmt.Errorf("onion_secret: %w", err)
+		if err := checkLength("onion_secret", file.Onion.Bytes(), keyagreement.Size); err != nil {
+			return nil, err
 		}
+		key.Onion = keyagreement.NewPrivateKey([keyagreement.Size]byte(file.Onion.Bytes()))
 		if key.Link, err = ecdh.X25519().NewPrivateKey(file.Link.Bytes()); err != nil {
 			return nil, fmt.Errorf("link_secret: %w", err)
 		}

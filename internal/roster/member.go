@@ -2,9 +2,7 @@ package roster
 
 import (
 	"cmp"
-	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hpke"
 	"errors"
 	"fmt"
 	"net"
@@ -15,21 +13,21 @@ import (
 	"strings"
 
 	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/keyagreement"
 )
 
 // Member is the public description of one server.
 type Member struct {
 	Role        Role
-	Address     string            // advertised host:port of server links
-	LightURL    string            // relays only: ws:// or wss:// URL for light nodes
-	IdentityKey ed25519.PublicKey // authenticates server links; the producer's also signs headers
-	OnionKey    hpke.PublicKey    // relays only: DHKEM(P-256), encrypts circuit layers
-	LinkKey     [32]byte          // relays only: X25519, authenticates light node links
-	BLSKey      *bls.PublicKey    // storage nodes only: verifies votes
+	Address     string                  // advertised host:port of server links
+	LightURL    string                  // relays only: ws:// or wss:// URL for light nodes
+	IdentityKey ed25519.PublicKey       // authenticates server links; the producer's also signs headers
+	OnionKey    *keyagreement.PublicKey // relays only: X25519, encrypts circuit layers
+	LinkKey     [32]byte                // relays only: X25519, authenticates light node links
+	BLSKey      *bls.PublicKey          // storage nodes only: verifies votes
 }
 
 var (
-	onionKEM        = hpke.DHKEM(ecdh.P256())
 	hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]+\.)*[a-z0-9_-]*[a-z_][a-z0-9_-]*$`)
 	defaultPorts    = map[string]string{"ws": "80", "wss": "443"}
 )

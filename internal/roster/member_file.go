@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/keyagreement"
 )
 
 // memberTable is the TOML form of a Member without its role.
@@ -43,7 +44,7 @@ type blsKeyDecoder func(key, proof []byte) (*bls.PublicKey, error)
 func (t memberTable) decodeMember(role Role, decodeBLSKey blsKeyDecoder) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
 	if !t.OnionKey.IsZero() {
-		if member.OnionKey, err = onionKEM.NewPublicKey(t.OnionKey.Bytes()); err != nil {
+		if member.OnionKey, err = keyagreement.NewPublicKey(t.OnionKey.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("onion_key: %w", err)
 		}
 	}
@@ -64,7 +65,7 @@ func (t memberTable) decodeMember(role Role, decodeBLSKey blsKeyDecoder) (member
 // Encode returns m as a member file.
 func (m Member) Encode() ([]byte, error) {
 	return encodeFile("dasnet member file: public keys and addresses, the input of `dasnet network create`.",
-		memberFile{Version: fileVersion, Role: m.Role.String(), memberTable: newMemberTable(m)})
+		memberFile{Version: publicFileVersion, Role: m.Role.String(), memberTable: newMemberTable(m)})
 }
 
 // LoadMember reads and validates the member file at path.
@@ -72,7 +73,7 @@ func LoadMember(path string) (Member, error) { return loadFile("member file", pa
 
 func parseMember(data []byte) (Member, error) {
 	var file memberFile
-	if err := decodeFile(data, &file, &file.Version); err != nil {
+	if err := decodeFile(data, &file, &file.Version, publicFileVersion); err != nil {
 		return Member{}, err
 	}
 	role, err := ParseRole(file.Role)

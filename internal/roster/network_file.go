@@ -43,7 +43,7 @@ func parseNetwork(data []byte, decodeBLSKey blsKeyDecoder) (*Network, error) {
 		Retention:        tomlfile.Duration(DefaultRetention),
 		MinBlockInterval: tomlfile.Duration(DefaultMinBlockInterval),
 	}
-	if err := decodeFile(data, &file, &file.Version); err != nil {
+	if err := decodeFile(data, &file, &file.Version, publicFileVersion); err != nil {
 		return nil, err
 	}
 	if err := checkLength("id", file.ID.Bytes(), 32); err != nil {
@@ -91,7 +91,7 @@ func (f *networkFile) decodeMembers(decodeBLSKey blsKeyDecoder) ([]Member, error
 // Encode returns n as a network file.
 func (n *Network) Encode() ([]byte, error) {
 	return encodeFile("dasnet network file: public, and identical on every node.", networkFile{
-		Version:          fileVersion,
+		Version:          publicFileVersion,
 		Name:             n.Name,
 		ID:               newHexString(n.ID[:]),
 		Epoch:            n.Epoch,

@@ -52,9 +52,10 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 6)
 	encoded, first, second := string(encodeNetwork(t, network)), network.Storage[0], network.Storage[1]
 	for _, edit := range []struct{ old, replacement, expected string }{
-		{"version = 1", "", `missing "version = 1"`},
-		{"version = 1", "version = 2\nnew_key = 1", "unsupported version 2"},
-		{"version = 1", strings.Repeat(" ", 8<<20), "exceeds the limit"},
+		{"version = 2", "", `missing "version = 2"`},
+		{"version = 2", "version = 3\nnew_key = 1", "unsupported version 3"},
+		{"version = 2", "version = 1", "unsupported version 1, expected 2"},
+		{"version = 2", strings.Repeat(" ", 8<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},
 		{"'7d'", "7", "retention 7ns is below"},

@@ -12,7 +12,7 @@ const modulePath = "github.com/baltra/dasnet/"
 // allowedTrees lists the package trees that a wallet may link, besides the standard library.
 var allowedTrees = strings.Fields(`
 	light
-	internal/atomicfile internal/bls internal/bufferpool internal/custody internal/header internal/hugepage
+	internal/atomicfile internal/bls internal/bufferpool internal/custody internal/header internal/hugepage internal/keyagreement
 	internal/lightlink internal/lightproto internal/noisecipher internal/onion internal/parallel internal/retained
 	internal/roster internal/sampler internal/square internal/tomlfile internal/wire
 	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/coder/websocket github.com/consensys/gnark-crypto

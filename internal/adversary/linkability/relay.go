@@ -2,10 +2,7 @@ package linkability
 
 import (
 	"context"
-	"crypto/ecdh"
-	"crypto/hpke"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,11 +24,6 @@ func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Optio
 		return fmt.Errorf("open observation log: %w", err)
 	}
 	log.add(Observation{Kind: RelayStarted}, nil)
-	key := *runtime.Key
-	if key.Onion, err = newMemoizedKey(key.Onion); err != nil {
-		return fmt.Errorf("wrap onion key: %w", err)
-	}
-	runtime.Key = &key
 	runtime.Mesh.HandleRequest(kindReadLog, transport.RequestOptions{MaxSize: readRequestSize, Public: true}, log.handleRead)
 	runtime.Mesh = newRecordingMesh(runtime, log)
 	honest, err := relay.New(runtime)
@@ -69,32 +61,4 @@ func (c recordingConn) Read() ([]byte, error) {
 		c.log.add(Observation{Kind: EntryReceivedRequests, Address: c.RemoteAddress(), Items: items}, nil)
 	}
 	return data, err
-}
-
-// memoizedKey lets the relay and its recorder share one key agreement for each
-// request, so that recording does not double the relay's public-key work.
-type memoizedKey struct {
-	*ecdh.PrivateKey
-	results sync.Map // From an ephemeral key to func() ([]byte, error), until its second use.
-}
-
-func newMemoizedKey(key hpke.PrivateKey) (hpke.PrivateKey, error) {
-	encoded, err := key.Bytes()
-	if err != nil {
-		return nil, err
-	}
-	private, err := ecdh.P256().NewPrivateKey(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return hpke.NewDHKEMPrivateKey(&memoizedKey{PrivateKey: private})
-}
-
-func (k *memoizedKey) ECDH(ephemeral *ecdh.PublicKey) ([]byte, error) {
-	encoded := string(ephemeral.Bytes())
-	getResult, isSecondUse := k.results.LoadOrStore(encoded, sync.OnceValues(func() ([]byte, error) { return k.PrivateKey.ECDH(ephemeral) }))
-	if isSecondUse {
-		k.results.Delete(encoded)
-	}
-	return getResult.(func() ([]byte, error))()
 }
