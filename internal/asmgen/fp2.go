@@ -81,6 +81,8 @@ func emitCountedLoop(label, array string, elementSize int, emitBody func(element
 func generateFp2Kernels() {
 	generateCombinationKernel()
 	generateProductKernel()
+	generateSlotCombinationKernel()
+	generatePairProductKernel()
 }
 
 func generateCombinationKernel() {

@@ -28,7 +28,10 @@ const nonResidue = 1 + 1i
 
 type products = fp2vector.Products
 
-var machinePool = sync.Pool{New: func() any { return new(fp2vector.Machine) }}
+var (
+	hasMachine  = len(fp2vector.NewMachines()) > 0
+	machinePool = sync.Pool{New: func() any { return fp2vector.NewMachines()[0] }}
+)
 
 // millerStep is one doubling or addition step.
 type millerStep struct {
@@ -37,12 +40,16 @@ type millerStep struct {
 }
 
 // runMillerLoop returns exactly the result of runScalarMillerLoop.
-func (e *equation) runMillerLoop(base *curve.GT) (product curve.GT) {
-	if !fp2vector.Supported {
+func (e *equation) runMillerLoop(base *curve.GT) curve.GT {
+	if !hasMachine {
 		return e.runScalarMillerLoop(base)
 	}
-	machine := machinePool.Get().(*fp2vector.Machine)
+	machine := machinePool.Get().(fp2vector.Machine)
 	defer machinePool.Put(machine)
+	return e.runVectorMillerLoop(machine, base)
+}
+
+func (e *equation) runVectorMillerLoop(machine fp2vector.Machine, base *curve.GT) (product curve.GT) {
 	setVariables := func(first int, values ...curve.E2) {
 		for offset, value := range values {
 			machine.Set(first+offset, fp2vector.NewElement(value))
@@ -72,7 +79,7 @@ func listPowerCoefficients(value *curve.GT) [6]*curve.E2 {
 }
 
 var getMillerSteps = sync.OnceValue(func() (steps []millerStep) {
-	point, temporary, one := listForms(pointRegister), listForms(firstTemporaryRegister), listForms(constantRegister)[0]
+	point, temporary, one := listForms(pointRegister), listForms(firstTemporaryRegister), listConstantForms()[0]
 	multiplyLines := []fp2vector.Instruction{
 		compileMultiplication([]fp2vector.Form{0: point[4], 2: point[5], 3: point[6]}),
 		compileMultiplication([]fp2vector.Form{0: temporary[1], 2: temporary[0], 3: one}),
@@ -93,6 +100,15 @@ var getMillerSteps = sync.OnceValue(func() (steps []millerStep) {
 func listForms(register int) (forms []fp2vector.Form) {
 	for lane := range fp2vector.LaneCount {
 		forms = append(forms, fp2vector.NewForm(register+lane))
+	}
+	return forms
+}
+
+// listConstantForms marks every constant but the key's coordinates as real.
+func listConstantForms() []fp2vector.Form {
+	forms := listForms(constantRegister)
+	for _, lane := range []int{0, 3, 4, 5, 6} {
+		forms[lane] = fp2vector.NewRealForm(constantRegister + lane)
 	}
 	return forms
 }
@@ -141,7 +157,7 @@ func compileSquaring() fp2vector.Instruction {
 // compileFirstTemporaries evaluates the generator's line in lanes 0 and 1, and
 // outputs in the other lanes, whose forms it returns.
 func compileFirstTemporaries(outputs ...products) (fp2vector.Instruction, []fp2vector.Form) {
-	line, signature := listForms(lineRegister), listForms(constantRegister)[5:]
+	line, signature := listForms(lineRegister), listConstantForms()[5:]
 	outputs = append([]products{{line[0], signature[0]}, {line[1], signature[1]}}, outputs...)
 	return fp2vector.Compile(firstTemporaryRegister, outputs...), listForms(firstTemporaryRegister)[2:]
 }
@@ -149,7 +165,7 @@ func compileFirstTemporaries(outputs ...products) (fp2vector.Instruction, []fp2v
 // compileDoubling follows the formulas of projectivePoint.double.
 func compileDoubling() []fp2vector.Instruction {
 	x, y, z := getPointForms()
-	one, message := listForms(constantRegister)[0], listForms(constantRegister)[3:]
+	one, message := listConstantForms()[0], listConstantForms()[3:]
 	first, t := compileFirstTemporaries(products{x, x}, products{y, y}, products{z, z}, products{x, y}, products{y, z})
 	xx, yy, e, xy, yz := t[0], t[1], t[2].Scale(3*4*nonResidue), t[3], t[4]
 	return []fp2vector.Instruction{first, fp2vector.Compile(pointRegister,
@@ -161,7 +177,7 @@ func compileDoubling() []fp2vector.Instruction {
 // compileAddition follows the formulas of projectivePoint.add.
 func compileAddition() []fp2vector.Instruction {
 	x, y, z := getPointForms()
-	key, message := listForms(constantRegister)[1:], listForms(constantRegister)[3:]
+	key, message := listConstantForms()[1:], listConstantForms()[3:]
 	first, t := compileFirstTemporaries(products{key[1], z}, products{key[0], z})
 	u, v := y.Add(-1, t[0]), x.Add(-1, t[1])
 	t = listForms(secondTemporaryRegister)

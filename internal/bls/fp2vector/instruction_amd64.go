@@ -18,16 +18,24 @@ type Form []term
 type term struct {
 	variable    int
 	coefficient complex128
+	isReal      bool // Of the variable.
 }
 
 // NewForm returns the Form whose value is that of variable.
-func NewForm(variable int) Form { return Form{{variable, 1}} }
+func NewForm(variable int) Form { return Form{{variable, 1, false}} }
+
+// NewRealForm is NewForm for a variable whose imaginary part is always 0. A product is cheaper if its second factor is real.
+func NewRealForm(variable int) Form { return Form{{variable, 1, true}} }
+
+func (f Form) isReal() bool {
+	return !slices.ContainsFunc(f, func(t term) bool { return !t.isReal || imag(t.coefficient) != 0 })
+}
 
 // Add returns f + factor*other.
 func (f Form) Add(factor complex128, other Form) Form {
 	sum := slices.Clone(f)
 	for _, t := range other {
-		sum = append(sum, term{t.variable, factor * t.coefficient})
+		sum = append(sum, term{t.variable, factor * t.coefficient, t.isReal})
 	}
 	return sum
 }
@@ -43,6 +51,7 @@ type Instruction struct {
 	output int
 	// factors[i] sums to element i of each lane's Products.
 	factors [][]selection
+	pairs   pairInstruction
 }
 
 // selection multiplies, for each lane, one lane of a register by a coefficient.
@@ -57,10 +66,10 @@ const (
 )
 
 // Compile returns the Instruction that assigns outputs to the variables from
-// firstVariable, the start of a register, and zero to the rest of that register.
+// firstVariable, the start of a register, whose other variables become undefined.
 // The outputs may read those variables. It panics if a limit is exceeded.
 func Compile(firstVariable int, outputs ...Products) Instruction {
-	instruction := Instruction{output: firstVariable / LaneCount}
+	instruction := Instruction{output: firstVariable / LaneCount, pairs: compilePairs(firstVariable, outputs)}
 	for lane, products := range outputs {
 		for index, form := range products {
 			if index == len(instruction.factors) {

@@ -14,3 +14,13 @@ func combineLanes(output *[2][8][8]uint64, registers *[2][8][8]uint64, selection
 //
 //go:noescape
 func sumProducts(output *[2][8][8]uint64, factors *[2][8][8]uint64, count int, constants *uint64)
+
+// combineSlots sets output to the sum of count slotTerms.
+//
+//go:noescape
+func combineSlots(output *[14][2]int64, slots *[14][2]int64, terms *[5]int64, count int, constants *[4]uint64)
+
+// sumPairProducts sets two outputs to the Montgomery reductions of the sums of count pairTerms.
+//
+//go:noescape
+func sumPairProducts(outputs *[14][2]int64, slots *[14][2]int64, terms *[4]uint32, count int, constants *[4]uint64)

@@ -1247,3 +1247,1346 @@ imaginaryByReal:
 	VMOVDQU64        Z16, 960(AX)
 	VZEROUPPER
 	RET
+
+// func combineSlots(output *[14][2]int64, slots *[14][2]int64, terms *[5]int64, count int, constants *[4]uint64)
+// Requires: AVX, AVX2
+TEXT ·combineSlots(SB), $0-40
+	MOVQ  output+0(FP), AX
+	MOVQ  constants+32(FP), CX
+	MOVQ  slots+8(FP), DX
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	VPXOR Y4, Y4, Y4
+	VPXOR Y5, Y5, Y5
+	VPXOR Y6, Y6, Y6
+	MOVQ  terms+16(FP), BX
+	MOVQ  count+24(FP), SI
+
+term:
+	MOVLQZX        32(BX), DI
+	ADDQ           DX, DI
+	VBROADCASTI128 (BX), Y7
+	VBROADCASTI128 16(BX), Y8
+	VMOVDQU        (DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y0, Y0
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y0, Y0
+	VMOVDQU        32(DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y1, Y1
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y1, Y1
+	VMOVDQU        64(DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y2, Y2
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y2, Y2
+	VMOVDQU        96(DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y3, Y3
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y3, Y3
+	VMOVDQU        128(DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y4, Y4
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y4, Y4
+	VMOVDQU        160(DI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y5, Y5
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y5, Y5
+	VMOVDQU        192(DI), Y9
+	VPMULDQ        Y9, Y7, Y7
+	VPADDQ         Y7, Y6, Y6
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y7
+	VPADDQ         Y7, Y6, Y6
+	ADDQ           $0x00000028, BX
+	DECQ           SI
+	JNZ            term
+	VMOVDQU        512(CX), Y7
+	VMOVDQU        480(CX), Y8
+	VPXOR          Y9, Y9, Y9
+	VPADDQ         Y7, Y0, Y0
+	VPSRLQ         $0x1c, Y0, Y10
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y10, Y9, Y9
+	VPADDQ         Y9, Y0, Y0
+	VMOVDQU        Y0, (AX)
+	VPADDQ         Y7, Y1, Y0
+	VPSRLQ         $0x1c, Y0, Y1
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y1, Y10, Y10
+	VPADDQ         Y10, Y0, Y0
+	VMOVDQU        Y0, 32(AX)
+	VPADDQ         Y7, Y2, Y0
+	VPSRLQ         $0x1c, Y0, Y2
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y2, Y1, Y1
+	VPADDQ         Y1, Y0, Y0
+	VMOVDQU        Y0, 64(AX)
+	VPADDQ         Y7, Y3, Y0
+	VPSRLQ         $0x1c, Y0, Y1
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y1, Y2, Y2
+	VPADDQ         Y2, Y0, Y0
+	VMOVDQU        Y0, 96(AX)
+	VPADDQ         Y7, Y4, Y0
+	VPSRLQ         $0x1c, Y0, Y2
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y2, Y1, Y1
+	VPADDQ         Y1, Y0, Y0
+	VMOVDQU        Y0, 128(AX)
+	VPADDQ         Y7, Y5, Y0
+	VPSRLQ         $0x1c, Y0, Y1
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPERM2I128     $0x21, Y1, Y2, Y2
+	VPADDQ         Y2, Y0, Y0
+	VMOVDQU        Y0, 160(AX)
+	VPADDQ         Y7, Y6, Y0
+	VPSRLQ         $0x1c, Y0, Y2
+	VPAND          Y8, Y0, Y0
+	VPSUBQ         Y7, Y0, Y0
+	VPBLENDD       $0xf0, Y6, Y0, Y0
+	VPERM2I128     $0x21, Y2, Y1, Y1
+	VPADDQ         Y1, Y0, Y0
+	VMOVDQU        Y0, 192(AX)
+	VZEROUPPER
+	RET
+
+// func sumPairProducts(outputs *[14][2]int64, slots *[14][2]int64, terms *[4]uint32, count int, constants *[4]uint64)
+// Requires: AVX, AVX2
+TEXT ·sumPairProducts(SB), $2624-40
+	MOVQ    slots+8(FP), AX
+	LEAQ    31(SP), CX
+	ANDQ    $-32, CX
+	VPXOR   Y0, Y0, Y0
+	VMOVDQU Y0, 448(CX)
+	VMOVDQU Y0, 480(CX)
+	VMOVDQU Y0, 512(CX)
+	VMOVDQU Y0, 544(CX)
+	VMOVDQU Y0, 576(CX)
+	VMOVDQU Y0, 608(CX)
+	VMOVDQU Y0, 640(CX)
+	VMOVDQU Y0, 672(CX)
+	VMOVDQU Y0, 704(CX)
+	VMOVDQU Y0, 736(CX)
+	VMOVDQU Y0, 768(CX)
+	VMOVDQU Y0, 800(CX)
+	VMOVDQU Y0, 832(CX)
+	VPXOR   Y0, Y0, Y0
+	VMOVDQU Y0, 1312(CX)
+	VMOVDQU Y0, 1344(CX)
+	VMOVDQU Y0, 1376(CX)
+	VMOVDQU Y0, 1408(CX)
+	VMOVDQU Y0, 1440(CX)
+	VMOVDQU Y0, 1472(CX)
+	VMOVDQU Y0, 1504(CX)
+	VMOVDQU Y0, 1536(CX)
+	VMOVDQU Y0, 1568(CX)
+	VMOVDQU Y0, 1600(CX)
+	VMOVDQU Y0, 1632(CX)
+	VMOVDQU Y0, 1664(CX)
+	VMOVDQU Y0, 1696(CX)
+	VPXOR   Y0, Y0, Y0
+	VMOVDQU Y0, 2176(CX)
+	VMOVDQU Y0, 2208(CX)
+	VMOVDQU Y0, 2240(CX)
+	VMOVDQU Y0, 2272(CX)
+	VMOVDQU Y0, 2304(CX)
+	VMOVDQU Y0, 2336(CX)
+	VMOVDQU Y0, 2368(CX)
+	VMOVDQU Y0, 2400(CX)
+	VMOVDQU Y0, 2432(CX)
+	VMOVDQU Y0, 2464(CX)
+	VMOVDQU Y0, 2496(CX)
+	VMOVDQU Y0, 2528(CX)
+	VMOVDQU Y0, 2560(CX)
+	MOVQ    terms+16(FP), DX
+	MOVQ    count+24(FP), BX
+
+term:
+	MOVLQZX        (DX), SI
+	ADDQ           AX, SI
+	MOVLQZX        4(DX), DI
+	ADDQ           AX, DI
+	MOVLQZX        8(DX), R8
+	ADDQ           AX, R8
+	MOVLQZX        12(DX), R9
+	ADDQ           AX, R9
+	VBROADCASTSD   (DI), Y0
+	VBROADCASTSD   (R9), Y1
+	VPBLENDD       $0xf0, Y1, Y0, Y0
+	VMOVDQU        Y0, 224(CX)
+	VBROADCASTSD   16(DI), Y1
+	VBROADCASTSD   16(R9), Y2
+	VPBLENDD       $0xf0, Y2, Y1, Y1
+	VMOVDQU        Y1, 256(CX)
+	VBROADCASTSD   32(DI), Y2
+	VBROADCASTSD   32(R9), Y3
+	VPBLENDD       $0xf0, Y3, Y2, Y2
+	VMOVDQU        Y2, 288(CX)
+	VBROADCASTSD   48(DI), Y3
+	VBROADCASTSD   48(R9), Y4
+	VPBLENDD       $0xf0, Y4, Y3, Y3
+	VMOVDQU        Y3, 320(CX)
+	VBROADCASTSD   64(DI), Y4
+	VBROADCASTSD   64(R9), Y5
+	VPBLENDD       $0xf0, Y5, Y4, Y4
+	VMOVDQU        Y4, 352(CX)
+	VBROADCASTSD   80(DI), Y5
+	VBROADCASTSD   80(R9), Y6
+	VPBLENDD       $0xf0, Y6, Y5, Y5
+	VMOVDQU        Y5, 384(CX)
+	VBROADCASTSD   96(DI), Y6
+	VBROADCASTSD   96(R9), Y7
+	VPBLENDD       $0xf0, Y7, Y6, Y6
+	VMOVDQU        Y6, 416(CX)
+	VMOVDQU        448(CX), Y7
+	VMOVDQU        480(CX), Y8
+	VMOVDQU        512(CX), Y9
+	VMOVDQU        544(CX), Y10
+	VMOVDQU        576(CX), Y11
+	VMOVDQU        608(CX), Y12
+	VBROADCASTI128 (SI), Y13
+	VINSERTI128    $0x01, (R8), Y13, Y13
+	VMOVDQU        Y13, (CX)
+	VMOVDQU        640(CX), Y14
+	VPMULDQ        Y0, Y13, Y15
+	VPADDQ         Y15, Y7, Y7
+	VPMULDQ        Y1, Y13, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y2, Y13, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y3, Y13, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y4, Y13, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y5, Y13, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y6, Y13, Y13
+	VPADDQ         Y13, Y14, Y14
+	VMOVDQU        Y7, 448(CX)
+	VBROADCASTI128 16(SI), Y7
+	VINSERTI128    $0x01, 16(R8), Y7, Y7
+	VMOVDQU        Y7, 32(CX)
+	VMOVDQU        672(CX), Y13
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y13, Y13
+	VMOVDQU        Y8, 480(CX)
+	VBROADCASTI128 32(SI), Y7
+	VINSERTI128    $0x01, 32(R8), Y7, Y7
+	VMOVDQU        Y7, 64(CX)
+	VMOVDQU        704(CX), Y8
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y8, Y8
+	VMOVDQU        Y9, 512(CX)
+	VBROADCASTI128 48(SI), Y7
+	VINSERTI128    $0x01, 48(R8), Y7, Y7
+	VMOVDQU        Y7, 96(CX)
+	VMOVDQU        736(CX), Y9
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y9, Y9
+	VMOVDQU        Y10, 544(CX)
+	VBROADCASTI128 64(SI), Y7
+	VINSERTI128    $0x01, 64(R8), Y7, Y7
+	VMOVDQU        Y7, 128(CX)
+	VMOVDQU        768(CX), Y10
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y10, Y10
+	VMOVDQU        Y11, 576(CX)
+	VBROADCASTI128 80(SI), Y7
+	VINSERTI128    $0x01, 80(R8), Y7, Y7
+	VMOVDQU        Y7, 160(CX)
+	VMOVDQU        800(CX), Y11
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y11, Y11
+	VMOVDQU        Y12, 608(CX)
+	VBROADCASTI128 96(SI), Y7
+	VINSERTI128    $0x01, 96(R8), Y7, Y7
+	VMOVDQU        Y7, 192(CX)
+	VMOVDQU        832(CX), Y12
+	VPMULDQ        Y0, Y7, Y0
+	VPADDQ         Y0, Y14, Y14
+	VPMULDQ        Y1, Y7, Y0
+	VPADDQ         Y0, Y13, Y13
+	VPMULDQ        Y2, Y7, Y0
+	VPADDQ         Y0, Y8, Y8
+	VPMULDQ        Y3, Y7, Y0
+	VPADDQ         Y0, Y9, Y9
+	VPMULDQ        Y4, Y7, Y0
+	VPADDQ         Y0, Y10, Y10
+	VPMULDQ        Y5, Y7, Y0
+	VPADDQ         Y0, Y11, Y11
+	VPMULDQ        Y6, Y7, Y0
+	VPADDQ         Y0, Y12, Y12
+	VMOVDQU        Y14, 640(CX)
+	VMOVDQU        Y13, 672(CX)
+	VMOVDQU        Y8, 704(CX)
+	VMOVDQU        Y9, 736(CX)
+	VMOVDQU        Y10, 768(CX)
+	VMOVDQU        Y11, 800(CX)
+	VMOVDQU        Y12, 832(CX)
+	VBROADCASTSD   112(DI), Y0
+	VBROADCASTSD   112(R9), Y1
+	VPBLENDD       $0xf0, Y1, Y0, Y0
+	VMOVDQU        Y0, 1088(CX)
+	VBROADCASTSD   128(DI), Y1
+	VBROADCASTSD   128(R9), Y2
+	VPBLENDD       $0xf0, Y2, Y1, Y1
+	VMOVDQU        Y1, 1120(CX)
+	VBROADCASTSD   144(DI), Y2
+	VBROADCASTSD   144(R9), Y3
+	VPBLENDD       $0xf0, Y3, Y2, Y2
+	VMOVDQU        Y2, 1152(CX)
+	VBROADCASTSD   160(DI), Y3
+	VBROADCASTSD   160(R9), Y4
+	VPBLENDD       $0xf0, Y4, Y3, Y3
+	VMOVDQU        Y3, 1184(CX)
+	VBROADCASTSD   176(DI), Y4
+	VBROADCASTSD   176(R9), Y5
+	VPBLENDD       $0xf0, Y5, Y4, Y4
+	VMOVDQU        Y4, 1216(CX)
+	VBROADCASTSD   192(DI), Y5
+	VBROADCASTSD   192(R9), Y6
+	VPBLENDD       $0xf0, Y6, Y5, Y5
+	VMOVDQU        Y5, 1248(CX)
+	VBROADCASTSD   208(DI), Y6
+	VBROADCASTSD   208(R9), Y7
+	VPBLENDD       $0xf0, Y7, Y6, Y6
+	VMOVDQU        Y6, 1280(CX)
+	VMOVDQU        1312(CX), Y7
+	VMOVDQU        1344(CX), Y8
+	VMOVDQU        1376(CX), Y9
+	VMOVDQU        1408(CX), Y10
+	VMOVDQU        1440(CX), Y11
+	VMOVDQU        1472(CX), Y12
+	VBROADCASTI128 112(SI), Y13
+	VINSERTI128    $0x01, 112(R8), Y13, Y13
+	VMOVDQU        Y13, 864(CX)
+	VMOVDQU        1504(CX), Y14
+	VPMULDQ        Y0, Y13, Y15
+	VPADDQ         Y15, Y7, Y7
+	VPMULDQ        Y1, Y13, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y2, Y13, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y3, Y13, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y4, Y13, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y5, Y13, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y6, Y13, Y13
+	VPADDQ         Y13, Y14, Y14
+	VMOVDQU        Y7, 1312(CX)
+	VBROADCASTI128 128(SI), Y7
+	VINSERTI128    $0x01, 128(R8), Y7, Y7
+	VMOVDQU        Y7, 896(CX)
+	VMOVDQU        1536(CX), Y13
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y13, Y13
+	VMOVDQU        Y8, 1344(CX)
+	VBROADCASTI128 144(SI), Y7
+	VINSERTI128    $0x01, 144(R8), Y7, Y7
+	VMOVDQU        Y7, 928(CX)
+	VMOVDQU        1568(CX), Y8
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y8, Y8
+	VMOVDQU        Y9, 1376(CX)
+	VBROADCASTI128 160(SI), Y7
+	VINSERTI128    $0x01, 160(R8), Y7, Y7
+	VMOVDQU        Y7, 960(CX)
+	VMOVDQU        1600(CX), Y9
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y9, Y9
+	VMOVDQU        Y10, 1408(CX)
+	VBROADCASTI128 176(SI), Y7
+	VINSERTI128    $0x01, 176(R8), Y7, Y7
+	VMOVDQU        Y7, 992(CX)
+	VMOVDQU        1632(CX), Y10
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y10, Y10
+	VMOVDQU        Y11, 1440(CX)
+	VBROADCASTI128 192(SI), Y7
+	VINSERTI128    $0x01, 192(R8), Y7, Y7
+	VMOVDQU        Y7, 1024(CX)
+	VMOVDQU        1664(CX), Y11
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y11, Y11
+	VMOVDQU        Y12, 1472(CX)
+	VBROADCASTI128 208(SI), Y7
+	VINSERTI128    $0x01, 208(R8), Y7, Y7
+	VMOVDQU        Y7, 1056(CX)
+	VMOVDQU        1696(CX), Y12
+	VPMULDQ        Y0, Y7, Y0
+	VPADDQ         Y0, Y14, Y14
+	VPMULDQ        Y1, Y7, Y0
+	VPADDQ         Y0, Y13, Y13
+	VPMULDQ        Y2, Y7, Y0
+	VPADDQ         Y0, Y8, Y8
+	VPMULDQ        Y3, Y7, Y0
+	VPADDQ         Y0, Y9, Y9
+	VPMULDQ        Y4, Y7, Y0
+	VPADDQ         Y0, Y10, Y10
+	VPMULDQ        Y5, Y7, Y0
+	VPADDQ         Y0, Y11, Y11
+	VPMULDQ        Y6, Y7, Y0
+	VPADDQ         Y0, Y12, Y12
+	VMOVDQU        Y14, 1504(CX)
+	VMOVDQU        Y13, 1536(CX)
+	VMOVDQU        Y8, 1568(CX)
+	VMOVDQU        Y9, 1600(CX)
+	VMOVDQU        Y10, 1632(CX)
+	VMOVDQU        Y11, 1664(CX)
+	VMOVDQU        Y12, 1696(CX)
+	VMOVDQU        224(CX), Y0
+	VPADDQ         1088(CX), Y0, Y0
+	VMOVDQU        256(CX), Y1
+	VPADDQ         1120(CX), Y1, Y1
+	VMOVDQU        288(CX), Y2
+	VPADDQ         1152(CX), Y2, Y2
+	VMOVDQU        320(CX), Y3
+	VPADDQ         1184(CX), Y3, Y3
+	VMOVDQU        352(CX), Y4
+	VPADDQ         1216(CX), Y4, Y4
+	VMOVDQU        384(CX), Y5
+	VPADDQ         1248(CX), Y5, Y5
+	VMOVDQU        416(CX), Y6
+	VPADDQ         1280(CX), Y6, Y6
+	VMOVDQU        2176(CX), Y7
+	VMOVDQU        2208(CX), Y8
+	VMOVDQU        2240(CX), Y9
+	VMOVDQU        2272(CX), Y10
+	VMOVDQU        2304(CX), Y11
+	VMOVDQU        2336(CX), Y12
+	VMOVDQU        (CX), Y13
+	VPADDQ         864(CX), Y13, Y13
+	VMOVDQU        2368(CX), Y14
+	VPMULDQ        Y0, Y13, Y15
+	VPADDQ         Y15, Y7, Y7
+	VPMULDQ        Y1, Y13, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y2, Y13, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y3, Y13, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y4, Y13, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y5, Y13, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y6, Y13, Y13
+	VPADDQ         Y13, Y14, Y14
+	VMOVDQU        Y7, 2176(CX)
+	VMOVDQU        32(CX), Y7
+	VPADDQ         896(CX), Y7, Y7
+	VMOVDQU        2400(CX), Y13
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y13, Y13
+	VMOVDQU        Y8, 2208(CX)
+	VMOVDQU        64(CX), Y7
+	VPADDQ         928(CX), Y7, Y7
+	VMOVDQU        2432(CX), Y8
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y8, Y8
+	VMOVDQU        Y9, 2240(CX)
+	VMOVDQU        96(CX), Y7
+	VPADDQ         960(CX), Y7, Y7
+	VMOVDQU        2464(CX), Y9
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y9, Y9
+	VMOVDQU        Y10, 2272(CX)
+	VMOVDQU        128(CX), Y7
+	VPADDQ         992(CX), Y7, Y7
+	VMOVDQU        2496(CX), Y10
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y10, Y10
+	VMOVDQU        Y11, 2304(CX)
+	VMOVDQU        160(CX), Y7
+	VPADDQ         1024(CX), Y7, Y7
+	VMOVDQU        2528(CX), Y11
+	VPMULDQ        Y0, Y7, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        Y1, Y7, Y15
+	VPADDQ         Y15, Y14, Y14
+	VPMULDQ        Y2, Y7, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        Y3, Y7, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        Y4, Y7, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        Y5, Y7, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        Y6, Y7, Y7
+	VPADDQ         Y7, Y11, Y11
+	VMOVDQU        Y12, 2336(CX)
+	VMOVDQU        192(CX), Y7
+	VPADDQ         1056(CX), Y7, Y7
+	VMOVDQU        2560(CX), Y12
+	VPMULDQ        Y0, Y7, Y0
+	VPADDQ         Y0, Y14, Y14
+	VPMULDQ        Y1, Y7, Y0
+	VPADDQ         Y0, Y13, Y13
+	VPMULDQ        Y2, Y7, Y0
+	VPADDQ         Y0, Y8, Y8
+	VPMULDQ        Y3, Y7, Y0
+	VPADDQ         Y0, Y9, Y9
+	VPMULDQ        Y4, Y7, Y0
+	VPADDQ         Y0, Y10, Y10
+	VPMULDQ        Y5, Y7, Y0
+	VPADDQ         Y0, Y11, Y11
+	VPMULDQ        Y6, Y7, Y0
+	VPADDQ         Y0, Y12, Y12
+	VMOVDQU        Y14, 2368(CX)
+	VMOVDQU        Y13, 2400(CX)
+	VMOVDQU        Y8, 2432(CX)
+	VMOVDQU        Y9, 2464(CX)
+	VMOVDQU        Y10, 2496(CX)
+	VMOVDQU        Y11, 2528(CX)
+	VMOVDQU        Y12, 2560(CX)
+	ADDQ           $0x00000010, DX
+	DECQ           BX
+	JNZ            term
+	MOVQ           outputs+0(FP), AX
+	MOVQ           constants+32(FP), DX
+	VMOVDQU        544(DX), Y0
+	VPADDQ         448(CX), Y0, Y0
+	VMOVDQU        576(DX), Y1
+	VPADDQ         480(CX), Y1, Y1
+	VMOVDQU        576(DX), Y2
+	VPADDQ         512(CX), Y2, Y2
+	VMOVDQU        576(DX), Y3
+	VPADDQ         544(CX), Y3, Y3
+	VMOVDQU        576(DX), Y4
+	VPADDQ         576(CX), Y4, Y4
+	VMOVDQU        576(DX), Y5
+	VPADDQ         608(CX), Y5, Y5
+	VMOVDQU        576(DX), Y6
+	VPADDQ         640(CX), Y6, Y6
+	VMOVDQU        576(DX), Y7
+	VPADDQ         672(CX), Y7, Y7
+	VPADDQ         2176(CX), Y7, Y7
+	VPSUBQ         448(CX), Y7, Y7
+	VPSUBQ         1312(CX), Y7, Y7
+	VMOVDQU        576(DX), Y8
+	VPADDQ         704(CX), Y8, Y8
+	VPADDQ         2208(CX), Y8, Y8
+	VPSUBQ         480(CX), Y8, Y8
+	VPSUBQ         1344(CX), Y8, Y8
+	VMOVDQU        576(DX), Y9
+	VPADDQ         736(CX), Y9, Y9
+	VPADDQ         2240(CX), Y9, Y9
+	VPSUBQ         512(CX), Y9, Y9
+	VPSUBQ         1376(CX), Y9, Y9
+	VMOVDQU        576(DX), Y10
+	VPADDQ         768(CX), Y10, Y10
+	VPADDQ         2272(CX), Y10, Y10
+	VPSUBQ         544(CX), Y10, Y10
+	VPSUBQ         1408(CX), Y10, Y10
+	VMOVDQU        576(DX), Y11
+	VPADDQ         800(CX), Y11, Y11
+	VPADDQ         2304(CX), Y11, Y11
+	VPSUBQ         576(CX), Y11, Y11
+	VPSUBQ         1440(CX), Y11, Y11
+	VMOVDQU        576(DX), Y12
+	VPADDQ         832(CX), Y12, Y12
+	VPADDQ         2336(CX), Y12, Y12
+	VPSUBQ         608(CX), Y12, Y12
+	VPSUBQ         1472(CX), Y12, Y12
+	VMOVDQU        576(DX), Y13
+	VPADDQ         2368(CX), Y13, Y13
+	VPSUBQ         640(CX), Y13, Y13
+	VPSUBQ         1504(CX), Y13, Y13
+	VPMULUDQ       448(DX), Y0, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y0, Y0
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y1, Y1
+	VPSRLQ         $0x1c, Y0, Y0
+	VPADDQ         Y0, Y1, Y1
+	VPMULDQ        64(DX), Y14, Y0
+	VPADDQ         Y0, Y2, Y2
+	VPMULDQ        96(DX), Y14, Y0
+	VPADDQ         Y0, Y3, Y3
+	VPMULDQ        128(DX), Y14, Y0
+	VPADDQ         Y0, Y4, Y4
+	VPMULDQ        160(DX), Y14, Y0
+	VPADDQ         Y0, Y5, Y5
+	VPMULDQ        192(DX), Y14, Y0
+	VPADDQ         Y0, Y6, Y6
+	VPMULDQ        224(DX), Y14, Y0
+	VPADDQ         Y0, Y7, Y7
+	VPMULDQ        256(DX), Y14, Y0
+	VPADDQ         Y0, Y8, Y8
+	VPMULDQ        288(DX), Y14, Y0
+	VPADDQ         Y0, Y9, Y9
+	VPMULDQ        320(DX), Y14, Y0
+	VPADDQ         Y0, Y10, Y10
+	VPMULDQ        352(DX), Y14, Y0
+	VPADDQ         Y0, Y11, Y11
+	VPMULDQ        384(DX), Y14, Y0
+	VPADDQ         Y0, Y12, Y12
+	VPMULDQ        416(DX), Y14, Y0
+	VPADDQ         Y0, Y13, Y13
+	VMOVDQU        576(DX), Y0
+	VPADDQ         2400(CX), Y0, Y0
+	VPSUBQ         672(CX), Y0, Y0
+	VPSUBQ         1536(CX), Y0, Y0
+	VPADDQ         1312(CX), Y0, Y0
+	VPMULUDQ       448(DX), Y1, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y1, Y1
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y2, Y2
+	VPSRLQ         $0x1c, Y1, Y1
+	VPADDQ         Y1, Y2, Y2
+	VPMULDQ        64(DX), Y14, Y1
+	VPADDQ         Y1, Y3, Y3
+	VPMULDQ        96(DX), Y14, Y1
+	VPADDQ         Y1, Y4, Y4
+	VPMULDQ        128(DX), Y14, Y1
+	VPADDQ         Y1, Y5, Y5
+	VPMULDQ        160(DX), Y14, Y1
+	VPADDQ         Y1, Y6, Y6
+	VPMULDQ        192(DX), Y14, Y1
+	VPADDQ         Y1, Y7, Y7
+	VPMULDQ        224(DX), Y14, Y1
+	VPADDQ         Y1, Y8, Y8
+	VPMULDQ        256(DX), Y14, Y1
+	VPADDQ         Y1, Y9, Y9
+	VPMULDQ        288(DX), Y14, Y1
+	VPADDQ         Y1, Y10, Y10
+	VPMULDQ        320(DX), Y14, Y1
+	VPADDQ         Y1, Y11, Y11
+	VPMULDQ        352(DX), Y14, Y1
+	VPADDQ         Y1, Y12, Y12
+	VPMULDQ        384(DX), Y14, Y1
+	VPADDQ         Y1, Y13, Y13
+	VPMULDQ        416(DX), Y14, Y1
+	VPADDQ         Y1, Y0, Y0
+	VMOVDQU        608(DX), Y1
+	VPADDQ         2432(CX), Y1, Y1
+	VPSUBQ         704(CX), Y1, Y1
+	VPSUBQ         1568(CX), Y1, Y1
+	VPADDQ         1344(CX), Y1, Y1
+	VPMULUDQ       448(DX), Y2, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y2, Y2
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y3, Y3
+	VPSRLQ         $0x1c, Y2, Y2
+	VPADDQ         Y2, Y3, Y3
+	VPMULDQ        64(DX), Y14, Y2
+	VPADDQ         Y2, Y4, Y4
+	VPMULDQ        96(DX), Y14, Y2
+	VPADDQ         Y2, Y5, Y5
+	VPMULDQ        128(DX), Y14, Y2
+	VPADDQ         Y2, Y6, Y6
+	VPMULDQ        160(DX), Y14, Y2
+	VPADDQ         Y2, Y7, Y7
+	VPMULDQ        192(DX), Y14, Y2
+	VPADDQ         Y2, Y8, Y8
+	VPMULDQ        224(DX), Y14, Y2
+	VPADDQ         Y2, Y9, Y9
+	VPMULDQ        256(DX), Y14, Y2
+	VPADDQ         Y2, Y10, Y10
+	VPMULDQ        288(DX), Y14, Y2
+	VPADDQ         Y2, Y11, Y11
+	VPMULDQ        320(DX), Y14, Y2
+	VPADDQ         Y2, Y12, Y12
+	VPMULDQ        352(DX), Y14, Y2
+	VPADDQ         Y2, Y13, Y13
+	VPMULDQ        384(DX), Y14, Y2
+	VPADDQ         Y2, Y0, Y0
+	VPMULDQ        416(DX), Y14, Y2
+	VPADDQ         Y2, Y1, Y1
+	VMOVDQU        608(DX), Y2
+	VPADDQ         2464(CX), Y2, Y2
+	VPSUBQ         736(CX), Y2, Y2
+	VPSUBQ         1600(CX), Y2, Y2
+	VPADDQ         1376(CX), Y2, Y2
+	VPMULUDQ       448(DX), Y3, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y3, Y3
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y4, Y4
+	VPSRLQ         $0x1c, Y3, Y3
+	VPADDQ         Y3, Y4, Y4
+	VPMULDQ        64(DX), Y14, Y3
+	VPADDQ         Y3, Y5, Y5
+	VPMULDQ        96(DX), Y14, Y3
+	VPADDQ         Y3, Y6, Y6
+	VPMULDQ        128(DX), Y14, Y3
+	VPADDQ         Y3, Y7, Y7
+	VPMULDQ        160(DX), Y14, Y3
+	VPADDQ         Y3, Y8, Y8
+	VPMULDQ        192(DX), Y14, Y3
+	VPADDQ         Y3, Y9, Y9
+	VPMULDQ        224(DX), Y14, Y3
+	VPADDQ         Y3, Y10, Y10
+	VPMULDQ        256(DX), Y14, Y3
+	VPADDQ         Y3, Y11, Y11
+	VPMULDQ        288(DX), Y14, Y3
+	VPADDQ         Y3, Y12, Y12
+	VPMULDQ        320(DX), Y14, Y3
+	VPADDQ         Y3, Y13, Y13
+	VPMULDQ        352(DX), Y14, Y3
+	VPADDQ         Y3, Y0, Y0
+	VPMULDQ        384(DX), Y14, Y3
+	VPADDQ         Y3, Y1, Y1
+	VPMULDQ        416(DX), Y14, Y3
+	VPADDQ         Y3, Y2, Y2
+	VMOVDQU        608(DX), Y3
+	VPADDQ         2496(CX), Y3, Y3
+	VPSUBQ         768(CX), Y3, Y3
+	VPSUBQ         1632(CX), Y3, Y3
+	VPADDQ         1408(CX), Y3, Y3
+	VPMULUDQ       448(DX), Y4, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y4, Y4
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y5, Y5
+	VPSRLQ         $0x1c, Y4, Y4
+	VPADDQ         Y4, Y5, Y5
+	VPMULDQ        64(DX), Y14, Y4
+	VPADDQ         Y4, Y6, Y6
+	VPMULDQ        96(DX), Y14, Y4
+	VPADDQ         Y4, Y7, Y7
+	VPMULDQ        128(DX), Y14, Y4
+	VPADDQ         Y4, Y8, Y8
+	VPMULDQ        160(DX), Y14, Y4
+	VPADDQ         Y4, Y9, Y9
+	VPMULDQ        192(DX), Y14, Y4
+	VPADDQ         Y4, Y10, Y10
+	VPMULDQ        224(DX), Y14, Y4
+	VPADDQ         Y4, Y11, Y11
+	VPMULDQ        256(DX), Y14, Y4
+	VPADDQ         Y4, Y12, Y12
+	VPMULDQ        288(DX), Y14, Y4
+	VPADDQ         Y4, Y13, Y13
+	VPMULDQ        320(DX), Y14, Y4
+	VPADDQ         Y4, Y0, Y0
+	VPMULDQ        352(DX), Y14, Y4
+	VPADDQ         Y4, Y1, Y1
+	VPMULDQ        384(DX), Y14, Y4
+	VPADDQ         Y4, Y2, Y2
+	VPMULDQ        416(DX), Y14, Y4
+	VPADDQ         Y4, Y3, Y3
+	VMOVDQU        608(DX), Y4
+	VPADDQ         2528(CX), Y4, Y4
+	VPSUBQ         800(CX), Y4, Y4
+	VPSUBQ         1664(CX), Y4, Y4
+	VPADDQ         1440(CX), Y4, Y4
+	VPMULUDQ       448(DX), Y5, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y5, Y5
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y6, Y6
+	VPSRLQ         $0x1c, Y5, Y5
+	VPADDQ         Y5, Y6, Y6
+	VPMULDQ        64(DX), Y14, Y5
+	VPADDQ         Y5, Y7, Y7
+	VPMULDQ        96(DX), Y14, Y5
+	VPADDQ         Y5, Y8, Y8
+	VPMULDQ        128(DX), Y14, Y5
+	VPADDQ         Y5, Y9, Y9
+	VPMULDQ        160(DX), Y14, Y5
+	VPADDQ         Y5, Y10, Y10
+	VPMULDQ        192(DX), Y14, Y5
+	VPADDQ         Y5, Y11, Y11
+	VPMULDQ        224(DX), Y14, Y5
+	VPADDQ         Y5, Y12, Y12
+	VPMULDQ        256(DX), Y14, Y5
+	VPADDQ         Y5, Y13, Y13
+	VPMULDQ        288(DX), Y14, Y5
+	VPADDQ         Y5, Y0, Y0
+	VPMULDQ        320(DX), Y14, Y5
+	VPADDQ         Y5, Y1, Y1
+	VPMULDQ        352(DX), Y14, Y5
+	VPADDQ         Y5, Y2, Y2
+	VPMULDQ        384(DX), Y14, Y5
+	VPADDQ         Y5, Y3, Y3
+	VPMULDQ        416(DX), Y14, Y5
+	VPADDQ         Y5, Y4, Y4
+	VMOVDQU        608(DX), Y5
+	VPADDQ         2560(CX), Y5, Y5
+	VPSUBQ         832(CX), Y5, Y5
+	VPSUBQ         1696(CX), Y5, Y5
+	VPADDQ         1472(CX), Y5, Y5
+	VPMULUDQ       448(DX), Y6, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y6, Y6
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y7, Y7
+	VPSRLQ         $0x1c, Y6, Y6
+	VPADDQ         Y6, Y7, Y7
+	VPMULDQ        64(DX), Y14, Y6
+	VPADDQ         Y6, Y8, Y8
+	VPMULDQ        96(DX), Y14, Y6
+	VPADDQ         Y6, Y9, Y9
+	VPMULDQ        128(DX), Y14, Y6
+	VPADDQ         Y6, Y10, Y10
+	VPMULDQ        160(DX), Y14, Y6
+	VPADDQ         Y6, Y11, Y11
+	VPMULDQ        192(DX), Y14, Y6
+	VPADDQ         Y6, Y12, Y12
+	VPMULDQ        224(DX), Y14, Y6
+	VPADDQ         Y6, Y13, Y13
+	VPMULDQ        256(DX), Y14, Y6
+	VPADDQ         Y6, Y0, Y0
+	VPMULDQ        288(DX), Y14, Y6
+	VPADDQ         Y6, Y1, Y1
+	VPMULDQ        320(DX), Y14, Y6
+	VPADDQ         Y6, Y2, Y2
+	VPMULDQ        352(DX), Y14, Y6
+	VPADDQ         Y6, Y3, Y3
+	VPMULDQ        384(DX), Y14, Y6
+	VPADDQ         Y6, Y4, Y4
+	VPMULDQ        416(DX), Y14, Y6
+	VPADDQ         Y6, Y5, Y5
+	VMOVDQU        608(DX), Y6
+	VPADDQ         1504(CX), Y6, Y6
+	VPMULUDQ       448(DX), Y7, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y7, Y7
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPSRLQ         $0x1c, Y7, Y7
+	VPADDQ         Y7, Y8, Y8
+	VPMULDQ        64(DX), Y14, Y7
+	VPADDQ         Y7, Y9, Y9
+	VPMULDQ        96(DX), Y14, Y7
+	VPADDQ         Y7, Y10, Y10
+	VPMULDQ        128(DX), Y14, Y7
+	VPADDQ         Y7, Y11, Y11
+	VPMULDQ        160(DX), Y14, Y7
+	VPADDQ         Y7, Y12, Y12
+	VPMULDQ        192(DX), Y14, Y7
+	VPADDQ         Y7, Y13, Y13
+	VPMULDQ        224(DX), Y14, Y7
+	VPADDQ         Y7, Y0, Y0
+	VPMULDQ        256(DX), Y14, Y7
+	VPADDQ         Y7, Y1, Y1
+	VPMULDQ        288(DX), Y14, Y7
+	VPADDQ         Y7, Y2, Y2
+	VPMULDQ        320(DX), Y14, Y7
+	VPADDQ         Y7, Y3, Y3
+	VPMULDQ        352(DX), Y14, Y7
+	VPADDQ         Y7, Y4, Y4
+	VPMULDQ        384(DX), Y14, Y7
+	VPADDQ         Y7, Y5, Y5
+	VPMULDQ        416(DX), Y14, Y7
+	VPADDQ         Y7, Y6, Y6
+	VMOVDQU        608(DX), Y7
+	VPADDQ         1536(CX), Y7, Y7
+	VPMULUDQ       448(DX), Y8, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y8, Y8
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPSRLQ         $0x1c, Y8, Y8
+	VPADDQ         Y8, Y9, Y9
+	VPMULDQ        64(DX), Y14, Y8
+	VPADDQ         Y8, Y10, Y10
+	VPMULDQ        96(DX), Y14, Y8
+	VPADDQ         Y8, Y11, Y11
+	VPMULDQ        128(DX), Y14, Y8
+	VPADDQ         Y8, Y12, Y12
+	VPMULDQ        160(DX), Y14, Y8
+	VPADDQ         Y8, Y13, Y13
+	VPMULDQ        192(DX), Y14, Y8
+	VPADDQ         Y8, Y0, Y0
+	VPMULDQ        224(DX), Y14, Y8
+	VPADDQ         Y8, Y1, Y1
+	VPMULDQ        256(DX), Y14, Y8
+	VPADDQ         Y8, Y2, Y2
+	VPMULDQ        288(DX), Y14, Y8
+	VPADDQ         Y8, Y3, Y3
+	VPMULDQ        320(DX), Y14, Y8
+	VPADDQ         Y8, Y4, Y4
+	VPMULDQ        352(DX), Y14, Y8
+	VPADDQ         Y8, Y5, Y5
+	VPMULDQ        384(DX), Y14, Y8
+	VPADDQ         Y8, Y6, Y6
+	VPMULDQ        416(DX), Y14, Y8
+	VPADDQ         Y8, Y7, Y7
+	VMOVDQU        608(DX), Y8
+	VPADDQ         1568(CX), Y8, Y8
+	VPMULUDQ       448(DX), Y9, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y9, Y9
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPSRLQ         $0x1c, Y9, Y9
+	VPADDQ         Y9, Y10, Y10
+	VPMULDQ        64(DX), Y14, Y9
+	VPADDQ         Y9, Y11, Y11
+	VPMULDQ        96(DX), Y14, Y9
+	VPADDQ         Y9, Y12, Y12
+	VPMULDQ        128(DX), Y14, Y9
+	VPADDQ         Y9, Y13, Y13
+	VPMULDQ        160(DX), Y14, Y9
+	VPADDQ         Y9, Y0, Y0
+	VPMULDQ        192(DX), Y14, Y9
+	VPADDQ         Y9, Y1, Y1
+	VPMULDQ        224(DX), Y14, Y9
+	VPADDQ         Y9, Y2, Y2
+	VPMULDQ        256(DX), Y14, Y9
+	VPADDQ         Y9, Y3, Y3
+	VPMULDQ        288(DX), Y14, Y9
+	VPADDQ         Y9, Y4, Y4
+	VPMULDQ        320(DX), Y14, Y9
+	VPADDQ         Y9, Y5, Y5
+	VPMULDQ        352(DX), Y14, Y9
+	VPADDQ         Y9, Y6, Y6
+	VPMULDQ        384(DX), Y14, Y9
+	VPADDQ         Y9, Y7, Y7
+	VPMULDQ        416(DX), Y14, Y9
+	VPADDQ         Y9, Y8, Y8
+	VMOVDQU        608(DX), Y9
+	VPADDQ         1600(CX), Y9, Y9
+	VPMULUDQ       448(DX), Y10, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y10, Y10
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPSRLQ         $0x1c, Y10, Y10
+	VPADDQ         Y10, Y11, Y11
+	VPMULDQ        64(DX), Y14, Y10
+	VPADDQ         Y10, Y12, Y12
+	VPMULDQ        96(DX), Y14, Y10
+	VPADDQ         Y10, Y13, Y13
+	VPMULDQ        128(DX), Y14, Y10
+	VPADDQ         Y10, Y0, Y0
+	VPMULDQ        160(DX), Y14, Y10
+	VPADDQ         Y10, Y1, Y1
+	VPMULDQ        192(DX), Y14, Y10
+	VPADDQ         Y10, Y2, Y2
+	VPMULDQ        224(DX), Y14, Y10
+	VPADDQ         Y10, Y3, Y3
+	VPMULDQ        256(DX), Y14, Y10
+	VPADDQ         Y10, Y4, Y4
+	VPMULDQ        288(DX), Y14, Y10
+	VPADDQ         Y10, Y5, Y5
+	VPMULDQ        320(DX), Y14, Y10
+	VPADDQ         Y10, Y6, Y6
+	VPMULDQ        352(DX), Y14, Y10
+	VPADDQ         Y10, Y7, Y7
+	VPMULDQ        384(DX), Y14, Y10
+	VPADDQ         Y10, Y8, Y8
+	VPMULDQ        416(DX), Y14, Y10
+	VPADDQ         Y10, Y9, Y9
+	VMOVDQU        608(DX), Y10
+	VPADDQ         1632(CX), Y10, Y10
+	VPMULUDQ       448(DX), Y11, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y11, Y11
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPSRLQ         $0x1c, Y11, Y11
+	VPADDQ         Y11, Y12, Y12
+	VPMULDQ        64(DX), Y14, Y11
+	VPADDQ         Y11, Y13, Y13
+	VPMULDQ        96(DX), Y14, Y11
+	VPADDQ         Y11, Y0, Y0
+	VPMULDQ        128(DX), Y14, Y11
+	VPADDQ         Y11, Y1, Y1
+	VPMULDQ        160(DX), Y14, Y11
+	VPADDQ         Y11, Y2, Y2
+	VPMULDQ        192(DX), Y14, Y11
+	VPADDQ         Y11, Y3, Y3
+	VPMULDQ        224(DX), Y14, Y11
+	VPADDQ         Y11, Y4, Y4
+	VPMULDQ        256(DX), Y14, Y11
+	VPADDQ         Y11, Y5, Y5
+	VPMULDQ        288(DX), Y14, Y11
+	VPADDQ         Y11, Y6, Y6
+	VPMULDQ        320(DX), Y14, Y11
+	VPADDQ         Y11, Y7, Y7
+	VPMULDQ        352(DX), Y14, Y11
+	VPADDQ         Y11, Y8, Y8
+	VPMULDQ        384(DX), Y14, Y11
+	VPADDQ         Y11, Y9, Y9
+	VPMULDQ        416(DX), Y14, Y11
+	VPADDQ         Y11, Y10, Y10
+	VMOVDQU        608(DX), Y11
+	VPADDQ         1664(CX), Y11, Y11
+	VPMULUDQ       448(DX), Y12, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y12, Y12
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPSRLQ         $0x1c, Y12, Y12
+	VPADDQ         Y12, Y13, Y13
+	VPMULDQ        64(DX), Y14, Y12
+	VPADDQ         Y12, Y0, Y0
+	VPMULDQ        96(DX), Y14, Y12
+	VPADDQ         Y12, Y1, Y1
+	VPMULDQ        128(DX), Y14, Y12
+	VPADDQ         Y12, Y2, Y2
+	VPMULDQ        160(DX), Y14, Y12
+	VPADDQ         Y12, Y3, Y3
+	VPMULDQ        192(DX), Y14, Y12
+	VPADDQ         Y12, Y4, Y4
+	VPMULDQ        224(DX), Y14, Y12
+	VPADDQ         Y12, Y5, Y5
+	VPMULDQ        256(DX), Y14, Y12
+	VPADDQ         Y12, Y6, Y6
+	VPMULDQ        288(DX), Y14, Y12
+	VPADDQ         Y12, Y7, Y7
+	VPMULDQ        320(DX), Y14, Y12
+	VPADDQ         Y12, Y8, Y8
+	VPMULDQ        352(DX), Y14, Y12
+	VPADDQ         Y12, Y9, Y9
+	VPMULDQ        384(DX), Y14, Y12
+	VPADDQ         Y12, Y10, Y10
+	VPMULDQ        416(DX), Y14, Y12
+	VPADDQ         Y12, Y11, Y11
+	VMOVDQU        608(DX), Y12
+	VPADDQ         1696(CX), Y12, Y12
+	VPMULUDQ       448(DX), Y13, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y13, Y13
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y0, Y0
+	VPSRLQ         $0x1c, Y13, Y13
+	VPADDQ         Y13, Y0, Y0
+	VPMULDQ        64(DX), Y14, Y13
+	VPADDQ         Y13, Y1, Y1
+	VPMULDQ        96(DX), Y14, Y13
+	VPADDQ         Y13, Y2, Y2
+	VPMULDQ        128(DX), Y14, Y13
+	VPADDQ         Y13, Y3, Y3
+	VPMULDQ        160(DX), Y14, Y13
+	VPADDQ         Y13, Y4, Y4
+	VPMULDQ        192(DX), Y14, Y13
+	VPADDQ         Y13, Y5, Y5
+	VPMULDQ        224(DX), Y14, Y13
+	VPADDQ         Y13, Y6, Y6
+	VPMULDQ        256(DX), Y14, Y13
+	VPADDQ         Y13, Y7, Y7
+	VPMULDQ        288(DX), Y14, Y13
+	VPADDQ         Y13, Y8, Y8
+	VPMULDQ        320(DX), Y14, Y13
+	VPADDQ         Y13, Y9, Y9
+	VPMULDQ        352(DX), Y14, Y13
+	VPADDQ         Y13, Y10, Y10
+	VPMULDQ        384(DX), Y14, Y13
+	VPADDQ         Y13, Y11, Y11
+	VPMULDQ        416(DX), Y14, Y13
+	VPADDQ         Y13, Y12, Y12
+	VMOVDQU        608(DX), Y13
+	VPMULUDQ       448(DX), Y0, Y14
+	VPAND          480(DX), Y14, Y14
+	VPMULDQ        (DX), Y14, Y15
+	VPADDQ         Y15, Y0, Y0
+	VPMULDQ        32(DX), Y14, Y15
+	VPADDQ         Y15, Y1, Y1
+	VPSRLQ         $0x1c, Y0, Y0
+	VPADDQ         Y0, Y1, Y1
+	VPMULDQ        64(DX), Y14, Y0
+	VPADDQ         Y0, Y2, Y2
+	VPMULDQ        96(DX), Y14, Y0
+	VPADDQ         Y0, Y3, Y3
+	VPMULDQ        128(DX), Y14, Y0
+	VPADDQ         Y0, Y4, Y4
+	VPMULDQ        160(DX), Y14, Y0
+	VPADDQ         Y0, Y5, Y5
+	VPMULDQ        192(DX), Y14, Y0
+	VPADDQ         Y0, Y6, Y6
+	VPMULDQ        224(DX), Y14, Y0
+	VPADDQ         Y0, Y7, Y7
+	VPMULDQ        256(DX), Y14, Y0
+	VPADDQ         Y0, Y8, Y8
+	VPMULDQ        288(DX), Y14, Y0
+	VPADDQ         Y0, Y9, Y9
+	VPMULDQ        320(DX), Y14, Y0
+	VPADDQ         Y0, Y10, Y10
+	VPMULDQ        352(DX), Y14, Y0
+	VPADDQ         Y0, Y11, Y11
+	VPMULDQ        384(DX), Y14, Y0
+	VPADDQ         Y0, Y12, Y12
+	VPMULDQ        416(DX), Y14, Y0
+	VPADDQ         Y0, Y13, Y13
+	VMOVDQU        608(DX), Y0
+	VPSRLQ         $0x1c, Y1, Y14
+	VPADDQ         Y14, Y2, Y2
+	VPAND          480(DX), Y1, Y1
+	VPSUBQ         512(DX), Y1, Y1
+	VMOVDQU        X1, (AX)
+	VEXTRACTI128   $0x01, Y1, 224(AX)
+	VPSRLQ         $0x1c, Y2, Y1
+	VPADDQ         Y1, Y3, Y3
+	VPAND          480(DX), Y2, Y2
+	VPSUBQ         512(DX), Y2, Y1
+	VMOVDQU        X1, 16(AX)
+	VEXTRACTI128   $0x01, Y1, 240(AX)
+	VPSRLQ         $0x1c, Y3, Y1
+	VPADDQ         Y1, Y4, Y4
+	VPAND          480(DX), Y3, Y3
+	VPSUBQ         512(DX), Y3, Y1
+	VMOVDQU        X1, 32(AX)
+	VEXTRACTI128   $0x01, Y1, 256(AX)
+	VPSRLQ         $0x1c, Y4, Y1
+	VPADDQ         Y1, Y5, Y5
+	VPAND          480(DX), Y4, Y4
+	VPSUBQ         512(DX), Y4, Y1
+	VMOVDQU        X1, 48(AX)
+	VEXTRACTI128   $0x01, Y1, 272(AX)
+	VPSRLQ         $0x1c, Y5, Y1
+	VPADDQ         Y1, Y6, Y6
+	VPAND          480(DX), Y5, Y5
+	VPSUBQ         512(DX), Y5, Y1
+	VMOVDQU        X1, 64(AX)
+	VEXTRACTI128   $0x01, Y1, 288(AX)
+	VPSRLQ         $0x1c, Y6, Y1
+	VPADDQ         Y1, Y7, Y7
+	VPAND          480(DX), Y6, Y6
+	VPSUBQ         512(DX), Y6, Y1
+	VMOVDQU        X1, 80(AX)
+	VEXTRACTI128   $0x01, Y1, 304(AX)
+	VPSRLQ         $0x1c, Y7, Y1
+	VPADDQ         Y1, Y8, Y8
+	VPAND          480(DX), Y7, Y7
+	VPSUBQ         512(DX), Y7, Y1
+	VMOVDQU        X1, 96(AX)
+	VEXTRACTI128   $0x01, Y1, 320(AX)
+	VPSRLQ         $0x1c, Y8, Y1
+	VPADDQ         Y1, Y9, Y9
+	VPAND          480(DX), Y8, Y8
+	VPSUBQ         512(DX), Y8, Y1
+	VMOVDQU        X1, 112(AX)
+	VEXTRACTI128   $0x01, Y1, 336(AX)
+	VPSRLQ         $0x1c, Y9, Y1
+	VPADDQ         Y1, Y10, Y10
+	VPAND          480(DX), Y9, Y9
+	VPSUBQ         512(DX), Y9, Y1
+	VMOVDQU        X1, 128(AX)
+	VEXTRACTI128   $0x01, Y1, 352(AX)
+	VPSRLQ         $0x1c, Y10, Y1
+	VPADDQ         Y1, Y11, Y11
+	VPAND          480(DX), Y10, Y10
+	VPSUBQ         512(DX), Y10, Y1
+	VMOVDQU        X1, 144(AX)
+	VEXTRACTI128   $0x01, Y1, 368(AX)
+	VPSRLQ         $0x1c, Y11, Y1
+	VPADDQ         Y1, Y12, Y12
+	VPAND          480(DX), Y11, Y11
+	VPSUBQ         512(DX), Y11, Y1
+	VMOVDQU        X1, 160(AX)
+	VEXTRACTI128   $0x01, Y1, 384(AX)
+	VPSRLQ         $0x1c, Y12, Y1
+	VPADDQ         Y1, Y13, Y13
+	VPAND          480(DX), Y12, Y12
+	VPSUBQ         512(DX), Y12, Y1
+	VMOVDQU        X1, 176(AX)
+	VEXTRACTI128   $0x01, Y1, 400(AX)
+	VPSRLQ         $0x1c, Y13, Y1
+	VPADDQ         Y1, Y0, Y0
+	VPAND          480(DX), Y13, Y13
+	VPSUBQ         512(DX), Y13, Y1
+	VMOVDQU        X1, 192(AX)
+	VEXTRACTI128   $0x01, Y1, 416(AX)
+	VPSUBQ         512(DX), Y0, Y0
+	VMOVDQU        X0, 208(AX)
+	VEXTRACTI128   $0x01, Y0, 432(AX)
+	VZEROUPPER
+	RET

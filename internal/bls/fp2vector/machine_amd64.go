@@ -24,8 +24,26 @@ const (
 	vectorSize      = 2 * limbCount * LaneCount * 8
 )
 
-// Supported reports whether the processor can run Machine.Run.
-var Supported = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ
+// Machine holds the variables of a computation, which start at 0.
+type Machine interface {
+	// Set assigns value to variable.
+	Set(variable int, value Element)
+	// Get returns the value of variable.
+	Get(variable int) curve.E2
+	// Run executes instructions in order.
+	Run(instructions []Instruction)
+}
+
+// NewMachines returns one Machine of each kind that the processor supports, fastest first.
+func NewMachines() (machines []Machine) {
+	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ {
+		machines = append(machines, new(laneMachine))
+	}
+	if cpu.X86.HasAVX2 {
+		machines = append(machines, new(pairMachine))
+	}
+	return machines
+}
 
 // vector is indexed by part (real, imaginary), limb and lane.
 type vector = [2][limbCount][LaneCount]uint64
@@ -80,14 +98,22 @@ func NewElement(value curve.E2) Element {
 	return Element{splitLimbs(&value.A0), splitLimbs(&value.A1)}
 }
 
-// Machine holds the variables of a computation. In the zero Machine they are 0.
-type Machine struct {
+// laneMachine computes all outputs of an Instruction at once with AVX-512 IFMA.
+// An element x of Fp is an integer congruent to x*2^416, in 8 limbs of 52 bits.
+// The 35 spare bits replace all conditional subtractions:
+//
+//   - A register holds integers in [0, 4p).
+//   - The coefficients of a Form sum to at most 256 in absolute value, so its
+//     value plus a bias of 1024p lies in [0, 2048p), below 2^392.
+//   - An output sums at most 12 integer products, below 2^788 in absolute value.
+//     Its Montgomery reduction lies in (-2^372, p + 2^372), and adding p gives
+//     an integer in [0, 4p).
+type laneMachine struct {
 	registers [registerCount]vector
 	factors   [2 * maxProductCount]vector
 }
 
-// Set assigns value to variable.
-func (m *Machine) Set(variable int, value Element) {
+func (m *laneMachine) Set(variable int, value Element) {
 	for part, limbs := range value {
 		for index, limb := range limbs {
 			m.registers[variable/LaneCount][part][index][variable%LaneCount] = limb
@@ -95,8 +121,7 @@ func (m *Machine) Set(variable int, value Element) {
 	}
 }
 
-// Get returns the value of variable.
-func (m *Machine) Get(variable int) (value curve.E2) {
+func (m *laneMachine) Get(variable int) (value curve.E2) {
 	for part, coordinate := range []*fp.Element{&value.A0, &value.A1} {
 		var encoded integerBytes
 		for index := range limbCount {
@@ -109,8 +134,7 @@ func (m *Machine) Get(variable int) (value curve.E2) {
 	return *value.MulByElement(&value, montgomeryFactorInverse)
 }
 
-// Run executes instructions in order.
-func (m *Machine) Run(instructions []Instruction) {
+func (m *laneMachine) Run(instructions []Instruction) {
 	for _, instruction := range instructions {
 		for index, selections := range instruction.factors {
 			combineLanes(&m.factors[index], &m.registers[0], &selections[0], len(selections), &constants.modulus[0])

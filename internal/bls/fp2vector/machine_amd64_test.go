@@ -24,18 +24,20 @@ func TestExtremeInstructionsEqualScalarArithmetic(t *testing.T) {
 	for index := range len(coefficients) * len(coefficients) {
 		left, right := coefficients[index/len(coefficients)], coefficients[index%len(coefficients)]
 		program := []Instruction{Compile(0, slices.Repeat(Products{NewForm(0).Scale(left), NewForm(0).Scale(right)}, maxProductCount))}
-		var factor, expected curve.E2
+		var factor curve.E2
 		factor.A0.SetInt64(maxProductCount * int64(real(left*right)))
 		factor.A1.SetInt64(maxProductCount * int64(imag(left*right)))
-		expected.A1.Neg(montgomeryFactorInverse) // Stored as p-1.
-		machine := new(Machine)
-		machine.Set(0, NewElement(expected))
-		for round := 0; Supported && round < 1000; round++ {
-			machine.Run(program)
-			expected.Square(&expected).Mul(&expected, &factor)
-		}
-		if machine.Get(0) != expected {
-			t.Errorf("coefficients %v and %v: result differs from scalar arithmetic", left, right)
+		for _, machine := range NewMachines() {
+			var expected curve.E2
+			expected.A1.Neg(montgomeryFactorInverse) // Stored as p-1.
+			machine.Set(0, NewElement(expected))
+			for range 1000 {
+				machine.Run(program)
+				expected.Square(&expected).Mul(&expected, &factor)
+			}
+			if machine.Get(0) != expected {
+				t.Errorf("%T, coefficients %v and %v: result differs from scalar arithmetic", machine, left, right)
+			}
 		}
 	}
 }

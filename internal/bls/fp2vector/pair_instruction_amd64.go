@@ -1,0 +1,70 @@
+//go:build !purego
+
+package fp2vector
+
+import "slices"
+
+// slotTerm is a slot times a + bu: a, a, -b, b and the slot's byte offset.
+type slotTerm = [5]int64
+
+// pairTerm holds, for each of two outputs, the byte offsets of a slot and of the part of a slot that multiplies it.
+type pairTerm = [4]uint32
+
+// pairInstruction is an Instruction for a pairMachine.
+type pairInstruction struct {
+	// forms[i] sums to slot firstFormSlot + i.
+	forms [][]slotTerm
+	// sums[i] sums to the new values of variables[2i] and variables[2i+1].
+	sums      [][]pairTerm
+	variables []int
+}
+
+func compilePairs(firstVariable int, outputs []Products) (p pairInstruction) {
+	offsets := map[int][][2]uint32{}
+	for lane, products := range outputs {
+		p.variables = append(p.variables, firstVariable+lane)
+		offsets[firstVariable+lane] = p.expandProducts(products)
+	}
+	// The shorter sum of a pair is padded with zeros, so sums of similar length are paired.
+	slices.SortStableFunc(p.variables, func(left, right int) int { return len(offsets[right]) - len(offsets[left]) })
+	for pair := range slices.Chunk(p.variables, 2) {
+		const zero = zeroSlot * slotSize
+		terms := slices.Repeat([]pairTerm{{zero, zero, zero, zero}}, len(offsets[pair[0]]))
+		for half, variable := range pair {
+			for index, factors := range offsets[variable] {
+				copy(terms[index][2*half:], factors[:])
+			}
+		}
+		p.sums = append(p.sums, terms)
+	}
+	return p
+}
+
+// expandProducts writes each product a*(x + yu) as a*x + (au)*y, and returns those halves of pairTerms.
+func (p *pairInstruction) expandProducts(products Products) (offsets [][2]uint32) {
+	for factors := range slices.Chunk(products, 2) {
+		left, right := factors[0], p.locateForm(factors[1])
+		offsets = append(offsets, [2]uint32{p.locateForm(left), right})
+		if !factors[1].isReal() {
+			offsets = append(offsets, [2]uint32{p.locateForm(left.Scale(1i)), right + 8})
+		}
+	}
+	return offsets
+}
+
+// locateForm returns the byte offset of a slot that holds form, which it adds to p.forms if necessary.
+func (p *pairInstruction) locateForm(form Form) uint32 {
+	if len(form) == 1 && form[0].coefficient == 1 {
+		return uint32(form[0].variable * slotSize)
+	}
+	var terms []slotTerm
+	for _, t := range form {
+		a, b := int64(real(t.coefficient)), int64(imag(t.coefficient))
+		terms = append(terms, slotTerm{a, a, -b, b, int64(t.variable * slotSize)})
+	}
+	index := slices.IndexFunc(p.forms, func(other []slotTerm) bool { return slices.Equal(other, terms) })
+	if index < 0 {
+		index, p.forms = len(p.forms), append(p.forms, terms)
+	}
+	return uint32((firstFormSlot + index) * slotSize)
+}
