@@ -12,10 +12,10 @@ import (
 func BenchmarkStages(b *testing.B) {
 	f, message := newFixture(b, 200), make([]byte, 46)
 	signers, signature := f.signMessage(rand.New(rand.NewPCG(1, 2)).Perm(200)[:133], message)
-	e, _ := f.set.buildEquation(signers, message, signature)
-	witness, one := e.computeWitness(), new(curve.GT).SetOne()
+	witness, one := f.set.ComputeWitness(signers, message, signature), new(curve.GT).SetOne()
+	e, _ := f.set.buildEquation(signers, message, &witness)
 	product, compressed, uncompressed := e.runMillerLoop(one), signature.point.Bytes(), signature.Bytes()
-	left, right := []curve.G1Affine{e.message, e.signature}, []curve.G2Affine{e.key, computeScaledGenerator()}
+	left, right := []curve.G1Affine{e.message, e.signature}, []curve.G2Affine{e.key, getNegatedGenerator()}
 
 	runStage := func(name string, stage func() bool) {
 		b.Run(name, func(b *testing.B) {
@@ -33,7 +33,7 @@ func BenchmarkStages(b *testing.B) {
 	}
 	runStage("total/library", func() bool { return decodeCompressed() && f.verifyWithLibrary(signers, message, signature) })
 	runStage("total/withoutWitness", func() bool { return f.set.Verify(signers, message, signature) })
-	runStage("total/withWitness", func() bool { return f.set.VerifyWithWitness(signers, message, signature, &witness) })
+	runStage("total/withWitness", func() bool { return f.set.VerifyWitness(signers, message, &witness) })
 	runStage("decode/compressed", decodeCompressed)
 	runStage("decode/uncompressed", func() bool {
 		decoded, err := DecodeSignature(uncompressed)
@@ -41,6 +41,10 @@ func BenchmarkStages(b *testing.B) {
 	})
 	runStage("hash/group", func() bool { return new(hashToGroup(message, signatureDomain)).IsOnCurve() })
 	runStage("hash/curve", func() bool { return new(hashToCurve(message, signatureDomain)).IsOnCurve() })
+	runStage("hash/withRoots", func() bool {
+		withoutKey, _ := f.set.buildEquation(nil, message, &witness)
+		return withoutKey.message == e.message
+	})
 	runStage("keys/addPresent", func() bool { return f.sumKeys(signers, true) == e.key })
 	runStage("keys/subtractAbsent", func() bool { return f.sumKeys(signers, false) != e.key })
 	runStage("keys/subsetSums", func() bool { return f.set.aggregateKeys(signers) == e.key })
@@ -55,7 +59,7 @@ func BenchmarkStages(b *testing.B) {
 	runStage("miller/scalar", func() bool { return e.runScalarMillerLoop(one) == product })
 	runStage("miller/selected", func() bool { return e.runMillerLoop(one) == product })
 	runStage("finalExponentiation", func() bool { return curve.FinalExponentiation(&product) == *one })
-	runStage("computeWitness", func() bool { return e.computeWitness() == witness })
+	runStage("computeWitness", func() bool { return f.set.ComputeWitness(signers, message, signature) == witness })
 	runStage("load/subsetSums", func() bool { return buildKeySet(f.publicKeys).total == f.set.total })
 	runStage("load/possessionBatch", func() bool { return verifyPossessionBatch(f.publicKeys) })
 	runStage("load/possessionOfOneKey", func() bool {

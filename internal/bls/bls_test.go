@@ -2,7 +2,6 @@ package bls
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"math/big"
 	"math/rand/v2"
@@ -65,9 +64,9 @@ func (f *fixture) verifyWithLibrary(signers Bitmap, message []byte, signature Si
 func (f *fixture) expectResult(t *testing.T, expected bool, signers Bitmap, message []byte, signature Signature) {
 	t.Helper()
 	witness := f.set.ComputeWitness(signers, message, signature)
-	plain, witnessed := f.set.Verify(signers, message, signature), f.set.VerifyWithWitness(signers, message, signature, &witness)
+	plain, witnessed := f.set.Verify(signers, message, signature), f.set.VerifyWitness(signers, message, &witness)
 	if plain != expected || witnessed != expected {
-		t.Errorf("signers %x: Verify = %t, VerifyWithWitness = %t, expected %t", signers, plain, witnessed, expected)
+		t.Errorf("signers %x: Verify = %t, VerifyWitness = %t, expected %t", signers, plain, witnessed, expected)
 	}
 }
 
@@ -111,9 +110,10 @@ func TestFinalExponentiationRemovesWitnessFactors(t *testing.T) {
 func TestWitnessSatisfiesLibraryMillerLoop(t *testing.T) {
 	f := newFixture(t, 3)
 	signers, signature := f.signMessage([]int{0, 2}, nil)
-	e, _ := f.set.buildEquation(signers, nil, signature)
-	product, err := curve.MillerLoop([]curve.G1Affine{e.message, e.signature}, []curve.G2Affine{e.key, computeScaledGenerator()})
-	root := curve.GT{C0: e.computeWitness().value}
+	witness := f.set.ComputeWitness(signers, nil, signature)
+	e, _ := f.set.buildEquation(signers, nil, &witness)
+	product, err := curve.MillerLoop([]curve.G1Affine{e.message, e.signature}, []curve.G2Affine{e.key, getNegatedGenerator()})
+	root := curve.GT{C0: witness.value}
 	root.C1.SetOne()
 	root.Exp(root, new(big.Int).Add(fp.Modulus(), new(big.Int).SetUint64(loopCount)))
 	// The library conjugates its result because x is negative.
@@ -140,7 +140,32 @@ func TestVerificationRefusesDegeneratePoints(t *testing.T) {
 	if !f.verifyWithLibrary(signers, message, signature) {
 		t.Fatal("a point of order 3 changed the pairing")
 	}
-	f.expectResult(t, false, signers, message, signature)
+	if f.set.Verify(signers, message, signature) {
+		t.Error("Verify accepted a signature outside G1")
+	}
+}
+
+func TestWitnessHoldsTheStandardSignature(t *testing.T) {
+	f := newFixture(t, 3)
+	signers, signature := f.signMessage([]int{0, 2}, nil)
+	if point := f.set.ComputeWitness(signers, nil, signature).signature; *point.ClearCofactor(&point) != signature.point {
+		t.Error("clearing the cofactor did not give the signature")
+	}
+}
+
+func TestOnlyTheLibraryMapIsVerified(t *testing.T) {
+	for seed := range byte(100) {
+		elements := hashToField([]byte{seed}, signatureDomain)
+		expected := curve.MapToCurve1(&elements[0])
+		if point, ok := verifyMappedPoint(elements[0], expected.Y); !ok || point != expected {
+			t.Errorf("seed %d: the library's point was not returned", seed)
+		}
+		for _, y := range []fp.Element{{}, *new(fp.Element).Neg(&expected.Y), curve.MapToCurve1(&elements[1]).Y} {
+			if _, ok := verifyMappedPoint(elements[0], y); ok {
+				t.Errorf("seed %d: y = %s was accepted", seed, &y)
+			}
+		}
+	}
 }
 
 func TestNewKeySetIdentifiesInvalidProofOfPossession(t *testing.T) {
@@ -203,30 +228,6 @@ func FuzzDecodersAreCanonical(f *testing.F) {
 		}
 		if witness, err := DecodeWitness([WitnessSize]byte(padded)); err == nil && witness.Bytes() != [WitnessSize]byte(padded) {
 			t.Error("witness has two encodings")
-		}
-	})
-}
-
-// The two loops are the same polynomial, so the points need not be on the curve.
-func FuzzMillerLoopEqualsScalarLoop(f *testing.F) {
-	for seed := range uint64(200) {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		source := rand.NewChaCha8([32]byte(binary.BigEndian.AppendUint64(make([]byte, 24), seed)))
-		drawElement := func() (element fp.Element) {
-			var encoded [fp.Bytes]byte
-			if _, _ = source.Read(encoded[:]); encoded[0] < 32 {
-				return *element.SetInt64(int64(encoded[1]%5) - 2)
-			}
-			return *element.SetBytes(encoded[:])
-		}
-		drawE2 := func() curve.E2 { return curve.E2{A0: drawElement(), A1: drawElement()} }
-		drawE6 := func() curve.E6 { return curve.E6{B0: drawE2(), B1: drawE2(), B2: drawE2()} }
-		drawPoint := func() curve.G1Affine { return curve.G1Affine{X: drawElement(), Y: drawElement()} }
-		e := equation{message: drawPoint(), signature: drawPoint(), key: curve.G2Affine{X: drawE2(), Y: drawE2()}}
-		if base := (&curve.GT{C0: drawE6(), C1: drawE6()}); e.runMillerLoop(base) != e.runScalarMillerLoop(base) {
-			t.Error("the selected Miller loop differs from the scalar one")
 		}
 	})
 }

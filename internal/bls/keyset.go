@@ -45,41 +45,22 @@ func buildKeySet(keys []*PublicKey) *KeySet {
 // Verify reports whether signature is the sum of the signers' signatures of
 // message. signers must have the size that NewBitmap gives it.
 func (s *KeySet) Verify(signers Bitmap, message []byte, signature Signature) bool {
-	equation, ok := s.buildEquation(signers, message, signature)
-	if !ok {
+	e := equation{signature: signature.point, key: s.aggregateKeys(signers)}
+	if e.isDegenerate() || !e.signature.IsInSubGroup() {
 		return false
 	}
-	product := equation.runMillerLoop(new(curve.GT).SetOne())
+	e.message.FromJacobian(new(hashToGroup(message, signatureDomain)))
+	product := e.runMillerLoop(new(curve.GT).SetOne())
 	product = curve.FinalExponentiation(&product)
 	return product.IsOne()
 }
 
-// ComputeWitness returns the witness for arguments that Verify accepts. It costs
-// several times as much as Verify.
-func (s *KeySet) ComputeWitness(signers Bitmap, message []byte, signature Signature) Witness {
-	equation, _ := s.buildEquation(signers, message, signature)
-	return equation.computeWitness()
-}
-
-// VerifyWithWitness reports whether both signature and witness are valid. It
-// costs about half as much as Verify and accepts no signature that Verify refuses.
-func (s *KeySet) VerifyWithWitness(signers Bitmap, message []byte, signature Signature, witness *Witness) bool {
-	equation, ok := s.buildEquation(signers, message, signature)
-	return ok && equation.verifyWitness(witness)
-}
-
-func (s *KeySet) buildEquation(signers Bitmap, message []byte, signature Signature) (e equation, ok bool) {
-	if len(signers) != GetBitmapSize(s.keyCount) || signature.point.IsInfinity() || !signature.point.IsInSubGroup() {
-		return e, false
-	}
-	hash := hashToCurve(message, signatureDomain)
-	e.message.FromJacobian(&hash)
-	e.signature, e.key = signature.point, s.aggregateKeys(signers)
-	return e, !e.key.IsInfinity()
-}
-
 // aggregateKeys subtracts the absent keys, a third at most in a certificate, from the total.
+// It returns the identity if signers has the wrong size.
 func (s *KeySet) aggregateKeys(signers Bitmap) (key curve.G2Affine) {
+	if len(signers) != GetBitmapSize(s.keyCount) {
+		return key
+	}
 	var absentSum curve.G2Jac
 	for windowIndex, sums := range s.subsetSums {
 		firstKey := windowIndex * windowSize

@@ -1,39 +1,34 @@
 package bls
 
 import (
-	"math/big"
 	"sync"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
 // loopCount is the absolute value of the curve's parameter x.
 const loopCount uint64 = 0xd201000000010000
 
-// computeScaledGenerator returns G = -g2/effectiveCofactor. The pairing ignores
-// the component of its first argument outside G1, so for M = hashToCurve(message),
-// e(M, key) * e(signature, G) = 1 is the standard verification equation without
-// the cost of clearing M's cofactor.
-func computeScaledGenerator() (generator curve.G2Affine) {
-	scalar := fr.NewElement(effectiveCofactor)
-	scalar.Inverse(&scalar).Neg(&scalar)
-	return *generator.ScalarMultiplicationBase(scalar.BigInt(new(big.Int)))
+func getNegatedGenerator() curve.G2Affine {
+	_, _, _, generator := curve.Generators()
+	return *generator.Neg(&generator)
 }
 
-// getGeneratorLines returns the tangents ([0]) and chords ([1]) of the scaled
+// getGeneratorLines returns the tangents ([0]) and chords ([1]) of the negated
 // generator, indexed by the bit of loopCount.
 var getGeneratorLines = sync.OnceValue(func() *[2][63]curve.LineEvaluationAff {
-	return new(curve.PrecomputeLines(computeScaledGenerator()))
+	return new(curve.PrecomputeLines(getNegatedGenerator()))
 })
 
-// equation holds the variable points of e(message, key) * e(signature, G) = 1.
-// key and signature are non-identity elements of G2 and G1.
+// equation holds the variable points of e(message, key) * e(signature, -g2) = 1.
+// key is a non-identity element of G2. The pairing ignores the other points' components outside G1.
 type equation struct {
 	message, signature curve.G1Affine
 	key                curve.G2Affine
 }
+
+func (e *equation) isDegenerate() bool { return e.signature.IsInfinity() || e.key.IsInfinity() }
 
 // runScalarMillerLoop returns the product of both Miller functions and base^loopCount.
 // The three factors share one chain of squarings; the library's loops can

@@ -65,9 +65,8 @@ func (a *Aggregator) Add(storageIndex int, vote Vote) (Certificate, error) {
 		return nil, fmt.Errorf("%w of storage node %d: signature mismatch", ErrInvalidVote, storageIndex)
 	}
 	if a.Count() >= a.network.Quorum() {
-		var fields certificateFields
-		fields.signers, fields.signature = a.aggregateVotes(slices.Collect(maps.Keys(a.votes)))
-		fields.witness = a.network.StorageKeys().ComputeWitness(fields.signers, a.message, fields.signature)
+		signers, signature := a.aggregateVotes(slices.Collect(maps.Keys(a.votes)))
+		fields := certificateFields{a.network.StorageKeys().ComputeWitness(signers, a.message, signature), signers}
 		a.certificate = fields.encode()
 	}
 	return a.certificate, nil

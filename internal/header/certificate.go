@@ -15,8 +15,8 @@ const (
 	// MaxCertificateSize is the length in bytes of a Certificate of the largest roster.
 	MaxCertificateSize = bitmapOffset + (roster.MaxStorageCount+7)/8
 
-	certificateVersion = 1
-	bitmapOffset       = 1 + bls.SignatureSize + bls.WitnessSize
+	certificateVersion = 2
+	bitmapOffset       = 1 + bls.WitnessSize
 	voteDomain         = "dasnet/vote/v1"
 )
 
@@ -32,20 +32,19 @@ func SignVote(key *roster.PrivateKey, hash Hash) Vote {
 func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomain), hash[:]) }
 
 // Certificate is the encoded aggregate of a quorum of votes: a version byte, the
-// aggregate signature, its verification witness and the signer bitmap. A header
+// witness of the aggregate signature and the signer bitmap. A header
 // has many valid certificates.
 type Certificate []byte
 
 // certificateFields is a decoded Certificate.
 type certificateFields struct {
-	signature bls.Signature
-	witness   bls.Witness
-	signers   bls.Bitmap
+	witness bls.Witness
+	signers bls.Bitmap
 }
 
 func (f *certificateFields) encode() Certificate {
-	signature, witness := f.signature.Bytes(), f.witness.Bytes()
-	return slices.Concat([]byte{certificateVersion}, signature[:], witness[:], []byte(f.signers))
+	witness := f.witness.Bytes()
+	return slices.Concat([]byte{certificateVersion}, witness[:], []byte(f.signers))
 }
 
 // Verify checks that a quorum of network's storage nodes voted for hash. It
@@ -58,18 +57,16 @@ func (c Certificate) Verify(network *roster.Network, hash Hash) error {
 	if signerCount := fields.signers.Count(); signerCount < network.Quorum() {
 		return fmt.Errorf("certificate has %d signers, expected at least %d", signerCount, network.Quorum())
 	}
-	if !network.StorageKeys().VerifyWithWitness(fields.signers, encodeVoteMessage(hash), fields.signature, &fields.witness) {
+	if !network.StorageKeys().VerifyWitness(fields.signers, encodeVoteMessage(hash), &fields.witness) {
 		return fmt.Errorf("certificate signature is invalid for header %s", hash)
 	}
 	return nil
 }
 
 func (c Certificate) decode(storageCount int) (fields certificateFields, err error) {
-	var signature [bls.SignatureSize]byte
 	var witness [bls.WitnessSize]byte
 	reader := wire.NewReader(c)
 	reader.ExpectVersion(certificateVersion)
-	reader.ReadInto(signature[:])
 	reader.ReadInto(witness[:])
 	fields.signers = reader.ReadBytes(bls.GetBitmapSize(storageCount))
 	for index := storageCount; index < 8*len(fields.signers); index++ {
@@ -77,8 +74,6 @@ func (c Certificate) decode(storageCount int) (fields certificateFields, err err
 			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
 		}
 	}
-	fields.signature, err = bls.DecodeSignature(signature)
-	reader.Fail(err)
 	fields.witness, err = bls.DecodeWitness(witness)
 	reader.Fail(err)
 	return fields, reader.Finish()
