@@ -77,11 +77,9 @@ func waitForMessage[M lightproto.Message](c *client) (matches []M, err error) {
 // sealCircuits returns a valid request for each shard, for a whole span from firstHeight.
 func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys, error) {
 	opens, keys := make([]*lightproto.Open, square.ShardCount), make([]onion.Keys, square.ShardCount)
-	relayCount := len(c.network.Relays)
 	for shardIndex := range opens {
-		offsets := rand.Perm(relayCount - 1)
 		request := onion.Request{
-			Path:         onion.Path{Entry: c.entryIndex, Middle: (c.entryIndex + 1 + offsets[0]) % relayCount, Exit: (c.entryIndex + 1 + offsets[1]) % relayCount},
+			Path:         c.drawPath(),
 			Subscription: onion.Subscription{ShardIndex: shardIndex, Seed: onion.Seed(generateBytes(len(onion.Seed{})))},
 			Heights:      onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1},
 			IssueHeight:  c.head,
@@ -95,6 +93,12 @@ func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.K
 		keys[shardIndex] = circuitKeys
 	}
 	return opens, keys, nil
+}
+
+func (c *client) drawPath() onion.Path {
+	relayCount := len(c.network.Relays)
+	offsets := rand.Perm(relayCount - 1)
+	return onion.Path{Entry: c.entryIndex, Middle: (c.entryIndex + 1 + offsets[0]) % relayCount, Exit: (c.entryIndex + 1 + offsets[1]) % relayCount}
 }
 
 func sendMessages[M lightproto.Message](c *client, messages ...M) error {

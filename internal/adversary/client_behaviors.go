@@ -81,31 +81,33 @@ func (c *client) replaceCircuits() error {
 	return sendMessages(c, closes...)
 }
 
-// uploadGarbage answers every recovery call with an invalid cell on each circuit.
-func (c *client) uploadGarbage(context.Context) error {
-	opens, keys, err := c.openCircuits(c.head + 1)
-	for counter := uint16(0); err == nil; {
+// uploadGarbage answers every recovery call with 32 invalid uploads of the right size.
+func (c *client) uploadGarbage(context.Context) (err error) {
+	for err == nil {
 		var calls []*lightproto.RecoveryCall
 		calls, err = waitForMessage[*lightproto.RecoveryCall](c)
 		for _, call := range calls {
-			counter++
-			uploads := make([]*lightproto.Upload, len(opens))
-			for index, open := range opens {
-				payload := append(call.HeaderHash[:], forgeCell(c.geometries[call.HeaderHash])...)
-				uploads[index] = &lightproto.Upload{CircuitID: open.CircuitID, Packet: keys[index].SealUpload(counter, payload)}
+			if geometry, isKnown := c.geometries[call.HeaderHash]; isKnown {
+				err = sendMessages(c, c.forgeUploads(call.HeaderHash, geometry)...)
 			}
-			err = sendMessages(c, uploads...)
 		}
 	}
 	return err
 }
 
-// forgeCell returns random bytes or, more often, a well-formed cell with valid
-// coordinates, which would displace the true cell if a pool deduplicated first.
-func forgeCell(geometry square.Geometry) []byte {
-	if geometry.K == 0 || rand.IntN(4) == 0 {
-		return generateBytes(rand.IntN(square.MaxProvenCellSize))
+// forgeUploads seals random cells with valid coordinates, which would displace the true
+// cells if a pool deduplicated first. It corrupts the middle's layer of every fourth.
+func (c *client) forgeUploads(hash header.Hash, geometry square.Geometry) (uploads []*lightproto.Upload) {
+	cells := make([]onion.RoutedCell, square.ShardCount)
+	for index := range cells {
+		coordinates := square.ProvenCell{Row: rand.IntN(geometry.Width()), Column: rand.IntN(geometry.Width())}.Append(nil)
+		cells[index] = onion.RoutedCell{Path: c.drawPath(), Cell: append(coordinates, generateBytes(geometry.ProvenCellSize()-len(coordinates))...)}
 	}
-	coordinates := square.ProvenCell{Row: rand.IntN(geometry.Width()), Column: rand.IntN(geometry.Width())}.Append(nil)
-	return append(coordinates, generateBytes(geometry.ProvenCellSize()-len(coordinates))...)
+	for index, upload := range onion.SealUploads(c.network, hash, cells) {
+		if index%4 == 0 {
+			upload.Layer[rand.IntN(len(upload.Layer))] ^= 1
+		}
+		uploads = append(uploads, &lightproto.Upload{MiddleIndex: cells[index].Middle, Upload: upload})
+	}
+	return uploads
 }

@@ -50,6 +50,7 @@ func newFixture() *fixture {
 	}
 	for question, chance := range map[history.Question]float64{history.QuestionAsker: 0.05, history.QuestionPair: 0.5} {
 		f.Add(history.Linkability{Coalition: "one relay", Question: question, Claim: history.ClaimUnlinkable, Trials: 10_000, Successes: int(10_000 * chance), Chance: chance},
+			history.Linkability{Coalition: "uploads", Question: question, Claim: history.ClaimBounded, Trials: 1_000_000, Successes: int(1_020_000 * chance), Chance: chance},
 			history.Linkability{Coalition: "a third", Question: question, Claim: history.ClaimMeasured, Trials: 100, Successes: 70, Chance: chance},
 			history.Linkability{Coalition: "all relays", Question: question, Claim: history.ClaimControl, Trials: 100, Successes: 100, Chance: chance})
 	}

@@ -52,9 +52,9 @@ func checkGuesser(result report.Linkability, significance float64, found *findin
 	switch {
 	case result.Claim == history.ClaimControl && result.LowerBound <= limit:
 		problem = "the control guesser does not beat"
-	case result.Claim != history.ClaimUnlinkable:
+	case result.Claim == history.ClaimControl || result.Claim == history.ClaimMeasured:
 		return
-	case sample.computeUpperTail(result.Chance) < significance:
+	case result.Claim == history.ClaimUnlinkable && sample.computeUpperTail(result.Chance) < significance:
 		problem, limit = "a significant advantage over chance,", result.Chance
 	case result.UpperBound >= limit:
 		problem = "the trials do not exclude"
@@ -68,7 +68,7 @@ func checkGuesser(result report.Linkability, significance float64, found *findin
 func isValidResult(event history.Linkability) bool {
 	return event.Trials > 0 && event.Successes >= 0 && event.Successes <= event.Trials && event.Chance > 0 && event.Chance < 1 &&
 		(event.Question == history.QuestionAsker || (event.Question == history.QuestionPair && event.Chance == 0.5)) &&
-		slices.Contains([]history.Claim{history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl}, event.Claim)
+		slices.Contains([]history.Claim{history.ClaimUnlinkable, history.ClaimBounded, history.ClaimMeasured, history.ClaimControl}, event.Claim)
 }
 
 func poolLinkability(events []history.Linkability, found *finding) []report.Linkability {

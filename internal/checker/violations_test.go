@@ -78,6 +78,8 @@ var mutations = map[history.Check][]mutation{
 		{"small but significant advantage", "significant advantage", editGuesser(history.QuestionPair, history.ClaimUnlinkable, 1_000_000, 505_000)},
 		{"too few asker trials", "do not exclude 6.25%", editGuesser(history.QuestionAsker, history.ClaimUnlinkable, 400, 20)},
 		{"too few pair trials", "do not exclude 52%", editGuesser(history.QuestionPair, history.ClaimUnlinkable, 1000, 500)},
+		{"uploader named", "do not exclude 6.25%", editGuesser(history.QuestionAsker, history.ClaimBounded, 100_000, 6500)},
+		{"uploads paired", "do not exclude 52%", editGuesser(history.QuestionPair, history.ClaimBounded, 100_000, 52_500)},
 		{"control fails", "control guesser", editGuesser(history.QuestionPair, history.ClaimControl, 100, 55)},
 		{"no control", "no control experiment", editEvents(func(e *history.Linkability) {
 			if e.Claim == history.ClaimControl {

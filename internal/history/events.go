@@ -173,6 +173,7 @@ type Claim string
 // The claims of P5.
 const (
 	ClaimUnlinkable Claim = "unlinkable" // the coalition is within P5's assumptions
+	ClaimBounded    Claim = "bounded"    // the same, but an advantage within P5's bounds is expected
 	ClaimMeasured   Claim = "measured"   // the figure is published, without a bound
 	ClaimControl    Claim = "control"    // every relay colludes, so the guesser must succeed
 )

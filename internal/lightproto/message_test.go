@@ -35,7 +35,7 @@ func listTestMessages() []Message {
 		&GetHeaders{Heights: heights},
 		&Audit{Time: now, AcceptsRenewals: true},
 		&Offer{Header: signed},
-		&Upload{CircuitID: 7, Packet: []byte{1}},
+		&Upload{MiddleIndex: 7, Upload: onion.Upload{HeaderHash: header.Hash{1}, Layer: []byte{1}}},
 	}
 }
 

@@ -7,18 +7,18 @@ import (
 	"github.com/baltra/dasnet/internal/wire"
 )
 
-// Upload sends one retained cell through a circuit.
+// Upload answers a RecoveryCall with one retained cell.
 type Upload struct {
-	CircuitID uint16
-	Packet    []byte
+	MiddleIndex int
+	onion.Upload
 }
 
 func (*Upload) getType() messageType { return typeUpload }
 
 func (m *Upload) appendBody(dst []byte) []byte {
-	return wire.AppendVariable(binary.BigEndian.AppendUint16(dst, m.CircuitID), m.Packet)
+	return m.Append(binary.BigEndian.AppendUint16(dst, uint16(m.MiddleIndex)))
 }
 
 func (m *Upload) readBody(reader *wire.Reader) {
-	*m = Upload{CircuitID: reader.ReadUint16(), Packet: reader.ReadVariable(onion.MaxUploadSize)}
+	*m = Upload{MiddleIndex: int(reader.ReadUint16()), Upload: onion.ReadUpload(reader)}
 }

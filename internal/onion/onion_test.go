@@ -87,31 +87,17 @@ func TestReplyOpensOnlyIntactAndForItsHeader(t *testing.T) {
 	}
 }
 
-func FuzzOpenUpload(f *testing.F) {
-	keys := Keys{Middle: MiddleKey{1}, Exit: ExitKey{2}}
-	valid := keys.SealUpload(9, []byte("cell"))
-	f.Add(valid)
-	f.Add(valid[:1])
-	f.Fuzz(func(t *testing.T, packet []byte) {
-		counter, inner, middleError := keys.Middle.OpenUpload(packet)
-		payload, exitError := keys.Exit.OpenUpload(inner)
-		if (middleError == nil || bytes.Equal(packet, valid)) != (exitError == nil && counter == 9 && string(payload) == "cell") {
-			t.Errorf("counter %d, payload %q, errors %v and %v", counter, payload, middleError, exitError)
-		}
-	})
-}
-
 func TestVectors(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	f, hash := newFixture(t), header.Hash{0xbb}
 	exitReply := f.keys.Exit.SealReply(nil, &hash, []byte("sample"))
 	wiretest.CheckVectors(t, map[string]any{
 		"inputs": "network ID da00..00; the private scalar of relay i is 32 bytes of value i+1; path 0, 1, 2; shard 7; seed 010203 00..00; " +
-			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload \"cell\" with counter 1",
+			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload \"cell\"",
 		"middle_layer": hex.EncodeToString(f.layer[:]),
 		"middle_key":   hex.EncodeToString(f.keys.Middle[:]), "exit_key": hex.EncodeToString(f.keys.Exit[:]),
 		"exit_reply": hex.EncodeToString(exitReply), "middle_reply": hex.EncodeToString(f.keys.Middle.WrapReply(nil, 3, exitReply)),
-		"upload":             hex.EncodeToString(f.keys.SealUpload(1, []byte("cell"))),
+		"upload":             hex.EncodeToString(f.sealUpload(hash).Layer),
 		"cell_index_of_8MiB": testRequest.Seed.DeriveCellIndex(hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
 	})
 }

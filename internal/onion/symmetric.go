@@ -18,9 +18,6 @@ const (
 	ExitReplyOverhead = tagSize
 	// MiddleReplyOverhead is what the middle's layer adds to the exit's reply.
 	MiddleReplyOverhead = counterSize
-
-	directionReply  = 0
-	directionUpload = 1
 )
 
 // MiddleKey is the key that a light node shares with a circuit's middle.
@@ -62,11 +59,11 @@ func (k *Keys) OpenReply(dst []byte, headerHash *header.Hash, wrapped []byte) ([
 // tag of the AEAD because only the AEAD has vector code on amd64. The exit's tag
 // authenticates the reply end to end.
 func (k *MiddleKey) applyKeyStream(dst []byte, counter uint16, input []byte) []byte {
-	return k.newCipher().Seal(dst, encodeNonce(directionReply, counter), input, nil)[:len(dst)+len(input)]
+	return k.newCipher().Seal(dst, encodeNonce(counter), input, nil)[:len(dst)+len(input)]
 }
 
-func encodeNonce(direction byte, counter uint16) []byte {
-	return []byte{0: direction, 10: byte(counter >> 8), 11: byte(counter)}
+func encodeNonce(counter uint16) []byte {
+	return []byte{10: byte(counter >> 8), 11: byte(counter)}
 }
 
 func (k *MiddleKey) newCipher() cipher.AEAD {

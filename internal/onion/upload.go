@@ -1,37 +1,123 @@
 package onion
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"golang.org/x/crypto/chacha20poly1305"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/wire"
 )
 
-// MaxUploadSize bounds an upload packet on every hop.
-const MaxUploadSize = 2048
+const (
+	// UploadOverhead is what both layers add to an uploaded cell.
+	UploadOverhead = 2*layerOverhead + 2
+	// MinUploadSize and MaxUploadSize bound an encoded Upload on every hop.
+	MinUploadSize = len(header.Hash{}) + 4
+	MaxUploadSize = MinUploadSize + UploadOverhead + square.MaxProvenCellSize
 
-// SealUpload encrypts payload for the exit. counter starts at 1 and increases with each upload on a circuit.
-func (k *Keys) SealUpload(counter uint16, payload []byte) []byte {
-	exitNonce := make([]byte, chacha20poly1305.NonceSizeX)
-	_, _ = rand.Read(exitNonce) // crypto/rand.Read never returns an error.
-	exitPacket := k.Exit.newCipher().Seal(exitNonce, exitNonce, payload, nil)
-	return k.Middle.newCipher().Seal(binary.BigEndian.AppendUint16(nil, counter), encodeNonce(directionUpload, counter), exitPacket, nil)
+	middleUploadLabel = "dasnet/1 middle upload"
+	exitUploadLabel   = "dasnet/1 exit upload"
+)
+
+// Upload is one retained cell in a one-shot onion, which needs no circuit.
+type Upload struct {
+	HeaderHash header.Hash
+	// Layer is sealed to the next relay that removes a layer.
+	Layer []byte
 }
 
-// OpenUpload removes the middle's layer. The caller must refuse a counter that does not increase.
-func (k *MiddleKey) OpenUpload(packet []byte) (counter uint16, exitPacket []byte, err error) {
-	if len(packet) < counterSize {
-		return 0, nil, fmt.Errorf("upload of %d bytes lacks a counter", len(packet))
-	}
-	counter = binary.BigEndian.Uint16(packet)
-	exitPacket, err = k.newCipher().Open(nil, encodeNonce(directionUpload, counter), packet[counterSize:], nil)
-	return counter, exitPacket, err
+// Append appends the encoding of u to dst.
+func (u Upload) Append(dst []byte) []byte {
+	return wire.AppendVariable(append(dst, u.HeaderHash[:]...), u.Layer)
 }
 
-// OpenUpload removes the exit's layer.
-func (k *ExitKey) OpenUpload(packet []byte) ([]byte, error) {
-	if len(packet) < chacha20poly1305.NonceSizeX {
-		return nil, fmt.Errorf("upload of %d bytes lacks a nonce", len(packet))
+// ReadUpload reads the output of Append. Layer aliases the input.
+func ReadUpload(reader *wire.Reader) Upload {
+	return Upload{HeaderHash: reader.ReadHash(), Layer: reader.ReadVariable(MaxUploadSize - MinUploadSize)}
+}
+
+// RoutedCell is an encoded proven cell and the path of its upload.
+type RoutedCell struct {
+	Path
+	Cell []byte
+}
+
+// SealUploads encrypts each of a block's cells for its exit and its middle, with fresh keys.
+func SealUploads(network *roster.Network, headerHash header.Hash, cells []RoutedCell) []Upload {
+	layers := make([]layer, len(cells))
+	for index, routed := range cells {
+		layers[index] = layer{
+			recipient: network.Relays[routed.Exit].OnionKey, plaintext: routed.Cell,
+			info: encodeUploadInfo(exitUploadLabel, routed.Middle, headerHash),
+		}
 	}
-	return k.newCipher().Open(nil, packet[:chacha20poly1305.NonceSizeX], packet[chacha20poly1305.NonceSizeX:], nil)
+	sealLayers(layers)
+	for index, routed := range cells {
+		layers[index] = layer{
+			recipient: network.Relays[routed.Middle].OnionKey, info: encodeUploadInfo(middleUploadLabel, routed.Entry, headerHash),
+			plaintext: append(binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), layers[index].sealed...),
+		}
+	}
+	sealLayers(layers)
+	uploads := make([]Upload, len(cells))
+	for index := range uploads {
+		uploads[index] = Upload{HeaderHash: headerHash, Layer: layers[index].sealed}
+	}
+	return uploads
+}
+
+// ReceivedUpload is an upload and the index of the relay that sent it.
+type ReceivedUpload struct {
+	Upload
+	PreviousHop int
+}
+
+// OpenedUpload is what a relay learns from its layer, unless Err is set.
+type OpenedUpload struct {
+	// ExitIndex is set at the middle only.
+	ExitIndex int
+	// Content is the exit's layer at the middle, and the unverified cell at the exit.
+	Content []byte
+	Err     error
+}
+
+// OpenMiddleUploads removes the middle's layer of each upload.
+func OpenMiddleUploads(network *roster.Network, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	results := openUploads(middleUploadLabel, key, uploads)
+	for index, opened := range results {
+		reader := wire.NewReader(opened.Content)
+		reader.Fail(opened.Err)
+		exitIndex := int(reader.ReadUint16())
+		if exitIndex >= len(network.Relays) {
+			reader.Fail(fmt.Errorf("exitIndex %d out of range [0, %d)", exitIndex, len(network.Relays)))
+		}
+		results[index] = OpenedUpload{ExitIndex: exitIndex, Content: reader.ReadRemaining(), Err: reader.Err()}
+	}
+	return results
+}
+
+// OpenExitUploads removes the exit's layer of each upload.
+func OpenExitUploads(key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	return openUploads(exitUploadLabel, key, uploads)
+}
+
+func openUploads(label string, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	layers := make([]layer, len(uploads))
+	for index, upload := range uploads {
+		layers[index] = layer{info: encodeUploadInfo(label, upload.PreviousHop, upload.HeaderHash), sealed: upload.Layer}
+	}
+	openLayers(key.Onion, layers)
+	results := make([]OpenedUpload, len(uploads))
+	for index := range results {
+		results[index] = OpenedUpload{Content: layers[index].plaintext, Err: layers[index].err}
+	}
+	return results
+}
+
+// encodeUploadInfo binds a layer to its link and its block. The header hash covers the network ID.
+func encodeUploadInfo(label string, previousHop int, headerHash header.Hash) []byte {
+	return binary.BigEndian.AppendUint16(slices.Concat([]byte(label), headerHash[:]), uint16(previousHop))
 }

@@ -19,9 +19,8 @@ const (
 	checkTimeout = 3 * time.Second
 	// minCheckDuration lets the call reach every exit before an entry passes it on.
 	minCheckDuration = 300 * time.Millisecond
-	// releaseInterval is the period of releases, which is independent of arrivals.
-	releaseInterval  = time.Second
-	announceInterval = 2 * releaseInterval
+	// tickInterval is the period at which an open call reaches newly connected light nodes and may release cells.
+	tickInterval = 500 * time.Millisecond
 	// leaseDuration is how long after a caller's last request light nodes are still asked.
 	leaseDuration = 3 * time.Second
 	// callLifetime is how long after that request the cells are kept for the next collector.
@@ -96,6 +95,9 @@ func (p *Pool) renewCall(callerIndex int, record ledger.Record, cursor Cursor) C
 	reply := CallReply{Status: entry.status, Next: cursor}
 	if entry.status == CallOpen {
 		reply.Cells, reply.Next = entry.cells.readBatch(cursor)
+		if entry.cells.isGathering() {
+			reply.Status = CallGathering
+		}
 	}
 	return reply
 }
@@ -151,17 +153,15 @@ func (p *Pool) removeCall(entry *call) {
 // runCall drives one call from its check to its removal.
 func (p *Pool) runCall(ctx context.Context, entry *call) {
 	p.checkCall(ctx, entry)
-	var announceTime time.Time
 	for ctx.Err() == nil {
 		shouldAnnounce, isRemoved := p.advanceCall(entry)
 		if isRemoved {
 			return
 		}
-		if shouldAnnounce && time.Since(announceTime) >= announceInterval {
-			announceTime = time.Now()
+		if shouldAnnounce {
 			p.onCall(entry.header)
 		}
-		timing.Sleep(ctx, releaseInterval)
+		timing.Sleep(ctx, tickInterval)
 	}
 }
 

@@ -5,12 +5,25 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// maxHoldTickCount is the number of release intervals after a release during which only a full pool is released.
-const maxHoldTickCount = 4
+// An entry knows when its clients uploaded, so each release that storage nodes can tell apart adds up to
+// 1 x chance to its success at naming an uploader. The first release therefore waits for nearly all uploaders.
+const (
+	// Arrivals have subsided over a period in which at most one in subsidedRatio of the cells came.
+	subsidedRatio = 16
+	// That period is shortWindowTickCount if the pool has its share of a decodable
+	// set. Otherwise it is longWindowTickCount, which exceeds a light node's dial interval.
+	shortWindowTickCount = int(2 * time.Second / tickInterval)
+	longWindowTickCount  = int(5 * time.Second / tickInterval)
+	// gatherTimeout bounds the time from the first cell to the first release.
+	gatherTimeout = 15 * time.Second
+	// releaseInterval is the least time between releases. A recovery normally ends before the second.
+	releaseInterval = 4 * time.Second
+)
 
 // cellPool holds one relay's verified uploads for one block and releases them
 // in an order that is independent of their arrival. It is not safe for
@@ -21,9 +34,11 @@ type cellPool struct {
 	// minReleaseCount is the fewest cells released together. A smaller
 	// remainder is never released: it could be linked to a late joiner.
 	minReleaseCount int
-	// fullCount is this relay's share of a quarter of the square. Each release divides the uploaders
-	// into those before and those after it, which an entry can tell apart, so releases are few.
-	fullCount     int
+	// decodableCount is this relay's share of the uploads that rebuild a block: 0.6 per cell of the square.
+	decodableCount int
+	// gatheredCounts holds the number of cells at each tick from the first cell to the first release.
+	gatheredCounts []int
+	// holdTickCount is the number of ticks until another release is allowed.
 	holdTickCount int
 	received      cellSet
 	pending       map[int][]byte // encoded cells by row-major index
@@ -38,7 +53,7 @@ func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
 		id:              rand.Uint64(),
 		cellSize:        geometry.ProvenCellSize(),
 		minReleaseCount: minReleaseCount,
-		fullCount:       geometry.K * geometry.K / relayCount,
+		decodableCount:  geometry.Width() * geometry.Width() * 3 / (5 * relayCount),
 		received:        newCellSet(geometry),
 		pending:         make(map[int][]byte),
 	}
@@ -56,14 +71,29 @@ func (p *cellPool) addCell(cell square.ProvenCell, encoded []byte) bool {
 	return isNew
 }
 
-// releasePending turns the pending cells into sorted batches if there are enough.
-// It runs once per releaseInterval.
+// isGathering reports whether the pool has cells, and its first release waits for more.
+func (p *cellPool) isGathering() bool {
+	tickCount, cellCount := len(p.gatheredCounts), len(p.pending)
+	if cellCount == 0 || len(p.batches) > 0 || tickCount >= int(gatherTimeout/tickInterval) {
+		return false
+	}
+	windowTickCount := longWindowTickCount
+	if cellCount >= p.decodableCount {
+		windowTickCount = shortWindowTickCount
+	}
+	return tickCount < windowTickCount || (cellCount-p.gatheredCounts[tickCount-windowTickCount])*subsidedRatio > cellCount
+}
+
+// releasePending turns the pending cells into sorted batches if a release is due. It runs once per tickInterval.
 func (p *cellPool) releasePending() {
-	p.holdTickCount = max(p.holdTickCount-1, 0)
-	if len(p.pending) < p.minReleaseCount || (p.holdTickCount > 0 && len(p.pending) < p.fullCount) {
+	if p.isGathering() {
+		p.gatheredCounts = append(p.gatheredCounts, len(p.pending))
 		return
 	}
-	p.holdTickCount = maxHoldTickCount
+	if p.holdTickCount--; p.holdTickCount > 0 || len(p.pending) < p.minReleaseCount {
+		return
+	}
+	p.holdTickCount = int(releaseInterval / tickInterval)
 	for indices := range slices.Chunk(slices.Sorted(maps.Keys(p.pending)), maxBatchSize/p.cellSize) {
 		batch := make([]byte, 0, len(indices)*p.cellSize)
 		for _, index := range indices {

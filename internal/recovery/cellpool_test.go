@@ -3,7 +3,9 @@ package recovery
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -23,7 +25,9 @@ func TestCellPoolReleasesOnlyLargeSortedDeduplicatedBatches(t *testing.T) {
 		if !pool.addCell(cell, cell.Append(nil)) || pool.addCell(cell, cell.Append(nil)) {
 			t.Fatalf("cell of row %d was not accepted exactly once", rowIndex)
 		}
-		pool.releasePending()
+		for range longWindowTickCount + 1 {
+			pool.releasePending()
+		}
 		expected = extended.ProveCell(order, 3).Append(expected)
 	}
 	batch, next := pool.readBatch(Cursor{PoolID: pool.id + 1, BatchIndex: 5})
@@ -35,19 +39,32 @@ func TestCellPoolReleasesOnlyLargeSortedDeduplicatedBatches(t *testing.T) {
 	}
 }
 
-func TestCellPoolHoldsLaterReleasesUntilFullOrTimeout(t *testing.T) {
-	geometry := square.Geometry{BlockLength: 1, K: 16, CellSize: 64}
-	// The minimum is 8 cells, and a full pool has 42.
-	for cellsPerTick, expectedReleaseCount := range map[int]int{8: 3, 21: 5, 42: 9} {
+func TestFirstReleaseWaitsUntilArrivalsSubside(t *testing.T) {
+	const second = time.Second
+	geometry := square.Geometry{BlockLength: 1, K: 32, CellSize: 64} // A pool releases 21 cells or more, and 409 are its share.
+	for name, test := range map[string]struct {
+		arrivalCounts []int // By tick.
+		expected      []time.Duration
+	}{
+		"enough at once":      {[]int{500}, []time.Duration{2 * second}},
+		"too few":             {[]int{100}, []time.Duration{5 * second}},
+		"two waves of dials":  {[]int{0: 200, 8: 300}, []time.Duration{6 * second}},
+		"slow reconnection":   {slices.Repeat([]int{50}, 21), []time.Duration{11500 * time.Millisecond}},
+		"no end of arrivals":  {slices.Repeat([]int{50}, 36), []time.Duration{gatherTimeout, gatherTimeout + releaseInterval}},
+		"a few late arrivals": {[]int{0: 500, 6: 20}, []time.Duration{2 * second}},
+	} {
 		pool := newCellPool(geometry, 6)
-		for index := range (2*maxHoldTickCount + 1) * cellsPerTick {
-			pool.addCell(square.ProvenCell{Row: index / geometry.Width(), Column: index % geometry.Width()}, nil)
-			if (index+1)%cellsPerTick == 0 {
-				pool.releasePending()
+		var releaseTimes []time.Duration
+		for tick, arrivalCount := range append(test.arrivalCounts, make([]int, 20)...) {
+			for range arrivalCount {
+				pool.addCell(square.ProvenCell{Row: pool.received.count / geometry.Width(), Column: pool.received.count % geometry.Width()}, nil)
+			}
+			if pool.releasePending(); len(pool.batches) > len(releaseTimes) {
+				releaseTimes = append(releaseTimes, time.Duration(tick)*tickInterval)
 			}
 		}
-		if len(pool.batches) != expectedReleaseCount {
-			t.Errorf("%d cells per tick gave %d releases, expected %d", cellsPerTick, len(pool.batches), expectedReleaseCount)
+		if !slices.Equal(releaseTimes, test.expected) {
+			t.Errorf("%s: releases at %v, expected %v", name, releaseTimes, test.expected)
 		}
 	}
 }

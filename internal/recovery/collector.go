@@ -18,13 +18,15 @@ import (
 const (
 	pollInterval   = 200 * time.Millisecond
 	requestTimeout = 10 * time.Second
-	// emptyTimeout replaces idleTimeout if an open call has yielded no cell.
+	// emptyTimeout ends an attempt in which no relay with an open call has a cell.
 	emptyTimeout = 4 * time.Second
-	// takeoverIdleTimeout replaces it if hasPeerFailed. It exceeds the time for which exits hold cells.
-	takeoverIdleTimeout = (maxHoldTickCount + 1) * releaseInterval
-	// idleTimeout ends an attempt without a new cell. It exceeds the interval at
-	// which entries ask a light node again, so lost uploads get a second try.
-	idleTimeout = 12 * time.Second
+	// idleTimeout ends an attempt without progress.
+	idleTimeout = releaseInterval + time.Second
+	// Unless hasPeerFailed, an attempt with cells lasts minOpenDuration from the opening of the call.
+	// That exceeds the interval at which entries ask a light node again, so lost uploads get a second try.
+	minOpenDuration = 13 * time.Second
+	// openTimeout ends an attempt whose call too few relays open.
+	openTimeout = 12 * time.Second
 	// attemptTimeout stops a relay from prolonging an attempt with single cells.
 	attemptTimeout = 45 * time.Second
 )
@@ -39,22 +41,23 @@ type collector struct {
 	decoder *square.Decoder
 	// onClosed is called when a relay claims to have the block or its fraud proof.
 	onClosed func()
-	// hasPeerFailed means that earlier collectors have waited for idleTimeout already.
+	// hasPeerFailed means that earlier collectors have waited for minOpenDuration already.
 	hasPeerFailed atomic.Bool
 
 	lock           sync.Mutex
 	received       cellSet
 	openRelayCount int
-	progressTime   time.Time // of the start, the opening of the call, or the last new cell
+	openTime       time.Time // of the opening of the call, and of the start before that
+	progressTime   time.Time // of the last new cell or CallGathering reply, if any
 }
 
 func newCollector(runtime *service.Runtime, blockHeader header.Header, onClosed func()) *collector {
 	return &collector{
-		runtime:      runtime,
-		header:       blockHeader,
-		onClosed:     onClosed,
-		received:     newCellSet(blockHeader.Commitment.Geometry()),
-		progressTime: time.Now(),
+		runtime:  runtime,
+		header:   blockHeader,
+		onClosed: onClosed,
+		received: newCellSet(blockHeader.Commitment.Geometry()),
+		openTime: time.Now(),
 	}
 }
 
@@ -84,19 +87,15 @@ func (c *collector) decodeUntilTimeout(ctx context.Context) (*square.Square, err
 	deadline := time.Now().Add(attemptTimeout)
 	nextDecodeCount := getMinimumCellCount(c.header)
 	for ctx.Err() == nil {
-		cellCount, isOpen, idleDuration := c.getProgress()
-		if cellCount >= nextDecodeCount {
+		timeoutError := c.checkTimeouts(deadline) // First, so that the last cells are decoded.
+		if cellCount := c.countCells(); cellCount >= nextDecodeCount {
 			if extended, err := c.decoder.Decode(); !errors.Is(err, square.ErrNotEnoughCells) {
 				return extended, err
 			}
 			nextDecodeCount = cellCount + 1
 		}
-		isExhausted := isOpen && (cellCount == 0 && idleDuration >= emptyTimeout || c.hasPeerFailed.Load() && idleDuration >= takeoverIdleTimeout)
-		if isExhausted || idleDuration >= idleTimeout || time.Now().After(deadline) {
-			if isOpen {
-				return nil, square.ErrNotEnoughCells
-			}
-			return nil, errCallNotOpened
+		if timeoutError != nil {
+			return nil, timeoutError
 		}
 		timing.Sleep(ctx, pollInterval/2)
 	}
@@ -109,10 +108,34 @@ func getMinimumCellCount(blockHeader header.Header) int {
 	return geometry.K * geometry.K
 }
 
-func (c *collector) getProgress() (cellCount int, isOpen bool, idleDuration time.Duration) {
+// checkTimeouts returns the error with which the attempt must end now, if any.
+func (c *collector) checkTimeouts(deadline time.Time) error {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	return c.received.count, c.openRelayCount >= c.getOpenThreshold(), time.Since(c.progressTime)
+	openDuration := time.Since(c.openTime)
+	isIdle := time.Since(c.progressTime) >= idleTimeout && (openDuration >= minOpenDuration || c.hasPeerFailed.Load())
+	if c.progressTime.IsZero() {
+		isIdle = openDuration >= emptyTimeout
+	}
+	switch isOpen := c.openRelayCount >= c.getOpenThreshold(); {
+	case !isOpen && openDuration >= openTimeout:
+		return errCallNotOpened
+	case isOpen && (isIdle || time.Now().After(deadline)):
+		return square.ErrNotEnoughCells
+	}
+	return nil
+}
+
+func (c *collector) countCells() int {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	return c.received.count
+}
+
+func (c *collector) recordProgress() {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	c.progressTime = time.Now()
 }
 
 func (c *collector) copyBitmap() []byte {
@@ -129,7 +152,7 @@ func (c *collector) recordOpenRelay() {
 	c.lock.Lock()
 	defer c.lock.Unlock()
 	if c.openRelayCount++; c.openRelayCount == c.getOpenThreshold() {
-		c.progressTime = time.Now()
+		c.openTime = time.Now()
 	}
 }
 
@@ -139,12 +162,17 @@ func (c *collector) recordOpenRelay() {
 func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 	request := CallRequest{Header: c.header}
 	recordOpen, recordClosed := sync.OnceFunc(c.recordOpenRelay), sync.OnceFunc(c.onClosed)
+	getGatherStartTime := sync.OnceValue(time.Now)
 	for ctx.Err() == nil {
 		newCellCount := 0
 		if reply, err := c.requestBatch(ctx, relay, request); err == nil {
 			switch reply.Status {
 			case CallOpen:
 				recordOpen()
+			case CallGathering:
+				if recordOpen(); time.Since(getGatherStartTime()) < gatherTimeout {
+					c.recordProgress()
+				}
 			case CallClosed:
 				recordClosed()
 			}

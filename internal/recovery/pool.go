@@ -1,11 +1,9 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +45,7 @@ type Pool struct {
 
 // NewPool registers the KindCall handler. While a storage node calls for a
 // block that this relay cannot get from servers, onCall is invoked every
-// announceInterval, without locks and concurrently for different headers.
+// tickInterval, without locks and concurrently for different headers.
 func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(header.Header)) *Pool {
 	metrics := promauto.With(runtime.Metrics)
 	p := &Pool{
@@ -65,7 +63,7 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_recovery_open_calls", Help: "Blocks for which this relay asks light nodes for cells.",
-	}, func() float64 { return float64(len(p.ListOpenCalls())) })
+	}, func() float64 { return float64(len(p.MapOpenCalls())) })
 	runtime.Mesh.HandleRequest(KindCall, transport.RequestOptions{MaxSize: callRequestSize}, p.handleCall)
 	return p
 }
@@ -84,27 +82,25 @@ func (p *Pool) Run(ctx context.Context) error {
 	}
 }
 
-// ListOpenCalls returns the headers that light nodes should be asked about, newest first.
-func (p *Pool) ListOpenCalls() []header.Header {
+// MapOpenCalls returns the geometry of each block that light nodes are asked about.
+func (p *Pool) MapOpenCalls() map[header.Hash]square.Geometry {
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	var headers []header.Header
-	for _, entry := range p.calls {
+	geometries := map[header.Hash]square.Geometry{}
+	for hash, entry := range p.calls {
 		if entry.status == CallOpen && entry.isLeased() {
-			headers = append(headers, entry.header)
+			geometries[hash] = entry.header.Commitment.Geometry()
 		}
 	}
-	slices.SortFunc(headers, func(left, right header.Header) int { return cmp.Compare(right.Height, left.Height) })
-	return headers
+	return geometries
 }
 
 // AddUpload verifies a light node's cell and copies it into the block's pool.
-// A duplicate is not an error. Uploads that arrive while this relay still checks
-// the call are held, and are discarded if it gets the block.
+// A duplicate is not an error.
 func (p *Pool) AddUpload(hash header.Hash, encodedProvenCell []byte) error {
 	p.lock.Lock()
 	entry := p.calls[hash]
-	isAccepting := entry != nil && entry.cells != nil
+	isAccepting := entry != nil && entry.status == CallOpen
 	p.lock.Unlock()
 	if !isAccepting {
 		p.runtime.CountDrop("upload_without_call")

@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	callRequestSize = 1 + header.Size + cursorSize
 	reportSize      = 1 + len(header.Hash{}) + 1 + 4
 	cursorSize      = 8 + 4
@@ -76,6 +76,8 @@ const (
 	CallOpen
 	// CallClosed means that the relay has the block or its fraud proof.
 	CallClosed
+	// CallGathering is CallOpen while the relay has cells, but waits for more before its first release.
+	CallGathering
 )
 
 // CallReply is the reply to KindCall.
@@ -96,7 +98,7 @@ func (r CallReply) Encode() []byte {
 func DecodeCallReply(payload []byte) (CallReply, error) {
 	reader := newMessageReader(payload)
 	reply := CallReply{Status: CallStatus(reader.ReadUint8()), Next: readCursor(reader), Cells: reader.ReadRemaining()}
-	if reply.Status > CallClosed {
+	if reply.Status > CallGathering {
 		reader.Fail(fmt.Errorf("unknown call status %d", reply.Status))
 	}
 	return reply, finishMessage(reader, "recovery call reply")

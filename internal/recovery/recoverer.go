@@ -132,7 +132,7 @@ func (r *Recoverer) removeJob(entry *job) {
 // runAttempt collects and decodes one block and publishes the result.
 func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collector) {
 	extended, err := attempt.collectSquare(ctx)
-	cellCount, _, _ := attempt.getProgress()
+	cellCount := attempt.countCells()
 	logger := r.runtime.Logger.With("height", entry.header.Height, "header_hash", entry.hash, "cell_count", cellCount)
 	var fraud *square.FraudError
 	switch {

@@ -88,7 +88,7 @@ func (r *Recoverer) describeJob(entry *job) Status {
 	if entry.state == StateInsufficient {
 		status.RetryAt = entry.dueTime
 	} else if attempt := r.findCollector(entry.hash); attempt != nil {
-		status.CellCount, _, _ = attempt.getProgress()
+		status.CellCount = attempt.countCells()
 	}
 	return status
 }

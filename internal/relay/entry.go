@@ -17,10 +17,11 @@ type entry struct {
 	*peers
 	monitor     *monitor
 	clients     *clientSet
+	uploads     *uploadRouter
 	offerHeader func(header.Header) error
 	outboxSize  atomic.Int64
 
-	hasRequests, hasRenewals, hasUploads, hasReplies signal
+	hasRequests, hasRenewals, hasReplies signal
 
 	mutex      sync.Mutex
 	links      []middleLink // By middle index.
@@ -31,7 +32,6 @@ type entry struct {
 type middleLink struct {
 	circuits     map[uint64]*entryCircuit
 	requests     []queuedRequest[entryCircuit]
-	uploads      []relayproto.Upload
 	earlyReplies []earlyReplies
 }
 
@@ -53,10 +53,10 @@ type queuedRequest[T any] struct {
 	layer   []byte
 }
 
-func newEntry(links *peers, monitor *monitor, offerHeader func(header.Header) error) *entry {
+func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
 	e := &entry{
-		peers: links, monitor: monitor, clients: newClientSet(links.ledger), offerHeader: offerHeader,
-		hasRequests: newSignal(), hasRenewals: newSignal(), hasUploads: newSignal(), hasReplies: newSignal(),
+		peers: links, monitor: monitor, clients: newClientSet(links.ledger), uploads: uploads, offerHeader: offerHeader,
+		hasRequests: newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(),
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()), waiting: map[*client]struct{}{},
 	}
 	for index := range e.links {
@@ -73,7 +73,6 @@ func (e *entry) listTasks() []task {
 	return []task{
 		batchTask(e.hasRequests, requestBatchDelay, e.flushRequests),
 		batchTask(e.hasRenewals, renewalBatchDelay, e.flushRequests),
-		batchTask(e.hasUploads, uploadBatchDelay, e.flushUploads),
 		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
 		repeatTask(announcementDelay/4, e.clients.announceDue),
 		repeatTask(expiryInterval, e.expireCircuits),

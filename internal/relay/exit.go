@@ -17,10 +17,9 @@ import (
 // exit knows a circuit's cells and its middle, but not its entry or its owner.
 type exit struct {
 	*peers
-	archive   *archive
-	queue     *requestQueue
-	addUpload func(header.Hash, []byte) error
-	middles   []subscriberLink // By middle index.
+	archive *archive
+	queue   *requestQueue
+	middles []subscriberLink // By middle index.
 }
 
 type subscriberLink struct {
@@ -48,13 +47,12 @@ type replyJob struct {
 	circuits                  []*exitCircuit // Those of the batches that cover the block's height.
 }
 
-func newExit(links *peers, archive *archive, addUpload func(header.Hash, []byte) error) *exit {
-	x := &exit{peers: links, archive: archive, addUpload: addUpload, middles: make([]subscriberLink, links.relayCount())}
+func newExit(links *peers, archive *archive) *exit {
+	x := &exit{peers: links, archive: archive, middles: make([]subscriberLink, links.relayCount())}
 	for index := range x.middles {
 		x.middles[index].byID = map[uint64]*exitCircuit{}
 	}
 	x.queue = newRequestQueue(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.processRequests)
-	handleFrames(links, relayproto.KindExitUploads, relayproto.MaxBatchFrameSize, relayproto.DecodeUploads, x.handleUploads)
 	links.onLinkDown(func(middleIndex int) { x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true }) })
 	links.registerGauge("dasnet_relay_exit_circuits", "Circuits whose exit is this relay.", x.countCircuits)
 	return x

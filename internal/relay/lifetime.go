@@ -16,8 +16,8 @@ const (
 	maxHeadDistance = 2 * header.HeightWindow
 	// requestBatchDelay is how long an entry or a middle collects requests before it shuffles them.
 	requestBatchDelay = 25 * time.Millisecond
-	// renewalBatchDelay and uploadBatchDelay are the same for renewals and for recovery uploads.
-	renewalBatchDelay, uploadBatchDelay = 400 * time.Millisecond, 250 * time.Millisecond
+	// renewalBatchDelay is the same for renewals.
+	renewalBatchDelay = 400 * time.Millisecond
 )
 
 // lifetime decides when a relay forgets a circuit. It depends only on heights

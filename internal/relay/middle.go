@@ -17,11 +17,10 @@ const renewalReleaseDelay = 2500 * time.Millisecond
 // middle knows a circuit's entry and exit, but not its owner or its cells.
 type middle struct {
 	*peers
-	monitor      *monitor
-	queue        *requestQueue
-	isRecovering func() bool
+	monitor *monitor
+	queue   *requestQueue
 
-	hasRequests, hasUploads, hasReplies signal
+	hasRequests, hasReplies signal
 
 	mutex          sync.Mutex
 	entries        []entryLink // By entry index.
@@ -38,7 +37,6 @@ type entryLink struct {
 	circuits map[uint64]*middleCircuit
 	replays  replayFilter
 	statuses []relayproto.Status
-	uploads  []heldUpload
 }
 
 type exitLink struct {
@@ -51,14 +49,14 @@ type middleCircuit struct {
 	key                      onion.MiddleKey
 	entryIndex, exitIndex    int
 	entryID, exitID, batchID uint64 // exitID and batchID are 0 until the request is sent.
-	replyCount, uploadCount  uint16
+	replyCount               uint16
 	isEstablished, isRemoved bool
 }
 
-func newMiddle(links *peers, monitor *monitor, isRecovering func() bool) *middle {
+func newMiddle(links *peers, monitor *monitor) *middle {
 	m := &middle{
-		peers: links, monitor: monitor, isRecovering: isRecovering,
-		hasRequests: newSignal(), hasUploads: newSignal(), hasReplies: newSignal(),
+		peers: links, monitor: monitor,
+		hasRequests: newSignal(), hasReplies: newSignal(),
 		entries: make([]entryLink, links.relayCount()), exits: make([]exitLink, links.relayCount()),
 		circuitIDs: newCircuitIDs(links.relayCount()), pools: map[poolKey]*replyPool{},
 	}
@@ -68,7 +66,6 @@ func newMiddle(links *peers, monitor *monitor, isRecovering func() bool) *middle
 	m.queue = newRequestQueue(links, relayproto.KindMiddleRequests, relayproto.KindEntryStatuses, onion.MiddleLayerSize, m.processRequests)
 	handleFrames(links, relayproto.KindMiddleStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, m.handleStatuses)
 	handleFrames(links, relayproto.KindMiddleReplies, relayproto.MaxRepliesFrameSize, relayproto.DecodeReplies, m.handleReplies)
-	handleFrames(links, relayproto.KindMiddleUploads, relayproto.MaxBatchFrameSize, relayproto.DecodeUploads, m.handleUploads)
 	links.onLinkDown(m.handleLinkDown)
 	links.registerGauge("dasnet_relay_middle_circuits", "Circuits whose middle is this relay.", m.countCircuits)
 	return m
@@ -79,7 +76,6 @@ func (m *middle) listTasks() []task {
 		m.queue.run,
 		batchTask(m.hasRequests, requestBatchDelay, m.flushRequests),
 		repeatTask(monitorInterval, m.flushRequests),
-		batchTask(m.hasUploads, uploadBatchDelay, m.flushUploads),
 		batchTask(m.hasReplies, poolSweepInterval, m.flushOverduePools),
 		repeatTask(expiryInterval, m.expireCircuits),
 	}

@@ -43,6 +43,7 @@ type Relay struct {
 	entry   *entry
 	middle  *middle
 	exit    *exit
+	uploads *uploadRouter
 }
 
 // Run runs a relay until ctx ends.
@@ -75,9 +76,10 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.clients.callForCells(called.Hash()) })
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
 	r.monitor = newMonitor(links)
-	r.entry = newEntry(links, r.monitor, r.replica.OfferHeader)
-	r.middle = newMiddle(links, r.monitor, func() bool { return len(r.pool.ListOpenCalls()) > 0 })
-	r.exit = newExit(links, newArchive(links, r.replica, shards), r.pool.AddUpload)
+	r.uploads = newUploadRouter(links, r.pool)
+	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
+	r.middle = newMiddle(links, r.monitor)
+	r.exit = newExit(links, newArchive(links, r.replica, shards))
 	return r, nil
 }
 
@@ -99,7 +101,7 @@ func (r *Relay) ListTasks(listener net.Listener, serveClient func(lightlink.Conn
 	}
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.pool.Run, repeatTask(monitorInterval, r.updateHealth), acceptClients},
-		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks())
+		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
 }
 
 // ServeClient acts as the entry of one light node until its connection ends.

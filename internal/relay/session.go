@@ -24,7 +24,7 @@ const (
 	messageCost       = 1
 	circuitCost       = 8
 	offerCost         = 8
-	uploadCost        = 8
+	uploadCost        = 64
 	queryCost         = 256 // GetHeaders and Audit.
 	fraudBytesPerUnit = 512
 )
@@ -100,7 +100,7 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	case *lightproto.Close:
 		e.closeCircuit(c, typed.CircuitID)
 	case *lightproto.Upload:
-		e.queueUpload(c, typed)
+		e.uploads.queueClientUpload(typed)
 	case *lightproto.Audit:
 		var answer *lightproto.Beacons
 		answer, c.beacons = e.monitor.beacons.answerAudit(typed, c.beacons)

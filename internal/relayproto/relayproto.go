@@ -38,8 +38,8 @@ const (
 	MaxLinkCircuitCount = 16384
 	// MaxReplySize bounds one reply on any hop.
 	MaxReplySize = square.MaxSampleSize + onion.ExitReplyOverhead + onion.MiddleReplyOverhead
-	// MaxBatchFrameSize bounds a frame of requests, statuses or uploads.
-	MaxBatchFrameSize = 4 + MaxBatchLength*(circuitIDSize+4+onion.MaxUploadSize)
+	// MaxBatchFrameSize bounds a frame of requests or statuses.
+	MaxBatchFrameSize = 4 + MaxBatchLength*(circuitIDSize+onion.HeightRangeSize+onion.MiddleLayerSize)
 	// MaxRepliesFrameSize bounds a frame of replies.
 	MaxRepliesFrameSize = 64 + MaxLinkCircuitCount*(circuitIDSize+MaxReplySize)
 

@@ -33,7 +33,7 @@ var testFrames = map[string]struct {
 		newReencoder(func(data []byte) ([]Request, error) { return DecodeRequests(data, onion.ExitLayerSize) }, EncodeRequests),
 	},
 	"statuses": {EncodeStatuses([]Status{{7, true}, {8, false}}), newReencoder(DecodeStatuses, EncodeStatuses)},
-	"uploads":  {EncodeUploads([]Upload{{7, []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
+	"uploads":  {EncodeUploads([]onion.Upload{{HeaderHash: [32]byte{7}, Layer: []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
 	"replies": {
 		encodeReplies(&Replies{HeaderHash: header.Hash{1}, Height: 9, FirstBatchID: 2, LastBatchID: 3, ReplySize: 1, Entries: []byte{7: 7, 8: 0xaa}}),
 		newReencoder(DecodeReplies, encodeReplies),

@@ -40,7 +40,6 @@ type circuit struct {
 	isRetry, isEstablished bool
 	establishedAt          time.Time
 	highestAnswered        uint64
-	uploadCount            uint16
 }
 
 func (c *circuit) span() span { return findSpan(c.ShardIndex, c.Heights.Last) }

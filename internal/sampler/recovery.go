@@ -2,58 +2,109 @@ package sampler
 
 import (
 	"cmp"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
-	// recoveryCallLifetime is how long cells wait for a circuit, and how long a repeated call is ignored.
-	recoveryCallLifetime = 8 * time.Second
-	maxRecoveryCallCount = 32
+	// uploadRepeatDelay is how long a repeated call from the same entry is ignored.
+	uploadRepeatDelay = 8 * time.Second
+	// For recoveryCallLifetime, which exceeds the time for which exits hold cells, repeated uploads keep their exits.
+	// These discard the duplicates, so storage nodes cannot count how often a cell's owner was called.
+	recoveryCallLifetime = 18 * time.Second
+	maxRecoveryCallCount = 128
 	// maxOfferCount bounds the headers offered on one connection. Half are the newest, and half are random.
 	maxOfferCount = 32
 )
 
 type recoveryCall struct {
-	cells    map[int]square.ProvenCell // Not uploaded yet, by shard index.
-	deadline time.Time
+	exits               []int // For the retained cells, in order of shard.
+	entryIndex          int
+	repeatAt, expiresAt time.Time
 }
 
+// handleRecoveryCall uploads each retained cell in an onion of its own.
 func (s *Sampler) handleRecoveryCall(hash header.Hash) {
 	b := s.blocks[hash]
-	if b == nil || b.storedCellCount <= 0 || s.recoveryCalls[hash] != nil || len(s.recoveryCalls) >= maxRecoveryCallCount {
+	if b == nil || b.storedCellCount <= 0 {
 		return
 	}
-	call := &recoveryCall{deadline: s.now.Add(recoveryCallLifetime)}
-	s.recoveryCalls[hash] = call
+	call := s.admitRecoveryCall(hash)
+	if call == nil {
+		return
+	}
+	var cells map[int]square.ProvenCell
 	record, err := s.readRecord(getBlockKey(hash))
 	if err == nil {
-		call.cells, err = record.ProveCells(func(shardIndex int) int { return s.Secret.DeriveCellIndex(record.Header, shardIndex) })
+		cells, err = record.ProveCells(func(shardIndex int) int { return s.Secret.DeriveCellIndex(record.Header, shardIndex) })
 	}
 	if err != nil {
 		s.Logger.Warn("cannot read retained cells", "height", b.height, "error", err)
+		return
+	}
+	paths, routed := s.chooseUploadPaths(call, len(cells)), make([]onion.RoutedCell, len(cells))
+	for index, shardIndex := range slices.Sorted(maps.Keys(cells)) {
+		routed[index] = onion.RoutedCell{Path: paths[index], Cell: cells[shardIndex].Append(nil)}
+	}
+	for index, upload := range onion.SealUploads(s.Network, hash, routed) {
+		s.sendMessage(s.primary, &lightproto.Upload{MiddleIndex: paths[index].Middle, Upload: upload})
 	}
 }
 
-// uploadCalledCells sends each cell through its own shard's circuit, so that no exit links two of them.
-func (s *Sampler) uploadCalledCells() {
-	for hash, call := range s.recoveryCalls {
-		for shardIndex, cell := range call.cells {
-			if c := s.findSubscription(shardIndex); c != nil && c.uploadCount < math.MaxUint16 {
-				c.uploadCount++
-				s.sendMessage(s.primary, &lightproto.Upload{CircuitID: c.id, Packet: c.keys.SealUpload(c.uploadCount, cell.Append(hash[:]))})
-				delete(call.cells, shardIndex)
-			}
-		}
-		if s.isDue(call.deadline) {
-			delete(s.recoveryCalls, hash)
-		}
+// admitRecoveryCall returns nil if the node has answered the call recently, or too many others.
+func (s *Sampler) admitRecoveryCall(hash header.Hash) *recoveryCall {
+	maps.DeleteFunc(s.recoveryCalls, func(_ header.Hash, call *recoveryCall) bool { return s.now.After(call.expiresAt) })
+	call := s.recoveryCalls[hash]
+	switch {
+	case call == nil && len(s.recoveryCalls) < maxRecoveryCallCount:
+		call = &recoveryCall{expiresAt: s.now.Add(recoveryCallLifetime)}
+		s.recoveryCalls[hash] = call
+	case call == nil || (call.entryIndex == s.primary.relayIndex && s.now.Before(call.repeatAt)):
+		return nil
 	}
+	call.entryIndex, call.repeatAt = s.primary.relayIndex, s.now.Add(uploadRepeatDelay)
+	return call
+}
+
+// chooseUploadPaths draws new middles, and exits for the cells that have no usable one in call.
+//
+// Storage nodes see each cell's exit, so two cells of one node must share an exit as often as those
+// of two nodes. Each cell draws one of as many slots as there are live relays, and each distinct
+// slot gets the next relay, which leaves the contacts at the end of the list unused.
+func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.Path {
+	relays, previousExits := s.listUploadRelays(), call.exits
+	paths := make([]onion.Path, cellCount)
+	call.exits = make([]int, cellCount)
+	var slots []int
+	for index := range paths {
+		slot := s.Random.IntN(len(relays) + 1)
+		if !slices.Contains(slots, slot) {
+			slots = append(slots, slot)
+		}
+		exitIndex := relays[slices.Index(slots, slot)%len(relays)]
+		if index < len(previousExits) && slices.Contains(relays, previousExits[index]) {
+			exitIndex = previousExits[index]
+		}
+		middles := removeElement(slices.Clone(relays), exitIndex)
+		paths[index] = onion.Path{Entry: s.primary.relayIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
+		call.exits[index] = exitIndex
+	}
+	return paths
+}
+
+// listUploadRelays returns the relays besides the entry and its hints, in random order with the contacts last.
+func (s *Sampler) listUploadRelays() []int {
+	contacts := s.listContacts()
+	order := slices.DeleteFunc(s.Random.Perm(len(s.Network.Relays)), func(relayIndex int) bool { return slices.Contains(contacts, relayIndex) })
+	return slices.DeleteFunc(append(order, contacts...), func(relayIndex int) bool {
+		return relayIndex == s.primary.relayIndex || slices.Contains(s.primary.hints, relayIndex)
+	})
 }
 
 // offerHeaders gives an entry headers that it lacks, so that recovery starts even if every server lost them.

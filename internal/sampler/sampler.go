@@ -150,7 +150,6 @@ func (s *Sampler) Advance(now time.Time) Output {
 	if s.primary != nil {
 		s.queryOpenHeights()
 		s.maintainCircuits()
-		s.uploadCalledCells()
 	}
 	for _, c := range s.connections {
 		if c.shouldFlush {

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/retained"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -57,35 +55,6 @@ func TestDamagedRecordIsSampledAgain(t *testing.T) {
 		t.Errorf("verdicts = %+v, expected height 1 twice", s.verdicts)
 	}
 	s.requireStatus(b, StatusAvailable)
-}
-
-func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
-	s := newSimulation(t, 12)
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.ShardIndex%3 != 0 })
-	b := s.publishBlock(s.newBlock(1))
-	s.advanceClock(2 * reportDelay)
-	s.published = nil
-	s.restartNode()
-	for range 2 {
-		s.deliverMessage(s.primary.relayIndex, &lightproto.RecoveryCall{HeaderHash: b.hash})
-		s.settleEvents()
-	}
-	if offer, isOffer := s.uplink[0].(*lightproto.Offer); !isOffer || offer.Header != b.Header || len(s.uplink) != 1+retained.MaxCellCount {
-		t.Fatalf("uplink = %v, expected one offer and %d uploads", s.uplink, retained.MaxCellCount)
-	}
-	for _, message := range s.uplink[1:] {
-		upload := message.(*lightproto.Upload)
-		c := s.entries[s.primary.relayIndex][upload.CircuitID]
-		_, packet, err := c.keys.Middle.OpenUpload(upload.Packet)
-		s.requireNoError(err)
-		payload, err := c.keys.Exit.OpenUpload(packet)
-		s.requireNoError(err)
-		cell, err := square.DecodeProvenCell(b.cells.Geometry(), payload[len(b.hash):])
-		s.requireNoError(err)
-		if s.requireNoError(cell.Verify(b.Header.Commitment)); cell.Row/b.cells.Geometry().RowsPerShard() != c.ShardIndex {
-			t.Errorf("row %d was uploaded on the circuit of shard %d", cell.Row, c.ShardIndex)
-		}
-	}
 }
 
 func TestBitFlipInTheStoreChangesNoVerdict(t *testing.T) {

@@ -3,6 +3,7 @@ package linkability
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/onion"
@@ -11,7 +12,7 @@ import (
 // unknownRelay is the index of a relay that a coalition cannot identify.
 const unknownRelay = -1
 
-// coalition is everything that the guesser knows. It is immutable.
+// coalition is everything that the guesser knows. It is safe for concurrent use.
 type coalition struct {
 	// views is indexed by relay, and nil for honest relays. members lists the others.
 	views, members []*view
@@ -19,14 +20,16 @@ type coalition struct {
 	*connectionIndex
 	// sessions holds each node's connections to members.
 	sessions map[nodeID][]*session
+	// sendersByRoute caches listSendersToExit.
+	sendersByRoute sync.Map
 }
 
 // challenge is a cell that the scorer asks about.
 type challenge struct {
 	cell
 	shardIndex int
-	// release is how the storage nodes received the cell during a recovery, or nil.
-	release *release
+	// arrivals holds the cell's uploads in time order, if storage nodes received it during a recovery.
+	arrivals []*arrival
 }
 
 // newCoalition pools the views of the relays with memberIndices.

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
+	// minUploaderCount is the fewest uploaders for which the figures on uploaded cells are bounded.
+	// With fewer, an entry has so few clients that one late node changes them.
+	minUploaderCount = 500
 )
 
 var colludingPercentages = []int{10, 20, 33}
@@ -37,22 +41,29 @@ type experiment struct {
 	isItemized bool
 	// pairCount replaces defaultTrialCount.
 	pairCount int
+	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the uploaders.
+	isAboutUploads bool
 
-	random *rand.Rand
-	askers askerTally
-	pairs  pairTally
+	// runners holds the trials of each coalition.
+	runners []*trialRunner
 }
 
 // listExperiments returns the adversaries. Each includes the producer and all storage nodes.
-func listExperiments(views []*view) []*experiment {
+func listExperiments(known *truth) []*experiment {
 	const unlinkable, measured, control = history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl
+	views, uploadClaim := known.views, history.ClaimBounded
+	for _, recovered := range known.recoveries {
+		if len(recovered.uploaders) < minUploaderCount {
+			uploadClaim = measured
+		}
+	}
 	timing, relayCount := trainTimingModel(views), len(views)
 	singles := listCoalitions(views, 1, timing, false)
 	experiments := []*experiment{
 		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: unlinkable, pairCount: claimedPairCount, isItemized: true},
 		{name: "one relay, high precision", coalitions: singles, pairClaim: measured},
 		{name: "one relay, cells that it served", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: groupByExit},
-		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: selectUploaded},
+		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true},
 		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, timing, true), askerClaim: measured, pairClaim: measured},
 	}
 	sizes := mapSlice(colludingPercentages, func(percentage int) int { return int(math.Round(float64(percentage*relayCount) / 100)) })
@@ -92,17 +103,25 @@ func listCoalitions(views []*view, size int, timing *timingModel, seesAllConnect
 
 // runExperiments runs every experiment on every block.
 func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
-	experiments := listExperiments(known.views)
+	experiments := listExperiments(known)
 	for index, current := range experiments {
-		current.random, current.askers, current.pairs = rand.New(rand.NewPCG(seed, uint64(index))), askerTally{}, pairTally{}
+		for first, guesser := range current.coalitions {
+			random := rand.New(rand.NewPCG(seed, uint64(index*len(known.views)+first)))
+			current.runners = append(current.runners, &trialRunner{guesser: guesser, random: random, askers: askerTally{}, pairs: pairTally{}})
+		}
 	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for height := uint64(1); height <= known.head; height++ {
 		samples, askers := known.listSamples(height)
-		var workers sync.WaitGroup
 		for _, current := range experiments {
-			workers.Go(func() { current.runBlockTrials(samples, askers, int(known.head)) })
+			if recovered, found := known.recoveries[height]; !current.isAboutUploads {
+				current.startBlockTrials(&workers, samples, askers, int(known.head))
+			} else if found {
+				current.startBlockTrials(&workers, selectUploaded(samples), recovered.uploaders, len(known.recoveries))
+			}
 		}
-		workers.Wait()
+		_ = workers.Wait() // No function of the group fails.
 	}
 	for _, current := range experiments {
 		results = append(results, current.listResults()...)
@@ -110,9 +129,9 @@ func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
 	return results
 }
 
-// runBlockTrials runs one block's share of the trials. Each trial draws its cells
-// independently, and there are never more trials than cells.
-func (e *experiment) runBlockTrials(samples []sample, askers []nodeID, blockCount int) {
+// startBlockTrials starts one block's share of the trials. Each trial draws its cells independently.
+// Only the few uploaded cells get more trials than there are cells.
+func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample, askers []nodeID, blockCount int) {
 	askerTrialCount, shareCount := defaultTrialCount, blockCount*len(e.coalitions)
 	if len(e.coalitions[0].members) == 1 {
 		askerTrialCount = chanceSuccessCount * len(askers)
@@ -121,25 +140,27 @@ func (e *experiment) runBlockTrials(samples []sample, askers []nodeID, blockCoun
 	if e.selectCells != nil {
 		populations = e.selectCells(samples, len(e.coalitions))
 	}
-	for index, guesser := range e.coalitions {
-		if population := populations[index]; len(population) > 0 {
-			maxTrialCount := min(len(samples)/len(e.coalitions), len(population))
-			if e.askerClaim != "" {
-				e.runAskerTrials(guesser, population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
-			}
-			e.runPairTrials(guesser, population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount))
+	for index, population := range populations {
+		if len(population) == 0 {
+			continue
 		}
+		maxTrialCount := min(len(samples)/len(e.coalitions), len(population))
+		if e.isAboutUploads {
+			maxTrialCount = math.MaxInt
+		}
+		workers.Go(func() error {
+			runner := e.runners[index]
+			if e.askerClaim != "" {
+				runner.runAskerTrials(population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
+			}
+			runner.runPairTrials(population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount), e.isAboutUploads)
+			return nil
+		})
 	}
 }
 
-func selectUploaded(samples []sample, coalitionCount int) [][]sample {
-	var uploaded []sample
-	for _, requested := range samples {
-		if requested.release != nil {
-			uploaded = append(uploaded, requested)
-		}
-	}
-	return slices.Repeat([][]sample{uploaded}, coalitionCount)
+func selectUploaded(samples []sample) []sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(requested sample) bool { return len(requested.arrivals) == 0 })
 }
 
 func groupByExit(samples []sample, relayCount int) [][]sample {
@@ -154,44 +175,6 @@ func groupByExit(samples []sample, relayCount int) [][]sample {
 	return groups
 }
 
-func (e *experiment) runAskerTrials(guesser *coalition, population []sample, askers []nodeID, trialCount int) {
-	split := guesser.newBaseline(askers, population[0].height)
-	for range trialCount {
-		asked := population[e.random.IntN(len(population))]
-		guess, chance := guesser.guessAsker(asked.challenge), 0.0
-		suspects := split.listSuspects(len(guess.circuits) > 0)
-		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
-			chance = 1 / float64(len(suspects))
-		}
-		e.askers.addTrial(e.random, asked, guess, chance)
-	}
-}
-
-// runPairTrials draws a cell, another cell of its asker and a cell of another asker, and shows the
-// two pairs separately. Both have distinct shards, because the protocol's rules decide any other pair.
-func (e *experiment) runPairTrials(guesser *coalition, population []sample, trialCount int) {
-	for range trialCount / 2 {
-		index, other := e.random.IntN(len(population)), population[e.random.IntN(len(population))]
-		first, siblings := population[index], listSiblings(population, index)
-		if len(siblings) == 0 || other.owner == first.owner || other.shardIndex == first.shardIndex {
-			continue
-		}
-		for _, second := range []sample{population[siblings[e.random.IntN(len(siblings))]], other} {
-			e.pairs.addTrial(first, second, guesser.comparePair(first.challenge, second.challenge))
-		}
-	}
-}
-
-// listSiblings returns the indices of the other samples with the owner of population[index].
-func listSiblings(population []sample, index int) (siblings []int) {
-	for neighbor := max(index-square.ShardCount, 0); neighbor < min(index+square.ShardCount, len(population)); neighbor++ {
-		if neighbor != index && population[neighbor].owner == population[index].owner {
-			siblings = append(siblings, neighbor)
-		}
-	}
-	return siblings
-}
-
 func (e *experiment) listResults() (results []history.Linkability) {
 	addResult := func(name string, question history.Question, claim history.Claim, outcome score) {
 		if outcome.chanceSum > 0 {
@@ -201,8 +184,16 @@ func (e *experiment) listResults() (results []history.Linkability) {
 			})
 		}
 	}
-	total, byExposure := e.askers.computeScores()
-	addResult(e.name, history.QuestionPair, e.pairClaim, e.pairs.computeScore())
+	askers, pairs, ruleGain := askerTally{}, pairTally{}, minRuleGain
+	for _, runner := range e.runners {
+		askers.addTally(runner.askers)
+		pairs.addTally(runner.pairs)
+	}
+	if e.isAboutUploads {
+		ruleGain = 1 // These trials resolve gains below the bound, which the figure must show.
+	}
+	total, byExposure := askers.computeScores(ruleGain)
+	addResult(e.name, history.QuestionPair, e.pairClaim, pairs.computeScore())
 	addResult(e.name, history.QuestionAsker, e.askerClaim, total)
 	if e.isItemized {
 		for index, part := range byExposure {

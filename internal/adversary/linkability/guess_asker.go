@@ -20,8 +20,18 @@ const (
 	ruleDisconnection
 	// ruleDeparture suspects the former clients whose backlog starts where an unscheduled request does.
 	ruleDeparture
-	// ruleRelease suspects the clients that uploaded just before storage nodes received the cell.
+	// ruleUploadTiming and ruleUploadConnection are ruleTiming and ruleConnection for an upload.
+	ruleUploadTiming
+	ruleUploadConnection
+	// ruleUploadExit suspects the clients whose uploads a colluding middle sent to the exit that released the cell.
+	ruleUploadExit
+	// ruleRelease suspects the clients that first answered the recovery call between the cell's release and the previous one.
 	ruleRelease
+	// ruleEarlyAnswer and ruleLateAnswer suspect the first and the last quarter of those.
+	ruleEarlyAnswer
+	ruleLateAnswer
+	// ruleRepeatedAnswer counts repeated answers in that period too.
+	ruleRepeatedAnswer
 	ruleCount
 )
 
@@ -29,23 +39,18 @@ const (
 	// minRequestDelay and maxRequestDelay bound the time from a connection event to a resulting request at an exit.
 	minRequestDelay = 10 * time.Millisecond
 	maxRequestDelay = 3 * time.Second
-	// uploadDelay is the typical time of an upload from its entry to its exit.
-	uploadDelay = 200 * time.Millisecond
 )
 
 // askerGuess holds the suspects of each rule, which are empty if it does not apply.
 // A node that is listed several times is that much more likely.
 type askerGuess struct {
 	suspects [ruleCount][]nodeID
-	// circuits are those with which the cell was requested from, or uploaded to, the coalition.
+	// circuits are those with which the cell was requested from the coalition.
 	circuits []*exitCircuit
 }
 
 func (c *coalition) guessAsker(asked challenge) askerGuess {
 	guess := askerGuess{circuits: c.listCircuits(asked.seed)}
-	if upload := asked.release; upload != nil && upload.seed != asked.seed && c.views[upload.exitIndex] != nil {
-		guess.circuits = append(guess.circuits, c.listCircuits(upload.seed)...)
-	}
 	for _, circuit := range guess.circuits {
 		if _, origin := c.traceCircuit(circuit); origin != nil {
 			guess.suspects[ruleTrace] = []nodeID{origin.node}
@@ -59,10 +64,8 @@ func (c *coalition) guessAsker(asked challenge) askerGuess {
 		guess.suspects[ruleDisconnection] = c.findRecentNodes(&c.disconnections, circuit.times[eventRequest])
 		guess.suspects[ruleDeparture] = c.findDepartedNodes(circuit)
 	}
-	if batch := asked.release; batch != nil && len(guess.circuits) == 0 {
-		// The clients of any one member are as likely as those of another.
-		entry := c.members[int(asked.seed[1])%len(c.members)]
-		guess.suspects[ruleRelease] = entry.uploads.listNodes(batch.previousTime.Add(-uploadDelay), batch.time.Add(-uploadDelay))
+	if len(asked.arrivals) > 0 {
+		c.guessUploader(&guess, asked.arrivals)
 	}
 	return guess
 }

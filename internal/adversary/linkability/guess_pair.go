@@ -26,8 +26,10 @@ type pairEvidence struct {
 	tracedNode, suspect, entry, exit, purpose, firstHeight comparison
 	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
 	retentionGroup comparison
+	// Storage nodes see the exit of an upload, and whether the cell missed that exit's first release.
+	uploadExit, isLate comparison
 	// The gaps are the base-4 logarithms of the shortest time between the cells' events, or 0 if unknown.
-	requestGap, uploadGap uint8
+	requestGap, uploadGap, releaseGap uint8
 }
 
 // cellAttributes lists the values that a coalition knows of each attribute of a cell.
@@ -37,7 +39,10 @@ type cellAttributes struct {
 	exits                     []int32
 	purposes                  []purpose
 	firstHeights              []uint64
+	uploadExits               []int
+	isLate                    []bool
 	requestTimes, uploadTimes []history.Time
+	releaseTimes              []history.Time
 }
 
 func (c *coalition) comparePair(first, second challenge) pairEvidence {
@@ -50,31 +55,35 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 		entry: compareValues(a.entries, b.entries), exit: compareValues(a.exits, b.exits),
 		purpose: compareValues(a.purposes, b.purposes), firstHeight: compareValues(a.firstHeights, b.firstHeights),
 		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
-		requestGap:     measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
+		uploadExit:     compareValues(a.uploadExits, b.uploadExits), isLate: compareValues(a.isLate, b.isLate),
+		requestGap: measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
+		releaseGap: measureGap(a.releaseTimes, b.releaseTimes),
 	}
 }
 
 func (c *coalition) describeCell(asked challenge) cellAttributes {
 	guess := c.guessAsker(asked)
-	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming])}
+	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming])}
 	for _, circuit := range guess.circuits {
 		known.exits = append(known.exits, circuit.exitIndex)
 		if entryIndex, _ := c.traceCircuit(circuit); entryIndex != unknownRelay {
 			known.entries = append(known.entries, entryIndex)
 		}
-		if uploadTime := circuit.times[eventUpload]; uploadTime != 0 {
-			known.uploadTimes = append(known.uploadTimes, uploadTime)
-		}
 	}
-	if asked.release != nil {
-		known.retentionGroups = []int{asked.shardIndex / retentionGroupSize}
+	for _, arrived := range asked.arrivals {
+		known.retentionGroups, known.uploadExits = []int{asked.shardIndex / retentionGroupSize}, append(known.uploadExits, arrived.exitIndex)
+		isLate := arrived.release.previousTime != 0
+		if known.isLate = append(known.isLate, isLate); isLate {
+			known.releaseTimes = append(known.releaseTimes, arrived.release.time)
+		}
+		if c.views[arrived.exitIndex] != nil {
+			known.uploadTimes = append(known.uploadTimes, arrived.time)
+		}
 	}
 	if len(guess.circuits) > 0 {
 		latest := findLatest(guess.circuits)
 		known.purposes, known.firstHeights = []purpose{latest.purpose}, []uint64{latest.heights.First}
 		known.requestTimes = []history.Time{latest.times[eventRequest]}
-	} else if asked.release != nil {
-		known.exits, known.uploadTimes = []int32{asked.release.exitIndex}, []history.Time{asked.release.time}
 	}
 	return known
 }

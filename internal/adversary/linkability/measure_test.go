@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/retained"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -32,11 +33,13 @@ type leaks struct {
 	formerEntry bool
 	// releaseTiming makes exits release each upload on arrival.
 	releaseTiming bool
+	// distinctUploadExits gives each of a node's uploads another exit.
+	distinctUploadExits bool
 }
 
 type syntheticRun struct {
 	leaks
-	logs        [testRelayCount][]Observation
+	logs        [][]Observation
 	connections []scenario.Connection
 	circuitID   uint64
 }
@@ -52,13 +55,13 @@ func (r *syntheticRun) addObservation(relayIndex int, observed Observation, item
 }
 
 func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
-	entryIndex, start := int(node)%testRelayCount, history.Time(0).Add(time.Minute)
+	entryIndex, start := int(node)%len(r.logs), history.Time(0).Add(time.Minute)
 	if r.requestTiming {
 		start = start.Add(time.Duration(node) * 10 * time.Second)
 	}
 	connection := scenario.Connection{Time: start, Light: node, LocalAddress: fmt.Sprint(node)}
 	r.connections = append(r.connections, connection)
-	for relayIndex := range testRelayCount {
+	for relayIndex := range len(r.logs) {
 		if relayIndex == entryIndex || r.formerEntry {
 			r.addObservation(relayIndex, Observation{Kind: EntryConnected, Time: 1, Address: connection.LocalAddress})
 		}
@@ -66,10 +69,37 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 			r.addObservation(relayIndex, Observation{Kind: EntryDisconnected, Time: start, Address: connection.LocalAddress})
 		}
 	}
-	for shardIndex := range square.ShardCount {
-		others := slices.DeleteFunc(random.Perm(testRelayCount), func(index int) bool { return index == entryIndex })
-		r.addCircuit(connection, shardIndex, onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]})
+	drawPath := func() onion.Path {
+		others := slices.DeleteFunc(random.Perm(len(r.logs)), func(index int) bool { return index == entryIndex })
+		return onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]}
 	}
+	for shardIndex := range square.ShardCount {
+		r.addCircuit(connection, shardIndex, drawPath())
+	}
+	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
+	for exits := []int{}; len(exits) < retained.MaxCellCount; {
+		if path := drawPath(); !r.distinctUploadExits || !slices.Contains(exits, path.Exit) {
+			r.addUpload(connection, firstShard+len(exits), path)
+			exits = append(exits, path.Exit)
+		}
+	}
+}
+
+// addUpload makes each node upload at a time of its own.
+func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, path onion.Path) {
+	r.circuitID++
+	outerTag, innerTag := Tag(2*r.circuitID), Tag(2*r.circuitID+1)
+	sent := history.Time(0).Add(time.Hour + time.Duration(client.Light)*time.Second)
+	r.addObservation(path.Entry, Observation{Kind: EntryReceivedUploads, Time: sent, Address: client.LocalAddress}, Item{Tag: outerTag})
+	r.addObservation(path.Entry, Observation{Kind: EntrySentUploads, Time: sent, PeerIndex: path.Middle}, Item{Tag: outerTag})
+	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedUploads, Time: sent, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag, ExitIndex: path.Exit})
+	cell := Item{Tag: Tag(r.circuitID), ShardIndex: shardIndex, CellIndex: int(r.circuitID)}
+	r.addObservation(path.Exit, Observation{Kind: ExitReceivedUploads, Time: sent.Add(250 * time.Millisecond), PeerIndex: path.Middle}, Item{Tag: innerTag, InnerTag: cell.Tag})
+	released := Observation{Kind: ExitReleasedCells, Time: history.Time(0).Add(24 * time.Hour), Height: 1}
+	if r.releaseTiming {
+		released.Time, cell.CellIndex = sent.Add(300*time.Millisecond), 0
+	}
+	r.addObservation(path.Exit, released, cell)
 }
 
 func (r *syntheticRun) addCircuit(client scenario.Connection, shardIndex int, path onion.Path) {
@@ -81,26 +111,20 @@ func (r *syntheticRun) addCircuit(client scenario.Connection, shardIndex int, pa
 	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
 	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
 		Item{CircuitID: id, Tag: innerTag, Heights: testHeights, Seed: seed[:]})
-	if r.releaseTiming && shardIndex < 7 {
-		sent := history.Time(0).Add(time.Hour + time.Duration(client.Light)*time.Second)
-		r.addObservation(path.Entry, Observation{Kind: EntrySentUploads, Time: sent, PeerIndex: path.Middle}, Item{CircuitID: id})
-		r.addObservation(path.Exit, Observation{Kind: ExitReceivedUploads, Time: sent.Add(250 * time.Millisecond), PeerIndex: path.Middle}, Item{CircuitID: id, Tag: innerTag})
-		r.addObservation(path.Exit, Observation{Kind: ExitReleasedCells, Time: sent.Add(300 * time.Millisecond), Height: 1}, Item{Tag: innerTag})
-	}
 }
 
-func generateRecording(faults leaks) Recording {
-	run, random := &syntheticRun{leaks: faults}, rand.New(rand.NewPCG(1, 2))
-	for node := range history.LightID(testNodeCount) {
+func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) Recording {
+	run, random := &syntheticRun{leaks: faults, logs: make([][]Observation, relayCount)}, rand.New(rand.NewPCG(1, 2))
+	for node := range nodeCount {
 		run.addNode(node, random)
 	}
-	for relayIndex := range testRelayCount {
+	for relayIndex := range relayCount {
 		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: 2, Height: 1})
 		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: history.Time(0).Add(time.Hour), Height: testHeights.Last})
 		slices.SortStableFunc(run.logs[relayIndex], func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
 	}
 	return Recording{
-		RelayCount: testRelayCount, SpanLength: onion.SpanLength, Connections: run.connections, DeriveSeed: deriveTestSeed,
+		RelayCount: relayCount, SpanLength: onion.SpanLength, Connections: run.connections, DeriveSeed: deriveTestSeed,
 		ReadLog: func(relayIndex int, visit func(Observation)) error {
 			for _, observed := range run.logs[relayIndex] {
 				visit(observed)
@@ -112,7 +136,7 @@ func generateRecording(faults leaks) Recording {
 
 func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 	const asker, pair, chance = history.QuestionAsker, history.QuestionPair, 1.0 / (testNodeCount - testNodeCount/testRelayCount)
-	const served, third = "one relay, cells that it served", "4 of 12 relays (33%)"
+	const served, uploaded, third = "one relay, cells that it served", "one relay, uploaded cells", "4 of 12 relays (33%)"
 	type expectation struct {
 		coalition        string
 		question         history.Question
@@ -122,13 +146,15 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{}: {
 			{"one relay", asker, 0.8 * chance, 1.2 * chance}, {served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.485, 0.515},
 			{third, asker, tracedRate, 0.6 * endsRate}, {"all relays", asker, 1, 1}, {"all relays", pair, 1, 1},
+			{uploaded, asker, 0.8 * chance, 1.2 * chance}, {uploaded, pair, 0.485, 0.515}, {third + ": recovery uploads", asker, 0.9 * endsRate, 1},
 		},
 		{requestTiming: true}:                    {{served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.95, 1}, {third, asker, 0.9 * endsRate, 1.3 * endsRate}},
 		{requestTiming: true, formerEntry: true}: {{served, asker, 0.95, 1}},
-		{releaseTiming: true}:                    {{"one relay, uploaded cells", asker, 4 * chance, 1}},
+		{releaseTiming: true}:                    {{uploaded, asker, 4 * chance, 1}, {uploaded, pair, 0.9, 1}},
+		{distinctUploadExits: true}:              {{uploaded, pair, 0.53, 0.56}},
 	} {
 		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
-			results, err := Analyze(generateRecording(faults))
+			results, err := Analyze(generateRecording(faults, testRelayCount, testNodeCount))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -148,9 +174,18 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 }
 
 func TestAnalyzeRefusesSeedsWithoutOwner(t *testing.T) {
-	recording := generateRecording(leaks{})
+	recording := generateRecording(leaks{}, testRelayCount, testNodeCount)
 	recording.Connections = recording.Connections[1:]
 	if _, err := Analyze(recording); err == nil || !strings.Contains(err.Error(), "do not explain 32 seeds") {
 		t.Fatalf("error %v, expected 32 unexplained seeds", err)
+	}
+}
+
+func BenchmarkAnalyzeReferenceLoad(b *testing.B) {
+	recording := generateRecording(leaks{}, 64, 50_000)
+	for b.Loop() {
+		if _, err := Analyze(recording); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

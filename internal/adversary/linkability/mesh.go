@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// A middle's statuses, replies and uploads are not logged: with the requests,
+// A middle's statuses and replies are not logged: with the requests,
 // the middle already gives a coalition each circuit's exact path.
 var (
 	sentKinds = map[transport.Kind]ObservationKind{
@@ -27,6 +27,7 @@ var (
 		relayproto.KindEntryReplies:   EntryReceivedReplies,
 		relayproto.KindMiddleRequests: MiddleReceivedRequests,
 		relayproto.KindExitRequests:   ExitReceivedRequests,
+		relayproto.KindMiddleUploads:  MiddleReceivedUploads,
 		relayproto.KindExitUploads:    ExitReceivedUploads,
 	}
 )
@@ -45,12 +46,10 @@ type recordingMesh struct {
 	log     *observationLog
 	// unanswered holds the linkCircuit of each entry and exit circuit until its first reply.
 	unanswered sync.Map
-	// exitKeys is used only while the log flushes.
-	exitKeys map[linkCircuit]onion.ExitKey
 }
 
 func newRecordingMesh(runtime *service.Runtime, log *observationLog) *recordingMesh {
-	return &recordingMesh{Mesh: runtime.Mesh, runtime: runtime, log: log, exitKeys: map[linkCircuit]onion.ExitKey{}}
+	return &recordingMesh{Mesh: runtime.Mesh, runtime: runtime, log: log}
 }
 
 func (m *recordingMesh) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
@@ -92,11 +91,8 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 		m.log.add(observed, nil)
 	case EntryReceivedReplies, ExitSentReplies:
 		m.recordReplies(observed, payload)
-	case EntrySentUploads, ExitReceivedUploads:
-		uploads, _ := relayproto.DecodeUploads(payload)
-		m.log.add(observed, func() []Item {
-			return mapSlice(uploads, func(upload relayproto.Upload) Item { return m.describeUpload(observed, upload) })
-		})
+	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
+		m.log.add(observed, func() []Item { return m.describeUploads(observed, payload) })
 	}
 }
 
@@ -125,20 +121,8 @@ func (m *recordingMesh) describeRequest(observed Observation, request relayproto
 			described.InnerTag = ComputeTag(forward.Layer[:])
 		}
 	case ExitReceivedRequests:
-		if subscription, exitKey, err := (*onion.ExitLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
+		if subscription, _, err := (*onion.ExitLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
 			described.Heights, described.Seed = request.Heights, subscription.Seed[:]
-			m.exitKeys[linkCircuit{observed.PeerIndex, request.CircuitID}] = exitKey
-		}
-	}
-	return described
-}
-
-// describeUpload decrypts an upload whose exit is this relay. Its plaintext is a header hash and a proven cell.
-func (m *recordingMesh) describeUpload(observed Observation, upload relayproto.Upload) Item {
-	described := Item{CircuitID: upload.CircuitID}
-	if exitKey, found := m.exitKeys[linkCircuit{observed.PeerIndex, upload.CircuitID}]; found {
-		if plaintext, err := exitKey.OpenUpload(upload.Packet); err == nil {
-			described.Tag = ComputeTag(plaintext)
 		}
 	}
 	return described
@@ -154,19 +138,6 @@ func (m *recordingMesh) recordReplies(observed Observation, payload []byte) {
 		if _, isFirst := m.unanswered.LoadAndDelete(linkCircuit{observed.PeerIndex, circuitID}); isFirst {
 			observed.Items = append(observed.Items, Item{CircuitID: circuitID})
 		}
-	}
-	m.log.add(observed, nil)
-}
-
-func (m *recordingMesh) recordRelease(encodedRequest, encodedReply []byte) {
-	request, _ := recovery.DecodeCallRequest(encodedRequest) // The relay has accepted the request and encoded the reply.
-	reply, _ := recovery.DecodeCallReply(encodedReply)
-	if len(reply.Cells) == 0 {
-		return
-	}
-	hash, observed := request.Header.Hash(), Observation{Kind: ExitReleasedCells, Height: request.Header.Height}
-	for cell := range slices.Chunk(reply.Cells, request.Header.Commitment.Geometry().ProvenCellSize()) {
-		observed.Items = append(observed.Items, Item{Tag: ComputeTag(hash[:], cell)})
 	}
 	m.log.add(observed, nil)
 }

@@ -26,8 +26,10 @@ const (
 	EntrySentRequests
 	EntryReceivedStatuses
 	EntryReceivedReplies
+	EntryReceivedUploads
 	EntrySentUploads
 	MiddleReceivedRequests
+	MiddleReceivedUploads
 	ExitReceivedRequests
 	ExitSentStatuses
 	ExitSentReplies
@@ -54,12 +56,18 @@ type Observation struct {
 type Item struct {
 	CircuitID uint64
 	Heights   onion.HeightRange
-	// Tag identifies a request's ciphertext on the link, or a cell.
+	// Tag identifies a ciphertext on the link, or a cell.
 	Tag Tag
-	// InnerTag identifies the ciphertext that a middle decrypted from the request.
+	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
 	InnerTag Tag
 	// Seed is what an exit decrypted from the request.
 	Seed []byte
+	// Block identifies the header of an upload or a released cell.
+	Block Tag
+	// ExitIndex is what a middle decrypted from an upload.
+	ExitIndex int
+	// ShardIndex and CellIndex, which is row-major, locate a released cell.
+	ShardIndex, CellIndex int
 }
 
 // Tag is a short digest by which two relays recognize the same bytes.

@@ -42,7 +42,7 @@ func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Optio
 	return group.Wait()
 }
 
-// recordingConn logs the circuit requests of one light node.
+// recordingConn logs the circuit requests and the uploads of one light node.
 type recordingConn struct {
 	lightlink.Conn
 	log *observationLog
@@ -50,15 +50,18 @@ type recordingConn struct {
 
 func (c recordingConn) Read() ([]byte, error) {
 	data, err := c.Conn.Read()
-	var items []Item
+	items := map[ObservationKind][]Item{}
 	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
-		if open, isOpen := message.(*lightproto.Open); isOpen {
-			items = append(items, Item{Tag: ComputeTag(open.Layer[:]), Heights: open.Heights})
+		switch typed := message.(type) {
+		case *lightproto.Open:
+			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights})
+		case *lightproto.Upload:
+			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
 		}
 		return nil
 	})
-	if len(items) > 0 {
-		c.log.add(Observation{Kind: EntryReceivedRequests, Address: c.RemoteAddress(), Items: items}, nil)
+	for kind, received := range items {
+		c.log.add(Observation{Kind: kind, Address: c.RemoteAddress(), Items: received}, nil)
 	}
 	return data, err
 }

@@ -40,6 +40,23 @@ type askerOutcomes struct {
 	expectedCounts [ruleCount + 1]float64
 }
 
+func (o *askerOutcomes) add(other askerOutcomes) {
+	o.trialCount += other.trialCount
+	for applied := range o.successCounts {
+		o.successCounts[applied] += other.successCounts[applied]
+		o.expectedCounts[applied] += other.expectedCounts[applied]
+	}
+}
+
+func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
+	value := values[key]
+	if value == nil {
+		value = new(Value)
+		values[key] = value
+	}
+	return value
+}
+
 type askerTally map[askerEvidence]*[foldCount][exposureCount]askerOutcomes
 
 // addTrial draws one suspect for each rule. chance is the baseline's success probability.
@@ -53,10 +70,7 @@ func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, 
 	for _, circuit := range guess.circuits {
 		evidence.purpose = max(evidence.purpose, circuit.purpose)
 	}
-	if t[evidence] == nil {
-		t[evidence] = new([foldCount][exposureCount]askerOutcomes)
-	}
-	outcomes := &t[evidence][asked.getFold()][asked.getExposure()]
+	outcomes := &getOrCreate(t, evidence)[asked.getFold()][asked.getExposure()]
 	outcomes.trialCount++
 	draw := random.Float64()
 	for applied, probability := range probabilities {
@@ -82,10 +96,22 @@ func estimateFrequency(random *rand.Rand, suspects []nodeID, owner nodeID) (freq
 	return frequency
 }
 
-func (t askerTally) computeScores() (total score, byExposure [exposureCount]score) {
+func (t askerTally) addTally(other askerTally) {
+	for evidence, folds := range other {
+		sums := getOrCreate(t, evidence)
+		for fold := range folds {
+			for index, outcomes := range folds[fold] {
+				sums[fold][index].add(outcomes)
+			}
+		}
+	}
+}
+
+// computeScores uses a rule only if it beats the baseline by ruleGain.
+func (t askerTally) computeScores(ruleGain float64) (total score, byExposure [exposureCount]score) {
 	for _, folds := range t {
 		for fold := range foldCount {
-			best := selectRule(&folds[1-fold])
+			best := selectRule(&folds[1-fold], ruleGain)
 			for index, outcomes := range folds[fold] {
 				part := score{outcomes.trialCount, outcomes.successCounts[best], outcomes.expectedCounts[ruleCount]}
 				total.add(part)
@@ -97,14 +123,14 @@ func (t askerTally) computeScores() (total score, byExposure [exposureCount]scor
 }
 
 // selectRule returns ruleCount for the baseline.
-func selectRule(calibration *[exposureCount]askerOutcomes) rule {
+func selectRule(calibration *[exposureCount]askerOutcomes, ruleGain float64) rule {
 	var expectedCounts [ruleCount + 1]float64
 	for _, outcomes := range calibration {
 		for applied, count := range outcomes.expectedCounts {
 			expectedCounts[applied] += count
 		}
 	}
-	expectedCounts[ruleCount] *= minRuleGain
+	expectedCounts[ruleCount] *= ruleGain
 	best := ruleCount
 	for applied := range ruleCount {
 		if expectedCounts[applied] > expectedCounts[best] {
@@ -119,13 +145,20 @@ type pairCounts struct{ sameCount, differentCount int }
 type pairTally map[pairEvidence]*[foldCount]pairCounts
 
 func (t pairTally) addTrial(first, second sample, evidence pairEvidence) {
-	if t[evidence] == nil {
-		t[evidence] = new([foldCount]pairCounts)
-	}
-	if counts := &t[evidence][first.getFold()]; first.owner == second.owner {
+	if counts := &getOrCreate(t, evidence)[first.getFold()]; first.owner == second.owner {
 		counts.sameCount++
 	} else {
 		counts.differentCount++
+	}
+}
+
+func (t pairTally) addTally(other pairTally) {
+	for evidence, folds := range other {
+		sums := getOrCreate(t, evidence)
+		for fold, counts := range folds {
+			sums[fold].sameCount += counts.sameCount
+			sums[fold].differentCount += counts.differentCount
+		}
 	}
 }
 

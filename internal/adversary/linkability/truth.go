@@ -16,12 +16,24 @@ type truth struct {
 	head  uint64
 	// subscriptions is grouped by owner.
 	subscriptions []subscription
+	// recoveries is indexed by height.
+	recoveries map[uint64]recoveryTruth
+}
+
+type recoveryTruth struct {
+	// uploaders is sorted. It holds every node that answered the call, even if its cells were never released.
+	uploaders []nodeID
+	arrivals  map[ownedShard][]*arrival
+}
+
+type ownedShard struct {
+	owner      nodeID
+	shardIndex int
 }
 
 // subscription is one light node's requests for one shard.
 type subscription struct {
-	owner      nodeID
-	shardIndex int
+	ownedShard
 	// spans holds the circuits of each seed.
 	spans [][]*exitCircuit
 }
@@ -36,7 +48,7 @@ type sample struct {
 
 // newTruth fails unless the nodes' secrets explain every request for an existing block.
 func newTruth(views []*view, recording Recording) (*truth, error) {
-	t := &truth{views: views}
+	t := &truth{views: views, recoveries: traceRecoveries(views)}
 	for _, relayView := range views {
 		t.head = max(t.head, relayView.head)
 	}
@@ -53,7 +65,7 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 	nodes, spanLength := slices.Compact(nodes), uint64(recording.SpanLength)
 	for _, node := range nodes {
 		for shardIndex := range square.ShardCount {
-			shard := subscription{owner: node, shardIndex: shardIndex}
+			shard := subscription{ownedShard: ownedShard{node, shardIndex}}
 			for height := uint64(1); height < t.head+spanLength; height += spanLength {
 				seed := recording.DeriveSeed(node, shardIndex, height)
 				if circuits := unclaimed[seed]; circuits != nil {
@@ -70,8 +82,40 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 	return t, nil
 }
 
+// traceRecoveries attributes each released cell to its uploader, from the logs of all relays.
+func traceRecoveries(views []*view) map[uint64]recoveryTruth {
+	var released []*arrival
+	uploaders := map[Tag][]nodeID{}
+	for _, relayView := range views {
+		for block, seen := range relayView.recoveries {
+			uploaders[block] = append(uploaders[block], seen.firstAnswers.nodes...)
+			for _, arrivals := range seen.arrivals {
+				if arrivals[0].release != nil {
+					released = append(released, arrivals...)
+				}
+			}
+		}
+	}
+	slices.SortFunc(released, func(a, b *arrival) int { return cmp.Compare(a.time, b.time) })
+	recoveries, everyone := map[uint64]recoveryTruth{}, coalition{views: views}
+	for _, arrived := range released {
+		height := arrived.release.height
+		if recoveries[height].arrivals == nil {
+			recoveries[height] = recoveryTruth{slices.Compact(slices.Sorted(slices.Values(uploaders[arrived.block]))), map[ownedShard][]*arrival{}}
+		}
+		node, found := everyone.traceUpload(arrived)
+		arrivals, key := recoveries[height].arrivals, ownedShard{node, arrived.shardIndex}
+		// A first arrival after the release is of a cell that another node uploaded too.
+		if found && (arrived.time <= arrived.release.time || arrivals[key] != nil) {
+			arrivals[key] = append(arrivals[key], arrived)
+		}
+	}
+	return recoveries
+}
+
 // listSamples returns the cells that were requested of height, grouped by owner, and their owners.
 func (t *truth) listSamples(height uint64) (samples []sample, askers []nodeID) {
+	samples = make([]sample, 0, len(t.subscriptions))
 	for index := range t.subscriptions {
 		requested := t.findSample(&t.subscriptions[index], height)
 		if requested.circuits == nil {
@@ -86,14 +130,11 @@ func (t *truth) listSamples(height uint64) (samples []sample, askers []nodeID) {
 
 // findSample returns a sample without circuits if none covers height.
 func (t *truth) findSample(shard *subscription, height uint64) sample {
-	requested := sample{owner: shard.owner, challenge: challenge{shardIndex: shard.shardIndex}}
+	requested := sample{owner: shard.owner, challenge: challenge{shardIndex: shard.shardIndex, arrivals: t.recoveries[height].arrivals[shard.ownedShard]}}
 	for _, circuits := range shard.spans {
 		for _, circuit := range circuits {
 			if circuit.heights.Contains(height) {
 				requested.cell, requested.circuits = cell{circuit.seed, height}, circuits
-			}
-			if circuit.times[eventUpload] != 0 {
-				requested.release = cmp.Or(requested.release, t.views[circuit.exitIndex].releases[cell{circuit.seed, height}])
 			}
 		}
 	}
@@ -111,7 +152,7 @@ const (
 var exposureNames = [exposureCount]string{"renewals", "start-up", "joins and retries", "catch-up", "recovery uploads"}
 
 func (s sample) getExposure() (worst exposure) {
-	if s.release != nil {
+	if len(s.arrivals) > 0 {
 		return exposureUpload
 	}
 	for _, circuit := range s.circuits {

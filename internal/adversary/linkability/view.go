@@ -14,7 +14,6 @@ const (
 	eventRequest = iota
 	eventStatus
 	eventReply
-	eventUpload
 	eventCount
 )
 
@@ -53,12 +52,12 @@ type view struct {
 	sessions      []*session // In order of connection.
 	entryCircuits map[Tag]*entryCircuit
 	cohorts       map[cohort][]*entryCircuit
-	uploads       timeline
 	// As a middle, by the tag of the exit's layer.
 	forwards map[Tag]forward
 	// As an exit.
 	exitCircuits map[onion.Seed][]*exitCircuit
-	releases     map[cell]*release
+	// In all three roles, by block.
+	recoveries map[Tag]*recoveryView
 }
 
 // session is one connection of a light node.
@@ -100,13 +99,4 @@ type exitCircuit struct {
 type cell struct {
 	seed   onion.Seed
 	height uint64
-}
-
-// release is how an exit gave an uploaded cell to the storage nodes.
-type release struct {
-	// seed belongs to the circuit that carried the upload, which may be of a later span than the cell.
-	seed      onion.Seed
-	exitIndex int32
-	// The cell reached the exit between previousTime, which is zero for the first batch, and time.
-	previousTime, time history.Time
 }

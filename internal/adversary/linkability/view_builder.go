@@ -18,19 +18,17 @@ type viewBuilder struct {
 	toMiddle     map[linkCircuit]*entryCircuit
 	fromMiddle   map[linkCircuit]*exitCircuit
 	batches      map[linkCircuit][]*exitCircuit // By the first circuit.
-	pooledCells  map[Tag][]onion.Seed
-	lastReleases map[uint64]history.Time // By height.
 }
 
 func newViewBuilder(relayIndex, spanLength int, identify func(string, history.Time) (nodeID, bool)) *viewBuilder {
 	return &viewBuilder{
 		view: &view{
 			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
-			exitCircuits: map[onion.Seed][]*exitCircuit{}, releases: map[cell]*release{},
+			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
 		},
 		relayIndex: int32(relayIndex), spanLength: spanLength, identify: identify, openSessions: map[string]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
-		batches: map[linkCircuit][]*exitCircuit{}, pooledCells: map[Tag][]onion.Seed{}, lastReleases: map[uint64]history.Time{},
+		batches: map[linkCircuit][]*exitCircuit{},
 	}
 }
 
@@ -49,7 +47,7 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		}
 	case EntryReceivedRequests:
 		b.addClientRequests(observed)
-	case EntrySentRequests, EntryReceivedStatuses, EntryReceivedReplies, EntrySentUploads:
+	case EntrySentRequests, EntryReceivedStatuses, EntryReceivedReplies:
 		b.addEntryFrame(observed)
 	case MiddleReceivedRequests:
 		for _, request := range observed.Items {
@@ -61,9 +59,13 @@ func (b *viewBuilder) addObservation(observed Observation) {
 				circuit.times.recordFirst(observed)
 			}
 		}
-	case ExitReceivedRequests, ExitSentReplies, ExitReceivedUploads:
+	case ExitReceivedRequests, ExitSentReplies:
 		b.head = max(b.head, observed.Height)
 		b.addExitFrame(observed)
+	case EntryReceivedUploads:
+		b.addClientUploads(observed)
+	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
+		b.addUploadFrame(observed)
 	case ExitReleasedCells:
 		b.addRelease(observed)
 	}
@@ -91,7 +93,6 @@ var eventsByKind = [...]int{
 	EntrySentRequests: eventRequest, ExitReceivedRequests: eventRequest,
 	EntryReceivedStatuses: eventStatus, ExitSentStatuses: eventStatus,
 	EntryReceivedReplies: eventReply, ExitSentReplies: eventReply,
-	EntrySentUploads: eventUpload, ExitReceivedUploads: eventUpload,
 }
 
 func (t *eventTimes) recordFirst(observed Observation) {
@@ -108,9 +109,6 @@ func (b *viewBuilder) addEntryFrame(observed Observation) {
 		}
 		if circuit := b.toMiddle[key]; circuit != nil {
 			circuit.times.recordFirst(observed)
-			if observed.Kind == EntrySentUploads {
-				b.uploads.add(observed.Time, circuit.node)
-			}
 		}
 	}
 }
@@ -129,21 +127,6 @@ func (b *viewBuilder) addExitFrame(observed Observation) {
 		}
 		if circuit := b.fromMiddle[key]; circuit != nil {
 			circuit.times.recordFirst(observed)
-			if observed.Kind == ExitReceivedUploads {
-				b.pooledCells[element.Tag] = append(b.pooledCells[element.Tag], circuit.seed)
-			}
 		}
-	}
-}
-
-// addRelease ignores a batch that another storage node has already read.
-func (b *viewBuilder) addRelease(observed Observation) {
-	previousTime := b.lastReleases[observed.Height]
-	for _, released := range observed.Items {
-		for _, seed := range b.pooledCells[released.Tag] {
-			b.releases[cell{seed, observed.Height}] = &release{seed, b.relayIndex, previousTime, observed.Time}
-			b.lastReleases[observed.Height] = observed.Time
-		}
-		delete(b.pooledCells, released.Tag)
 	}
 }

@@ -1,0 +1,89 @@
+package linkability
+
+import (
+	"time"
+)
+
+const (
+	// minUploadDelay is nearly the shortest time from an answer at an entry to its cells' arrival at their exits.
+	minUploadDelay = 200 * time.Millisecond
+	// maxMiddleDelay is nearly the longest time from an entry's frame to the middle's.
+	maxMiddleDelay = 500 * time.Millisecond
+)
+
+// guessUploader adds the suspects of the rules that apply to a cell that storage nodes received.
+func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
+	first := arrivals[0]
+	// The clients of any one member are as likely as those of another.
+	if entry := c.members[first.tag%Tag(len(c.members))]; entry != c.views[first.exitIndex] && entry.recoveries[first.block] != nil {
+		seen, start, end := entry.recoveries[first.block], first.release.previousTime.Add(-minUploadDelay-maxMiddleDelay), first.release.time.Add(-minUploadDelay)
+		newcomers := seen.firstAnswers.listNodes(start, end)
+		guess.suspects[ruleRelease], guess.suspects[ruleRepeatedAnswer] = newcomers, seen.answers.listNodes(start, end)
+		guess.suspects[ruleEarlyAnswer], guess.suspects[ruleLateAnswer] = newcomers[:(len(newcomers)+3)/4], newcomers[len(newcomers)*3/4:]
+	}
+	if len(c.members) > 1 {
+		guess.suspects[ruleUploadExit] = c.listSendersToExit(route{first.block, first.exitIndex})
+	}
+	for _, arrived := range arrivals {
+		if c.views[arrived.exitIndex] == nil {
+			continue
+		}
+		if node, found := c.traceUpload(arrived); found {
+			guess.suspects[ruleTrace] = []nodeID{node}
+		}
+		guess.suspects[ruleUploadTiming] = append(guess.suspects[ruleUploadTiming], c.matchUploadTiming(arrived)...)
+		if arrived == first {
+			guess.suspects[ruleUploadConnection] = c.findRecentNodes(&c.connections, arrived.time.Add(-minUploadDelay-maxMiddleDelay))
+		}
+	}
+}
+
+// traceUpload follows an upload's ciphertexts back from its exit through a middle and an entry that collude.
+func (c *coalition) traceUpload(arrived *arrival) (node nodeID, found bool) {
+	if middle := c.views[arrived.middleIndex]; middle != nil {
+		return c.findSender(arrived.block, middle.forwards[arrived.tag])
+	}
+	return 0, false
+}
+
+func (c *coalition) findSender(block Tag, hop forward) (node nodeID, found bool) {
+	if entry := c.views[hop.entryIndex]; entry != nil && entry.recoveries[block] != nil {
+		node, found = entry.recoveries[block].senders[hop.entryTag]
+	}
+	return node, found
+}
+
+// matchUploadTiming returns the clients whose uploads reached an honest middle just before it forwarded arrived.
+func (c *coalition) matchUploadTiming(arrived *arrival) (suspects []nodeID) {
+	for _, entry := range c.members {
+		if seen := entry.recoveries[arrived.block]; seen != nil && entry != c.views[arrived.exitIndex] && c.views[arrived.middleIndex] == nil {
+			sent := seen.sentByMiddle[arrived.middleIndex]
+			suspects = append(suspects, sent.listNodes(arrived.time.Add(-maxMiddleDelay), arrived.time)...)
+		}
+	}
+	return suspects
+}
+
+// route is the uploads of one block to one exit.
+type route struct {
+	block     Tag
+	exitIndex int
+}
+
+// listSendersToExit returns the clients whose uploads a colluding middle forwarded on taken.
+func (c *coalition) listSendersToExit(taken route) (senders []nodeID) {
+	if cached, found := c.sendersByRoute.Load(taken); found {
+		return cached.([]nodeID)
+	}
+	for _, middle := range c.members {
+		if seen := middle.recoveries[taken.block]; seen != nil {
+			for _, hop := range seen.forwardsByExit[taken.exitIndex] {
+				if node, found := c.findSender(taken.block, hop); found {
+					senders = append(senders, node)
+				}
+			}
+		}
+	}
+	c.sendersByRoute.Store(taken, senders)
+	return senders
+}

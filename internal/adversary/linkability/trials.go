@@ -1,0 +1,59 @@
+package linkability
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// trialRunner asks one coalition the questions of one experiment.
+type trialRunner struct {
+	guesser *coalition
+	random  *rand.Rand
+	askers  askerTally
+	pairs   pairTally
+}
+
+func (r *trialRunner) runAskerTrials(population []sample, askers []nodeID, trialCount int) {
+	split := r.guesser.newBaseline(askers, population[0].height)
+	for range trialCount {
+		asked := population[r.random.IntN(len(population))]
+		guess, chance := r.guesser.guessAsker(asked.challenge), 0.0
+		suspects := split.listSuspects(len(guess.circuits) > 0)
+		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
+			chance = 1 / float64(len(suspects))
+		}
+		r.askers.addTrial(r.random, asked, guess, chance)
+	}
+}
+
+// runPairTrials draws a cell, another cell of its asker and a cell of another asker, and shows the
+// two pairs separately. Both have distinct shards, because the protocol's rules decide any other pair.
+// A node retains cells of one group of shards, so matchesGroup takes both second cells from the same group.
+func (r *trialRunner) runPairTrials(population []sample, trialCount int, matchesGroup bool) {
+	for range trialCount / 2 {
+		index, decoy := r.random.IntN(len(population)), population[r.random.IntN(len(population))]
+		first, siblings := population[index], listSiblings(population, index)
+		if len(siblings) == 0 || decoy.owner == first.owner || decoy.shardIndex == first.shardIndex {
+			continue
+		}
+		sibling := population[siblings[r.random.IntN(len(siblings))]]
+		if matchesGroup && decoy.shardIndex/retentionGroupSize != sibling.shardIndex/retentionGroupSize {
+			continue
+		}
+		for _, second := range []sample{sibling, decoy} {
+			r.pairs.addTrial(first, second, r.guesser.comparePair(first.challenge, second.challenge))
+		}
+	}
+}
+
+// listSiblings returns the indices of the other samples with the owner of population[index].
+func listSiblings(population []sample, index int) (siblings []int) {
+	for neighbor := max(index-square.ShardCount, 0); neighbor < min(index+square.ShardCount, len(population)); neighbor++ {
+		if neighbor != index && population[neighbor].owner == population[index].owner {
+			siblings = append(siblings, neighbor)
+		}
+	}
+	return siblings
+}
