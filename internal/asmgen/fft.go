@@ -15,11 +15,12 @@ func generateFFTKernels() {
 		generateButterflyKernel(gfniField{}, fmt.Sprintf("interpolateRadix%dGFNI", radix), radix, true)
 	}
 	generateMultiplyKernel(gfniField{}, "multiplyGFNI")
+	avx2 := newAVX2Field()
 	// One AVX2 multiplier occupies 9 of the 16 registers, which excludes higher radices.
-	generateButterflyKernel(avx2Field{}, "evaluateRadix2AVX2", 2, false)
-	generateButterflyKernel(avx2Field{}, "interpolateRadix2AVX2", 2, true)
-	generateMultiplyKernel(avx2Field{}, "multiplyAVX2")
-	generateDerivativeKernel(avx2Field{}, "addDerivativeAVX2")
+	generateButterflyKernel(avx2, "evaluateRadix2AVX2", 2, false)
+	generateButterflyKernel(avx2, "interpolateRadix2AVX2", 2, true)
+	generateMultiplyKernel(avx2, "multiplyAVX2")
+	generateDerivativeKernel(avx2, "addDerivativeAVX2")
 }
 
 // butterfly combines the values at two indices.
@@ -42,12 +43,12 @@ func (b butterfly) emit(field fieldEmitter, values []symbols, inverse bool) {
 
 // loadButterflies loads the twiddle factors of a transform of radix values on
 // coset, and returns its butterflies in evaluation order.
-func loadButterflies(field fieldEmitter, radix int, twiddles, coset reg.Register) (butterflies []butterfly) {
+func loadButterflies(field fieldEmitter, radix, twiddleLimit int, twiddles, coset reg.Register) (butterflies []butterfly) {
 	for groupCount := 1; groupCount < radix; groupCount *= 2 {
 		offset, distance := asm.GP64(), radix/groupCount/2
 		asm.IMUL3Q(operand.U32(groupCount*field.getMultiplierSize()), coset, offset)
 		for group := range groupCount {
-			m := field.loadMultiplier(operand.Mem{Base: twiddles, Index: offset, Scale: 1, Disp: group * field.getMultiplierSize()})
+			m := field.loadMultiplier(operand.Mem{Base: twiddles, Index: offset, Scale: 1, Disp: group * field.getMultiplierSize()}, twiddleLimit)
 			for index := range distance {
 				low := 2*group*distance + index
 				butterflies = append(butterflies, butterfly{m, low, low + distance})
@@ -76,50 +77,66 @@ func generateButterflyKernel(field fieldEmitter, name string, radix int, inverse
 		return operand.Mem{Base: base, Index: oddMultiples[part/scale], Scale: uint8(scale)}
 	}
 
-	asm.Label("coset")
-	butterflies := loadButterflies(field, radix, twiddles, coset)
-	if inverse {
-		slices.Reverse(butterflies)
-	}
-	emitVectorLoop(partSize, []reg.Register{input, output}, func() {
-		values := make([]symbols, radix)
-		for part := range values {
-			values[part] = loadSymbols(field, getPart(input, part))
+	emitCosetLoops(field, coset, cosetCount, func(label string, twiddleLimit int) {
+		butterflies := loadButterflies(field, radix, twiddleLimit, twiddles, coset)
+		if inverse {
+			slices.Reverse(butterflies)
 		}
-		for _, b := range butterflies {
-			b.emit(field, values, inverse)
-		}
-		for part, value := range values {
-			value.emitStore(getPart(output, part))
-		}
+		emitVectorLoop(label+"Vector", partSize, []reg.Register{input, output}, func() {
+			values := make([]symbols, radix)
+			for part := range values {
+				values[part] = loadSymbols(field, getPart(input, part))
+			}
+			for _, b := range butterflies {
+				b.emit(field, values, inverse)
+			}
+			for part, value := range values {
+				value.emitStore(getPart(output, part))
+			}
+		})
+		asm.ADDQ(oddMultiples[radix-1], input)
+		asm.ADDQ(oddMultiples[radix-1], output)
 	})
-	asm.ADDQ(oddMultiples[radix-1], input)
-	asm.ADDQ(oddMultiples[radix-1], output)
-	asm.INCQ(coset)
-	asm.DECQ(cosetCount)
-	asm.JNZ(operand.LabelRef("coset"))
 	endFunction()
 }
 
+// emitCosetLoops runs the body for cosetCount consecutive cosets, in one loop
+// per limit of the field on the twiddle factor, which is 2*coset.
+func emitCosetLoops(field fieldEmitter, coset, cosetCount reg.Register, emitBody func(label string, twiddleLimit int)) {
+	for _, limit := range field.listConstantLimits() {
+		label := fmt.Sprintf("below%d", limit)
+		asm.Label(label)
+		asm.CMPQ(coset, operand.U32((limit+1)/2))
+		asm.JAE(operand.LabelRef(label + "End"))
+		emitBody(label, limit)
+		asm.INCQ(coset)
+		asm.DECQ(cosetCount)
+		asm.JNZ(operand.LabelRef(label))
+		asm.JMP(operand.LabelRef("done"))
+		asm.Label(label + "End")
+	}
+	asm.Label("done")
+}
+
 // emitVectorLoop runs the body once per 64 bytes of size, advancing pointers.
-func emitVectorLoop(size reg.Register, pointers []reg.Register, emitBody func()) {
+func emitVectorLoop(label string, size reg.Register, pointers []reg.Register, emitBody func()) {
 	remaining := asm.GP64()
 	asm.MOVQ(size, remaining)
-	asm.Label("vector")
+	asm.Label(label)
 	emitBody()
 	for _, pointer := range pointers {
 		asm.ADDQ(operand.U8(vectorSize), pointer)
 	}
 	asm.SUBQ(operand.U8(vectorSize), remaining)
-	asm.JNZ(operand.LabelRef("vector"))
+	asm.JNZ(operand.LabelRef(label))
 }
 
 func generateMultiplyKernel(field fieldEmitter, name string) {
 	beginFunction(name, "func(output, input *byte, size int, factor *byte)",
 		name+" multiplies size bytes by factor. output may equal input.")
 	output, input := loadParameter("output"), loadParameter("input")
-	m := field.loadMultiplier(operand.Mem{Base: loadParameter("factor")})
-	emitVectorLoop(loadParameter("size"), []reg.Register{input, output}, func() {
+	m := field.loadMultiplier(operand.Mem{Base: loadParameter("factor")}, fieldSize)
+	emitVectorLoop("vector", loadParameter("size"), []reg.Register{input, output}, func() {
 		product := field.allocateSymbols()
 		field.emitAdd(product, product) // Sets product to zero.
 		m(loadSymbols(field, operand.Mem{Base: input}), product)
@@ -143,7 +160,7 @@ func generateDerivativeKernel(field fieldEmitter, name string) {
 	asm.MOVQ(current, input)
 	asm.MOVQ(current, output)
 	asm.SUBQ(length, output)
-	emitVectorLoop(length, []reg.Register{input, output}, func() {
+	emitVectorLoop("vector", length, []reg.Register{input, output}, func() {
 		sum := loadSymbols(field, operand.Mem{Base: output})
 		field.emitAdd(loadSymbols(field, operand.Mem{Base: input}), sum)
 		sum.emitStore(operand.Mem{Base: output})

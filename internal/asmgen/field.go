@@ -10,6 +10,10 @@ import (
 // then their high bytes.
 const vectorSize = 64
 
+// The symbols below subfieldSize are closed under multiplication, so the product
+// of one with a low byte has no high byte.
+const subfieldSize, fieldSize = 1 << 8, 1 << 16
+
 // symbols lists the registers that together hold vectorSize bytes.
 type symbols []reg.Register
 
@@ -36,7 +40,10 @@ type fieldEmitter interface {
 	allocateSymbols() symbols
 	emitAdd(value, sum symbols)
 	getMultiplierSize() int
-	loadMultiplier(address operand.Mem) multiplier
+	// loadMultiplier loads a constant that is below limit.
+	loadMultiplier(address operand.Mem, limit int) multiplier
+	// listConstantLimits returns the ascending limits that have their own code.
+	listConstantLimits() []int
 }
 
 // gfniField multiplies with four 8x8 bit matrices.
@@ -44,9 +51,10 @@ type gfniField struct{}
 
 func (gfniField) allocateSymbols() symbols   { return symbols{asm.ZMM()} }
 func (gfniField) emitAdd(value, sum symbols) { asm.VPXORD(value[0], sum[0], sum[0]) }
+func (gfniField) listConstantLimits() []int  { return []int{fieldSize} }
 func (gfniField) getMultiplierSize() int     { return 4 * 8 }
 
-func (gfniField) loadMultiplier(address operand.Mem) multiplier {
+func (gfniField) loadMultiplier(address operand.Mem, _ int) multiplier {
 	loadMatrixPair := func(offset int) reg.Register {
 		pair, upper := asm.ZMM(), asm.YMM()
 		asm.VPBROADCASTQ(address.Offset(offset), pair)
@@ -66,10 +74,17 @@ func (gfniField) loadMultiplier(address operand.Mem) multiplier {
 }
 
 // avx2Field multiplies with eight 16-byte tables: one for each input nibble and output byte.
-type avx2Field struct{}
+type avx2Field struct{ nibbleMask operand.Mem }
 
-func (avx2Field) allocateSymbols() symbols { return symbols{asm.YMM(), asm.YMM()} }
-func (avx2Field) getMultiplierSize() int   { return 8 * 16 }
+func newAVX2Field() avx2Field {
+	nibbleMask := asm.GLOBL("nibbleMask", asm.RODATA|asm.NOPTR)
+	asm.DATA(0, operand.U32(0x0F0F0F0F))
+	return avx2Field{nibbleMask}
+}
+
+func (avx2Field) allocateSymbols() symbols  { return symbols{asm.YMM(), asm.YMM()} }
+func (avx2Field) listConstantLimits() []int { return []int{1, subfieldSize, fieldSize} }
+func (avx2Field) getMultiplierSize() int    { return 8 * 16 }
 
 func (avx2Field) emitAdd(value, sum symbols) {
 	for half := range sum {
@@ -77,16 +92,20 @@ func (avx2Field) emitAdd(value, sum symbols) {
 	}
 }
 
-func (avx2Field) loadMultiplier(address operand.Mem) multiplier {
+func (f avx2Field) loadMultiplier(address operand.Mem, limit int) multiplier {
+	if limit == 1 {
+		return func(_, _ symbols) {}
+	}
+	isZeroTable := func(index int) bool { return limit <= subfieldSize && (index == 1 || index == 3) }
 	var tables [8]reg.Register
 	for index := range tables {
-		tables[index] = asm.YMM()
-		asm.VBROADCASTI128(address.Offset(16*index), tables[index])
+		if !isZeroTable(index) {
+			tables[index] = asm.YMM()
+			asm.VBROADCASTI128(address.Offset(16*index), tables[index])
+		}
 	}
-	scalarMask, nibbleMask := asm.GP32(), asm.YMM()
-	asm.MOVL(operand.U32(0x0F), scalarMask)
-	asm.VMOVD(scalarMask, nibbleMask.AsX())
-	asm.VPBROADCASTB(nibbleMask.AsX(), nibbleMask)
+	nibbleMask := asm.YMM()
+	asm.VPBROADCASTD(f.nibbleMask, nibbleMask)
 	return func(value, sum symbols) {
 		for nibbleIndex := range 4 {
 			source, nibble, term := value[nibbleIndex/2], asm.YMM(), asm.YMM()
@@ -96,8 +115,10 @@ func (avx2Field) loadMultiplier(address operand.Mem) multiplier {
 			}
 			asm.VPAND(nibbleMask, source, nibble)
 			for half := range sum {
-				asm.VPSHUFB(nibble, tables[2*nibbleIndex+half], term)
-				asm.VPXOR(term, sum[half], sum[half])
+				if table := tables[2*nibbleIndex+half]; table != nil {
+					asm.VPSHUFB(nibble, table, term)
+					asm.VPXOR(term, sum[half], sum[half])
+				}
 			}
 		}
 	}

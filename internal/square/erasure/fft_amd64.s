@@ -2,6 +2,8 @@
 
 //go:build !purego
 
+#include "textflag.h"
+
 // func evaluateRadix2GFNI(output *byte, input *byte, partSize int, cosetCount int, firstCoset int, twiddles *byte)
 // Requires: AVX, AVX2, AVX512F, GFNI
 TEXT ·evaluateRadix2GFNI(SB), $0-48
@@ -12,7 +14,9 @@ TEXT ·evaluateRadix2GFNI(SB), $0-48
 	MOVQ firstCoset+32(FP), SI
 	MOVQ twiddles+40(FP), DI
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R8
 	VPBROADCASTQ (DI)(R8*1), Z0
 	VPBROADCASTQ 8(DI)(R8*1), Y1
@@ -22,7 +26,7 @@ coset:
 	VINSERTI64X4 $0x01, Y2, Z1, Z1
 	MOVQ         DX, R8
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z2
 	VMOVUPS        (CX)(DX*1), Z3
 	VSHUFI64X2     $0x4e, Z3, Z3, Z5
@@ -35,12 +39,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R8
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           DX, CX
 	ADDQ           DX, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -54,7 +62,9 @@ TEXT ·interpolateRadix2GFNI(SB), $0-48
 	MOVQ firstCoset+32(FP), SI
 	MOVQ twiddles+40(FP), DI
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R8
 	VPBROADCASTQ (DI)(R8*1), Z0
 	VPBROADCASTQ 8(DI)(R8*1), Y1
@@ -64,7 +74,7 @@ coset:
 	VINSERTI64X4 $0x01, Y2, Z1, Z1
 	MOVQ         DX, R8
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z2
 	VMOVUPS        (CX)(DX*1), Z3
 	VPXORD         Z2, Z3, Z3
@@ -77,12 +87,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R8
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           DX, CX
 	ADDQ           DX, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -97,7 +111,9 @@ TEXT ·evaluateRadix4GFNI(SB), $0-48
 	MOVQ   twiddles+40(FP), DI
 	IMUL3Q $0x03, DX, R8
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R9
 	VPBROADCASTQ (DI)(R9*1), Z0
 	VPBROADCASTQ 8(DI)(R9*1), Y1
@@ -120,7 +136,7 @@ coset:
 	VINSERTI64X4 $0x01, Y6, Z5, Z5
 	MOVQ         DX, R9
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z6
 	VMOVUPS        (CX)(DX*1), Z7
 	VMOVUPS        (CX)(DX*2), Z8
@@ -152,12 +168,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R9
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           R8, CX
 	ADDQ           R8, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -172,7 +192,9 @@ TEXT ·interpolateRadix4GFNI(SB), $0-48
 	MOVQ   twiddles+40(FP), DI
 	IMUL3Q $0x03, DX, R8
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R9
 	VPBROADCASTQ (DI)(R9*1), Z0
 	VPBROADCASTQ 8(DI)(R9*1), Y1
@@ -195,7 +217,7 @@ coset:
 	VINSERTI64X4 $0x01, Y6, Z5, Z5
 	MOVQ         DX, R9
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z6
 	VMOVUPS        (CX)(DX*1), Z7
 	VMOVUPS        (CX)(DX*2), Z8
@@ -227,12 +249,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R9
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           R8, CX
 	ADDQ           R8, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -249,7 +275,9 @@ TEXT ·evaluateRadix8GFNI(SB), $0-48
 	IMUL3Q $0x05, DX, R9
 	IMUL3Q $0x07, DX, R10
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R11
 	VPBROADCASTQ (DI)(R11*1), Z0
 	VPBROADCASTQ 8(DI)(R11*1), Y1
@@ -297,7 +325,7 @@ coset:
 	VINSERTI64X4 $0x01, Y14, Z13, Z13
 	MOVQ         DX, R11
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z14
 	VMOVUPS        (CX)(DX*1), Z15
 	VMOVUPS        (CX)(DX*2), Z16
@@ -377,12 +405,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R11
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           R10, CX
 	ADDQ           R10, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -399,7 +431,9 @@ TEXT ·interpolateRadix8GFNI(SB), $0-48
 	IMUL3Q $0x05, DX, R9
 	IMUL3Q $0x07, DX, R10
 
-coset:
+below65536:
+	CMPQ         SI, $0x00008000
+	JAE          below65536End
 	IMUL3Q       $0x00000020, SI, R11
 	VPBROADCASTQ (DI)(R11*1), Z0
 	VPBROADCASTQ 8(DI)(R11*1), Y1
@@ -447,7 +481,7 @@ coset:
 	VINSERTI64X4 $0x01, Y14, Z13, Z13
 	MOVQ         DX, R11
 
-vector:
+below65536Vector:
 	VMOVUPS        (CX), Z14
 	VMOVUPS        (CX)(DX*1), Z15
 	VMOVUPS        (CX)(DX*2), Z16
@@ -527,12 +561,16 @@ vector:
 	ADDQ           $0x40, CX
 	ADDQ           $0x40, AX
 	SUBQ           $0x40, R11
-	JNZ            vector
+	JNZ            below65536Vector
 	ADDQ           R10, CX
 	ADDQ           R10, AX
 	INCQ           SI
 	DECQ           BX
-	JNZ            coset
+	JNZ            below65536
+	JMP            done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -565,6 +603,9 @@ vector:
 	VZEROUPPER
 	RET
 
+DATA nibbleMask<>+0(SB)/4, $0x0f0f0f0f
+GLOBL nibbleMask<>(SB), RODATA|NOPTR, $4
+
 // func evaluateRadix2AVX2(output *byte, input *byte, partSize int, cosetCount int, firstCoset int, twiddles *byte)
 // Requires: AVX, AVX2
 TEXT ·evaluateRadix2AVX2(SB), $0-48
@@ -575,7 +616,92 @@ TEXT ·evaluateRadix2AVX2(SB), $0-48
 	MOVQ firstCoset+32(FP), SI
 	MOVQ twiddles+40(FP), DI
 
-coset:
+below1:
+	CMPQ   SI, $0x00000001
+	JAE    below1End
+	IMUL3Q $0x00000080, SI, R8
+	MOVQ   DX, R8
+
+below1Vector:
+	VMOVUPS (CX), Y0
+	VMOVUPS 32(CX), Y1
+	VMOVUPS (CX)(DX*1), Y2
+	VMOVUPS 32(CX)(DX*1), Y3
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VMOVUPS Y0, (AX)
+	VMOVUPS Y1, 32(AX)
+	VMOVUPS Y2, (AX)(DX*1)
+	VMOVUPS Y3, 32(AX)(DX*1)
+	ADDQ    $0x40, CX
+	ADDQ    $0x40, AX
+	SUBQ    $0x40, R8
+	JNZ     below1Vector
+	ADDQ    DX, CX
+	ADDQ    DX, AX
+	INCQ    SI
+	DECQ    BX
+	JNZ     below1
+	JMP     done
+
+below1End:
+below256:
+	CMPQ           SI, $0x00000080
+	JAE            below256End
+	IMUL3Q         $0x00000080, SI, R8
+	VBROADCASTI128 (DI)(R8*1), Y0
+	VBROADCASTI128 32(DI)(R8*1), Y1
+	VBROADCASTI128 64(DI)(R8*1), Y2
+	VBROADCASTI128 80(DI)(R8*1), Y3
+	VBROADCASTI128 96(DI)(R8*1), Y4
+	VBROADCASTI128 112(DI)(R8*1), Y5
+	VPBROADCASTD   nibbleMask<>+0(SB), Y6
+	MOVQ           DX, R8
+
+below256Vector:
+	VMOVUPS (CX), Y7
+	VMOVUPS 32(CX), Y8
+	VMOVUPS (CX)(DX*1), Y9
+	VMOVUPS 32(CX)(DX*1), Y10
+	VPAND   Y6, Y9, Y11
+	VPSHUFB Y11, Y0, Y11
+	VPXOR   Y11, Y7, Y7
+	VPSRLQ  $0x04, Y9, Y11
+	VPAND   Y6, Y11, Y11
+	VPSHUFB Y11, Y1, Y11
+	VPXOR   Y11, Y7, Y7
+	VPAND   Y6, Y10, Y11
+	VPSHUFB Y11, Y2, Y12
+	VPXOR   Y12, Y7, Y7
+	VPSHUFB Y11, Y3, Y12
+	VPXOR   Y12, Y8, Y8
+	VPSRLQ  $0x04, Y10, Y11
+	VPAND   Y6, Y11, Y11
+	VPSHUFB Y11, Y4, Y12
+	VPXOR   Y12, Y7, Y7
+	VPSHUFB Y11, Y5, Y12
+	VPXOR   Y12, Y8, Y8
+	VPXOR   Y7, Y9, Y9
+	VPXOR   Y8, Y10, Y10
+	VMOVUPS Y7, (AX)
+	VMOVUPS Y8, 32(AX)
+	VMOVUPS Y9, (AX)(DX*1)
+	VMOVUPS Y10, 32(AX)(DX*1)
+	ADDQ    $0x40, CX
+	ADDQ    $0x40, AX
+	SUBQ    $0x40, R8
+	JNZ     below256Vector
+	ADDQ    DX, CX
+	ADDQ    DX, AX
+	INCQ    SI
+	DECQ    BX
+	JNZ     below256
+	JMP     done
+
+below256End:
+below65536:
+	CMPQ           SI, $0x00008000
+	JAE            below65536End
 	IMUL3Q         $0x00000080, SI, R8
 	VBROADCASTI128 (DI)(R8*1), Y0
 	VBROADCASTI128 16(DI)(R8*1), Y1
@@ -585,12 +711,10 @@ coset:
 	VBROADCASTI128 80(DI)(R8*1), Y5
 	VBROADCASTI128 96(DI)(R8*1), Y6
 	VBROADCASTI128 112(DI)(R8*1), Y7
-	MOVL           $0x0000000f, R8
-	VMOVD          R8, X8
-	VPBROADCASTB   X8, Y8
+	VPBROADCASTD   nibbleMask<>+0(SB), Y8
 	MOVQ           DX, R8
 
-vector:
+below65536Vector:
 	VMOVUPS (CX), Y9
 	VMOVUPS 32(CX), Y10
 	VMOVUPS (CX)(DX*1), Y11
@@ -626,12 +750,16 @@ vector:
 	ADDQ    $0x40, CX
 	ADDQ    $0x40, AX
 	SUBQ    $0x40, R8
-	JNZ     vector
+	JNZ     below65536Vector
 	ADDQ    DX, CX
 	ADDQ    DX, AX
 	INCQ    SI
 	DECQ    BX
-	JNZ     coset
+	JNZ     below65536
+	JMP     done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -645,7 +773,92 @@ TEXT ·interpolateRadix2AVX2(SB), $0-48
 	MOVQ firstCoset+32(FP), SI
 	MOVQ twiddles+40(FP), DI
 
-coset:
+below1:
+	CMPQ   SI, $0x00000001
+	JAE    below1End
+	IMUL3Q $0x00000080, SI, R8
+	MOVQ   DX, R8
+
+below1Vector:
+	VMOVUPS (CX), Y0
+	VMOVUPS 32(CX), Y1
+	VMOVUPS (CX)(DX*1), Y2
+	VMOVUPS 32(CX)(DX*1), Y3
+	VPXOR   Y0, Y2, Y2
+	VPXOR   Y1, Y3, Y3
+	VMOVUPS Y0, (AX)
+	VMOVUPS Y1, 32(AX)
+	VMOVUPS Y2, (AX)(DX*1)
+	VMOVUPS Y3, 32(AX)(DX*1)
+	ADDQ    $0x40, CX
+	ADDQ    $0x40, AX
+	SUBQ    $0x40, R8
+	JNZ     below1Vector
+	ADDQ    DX, CX
+	ADDQ    DX, AX
+	INCQ    SI
+	DECQ    BX
+	JNZ     below1
+	JMP     done
+
+below1End:
+below256:
+	CMPQ           SI, $0x00000080
+	JAE            below256End
+	IMUL3Q         $0x00000080, SI, R8
+	VBROADCASTI128 (DI)(R8*1), Y0
+	VBROADCASTI128 32(DI)(R8*1), Y1
+	VBROADCASTI128 64(DI)(R8*1), Y2
+	VBROADCASTI128 80(DI)(R8*1), Y3
+	VBROADCASTI128 96(DI)(R8*1), Y4
+	VBROADCASTI128 112(DI)(R8*1), Y5
+	VPBROADCASTD   nibbleMask<>+0(SB), Y6
+	MOVQ           DX, R8
+
+below256Vector:
+	VMOVUPS (CX), Y7
+	VMOVUPS 32(CX), Y8
+	VMOVUPS (CX)(DX*1), Y9
+	VMOVUPS 32(CX)(DX*1), Y10
+	VPXOR   Y7, Y9, Y9
+	VPXOR   Y8, Y10, Y10
+	VPAND   Y6, Y9, Y11
+	VPSHUFB Y11, Y0, Y11
+	VPXOR   Y11, Y7, Y7
+	VPSRLQ  $0x04, Y9, Y11
+	VPAND   Y6, Y11, Y11
+	VPSHUFB Y11, Y1, Y11
+	VPXOR   Y11, Y7, Y7
+	VPAND   Y6, Y10, Y11
+	VPSHUFB Y11, Y2, Y12
+	VPXOR   Y12, Y7, Y7
+	VPSHUFB Y11, Y3, Y12
+	VPXOR   Y12, Y8, Y8
+	VPSRLQ  $0x04, Y10, Y11
+	VPAND   Y6, Y11, Y11
+	VPSHUFB Y11, Y4, Y12
+	VPXOR   Y12, Y7, Y7
+	VPSHUFB Y11, Y5, Y12
+	VPXOR   Y12, Y8, Y8
+	VMOVUPS Y7, (AX)
+	VMOVUPS Y8, 32(AX)
+	VMOVUPS Y9, (AX)(DX*1)
+	VMOVUPS Y10, 32(AX)(DX*1)
+	ADDQ    $0x40, CX
+	ADDQ    $0x40, AX
+	SUBQ    $0x40, R8
+	JNZ     below256Vector
+	ADDQ    DX, CX
+	ADDQ    DX, AX
+	INCQ    SI
+	DECQ    BX
+	JNZ     below256
+	JMP     done
+
+below256End:
+below65536:
+	CMPQ           SI, $0x00008000
+	JAE            below65536End
 	IMUL3Q         $0x00000080, SI, R8
 	VBROADCASTI128 (DI)(R8*1), Y0
 	VBROADCASTI128 16(DI)(R8*1), Y1
@@ -655,12 +868,10 @@ coset:
 	VBROADCASTI128 80(DI)(R8*1), Y5
 	VBROADCASTI128 96(DI)(R8*1), Y6
 	VBROADCASTI128 112(DI)(R8*1), Y7
-	MOVL           $0x0000000f, R8
-	VMOVD          R8, X8
-	VPBROADCASTB   X8, Y8
+	VPBROADCASTD   nibbleMask<>+0(SB), Y8
 	MOVQ           DX, R8
 
-vector:
+below65536Vector:
 	VMOVUPS (CX), Y9
 	VMOVUPS 32(CX), Y10
 	VMOVUPS (CX)(DX*1), Y11
@@ -696,12 +907,16 @@ vector:
 	ADDQ    $0x40, CX
 	ADDQ    $0x40, AX
 	SUBQ    $0x40, R8
-	JNZ     vector
+	JNZ     below65536Vector
 	ADDQ    DX, CX
 	ADDQ    DX, AX
 	INCQ    SI
 	DECQ    BX
-	JNZ     coset
+	JNZ     below65536
+	JMP     done
+
+below65536End:
+done:
 	VZEROUPPER
 	RET
 
@@ -719,9 +934,7 @@ TEXT ·multiplyAVX2(SB), $0-32
 	VBROADCASTI128 80(DX), Y5
 	VBROADCASTI128 96(DX), Y6
 	VBROADCASTI128 112(DX), Y7
-	MOVL           $0x0000000f, DX
-	VMOVD          DX, X8
-	VPBROADCASTB   X8, Y8
+	VPBROADCASTD   nibbleMask<>+0(SB), Y8
 	MOVQ           size+16(FP), DX
 
 vector:
