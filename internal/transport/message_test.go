@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -79,6 +80,27 @@ func TestPausedPeerFillsOnlyItsOwnQueue(t *testing.T) {
 		time.Sleep(20*time.Second + time.Millisecond)
 		requireEqual(t, "connected after the timeout", sender.IsConnected(paused.Self()), false)
 		requireEqual(t, "Send after the timeout", sender.Send(paused.Self(), kindCustom, transport.PriorityHigh), false)
+	})
+}
+
+func TestLinkSurvivesAStalledPeerWithAFullQueue(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		stalled, sender := c.startNode(0), c.startNode(1)
+		stall, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		stalled.Handle(kindCustom, 1<<20, func(roster.NodeID, []byte) error {
+			<-stall.Done()
+			return nil
+		})
+		for _, payload := range [][]byte{make([]byte, 1<<20), nil} {
+			for sender.Send(stalled.Self(), kindCustom, transport.PriorityHigh, payload) {
+				synctest.Wait()
+			}
+		}
+		_, err := stalled.Request(stall, sender.Self(), kindCustom, nil, 0)
+		requireError(t, err, context.DeadlineExceeded)
+		requireEcho(t, stalled, sender)
+		requireEqual(t, "link events", sender.getEventCount(stalled.Self()), 1)
 	})
 }
 

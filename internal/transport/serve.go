@@ -200,8 +200,9 @@ func (l *link) sendReply(request frameHeader, reply []byte) error {
 const maxAnonymousFailureBytes = 1 << 20
 
 // sendFailure answers request with err. Failures use PriorityHigh so that the
-// caller can try another peer without waiting for queued replies. A peer that
-// keeps requesting without reading loses its link.
+// caller can try another peer without waiting for queued replies. An anonymous
+// reader that keeps requesting without reading loses its link. A member whose
+// queue is full loses only the response.
 func (l *link) sendFailure(request frameHeader, err error) {
 	header, text := newResponseHeader(frameError, request), err.Error()
 	header.priority = PriorityHigh
@@ -209,9 +210,10 @@ func (l *link) sendFailure(request frameHeader, err error) {
 		l.endpoint.countDrop("request_busy")
 		header.frameType, text = frameBusy, ""
 	}
-	backlogSize := l.queues[PriorityHigh].queuedBytes.Load()
-	if (l.isAnonymous() && backlogSize > maxAnonymousFailureBytes) || !l.enqueueFrame(header, []byte(text[:min(len(text), maxErrorTextSize)])) {
+	if backlogSize := l.queues[PriorityHigh].queuedBytes.Load(); l.isAnonymous() && backlogSize > maxAnonymousFailureBytes {
 		l.cancel(fmt.Errorf("%w: request with %d bytes of responses unread", errProtocol, backlogSize))
+	} else if !l.enqueueFrame(header, []byte(text[:min(len(text), maxErrorTextSize)])) {
+		l.endpoint.countDrop("queue_full")
 	}
 }
 
