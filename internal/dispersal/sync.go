@@ -91,7 +91,7 @@ func (r *Replica) runSync() {
 	}
 	close(r.syncState.ready)
 	var cursor uint64
-	for pageTime := time.Now(); timing.Sleep(r.ctx, tipInterval); {
+	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
 		if head := r.ledger.Head(); head > syncedHead+tipHeightCount/2 {
 			syncedHead = r.fillGaps(syncedHead)
 		} else {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -29,8 +30,8 @@ const (
 
 // runWriter owns the log and every database write.
 func (l *Ledger) runWriter() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
+	tick := time.NewTimer(timing.GetTickDelay(maintenanceInterval))
+	defer tick.Stop()
 	checkpointInterval := min(maxCheckpointInterval, l.options.Retention/8)
 	// Nodes that start together on one disk must not checkpoint together.
 	checkpointTime := l.options.Now().Add(-rand.N(checkpointInterval + 1))
@@ -41,7 +42,8 @@ func (l *Ledger) runWriter() {
 			return
 		case <-l.wake:
 			l.reportFailure("append to log", l.flushLog())
-		case <-ticker.C:
+		case <-tick.C:
+			tick.Reset(timing.GetTickDelay(maintenanceInterval))
 			now := l.options.Now()
 			if l.log.size >= checkpointLogSize || now.Sub(checkpointTime).Abs() >= checkpointInterval {
 				checkpointTime, savedSequence = now, l.writeCheckpoint(savedSequence)

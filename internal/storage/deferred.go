@@ -14,11 +14,8 @@ import (
 	"github.com/baltra/dasnet/internal/voting"
 )
 
-const (
-	deferredRetryInterval = 250 * time.Millisecond
-	// fetchTimeout bounds one download of a block or of its custody shards.
-	fetchTimeout = 20 * time.Second
-)
+// fetchTimeout bounds one download of a block or of its custody shards.
+const fetchTimeout = 20 * time.Second
 
 // deferredVote is a block that this node verified but has not voted for in this
 // run: it was catching up, its disk failed, or it restarted.
@@ -48,6 +45,16 @@ func (v *voter) removeDeferredVote(hash header.Hash) {
 	v.deferredLock.Lock()
 	defer v.deferredLock.Unlock()
 	delete(v.deferred, hash)
+}
+
+// countPendingWork counts the deferred votes, and catch-up until its margin has passed.
+func (v *voter) countPendingWork() int {
+	v.deferredLock.Lock()
+	defer v.deferredLock.Unlock()
+	if v.catchUp.Load().priorHeaders == nil {
+		return len(v.deferred) + 1
+	}
+	return len(v.deferred)
 }
 
 // restoreVotes defers a vote for each block that an earlier run signed or

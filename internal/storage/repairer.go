@@ -14,13 +14,11 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/shardstore"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
 	// repairWorkerCount blocks of the largest size leave room for a new one within maxWritingBytes.
-	repairWorkerCount  = 3
-	repairPollInterval = 250 * time.Millisecond
+	repairWorkerCount = 3
 	// minRepairCost is the least that a repair is charged, in bytes, so that the
 	// rate limit also bounds the requests for tiny blocks.
 	minRepairCost = 512 << 10
@@ -42,7 +40,7 @@ func newRepairer(n *node, bytesPerSecond int) *repairer {
 func (r *repairer) run(ctx context.Context) error {
 	var workers errgroup.Group
 	workers.SetLimit(repairWorkerCount)
-	timing.RunPeriodically(ctx, repairPollInterval, func() {
+	pollBacklog(ctx, r.repairs.countBacklog, func() {
 		for ctx.Err() == nil && r.health.isDiskHealthy() {
 			key, found := r.repairs.startTask(time.Now())
 			if !found {

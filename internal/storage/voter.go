@@ -71,7 +71,7 @@ func (v *voter) run(ctx context.Context) error {
 	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
 	v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight})
 	v.health.markCaughtUp()
-	timing.RunPeriodically(ctx, deferredRetryInterval, func() {
+	pollBacklog(ctx, v.countPendingWork, func() {
 		select {
 		case <-marginEnd:
 			v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight, priorHeaders: v.listUndecidedHeaders(lowestHeight)})

@@ -27,8 +27,13 @@ var tickPhase = rand.N(time.Minute)
 // WaitForTick sleeps for at most interval, until its next multiple, so that the
 // periodic tasks of a process share wakeups. It returns false if ctx was cancelled.
 func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetTickDelay(interval))
+}
+
+// GetTickDelay returns the time until the next tick of interval; see WaitForTick.
+func GetTickDelay(interval time.Duration) time.Duration {
 	now := time.Now().Add(tickPhase)
-	return Sleep(ctx, interval-now.Sub(now.Truncate(interval)))
+	return interval - now.Sub(now.Truncate(interval))
 }
 
 // RunPeriodically calls task at once, and again at each tick of interval, until ctx is cancelled.
