@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 	maxConcurrentExtensions = 2
 	// idleSquareLifetime lets consecutive uses of an old block share one extension.
 	idleSquareLifetime = 1500 * time.Millisecond
+
+	// A block that expires within reserveHorizon provides the buffer of the next one.
+	reserveHorizon     = 3 * time.Second
+	decoderBufferCount = 3
 )
 
 // blockCache holds the blocks verified in the last blockCacheLifetime.
@@ -136,6 +141,23 @@ func (c *blockCache) reclaimBuffers(height uint64) {
 	c.releaseSquareIf(&c.idle, isLower)
 	c.releaseSquareIf(&c.pinned, isLower)
 	c.expireBlocks(time.Now())
+}
+
+// reserveBuffers prepares the memory of the next block while the cache grows.
+func (c *blockCache) reserveBuffers(now time.Time) {
+	var size, count int
+	c.mutex.RLock()
+	if len(c.blocks) > 0 && c.idle == nil && c.blocks[0].expiry.Sub(now) > reserveHorizon {
+		newest := c.blocks[len(c.blocks)-1]
+		if age := c.lifetime - newest.expiry.Sub(now); age > idleSquareLifetime {
+			size, count = newest.header.Commitment.Geometry().QuadrantSize(), decoderBufferCount
+		}
+		if c.pinned != nil { // Its square provides all but the buffer of the block.
+			count = min(count, 1)
+		}
+	}
+	c.mutex.RUnlock()
+	buffer.Reserve(size, count)
 }
 
 func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool {

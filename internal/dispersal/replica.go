@@ -137,7 +137,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	return r.Close()
 }
 
-// runMaintenance compares tips with two peers and releases expired memory.
+// runMaintenance compares tips with two peers and manages the memory of blocks.
 func (r *Replica) runMaintenance() {
 	for timing.WaitForTick(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
@@ -145,6 +145,9 @@ func (r *Replica) runMaintenance() {
 		}
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now())
+		if r.downloads.countDownloads() == 0 {
+			r.cache.reserveBuffers(time.Now())
+		}
 	}
 }
 

@@ -32,6 +32,20 @@ func Allocate(size int) []byte {
 	if recycled := sharedFreeList.take(size); recycled != nil {
 		return recycled
 	}
+	return allocateNew(size)
+}
+
+// Reserve writes new buffers until count of size bytes are free, so that their
+// page faults do not delay the callers of Allocate.
+func Reserve(size, count int) {
+	for range count - sharedFreeList.countBuffers(size) {
+		reserved := allocateNew(size)
+		clear(reserved)
+		Recycle(reserved)
+	}
+}
+
+func allocateNew(size int) []byte {
 	allocated := make([]byte, size)
 	hugepage.Advise(allocated)
 	return allocated
@@ -42,6 +56,17 @@ func Recycle(buffer []byte) {
 	if cap(buffer) > 0 {
 		sharedFreeList.put(buffer[:cap(buffer)])
 	}
+}
+
+func (l *freeList) countBuffers(size int) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, buffer := range l.buffers {
+		if len(buffer) == size {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *freeList) take(size int) []byte {
