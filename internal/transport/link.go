@@ -35,11 +35,9 @@ type endpoint struct {
 	messageRoutes [256]atomic.Pointer[messageRoute]
 	requestRoutes [256]atomic.Pointer[requestRoute]
 	countDrop     func(reason string)
-	// keepaliveEpoch aligns the keepalives of all links, so that one wakeup sends them.
-	keepaliveEpoch time.Time
-	sentBytes      atomic.Uint64
-	receivedBytes  atomic.Uint64
-	goroutines     sync.WaitGroup
+	sentBytes     atomic.Uint64
+	receivedBytes atomic.Uint64
+	goroutines    sync.WaitGroup
 }
 
 // link multiplexes frames over a session, with one reader and one writer

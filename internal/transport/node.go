@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/baltra/dasnet/internal/roster"
 )
@@ -70,7 +69,7 @@ func NewNode(config Config) (*Node, error) {
 		config:      config,
 		self:        self,
 		credentials: credentials{network: config.Network, key: config.Key.Identity, incarnation: rand.Uint64()},
-		endpoint:    endpoint{countDrop: config.CountDrop, keepaliveEpoch: time.Now().Add(-rand.N(keepaliveInterval))},
+		endpoint:    endpoint{countDrop: config.CountDrop},
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
 		memberPool:  newRequestPool(memberRequestLimits),

@@ -57,7 +57,7 @@ func NewReader(network *roster.Network, dial DialFunc) *Reader {
 	r := &Reader{
 		credentials: credentials{network: network},
 		dial:        dial,
-		endpoint:    endpoint{countDrop: func(string) {}, keepaliveEpoch: time.Now()},
+		endpoint:    endpoint{countDrop: func(string) {}},
 		attempts:    make(map[roster.NodeID]*dialAttempt),
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())

@@ -15,7 +15,7 @@ func (l *link) writeFrames() (err error) {
 	for priority := range l.queues {
 		defer l.queues[priority].close()
 	}
-	keepalive := time.NewTimer(l.endpoint.getKeepaliveDelay())
+	keepalive := time.NewTimer(getKeepaliveDelay())
 	defer keepalive.Stop()
 	for hasSentFrames := false; err == nil; {
 		select {
@@ -26,7 +26,7 @@ func (l *link) writeFrames() (err error) {
 				notify(l.probeSignal)
 			}
 			hasSentFrames = false
-			keepalive.Reset(l.endpoint.getKeepaliveDelay())
+			keepalive.Reset(getKeepaliveDelay())
 		case <-l.probeSignal:
 			l.endpoint.sentBytes.Add(recordOverhead)
 			err = l.writeEmptyRecord()
@@ -39,8 +39,10 @@ func (l *link) writeFrames() (err error) {
 	return err
 }
 
-func (e *endpoint) getKeepaliveDelay() time.Duration {
-	return keepaliveInterval - time.Since(e.keepaliveEpoch)%keepaliveInterval
+// getKeepaliveDelay aligns keepalives to the wall clock, so that a server sends
+// and receives them in one burst.
+func getKeepaliveDelay() time.Duration {
+	return keepaliveInterval - time.Duration(time.Now().UnixNano())%keepaliveInterval
 }
 
 func (l *link) getQueuedBytes() int {
