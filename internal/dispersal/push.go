@@ -3,7 +3,9 @@ package dispersal
 import (
 	"bytes"
 	"errors"
+	"runtime"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -95,9 +97,17 @@ func (r *Replica) addPushedRows(d *download, message BlockMessage) error {
 		}
 	}
 	if len(forwarded) > 0 {
-		sendRows(r.runtime, r.peers.listConnected(), d.header, message.Flags&RowsRepair, forwarded)
+		r.forwardRows(d.header, message.Flags&RowsRepair, forwarded)
 	}
 	return nil
+}
+
+// forwardRows serves relays first: they have three more hops to go, and are idle
+// while storage nodes forward. Yielding lets their links' writers run first.
+func (r *Replica) forwardRows(blockHeader header.Header, flags RowFlags, rows [][]byte) {
+	sendRows(r.runtime, r.peers.sampleConnected(r.peers.relays, len(r.peers.relays)), blockHeader, flags, rows)
+	runtime.Gosched()
+	sendRows(r.runtime, r.peers.sampleConnected(r.peers.storage, len(r.peers.storage)), blockHeader, flags, rows)
 }
 
 func (r *Replica) addPushedCells(d *download, message BlockMessage) error {
