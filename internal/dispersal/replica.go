@@ -146,6 +146,7 @@ func (r *Replica) runMaintenance() {
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now())
 		if r.downloads.countDownloads() == 0 {
+			service.CollectGarbageIfDue()
 			r.cache.reserveBuffers(time.Now())
 		}
 	}

@@ -4,6 +4,7 @@ package buffer
 
 import (
 	"math/bits"
+	"os"
 	"slices"
 	"sync"
 
@@ -40,7 +41,9 @@ func Allocate(size int) []byte {
 func Reserve(size, count int) {
 	for range count - sharedFreeList.countBuffers(size) {
 		reserved := allocateNew(size)
-		clear(reserved)
+		for offset := 0; offset < size; offset += os.Getpagesize() { // Unlike clear, this can be preempted.
+			reserved[offset] = 0
+		}
 		Recycle(reserved)
 	}
 }
