@@ -12,7 +12,7 @@ import (
 
 func main() {
 	generators := map[string]func(){
-		"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels, "keyagreement": generateLadderKernels,
+		"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels, "keyagreement": generateX25519Kernels,
 	}
 	generate, found := generators[os.Getenv("GOPACKAGE")]
 	if !found {

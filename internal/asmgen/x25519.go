@@ -1,32 +1,17 @@
 package main
 
 import (
-	"fmt"
-
 	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
 const (
-	// elementVectorSize is the length in bytes of one element of GF(2^255-19) per lane: 5 ZMM or 10 YMM registers.
-	elementVectorSize = 320
 	// a24 is the constant of the doubling formula in RFC 7748, section 5.
 	a24 = 121665
+	// wordRowSize is the length in bytes of one 64-bit word for each of 8 lanes.
+	wordRowSize = 64
 )
-
-// ladderEmitter emits arithmetic in GF(2^255-19) on one element per 64-bit lane.
-// Limb i has the weight 2^ceil(255*i/limbCount). Each operation computes limb i
-// in register i, and stores it after it has read all inputs.
-type ladderEmitter struct {
-	limbCount    int
-	registerSpec reg.Spec
-	// carryRounds lists the limbs that pass on their carries simultaneously.
-	carryRounds [][]int
-	// carriesSums is set if a sum or difference can exceed the multiplier's input width.
-	carriesSums bool
-	constants   map[uint64]operand.Mem
-}
 
 // productEmitter emits the operations that depend on the multiply instruction.
 type productEmitter interface {
@@ -36,25 +21,35 @@ type productEmitter interface {
 	emitScaleAdd(output, a, b operand.Mem)
 }
 
-func generateLadderKernels() {
+func generateX25519Kernels() {
 	constants := map[uint64]operand.Mem{}
-	wide := ladderEmitter{5, reg.S512, [][]int{{0, 1, 2, 3, 4}}, true, constants}
-	wide.generateStep("stepLadderIFMA", ifmaProducts{wide})
-	narrow := ladderEmitter{10, reg.S256, [][]int{{0, 5}, {1, 6}, {2, 7}, {3, 8}, {4, 9}, {5, 0}}, false, constants}
-	narrow.generateStep("stepLadderAVX2", avx2Products{narrow})
+	wide := limbEmitter{5, reg.S512, [][]int{{0, 1, 2, 3, 4}}, true, constants}
+	wide.generateLadderStep("stepLadderIFMA", ifmaProducts{wide})
+	wide.generateCombStep("stepCombIFMA", ifmaProducts{wide})
+	narrow := limbEmitter{10, reg.S256, [][]int{{0, 5}, {1, 6}, {2, 7}, {3, 8}, {4, 9}, {5, 0}}, false, constants}
+	narrow.generateLadderStep("stepLadderAVX2", avx2Products{narrow})
+	narrow.generateCombStep("stepCombAVX2", avx2Products{narrow})
+	narrow.generateEntrySelection()
 }
 
-// generateStep uses the names of RFC 7748. The differential addition is symmetric in
+// loadState returns a function that yields the elements of the parameter state in order.
+func loadState() (getNextElement func() operand.Mem) {
+	element := operand.Mem{Base: loadParameter("state"), Disp: -elementVectorSize}
+	return func() operand.Mem {
+		element = element.Offset(elementVectorSize)
+		return element
+	}
+}
+
+// generateLadderStep uses the names of RFC 7748. The differential addition is symmetric in
 // its two points, so the conditional swap reduces to selecting the point to double.
-func (e ladderEmitter) generateStep(name string, products productEmitter) {
-	beginFunction(name, "func(state *[10][40]uint64, swaps *[8]uint64, bitIndex int)",
+func (e limbEmitter) generateLadderStep(name string, products productEmitter) {
+	beginFunction(name, "func(state *[14][40]uint64, swaps *[8]uint64, bitIndex int)",
 		name+" runs one step of the Montgomery ladder in each lane. state holds x1, x2, z2,",
 		"x3, z3 and scratch space. Bit bitIndex of swaps tells whether a lane swaps its points first.")
-	state := operand.Mem{Base: loadParameter("state")}
-	swaps, bitIndex := operand.Mem{Base: loadParameter("swaps")}, loadParameter("bitIndex")
-	getElement := func(index int) operand.Mem { return state.Offset(index * elementVectorSize) }
-	x1, x2, z2, x3, z3 := getElement(0), getElement(1), getElement(2), getElement(3), getElement(4)
-	a, b, c, d, scratch := getElement(5), getElement(6), getElement(7), getElement(8), getElement(9)
+	next, swaps, bitIndex := loadState(), operand.Mem{Base: loadParameter("swaps")}, loadParameter("bitIndex")
+	x1, x2, z2, x3, z3 := next(), next(), next(), next(), next()
+	a, b, c, d, scratch := next(), next(), next(), next(), next()
 
 	e.emitAdd(a, x2, z2)
 	e.emitSubtract(b, x2, z2)
@@ -77,105 +72,74 @@ func (e ladderEmitter) generateStep(name string, products productEmitter) {
 	endFunction()
 }
 
-func (e ladderEmitter) getRegister(index int) reg.Register {
-	return getVectorRegister(index, e.registerSpec)
+// generateCombStep follows addAffine and addPoint of the keyagreement package.
+func (e limbEmitter) generateCombStep(name string, products productEmitter) {
+	beginFunction(name, "func(state *[14][40]uint64, addends *[13][8]uint64)",
+		name+" adds an addend to the Edwards point in each lane, or doubles the point if addends is nil.",
+		"state holds x, y, z, t, 2d, zero and scratch space. A 1 in the last row of addends negates a lane's addend.")
+	next, addends, bitIndex := loadState(), operand.Mem{Base: loadParameter("addends")}, asm.GP64()
+	x, y, z, t, twiceD, zero := next(), next(), next(), next(), next(), next()
+	q0, q1, q2, a, b, c, d, scratch := next(), next(), next(), next(), next(), next(), next(), next()
+
+	asm.TESTQ(addends.Base, addends.Base)
+	asm.JZ(operand.LabelRef("double"))
+	for part, output := range []operand.Mem{a, b, c} {
+		e.emitUnpack(output, addends.Offset(4*part*wordRowSize))
+	}
+	e.emitSubtract(d, zero, c)
+	asm.XORQ(bitIndex, bitIndex)
+	e.emitSelect(addends.Offset(12*wordRowSize), bitIndex, [][3]operand.Mem{{q0, a, b}, {q1, b, a}, {q2, c, d}})
+	asm.JMP(operand.LabelRef("add"))
+
+	asm.Label("double")
+	e.emitAdd(q0, y, x)
+	e.emitSubtract(q1, y, x)
+	e.emitAdd(a, z, z)
+	products.emitMultiply(q2, t, twiceD, scratch)
+	products.emitMultiply(z, z, a, scratch)
+
+	asm.Label("add")
+	e.emitAdd(b, y, x)
+	e.emitSubtract(a, y, x)
+	products.emitMultiply(q2, q2, t, scratch)
+	products.emitMultiply(q0, q0, b, scratch)
+	products.emitMultiply(q1, q1, a, scratch)
+	e.emitSubtract(b, z, q2)  // F
+	e.emitAdd(c, z, q2)       // G
+	e.emitAdd(d, q0, q1)      // H
+	e.emitSubtract(a, q0, q1) // E
+	products.emitMultiply(z, b, c, scratch)
+	products.emitMultiply(t, a, d, scratch)
+	products.emitMultiply(y, c, d, scratch)
+	products.emitMultiply(x, a, b, scratch)
+	endFunction()
 }
 
-func (e ladderEmitter) getLimb(element operand.Mem, index int) operand.Mem {
-	return element.Offset(index * elementVectorSize / e.limbCount)
-}
-
-func (e ladderEmitter) getLimbWidth(index int) int {
-	getOffset := func(index int) int { return (255*index + e.limbCount - 1) / e.limbCount }
-	return getOffset(index+1) - getOffset(index)
-}
-
-// getConstant returns the address of value repeated in every lane.
-func (e ladderEmitter) getConstant(value uint64) operand.Mem {
-	if _, found := e.constants[value]; !found {
-		e.constants[value] = asm.GLOBL(fmt.Sprintf("lanes%x", value), asm.RODATA|asm.NOPTR)
-		for lane := range 8 {
-			asm.DATA(8*lane, operand.U64(value))
+func (e limbEmitter) generateEntrySelection() {
+	beginFunction("selectLaneEntry", "func(output *uint64, entries *byte, index uint64)",
+		"selectLaneEntry reads 8 entries of 12 words, and copies the one at index to every eighth word of output.")
+	output, entries := operand.Mem{Base: loadParameter("output")}, operand.Mem{Base: loadParameter("entries")}
+	selectedIndex, mask, term := reg.Y3, reg.Y4, reg.Y5
+	asm.VMOVQ(loadParameter("index"), reg.X3)
+	asm.VPBROADCASTQ(reg.X3, selectedIndex)
+	for index := range 8 {
+		asm.VPCMPEQQ(e.getConstant(uint64(index)), selectedIndex, mask)
+		for part := range 3 {
+			if source, sum := entries.Offset(32*(3*index+part)), e.getRegister(part); index == 0 {
+				asm.VPAND(source, mask, sum)
+			} else {
+				asm.VPAND(source, mask, term)
+				asm.VPOR(term, sum, sum)
+			}
 		}
 	}
-	return e.constants[value]
-}
-
-// emitSelect sets the first element of each triple to the second, or to the third in the lanes that swap.
-func (e ladderEmitter) emitSelect(swaps operand.Mem, bitIndex reg.Register, triples [][3]operand.Mem) {
-	mask, first, second, shift := e.getRegister(0), e.getRegister(1), e.getRegister(2), reg.X3
-	asm.VMOVQ(bitIndex, shift)
-	asm.VMOVUPS(swaps, first)
-	asm.VPSRLQ(shift, first, first)
-	asm.VANDPS(e.getConstant(1), first, first)
-	asm.VXORPS(mask, mask, mask)
-	asm.VPSUBQ(first, mask, mask)
-	for _, triple := range triples {
-		for index := range e.limbCount {
-			asm.VMOVUPS(e.getLimb(triple[1], index), first)
-			asm.VXORPS(e.getLimb(triple[2], index), first, second)
-			asm.VANDPS(mask, second, second)
-			asm.VXORPS(second, first, first)
-			asm.VMOVUPS(first, e.getLimb(triple[0], index))
+	for part := range 3 {
+		asm.VEXTRACTI128(operand.U8(1), e.getRegister(part), reg.X5)
+		for half, pair := range []reg.Register{getVectorRegister(part, reg.S128), reg.X5} {
+			row := output.Offset((4*part + 2*half) * wordRowSize)
+			asm.VMOVQ(pair, row)
+			asm.VMOVHPS(pair, row.Offset(wordRowSize))
 		}
 	}
-}
-
-func (e ladderEmitter) emitAdd(output, a, b operand.Mem) {
-	for index := range e.limbCount {
-		limb := e.getRegister(index)
-		asm.VMOVUPS(e.getLimb(a, index), limb)
-		asm.VPADDQ(e.getLimb(b, index), limb, limb)
-	}
-	e.emitStore(output, e.carriesSums)
-}
-
-// emitSubtract adds twice the modulus, whose limbs exceed those of any carried b.
-func (e ladderEmitter) emitSubtract(output, a, b operand.Mem) {
-	for index := range e.limbCount {
-		limb, modulusLimb := e.getRegister(index), uint64(1)<<e.getLimbWidth(index)-1
-		if index == 0 {
-			modulusLimb -= 18
-		}
-		asm.VMOVUPS(e.getLimb(a, index), limb)
-		asm.VPADDQ(e.getConstant(2*modulusLimb), limb, limb)
-		asm.VPSUBQ(e.getLimb(b, index), limb, limb)
-	}
-	e.emitStore(output, e.carriesSums)
-}
-
-func (e ladderEmitter) emitStore(output operand.Mem, needsCarry bool) {
-	if needsCarry {
-		for _, limbIndices := range e.carryRounds {
-			e.emitCarryRound(limbIndices)
-		}
-	}
-	for index := range e.limbCount {
-		asm.VMOVUPS(e.getRegister(index), e.getLimb(output, index))
-	}
-}
-
-func (e ladderEmitter) emitCarryRound(limbIndices []int) {
-	for position, index := range limbIndices {
-		limb, width := e.getRegister(index), e.getLimbWidth(index)
-		asm.VPSRLQ(operand.U8(width), limb, e.getRegister(e.limbCount+position))
-		asm.VANDPS(e.getConstant(1<<width-1), limb, limb)
-	}
-	for position, index := range limbIndices {
-		carry, next := e.getRegister(e.limbCount+position), e.getRegister((index+1)%e.limbCount)
-		if index == e.limbCount-1 {
-			emitAddTimes19(carry, next)
-		} else {
-			asm.VPADDQ(carry, next, next)
-		}
-	}
-}
-
-// emitAddTimes19 emits sum += 19*value, since 2^255 = 19. It overwrites value.
-func emitAddTimes19(value, sum reg.Register) {
-	asm.VPADDQ(value, sum, sum)
-	asm.VPADDQ(value, value, value)
-	asm.VPADDQ(value, sum, sum)
-	asm.VPSLLQ(operand.U8(3), value, value)
-	asm.VPADDQ(value, sum, sum)
+	endFunction()
 }

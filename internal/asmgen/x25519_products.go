@@ -8,7 +8,7 @@ import (
 
 // ifmaProducts multiplies 5 limbs of 51 bits. Every stored limb is below 2^51 + 2^15, so it
 // fits the 52-bit multiplier. A column is below 2^56, and below 2^61 after the reduction.
-type ifmaProducts struct{ ladderEmitter }
+type ifmaProducts struct{ limbEmitter }
 
 // getLow returns the sum of the low halves of the products in column.
 func (e ifmaProducts) getLow(column int) reg.Register { return e.getRegister(column) }
@@ -87,7 +87,7 @@ func (e ifmaProducts) emitReduction(output operand.Mem, columnCount int) {
 // avx2Products multiplies 10 limbs of 26 and 25 bits in turn. A factor is at most one sum or difference
 // of carried elements, so a limb is below 3.1 * 2^26, its 19-fold fits the 32-bit multiplier,
 // and a column is below 2^63.
-type avx2Products struct{ ladderEmitter }
+type avx2Products struct{ limbEmitter }
 
 func (e avx2Products) emitMultiply(output, a, b, scratch operand.Mem) {
 	term := e.getRegister(10)

@@ -14,6 +14,8 @@ const (
 	toothSpacing  = 9
 	// entryCount is half the number of sign patterns of a comb. The others are their negatives.
 	entryCount = 1 << (toothCount - 1)
+	// maxSelectionCount bounds the additions between two doublings.
+	maxSelectionCount = combCount + 1
 )
 
 // combTable holds 5.3 KiB of multiples of a point P for the signed comb method (Hamburg, 2012).
@@ -58,46 +60,56 @@ func newCombTable(base point) *combTable {
 	invertDenominators(scales[:])
 	for index := range table {
 		for part := range table[index] {
-			fp25519.Mul(&table[index][part], &table[index][part], &scales[index].inverse)
+			scales[index].numerator = table[index][part]
+			table[index][part] = scales[index].encode()
 		}
 	}
 	return &table
 }
 
-// multiply returns X25519(scalar, P).
-func (t *combTable) multiply(scalar *[Size]byte) (u fraction) {
-	clamped, sum := clampScalar(*scalar), identity
-	var entries [combCount]addend
-	for offset := toothSpacing - 1; offset >= 0; offset-- {
-		for comb := range entries {
-			var signs uint64
-			for tooth := range toothCount {
-				bitIndex := uint(firstBitIndex + (comb*toothCount+tooth)*toothSpacing + offset)
-				signs |= uint64(clamped[bitIndex/8]>>(bitIndex%8)&1) << tooth
-			}
-			entries[comb].selectEntry((*[entryCount]addend)(t[comb*entryCount:]), signs)
+// selection is a secret choice of one of entries, or of its negative if isNegated is 1.
+type selection struct {
+	entries          *[entryCount]addend
+	index, isNegated uint64
+}
+
+// appendSelections appends the entries that a clamped scalar adds before the last offset doublings.
+func (t *combTable) appendSelections(selections []selection, scalar *[Size]byte, offset int) []selection {
+	for comb := range combCount {
+		var signs uint64
+		for tooth := range toothCount {
+			bitIndex := uint(firstBitIndex + (comb*toothCount+tooth)*toothSpacing + offset)
+			signs |= uint64(scalar[bitIndex/8]>>(bitIndex%8)&1) << tooth
 		}
-		for comb := range entries {
-			sum.addAffine(&entries[comb])
+		isNegated := signs >> (toothCount - 1)
+		selections = append(selections, selection{(*[entryCount]addend)(t[comb*entryCount:]), (signs ^ -isNegated) % entryCount, isNegated})
+	}
+	if offset == 0 {
+		selections = append(selections, selection{entries: (*[entryCount]addend)(t[len(t)-entryCount:]), index: entryCount - 1})
+	}
+	return selections
+}
+
+// multiply returns the Montgomery coordinate of a clamped scalar times P.
+func (t *combTable) multiply(scalar *[Size]byte) fraction {
+	sum := identity
+	for offset := toothSpacing - 1; offset >= 0; offset-- {
+		for _, selected := range t.appendSelections(make([]selection, 0, maxSelectionCount), scalar, offset) {
+			sum.addAffine(new(selected.readEntry()))
 		}
 		if offset > 0 {
 			sum.addPoint(sum)
 		}
 	}
-	sum.addAffine(&t[len(t)-1])
-	fp25519.Add(&u.numerator, &sum.z, &sum.y)
-	fp25519.Sub(&u.denominator, &sum.z, &sum.y)
-	return u
+	return convertToMontgomery(sum.y, sum.z)
 }
 
-// selectEntry sets a to the multiple for signs, which is secret: it reads all entries and does not branch.
-func (a *addend) selectEntry(entries *[entryCount]addend, signs uint64) {
-	isNegated := signs >> (toothCount - 1)
-	selectedIndex := (signs ^ -isNegated) % entryCount
+// readEntry reads all entries and does not branch.
+func (s selection) readEntry() (a addend) {
 	for part := range a {
 		var word0, word1, word2, word3 uint64
-		for index := range entries {
-			mask, source := uint64(int64((uint64(index)^selectedIndex)-1)>>63), &entries[index][part]
+		for index := range s.entries {
+			mask, source := uint64(int64((uint64(index)^s.index)-1)>>63), &s.entries[index][part]
 			word0 |= mask & binary.LittleEndian.Uint64(source[0:])
 			word1 |= mask & binary.LittleEndian.Uint64(source[8:])
 			word2 |= mask & binary.LittleEndian.Uint64(source[16:])
@@ -110,6 +122,7 @@ func (a *addend) selectEntry(entries *[entryCount]addend, signs uint64) {
 	}
 	var negated element
 	fp25519.Sub(&negated, &negated, &a[2])
-	fp25519.Cmov(&a[2], &negated, uint(isNegated))
-	fp25519.Cswap(&a[0], &a[1], uint(isNegated))
+	fp25519.Cmov(&a[2], &negated, uint(s.isNegated))
+	fp25519.Cswap(&a[0], &a[1], uint(s.isNegated))
+	return a
 }

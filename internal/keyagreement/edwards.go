@@ -51,6 +51,12 @@ func decodePoint(u element) (point, error) {
 	return p, nil
 }
 
+// convertToMontgomery returns the coordinate u of the point with the coordinate y/z.
+func convertToMontgomery(y, z element) fraction {
+	fp25519.AddSub(&z, &y)
+	return fraction{numerator: z, denominator: y}
+}
+
 // addAffine adds q with the formula of Hisil, Wong, Carter and Dawson (2008), section 3.1.
 // The formula is complete: it also holds for equal points and for the identity.
 func (p *point) addAffine(q *addend) {

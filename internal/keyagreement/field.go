@@ -18,9 +18,6 @@ type fraction struct {
 // invertDenominators applies Montgomery's trick. A fraction with the denominator
 // zero becomes 0/1, as in RFC 7748, so that it cannot affect the others.
 func invertDenominators(fractions []fraction) {
-	if len(fractions) == 0 {
-		return
-	}
 	product := element{1}
 	for index := range fractions {
 		f := &fractions[index]

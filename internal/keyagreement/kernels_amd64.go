@@ -8,10 +8,27 @@ package keyagreement
 // x3, z3 and scratch space. Bit bitIndex of swaps tells whether a lane swaps its points first.
 //
 //go:noescape
-func stepLadderIFMA(state *[10][40]uint64, swaps *[8]uint64, bitIndex int)
+func stepLadderIFMA(state *[14][40]uint64, swaps *[8]uint64, bitIndex int)
+
+// stepCombIFMA adds an addend to the Edwards point in each lane, or doubles the point if addends is nil.
+// state holds x, y, z, t, 2d, zero and scratch space. A 1 in the last row of addends negates a lane's addend.
+//
+//go:noescape
+func stepCombIFMA(state *[14][40]uint64, addends *[13][8]uint64)
 
 // stepLadderAVX2 runs one step of the Montgomery ladder in each lane. state holds x1, x2, z2,
 // x3, z3 and scratch space. Bit bitIndex of swaps tells whether a lane swaps its points first.
 //
 //go:noescape
-func stepLadderAVX2(state *[10][40]uint64, swaps *[8]uint64, bitIndex int)
+func stepLadderAVX2(state *[14][40]uint64, swaps *[8]uint64, bitIndex int)
+
+// stepCombAVX2 adds an addend to the Edwards point in each lane, or doubles the point if addends is nil.
+// state holds x, y, z, t, 2d, zero and scratch space. A 1 in the last row of addends negates a lane's addend.
+//
+//go:noescape
+func stepCombAVX2(state *[14][40]uint64, addends *[13][8]uint64)
+
+// selectLaneEntry reads 8 entries of 12 words, and copies the one at index to every eighth word of output.
+//
+//go:noescape
+func selectLaneEntry(output *uint64, entries *byte, index uint64)

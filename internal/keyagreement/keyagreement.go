@@ -28,22 +28,11 @@ func InitiateAgreements(recipients []*PublicKey) []Agreement {
 	multiplications := make([]multiplication, 0, 2*len(recipients))
 	for _, recipient := range recipients {
 		scalar := generateScalar()
-		multiplications = append(multiplications,
-			multiplication{scalar: scalar, point: generator.encoded}, multiplication{scalar: scalar, point: recipient.encoded})
+		multiplications = append(multiplications, generator.newMultiplication(scalar), recipient.newMultiplication(scalar))
 	}
-	results := make([]fraction, 0, len(multiplications))
-	if ladder.isFasterThanTables {
-		results = ladder.appendProducts(results, multiplications[:len(multiplications)/ladder.laneCount*ladder.laneCount])
-	}
-	for index := len(results) / 2; index < len(recipients); index++ {
-		scalar := &multiplications[2*index].scalar
-		results = append(results, generator.multiply(scalar), recipients[index].multiply(scalar))
-	}
-	clear(multiplications)
-	invertDenominators(results)
-	agreements := make([]Agreement, len(recipients))
+	products, agreements := computeProducts(multiplications), make([]Agreement, len(recipients))
 	for index := range agreements {
-		agreements[index] = Agreement{EphemeralKey: results[2*index].encode(), Secret: results[2*index+1].encode()}
+		agreements[index] = Agreement{EphemeralKey: products[2*index].encode(), Secret: products[2*index+1].encode()}
 	}
 	return agreements
 }
@@ -51,25 +40,12 @@ func InitiateAgreements(recipients []*PublicKey) []Agreement {
 // CompleteAgreements sets the Secret of each agreement from its EphemeralKey. It
 // returns one error per agreement, which is nil unless that key has low order.
 func (k *PrivateKey) CompleteAgreements(agreements []Agreement) []error {
-	var multiplications []multiplication
-	if ladder.laneCount > 0 {
-		count := len(agreements)
-		if count%ladder.laneCount == 1 { // Scalar code is faster than a vector with one lane in use.
-			count--
-		}
-		multiplications = make([]multiplication, count)
-	}
-	for index := range multiplications {
-		multiplications[index] = multiplication{scalar: k.scalar, point: agreements[index].EphemeralKey}
-	}
-	results := ladder.appendProducts(make([]fraction, 0, len(multiplications)), multiplications)
-	invertDenominators(results)
-	errs := make([]error, len(agreements))
+	multiplications, errs := make([]multiplication, len(agreements)), make([]error, len(agreements))
 	for index := range agreements {
-		agreement := &agreements[index]
-		if index >= len(results) {
-			agreement.Secret, errs[index] = ComputeSecret(&k.scalar, &agreement.EphemeralKey)
-		} else if agreement.Secret = results[index].encode(); isZero(agreement.Secret) == 1 {
+		multiplications[index] = multiplication{scalar: clampScalar(k.scalar), point: agreements[index].EphemeralKey}
+	}
+	for index, product := range computeProducts(multiplications) {
+		if agreements[index].Secret = product.encode(); isZero(agreements[index].Secret) == 1 {
 			errs[index] = errLowOrder
 		}
 	}
@@ -86,9 +62,7 @@ func ComputeSecret(privateKey, publicKey *[Size]byte) (secret [Size]byte, err er
 
 // DerivePublicKey returns the encoded public key of privateKey.
 func DerivePublicKey(privateKey *[Size]byte) [Size]byte {
-	results := []fraction{generator.multiply(privateKey)}
-	invertDenominators(results)
-	return results[0].encode()
+	return computeProducts([]multiplication{generator.newMultiplication(*privateKey)})[0].encode()
 }
 
 func generateScalar() (scalar [Size]byte) {

@@ -29,11 +29,11 @@ func decodeHex(t testing.TB, text string) (value [Size]byte) {
 	return value
 }
 
-// runWithEachLadder runs test with each kernel that the processor supports, and without one.
-func runWithEachLadder[T interface{ Run(string, func(T)) bool }](runner T, test func(T)) {
-	defer func(original vectorLadder) { ladder = original }(ladder)
-	for _, ladder = range append(listVectorLadders(), vectorLadder{}) {
-		runner.Run(fmt.Sprintf("lanes=%d", ladder.laneCount), test)
+// runWithEachKernel runs test with each kernel that the processor supports, and without one.
+func runWithEachKernel[T interface{ Run(string, func(T)) bool }](runner T, test func(T)) {
+	defer func(original vectorKernels) { kernels = original }(kernels)
+	for _, kernels = range append(listVectorKernels(), vectorKernels{laneCount: 1}) {
+		runner.Run(fmt.Sprintf("lanes=%d", kernels.laneCount), test)
 	}
 }
 
@@ -51,9 +51,8 @@ func compareWithReference(t *testing.T, scalar [Size]byte, points ...[Size]byte)
 			t.Fatalf("X25519(%x, %x) at index %d = %x, %v; expected %x, %v", scalar, u, index, secret, errs[index], expected, expectedErr)
 		}
 		if base, err := decodePoint(u); err == nil {
-			results := []fraction{newCombTable(base).multiply(&scalar)}
-			invertDenominators(results)
-			if product := results[0].encode(); !bytes.Equal(product[:], expected) {
+			withTable := multiplication{scalar: clampScalar(scalar), table: newCombTable(base)}
+			if product := computeProducts([]multiplication{withTable, withTable})[1].encode(); !bytes.Equal(product[:], expected) {
 				t.Fatalf("table product of %x and %x = %x, expected %x", scalar, u, product[:], expected)
 			}
 		}
@@ -61,7 +60,7 @@ func compareWithReference(t *testing.T, scalar [Size]byte, points ...[Size]byte)
 }
 
 func TestIteratedVectorOfRFC7748(t *testing.T) {
-	runWithEachLadder(t, func(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T) {
 		scalar, u := [Size]byte{9}, [Size]byte{9}
 		for range 1000 {
 			agreements := []Agreement{{EphemeralKey: u}, {}}
@@ -75,7 +74,7 @@ func TestIteratedVectorOfRFC7748(t *testing.T) {
 }
 
 func TestRandomBatchesMatchReference(t *testing.T) {
-	runWithEachLadder(t, func(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{})
 		for batchSize := range 2*maxLaneCount + 3 {
 			values := make([][Size]byte, 1+batchSize)
@@ -94,7 +93,7 @@ func TestLowOrderKeyFailsWithoutAffectingItsBatch(t *testing.T) {
 		withHighBit[Size-1] |= 0x80
 		points = append(points, decodeHex(t, text), [Size]byte{9, byte(index)}, withHighBit)
 	}
-	runWithEachLadder(t, func(t *testing.T) { compareWithReference(t, [Size]byte{1, 2, 3}, points...) })
+	runWithEachKernel(t, func(t *testing.T) { compareWithReference(t, [Size]byte{1, 2, 3}, points...) })
 }
 
 func FuzzMultiplication(f *testing.F) {
@@ -107,12 +106,12 @@ func FuzzMultiplication(f *testing.F) {
 		var scalar, u [Size]byte
 		copy(scalar[:], scalarBytes)
 		copy(u[:], pointBytes)
-		runWithEachLadder(t, func(t *testing.T) { compareWithReference(t, scalar, u, scalar) })
+		runWithEachKernel(t, func(t *testing.T) { compareWithReference(t, scalar, u, scalar) })
 	})
 }
 
 func TestConcurrentInitiatorsAgreeWithRecipientsOnFreshKeys(t *testing.T) {
-	runWithEachLadder(t, func(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T) {
 		var privateKeys []*PrivateKey
 		var recipients []*PublicKey
 		for index := range byte(11) {
@@ -125,8 +124,9 @@ func TestConcurrentInitiatorsAgreeWithRecipientsOnFreshKeys(t *testing.T) {
 		}
 		var group sync.WaitGroup
 		var ephemeralKeys sync.Map
-		for batchSize := range len(recipients) + 1 {
+		for batchIndex := range 3 * len(recipients) { // The first keys pass tableThreshold, and the last do not.
 			group.Go(func() {
+				batchSize := batchIndex%len(recipients) + 1
 				for index, agreement := range InitiateAgreements(recipients[:batchSize]) {
 					expected, err := curve25519.X25519(privateKeys[index].Bytes(), agreement.EphemeralKey[:])
 					if _, isRepeated := ephemeralKeys.LoadOrStore(agreement.EphemeralKey, true); isRepeated || !bytes.Equal(agreement.Secret[:], expected) {
@@ -154,7 +154,7 @@ func TestNewPublicKeyRefusesInvalidKeys(t *testing.T) {
 
 func BenchmarkInitiate32Agreements(b *testing.B) {
 	recipients := slices.Repeat([]*PublicKey{GenerateKey().PublicKey()}, 32)
-	runWithEachLadder(b, func(b *testing.B) {
+	runWithEachKernel(b, func(b *testing.B) {
 		for b.Loop() {
 			InitiateAgreements(recipients)
 		}
@@ -164,9 +164,23 @@ func BenchmarkInitiate32Agreements(b *testing.B) {
 func BenchmarkComplete32Agreements(b *testing.B) {
 	key := GenerateKey()
 	agreements := InitiateAgreements(slices.Repeat([]*PublicKey{key.PublicKey()}, 32))
-	runWithEachLadder(b, func(b *testing.B) {
+	runWithEachKernel(b, func(b *testing.B) {
 		for b.Loop() {
 			key.CompleteAgreements(agreements)
+		}
+	})
+}
+
+// BenchmarkInitiate64AgreementsWithNewKeys is the cold start of a light node.
+func BenchmarkInitiate64AgreementsWithNewKeys(b *testing.B) {
+	recipients := make([]*PublicKey, 64)
+	runWithEachKernel(b, func(b *testing.B) {
+		for b.Loop() {
+			generator = &PublicKey{encoded: generator.encoded}
+			for index := range recipients {
+				recipients[index], _ = NewPublicKey(generator.Bytes())
+			}
+			InitiateAgreements(recipients)
 		}
 	})
 }

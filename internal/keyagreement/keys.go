@@ -6,8 +6,8 @@ import (
 )
 
 // tableThreshold is the use of a public key that builds its table. A table costs
-// about two multiplications, which a key that is used once or twice would not repay.
-const tableThreshold = 4
+// several vector ladders, which the few uses of a key in a cold start would not repay.
+const tableThreshold = 8
 
 var generator = &PublicKey{encoded: [Size]byte{9}}
 
@@ -32,17 +32,13 @@ func NewPublicKey(encoded []byte) (*PublicKey, error) {
 // Bytes returns a copy of the encoded key.
 func (k *PublicKey) Bytes() []byte { return new(k.encoded)[:] }
 
-// multiply returns X25519(scalar, k). Its calls cannot fail, because k is valid.
-func (k *PublicKey) multiply(scalar *[Size]byte) fraction {
+// newMultiplication counts one use of k.
+func (k *PublicKey) newMultiplication(scalar [Size]byte) multiplication {
 	if k.table.Load() == nil && k.useCount.Add(1) == tableThreshold {
-		base, _ := decodePoint(k.encoded)
+		base, _ := decodePoint(k.encoded) // k is valid.
 		k.table.Store(newCombTable(base))
 	}
-	if table := k.table.Load(); table != nil {
-		return table.multiply(scalar)
-	}
-	product, _ := ComputeSecret(scalar, &k.encoded)
-	return fraction{numerator: product, denominator: element{1}}
+	return multiplication{scalar: clampScalar(scalar), point: k.encoded, table: k.table.Load()}
 }
 
 // PrivateKey is a static X25519 private key. It is safe for concurrent use.

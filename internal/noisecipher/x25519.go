@@ -3,12 +3,12 @@ package noisecipher
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 
-	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated for not being post-quantum; the Noise suites specify X25519.
 	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/keyagreement"
 )
 
 // keyExchange is equivalent to noise.DH25519, which derives an unused public
@@ -17,24 +17,24 @@ type keyExchange struct{}
 
 func (keyExchange) DHName() string { return "25519" }
 
-func (keyExchange) DHLen() int { return x25519.Size }
+func (keyExchange) DHLen() int { return keyagreement.Size }
 
 func (keyExchange) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
-	var privateKey, publicKey x25519.Key
+	var privateKey [keyagreement.Size]byte
 	if _, err := io.ReadFull(cmp.Or(random, rand.Reader), privateKey[:]); err != nil {
 		return noise.DHKey{}, err
 	}
-	x25519.KeyGen(&publicKey, &privateKey)
+	publicKey := keyagreement.DerivePublicKey(&privateKey)
 	return noise.DHKey{Private: privateKey[:], Public: publicKey[:]}, nil
 }
 
 func (keyExchange) DH(privateKey, publicKey []byte) ([]byte, error) {
-	if len(publicKey) != x25519.Size {
-		return nil, fmt.Errorf("X25519 public key has %d bytes, expected %d", len(publicKey), x25519.Size)
+	if len(publicKey) != keyagreement.Size {
+		return nil, fmt.Errorf("X25519 public key has %d bytes, expected %d", len(publicKey), keyagreement.Size)
 	}
-	var secret x25519.Key
-	if !x25519.Shared(&secret, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey)) {
-		return nil, errors.New("X25519 public key is a point of low order")
+	secret, err := keyagreement.ComputeSecret((*[keyagreement.Size]byte)(privateKey), (*[keyagreement.Size]byte)(publicKey))
+	if err != nil {
+		return nil, err
 	}
 	return secret[:], nil
 }

@@ -102,20 +102,6 @@ func TestVectors(t *testing.T) {
 	})
 }
 
-func BenchmarkSeal(b *testing.B) {
-	f := newFixture(b)
-	for b.Loop() {
-		_, _, _ = Seal(f.network, testRequest)
-	}
-}
-
-func BenchmarkOpen(b *testing.B) {
-	f := newFixture(b)
-	for b.Loop() {
-		_, _, _ = f.openMiddle(f.layer)
-	}
-}
-
 func BenchmarkReplyThroughAllLayers(b *testing.B) {
 	var keys Keys
 	var hash header.Hash
