@@ -2,7 +2,10 @@ package lightlink
 
 import (
 	"context"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 
 	"github.com/flynn/noise"
@@ -12,15 +15,17 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	protocolLabel   = "dasnet light link"
 
 	cipherAESGCM     = 1
 	cipherChaChaPoly = 2
 
 	// preambleSize covers the version and cipher bytes of the first message.
-	preambleSize            = 2
-	maxHandshakeMessageSize = 256
+	preambleSize = 2
+	answerSize   = 48
+	// helloParameter carries the first message in the upgrade request, which saves a round trip.
+	helloParameter = "hello"
 )
 
 // newNoiseConfig returns the part of the configuration that both ends share.
@@ -61,13 +66,24 @@ func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial Dia
 func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, dial DialFunc) (*encryptedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := dialSocket(ctx, relay.LightURL, dial)
+	state, hello, err := beginHandshake(config, relay.LinkKey)
+	if err != nil {
+		return nil, err
+	}
+	target, err := url.Parse(relay.LightURL)
+	if err != nil {
+		return nil, err
+	}
+	query := target.Query()
+	query.Set(helloParameter, hex.EncodeToString(hello))
+	target.RawQuery = query.Encode()
+	socket, err := dialSocket(ctx, target.String(), dial)
 	if err != nil {
 		return nil, err
 	}
 	conn := &encryptedConn{socket: socket, remoteAddress: relay.LightURL, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
 	stop := context.AfterFunc(ctx, socket.close)
-	err = conn.initiateHandshake(config, relay.LinkKey)
+	err = conn.readAnswer(state)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -78,23 +94,23 @@ func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, d
 	return conn, nil
 }
 
-func (c *encryptedConn) initiateHandshake(config noise.Config, linkKey [32]byte) error {
+func beginHandshake(config noise.Config, linkKey [32]byte) (state *noise.HandshakeState, hello []byte, err error) {
 	config.Initiator, config.PeerStatic = true, linkKey[:]
-	state, err := noise.NewHandshakeState(config)
-	if err != nil {
-		return err
+	if state, err = noise.NewHandshakeState(config); err != nil {
+		return nil, nil, err
 	}
 	preamble := config.Prologue[len(protocolLabel):][:preambleSize]
-	hello, _, _, err := state.WriteMessage(slices.Clone(preamble), nil)
-	if err != nil {
-		return err
-	}
-	if err := c.socket.writeMessage(hello); err != nil {
-		return err
-	}
+	hello, _, _, err = state.WriteMessage(slices.Clone(preamble), nil)
+	return state, hello, err
+}
+
+func (c *encryptedConn) readAnswer(state *noise.HandshakeState) (err error) {
 	defer c.received.release()
-	if err := c.socket.readMessage(&c.received, maxHandshakeMessageSize); err != nil {
-		return fmt.Errorf("no answer; the relay may have another key, network ID or protocol version: %w", err)
+	if err := c.socket.readMessage(&c.received, answerSize); err != nil {
+		return err
+	}
+	if len(c.received.data) == 0 {
+		return errors.New("refused; the relay has another key, network ID or protocol version")
 	}
 	_, c.sendCipher, c.receiveCipher, err = state.ReadMessage(nil, c.received.data)
 	return err

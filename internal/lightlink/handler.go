@@ -3,8 +3,8 @@
 package lightlink
 
 import (
+	"encoding/hex"
 	"net/http"
-	"time"
 
 	"github.com/flynn/noise"
 
@@ -12,14 +12,10 @@ import (
 	"github.com/baltra/dasnet/internal/wire"
 )
 
-// maxPendingHandshakes bounds the upgraded connections that serve has not seen yet.
-const maxPendingHandshakes = 8192
-
 type handler struct {
-	networkID      [32]byte
-	linkKey        noise.DHKey
-	serve          func(Conn)
-	handshakeSlots chan struct{}
+	networkID [32]byte
+	linkKey   noise.DHKey
+	serve     func(Conn)
 }
 
 // NewHandler returns a relay's endpoint for light nodes. After each handshake
@@ -28,29 +24,20 @@ type handler struct {
 // limit, close and await connections there. key must be a relay's key.
 func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn)) http.Handler {
 	return &handler{
-		networkID:      network.ID,
-		linkKey:        noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
-		serve:          serve,
-		handshakeSlots: make(chan struct{}, maxPendingHandshakes),
+		networkID: network.ID,
+		linkKey:   noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
+		serve:     serve,
 	}
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	select {
-	case h.handshakeSlots <- struct{}{}:
-		defer func() { <-h.handshakeSlots }()
-	default:
-		http.Error(writer, "too many pending handshakes", http.StatusServiceUnavailable)
-		return
-	}
 	socket, err := acceptSocket(writer, request)
 	if err != nil {
 		return // acceptSocket has sent the HTTP error.
 	}
 	conn := &encryptedConn{socket: socket, remoteAddress: request.RemoteAddr, maxReadSize: MaxUplinkSize, maxWriteSize: MaxDownlinkSize}
-	timeout := time.AfterFunc(handshakeTimeout, socket.close)
-	err = h.answerHandshake(conn)
-	if !timeout.Stop() || err != nil {
+	answer, refusal := h.answerHello(conn, request.URL.Query().Get(helloParameter))
+	if err := socket.writeMessage(answer); err != nil || refusal != nil {
 		socket.close()
 		return
 	}
@@ -60,20 +47,18 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}()
 }
 
-func (h *handler) answerHandshake(conn *encryptedConn) error {
-	defer conn.received.release()
-	if err := conn.socket.readMessage(&conn.received, maxHandshakeMessageSize); err != nil {
-		return err
-	}
-	state, err := h.readHello(conn.received.data)
+// answerHello sets the ciphers of conn. On error, the answer is empty.
+func (h *handler) answerHello(conn *encryptedConn, encodedHello string) (answer []byte, err error) {
+	hello, err := hex.DecodeString(encodedHello)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var answer []byte
-	if answer, conn.receiveCipher, conn.sendCipher, err = state.WriteMessage(nil, nil); err != nil {
-		return err
+	state, err := h.readHello(hello)
+	if err != nil {
+		return nil, err
 	}
-	return conn.socket.writeMessage(answer)
+	answer, conn.receiveCipher, conn.sendCipher, err = state.WriteMessage(nil, nil)
+	return answer, err
 }
 
 // readHello verifies a light node's first message.

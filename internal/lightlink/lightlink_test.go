@@ -127,13 +127,12 @@ func TestMessagesOfEverySizeArriveWithBothCiphers(t *testing.T) {
 	}
 }
 
-func TestDownlinkMessageTakesOneWrite(t *testing.T) {
+func TestHandshakeAndDownlinkMessageTakeOneWriteEach(t *testing.T) {
 	relay := startTCPRelay(t)
 	client, server := relay.connect(t)
-	relay.writeCount.Store(0)
 	requireTransfer(t, server, client, 18_000)
-	if writeCount := relay.writeCount.Load(); writeCount != 1 {
-		t.Errorf("%d writes, expected 1", writeCount)
+	if writeCount := relay.writeCount.Load(); writeCount != 2 {
+		t.Errorf("%d writes, expected 2", writeCount)
 	}
 }
 
@@ -207,12 +206,15 @@ func runWithPipeRelay(t *testing.T, expected time.Duration, test func(*testing.T
 	})
 }
 
-func TestRelayClosesSilentClientAfterHandshakeTimeout(t *testing.T) {
-	runWithPipeRelay(t, handshakeTimeout, func(t *testing.T, relay *testRelay) {
-		socket, err := dialSocket(t.Context(), relay.network.Relays[0].LightURL, relay.dial)
-		requireError(t, err, nil)
-		defer socket.close()
-		requireErrorText(t, socket.readMessage(new(messageBuffer), 1), "EOF")
+func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
+	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
+		for _, query := range []string{"", "?hello=xyz", "?hello=0201"} {
+			socket, err := dialSocket(t.Context(), relay.network.Relays[0].LightURL+query, relay.dial)
+			requireError(t, err, nil)
+			requireError(t, socket.readMessage(new(messageBuffer), 0), nil)
+			requireErrorText(t, socket.readMessage(new(messageBuffer), 0), "EOF")
+			socket.close()
+		}
 	})
 }
 
@@ -260,5 +262,15 @@ func BenchmarkDownlinkMessage(b *testing.B) {
 		requireError(b, server.Write(message), nil)
 		_, err := client.Read()
 		requireError(b, err, nil)
+	}
+}
+
+// BenchmarkDial times both ends of a new connection.
+func BenchmarkDial(b *testing.B) {
+	relay := startTCPRelay(b)
+	b.ReportAllocs()
+	for b.Loop() {
+		client, server := relay.connect(b)
+		requireError(b, errors.Join(client.Close(), server.Close()), nil)
 	}
 }

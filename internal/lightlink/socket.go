@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 
 	"github.com/coder/websocket"
@@ -24,6 +25,8 @@ const (
 	// typical uplink message, and coalescingConn does the write buffering.
 	serverReadBufferSize  = 1024
 	serverWriteBufferSize = 16
+	// upgradeBufferSize holds a typical upgrade request or response.
+	upgradeBufferSize = 512
 )
 
 // nativeSocket implements socket with coder/websocket. It passes no cancelable
@@ -75,8 +78,8 @@ func (s *nativeSocket) close() {
 	_ = s.webSocket.CloseNow()
 }
 
-func dialSocket(ctx context.Context, url string, dial DialFunc) (socket, error) {
-	httpTransport := &http.Transport{DisableCompression: true, MaxResponseHeaderBytes: 16 << 10}
+func dialSocket(ctx context.Context, target string, dial DialFunc) (socket, error) {
+	httpTransport := &http.Transport{DisableCompression: true, MaxResponseHeaderBytes: 16 << 10, ReadBufferSize: upgradeBufferSize, WriteBufferSize: upgradeBufferSize}
 	defer httpTransport.CloseIdleConnections()
 	if dial == nil {
 		dial, httpTransport.Proxy = new(net.Dialer).DialContext, http.ProxyFromEnvironment
@@ -95,7 +98,10 @@ func dialSocket(ctx context.Context, url string, dial DialFunc) (socket, error) 
 		Transport:     httpTransport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library owns the body.
+	webSocket, _, err := websocket.Dial(ctx, target, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library owns the body.
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		err = urlError.Err // Omits the hello.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,10 +119,17 @@ func acceptSocket(writer http.ResponseWriter, request *http.Request) (socket, er
 }
 
 // upgradeWriter substitutes a coalescingConn and small buffers when the
-// WebSocket library hijacks the connection.
+// WebSocket library hijacks the connection. It sends the upgrade response in the
+// same packet as the first message.
 type upgradeWriter struct {
 	http.ResponseWriter
 	stream *coalescingConn
+}
+
+func (w *upgradeWriter) WriteHeader(statusCode int) {
+	if statusCode != http.StatusSwitchingProtocols {
+		w.ResponseWriter.WriteHeader(statusCode)
+	}
 }
 
 func (w *upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
@@ -125,10 +138,11 @@ func (w *upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, err
 	}
 	w.stream = &coalescingConn{Conn: conn}
-	// net/http sends the upgrade response before it hijacks, so it may have buffered the start of the first message.
-	if buffers.Reader.Buffered() == 0 {
-		buffers.Reader = bufio.NewReaderSize(w.stream, serverReadBufferSize)
-	}
+	w.stream.beginBatch(answerSize) // Writes to a batch cannot fail.
+	_, _ = io.WriteString(w.stream, "HTTP/1.1 101 Switching Protocols\r\n")
+	_ = w.Header().Write(w.stream)
+	_, _ = io.WriteString(w.stream, "\r\n")
+	buffers.Reader = bufio.NewReaderSize(w.stream, serverReadBufferSize)
 	buffers.Writer = bufio.NewWriterSize(w.stream, serverWriteBufferSize)
 	return w.stream, buffers, nil
 }

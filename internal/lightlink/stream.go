@@ -34,8 +34,10 @@ type coalescingConn struct {
 func (c *coalescingConn) beginBatch(payloadSize int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.borrowed = bufferpool.Get(payloadSize + framingAllowance)
-	c.batch = c.borrowed.Bytes[:0]
+	if c.borrowed == nil {
+		c.borrowed = bufferpool.Get(payloadSize + framingAllowance)
+		c.batch = c.borrowed.Bytes[:0]
+	}
 }
 
 func (c *coalescingConn) flushBatch() error {

@@ -19,15 +19,15 @@ var vectors = []struct {
 }{
 	{
 		cipherID: cipherAESGCM, cipher: noise.CipherAESGCM,
-		hello:    "01015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22c7a07e6ef1b98e9f53eaaad7a6632116",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10be540d2835d4881aff131e0fe87521a45",
+		hello:    "02015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22737895f3f6773155c246ab4c73d415b9",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b449ae605047b97816b87b5dbb78eef1d",
 		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
 		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
 	},
 	{
 		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
-		hello:    "01025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef2267a014312661d26a541dc5150548512a",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b6a72935d861fbd38646ad6e197bff33b",
+		hello:    "02025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef2277271d1c4e609ba64c7ff4286d037945",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10bb3fcd38c566af9aeaa7d10c669684790",
 		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
 		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
 	},
@@ -72,7 +72,10 @@ func runVectorClient(t *testing.T, cipherID byte, socket *scriptedSocket) ([]byt
 	requireError(t, err, nil)
 	config.Random = bytes.NewReader(repeatByte(3))
 	client := &encryptedConn{socket: socket, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
-	if err := client.initiateHandshake(config, [32]byte(getVectorLinkKey(t).Public)); err != nil {
+	state, hello, err := beginHandshake(config, [32]byte(getVectorLinkKey(t).Public))
+	requireError(t, err, nil)
+	socket.written = append(socket.written, hello)
+	if err := client.readAnswer(state); err != nil {
 		return nil, err
 	}
 	requireError(t, client.Write([]byte("ping")), nil)
@@ -94,7 +97,7 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 
 		relay, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256), Pattern: noise.HandshakeNK,
-			Prologue:      append(append([]byte("dasnet light link"), 1, vector.cipherID), repeatByte(1)...),
+			Prologue:      append(append([]byte("dasnet light link"), 2, vector.cipherID), repeatByte(1)...),
 			StaticKeypair: getVectorLinkKey(t), Random: bytes.NewReader(repeatByte(4)),
 		})
 		requireError(t, err, nil)
@@ -121,8 +124,8 @@ func FuzzReadHello(f *testing.F) {
 	for _, vector := range vectors {
 		valid[vector.hello] = true
 		f.Add(decodeHex(f, vector.hello))
-		f.Add(decodeHex(f, "02"+vector.hello[2:]))
-		f.Add(decodeHex(f, "0103"+vector.hello[4:]))
+		f.Add(decodeHex(f, "01"+vector.hello[2:]))
+		f.Add(decodeHex(f, "0203"+vector.hello[4:]))
 	}
 	f.Fuzz(func(t *testing.T, hello []byte) {
 		if _, err := relay.readHello(hello); (err == nil) != valid[hex.EncodeToString(hello)] {
