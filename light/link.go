@@ -2,6 +2,8 @@ package light
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/lightlink"
@@ -14,12 +16,16 @@ const maxQueuedMessageCount = 64
 type link struct {
 	relayIndex int
 	cancel     context.CancelFunc
-	outgoing   chan []byte
+	goroutines *sync.WaitGroup
+
+	mutex    sync.Mutex
+	conn     lightlink.Conn // nil until the handshake ends.
+	outgoing [][]byte       // Includes the message being written.
 }
 
 func (n *Node) startLink(relayIndex int) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{relayIndex: relayIndex, cancel: cancel, outgoing: make(chan []byte, maxQueuedMessageCount)}
+	l := &link{relayIndex: relayIndex, cancel: cancel, goroutines: &n.goroutines}
 	n.goroutines.Go(func() {
 		err := n.readLink(ctx, l)
 		n.config.Logger.Debug("connection ended", "entry", relayIndex, "error", err)
@@ -35,7 +41,7 @@ func (n *Node) readLink(ctx context.Context, l *link) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	n.goroutines.Go(func() { l.writeMessages(ctx, conn) })
+	l.setConn(conn)
 	for {
 		data, err := conn.Read()
 		if err != nil {
@@ -45,24 +51,37 @@ func (n *Node) readLink(ctx context.Context, l *link) error {
 	}
 }
 
+// send never blocks. The writing goroutine exists only while messages are queued, which saves its stack.
 func (l *link) send(data []byte) {
-	select {
-	case l.outgoing <- data:
-	default:
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.outgoing) > maxQueuedMessageCount {
 		l.cancel()
+	} else if l.outgoing = append(l.outgoing, data); len(l.outgoing) == 1 && l.conn != nil {
+		l.goroutines.Go(l.writeMessages)
 	}
 }
 
-func (l *link) writeMessages(ctx context.Context, conn lightlink.Conn) {
-	defer l.cancel()
-	for {
-		select {
-		case data := <-l.outgoing:
-			if conn.Write(data) != nil {
-				return
-			}
-		case <-ctx.Done():
+func (l *link) setConn(conn lightlink.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.conn = conn; len(l.outgoing) > 0 {
+		l.goroutines.Go(l.writeMessages)
+	}
+}
+
+func (l *link) writeMessages() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.outgoing) > 0 {
+		data := l.outgoing[0]
+		l.mutex.Unlock()
+		err := l.conn.Write(data)
+		l.mutex.Lock()
+		if err != nil {
+			l.cancel()
 			return
 		}
+		l.outgoing = slices.Delete(l.outgoing, 0, 1)
 	}
 }
