@@ -8,38 +8,57 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"github.com/baltra/dasnet/internal/atomicfile"
 )
 
-type directoryStore struct{ path string }
+// DirectoryStore is a Store with one file per key. Files are durable on Put and private to their owner.
+type DirectoryStore struct {
+	path string
+	lock *flock.Flock
+}
 
-// OpenDirectoryStore returns a Store with one file per key in the directory at
-// path, which it creates if needed. Files are durable on Put and private to their owner.
-func OpenDirectoryStore(path string) (Store, error) {
+// OpenDirectoryStore creates the directory at path if needed and locks it. It fails
+// if another DirectoryStore, of any process, has that directory open.
+func OpenDirectoryStore(path string) (*DirectoryStore, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("open light node store: %w", err)
 	}
-	return directoryStore{path}, nil
+	lock := flock.New(filepath.Join(path, ".lock"))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock light node store %s: %w", path, err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("light node store %s is already in use", path)
+	}
+	return &DirectoryStore{path, lock}, nil
 }
 
-func (s directoryStore) Get(key string) ([]byte, error) {
+// Close releases the directory. Call it after Node.Close. It is idempotent.
+func (s *DirectoryStore) Close() error { return s.lock.Close() }
+
+// Get implements Store.
+func (s *DirectoryStore) Get(key string) ([]byte, error) {
 	value, err := os.ReadFile(filepath.Join(s.path, key))
 	return value, ignoreNotExist(err)
 }
 
-func (s directoryStore) Put(key string, value []byte) error {
+// Put implements Store.
+func (s *DirectoryStore) Put(key string, value []byte) error {
 	return atomicfile.Write(filepath.Join(s.path, key), value, 0o600)
 }
 
-func (s directoryStore) Delete(key string) error {
+// Delete implements Store.
+func (s *DirectoryStore) Delete(key string) error {
 	return ignoreNotExist(os.Remove(filepath.Join(s.path, key)))
 }
 
-func (s directoryStore) List() ([]string, error) {
+// List implements Store.
+func (s *DirectoryStore) List() ([]string, error) {
 	entries, err := os.ReadDir(s.path)
 	var keys []string
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") { // The temporary file of an interrupted Put.
+		if !strings.HasPrefix(entry.Name(), ".") { // The lock, or the temporary file of an interrupted Put.
 			keys = append(keys, entry.Name())
 		}
 	}

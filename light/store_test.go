@@ -17,6 +17,7 @@ func TestStoresKeepReplaceAndDeleteValues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer directoryStore.Close()
 	for name, store := range map[string]light.Store{"memory": light.NewMemoryStore(), "directory": directoryStore} {
 		err := errors.Join(store.Put("a", []byte("1")), store.Put("a", []byte("2")), store.Put("b", []byte("3")), store.Delete("b"), store.Delete("absent"))
 		replaced, getError := store.Get("a")
@@ -24,6 +25,22 @@ func TestStoresKeepReplaceAndDeleteValues(t *testing.T) {
 		keys, listError := store.List()
 		if err := errors.Join(err, getError, deletedError, listError); err != nil || string(replaced) != "2" || deleted != nil || !slices.Equal(keys, []string{"a"}) {
 			t.Errorf("%s store: a = %q, b = %q, keys = %q, error = %v", name, replaced, deleted, keys, err)
+		}
+	}
+}
+
+func TestDirectoryStoreIsLockedUntilClose(t *testing.T) {
+	path := t.TempDir()
+	for range 2 {
+		store, err := light.OpenDirectoryStore(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := light.OpenDirectoryStore(path); err == nil || !strings.Contains(err.Error(), "already in use") {
+			t.Errorf("second OpenDirectoryStore = %v, expected it to be refused", err)
+		}
+		if err := store.Close(); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

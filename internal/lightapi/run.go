@@ -38,6 +38,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer store.Close()
 	server, err := service.NewHTTPServer(config.HTTPAddress)
 	if err != nil {
 		return err

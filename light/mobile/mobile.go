@@ -55,7 +55,10 @@ type Config struct {
 }
 
 // Node is a running light node. Its methods may be called from any thread.
-type Node struct{ node *light.Node }
+type Node struct {
+	node  *light.Node
+	store *light.DirectoryStore
+}
 
 // Start validates the network file and starts a node. Call it off the UI thread.
 func Start(config *Config) (*Node, error) {
@@ -63,11 +66,16 @@ func Start(config *Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node, err := light.Start(lightConfig)
+	store, err := light.OpenDirectoryStore(config.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return &Node{node}, nil
+	lightConfig.Store = store
+	node, err := light.Start(lightConfig)
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return &Node{node, store}, nil
 }
 
 func convertConfig(config *Config) (converted light.Config, err error) {
@@ -81,8 +89,7 @@ func convertConfig(config *Config) (converted light.Config, err error) {
 		converted.OnVerdict = func(verdict light.Verdict) { listener.OnVerdict(convertVerdict(verdict)) }
 	}
 	converted.Retention = convertMillis(config.RetentionMillis)
-	converted.Store, err = light.OpenDirectoryStore(config.DataDirectory)
-	return converted, err
+	return converted, nil
 }
 
 // GetVerdict returns the current verdict at height.
@@ -127,8 +134,11 @@ func (n *Node) Pause() { n.node.Pause() }
 // Resume reverts Pause. The node samples the newest block first, then those that it missed.
 func (n *Node) Resume() { n.node.Resume() }
 
-// Close stops the node. It is idempotent.
-func (n *Node) Close() { n.node.Close() }
+// Close stops the node and releases its data directory. It is idempotent.
+func (n *Node) Close() {
+	n.node.Close()
+	_ = n.store.Close() // Every write is already durable.
+}
 
 func waitForVerdict[Key any](wait func(context.Context, Key) (light.Verdict, error), key Key, timeoutMillis int64) *Verdict {
 	ctx, cancel := context.WithTimeout(context.Background(), convertMillis(timeoutMillis))

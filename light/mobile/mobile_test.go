@@ -27,7 +27,10 @@ func TestEveryMethodReportsABlockPostedDuringAPause(t *testing.T) {
 		listener := make(channelListener, 8)
 		config, err := convertConfig(&Config{Network: encodeNetwork(t, c.Network), DataDirectory: t.TempDir(), Listener: listener})
 		c.RequireNoError(err)
-		node := &Node{c.StartLightNode(config)}
+		store, err := light.OpenDirectoryStore(t.TempDir())
+		c.RequireNoError(err)
+		config.Store = store
+		node := &Node{c.StartLightNode(config), store}
 		defer node.Close()
 
 		node.Pause()
