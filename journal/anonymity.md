@@ -12,7 +12,7 @@ sample are 1.6 M x 334 µs = 530 core-seconds per block.
 |---|---|---|
 | One onion per sample | 530 core-s, on the critical path | Rejected on paper |
 | One long circuit for all 32 samples | none | Rejected: its exit links all of a node's cells, which is what selective disclosure needs |
-| One subscription per shard, for 32 heights | 17 core-s by these figures, off the critical path | Chosen, with P-256 |
+| One subscription per shard, for 32 heights | 17 core-s by these figures, off the critical path | Chosen, at first with P-256 (see `key-agreement.md`) |
 
 `span-and-path-length.md` measures other spans and path lengths, and `linkability.md` has the leaks that the guesser found.
 

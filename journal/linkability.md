@@ -15,7 +15,7 @@ guesser to find each, and to stay at chance without them.
   scores it on the other.
 - **Chance is a guesser too**, scored on the same trials. A relay is never its client's exit, which alone gives relays/(relays-1) times 1/N.
 - **Pairs have distinct shards.** Two cells of one shard never share an asker, so the rules alone would score 50% + 1/64.
-- **The recorder shares each key agreement with the relay** through a memoizing private key, so it adds no public-key work.
+- **The recorder opens each layer a second time.** With P-256 it shared each key agreement with the relay through a memoizing private key.
 
 ## Leaks to one relay
 

@@ -2,6 +2,7 @@ package onion
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/keyagreement"
 )
@@ -14,6 +15,8 @@ type layer struct {
 	recipient *keyagreement.PublicKey
 	info      []byte
 	plaintext []byte
+	// enclosesPrevious makes sealLayers append the preceding layer of the batch to plaintext.
+	enclosesPrevious bool
 	// sealed is the encapsulated key and the ciphertext: layerOverhead bytes more than plaintext.
 	sealed     []byte
 	circuitKey [keySize]byte
@@ -28,9 +31,12 @@ func sealLayers(layers []layer) {
 	}
 	for index, agreement := range keyagreement.InitiateAgreements(recipients) {
 		l := &layers[index]
+		if l.enclosesPrevious {
+			l.plaintext = slices.Concat(l.plaintext, layers[index-1].sealed)
+		}
 		keys := deriveLayerKeys(&agreement, l.recipient, l.info)
 		l.sealed = append(make([]byte, 0, layerOverhead+len(l.plaintext)), agreement.EphemeralKey[:]...)
-		l.sealed, l.circuitKey = sealAEAD(l.sealed, &keys.key, &keys.nonce, l.plaintext), keys.circuitKey
+		l.sealed, l.circuitKey = newChaChaPoly(&keys.key).Seal(l.sealed, keys.nonce[:], l.plaintext, nil), keys.circuitKey
 	}
 }
 
@@ -48,7 +54,7 @@ func openLayers(key *keyagreement.PrivateKey, layers []layer) {
 		if l.err = err; err == nil {
 			keys := deriveLayerKeys(&agreements[index], key.PublicKey(), l.info)
 			l.circuitKey = keys.circuitKey
-			l.plaintext, l.err = openAEAD(nil, &keys.key, &keys.nonce, l.sealed[keyagreement.Size:])
+			l.plaintext, l.err = newChaChaPoly(&keys.key).Open(nil, keys.nonce[:], l.sealed[keyagreement.Size:], nil)
 		}
 	}
 }

@@ -89,27 +89,24 @@ type OpenedExitLayer struct {
 
 // SealRequests encrypts each request with two fresh HPKE layers. A batch costs less per request than Seal.
 func SealRequests(network *roster.Network, requests []Request) []SealedRequest {
-	layers, sealed := make([]layer, len(requests)), make([]SealedRequest, len(requests))
-	for index, request := range requests {
-		layers[index] = layer{
+	layers := make([]layer, 0, 2*len(requests))
+	for _, request := range requests {
+		layers = append(layers, layer{
 			recipient: network.Relays[request.Exit].OnionKey,
 			info:      encodeInfo(exitLabel, network, request.Middle, request.Heights),
 			plaintext: append([]byte{byte(request.ShardIndex)}, request.Seed[:]...),
-		}
+		}, layer{
+			recipient:        network.Relays[request.Middle].OnionKey,
+			info:             encodeInfo(middleLabel, network, request.Entry, request.Heights),
+			plaintext:        binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, uint16(request.Exit)), request.IssueHeight),
+			enclosesPrevious: true,
+		})
 	}
 	sealLayers(layers)
-	for index, request := range requests {
-		sealed[index].Keys.Exit = layers[index].circuitKey
-		plaintext := binary.BigEndian.AppendUint16(make([]byte, 0, MiddleLayerSize-layerOverhead), uint16(request.Exit))
-		layers[index] = layer{
-			recipient: network.Relays[request.Middle].OnionKey,
-			info:      encodeInfo(middleLabel, network, request.Entry, request.Heights),
-			plaintext: append(binary.BigEndian.AppendUint64(plaintext, request.IssueHeight), layers[index].sealed...),
-		}
-	}
-	sealLayers(layers)
+	sealed := make([]SealedRequest, len(requests))
 	for index := range sealed {
-		sealed[index].Layer, sealed[index].Keys.Middle = MiddleLayer(layers[index].sealed), layers[index].circuitKey
+		exit, middle := &layers[2*index], &layers[2*index+1]
+		sealed[index] = SealedRequest{Layer: MiddleLayer(middle.sealed), Keys: Keys{Middle: middle.circuitKey, Exit: exit.circuitKey}}
 	}
 	return sealed
 }

@@ -12,6 +12,8 @@ import (
 
 const (
 	keySize     = chacha20poly1305.KeySize
+	nonceSize   = chacha20poly1305.NonceSize
+	tagSize     = chacha20poly1305.Overhead
 	counterSize = 2
 
 	// ExitReplyOverhead is what the exit's layer adds to a sample.
@@ -59,15 +61,15 @@ func (k *Keys) OpenReply(dst []byte, headerHash *header.Hash, wrapped []byte) ([
 // tag of the AEAD because only the AEAD has vector code on amd64. The exit's tag
 // authenticates the reply end to end.
 func (k *MiddleKey) applyKeyStream(dst []byte, counter uint16, input []byte) []byte {
-	return k.newCipher().Seal(dst, encodeNonce(counter), input, nil)[:len(dst)+len(input)]
+	return newChaChaPoly((*[keySize]byte)(k)).Seal(dst, encodeNonce(counter), input, nil)[:len(dst)+len(input)]
 }
 
 func encodeNonce(counter uint16) []byte {
 	return []byte{10: byte(counter >> 8), 11: byte(counter)}
 }
 
-func (k *MiddleKey) newCipher() cipher.AEAD {
-	aead, _ := chacha20poly1305.New(k[:]) // The type fixes the key size.
+func newChaChaPoly(key *[keySize]byte) cipher.AEAD {
+	aead, _ := chacha20poly1305.New(key[:]) // The type fixes the key size.
 	return aead
 }
 

@@ -47,24 +47,20 @@ type RoutedCell struct {
 
 // SealUploads encrypts each of a block's cells for its exit and its middle, with fresh keys.
 func SealUploads(network *roster.Network, headerHash header.Hash, cells []RoutedCell) []Upload {
-	layers := make([]layer, len(cells))
-	for index, routed := range cells {
-		layers[index] = layer{
+	layers := make([]layer, 0, 2*len(cells))
+	for _, routed := range cells {
+		layers = append(layers, layer{
 			recipient: network.Relays[routed.Exit].OnionKey, plaintext: routed.Cell,
 			info: encodeUploadInfo(exitUploadLabel, routed.Middle, headerHash),
-		}
-	}
-	sealLayers(layers)
-	for index, routed := range cells {
-		layers[index] = layer{
+		}, layer{
 			recipient: network.Relays[routed.Middle].OnionKey, info: encodeUploadInfo(middleUploadLabel, routed.Entry, headerHash),
-			plaintext: append(binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), layers[index].sealed...),
-		}
+			plaintext: binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), enclosesPrevious: true,
+		})
 	}
 	sealLayers(layers)
 	uploads := make([]Upload, len(cells))
 	for index := range uploads {
-		uploads[index] = Upload{HeaderHash: headerHash, Layer: layers[index].sealed}
+		uploads[index] = Upload{HeaderHash: headerHash, Layer: layers[2*index+1].sealed}
 	}
 	return uploads
 }
