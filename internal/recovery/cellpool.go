@@ -20,7 +20,7 @@ const (
 	shortWindowTickCount = int(2 * time.Second / tickInterval)
 	longWindowTickCount  = int(5 * time.Second / tickInterval)
 	// gatherTimeout bounds the time from the first cell to the first release.
-	gatherTimeout = 15 * time.Second
+	gatherTimeout = 10 * time.Second
 	// releaseInterval is the least time between releases. A recovery normally ends before the second.
 	releaseInterval = 4 * time.Second
 )

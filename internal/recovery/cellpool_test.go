@@ -49,8 +49,8 @@ func TestFirstReleaseWaitsUntilArrivalsSubside(t *testing.T) {
 		"enough at once":      {[]int{500}, []time.Duration{2 * second}},
 		"too few":             {[]int{100}, []time.Duration{5 * second}},
 		"two waves of dials":  {[]int{0: 200, 8: 300}, []time.Duration{6 * second}},
-		"slow reconnection":   {slices.Repeat([]int{50}, 21), []time.Duration{11500 * time.Millisecond}},
-		"no end of arrivals":  {slices.Repeat([]int{50}, 36), []time.Duration{gatherTimeout, gatherTimeout + releaseInterval}},
+		"slow reconnection":   {slices.Repeat([]int{50}, 17), []time.Duration{9500 * time.Millisecond}},
+		"no end of arrivals":  {slices.Repeat([]int{50}, 26), []time.Duration{gatherTimeout, gatherTimeout + releaseInterval}},
 		"a few late arrivals": {[]int{0: 500, 6: 20}, []time.Duration{2 * second}},
 	} {
 		pool := newCellPool(geometry, 6)
