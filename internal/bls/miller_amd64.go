@@ -17,8 +17,8 @@ import (
 const (
 	productRegister  = iota * fp2vector.LaneCount // The running product in Fp12.
 	baseRegister                                  // The base in Fp12.
-	constantRegister                              // 1, then x and y of the key, the message and the normalized signature.
-	pointRegister                                 // x, z and two summands of y of the key's multiple, then its last line.
+	constantRegister                              // 1, then x and y of the key, of the message, and -x and y of the signature.
+	pointRegister                                 // x, z and two summands of y of the key's multiple, then the x, y and constant terms of its line.
 	lineRegister                                  // R0 and R1 of the generator's line.
 	firstTemporaryRegister
 	secondTemporaryRegister
@@ -39,7 +39,7 @@ type millerStep struct {
 	instructions  []fp2vector.Instruction
 }
 
-// runMillerLoop returns exactly the result of runScalarMillerLoop.
+// runMillerLoop returns the result of runScalarMillerLoop up to a factor in Fp, which the pairing ignores.
 func (e *equation) runMillerLoop(base *curve.GT) curve.GT {
 	if !hasMachine {
 		return e.runScalarMillerLoop(base)
@@ -55,9 +55,9 @@ func (e *equation) runVectorMillerLoop(machine fp2vector.Machine, base *curve.GT
 			machine.Set(first+offset, fp2vector.NewElement(value))
 		}
 	}
-	one, signature := curve.E2{A0: fp.One()}, newNormalizedPoint(&e.signature)
+	one, signature := curve.E2{A0: fp.One()}, &e.signature
 	setVariables(constantRegister, one, e.key.X, e.key.Y, curve.E2{A0: e.message.X}, curve.E2{A0: e.message.Y},
-		curve.E2{A0: signature.negativeXOverY}, curve.E2{A0: signature.yInverse})
+		curve.E2{A0: *new(fp.Element).Neg(&signature.X)}, curve.E2{A0: signature.Y})
 	setVariables(pointRegister, e.key.X, one, e.key.Y, curve.E2{})
 	for degree, coefficient := range listPowerCoefficients(base) {
 		setVariables(productRegister+degree, *coefficient)
@@ -79,14 +79,12 @@ func listPowerCoefficients(value *curve.GT) [6]*curve.E2 {
 }
 
 var getMillerSteps = sync.OnceValue(func() (steps []millerStep) {
-	point, temporary, one := listForms(pointRegister), listForms(firstTemporaryRegister), listConstantForms()[0]
-	multiplyLines := []fp2vector.Instruction{
-		compileMultiplication([]fp2vector.Form{0: point[4], 2: point[5], 3: point[6]}),
-		compileMultiplication([]fp2vector.Form{0: temporary[1], 2: temporary[0], 3: one}),
-	}
+	generatorLine := compileMultiplication([]fp2vector.Form{
+		0: listForms(lineRegister)[1], 2: listForms(firstTemporaryRegister)[0], 3: listConstantForms()[6],
+	})
 	programs := [2][]fp2vector.Instruction{
-		slices.Concat(append(compileDoubling(), compileSquaring()), multiplyLines),
-		slices.Concat(append(compileAddition(), compileMultiplication(listForms(baseRegister)[:6])), multiplyLines),
+		slices.Concat([]fp2vector.Instruction{compileSquaring()}, compileDoubling(), []fp2vector.Instruction{generatorLine}),
+		append(compileAddition(), generatorLine, compileMultiplication(listForms(baseRegister)[:6])),
 	}
 	for bit := 62; bit >= 0; bit-- {
 		for kind := range 1 + loopCount>>bit&1 {
@@ -154,24 +152,28 @@ func compileSquaring() fp2vector.Instruction {
 	return fp2vector.Compile(productRegister, result[:]...)
 }
 
-// compileFirstTemporaries evaluates the generator's line in lanes 0 and 1, and
+// compileFirstTemporaries evaluates the x term of the generator's line in lane 0, and
 // outputs in the other lanes, whose forms it returns.
 func compileFirstTemporaries(outputs ...products) (fp2vector.Instruction, []fp2vector.Form) {
-	line, signature := listForms(lineRegister), listConstantForms()[5:]
-	outputs = append([]products{{line[0], signature[0]}, {line[1], signature[1]}}, outputs...)
-	return fp2vector.Compile(firstTemporaryRegister, outputs...), listForms(firstTemporaryRegister)[2:]
+	outputs = append([]products{{listForms(lineRegister)[0], listConstantForms()[5]}}, outputs...)
+	return fp2vector.Compile(firstTemporaryRegister, outputs...), listForms(firstTemporaryRegister)[1:]
+}
+
+func compileKeyLine(constant fp2vector.Form) fp2vector.Instruction {
+	point := listForms(pointRegister)
+	return compileMultiplication([]fp2vector.Form{0: constant, 2: point[4], 3: point[5]})
 }
 
 // compileDoubling follows the formulas of projectivePoint.double.
 func compileDoubling() []fp2vector.Instruction {
 	x, y, z := getPointForms()
-	one, message := listConstantForms()[0], listConstantForms()[3:]
+	message := listConstantForms()[3:]
 	first, t := compileFirstTemporaries(products{x, x}, products{y, y}, products{z, z}, products{x, y}, products{y, z})
 	xx, yy, e, xy, yz := t[0], t[1], t[2].Scale(3*4*nonResidue), t[3], t[4]
 	return []fp2vector.Instruction{first, fp2vector.Compile(pointRegister,
-		products{xy.Scale(2), yy.Add(-3, e)}, products{yy.Scale(8), yz},
+		products{xy, yy.Add(-3, e).Scale(2)}, products{yy, yz.Scale(8)},
 		products{yy.Add(3, e), yy.Add(3, e)}, products{e.Scale(-3), e.Scale(4)},
-		products{e.Add(-1, yy), one}, products{xx.Scale(3), message[0]}, products{yz.Scale(-2), message[1]})}
+		products{xx.Scale(3), message[0]}, products{yz.Scale(-2), message[1]}), compileKeyLine(e.Add(-1, yy))}
 }
 
 // compileAddition follows the formulas of projectivePoint.add.
@@ -188,5 +190,6 @@ func compileAddition() []fp2vector.Instruction {
 	return []fp2vector.Instruction{first, second, third, fp2vector.Compile(pointRegister,
 		products{v, h}, products{vvv, z},
 		products{u, vvx.Add(-1, h)}, products{vvv.Scale(-1), y},
-		products{u, key[0], v.Scale(-1), key[1]}, products{u.Scale(-1), message[0]}, products{v, message[1]})}
+		products{u.Scale(-1), message[0]}, products{v, message[1]}, products{u, key[0], v.Scale(-1), key[1]}),
+		compileKeyLine(listForms(pointRegister)[6])}
 }

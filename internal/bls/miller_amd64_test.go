@@ -4,6 +4,7 @@ package bls
 
 import (
 	"encoding/binary"
+	"math/big"
 	"math/rand/v2"
 	"testing"
 
@@ -31,9 +32,16 @@ func FuzzMillerLoopEqualsScalarLoop(f *testing.F) {
 		drawE6 := func() curve.E6 { return curve.E6{B0: drawE2(), B1: drawE2(), B2: drawE2()} }
 		drawPoint := func() curve.G1Affine { return curve.G1Affine{X: drawElement(), Y: drawElement()} }
 		e := equation{message: drawPoint(), signature: drawPoint(), key: curve.G2Affine{X: drawE2(), Y: drawE2()}}
+		for e.signature.Y.IsZero() { // As on the curve, whose order is odd.
+			e.signature = drawPoint()
+		}
 		base := &curve.GT{C0: drawE6(), C1: drawE6()}
+		// The scalar loop divides each of the generator's lines by the signature's y.
+		var expected curve.GT
+		expected.C0.B0.A0.Exp(e.signature.Y, new(big.Int).SetUint64(loopCount-1))
+		expected.Mul(&expected, new(e.runScalarMillerLoop(base)))
 		for _, machine := range fp2vector.NewMachines() {
-			if e.runVectorMillerLoop(machine, base) != e.runScalarMillerLoop(base) {
+			if e.runVectorMillerLoop(machine, base) != expected {
 				t.Errorf("the Miller loop on %T differs from the scalar one", machine)
 			}
 		}
