@@ -3,6 +3,7 @@ module github.com/baltra/dasnet
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/cloudflare/circl v1.7.0
 	github.com/coder/websocket v1.8.15
 	github.com/consensys/gnark-crypto v0.21.0

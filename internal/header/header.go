@@ -58,7 +58,7 @@ func (h Header) Verify(network *roster.Network) error {
 		return fmt.Errorf("header height %d out of range [1, %d]", h.Height, MaxHeight)
 	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > network.MaxBlockSize:
 		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, network.MaxBlockSize)
-	case !ed25519.Verify(network.Producer.IdentityKey, preimage[:], h.Signature[:]):
+	case !verifySignature([ed25519.PublicKeySize]byte(network.Producer.IdentityKey), preimage[:], h.Signature):
 		return fmt.Errorf("header at height %d has an invalid producer signature", h.Height)
 	}
 	return nil
