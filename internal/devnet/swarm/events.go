@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	// maxConcurrency bounds the nodes that build their first circuits at one
-	// time, so that start-up does not overload the relays.
+	// startRatePerCore, in nodes per second, keeps start-up from overloading the relays.
+	startRatePerCore = 80
+	// maxConcurrency bounds the nodes that execute an event at one time.
 	maxConcurrency = 192
 	// subscriptionTimeout lets start-up proceed although relays refuse circuits.
 	subscriptionTimeout      = 10 * time.Second
@@ -87,20 +89,23 @@ func (s *swarm) selectMembers(event scenario.Event) (selected []*member) {
 func (s *swarm) startMembers(ctx context.Context) {
 	s.isStarted = true
 	s.recordPresence(listOnlineIDs(s.members), true)
-	launchTime, rampDuration := time.Now(), time.Duration(0)
+	startInterval := time.Second * time.Duration(len(s.host.Swarms)) / time.Duration(startRatePerCore*runtime.NumCPU())
+	launchTime, rampDuration := time.Now(), startInterval*time.Duration(len(s.members))
 	if start, _ := plan.ReadStart(plan.GetStartPath(s.HistoryDirectory)); start.Time.After(launchTime) { // ReplayEvents has reported any error.
 		rampDuration = start.Time.Sub(launchTime) * 4 / 5
 	}
-	forEachMember(s.members, func(m *member) {
-		fraction := (float64(m.Index-s.share.FirstLight) + rand.Float64()) / float64(len(s.members))
+	for index, m := range s.members {
+		fraction := (float64(index) + rand.Float64()) / float64(len(s.members))
 		if !timing.Sleep(ctx, time.Duration(fraction*float64(rampDuration))-time.Since(launchTime)) {
 			return
 		}
 		m.activateNode()
-		ctx, cancel := context.WithTimeout(ctx, subscriptionTimeout)
-		defer cancel()
+	}
+	ctx, cancel := context.WithTimeout(ctx, subscriptionTimeout)
+	defer cancel()
+	for _, m := range s.members {
 		plan.Poll(ctx, subscriptionPollInterval, func() bool { return m.node == nil || m.node.GetStatus().Subscribed })
-	})
+	}
 }
 
 // dispatchEvent orders event only after the earlier events of its own members. Stopping
