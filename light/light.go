@@ -130,7 +130,7 @@ func Start(config Config) (*Node, error) {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
 	n.timer = time.AfterFunc(time.Hour, n.handleTick)
-	n.scheduleTick(0)
+	n.scheduleTick(time.Now())
 	return n, nil
 }
 
@@ -147,7 +147,7 @@ func (n *Node) Resume() {
 	defer n.stepMutex.Unlock()
 	if !n.isClosed {
 		n.isPaused = false
-		n.scheduleTick(0)
+		n.scheduleTick(time.Now())
 	}
 }
 
@@ -175,9 +175,9 @@ func (n *Node) suspendSampler() {
 	n.performActions(output)
 }
 
-func (n *Node) scheduleTick(delay time.Duration) {
-	n.tickAt = time.Now().Add(delay)
-	n.timer.Reset(delay)
+func (n *Node) scheduleTick(tickAt time.Time) {
+	n.tickAt = tickAt
+	n.timer.Reset(time.Until(tickAt))
 }
 
 func (n *Node) handleTick() {
@@ -201,7 +201,7 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	output := n.sampler.Advance(now)
 	n.stateMutex.Unlock()
 	n.performActions(output)
-	n.scheduleTick(output.TickDelay)
+	n.scheduleTick(now.Add(output.TickDelay)) // From now, so that a suspension during this step counts as lag.
 }
 
 func (n *Node) performActions(output sampler.Output) {

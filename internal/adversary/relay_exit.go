@@ -134,7 +134,6 @@ func (b *servedBlock) selectCovering(circuits []*exitCircuit) []*exitCircuit {
 func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, frame relayproto.Replies, circuits []*exitCircuit) {
 	geometry := block.cells.Geometry()
 	frame.HeaderHash, frame.Height, frame.ReplySize = block.header.Hash(), block.header.Height, geometry.SampleSize()+onion.ExitReplyOverhead
-	frame.Grow(len(circuits))
 	var sample []byte
 	for _, circuit := range circuits {
 		cellIndex := circuit.Seed.DeriveCellIndex(frame.HeaderHash, geometry)

@@ -16,14 +16,6 @@ func (r *Replica) UseSquare(hash header.Hash, use func(*square.Square)) bool {
 	return r.cache.useSquare(hash, use)
 }
 
-// GetSampler returns a function that appends samples of a block verified in the last 60 s, or nil if there is none.
-func (r *Replica) GetSampler(hash header.Hash) func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
-	if block := r.cache.getBlock(hash); block != nil {
-		return block.appendSample
-	}
-	return nil
-}
-
 // acceptBlock takes ownership of the verified square of blockHeader, caches it
 // and calls OnBlock.
 func (r *Replica) acceptBlock(blockHeader header.Header, extended *square.Square, isHistorical bool) error {

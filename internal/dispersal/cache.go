@@ -128,7 +128,11 @@ func (c *blockCache) expireBlocks(now time.Time) {
 		expired = append(expired, block)
 		return true
 	})
+	remaining := slices.Clone(c.blocks)
 	c.mutex.Unlock()
+	for _, block := range remaining {
+		block.expireParity(now)
+	}
 	for _, block := range expired {
 		block.recycleData()
 	}

@@ -18,11 +18,12 @@ type cachedBlock struct {
 	expiry       time.Time
 	isHistorical bool
 
-	mutex     sync.Mutex
-	data      []byte         // the block; nil before the first square is released, and after recycleData
-	extended  *square.Square // nil if userCount is 0
-	userCount int
-	parity    []byte // the left halves of rows K and above, from the first sample of one without a square
+	mutex        sync.Mutex
+	data         []byte         // the block; nil before the first square is released, and after recycleData
+	extended     *square.Square // nil if userCount is 0
+	userCount    int
+	parity       []byte // the left halves of rows K and above, from the first sample of one without a square
+	parityExpiry time.Time
 }
 
 // newCachedBlock takes ownership of extended. The caller is its first user and
@@ -49,7 +50,8 @@ func (b *cachedBlock) recycleData() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	buffer.Recycle(b.data)
-	b.data = nil
+	buffer.Recycle(b.parity)
+	b.data, b.parity = nil, nil
 }
 
 // appendSystematicRows appends the left halves of rowCount rows below K.
@@ -96,53 +98,4 @@ func (b *cachedBlock) releaseSquare() {
 		b.extended.Release()
 		b.extended = nil
 	}
-}
-
-// appendSample extends and hashes only the cell's row if the block has no square.
-func (b *cachedBlock) appendSample(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
-	geometry := b.header.Commitment.Geometry()
-	rowIndex, _ := geometry.LocateCell(shardIndex, cellIndex)
-	if sample := b.appendSampleOfSquare(dst, shardIndex, cellIndex); sample != nil {
-		return sample, nil
-	}
-	scratch := buffer.GetScratch(geometry.HalfRowSize())
-	defer scratch.Release()
-	appendRows := b.appendSystematicRows
-	if rowIndex >= geometry.K {
-		appendRows = b.appendParityRows
-	}
-	halfRow, err := appendRows(scratch.Bytes[:0], rowIndex%geometry.K, 1)
-	if err != nil {
-		return dst, err
-	}
-	return square.AppendSampleFromHalfRow(dst, geometry, b.roots, shardIndex, cellIndex, halfRow)
-}
-
-// appendSampleOfSquare returns nil if the block has no square.
-func (b *cachedBlock) appendSampleOfSquare(dst []byte, shardIndex, cellIndex int) []byte {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.extended == nil {
-		return nil
-	}
-	return b.extended.AppendSample(dst, shardIndex, cellIndex)
-}
-
-// appendParityRows appends the left halves of rowCount rows from row K + firstRow.
-func (b *cachedBlock) appendParityRows(dst []byte, firstRow, rowCount int) ([]byte, error) {
-	geometry := b.header.Commitment.Geometry()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.parity == nil {
-		restored, err := square.Restore(b.getDataLocked(), b.roots)
-		if err != nil {
-			return nil, newNotHeldError(b.header)
-		}
-		defer restored.Release()
-		b.parity = make([]byte, 0, geometry.K*geometry.HalfRowSize())
-		for shardIndex := square.RequiredShardCount; shardIndex < square.ShardCount; shardIndex++ {
-			b.parity = restored.AppendShard(b.parity, shardIndex)
-		}
-	}
-	return append(dst, b.parity[firstRow*geometry.HalfRowSize():][:rowCount*geometry.HalfRowSize()]...), nil
 }

@@ -17,6 +17,10 @@ const (
 	// MaxFraudClaimCount is the number of fraud claims that a beacon holds at most.
 	// A full beacon may have omitted claims, so it does not pass an audit.
 	MaxFraudClaimCount = 128
+	// ClaimedHeightCount is the number of bits of a beacon's VerifiedMask.
+	ClaimedHeightCount = 64
+	// HintedHeightCount is the number of heights, from the head down, that hints cover. Relays whose heads differ a little all claim these.
+	HintedHeightCount = ClaimedHeightCount - 8
 	// MaxBeaconSize is the largest encoded size of a Beacon.
 	MaxBeaconSize = minBeaconSize + MaxFraudClaimCount*fraudClaimSize
 

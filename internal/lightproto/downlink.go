@@ -13,7 +13,7 @@ import (
 )
 
 // HeartbeatInterval is how long an entry leaves a connection idle.
-const HeartbeatInterval = 1500 * time.Millisecond
+const HeartbeatInterval = 2500 * time.Millisecond
 
 // Hello ends the entry's greeting, which carries its hints and its newest headers.
 type Hello struct {
@@ -139,19 +139,28 @@ func (m *CircuitStatus) readBody(reader *wire.Reader) {
 	*m = CircuitStatus{CircuitID: reader.ReadUint16(), Established: reader.ReadBool()}
 }
 
-// Hints lists the relays that the entry finds down or slow. It replaces earlier hints.
-type Hints struct{ RelayIndices []int }
+// Hints is what the entry believes about other relays. It replaces earlier hints.
+type Hints struct {
+	// RelayIndices holds the relays that are down or slow.
+	RelayIndices []int
+	// UnverifiedHeights holds the recent heights that too few relays have verified for a retry to yield a verdict.
+	UnverifiedHeights []uint64
+}
 
 func (*Hints) getType() messageType { return typeHints }
 
 func (m *Hints) appendBody(dst []byte) []byte {
-	return wire.AppendList(dst, m.RelayIndices, func(relayIndex int, dst []byte) []byte {
+	dst = wire.AppendList(dst, m.RelayIndices, func(relayIndex int, dst []byte) []byte {
 		return binary.BigEndian.AppendUint16(dst, uint16(relayIndex))
 	})
+	return wire.AppendList(dst, m.UnverifiedHeights, func(height uint64, dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, height) })
 }
 
 func (m *Hints) readBody(reader *wire.Reader) {
 	m.RelayIndices = wire.ReadList(reader, 2, func(reader *wire.Reader) int { return int(reader.ReadUint16()) })
+	if m.UnverifiedHeights = wire.ReadList(reader, 8, (*wire.Reader).ReadUint64); len(m.UnverifiedHeights) > HintedHeightCount {
+		reader.Fail(fmt.Errorf("hints have %d heights, more than %d", len(m.UnverifiedHeights), HintedHeightCount))
+	}
 }
 
 // Beacons answers an Audit with one beacon or one renewal from each of a quorum of relays.

@@ -26,7 +26,7 @@ func listTestMessages() []Message {
 		&Fraud{Header: signed, Proof: []byte{1}},
 		&Replies{HeaderHash: header.Hash{1}, ReplySize: 2, Entries: []byte{0, 7, 0xaa, 0xbb}},
 		&CircuitStatus{CircuitID: 7, Established: true},
-		&Hints{RelayIndices: []int{3, 1}},
+		&Hints{RelayIndices: []int{3, 1}, UnverifiedHeights: []uint64{7}},
 		&Beacons{Beacons: []Beacon{beacon}, Renewals: []Renewal{{RelayIndex: 4, Token: Token{5}}}},
 		&RecoveryCall{HeaderHash: header.Hash{1}},
 		&Heartbeat{},

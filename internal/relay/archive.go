@@ -49,9 +49,9 @@ func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Sto
 }
 
 func (a *archive) listTasks() []task {
-	tasks := []task{a.newest.newWorker(a.serveLocally), a.old.newWorker(limitDutyCycle(a.serveLocally))}
+	tasks := []task{a.newest.newWorker(a.serveLocally), a.old.newWorker(limitDutyCycle(3, a.serveLocally))}
 	for range shardFetcherCount {
-		tasks = append(tasks, a.shardFetches.newWorker(limitDutyCycle(a.serveFromFetchedShards)))
+		tasks = append(tasks, a.shardFetches.newWorker(limitDutyCycle(1, a.serveFromFetchedShards)))
 	}
 	for range blockFetcherCount {
 		tasks = append(tasks, a.blockFetches.newWorker(a.fetchBlock))
@@ -59,15 +59,16 @@ func (a *archive) listTasks() []task {
 	return tasks
 }
 
-// limitDutyCycle makes a worker idle for half of its time, which leaves a busy core free for the newest block.
-func limitDutyCycle(process func(context.Context, *blockJobs)) func(context.Context, *blockJobs) {
+// limitDutyCycle makes a worker idle idleRatio times as long as it works. That leaves a busy
+// core free for the newest block, and lets requests for the same rows accumulate.
+func limitDutyCycle(idleRatio int, process func(context.Context, *blockJobs)) func(context.Context, *blockJobs) {
 	const minPause, maxPause = 5 * time.Millisecond, 100 * time.Millisecond
 	var busy time.Duration
 	return func(ctx context.Context, block *blockJobs) {
 		startedAt := time.Now()
 		process(ctx, block)
 		if busy += time.Since(startedAt); busy >= minPause {
-			timing.Sleep(ctx, min(busy, maxPause))
+			timing.Sleep(ctx, time.Duration(idleRatio)*min(busy, maxPause))
 			busy = 0
 		}
 	}
@@ -122,20 +123,19 @@ func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) 
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
 func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
-	if appendSample := a.replica.GetSampler(block.header.Hash()); appendSample != nil {
-		for _, job := range block.jobs {
-			a.sendReplies(block.header, job, appendSample)
-		}
+	if recent, found := a.replica.GetRecentBlock(block.header.Hash()); found {
+		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: recent.LoadRow})
 		return
 	}
 	cachedMask := a.getCachedShards(block.header)
-	for _, job := range block.jobs {
-		if job.getShardMask()&^cachedMask == 0 {
-			a.sendReplies(block.header, job, a.newCacheSource(block.header))
-		} else {
+	block.jobs = slices.DeleteFunc(block.jobs, func(job replyJob) bool {
+		needsFetch := job.getShardMask()&^cachedMask != 0
+		if needsFetch {
 			a.enqueue(a.shardFetches, block.header, job)
 		}
-	}
+		return needsFetch
+	})
+	a.serveJobs(block, sampleSource{loadRow: a.newCacheLoader(block.header)})
 }
 
 func (a *archive) getCachedShards(sampled header.Header) (mask uint32) {
@@ -154,9 +154,9 @@ func (j replyJob) getShardMask() (mask uint32) {
 	return mask
 }
 
-func (a *archive) newCacheSource(sampled header.Header) sampleSource {
-	return func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
-		return a.shards.AppendSample(dst, sampled, shardIndex, cellIndex)
+func (a *archive) newCacheLoader(sampled header.Header) rowLoader {
+	return func(sampler *square.RowSampler, rowIndex int) error {
+		return a.shards.LoadRow(sampler, sampled, rowIndex)
 	}
 }
 
@@ -167,34 +167,32 @@ func (a *archive) serveFromFetchedShards(ctx context.Context, block *blockJobs) 
 	for _, job := range block.jobs {
 		neededMask |= job.getShardMask()
 	}
-	var sources [square.ShardCount]sampleSource
+	var loaders [square.ShardCount]rowLoader
 	cachedMask := a.getCachedShards(block.header)
 	for mask := neededMask; mask != 0; mask &= mask - 1 {
 		shardIndex := bits.TrailingZeros32(mask)
-		if sources[shardIndex] = a.newCacheSource(block.header); cachedMask>>shardIndex&1 == 0 {
-			sources[shardIndex] = a.fetchShard(ctx, block.header, shardIndex)
+		if loaders[shardIndex] = a.newCacheLoader(block.header); cachedMask>>shardIndex&1 == 0 {
+			loaders[shardIndex] = a.fetchShard(ctx, block.header, shardIndex)
 		}
 	}
-	for _, job := range block.jobs {
-		a.sendReplies(block.header, job, func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
-			return sources[shardIndex](dst, shardIndex, cellIndex)
-		})
-	}
+	rowsPerShard := block.header.Commitment.Geometry().RowsPerShard()
+	a.serveJobs(block, sampleSource{loadRow: func(sampler *square.RowSampler, rowIndex int) error {
+		return loaders[rowIndex/rowsPerShard](sampler, rowIndex)
+	}})
 }
 
 // fetchShard caches only an assigned shard, so that requests cannot enlarge the cache.
-func (a *archive) fetchShard(ctx context.Context, sampled header.Header, shardIndex int) sampleSource {
+func (a *archive) fetchShard(ctx context.Context, sampled header.Header, shardIndex int) rowLoader {
 	roots, shard, err := a.replica.FetchShard(ctx, sampled, shardIndex)
 	if err != nil {
-		return func([]byte, int, int) ([]byte, error) { return nil, err }
+		return func(*square.RowSampler, int) error { return err }
 	}
 	if slices.Contains(a.assignedShards, shardIndex) && a.shards.PutShard(sampled, roots, shardIndex, shard) != nil {
 		a.runtime.CountDrop("shard_cache_write_failed")
 	}
 	geometry := sampled.Commitment.Geometry()
-	return func(dst []byte, _, cellIndex int) ([]byte, error) {
-		halfRow := shard[cellIndex/geometry.Width()*geometry.HalfRowSize():][:geometry.HalfRowSize()]
-		return square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow)
+	return func(sampler *square.RowSampler, rowIndex int) error {
+		return sampler.LoadRow(roots, rowIndex, shard[rowIndex%geometry.RowsPerShard()*geometry.HalfRowSize():][:geometry.HalfRowSize()])
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// fraudClaimLifetime is how long beacons mention a fraud proof.
 	fraudClaimLifetime = 20 * time.Second
+	// verificationTickCount is the number of monitor intervals that relays get to verify a certified block and say so.
+	verificationTickCount = 12
 	// minChainLength is the length of relay 0's token chains. Others' are longer, so that chains end at different times.
 	minChainLength = 4096
 )
@@ -28,6 +30,8 @@ type beaconTable struct {
 	lastChainID                uint64
 	verifiedHead, verifiedMask uint64
 	frauds                     []recentFraud
+	recentHeads                [verificationTickCount]uint64 // The ledger's head at the last ticks, oldest first.
+	unverifiedHeights          []uint64                      // Immutable.
 	// tokens is the rest of this relay's chain. tokens[0] was revealed at tokenTime.
 	tokens    []lightproto.Token
 	tokenTime time.Time
@@ -47,7 +51,42 @@ type recentFraud struct {
 }
 
 func newBeaconTable(links *peers) *beaconTable {
-	return &beaconTable{peers: links, newest: make([]*storedBeacon, links.relayCount())}
+	t := &beaconTable{peers: links, newest: make([]*storedBeacon, links.relayCount())}
+	head := t.ledger.Head()
+	for _, record := range t.ledger.List(getLowestHintedHeight(head), head, maxListedRecordCount) {
+		t.observeRecord(record.Header.Hash())
+	}
+	return t
+}
+
+func getLowestHintedHeight(head uint64) uint64 {
+	return max(head, lightproto.HintedHeightCount) - lightproto.HintedHeightCount + 1
+}
+
+// updateUnverifiedHeights runs once per monitorInterval. It lists the heights that fewer relays claim than a verdict needs exits.
+func (t *beaconTable) updateUnverifiedHeights() {
+	head, oldest := t.ledger.Head(), t.ledger.Oldest()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unverifiedHeights = nil
+	for height := max(getLowestHintedHeight(head), oldest); height <= min(t.recentHeads[0], head); height++ {
+		claimCount := 0
+		for _, stored := range t.newest {
+			if stored != nil && stored.ClaimsVerified(height) {
+				claimCount++
+			}
+		}
+		if claimCount < t.runtime.Network.RequiredExitCount() {
+			t.unverifiedHeights = append(t.unverifiedHeights, height)
+		}
+	}
+	t.recentHeads[copy(t.recentHeads[:], t.recentHeads[1:])] = head
+}
+
+func (t *beaconTable) getUnverifiedHeights() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.unverifiedHeights
 }
 
 func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
@@ -82,8 +121,16 @@ func (t *beaconTable) canBackClaims(beacon lightproto.Beacon) bool {
 // answerAudit selects a quorum of fresh beacons, preferably renewals of those that the client knows, and returns them too.
 func (t *beaconTable) answerAudit(audit *lightproto.Audit, known []*storedBeacon) (*lightproto.Beacons, []*storedBeacon) {
 	t.mutex.Lock()
-	candidates := slices.Clone(t.newest)
+	candidates, unverifiedHeights := slices.Clone(t.newest), t.unverifiedHeights
 	t.mutex.Unlock()
+	// A client that lacks a block leaves an entry whose witnesses claim it, so a minority's claims come last.
+	rankBeacon := func(stored *storedBeacon) time.Duration {
+		distance := stored.Time.Sub(audit.Time).Abs()
+		if slices.ContainsFunc(unverifiedHeights, stored.ClaimsVerified) {
+			return max(distance, lightproto.BeaconTolerance)
+		}
+		return distance
+	}
 	quorum, now := lightproto.GetBeaconQuorum(len(candidates)), t.runtime.Now()
 	answer, selected := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, quorum)}, known[:0]
 	for _, previous := range known {
@@ -93,7 +140,7 @@ func (t *beaconTable) answerAudit(audit *lightproto.Audit, known []*storedBeacon
 			continue
 		case audit.AcceptsRenewals:
 			answer.Renewals = append(answer.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
-		case stored.verify() != nil:
+		case slices.ContainsFunc(unverifiedHeights, stored.ClaimsVerified) || stored.verify() != nil:
 			continue
 		default:
 			answer.Beacons = append(answer.Beacons, stored.Beacon)
@@ -104,9 +151,7 @@ func (t *beaconTable) answerAudit(audit *lightproto.Audit, known []*storedBeacon
 		return answer, selected
 	}
 	candidates = slices.DeleteFunc(candidates, func(stored *storedBeacon) bool { return stored == nil })
-	slices.SortFunc(candidates, func(a, b *storedBeacon) int {
-		return cmp.Compare(a.Time.Sub(audit.Time).Abs(), b.Time.Sub(audit.Time).Abs())
-	})
+	slices.SortFunc(candidates, func(a, b *storedBeacon) int { return cmp.Compare(rankBeacon(a), rankBeacon(b)) })
 	for _, stored := range candidates {
 		if len(selected) < quorum && stored.verify() == nil {
 			answer.Beacons, selected = append(answer.Beacons, stored.Beacon), append(selected, stored)
@@ -131,11 +176,11 @@ func (t *beaconTable) observeFraud(rejected header.Header) {
 	t.frauds, t.tokens = t.frauds[max(0, len(t.frauds)-lightproto.MaxFraudClaimCount):], nil
 }
 
-// signBeacon returns this relay's next beacon, or false if none is due.
-func (t *beaconTable) signBeacon() (lightproto.Beacon, bool) {
+// signBeacon returns this relay's beacon for the current interval.
+func (t *beaconTable) signBeacon() lightproto.Beacon {
 	prunedHeight := t.ledger.PrunedHeight()
 	t.mutex.Lock()
-	isDue := t.advanceChain(time.UnixMilli(t.runtime.Now().UnixMilli()))
+	t.advanceChain(t.runtime.Now().Truncate(lightproto.BeaconInterval))
 	beacon := lightproto.Beacon{RelayIndex: t.runtime.Self.Index, Time: t.tokenTime, Token: t.tokens[0]}
 	if t.verifiedHead > prunedHeight {
 		beacon.Head, beacon.VerifiedMask = t.verifiedHead, t.verifiedMask
@@ -145,24 +190,21 @@ func (t *beaconTable) signBeacon() (lightproto.Beacon, bool) {
 		beacon.Frauds = append(beacon.Frauds, fraud.claim)
 	}
 	t.mutex.Unlock()
-	if isDue {
-		beacon.Sign(t.runtime.Network, t.runtime.Key.Identity)
-		t.addBeacon(beacon)
-	}
-	return beacon, isDue
+	beacon.Sign(t.runtime.Network, t.runtime.Key.Identity)
+	t.addBeacon(beacon)
+	return beacon
 }
 
-// advanceChain moves to the token for now, and reports whether it is a new one.
-func (t *beaconTable) advanceChain(now time.Time) bool {
+// advanceChain moves to the token for now.
+func (t *beaconTable) advanceChain(now time.Time) {
 	stepCount := now.Sub(t.tokenTime) / lightproto.BeaconInterval
 	if stepCount >= 0 && stepCount < time.Duration(len(t.tokens)) {
 		t.tokens, t.tokenTime = t.tokens[stepCount:], t.tokenTime.Add(stepCount*lightproto.BeaconInterval)
-		return stepCount > 0
+		return
 	}
 	t.tokens, t.tokenTime = make([]lightproto.Token, minChainLength+16*t.runtime.Self.Index), now
 	_, _ = rand.Read(t.tokens[len(t.tokens)-1][:]) // crypto/rand.Read never returns an error.
 	for index := len(t.tokens) - 1; index > 0; index-- {
 		t.tokens[index-1] = t.tokens[index].ComputePrevious()
 	}
-	return true
 }

@@ -142,14 +142,28 @@ func (s *clientSet) broadcastLocked(message lightproto.Message) {
 	}
 }
 
-// setHints broadcasts the result of listHints if it changed.
-func (s *clientSet) setHints(listHints func() []int) {
+func (s *clientSet) hasHints(hints *lightproto.Hints) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if relayIndices := listHints(); !slices.Equal(relayIndices, s.hints.RelayIndices) {
-		s.hints = &lightproto.Hints{RelayIndices: relayIndices}
-		s.broadcastLocked(s.hints)
+	return slices.Equal(hints.RelayIndices, s.hints.RelayIndices) && slices.Equal(hints.UnverifiedHeights, s.hints.UnverifiedHeights)
+}
+
+// setHints broadcasts hints if they changed. They wait for each client's next write unless they name another relay.
+func (s *clientSet) setHints(hints *lightproto.Hints) (packetCount int) {
+	if s.hasHints(hints) {
+		return 0
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isUrgent := slices.ContainsFunc(hints.RelayIndices, func(relayIndex int) bool { return !slices.Contains(s.hints.RelayIndices, relayIndex) })
+	s.hints = hints
+	for c := range s.clients {
+		if c.outbox.sendLazily(hints); isUrgent {
+			c.outbox.pending.notify()
+			packetCount++
+		}
+	}
+	return packetCount
 }
 
 func (s *clientSet) scheduleAnnouncement(record ledger.Record) {

@@ -21,12 +21,13 @@ type entry struct {
 	offerHeader func(header.Header) error
 	outboxSize  atomic.Int64
 
-	hasRequests, hasRenewals, hasReplies signal
+	hasRequests, hasRenewals, hasReplies, hasNotices signal
 
 	mutex      sync.Mutex
-	links      []middleLink // By middle index.
-	circuitIDs []uint64     // The last ID used toward each middle.
-	waiting    map[*client]struct{}
+	links      []middleLink         // By middle index.
+	circuitIDs []uint64             // The last ID used toward each middle.
+	waiting    map[*client]struct{} // Clients with incomplete bundles.
+	refused    map[*client]struct{} // Clients with unsent refusals.
 }
 
 type middleLink struct {
@@ -47,6 +48,23 @@ type entryCircuit struct {
 	isEstablished bool
 }
 
+func (c *entryCircuit) isRenewal() bool { return c.heights.First > c.headAtOpen+2 }
+
+// confirmToClient leaves the confirmation to the next write, unless it completes the client's circuits for the next block.
+func (c *entryCircuit) confirmToClient() {
+	c.isEstablished = true
+	c.client.outbox.sendLazily(&lightproto.CircuitStatus{CircuitID: c.clientID, Established: true})
+	if !c.heights.Contains(c.headAtOpen + 1) {
+		return
+	}
+	for _, other := range c.client.circuits {
+		if !other.isEstablished && other.heights.Contains(c.headAtOpen+1) {
+			return
+		}
+	}
+	c.client.outbox.pending.notify()
+}
+
 // queuedRequest is a circuit whose request has not been sent to the next hop.
 type queuedRequest[T any] struct {
 	circuit *T
@@ -56,8 +74,9 @@ type queuedRequest[T any] struct {
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
 	e := &entry{
 		peers: links, monitor: monitor, clients: newClientSet(links.ledger), uploads: uploads, offerHeader: offerHeader,
-		hasRequests: newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(),
-		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()), waiting: map[*client]struct{}{},
+		hasRequests: newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(), hasNotices: newSignal(),
+		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
+		waiting: map[*client]struct{}{}, refused: map[*client]struct{}{},
 	}
 	for index := range e.links {
 		e.links[index].circuits = map[uint64]*entryCircuit{}
@@ -71,8 +90,9 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 
 func (e *entry) listTasks() []task {
 	return []task{
-		batchTask(e.hasRequests, requestBatchDelay, e.flushRequests),
-		batchTask(e.hasRenewals, renewalBatchDelay, e.flushRequests),
+		pacedTask(e.hasRequests, requestBatchDelay, e.flushRequests),
+		batchTask(e.hasRenewals, renewalBatchDelay, e.hasRequests.notify),
+		pacedTask(e.hasNotices, noticeBatchDelay, e.flushNotices),
 		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
 		repeatTask(announcementDelay/4, e.clients.announceDue),
 		repeatTask(expiryInterval, e.expireCircuits),
@@ -98,7 +118,8 @@ func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
 	c.circuits[open.CircuitID] = circuit
 	link := &e.links[open.MiddleIndex]
 	link.requests = append(link.requests, queuedRequest[entryCircuit]{circuit, open.Layer[:]})
-	if open.Heights.First > head+2 {
+	c.adjustBundles(circuit, 1)
+	if circuit.isRenewal() {
 		e.hasRenewals.notify()
 	} else {
 		e.hasRequests.notify()
@@ -107,13 +128,14 @@ func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
 }
 
 // flushRequests assigns circuit IDs after shuffling, so that neither order nor ID identifies a connection.
-func (e *entry) flushRequests() {
+func (e *entry) flushRequests() (packetCount int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for middleIndex := range e.links {
 		link := &e.links[middleIndex]
 		shuffle(link.requests)
 		var requests []relayproto.Request
+		isUrgent := false
 		for _, queued := range link.requests {
 			circuit := queued.circuit
 			if circuit.client.circuits[circuit.clientID] != circuit {
@@ -125,14 +147,18 @@ func (e *entry) flushRequests() {
 			}
 			e.circuitIDs[middleIndex]++
 			circuit.middleID = e.circuitIDs[middleIndex]
-			link.circuits[circuit.middleID] = circuit
+			link.circuits[circuit.middleID], isUrgent = circuit, isUrgent || !circuit.isRenewal()
 			requests = append(requests, relayproto.Request{CircuitID: circuit.middleID, Heights: circuit.heights, Layer: queued.layer})
 		}
 		link.requests = nil
 		for batch := range slices.Chunk(requests, relayproto.MaxBatchLength) {
-			e.send(middleIndex, relayproto.KindMiddleRequests, relayproto.EncodeRequests(batch))
+			e.send(middleIndex, relayproto.KindMiddleRequests, isUrgent, relayproto.EncodeRequests(batch))
+		}
+		if isUrgent {
+			packetCount++
 		}
 	}
+	return packetCount
 }
 
 func (e *entry) handleStatuses(middleIndex int, statuses []relayproto.Status) {
@@ -145,15 +171,12 @@ func (e *entry) handleStatuses(middleIndex int, statuses []relayproto.Status) {
 		case !status.Established:
 			e.failCircuit(circuit)
 		case !circuit.isEstablished:
-			// Confirmations delay no verdict, so they wait for the next write.
-			circuit.isEstablished = true
-			circuit.client.outbox.sendLazily(&lightproto.CircuitStatus{CircuitID: circuit.clientID, Established: true})
+			circuit.confirmToClient()
 		}
 	}
 }
 
 func (e *entry) handleLinkDown(middleIndex int) {
-	e.clients.setHints(e.monitor.listHints) // First, so that replacement circuits avoid the relay.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, circuit := range e.links[middleIndex].circuits {
@@ -163,10 +186,25 @@ func (e *entry) handleLinkDown(middleIndex int) {
 
 func (e *entry) failCircuit(circuit *entryCircuit) {
 	e.removeCircuit(circuit)
-	circuit.client.outbox.send(&lightproto.CircuitStatus{CircuitID: circuit.clientID})
+	circuit.client.outbox.sendLazily(&lightproto.CircuitStatus{CircuitID: circuit.clientID})
+	e.refused[circuit.client] = struct{}{}
+	e.hasNotices.notify()
+}
+
+// flushNotices sends refusals together with the hints that keep the replacement circuits off the failed relays.
+func (e *entry) flushNotices() (packetCount int) {
+	packetCount = e.clients.setHints(e.monitor.getHints())
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for c := range e.refused {
+		c.outbox.pending.notify()
+	}
+	defer clear(e.refused)
+	return max(packetCount, len(e.refused))
 }
 
 func (e *entry) removeCircuit(circuit *entryCircuit) {
+	circuit.client.adjustBundles(circuit, -1)
 	delete(circuit.client.circuits, circuit.clientID)
 	delete(e.links[circuit.middleIndex].circuits, circuit.middleID)
 }

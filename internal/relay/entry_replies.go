@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// An incomplete bundle is sent pushBundleTimeout after its last reply. It yields no verdict, and on a slow network
-	// a shorter timeout multiplies the writes. A circuit opened after its block may supply the last sample, so its reply waits less.
+	// An incomplete bundle is sent pushBundleTimeout after its last reply. It yields no verdict, and on a slow network a shorter
+	// timeout multiplies the writes. A circuit opened after its block may supply the last sample, so its reply waits only
+	// lateBundleTimeout, and as long again for each other such circuit.
 	pushBundleTimeout, lateBundleTimeout = time.Second, 60 * time.Millisecond
 	bundleSweepInterval                  = 30 * time.Millisecond
 	// earlyRepliesTimeout is how long replies wait for this relay to learn their header.
@@ -25,10 +26,40 @@ const (
 
 // replyBundle collects one client's replies for one block, so that they cost one write.
 type replyBundle struct {
-	message             *lightproto.Replies
-	missingCount        int
-	hasLateReply        bool
-	startedAt, deadline time.Time
+	message *lightproto.Replies
+	height  uint64
+	// missingCount circuits have not replied, of which missingLateCount were opened after the block.
+	missingCount, missingLateCount int
+	hasLateReply                   bool
+	startedAt, updatedAt           time.Time
+}
+
+// countMissing adds delta to the counts that circuit belongs to.
+func (b *replyBundle) countMissing(circuit *entryCircuit, delta int) {
+	if b.missingCount += delta; b.height <= circuit.headAtOpen {
+		b.missingLateCount += delta
+	}
+}
+
+func (b *replyBundle) isDue(now time.Time) bool {
+	timeout := pushBundleTimeout
+	if b.hasLateReply {
+		timeout = min(timeout, time.Duration(1+b.missingLateCount)*lateBundleTimeout)
+	}
+	return b.missingCount <= 0 || now.Sub(b.updatedAt) > timeout
+}
+
+func (c *entryCircuit) awaitsReply(height uint64) bool {
+	return c.heights.Contains(height) && c.replyMask>>(height-c.heights.First)&1 == 0
+}
+
+// adjustBundles accounts for a circuit that opens (delta 1) or ends (delta -1) while bundles are incomplete.
+func (c *client) adjustBundles(circuit *entryCircuit, delta int) {
+	for _, bundle := range c.bundles {
+		if circuit.awaitsReply(bundle.height) {
+			bundle.countMissing(circuit, delta)
+		}
+	}
 }
 
 // earlyReplies arrived before their header.
@@ -71,30 +102,30 @@ func (e *entry) bundleReplies(middleIndex int, replies *relayproto.Replies) {
 			continue
 		}
 		circuit.replyCount++
-		c := circuit.client
-		bundle := c.bundles[replies.HeaderHash]
-		if bundle == nil {
-			bundle = e.startBundle(c, replies, now)
-		}
+		bundle := e.getBundle(circuit.client, replies, now)
 		bundle.message.Add(circuit.clientID, reply)
-		bundle.hasLateReply = bundle.hasLateReply || replies.Height <= circuit.headAtOpen
-		if bundle.deadline = now.Add(pushBundleTimeout); bundle.hasLateReply {
-			bundle.deadline = now.Add(lateBundleTimeout)
-		}
+		bundle.updatedAt, bundle.hasLateReply = now, bundle.hasLateReply || replies.Height <= circuit.headAtOpen
 		circuit.replyMask |= 1 << (replies.Height - circuit.heights.First)
-		if bundle.missingCount--; bundle.missingCount <= 0 {
-			e.sendBundle(c, bundle, now)
+		if bundle.countMissing(circuit, -1); bundle.missingCount <= 0 {
+			e.sendDueBundles(circuit.client, now)
 		}
 	}
 }
 
-func (e *entry) startBundle(c *client, replies *relayproto.Replies, now time.Time) *replyBundle {
-	bundle := &replyBundle{message: repliesPool.Get().(*lightproto.Replies), startedAt: now}
+// getBundle starts a bundle if c has none for the block of replies.
+func (e *entry) getBundle(c *client, replies *relayproto.Replies, now time.Time) *replyBundle {
+	for _, bundle := range c.bundles {
+		if bundle.message.HeaderHash == replies.HeaderHash {
+			return bundle
+		}
+	}
+	bundle := &replyBundle{message: repliesPool.Get().(*lightproto.Replies), height: replies.Height, startedAt: now}
 	coveringCount := 0
 	for _, circuit := range c.circuits {
-		if circuit.heights.Contains(replies.Height) {
+		if circuit.awaitsReply(replies.Height) {
+			bundle.countMissing(circuit, 1)
+		} else if circuit.heights.Contains(replies.Height) {
 			coveringCount++
-			bundle.missingCount += int(^circuit.replyMask >> (replies.Height - circuit.heights.First) & 1)
 		}
 	}
 	if bundle.missingCount == 0 { // A second header for the height.
@@ -102,17 +133,22 @@ func (e *entry) startBundle(c *client, replies *relayproto.Replies, now time.Tim
 	}
 	entries := slices.Grow(bundle.message.Entries[:0], bundle.missingCount*(2+replies.ReplySize))
 	*bundle.message = lightproto.Replies{HeaderHash: replies.HeaderHash, ReplySize: replies.ReplySize, Entries: entries}
-	c.bundles[replies.HeaderHash] = bundle
-	e.waiting[c] = struct{}{}
+	c.bundles, e.waiting[c] = append(c.bundles, bundle), struct{}{}
 	return bundle
 }
 
-func (e *entry) sendBundle(c *client, bundle *replyBundle, now time.Time) {
-	if delete(c.bundles, bundle.message.HeaderHash); len(c.bundles) == 0 {
+func (e *entry) sendDueBundles(c *client, now time.Time) {
+	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *replyBundle) bool {
+		isDue := bundle.isDue(now)
+		if isDue {
+			c.outbox.send(bundle.message)
+			e.runtime.ObserveStage("entry", now.Sub(bundle.startedAt))
+		}
+		return isDue
+	})
+	if len(c.bundles) == 0 {
 		delete(e.waiting, c)
 	}
-	c.outbox.send(bundle.message)
-	e.runtime.ObserveStage("entry", now.Sub(bundle.startedAt))
 }
 
 func (e *entry) flushOverdueReplies() {
@@ -131,11 +167,7 @@ func (e *entry) flushOverdueReplies() {
 		})
 	}
 	for c := range e.waiting {
-		for _, bundle := range c.bundles {
-			if now.After(bundle.deadline) {
-				e.sendBundle(c, bundle, now)
-			}
-		}
+		e.sendDueBundles(c, now)
 		e.hasReplies.notify()
 	}
 }

@@ -18,7 +18,7 @@ import (
 type exit struct {
 	*peers
 	archive *archive
-	queue   *requestQueue
+	queue   requestQueue[onion.OpenedExitLayer]
 	middles []subscriberLink // By middle index.
 }
 
@@ -37,9 +37,6 @@ type exitCircuit struct {
 	key onion.ExitKey
 }
 
-// sampleSource appends a sample of one block to dst.
-type sampleSource func(dst []byte, shardIndex, cellIndex int) ([]byte, error)
-
 // replyJob is one frame that an exit owes a middle.
 type replyJob struct {
 	middleIndex               int
@@ -52,7 +49,11 @@ func newExit(links *peers, archive *archive) *exit {
 	for index := range x.middles {
 		x.middles[index].byID = map[uint64]*exitCircuit{}
 	}
-	x.queue = newRequestQueue(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.processRequests)
+	x.queue.accept = x.acceptRequests
+	x.queue.open = func(layers []onion.ReceivedLayer) []onion.OpenedExitLayer {
+		return onion.OpenExitLayers(x.runtime.Network, x.runtime.Key.Onion, layers)
+	}
+	x.queue.handleRequests(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize)
 	links.onLinkDown(func(middleIndex int) { x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true }) })
 	links.registerGauge("dasnet_relay_exit_circuits", "Circuits whose exit is this relay.", x.countCircuits)
 	return x
@@ -62,24 +63,18 @@ func (x *exit) listTasks() []task {
 	return append(x.archive.listTasks(), x.queue.run, repeatTask(expiryInterval, x.expireCircuits))
 }
 
-func (x *exit) processRequests(middleIndex int, requests []relayproto.Request) {
-	opened := make([]*exitCircuit, len(requests))
-	for index, request := range requests {
-		subscription, key, err := (*onion.ExitLayer)(request.Layer).Open(x.runtime.Network, x.runtime.Key.Onion, middleIndex, request.Heights)
-		if err == nil {
-			opened[index] = &exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: subscription, id: request.CircuitID, key: key}
-		}
-	}
+func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request, opened []onion.OpenedExitLayer) {
 	head, link := x.ledger.Head(), &x.middles[middleIndex]
 	var accepted []*exitCircuit
 	link.mutex.Lock()
-	for _, circuit := range opened {
-		switch {
-		case circuit == nil || link.byID[circuit.id] != nil:
+	for index, request := range requests {
+		switch layer := &opened[index]; {
+		case layer.Err != nil || link.byID[request.CircuitID] != nil:
 			x.runtime.CountDrop("request_invalid")
-		case !hasLinkCapacity(len(link.circuits), circuit.heights, head):
+		case !hasLinkCapacity(len(link.circuits), request.Heights, head):
 			x.runtime.CountDrop("peer_circuit_quota")
 		default:
+			circuit := &exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: layer.Subscription, id: request.CircuitID, key: layer.Key}
 			link.circuits, link.byID[circuit.id] = append(link.circuits, circuit), circuit
 			accepted = append(accepted, circuit)
 		}
@@ -94,7 +89,7 @@ func (x *exit) processRequests(middleIndex int, requests []relayproto.Request) {
 // pushBlock sends every subscribed cell of a verified block. Each middle gets
 // a frame, even an empty one, which tells it that this exit is done.
 func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
-	startedAt := time.Now()
+	startedAt, hash := time.Now(), verified.Hash()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for offset := 1; offset < len(x.middles); offset++ {
@@ -107,8 +102,9 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 			link.mutex.Lock()
 			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height)}
 			link.mutex.Unlock()
-			x.sendReplies(verified, job, func(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
-				return cells.AppendSample(dst, shardIndex, cellIndex), nil
+			buffer := make([]byte, 0, cells.Geometry().SampleSize())
+			x.sendReplies(verified, job, true, func(index int) []byte {
+				return cells.AppendSample(buffer, job.circuits[index].ShardIndex, job.circuits[index].Seed.DeriveCellIndex(hash, cells.Geometry()))
 			})
 			return nil
 		})
@@ -119,7 +115,7 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 }
 
 func selectCovering(circuits []*exitCircuit, height uint64) []*exitCircuit {
-	var covering []*exitCircuit
+	covering := make([]*exitCircuit, 0, len(circuits))
 	for _, circuit := range circuits {
 		if circuit.heights.Contains(height) {
 			covering = append(covering, circuit)
@@ -128,23 +124,21 @@ func selectCovering(circuits []*exitCircuit, height uint64) []*exitCircuit {
 	return covering
 }
 
-func (p *peers) sendReplies(sampled header.Header, job replyJob, appendSample sampleSource) {
-	hash, geometry := sampled.Hash(), sampled.Commitment.Geometry()
+// sendReplies omits the reply of job.circuits[index] if getSample(index) is nil.
+func (p *peers) sendReplies(sampled header.Header, job replyJob, isUrgent bool, getSample func(index int) []byte) {
 	frame := relayproto.Replies{
-		HeaderHash: hash, Height: sampled.Height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID,
-		ReplySize: geometry.SampleSize() + onion.ExitReplyOverhead,
+		HeaderHash: sampled.Hash(), Height: sampled.Height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID,
+		ReplySize: sampled.Commitment.Geometry().SampleSize() + onion.ExitReplyOverhead,
 	}
-	frame.Grow(len(job.circuits))
-	buffer := make([]byte, 0, geometry.SampleSize())
-	for _, circuit := range job.circuits {
-		sample, err := appendSample(buffer, circuit.ShardIndex, circuit.Seed.DeriveCellIndex(hash, geometry))
-		if err != nil {
-			p.runtime.CountDrop("old_sample_unavailable")
-			continue
+	p.sendReplyFrame(job.middleIndex, relayproto.KindMiddleReplies, isUrgent, frame, len(job.circuits), func(frame *relayproto.Replies) {
+		for index, circuit := range job.circuits {
+			if sample := getSample(index); sample != nil {
+				frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, sample)
+			} else {
+				p.runtime.CountDrop("old_sample_unavailable")
+			}
 		}
-		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &hash, sample)
-	}
-	p.send(job.middleIndex, relayproto.KindMiddleReplies, frame.Encode()...)
+	})
 }
 
 func (l *subscriberLink) removeCircuits(shouldRemove func(*exitCircuit) bool) {

@@ -14,6 +14,8 @@ const (
 	expiryInterval = 8 * time.Second
 	// maxHeadDistance is how far a light node's head may differ from a relay's.
 	maxHeadDistance = 2 * header.HeightWindow
+	// noticeBatchDelay is how long an entry collects hints and refusals, so that relays that fail together cost a client one step.
+	noticeBatchDelay = 50 * time.Millisecond
 	// requestBatchDelay is how long an entry or a middle collects requests before it shuffles them.
 	requestBatchDelay = 25 * time.Millisecond
 	// renewalBatchDelay is the same for renewals.

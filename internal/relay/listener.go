@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	goruntime "runtime"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -24,20 +23,8 @@ const (
 	upgradeTimeout = 10 * time.Second
 )
 
-// pacedListener slows down as the scheduler's queue grows. On a busy relay a burst of new
-// clients thus waits in the kernel, and their handshakes and circuits delay no existing client.
-type pacedListener struct{ net.Listener }
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	const pauseFactor, maxPause = 8, 250 * time.Millisecond
-	conn, err := l.Listener.Accept()
-	acceptedAt := time.Now()
-	goruntime.Gosched()
-	time.Sleep(min(pauseFactor*time.Since(acceptedAt), maxPause))
-	return conn, err
-}
-
-func listenForClients(runtime *service.Runtime, options Options) (net.Listener, error) {
+// prepareListener checks options and that their address is free, and returns the function that listens on it.
+func prepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
 	address, err := getListenAddress(runtime.Network.Relays[runtime.Self.Index].LightURL, options)
 	if err != nil {
 		return nil, err
@@ -53,15 +40,23 @@ func listenForClients(runtime *service.Runtime, options Options) (net.Listener, 
 		}
 		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
-	listener, err := net.Listen("tcp", address)
+	listen := func() (net.Listener, error) {
+		// Heartbeats detect dead peers, so TCP's keepalive would only cost system calls.
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+		if err != nil {
+			return nil, fmt.Errorf("listen for light nodes: %w", err)
+		}
+		listener = netutil.LimitListener(listener, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
+		if tlsConfig != nil {
+			listener = tls.NewListener(listener, tlsConfig)
+		}
+		return listener, nil
+	}
+	probe, err := listen()
 	if err != nil {
-		return nil, fmt.Errorf("listen for light nodes: %w", err)
+		return nil, err
 	}
-	listener = netutil.LimitListener(pacedListener{listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
-	}
-	return listener, nil
+	return listen, probe.Close()
 }
 
 func getListenAddress(lightURL string, options Options) (string, error) {

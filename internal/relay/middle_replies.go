@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/relayproto"
@@ -15,7 +16,10 @@ const (
 	// all pushes leave together, their timing does not tell an entry which exit a circuit uses.
 	pushPoolTimeout   = 200 * time.Millisecond
 	maxPushPoolAge    = time.Second
-	poolSweepInterval = 10 * time.Millisecond
+	pushSweepInterval = 25 * time.Millisecond
+	// lateReplyDelay is how long a middle collects the replies to circuits that arrived after their block.
+	lateReplyDelay = 10 * time.Millisecond
+	poolBufferSize = 32 << 10
 	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
 	maxCircuitReplyCount = 16 * onion.SpanLength
 )
@@ -33,8 +37,9 @@ type poolKey struct {
 // replyPool holds one block's re-encrypted replies until they leave together.
 type replyPool struct {
 	startedAt, updatedAt time.Time
-	replies              [][]pooledReply // By entry index.
-	buffers              []*[]byte       // From bufferPool; they back the replies.
+	replies              [][]pooledReply      // By entry index.
+	buffers              []*bufferpool.Buffer // They back the replies.
+	free                 []byte               // The unused end of the last buffer.
 }
 
 type pooledReply struct {
@@ -60,7 +65,11 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 	}
 	if len(answered.circuits) > 0 {
 		m.getPool(key).addReplies(&answered, replies)
-		m.hasReplies.notify()
+		if key.isPush {
+			m.hasPushes.notify()
+		} else {
+			m.hasLateReplies.notify()
+		}
 	}
 	if key.isPush && m.monitor.observePush(exitIndex, replies.HeaderHash) && m.pools[key] != nil {
 		m.releasePool(key)
@@ -82,51 +91,68 @@ func (p *replyPool) addReplies(answered *exitLink, replies *relayproto.Replies) 
 			received[index] = reply
 		}
 	}
-	buffer := bufferPool.Get().(*[]byte)
-	p.buffers = append(p.buffers, buffer)
-	*buffer = slices.Grow((*buffer)[:0], len(received)*(replies.ReplySize+onion.MiddleReplyOverhead)+onion.ExitReplyOverhead)
 	for index, circuit := range answered.circuits {
-		reply, offset := received[index], len(*buffer)
+		reply := received[index]
 		if reply == nil {
 			reply = dummyReply[:replies.ReplySize]
 		}
-		*buffer = circuit.key.WrapReply(*buffer, circuit.replyCount, reply)
+		if len(p.free) < relayproto.MaxReplySize+onion.ExitReplyOverhead {
+			buffer := bufferpool.Get(poolBufferSize)
+			p.buffers, p.free = append(p.buffers, buffer), buffer.Bytes
+		}
+		wrapped := circuit.key.WrapReply(p.free[:0], circuit.replyCount, reply)
+		p.free = p.free[len(wrapped):]
 		circuit.replyCount++
-		p.replies[circuit.entryIndex] = append(p.replies[circuit.entryIndex], pooledReply{circuit.entryID, (*buffer)[offset:]})
+		p.replies[circuit.entryIndex] = append(p.replies[circuit.entryIndex], pooledReply{circuit.entryID, wrapped})
 	}
 }
 
 // releasePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
-func (m *middle) releasePool(key poolKey) {
+func (m *middle) releasePool(key poolKey) (frameCount int) {
 	pool := m.pools[key]
 	delete(m.pools, key)
 	for entryIndex, pooled := range pool.replies {
 		slices.SortFunc(pooled, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
 		for batch := range slices.Chunk(pooled, relayproto.MaxLinkCircuitCount) {
 			frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
-			frame.Grow(len(batch))
-			for _, reply := range batch {
-				frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
-			}
-			m.send(entryIndex, relayproto.KindEntryReplies, frame.Encode()...)
+			m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, true, frame, len(batch), func(frame *relayproto.Replies) {
+				for _, reply := range batch {
+					frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
+				}
+			})
+			frameCount++
 		}
 	}
 	for _, buffer := range pool.buffers {
-		bufferPool.Put(buffer)
+		buffer.Release()
 	}
 	if key.isPush {
 		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
 	}
+	return frameCount
 }
 
-func (m *middle) flushOverduePools() {
+func (m *middle) releaseOverduePushes() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key, pool := range m.pools {
-		if !key.isPush || time.Since(pool.updatedAt) > pushPoolTimeout || time.Since(pool.startedAt) > maxPushPoolAge {
+		switch {
+		case !key.isPush:
+		case time.Since(pool.updatedAt) > pushPoolTimeout || time.Since(pool.startedAt) > maxPushPoolAge:
 			m.releasePool(key)
-		} else {
-			m.hasReplies.notify()
+		default:
+			m.hasPushes.notify()
 		}
 	}
+}
+
+func (m *middle) releaseLateReplies() (packetCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key := range m.pools {
+		if !key.isPush {
+			packetCount = max(packetCount, m.releasePool(key)) // The frames for one entry share a packet.
+		}
+	}
+	return packetCount
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/relayproto"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -16,6 +18,11 @@ const (
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
 	silenceTickCount = 12
+	// While over a third of the relays have recently resumed after longer silences, the network
+	// is congested, and the limit is twice those silences, up to maxSilenceTickCount.
+	maxSilenceTickCount = 60
+	// silenceDecay halves a relay's longest silence in 20 s.
+	silenceDecay = 0.9965
 	// startUpTickCount is how long a new relay waits for all its links before it settles for enough of them. Hints
 	// about relays that are merely still starting would push circuits onto exits that saw the light node's address.
 	startUpTickCount = 20
@@ -27,15 +34,17 @@ type monitor struct {
 	*peers
 	beacons *beaconTable
 
-	mutex  sync.Mutex
-	relays []relayState
-	pushes pushTracker
+	mutex        sync.Mutex
+	relays       []relayState
+	pushes       pushTracker
+	silenceLimit int // In ticks.
 	// startUpTicksLeft is 0 once all links were up.
 	startUpTicksLeft int
 }
 
 type relayState struct {
 	silentTickCount int
+	longestSilence  float64 // In ticks, of the silences that ended.
 	findsUsSlow     bool
 }
 
@@ -56,9 +65,12 @@ func decodeBeaconFrame(payload []byte) (beaconFrame, error) {
 }
 
 func newMonitor(links *peers) *monitor {
-	m := &monitor{peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount()), startUpTicksLeft: startUpTickCount}
+	m := &monitor{
+		peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount()),
+		silenceLimit: silenceTickCount, startUpTicksLeft: startUpTickCount,
+	}
 	handleFrames(links, relayproto.KindBeacon, lightproto.MaxBeaconSize+1, decodeBeaconFrame, m.handleBeacon)
-	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return len(m.listHints()) })
+	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return len(m.listUnhealthyRelays()) })
 	return m
 }
 
@@ -68,7 +80,8 @@ func (m *monitor) handleBeacon(relayIndex int, frame beaconFrame) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.relays[relayIndex] = relayState{findsUsSlow: frame.findsUsSlow}
+	state := &m.relays[relayIndex]
+	*state = relayState{longestSilence: max(state.longestSilence, float64(min(state.silentTickCount, maxSilenceTickCount/2))), findsUsSlow: frame.findsUsSlow}
 }
 
 // observePush records an exit's push, and reports whether every healthy exit has now pushed that block.
@@ -85,16 +98,20 @@ func (m *monitor) observePush(exitIndex int, hash header.Hash) (isComplete bool)
 }
 
 func (m *monitor) isResponsive(relayIndex int) bool {
-	return m.relays[relayIndex].silentTickCount < silenceTickCount && m.isConnected(relayIndex)
+	return m.relays[relayIndex].silentTickCount < m.silenceLimit && m.isConnected(relayIndex)
 }
 
 func (m *monitor) isHealthy(relayIndex int) bool {
 	return m.isResponsive(relayIndex) && !m.pushes.isSlow(relayIndex)
 }
 
-// listHints returns the relays that are down, then the slow ones. Light nodes believe a prefix of the list.
+func (m *monitor) getHints() *lightproto.Hints {
+	return &lightproto.Hints{RelayIndices: m.listUnhealthyRelays(), UnverifiedHeights: m.beacons.getUnverifiedHeights()}
+}
+
+// listUnhealthyRelays returns the relays that are down, then the slow ones. Light nodes believe a prefix of the list.
 // Silence of more than a third suggests that this relay is the one at fault, so it is not reported.
-func (m *monitor) listHints() []int {
+func (m *monitor) listUnhealthyRelays() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var disconnected, silent, slow []int
@@ -119,6 +136,8 @@ func (m *monitor) listHints() []int {
 func (m *monitor) update(now time.Time) health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.updateSilenceLimit()
+	m.beacons.updateUnverifiedHeights()
 	m.pushes.scoreRounds(now, m.isResponsive)
 	connectedCount, complaintCount := 0, 0
 	for index := range m.relays {
@@ -132,9 +151,6 @@ func (m *monitor) update(now time.Time) health {
 			complaintCount++
 		}
 	}
-	if beacon, isDue := m.beacons.signBeacon(); isDue {
-		m.sendBeacon(beacon)
-	}
 	if m.startUpTicksLeft = max(m.startUpTicksLeft-1, 0); connectedCount == len(m.relays)-1 {
 		m.startUpTicksLeft = 0
 	}
@@ -142,11 +158,35 @@ func (m *monitor) update(now time.Time) health {
 	return health{hasPeers: hasPeers, isSlow: complaintCount > len(m.relays)/2}
 }
 
+// sendBeacons sends at multiples of BeaconInterval, so that one wake-up of a relay receives the beacons of many.
+func (m *monitor) sendBeacons(ctx context.Context) error {
+	for {
+		beacon := m.beacons.signBeacon()
+		m.sendBeacon(beacon)
+		if !timing.Sleep(ctx, min(beacon.Time.Sub(m.runtime.Now()), 0)+lightproto.BeaconInterval) {
+			return nil
+		}
+	}
+}
+
 func (m *monitor) sendBeacon(beacon lightproto.Beacon) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	encoded := beacon.Append(nil)
 	for index := range m.relays {
 		if m.isConnected(index) {
-			m.send(index, relayproto.KindBeacon, encoded, wire.AppendBool(nil, m.pushes.isSlow(index)))
+			m.send(index, relayproto.KindBeacon, true, encoded, wire.AppendBool(nil, m.pushes.isSlow(index)))
 		}
 	}
+}
+
+func (m *monitor) updateSilenceLimit() {
+	silences := make([]float64, len(m.relays))
+	for index := range m.relays {
+		m.relays[index].longestSilence *= silenceDecay
+		silences[index] = m.relays[index].longestSilence
+	}
+	slices.Sort(silences)
+	common := silences[len(silences)-lightproto.GetBeaconQuorum(len(silences))]
+	m.silenceLimit = min(max(int(2*common), silenceTickCount), maxSilenceTickCount)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
@@ -18,14 +19,13 @@ const (
 	// Fraud proofs do not count toward the total when all queues share one copy.
 	maxTotalOutboxSize  = 256 << 20
 	pressuredOutboxSize = 64 << 10
+	// usualWriteSize holds one block's announcement and samples.
+	usualWriteSize = 32 << 10
 	// targetWriteSize is the size at which the writer stops adding messages to one write.
 	targetWriteSize = 256 << 10
 )
 
-var (
-	repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
-	bufferPool  = sync.Pool{New: func() any { return new([]byte) }}
-)
+var repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
 
 // outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
 type outbox struct {
@@ -128,13 +128,13 @@ func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
 		case <-ctx.Done():
 			return
 		}
-		buffer := bufferPool.Get().(*[]byte)
+		buffer := bufferpool.Get(usualWriteSize)
 		var err error
-		if *buffer = o.appendQueued((*buffer)[:0]); len(*buffer) > 0 {
-			err = conn.Write(*buffer)
+		if data := o.appendQueued(buffer.Bytes[:0]); len(data) > 0 {
+			err = conn.Write(data)
 			heartbeat.Reset(lightproto.HeartbeatInterval)
 		}
-		bufferPool.Put(buffer)
+		buffer.Release()
 		if err != nil {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/roster"
@@ -31,16 +32,33 @@ func (p *peers) isConnected(relayIndex int) bool {
 	return relayIndex != p.runtime.Self.Index && p.runtime.Mesh.IsConnected(getRelayID(relayIndex))
 }
 
-func (p *peers) send(relayIndex int, kind transport.Kind, parts ...[]byte) {
-	if !p.runtime.Mesh.Send(getRelayID(relayIndex), kind, transport.PriorityHigh, parts...) {
+// send defers a frame that is not urgent to the link's next one, which is at the latest a beacon.
+func (p *peers) send(relayIndex int, kind transport.Kind, isUrgent bool, parts ...[]byte) {
+	priority := transport.PriorityDeferred
+	if isUrgent {
+		priority = transport.PriorityHigh
+	}
+	if !p.runtime.Mesh.Send(getRelayID(relayIndex), kind, priority, parts...) {
 		p.runtime.CountDrop("relay_link_unavailable")
 	}
 }
 
-func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []relayproto.Status) {
+// sendStatuses reports whether it sent a refusal. Confirmations delay no verdict, so they are not urgent.
+func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []relayproto.Status) (isUrgent bool) {
+	isUrgent = slices.ContainsFunc(statuses, func(status relayproto.Status) bool { return !status.Established })
 	for batch := range slices.Chunk(statuses, relayproto.MaxBatchLength) {
-		p.send(relayIndex, kind, relayproto.EncodeStatuses(batch))
+		p.send(relayIndex, kind, isUrgent, relayproto.EncodeStatuses(batch))
 	}
+	return isUrgent
+}
+
+// sendReplyFrame sends frame after fill has appended at most replyCount entries to it.
+func (p *peers) sendReplyFrame(relayIndex int, kind transport.Kind, isUrgent bool, frame relayproto.Replies, replyCount int, fill func(*relayproto.Replies)) {
+	buffer := bufferpool.Get(frame.GetCapacity(replyCount))
+	defer buffer.Release()
+	frame.Entries = buffer.Bytes[:0]
+	fill(&frame)
+	p.send(relayIndex, kind, isUrgent, frame.Encode()...)
 }
 
 // onLinkDown calls handler whenever the link to a relay ends.

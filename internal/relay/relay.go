@@ -44,6 +44,8 @@ type Relay struct {
 	middle  *middle
 	exit    *exit
 	uploads *uploadRouter
+
+	becameReady signal
 }
 
 // Run runs a relay until ctx ends.
@@ -52,7 +54,8 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	if err != nil {
 		return err
 	}
-	return relay.Serve(ctx, options, relay.ServeClient)
+	// A refused connection costs a tenth of a handshake, and after an outage every light node is dialing.
+	return relay.serveAfter(ctx, relay.becameReady, options, relay.ServeClient)
 }
 
 // New opens the relay's data and registers its handlers on runtime.Mesh.
@@ -63,7 +66,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)
 	}
-	r := &Relay{runtime: runtime, shards: shards}
+	r := &Relay{runtime: runtime, shards: shards, becameReady: newSignal()}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
 		OnHeader:      func(record ledger.Record) { r.entry.clients.scheduleAnnouncement(record) },
 		OnCertificate: r.handleCertificate,
@@ -83,24 +86,44 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	return r, nil
 }
 
-// Serve runs the relay until ctx ends, and calls serveClient for each light node's connection.
+// Serve runs the relay until ctx ends, and calls serveClient for each light node's connection, also before the relay is ready.
 func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lightlink.Conn)) error {
-	listener, err := listenForClients(r.runtime, options)
+	start := newSignal()
+	start.notify()
+	return r.serveAfter(ctx, start, options, serveClient)
+}
+
+func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, serveClient func(lightlink.Conn)) error {
+	listen, err := prepareListener(r.runtime, options)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	return r.runtime.Run(ctx, r.ListTasks(listener, serveClient)...)
+	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
+		if !start.wait(ctx) {
+			return nil
+		}
+		listener, err := listen()
+		if err != nil {
+			return err
+		}
+		return r.acceptClients(ctx, listener, serveClient)
+	})...)
 }
 
-// ListTasks returns the tasks that Serve runs, for a caller that owns the mesh and the listener.
-func (r *Relay) ListTasks(listener net.Listener, serveClient func(lightlink.Conn)) []func(context.Context) error {
-	acceptClients := func(ctx context.Context) error {
-		defer r.entry.clients.shutDown()
-		return serveClients(ctx, r.runtime, listener, serveClient)
-	}
+func (r *Relay) acceptClients(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	defer listener.Close()
+	defer r.entry.clients.shutDown()
+	return serveClients(ctx, r.runtime, listener, serveClient)
+}
+
+// ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.
+func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
+	return r.listTasks(func(ctx context.Context) error { return r.acceptClients(ctx, listener, r.ServeClient) })
+}
+
+func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
-		[]task{r.shards.Run, r.replica.Run, r.pool.Run, repeatTask(monitorInterval, r.updateHealth), acceptClients},
+		[]task{r.shards.Run, r.replica.Run, r.pool.Run, r.monitor.sendBeacons, repeatTask(monitorInterval, r.updateHealth), acceptClients},
 		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
 }
 
@@ -132,8 +155,12 @@ func (r *Relay) updateHealth() {
 	default:
 	}
 	r.runtime.SetReady(isReady)
-	r.entry.clients.setAccepting(isReady)
-	r.entry.clients.setHints(r.monitor.listHints)
+	if r.entry.clients.setAccepting(isReady); isReady {
+		r.becameReady.notify()
+	}
+	if !r.entry.clients.hasHints(r.monitor.getHints()) {
+		r.entry.hasNotices.notify()
+	}
 	if health.isSlow {
 		r.entry.clients.disconnectClients(1) // Gradually, because each client then opens 32 circuits elsewhere.
 	}

@@ -6,18 +6,24 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// maxQueuedRequestCount is one peer's quota of requests that await decryption.
-const maxQueuedRequestCount = 8192
+const (
+	// maxQueuedRequestCount is one peer's quota of requests that await decryption.
+	maxQueuedRequestCount = 8192
+	// targetRequestCount is the number of requests, from any peers, that a worker decrypts together.
+	targetRequestCount = 64
+)
 
 // requestQueue moves the public-key work of circuit requests off the link
 // readers. It serves peers in rotation, and each peer's batches in order.
-type requestQueue struct {
-	process func(relayIndex int, requests []relayproto.Request)
-	ready   chan int // Peers with queued batches that no worker is serving.
+type requestQueue[Opened any] struct {
+	open   func([]onion.ReceivedLayer) []Opened
+	accept func(relayIndex int, requests []relayproto.Request, opened []Opened)
+	ready  chan int // Peers with queued batches that no worker is serving.
 
 	mutex    sync.Mutex
 	backlogs []requestBacklog
@@ -28,14 +34,14 @@ type requestBacklog struct {
 	requestCount int
 }
 
-// newRequestQueue handles frames of requestKind, and refuses those over the quota with a frame of statusKind.
-func newRequestQueue(links *peers, requestKind, statusKind transport.Kind, layerSize int, process func(int, []relayproto.Request)) *requestQueue {
-	queue := &requestQueue{process: process, ready: make(chan int, links.relayCount()), backlogs: make([]requestBacklog, links.relayCount())}
+// handleRequests queues frames of requestKind, and refuses those over the quota with a frame of statusKind.
+func (q *requestQueue[Opened]) handleRequests(links *peers, requestKind, statusKind transport.Kind, layerSize int) {
+	q.ready, q.backlogs = make(chan int, links.relayCount()), make([]requestBacklog, links.relayCount())
 	decode := func(payload []byte) ([]relayproto.Request, error) {
 		return relayproto.DecodeRequests(bytes.Clone(payload), layerSize)
 	}
 	handleFrames(links, requestKind, relayproto.MaxBatchFrameSize, decode, func(relayIndex int, requests []relayproto.Request) {
-		if queue.add(relayIndex, requests) {
+		if q.add(relayIndex, requests) {
 			return
 		}
 		links.runtime.CountDrop("request_queue_full")
@@ -45,10 +51,9 @@ func newRequestQueue(links *peers, requestKind, statusKind transport.Kind, layer
 		}
 		links.sendStatuses(relayIndex, statusKind, statuses)
 	})
-	return queue
 }
 
-func (q *requestQueue) add(relayIndex int, requests []relayproto.Request) bool {
+func (q *requestQueue[Opened]) add(relayIndex int, requests []relayproto.Request) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	backlog := &q.backlogs[relayIndex]
@@ -62,14 +67,15 @@ func (q *requestQueue) add(relayIndex int, requests []relayproto.Request) bool {
 	return true
 }
 
-func (q *requestQueue) run(ctx context.Context) error {
+func (q *requestQueue[Opened]) run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
 		workers.Go(func() {
 			for {
 				select {
 				case relayIndex := <-q.ready:
-					q.processBatch(relayIndex)
+					q.processBatches(relayIndex)
+					runtime.Gosched() // Blocks and audits come first.
 				case <-ctx.Done():
 					return
 				}
@@ -80,17 +86,42 @@ func (q *requestQueue) run(ctx context.Context) error {
 	return nil
 }
 
-func (q *requestQueue) processBatch(relayIndex int) {
-	backlog := &q.backlogs[relayIndex]
-	q.mutex.Lock()
-	requests := backlog.batches[0]
-	q.mutex.Unlock()
+// processBatches processes the first batch of firstIndex, and those of other ready peers up to targetRequestCount.
+func (q *requestQueue[Opened]) processBatches(firstIndex int) {
+	var layers []onion.ReceivedLayer
+	relayIndices := []int{firstIndex}
+	for position := 0; position < len(relayIndices); position++ {
+		for _, request := range q.getFirstBatch(relayIndices[position]) {
+			layers = append(layers, onion.ReceivedLayer{PreviousHop: relayIndices[position], Heights: request.Heights, Layer: request.Layer})
+		}
+		if len(layers) < targetRequestCount {
+			select {
+			case relayIndex := <-q.ready:
+				relayIndices = append(relayIndices, relayIndex)
+			default:
+			}
+		}
+	}
+	opened := q.open(layers)
+	for _, relayIndex := range relayIndices {
+		requests := q.getFirstBatch(relayIndex)
+		q.accept(relayIndex, requests, opened[:len(requests)])
+		opened = opened[len(requests):]
+		q.removeFirstBatch(relayIndex)
+	}
+}
 
-	q.process(relayIndex, requests)
-
+func (q *requestQueue[Opened]) getFirstBatch(relayIndex int) []relayproto.Request {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	backlog.requestCount -= len(requests)
+	return q.backlogs[relayIndex].batches[0]
+}
+
+func (q *requestQueue[Opened]) removeFirstBatch(relayIndex int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	backlog := &q.backlogs[relayIndex]
+	backlog.requestCount -= len(backlog.batches[0])
 	backlog.batches[0] = nil
 	if backlog.batches = backlog.batches[1:]; len(backlog.batches) > 0 {
 		q.ready <- relayIndex

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
@@ -40,7 +39,7 @@ type client struct {
 
 	// Guarded by entry.mutex.
 	circuits map[uint16]*entryCircuit
-	bundles  map[header.Hash]*replyBundle
+	bundles  []*replyBundle
 }
 
 func (e *entry) serveClient(conn lightlink.Conn) {
@@ -48,7 +47,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &client{
-		disconnect: cancel, circuits: map[uint16]*entryCircuit{}, bundles: map[header.Hash]*replyBundle{},
+		disconnect: cancel, circuits: map[uint16]*entryCircuit{},
 		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
 		outbox: outbox{totalSize: &e.outboxSize, pending: newSignal(), drained: newSignal(), onOverflow: func() {
 			e.runtime.CountDrop("client_not_reading")

@@ -111,9 +111,9 @@ type Replies struct {
 	Entries []byte
 }
 
-// Grow reserves capacity for replyCount more entries, and for a cipher's scratch space after them.
-func (r *Replies) Grow(replyCount int) {
-	r.Entries = slices.Grow(r.Entries, replyCount*(circuitIDSize+r.ReplySize)+onion.ExitReplyOverhead)
+// GetCapacity returns the size of replyCount entries and of a cipher's scratch space after them.
+func (r *Replies) GetCapacity(replyCount int) int {
+	return replyCount*(circuitIDSize+r.ReplySize) + onion.ExitReplyOverhead
 }
 
 // StartEntry returns Entries followed by circuitID. The caller appends the reply and assigns the result to Entries.

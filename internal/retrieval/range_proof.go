@@ -76,14 +76,15 @@ type rowProver struct {
 // if that sibling is outside the range.
 func (p rowProver) appendSegment(dst, halfRow []byte, row, firstColumn, lastColumn int) ([]byte, error) {
 	g := p.geometry
+	sampler := square.NewRowSampler(g)
+	defer sampler.Release()
+	if err := sampler.LoadRow(p.roots, row, halfRow); err != nil {
+		return nil, err
+	}
 	var paths [2][]square.Hash
 	for i, column := range [2]int{firstColumn, lastColumn} {
 		cellIndex := row%g.RowsPerShard()*g.Width() + column
-		sample, err := square.AppendSampleFromHalfRow(nil, g, p.roots, p.shardIndex, cellIndex, halfRow)
-		if err != nil {
-			return nil, err
-		}
-		paths[i] = square.NewProvenCell(g, p.shardIndex, cellIndex, sample, p.shardPath).Proof
+		paths[i] = square.NewProvenCell(g, p.shardIndex, cellIndex, sampler.AppendSample(nil, column), p.shardPath).Proof
 	}
 	dst = append(dst, halfRow[firstColumn*g.CellSize:(lastColumn+1)*g.CellSize]...)
 	first, last := row*g.Width()+firstColumn, row*g.Width()+lastColumn

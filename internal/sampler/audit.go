@@ -6,13 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
 const (
-	// claimedHeightCount is the number of bits of a beacon's VerifiedMask.
-	claimedHeightCount = 64
-
 	spotCheckCount = 2
 
 	// An audit is sent up to auditAdvance early if it can share a packet with a renewal.
@@ -32,6 +30,8 @@ const (
 // entry from a silent producer without a new connection.
 type auditState struct {
 	auditAt, stalledAt time.Time
+	trustedUntil       time.Time             // When the beacons of the last passed audit are maxBeaconAge old.
+	attestedHead       uint64                // The lowest Head of those beacons.
 	clockOffsets       map[int]time.Duration // Each entry's clock minus the node's.
 	starvationCount    int                   // Entries replaced since that last made a block available.
 }
@@ -43,7 +43,8 @@ type pendingAudit struct {
 
 func (s *Sampler) observeAvailable(b *block) {
 	if b.height == s.head {
-		s.stalledAt, s.renewAt = s.now.Add(stallTimeout), s.addJitter(renewalDelay)
+		s.stalledAt = s.now.Add(stallTimeout)
+		s.scheduleRenewal(renewalDelay)
 		if advance := s.auditAt.Sub(s.renewAt); advance > 0 && advance < auditAdvance {
 			s.auditAt = s.renewAt
 		}
@@ -57,7 +58,7 @@ func (s *Sampler) observeAvailable(b *block) {
 func (s *Sampler) listStarvedHeights() (heights []uint64) {
 	cutoff := s.now.Add(-computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount))
 	for _, b := range s.pending {
-		if b.roundCount > stalledRoundCount && b.height+claimedHeightCount > s.head && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
+		if b.roundCount > stalledRoundCount && b.height+lightproto.ClaimedHeightCount > s.head && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
 			heights = append(heights, b.height)
 		}
 	}
@@ -79,7 +80,10 @@ func (s *Sampler) auditPrimary() {
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
 		acceptsRenewals := s.now.Before(s.stalledAt) && !c.hasFailedAudit && len(s.listStarvedHeights()) == 0
-		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(max(auditTimeout, c.trustedUntil.Sub(s.now)))}
+		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(auditTimeout)}
+		if c == s.primary && s.trustedUntil.After(c.audit.deadline) {
+			c.audit.deadline = s.trustedUntil
+		}
 		s.sendMessage(c, &c.audit.Audit)
 	}
 }
@@ -107,16 +111,18 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	// A beacon can overtake the announcement of its head, so the entry has until the next audit.
 	networkTime, isHeadHidden := s.estimateNetworkTime(), c.claimedHead > s.head
 	c.claimedHead = 0
-	var beaconAge time.Duration
+	beaconAge, lowestHead := time.Duration(0), header.MaxHeight
 	for _, beacon := range c.beacons {
 		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon) {
 			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
-			beaconAge = max(beaconAge, networkTime.Sub(beacon.Time))
+			beaconAge, lowestHead = max(beaconAge, networkTime.Sub(beacon.Time)), min(lowestHead, beacon.Head)
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified) || (len(starvedHeights) > 0 && s.isHeadContradicted(beacon.Head))
 		}
 	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
-	c.trustedUntil = s.now.Add(maxBeaconAge - beaconAge)
+	if !c.hasFailedAudit {
+		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
+	}
 	switch {
 	case c == s.primary && c.hasFailedAudit:
 		s.auditAt = s.now.Add(auditTimeout)
@@ -134,7 +140,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 
 // updateBeacons replaces the connection's beacons with those of answer, one for each relay.
 // Freshness and fraud claims always rest on a verified signature or token. The other
-// claims of a renewed beacon affect only progress, so a random few of those are verified.
+// claims of a renewed beacon affect only progress, so a random few of those are verified, and any that would raise the height limit.
 func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error {
 	previous := c.beacons
 	c.beacons = make(map[int]*lightproto.Beacon, len(previous))
@@ -146,7 +152,8 @@ func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error
 	for checkIndex, index := range s.Random.Perm(len(answer.Beacons)) {
 		beacon := &answer.Beacons[index]
 		known := previous[beacon.RelayIndex]
-		if checkIndex >= spotCheckCount && known != nil && known.Renew(beacon.Token) && known.Time.Equal(beacon.Time) {
+		isChecked := checkIndex < spotCheckCount || beacon.Head > s.head+header.HeightWindow
+		if !isChecked && known != nil && known.Renew(beacon.Token) && known.Time.Equal(beacon.Time) {
 			known.Head, known.VerifiedMask = beacon.Head, beacon.VerifiedMask
 		} else if err := beacon.Verify(s.Network); err != nil {
 			return err

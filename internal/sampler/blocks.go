@@ -129,10 +129,11 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 	return nil
 }
 
-// canAdmit bounds the memory and the work that a producer can cause.
+// canAdmit bounds the memory and the work that a producer can cause. The attested head
+// lets a node catch up whose own head is old although it arrived recently.
 func (s *Sampler) canAdmit(height uint64, headerLimit int) bool {
-	return height >= s.firstHeight && len(s.blocksByHeight[height]) < headerLimit &&
-		height <= header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs())
+	heightLimit := max(header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs()), s.attestedHead+header.HeightWindow)
+	return height >= s.firstHeight && len(s.blocksByHeight[height]) < headerLimit && height <= heightLimit
 }
 
 func (s *Sampler) canCertify(height uint64) bool {

@@ -44,24 +44,30 @@ type circuit struct {
 
 func (c *circuit) span() span { return findSpan(c.ShardIndex, c.Heights.Last) }
 
-func (s *Sampler) openCircuit(request sampleRequest) {
+func (s *Sampler) addCircuit(request sampleRequest, contacts []int) *circuit {
 	c := &circuit{isRetry: request.retryCount > 0}
 	c.Heights, c.IssueHeight = request.heights, s.head
 	c.Subscription = onion.Subscription{ShardIndex: request.shardIndex, Seed: s.Secret.DeriveSeed(request.shardIndex, c.Heights.Last)}
 	c.attempt = s.attempts[c.span()] + request.retryCount
-	c.Path = s.choosePath(c, request.isOld)
-	layer, keys, err := onion.Seal(s.Network, c.Request)
-	if err != nil {
-		s.Logger.Error("cannot seal a circuit request", "error", err)
-		return
-	}
+	c.Path = s.choosePath(c, request.isOld, contacts)
 	for s.lastCircuitID++; s.circuits[s.lastCircuitID] != nil; {
 		s.lastCircuitID++
 	}
-	c.id, c.keys = s.lastCircuitID, keys
-	s.circuits[c.id] = c
+	c.id, s.circuits[s.lastCircuitID] = s.lastCircuitID, c
 	s.shards[c.ShardIndex].circuits = append(s.shards[c.ShardIndex].circuits, c)
-	s.sendMessage(s.primary, &lightproto.Open{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights, Layer: layer})
+	return c
+}
+
+func (s *Sampler) sendCircuits(added []*circuit) {
+	requests := make([]onion.Request, len(added))
+	for index, c := range added {
+		requests[index] = c.Request
+	}
+	for index, sealed := range onion.SealRequests(s.Network, requests) {
+		c := added[index]
+		c.keys = sealed.Keys
+		s.sendMessage(s.primary, &lightproto.Open{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights, Layer: sealed.Layer})
+	}
 }
 
 func (s *Sampler) removeCircuit(c *circuit) {
@@ -166,34 +172,6 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 		s.attempts[c.span()] = max(s.attempts[c.span()], c.attempt+1)
 		shard.reopenAt = s.addJitter(computeBackoff(reopenDelay, maxReopenDelay, shard.refusalCount))
 		shard.refusalCount++
-	}
-}
-
-// handleHints believes at most a third of the roster to be down, so that an entry cannot narrow the choice to its accomplices.
-func (s *Sampler) handleHints(c *connection, relayIndices []int) {
-	relayCount := len(s.Network.Relays)
-	spareExitCount := relayCount - 1 - s.Network.RequiredExitCount()
-	previous := c.hints
-	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(relayCount), spareExitCount)])
-	if c != s.primary {
-		return
-	}
-	// The quota keeps an entry from closing working circuits by naming one third after another.
-	failed := slices.DeleteFunc(slices.Clone(c.hints), func(relayIndex int) bool {
-		return slices.Contains(previous, relayIndex) || !c.hintQuota.AllowN(s.now, 1)
-	})
-	s.closeCircuitsThrough(failed, allShards)
-}
-
-// closeCircuitsThrough closes the circuits of the shards in shardMask whose middle or exit is one of relayIndices.
-func (s *Sampler) closeCircuitsThrough(relayIndices []int, shardMask uint32) {
-	for _, open := range s.circuits {
-		if shardMask>>open.ShardIndex&1 == 1 && (slices.Contains(relayIndices, open.Middle) || slices.Contains(relayIndices, open.Exit)) {
-			s.closeCircuit(open)
-			if open.Heights.Last > s.head {
-				s.chargeReplacement()
-			}
-		}
 	}
 }
 

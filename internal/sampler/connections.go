@@ -12,19 +12,15 @@ import (
 
 const (
 	// silenceTimeout is how long an entry may send nothing before others are dialed.
-	silenceTimeout = lightproto.HeartbeatInterval + 700*time.Millisecond
+	silenceTimeout = lightproto.HeartbeatInterval + 600*time.Millisecond
+	// connection.longestSilence shrinks by the elapsed time divided by silenceDecayRatio.
+	silenceDecayRatio = 32
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
 	abandonTimeout = 6 * time.Second
 	// closeTimeout is the silence after which any connection is closed.
 	closeTimeout = 15 * time.Second
 	// secondaryLifetime is how long a connection other than the primary stays open after its greeting.
 	secondaryLifetime = 3 * time.Second
-
-	// While it needs an entry, a node dials twice as many each waveInterval. Once it has tried
-	// the whole roster, it dials one per outageWaveInterval and per 16 relays.
-	waveInterval, minWaveInterval, outageWaveInterval = time.Second, 100 * time.Millisecond, time.Second
-	// maxCandidateCount unanswered dials indicate congestion rather than faulty relays, so they pause the waves.
-	maxCandidateCount = 12
 
 	// An entry that makes the node replace circuits faster than this is replaced itself, which bounds its steering.
 	replacementRate, replacementBurst = 0.25, 96
@@ -46,31 +42,32 @@ type connectionTable struct {
 	contacts         []contact // Newest last.
 }
 
-type entrySearch struct {
-	dialCount int
-	// The next wave is dialed at waveAt, or at earlyWaveAt if every dial has failed by then.
-	waveAt, earlyWaveAt time.Time
-}
-
 type connection struct {
 	relayIndex                                 int
 	isCandidate                                bool // Dialed to replace the primary.
 	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
 	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
-	adoptAt                     time.Time
-	closeAt                     time.Time // Set once another entry has been adopted.
-	hello                       *lightproto.Hello
-	hints                       []int
+	adoptAt           time.Time
+	closeAt           time.Time // Set once another entry has been adopted.
+	hello             *lightproto.Hello
+	hints             []int
+	unverifiedHeights []uint64
+	// longestSilence is the longest recent time between two messages.
+	longestSilence              time.Duration
 	replacementQuota, hintQuota *rate.Limiter
 	audit                       *pendingAudit
 	beacons                     map[int]*lightproto.Beacon // From the last audit, by relay index.
-	trustedUntil                time.Time
-	claimedHead                 uint64 // The highest Head of those beacons.
+	claimedHead                 uint64                     // The highest Head of those beacons.
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
 	outgoing    []byte
 	shouldFlush bool
+}
+
+// getSilenceTimeout allows twice the lateness of the entry's recent heartbeats, so a busy entry causes one search and not many.
+func (c *connection) getSilenceTimeout() time.Duration {
+	return max(silenceTimeout, 2*c.longestSilence-lightproto.HeartbeatInterval)
 }
 
 // queueMessage adds message to the connection's next write.
@@ -97,7 +94,7 @@ func (s *Sampler) isPrimaryLost() bool {
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.hasTimedOut(s.primary.receivedAt.Add(silenceTimeout))
+	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.hasTimedOut(s.primary.receivedAt.Add(s.primary.getSilenceTimeout()))
 }
 
 func (s *Sampler) maintainConnections() {
@@ -118,9 +115,7 @@ func (s *Sampler) maintainConnections() {
 	}
 	switch {
 	case s.isPrimarySuspect():
-		if (candidateCount < maxCandidateCount && s.hasTimedOut(s.search.waveAt)) || (candidateCount == 0 && s.isDue(s.search.earlyWaveAt)) {
-			s.dialWave()
-		}
+		s.searchForEntry(candidateCount)
 	case s.needsSecondEntry && candidateCount == 0:
 		s.needsSecondEntry = false
 		s.dialNextEntry(false)
@@ -135,63 +130,6 @@ func (s *Sampler) isExpired(c *connection) bool {
 		return true
 	}
 	return s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime)))
-}
-
-// describePrimary returns why the node needs another entry.
-func (s *Sampler) describePrimary() string {
-	switch {
-	case s.primary == nil:
-		return "disconnected"
-	case s.primary.isFaulty:
-		return "circuits fail"
-	case !s.primary.hasFailedAudit:
-		return "silent"
-	case s.primary.audit != nil:
-		return "audit timed out"
-	}
-	return "audit failed"
-}
-
-func (s *Sampler) dialWave() {
-	s.Logger.Debug("dialing entries", "reason", s.describePrimary(), "dial_count", s.search.dialCount)
-	relayCount := len(s.entryOrder)
-	if s.primary != nil {
-		s.search.dialCount = max(s.search.dialCount, 1) // The primary was the first wave.
-	}
-	waveSize := min(s.search.dialCount+1, relayCount-s.search.dialCount)
-	s.search.waveAt, s.search.earlyWaveAt = s.now.Add(waveInterval), s.addJitter(minWaveInterval*time.Duration(max(waveSize, 1)))
-	if s.search.dialCount >= relayCount {
-		waveSize = 1 + relayCount/16
-		s.search.waveAt = s.addJitter(outageWaveInterval)
-		s.search.earlyWaveAt = s.search.waveAt
-	}
-	s.search.dialCount += waveSize
-	for range waveSize {
-		s.dialNextEntry(true)
-	}
-}
-
-func (s *Sampler) dialNextEntry(isCandidate bool) {
-	if len(s.connections) > s.getMaxContactCount() {
-		return
-	}
-	recentExits := s.listRecentExits()
-	for range s.entryOrder {
-		relayIndex := s.entryOrder[s.nextEntry]
-		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
-		if s.connections[relayIndex] == nil && !slices.Contains(recentExits, relayIndex) {
-			s.connections[relayIndex] = &connection{relayIndex: relayIndex, isCandidate: isCandidate, dialedAt: s.now, receivedAt: s.now}
-			s.output.Dials = append(s.output.Dials, relayIndex)
-			return
-		}
-	}
-}
-
-// rewindEntryOrder makes the primary the next entry to be dialed.
-func (s *Sampler) rewindEntryOrder() {
-	if s.primary != nil {
-		s.nextEntry = slices.Index(s.entryOrder, s.primary.relayIndex)
-	}
 }
 
 func (s *Sampler) closeConnection(c *connection) {
@@ -255,7 +193,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		}
 	}
 	if s.auditAt.IsZero() {
-		c.trustedUntil = s.now.Add(maxBeaconAge)
+		s.trustedUntil = s.now.Add(maxBeaconAge)
 		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	s.storeEntry()

@@ -94,8 +94,9 @@ func TestDialsAvoidTheExitsOfUnconfirmedCircuits(t *testing.T) {
 			connectAfterFailures(s, failureCount)
 			s.primary.hasFailedAudit = true
 			dialed := map[int]bool{}
-			for range 50 {
-				for _, relayIndex := range s.Advance(s.now.Add(pollInterval)).Dials {
+			for range 200 {
+				s.HandleData(s.now, s.primary.relayIndex, lightproto.Append(nil, &lightproto.Heartbeat{}))
+				for _, relayIndex := range s.Advance(s.now.Add(2 * pollInterval)).Dials {
 					dialed[relayIndex] = true
 					s.HandleDisconnect(s.now, relayIndex)
 				}
@@ -116,8 +117,9 @@ func TestUnansweredDialsAreBoundedAndOutliveTheAdoption(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 20)
 	s := newUnconnectedSampler(t, network, Secret{}, nil)
 	var dialed []int
-	for range 10 {
-		dialed = append(dialed, s.Advance(s.now.Add(waveInterval)).Dials...)
+	s.trustedUntil = s.now
+	for range 40 {
+		dialed = append(dialed, s.Advance(s.now.Add(pollInterval)).Dials...)
 	}
 	s.HandleData(s.now, dialed[0], lightproto.Append(nil, &lightproto.Hello{Time: time.Now()}))
 	if closed := s.Advance(s.now).Disconnects; len(dialed) != 10 || len(closed) != 0 {

@@ -129,12 +129,12 @@ func TestOutageBacksOff(t *testing.T) {
 	s := newSimulation(t, 12)
 	s.isOffline = true
 	s.HandleDisconnect(s.clock, s.primary.relayIndex)
-	if s.advanceClock(time.Minute); s.dialCount > 12+60 || s.GetVerdict(1).Reason != reasonDisconnected {
+	if s.advanceClock(time.Minute); s.dialCount > fastDialCount+20 || s.GetVerdict(1).Reason != reasonDisconnected {
 		t.Errorf("%d dials in a minute, verdict %+v", s.dialCount, s.GetVerdict(1))
 	}
 	s.isOffline = false
-	if s.advanceClock(2 * time.Second); !s.GetProgress().Subscribed {
-		t.Error("node is not subscribed 2 s after the outage")
+	if s.advanceClock(maxDialInterval * 3 / 2); !s.GetProgress().Subscribed {
+		t.Error("node is not subscribed one dial interval after the outage")
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *Sampler) advanceHead(b *block) {
 		s.queueHeights(s.head+1, b.height-1)
 	}
 	s.head, s.headFirstSeen = b.height, b.firstSeen
-	s.renewAt = s.addJitter(maxRenewalDelay)
+	s.scheduleRenewal(maxRenewalDelay)
 }
 
 // isHeadContradicted reports whether a relay's head is far below the node's, which no available block supports.

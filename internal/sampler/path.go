@@ -14,8 +14,7 @@ const middlesPerExit = 2
 
 // choosePath follows the span's secret orders of exits and middles, so a
 // relay that drops a circuit moves it along a fixed sequence, not to a new draw.
-func (s *Sampler) choosePath(c *circuit, isOld bool) onion.Path {
-	contacts := s.listContacts()
+func (s *Sampler) choosePath(c *circuit, isOld bool, contacts []int) onion.Path {
 	exits := s.listUsableRelays("exits", c.span(), contacts)
 	shardsByExit, repeatCount := s.mapExitUse(c)
 	if repeatCount >= s.getMaxExitRepeatCount() {
@@ -35,10 +34,19 @@ func (s *Sampler) choosePath(c *circuit, isOld bool) onion.Path {
 // contacts come last.
 func (s *Sampler) listUsableRelays(label string, key span, contacts []int) []int {
 	order := s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays))
-	order = append(slices.DeleteFunc(order, func(relayIndex int) bool { return slices.Contains(contacts, relayIndex) }), contacts...)
-	return slices.DeleteFunc(order, func(relayIndex int) bool {
-		return relayIndex == s.primary.relayIndex || slices.Contains(s.primary.hints, relayIndex)
-	})
+	order = removeRelays(append(removeRelays(order, contacts), contacts...), s.primary.hints)
+	return removeElement(order, s.primary.relayIndex)
+}
+
+// removeRelays removes the elements of removed from a permutation of the roster.
+func removeRelays(order, removed []int) []int {
+	isRemoved := make([]bool, len(order))
+	for _, relayIndex := range removed {
+		if relayIndex < len(order) {
+			isRemoved[relayIndex] = true
+		}
+	}
+	return slices.DeleteFunc(order, func(relayIndex int) bool { return isRemoved[relayIndex] })
 }
 
 // preferRelays keeps the preferred relays, or all if none is preferred.
@@ -58,9 +66,11 @@ func (s *Sampler) getMaxExitRepeatCount() int {
 // the heights of c, and the number of those shards beyond one per exit.
 func (s *Sampler) mapExitUse(c *circuit) (shardsByExit []uint32, repeatCount int) {
 	shardsByExit = make([]uint32, len(s.Network.Relays))
-	for _, other := range s.circuits {
-		if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
-			shardsByExit[other.Exit] |= 1 << other.ShardIndex
+	for shardIndex := range s.shards {
+		for _, other := range s.shards[shardIndex].circuits {
+			if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
+				shardsByExit[other.Exit] |= 1 << shardIndex
+			}
 		}
 	}
 	for _, b := range s.listPending(c.Heights) {

@@ -15,8 +15,9 @@ import (
 const (
 	// subscriptionLookahead is how many heights past the head have circuits.
 	// Beyond urgentLookahead a renewal waits until renewalDelay after the newest verdict, off that block's critical path.
+	// The answer to the audit that it carries then replaces the entry's heartbeat.
 	subscriptionLookahead, urgentLookahead = 4, 2
-	renewalDelay, maxRenewalDelay          = 800 * time.Millisecond, 3 * time.Second
+	renewalDelay, maxRenewalDelay          = 1600 * time.Millisecond, 3 * time.Second
 
 	sampleTimeout, maxSampleTimeout = 1500 * time.Millisecond, 30 * time.Second
 	timeoutPerMissingSample         = 100 * time.Millisecond
@@ -60,6 +61,13 @@ func iterateBits(mask uint32) iter.Seq[int] {
 	}
 }
 
+// scheduleRenewal keeps a pending renewal that is due sooner.
+func (s *Sampler) scheduleRenewal(delay time.Duration) {
+	if renewAt := s.addJitter(delay); !s.renewAt.After(s.now) || renewAt.Before(s.renewAt) {
+		s.renewAt = renewAt
+	}
+}
+
 func (s *Sampler) isOld(b *block) bool {
 	return b.height+oldHeightDistance < s.head || (b.height < s.head && s.now.Sub(b.startedAt) > oldAge)
 }
@@ -96,7 +104,10 @@ func (s *Sampler) startRetryRound(b *block) {
 	s.Logger.Debug("samples timed out", "height", b.height, "missing_count", bits.OnesCount32(^b.verifiedShards), "round", b.roundCount)
 	s.closeCircuitsThrough(s.primary.hints, ^b.verifiedShards) // The missing samples confirm any hints that were over the quota.
 	b.dueShards, b.retriedShards = 0, 0
-	b.scheduleProbes()
+	// The entry may lie, so such a block still gets probes at the longest timeout.
+	if !slices.Contains(s.primary.unverifiedHeights, b.height) || computeBackoff(sampleTimeout, maxSampleTimeout, b.roundCount) == maxSampleTimeout {
+		b.scheduleProbes()
+	}
 	b.roundCount, b.hasTimedOut = b.roundCount+1, true
 	s.extendRetryTimeout(b)
 }
@@ -125,13 +136,23 @@ func (s *Sampler) requestSamples() {
 	slices.SortStableFunc(requests, func(a, b sampleRequest) int {
 		return int(min(b.heights.Last, s.head)) - int(min(a.heights.Last, s.head))
 	})
+	if len(requests) > 0 {
+		s.openCircuits(requests)
+	}
+}
+
+// openCircuits opens the circuits of the requests that the quotas allow.
+func (s *Sampler) openCircuits(requests []sampleRequest) {
+	contacts := s.listContacts()
+	var added []*circuit
 	for _, request := range requests {
 		isOverQuota := len(s.circuits) >= lightproto.MaxCircuitCount || (request.isOld && len(s.circuits) >= maxBacklogCircuitCount)
 		if isOverQuota || (request.retryCount > 0 && !s.admitRetry(request)) {
 			continue
 		}
-		s.openCircuit(request)
+		added = append(added, s.addCircuit(request, contacts))
 	}
+	s.sendCircuits(added)
 }
 
 // admitRetry charges the retry quota, of which old heights may use only half, and records the retry.

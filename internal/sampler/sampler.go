@@ -108,7 +108,7 @@ func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 	if c == nil {
 		return
 	}
-	s.now, c.receivedAt = now, now
+	s.now, c.receivedAt, c.longestSilence = now, now, max(now.Sub(c.receivedAt), c.longestSilence-now.Sub(c.receivedAt)/silenceDecayRatio)
 	if err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) }); err != nil {
 		s.Logger.Warn("entry violated the protocol", "relay", relayIndex, "error", err)
 		s.closeConnection(c)
@@ -210,7 +210,8 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.Beacons:
 		return s.handleBeacons(c, typed)
 	case *lightproto.Hints:
-		s.handleHints(c, typed.RelayIndices)
+		s.handleRelayHints(c, typed.RelayIndices)
+		s.handleUnverifiedHeights(c, typed.UnverifiedHeights)
 	case *lightproto.Replies:
 		s.handleReplies(typed)
 	case *lightproto.CircuitStatus:

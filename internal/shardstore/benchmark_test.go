@@ -33,7 +33,7 @@ func BenchmarkAppendSample(b *testing.B) {
 	var sample []byte
 	for cellIndex := 0; b.Loop(); cellIndex += 517 {
 		var err error
-		sample, err = f.AppendSample(sample[:0], f.header, 20, cellIndex%f.extended.Geometry().CellsPerShard())
+		sample, err = f.appendSample(sample[:0], 20, cellIndex%f.extended.Geometry().CellsPerShard())
 		requireNoError(b, err)
 	}
 }

@@ -57,28 +57,25 @@ func (s *Store) ReadShard(blockHeader header.Header, shardIndex int) (roots *squ
 	return roots, shard, nil
 }
 
-// AppendSample appends the sample of one cell to dst, or returns dst unchanged
-// with an error. It reads one half-row and checks it against its row root.
-func (s *Store) AppendSample(dst []byte, blockHeader header.Header, shardIndex, cellIndex int) ([]byte, error) {
-	err := s.readShardFile(blockHeader, shardIndex, func(file blockFile, roots *square.RootList) error {
-		geometry := blockHeader.Commitment.Geometry()
-		if cellIndex < 0 || cellIndex >= geometry.CellsPerShard() {
-			return fmt.Errorf("cellIndex %d out of range [0, %d)", cellIndex, geometry.CellsPerShard())
-		}
+// LoadRow reads one half-row into sampler, which checks it against its row root.
+func (s *Store) LoadRow(sampler *square.RowSampler, blockHeader header.Header, rowIndex int) error {
+	geometry := blockHeader.Commitment.Geometry()
+	if rowIndex < 0 || rowIndex >= geometry.Width() {
+		return fmt.Errorf("rowIndex %d out of range [0, %d)", rowIndex, geometry.Width())
+	}
+	shardIndex := rowIndex / geometry.RowsPerShard()
+	return s.readShardFile(blockHeader, shardIndex, func(file blockFile, roots *square.RootList) error {
 		halfRow, release := acquireBuffer(geometry.HalfRowSize())
 		defer release()
-		rowOffset := int64(cellIndex / geometry.Width() * geometry.HalfRowSize())
+		rowOffset := int64(rowIndex % geometry.RowsPerShard() * geometry.HalfRowSize())
 		if err := file.readRange(halfRow, file.getShardOffset(shardIndex)+rowOffset); err != nil {
 			return err
 		}
-		extended, err := square.AppendSampleFromHalfRow(dst, geometry, roots, shardIndex, cellIndex, halfRow)
-		if err != nil {
+		if err := sampler.LoadRow(roots, rowIndex, halfRow); err != nil {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
-		dst = extended
 		return nil
 	})
-	return dst, err
 }
 
 // VerifyFile checks every checksum in the file of key and returns its size in bytes.

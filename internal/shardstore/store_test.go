@@ -24,6 +24,16 @@ type fixture struct {
 	extended *square.Square
 }
 
+func (f fixture) appendSample(dst []byte, shardIndex, cellIndex int) ([]byte, error) {
+	sampler := square.NewRowSampler(f.extended.Geometry())
+	defer sampler.Release()
+	rowIndex, column := f.extended.Geometry().LocateCell(shardIndex, cellIndex)
+	if err := f.LoadRow(sampler, f.header, rowIndex); err != nil {
+		return dst, err
+	}
+	return sampler.AppendSample(dst, column), nil
+}
+
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -79,7 +89,7 @@ func TestStoreServesShardsAndSamples(t *testing.T) {
 		f.expectShards(3, 20)
 		cellCount := f.extended.Geometry().CellsPerShard()
 		for _, cellIndex := range []int{0, cellCount / 2, cellCount - 1} {
-			sample, err := f.AppendSample([]byte{9}, f.header, 20, cellIndex)
+			sample, err := f.appendSample([]byte{9}, 20, cellIndex)
 			if err != nil || !bytes.Equal(sample, f.extended.AppendSample([]byte{9}, 20, cellIndex)) {
 				t.Errorf("blockLength %d: sample %d differs from the square, error %v", blockLength, cellIndex, err)
 			}
@@ -97,8 +107,8 @@ func TestStoreRefusesInvalidArguments(t *testing.T) {
 			t.Errorf("shard %d: error %v, expected ErrNotFound", shardIndex, err)
 		}
 	}
-	for _, cellIndex := range []int{-1, f.extended.Geometry().CellsPerShard()} {
-		if _, err := f.AppendSample(nil, f.header, 3, cellIndex); err == nil || errors.Is(err, ErrCorrupt) {
+	for _, cellIndex := range []int{-1, square.ShardCount * f.extended.Geometry().CellsPerShard()} {
+		if _, err := f.appendSample(nil, 0, cellIndex); err == nil || errors.Is(err, ErrCorrupt) {
 			t.Errorf("cell %d: error %v, expected a range error", cellIndex, err)
 		}
 	}
@@ -116,7 +126,7 @@ func TestConcurrentPutsKeepEveryShard(t *testing.T) {
 		shardIndices = append(shardIndices, shardIndex)
 		writers.Go(func() {
 			putErr := f.PutShard(f.header, f.extended.RootList(), shardIndex, f.extended.AppendShard(nil, shardIndex))
-			if _, readErr := f.AppendSample(nil, f.header, 3, 0); putErr != nil || readErr != nil {
+			if _, readErr := f.appendSample(nil, 3, 0); putErr != nil || readErr != nil {
 				t.Error(putErr, readErr)
 			}
 		})
@@ -154,7 +164,7 @@ func TestEveryFlippedOrTruncatedRegionIsDetectedAndRepairable(t *testing.T) {
 func TestCorruptRowIsNeverServedAsSample(t *testing.T) {
 	f := newFixture(t, 1000, Options{})
 	f.editFile(func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
-	sample, err := f.AppendSample(nil, f.header, 20, f.extended.Geometry().CellsPerShard()-1)
+	sample, err := f.appendSample(nil, 20, f.extended.Geometry().CellsPerShard()-1)
 	if !errors.Is(err, ErrCorrupt) || sample != nil || f.Has(f.header, 20) {
 		t.Errorf("sample of %d bytes, error %v; expected ErrCorrupt and the shard discarded", len(sample), err)
 	}

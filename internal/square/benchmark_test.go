@@ -71,10 +71,11 @@ func BenchmarkSamples(b *testing.B) {
 			s.AppendSample(sample, random.IntN(ShardCount), random.IntN(g.CellsPerShard()))
 		}
 	})
-	b.Run("append-from-half-row", func(b *testing.B) {
+	b.Run("load-row", func(b *testing.B) {
+		sampler := NewRowSampler(g)
+		defer sampler.Release()
 		for b.Loop() {
-			_, err := AppendSampleFromHalfRow(sample, g, s.RootList(), 0, 0, s.HalfRow(0).Data)
-			requireSuccess(b, err)
+			requireSuccess(b, sampler.LoadRow(s.RootList(), 0, s.HalfRow(0).Data))
 		}
 	})
 	b.Run("verify-1", func(b *testing.B) {

@@ -28,27 +28,6 @@ func appendSample(dst []byte, g Geometry, r row, column int, rowRoots tree, leaf
 	return dst
 }
 
-// AppendSampleFromHalfRow appends a sample computed from halfRow, the left half
-// of the row that holds the cell. It checks the row against its root in roots.
-// On error it returns dst unchanged.
-func AppendSampleFromHalfRow(dst []byte, g Geometry, roots *RootList, shardIndex, cellIndex int, halfRow []byte) ([]byte, error) {
-	if err := cmp.Or(roots.checkShape(g),
-		checkIndex("shardIndex", shardIndex, ShardCount),
-		checkIndex("cellIndex", cellIndex, g.CellsPerShard()),
-		checkLength("half-row", len(halfRow), g.HalfRowSize())); err != nil {
-		return dst, err
-	}
-	rowIndex, column := g.LocateCell(shardIndex, cellIndex)
-	r, scratch := newScratchRow(g, halfRow)
-	defer scratch.Release()
-	r.extendLeft(g)
-	if r.root() != roots.Rows[rowIndex] {
-		return dst, newRowMismatchError(rowIndex)
-	}
-	shardTree := buildTree(getChunk(roots.Rows, shardIndex, g.RowsPerShard()))
-	return appendSample(dst, g, r, column, shardTree, rowIndex%g.RowsPerShard()), nil
-}
-
 func checkSampleShape(g Geometry, cellIndex int, sample []byte) error {
 	return cmp.Or(g.validate(),
 		checkIndex("cellIndex", cellIndex, g.CellsPerShard()),

@@ -133,8 +133,10 @@ func checkCellProofs(t *testing.T, s *Square, shardIndex, cellIndex int) {
 	halfRow, err := DecodeHalfRow(g, s.HalfRow(rowIndex).Append(nil))
 	requireSuccess(t, err)
 	requireSuccess(t, halfRow.Verify(s.Commitment()))
-	recomputed, err := AppendSampleFromHalfRow(nil, g, s.RootList(), shardIndex, cellIndex, halfRow.Data)
-	requireSuccess(t, err)
+	sampler := NewRowSampler(g)
+	defer sampler.Release()
+	requireSuccess(t, sampler.LoadRow(s.RootList(), rowIndex, halfRow.Data))
+	recomputed := sampler.AppendSample(nil, column)
 
 	encoded := NewProvenCell(g, shardIndex, cellIndex, sample, shardRoots.ComputeShardPath(shardIndex)).Append(nil)
 	cell, err := DecodeProvenCell(g, encoded)
@@ -166,7 +168,7 @@ func TestProofsForAnotherPositionOrBlockAreRefused(t *testing.T) {
 	s, other := extendBlock(t, newBlock(256<<10)), extendBlock(t, newBlock(256<<10-1))
 	g, shardRoots := s.Geometry(), s.RootList().ShardRoots()
 	sample, cell, halfRow := s.AppendSample(nil, 1, 5), s.ProveCell(2, 5), s.HalfRow(2)
-	_, halfRowError := AppendSampleFromHalfRow(nil, g, s.RootList(), 0, 5, halfRow.Data)
+	halfRowError := NewRowSampler(g).LoadRow(s.RootList(), 0, halfRow.Data)
 	results := map[string]error{
 		"sample of another shard":   verifySample(g, shardRoots[2], 5, sample),
 		"sample of another block":   verifySample(g, other.RootList().ShardRoots()[1], 5, sample),

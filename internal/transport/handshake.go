@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	protocolLabel   = "dasnet server link"
 	dialerLabel     = "dasnet link dialer"
 	listenerLabel   = "dasnet link listener"

@@ -92,10 +92,16 @@ func (l *link) isOpen() bool { return l != nil && l.ctx.Err() == nil }
 
 // enqueueFrame queues a frame whose size is the total length of parts.
 func (l *link) enqueueFrame(header frameHeader, parts ...[]byte) bool {
+	isDeferred := header.priority == PriorityDeferred
+	if isDeferred {
+		header.priority = PriorityHigh
+	}
 	if !l.queues[header.priority].push(header, parts) {
 		return false
 	}
-	notify(l.writeSignal)
+	if !isDeferred || l.getQueuedBytes() >= maxDeferredSize {
+		notify(l.writeSignal)
+	}
 	return true
 }
 

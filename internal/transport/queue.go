@@ -3,6 +3,8 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/bufferpool"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 type frameList struct {
 	headers []frameHeader
 	parts   [][]byte
+	// buffers has one element per frame: the buffer that its parts are in, or nil.
+	buffers []*bufferpool.Buffer
 }
 
 // sendQueue is the byte-bounded queue of one priority. Senders append to
@@ -50,6 +54,16 @@ func (q *sendQueue) push(header frameHeader, parts [][]byte) bool {
 	if q.closed || header.size > MaxFrameSize || q.queuedBytes.Load()+cost > maxQueuedBytes {
 		return false
 	}
+	var buffer *bufferpool.Buffer
+	if header.frameType == frameMessage && header.priority == PriorityHigh {
+		buffer = bufferpool.Get(header.size)
+		payload := buffer.Bytes[:0]
+		for _, part := range parts {
+			payload = append(payload, part...)
+		}
+		parts = [][]byte{payload}
+	}
+	q.pending.buffers = append(q.pending.buffers, buffer)
 	q.queuedBytes.Add(cost)
 	q.pending.headers = append(q.pending.headers, header)
 	for _, part := range parts {
@@ -63,7 +77,7 @@ func (q *sendQueue) push(header frameHeader, parts [][]byte) bool {
 // peek returns the header of the current frame.
 func (q *sendQueue) peek() (frameHeader, bool) {
 	if q.headerIndex == len(q.active.headers) {
-		recycled := frameList{headers: q.active.headers[:0], parts: q.active.parts[:0]}
+		recycled := frameList{headers: q.active.headers[:0], parts: q.active.parts[:0], buffers: q.active.buffers[:0]}
 		if max(cap(recycled.headers), cap(recycled.parts)) > maxRetainedEntries {
 			recycled = frameList{}
 		}
@@ -100,6 +114,8 @@ func (q *sendQueue) appendFragment(dst []byte, limit int) (_ []byte, complete bo
 	if q.sentSize < header.size {
 		return dst, false
 	}
+	q.active.buffers[q.headerIndex].Release()
+	q.active.buffers[q.headerIndex] = nil
 	q.headerIndex++
 	q.sentSize = 0
 	q.queuedBytes.Add(-int64(header.size + queuedFrameOverhead))

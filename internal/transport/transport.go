@@ -32,6 +32,11 @@ const (
 	PriorityHigh Priority = iota
 	// PriorityLow is for bulk data. Replies to requests use it.
 	PriorityLow
+	// PriorityDeferred is PriorityHigh for a message that need not have a packet of its own.
+	// It leaves with the link's next frame, or once maxDeferredSize bytes are queued.
+	PriorityDeferred
+
+	maxDeferredSize = 32 << 10
 
 	priorityCount = 2
 )
@@ -87,9 +92,9 @@ type Mesh interface {
 	// Self returns the local node.
 	Self() roster.NodeID
 	// Send queues the concatenation of parts as one message and never blocks.
-	// It returns false if the link is down or its queue is full. The bytes of
-	// parts are not copied and must stay unmodified. A link that closes loses
-	// its queued messages.
+	// It returns false if the link is down or its queue is full. At PriorityLow
+	// the bytes of parts are not copied and must stay unmodified. A link that
+	// closes loses its queued messages.
 	Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool
 	// Handle sets the handler for messages of kind from roster members. A
 	// message above maxSize bytes closes its link.

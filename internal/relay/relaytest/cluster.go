@@ -49,7 +49,7 @@ func (c *Cluster) StartRelays(relays ...roster.NodeID) {
 			c.RequireNoError(err)
 			listener := transporttest.NewListener()
 			c.listeners.Store(lightURL.Host, listener)
-			return started.ListTasks(listener, started.ServeClient)
+			return started.ListTasks(listener)
 		})
 	}
 }
