@@ -30,6 +30,8 @@ type colludingRelay struct {
 	entry    *colludingEntry
 	middle   *colludingMiddle
 	exit     *colludingExit
+	// exceedsFaultLimit is set on the colluders beyond the third of all relays that P3 tolerates.
+	exceedsFaultLimit bool
 	// steeringMethods maps a header.Hash to an attack.Options.Method.
 	steeringMethods sync.Map
 }
@@ -55,6 +57,7 @@ func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.
 	r := &colludingRelay{
 		timeline: timeline, relays: relays, mesh: &censoredMesh{Mesh: runtime.Mesh},
 		entry: &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]}, exit: newColludingExit(runtime),
+		exceedsFaultLimit: slices.Index(relays.colluding, runtime.Self) >= timeline.Network.RelayCount/3,
 	}
 	r.middle = &colludingMiddle{Mesh: r.mesh}
 	runtime.Mesh = interceptedMesh{r.middle, map[transport.Kind]middleware{
@@ -75,6 +78,9 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	planned, err := attack.New(r.timeline, received.blockIndex)
 	if err != nil {
 		return err
+	}
+	if planned.SilentEntries && r.exceedsFaultLimit {
+		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	time.AfterFunc(time.Duration(planned.Duration), cancel)
