@@ -59,10 +59,8 @@ func (n *network) runCircuit(c *circuit) error {
 
 // sendThroughMiddle is the product's request: a layer for the middle around a layer for the exit.
 func (n *network) sendThroughMiddle(request onion.Request, lightKeys, relayKeys *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
-	layer, keys, err := onion.Seal(n.roster, request)
-	if err != nil {
-		return nil, nil, err
-	}
+	sealed := onion.SealRequests(n.roster, []onion.Request{request})[0]
+	layer, keys := sealed.Layer, sealed.Keys
 	watch.chargeTime(&n.lightNanoseconds)
 	forward, middleKey, err := layer.Open(n.roster, n.keys[request.Middle].Onion, request.Entry, request.Heights)
 	*lightKeys, relayKeys.Middle = keys, middleKey

@@ -75,7 +75,7 @@ func waitForMessage[M lightproto.Message](c *client) (matches []M, err error) {
 }
 
 // sealCircuits returns a valid request for each shard, for a whole span from firstHeight.
-func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys, error) {
+func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys) {
 	opens, keys := make([]*lightproto.Open, square.ShardCount), make([]onion.Keys, square.ShardCount)
 	for shardIndex := range opens {
 		request := onion.Request{
@@ -84,15 +84,12 @@ func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.K
 			Heights:      onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1},
 			IssueHeight:  c.head,
 		}
-		layer, circuitKeys, err := onion.Seal(c.network, request)
-		if err != nil {
-			return nil, nil, err
-		}
+		sealed := onion.SealRequests(c.network, []onion.Request{request})[0]
 		c.lastCircuitID++
-		opens[shardIndex] = &lightproto.Open{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights, Layer: layer}
-		keys[shardIndex] = circuitKeys
+		opens[shardIndex] = &lightproto.Open{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights, Layer: sealed.Layer}
+		keys[shardIndex] = sealed.Keys
 	}
-	return opens, keys, nil
+	return opens, keys
 }
 
 func (c *client) drawPath() onion.Path {
@@ -114,10 +111,7 @@ func encodeMessages[M lightproto.Message](messages ...M) (data []byte) {
 
 // openCircuits seals and sends one request for each shard.
 func (c *client) openCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys, error) {
-	opens, keys, err := c.sealCircuits(firstHeight)
-	if err != nil {
-		return nil, nil, err
-	}
+	opens, keys := c.sealCircuits(firstHeight)
 	return opens, keys, sendMessages(c, opens...)
 }
 

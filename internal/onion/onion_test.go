@@ -32,10 +32,8 @@ func newFixture(t testing.TB) fixture {
 		key := keyagreement.NewPrivateKey([32]byte(bytes.Repeat([]byte{relayIndex + 1}, 32)))
 		f.privateKeys, f.network.Relays = append(f.privateKeys, key), append(f.network.Relays, roster.Member{OnionKey: key.PublicKey()})
 	}
-	var err error
-	if f.layer, f.keys, err = Seal(f.network, testRequest); err != nil {
-		t.Fatal(err)
-	}
+	sealed := SealRequests(f.network, []Request{testRequest})[0]
+	f.layer, f.keys = sealed.Layer, sealed.Keys
 	return f
 }
 

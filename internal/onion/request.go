@@ -87,7 +87,7 @@ type OpenedExitLayer struct {
 	Err error
 }
 
-// SealRequests encrypts each request with two fresh HPKE layers. A batch costs less per request than Seal.
+// SealRequests encrypts each request with two fresh HPKE layers. A larger batch costs less per request.
 func SealRequests(network *roster.Network, requests []Request) []SealedRequest {
 	layers := make([]layer, 0, 2*len(requests))
 	for _, request := range requests {
@@ -161,12 +161,6 @@ func openReceivedLayers(network *roster.Network, key *keyagreement.PrivateKey, l
 		}
 	}
 	return layers
-}
-
-// Seal is SealRequests for one request.
-func Seal(network *roster.Network, request Request) (MiddleLayer, Keys, error) {
-	sealed := SealRequests(network, []Request{request})[0]
-	return sealed.Layer, sealed.Keys, nil
 }
 
 // Open is OpenMiddleLayers for one layer.

@@ -63,8 +63,7 @@ func (r *rawClient) exchangeData(data []byte) (establishedCount, refusedCount in
 
 func (r *rawClient) newOpen(circuitID uint16, path onion.Path) *lightproto.Open {
 	heights := onion.HeightRange{First: 1, Last: 1}
-	layer, _, err := onion.Seal(r.cluster.Network, onion.Request{Path: path, Heights: heights})
-	r.cluster.RequireNoError(err)
+	layer := onion.SealRequests(r.cluster.Network, []onion.Request{{Path: path, Heights: heights}})[0].Layer
 	return &lightproto.Open{CircuitID: circuitID, MiddleIndex: path.Middle, Heights: heights, Layer: layer}
 }
 
