@@ -81,6 +81,7 @@ func emitCountedLoop(label, array string, elementSize int, emitBody func(element
 func generateFp2Kernels() {
 	generateCombinationKernel()
 	generateProductKernel()
+	generateSlotScalingKernel()
 	generateSlotCombinationKernel()
 	generatePairProductKernel()
 }

@@ -14,6 +14,7 @@ const (
 	pairColumnCount     = 2*pairHalfCount - 1 // Of a product of two halves.
 	reductionRoundCount = pairLimbCount + 1
 
+	slotTermSize   = 40
 	pairLimbSize   = 16
 	pairVectorSize = 2 * pairLimbSize
 )
@@ -60,22 +61,40 @@ func emitPairMultiplyAdd(sum reg.Register, left operand.Op, right reg.Register) 
 	asm.VPADDQ(product, sum, sum)
 }
 
+// emitSlotTerm adds a slotTerm to sums, each of which holds two consecutive limbs.
+func emitSlotTerm(sums limbs, slots reg.Register, term operand.Mem) {
+	direct, crossed, source := asm.YMM(), asm.YMM(), pairVectors(loadSlotAddress(slots, term.Offset(32)))
+	asm.VBROADCASTI128(term, direct)
+	asm.VBROADCASTI128(term.Offset(16), crossed)
+	for index, sum := range sums {
+		value := source.load(index)
+		emitPairMultiplyAdd(sum, value, direct)
+		asm.VPSHUFD(operand.U8(0x4e), value, value)
+		emitPairMultiplyAdd(sum, value, crossed)
+	}
+}
+
+func generateSlotScalingKernel() {
+	beginFunction("scaleSlots", "func(outputs, slots *[14][2]int64, terms *[5]int64, count int)",
+		"scaleSlots sets count outputs to one slotTerm each, without a carry.")
+	outputs, slots := pairVectors{Base: loadParameter("outputs")}, loadParameter("slots")
+	emitCountedLoop("term", "terms", slotTermSize, func(term operand.Mem) {
+		sums := newLimbs(pairHalfCount, newZeroPair)
+		emitSlotTerm(sums, slots, term)
+		for index, sum := range sums {
+			asm.VMOVDQU(sum, outputs.at(index))
+		}
+		asm.ADDQ(operand.U32(pairLimbCount*pairLimbSize), outputs.Base)
+	})
+	endFunction()
+}
+
 func generateSlotCombinationKernel() {
 	beginFunction("combineSlots", "func(output, slots *[14][2]int64, terms *[5]int64, count int, constants *[4]uint64)",
 		"combineSlots sets output to the sum of count slotTerms.")
 	output, constants, slots := pairVectors{Base: loadParameter("output")}, pairVectors{Base: loadParameter("constants")}, loadParameter("slots")
-	sums := newLimbs(pairHalfCount, newZeroPair) // Each holds two consecutive limbs.
-	emitCountedLoop("term", "terms", 40, func(term operand.Mem) {
-		direct, crossed, source := asm.YMM(), asm.YMM(), pairVectors(loadSlotAddress(slots, term.Offset(32)))
-		asm.VBROADCASTI128(term, direct)
-		asm.VBROADCASTI128(term.Offset(16), crossed)
-		for index, sum := range sums {
-			value := source.load(index)
-			emitPairMultiplyAdd(sum, value, direct)
-			asm.VPSHUFD(operand.U8(0x4e), value, value)
-			emitPairMultiplyAdd(sum, value, crossed)
-		}
-	})
+	sums := newLimbs(pairHalfCount, newZeroPair)
+	emitCountedLoop("term", "terms", slotTermSize, func(term operand.Mem) { emitSlotTerm(sums, slots, term) })
 	halfRadix, mask, previousCarries := constants.load(pairHalfRadix), constants.load(pairLimbMask), newZeroPair(0)
 	for index, sum := range sums {
 		limbs, carries := asm.YMM(), asm.YMM()

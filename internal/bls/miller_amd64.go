@@ -60,8 +60,9 @@ func (e *equation) runVectorMillerLoop(machine fp2vector.Machine, base *curve.GT
 		curve.E2{A0: *new(fp.Element).Neg(&signature.X)}, curve.E2{A0: signature.Y})
 	setVariables(pointRegister, e.key.X, one, e.key.Y, curve.E2{})
 	for degree, coefficient := range listPowerCoefficients(base) {
-		setVariables(productRegister+degree, *coefficient)
-		setVariables(baseRegister+degree, *coefficient)
+		element := fp2vector.NewElement(*coefficient)
+		machine.Set(productRegister+degree, element)
+		machine.Set(baseRegister+degree, element)
 	}
 	for _, step := range getMillerSteps() {
 		machine.Set(lineRegister, step.generatorLine[0])
@@ -78,7 +79,7 @@ func listPowerCoefficients(value *curve.GT) [6]*curve.E2 {
 	return [...]*curve.E2{&value.C0.B0, &value.C1.B0, &value.C0.B1, &value.C1.B1, &value.C0.B2, &value.C1.B2}
 }
 
-var getMillerSteps = sync.OnceValue(func() (steps []millerStep) {
+var getMillerSteps = sync.OnceValue(func() (steps []*millerStep) {
 	generatorLine := compileMultiplication([]fp2vector.Form{
 		0: listForms(lineRegister)[1], 2: listForms(firstTemporaryRegister)[0], 3: listConstantForms()[6],
 	})
@@ -89,7 +90,7 @@ var getMillerSteps = sync.OnceValue(func() (steps []millerStep) {
 	for bit := 62; bit >= 0; bit-- {
 		for kind := range 1 + loopCount>>bit&1 {
 			line := getGeneratorLines()[kind][bit]
-			steps = append(steps, millerStep{[2]fp2vector.Element{fp2vector.NewElement(line.R0), fp2vector.NewElement(line.R1)}, programs[kind]})
+			steps = append(steps, &millerStep{[2]fp2vector.Element{fp2vector.NewElement(line.R0), fp2vector.NewElement(line.R1)}, programs[kind]})
 		}
 	}
 	return steps

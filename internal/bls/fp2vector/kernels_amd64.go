@@ -15,6 +15,11 @@ func combineLanes(output *[2][8][8]uint64, registers *[2][8][8]uint64, selection
 //go:noescape
 func sumProducts(output *[2][8][8]uint64, factors *[2][8][8]uint64, count int, constants *uint64)
 
+// scaleSlots sets count outputs to one slotTerm each, without a carry.
+//
+//go:noescape
+func scaleSlots(outputs *[14][2]int64, slots *[14][2]int64, terms *[5]int64, count int)
+
 // combineSlots sets output to the sum of count slotTerms.
 //
 //go:noescape

@@ -1248,6 +1248,82 @@ imaginaryByReal:
 	VZEROUPPER
 	RET
 
+// func scaleSlots(outputs *[14][2]int64, slots *[14][2]int64, terms *[5]int64, count int)
+// Requires: AVX, AVX2
+TEXT ·scaleSlots(SB), $0-32
+	MOVQ outputs+0(FP), AX
+	MOVQ slots+8(FP), CX
+	MOVQ terms+16(FP), DX
+	MOVQ count+24(FP), BX
+
+term:
+	VPXOR          Y0, Y0, Y0
+	VPXOR          Y1, Y1, Y1
+	VPXOR          Y2, Y2, Y2
+	VPXOR          Y3, Y3, Y3
+	VPXOR          Y4, Y4, Y4
+	VPXOR          Y5, Y5, Y5
+	VPXOR          Y6, Y6, Y6
+	MOVLQZX        32(DX), SI
+	ADDQ           CX, SI
+	VBROADCASTI128 (DX), Y7
+	VBROADCASTI128 16(DX), Y8
+	VMOVDQU        (SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y0, Y0
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y0, Y0
+	VMOVDQU        32(SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y1, Y1
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y1, Y1
+	VMOVDQU        64(SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y2, Y2
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y2, Y2
+	VMOVDQU        96(SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y3, Y3
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y3, Y3
+	VMOVDQU        128(SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y4, Y4
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y4, Y4
+	VMOVDQU        160(SI), Y9
+	VPMULDQ        Y9, Y7, Y10
+	VPADDQ         Y10, Y5, Y5
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y9
+	VPADDQ         Y9, Y5, Y5
+	VMOVDQU        192(SI), Y9
+	VPMULDQ        Y9, Y7, Y7
+	VPADDQ         Y7, Y6, Y6
+	VPSHUFD        $0x4e, Y9, Y9
+	VPMULDQ        Y9, Y8, Y7
+	VPADDQ         Y7, Y6, Y6
+	VMOVDQU        Y0, (AX)
+	VMOVDQU        Y1, 32(AX)
+	VMOVDQU        Y2, 64(AX)
+	VMOVDQU        Y3, 96(AX)
+	VMOVDQU        Y4, 128(AX)
+	VMOVDQU        Y5, 160(AX)
+	VMOVDQU        Y6, 192(AX)
+	ADDQ           $0x000000e0, AX
+	ADDQ           $0x00000028, DX
+	DECQ           BX
+	JNZ            term
+	VZEROUPPER
+	RET
+
 // func combineSlots(output *[14][2]int64, slots *[14][2]int64, terms *[5]int64, count int, constants *[4]uint64)
 // Requires: AVX, AVX2
 TEXT ·combineSlots(SB), $0-40

@@ -89,13 +89,17 @@ func splitLimbs(value *fp.Element) (limbs [limbCount]uint64) {
 	return limbs
 }
 
-// Element is an element of Fp2 in the representation of one lane.
-type Element [2][limbCount]uint64
+// Element is an element of Fp2 in the representations of both kinds of Machine.
+type Element struct {
+	lane [2][limbCount]uint64
+	slot slot
+}
 
 // NewElement converts value.
 func NewElement(value curve.E2) Element {
 	value.MulByElement(&value, montgomeryFactor)
-	return Element{splitLimbs(&value.A0), splitLimbs(&value.A1)}
+	lane := [2][limbCount]uint64{splitLimbs(&value.A0), splitLimbs(&value.A1)}
+	return Element{lane, newSlot(&lane)}
 }
 
 // laneMachine computes all outputs of an Instruction at once with AVX-512 IFMA.
@@ -114,7 +118,7 @@ type laneMachine struct {
 }
 
 func (m *laneMachine) Set(variable int, value Element) {
-	for part, limbs := range value {
+	for part, limbs := range &value.lane {
 		for index, limb := range limbs {
 			m.registers[variable/LaneCount][part][index][variable%LaneCount] = limb
 		}

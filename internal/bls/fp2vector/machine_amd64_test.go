@@ -20,7 +20,7 @@ func TestCompileRefusesFormAboveWeightLimit(t *testing.T) {
 
 // Each round feeds an unreduced result back in, with the most products and the heaviest forms.
 func TestExtremeInstructionsEqualScalarArithmetic(t *testing.T) {
-	coefficients := []complex128{maxFormWeight, -maxFormWeight, maxFormWeight * 1i, -maxFormWeight * 1i}
+	coefficients := []complex128{maxFormWeight, -maxFormWeight, maxFormWeight * 1i, -maxFormWeight * 1i, -2, 1 + 1i}
 	for index := range len(coefficients) * len(coefficients) {
 		left, right := coefficients[index/len(coefficients)], coefficients[index%len(coefficients)]
 		program := []Instruction{Compile(0, slices.Repeat(Products{NewForm(0).Scale(left), NewForm(0).Scale(right)}, maxProductCount))}
@@ -37,6 +37,26 @@ func TestExtremeInstructionsEqualScalarArithmetic(t *testing.T) {
 			}
 			if machine.Get(0) != expected {
 				t.Errorf("%T, coefficients %v and %v: result differs from scalar arithmetic", machine, left, right)
+			}
+		}
+	}
+}
+
+// Random limbs mostly cancel, so only equal extreme ones approach the bound of a column.
+func TestExtremeLimbsDoNotOverflowPairMachine(t *testing.T) {
+	program := []Instruction{Compile(0, slices.Repeat(Products{NewForm(0).Scale(2), NewForm(1)}, maxProductCount))}
+	for _, machine := range NewMachines() {
+		pairs, ok := machine.(*pairMachine)
+		for sign := int64(-1); ok && sign <= 1; sign += 2 {
+			*pairs = pairMachine{}
+			for index := range slotLimbCount - 1 {
+				pairs.slots[0][index], pairs.slots[1][index] = [2]int64{halfRadix, halfRadix}, [2]int64{sign * halfRadix, sign * halfRadix}
+			}
+			var expected curve.E2
+			expected.A0.SetInt64(2 * maxProductCount)
+			expected.Mul(&expected, new(pairs.Get(0))).Mul(&expected, new(pairs.Get(1)))
+			if pairs.Run(program); pairs.Get(0) != expected {
+				t.Errorf("sign %d: result differs from scalar arithmetic", sign)
 			}
 		}
 	}

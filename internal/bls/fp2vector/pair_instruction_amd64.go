@@ -2,7 +2,11 @@
 
 package fp2vector
 
-import "slices"
+import (
+	"math/cmplx"
+	"reflect"
+	"slices"
+)
 
 // slotTerm is a slot times a + bu: a, a, -b, b and the slot's byte offset.
 type slotTerm = [5]int64
@@ -12,6 +16,8 @@ type pairTerm = [4]uint32
 
 // pairInstruction is an Instruction for a pairMachine.
 type pairInstruction struct {
+	// multiples[i] is the value of slot firstMultipleSlot + i.
+	multiples []slotTerm
 	// forms[i] sums to slot firstFormSlot + i.
 	forms [][]slotTerm
 	// sums[i] sums to the new values of variables[2i] and variables[2i+1].
@@ -44,9 +50,9 @@ func compilePairs(firstVariable int, outputs []Products) (p pairInstruction) {
 func (p *pairInstruction) expandProducts(products Products) (offsets [][2]uint32) {
 	for factors := range slices.Chunk(products, 2) {
 		left, right := factors[0], p.locateForm(factors[1])
-		offsets = append(offsets, [2]uint32{p.locateForm(left), right})
+		offsets = append(offsets, [2]uint32{p.locateLeftFactor(left), right})
 		if !factors[1].isReal() {
-			offsets = append(offsets, [2]uint32{p.locateForm(left.Scale(1i)), right + 8})
+			offsets = append(offsets, [2]uint32{p.locateLeftFactor(left.Scale(1i)), right + 8})
 		}
 	}
 	return offsets
@@ -59,12 +65,27 @@ func (p *pairInstruction) locateForm(form Form) uint32 {
 	}
 	var terms []slotTerm
 	for _, t := range form {
-		a, b := int64(real(t.coefficient)), int64(imag(t.coefficient))
-		terms = append(terms, slotTerm{a, a, -b, b, int64(t.variable * slotSize)})
+		terms = append(terms, newSlotTerm(t))
 	}
-	index := slices.IndexFunc(p.forms, func(other []slotTerm) bool { return slices.Equal(other, terms) })
-	if index < 0 {
-		index, p.forms = len(p.forms), append(p.forms, terms)
+	return uint32((firstFormSlot + findOrAppend(&p.forms, terms)) * slotSize)
+}
+
+// locateLeftFactor is locateForm without the carry for a small multiple of one variable.
+func (p *pairInstruction) locateLeftFactor(form Form) uint32 {
+	if len(form) > 1 || form[0].coefficient == 1 || cmplx.Abs(form[0].coefficient) > 2 {
+		return p.locateForm(form)
 	}
-	return uint32((firstFormSlot + index) * slotSize)
+	return uint32((firstMultipleSlot + findOrAppend(&p.multiples, newSlotTerm(form[0]))) * slotSize)
+}
+
+func newSlotTerm(t term) slotTerm {
+	a, b := int64(real(t.coefficient)), int64(imag(t.coefficient))
+	return slotTerm{a, a, -b, b, int64(t.variable * slotSize)}
+}
+
+func findOrAppend[Value any](values *[]Value, value Value) (index int) {
+	if index = slices.IndexFunc(*values, func(other Value) bool { return reflect.DeepEqual(other, value) }); index < 0 {
+		index, *values = len(*values), append(*values, value)
+	}
+	return index
 }

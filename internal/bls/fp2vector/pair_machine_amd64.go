@@ -3,6 +3,7 @@
 package fp2vector
 
 import (
+	"encoding/binary"
 	"math/big"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -19,10 +20,11 @@ const (
 	slotShift = (slotLimbCount+1)*slotLimbBits - limbCount*limbBits
 
 	// The slots after the variables.
-	zeroSlot        = registerCount * LaneCount
-	firstOutputSlot = zeroSlot + 1
-	firstFormSlot   = firstOutputSlot + LaneCount
-	slotCount       = firstFormSlot + 3*maxProductCount*LaneCount
+	zeroSlot          = registerCount * LaneCount
+	firstOutputSlot   = zeroSlot + 1
+	firstMultipleSlot = firstOutputSlot + LaneCount
+	firstFormSlot     = firstMultipleSlot + 2*maxProductCount*LaneCount
+	slotCount         = firstFormSlot + 3*maxProductCount*LaneCount
 )
 
 // slot is indexed by limb and part (real, imaginary). A limb is the signed low 32 bits of its word.
@@ -33,7 +35,8 @@ type slot = [slotLimbCount][2]int64
 //
 //   - A variable is below 16p, and its limbs are at most 2^27.
 //   - A Form is below 4096p < 2^393. After one parallel carry, its last limb is
-//     below 2^29 and the others are at most 2^27 + 128.
+//     below 2^29 and the others are at most 2^27 + 128. A left factor that
+//     skips the carry has limbs of at most 2^28.
 //   - An output sums at most 12 integer products, so each column stays below 2^63,
 //     also during the Montgomery reduction, whose result is below p + 2^370.
 type pairMachine struct{ slots [slotCount]slot }
@@ -53,8 +56,7 @@ var pairConstants = func() (vectors [][4]uint64) {
 	return vectors
 }()
 
-func (m *pairMachine) Set(variable int, value Element) {
-	target := &m.slots[variable]
+func newSlot(value *[2][limbCount]uint64) (target slot) {
 	for part := range value {
 		limbs := &value[part]
 		rest := int64(limbs[0] << slotShift & slotLimbMask)
@@ -66,16 +68,25 @@ func (m *pairMachine) Set(variable int, value Element) {
 		}
 		target[slotLimbCount-1][part] = rest
 	}
+	return target
 }
 
+func (m *pairMachine) Set(variable int, value Element) { copy(m.slots[variable][:], value.slot[:]) }
+
+var lastLimbWeight = new(fp.Element).Exp(fp.NewElement(2), big.NewInt((slotLimbCount-1)*slotLimbBits))
+
 func (m *pairMachine) Get(variable int) (value curve.E2) {
-	var sum, limb big.Int
+	source := &m.slots[variable]
 	for part, coordinate := range []*fp.Element{&value.A0, &value.A1} {
-		sum.SetInt64(0)
-		for index := slotLimbCount - 1; index >= 0; index-- {
-			sum.Lsh(&sum, slotLimbBits).Add(&sum, limb.SetInt64(int64(int32(m.slots[variable][index][part]))))
+		var encoded integerBytes // Of all limbs but the last, which takes the sign.
+		rest := int64(int32(source[0][part]))
+		for index := range slotLimbCount - 1 {
+			word := encoded[fp.Bytes-index*slotLimbBits/8:]
+			binary.BigEndian.PutUint64(word, binary.BigEndian.Uint64(word)|uint64(rest&slotLimbMask)<<(index*slotLimbBits%8))
+			rest = rest>>slotLimbBits + int64(int32(source[index+1][part]))
 		}
-		coordinate.SetBigInt(&sum)
+		var last fp.Element
+		coordinate.SetBytes(encoded[8:]).Add(coordinate, last.SetInt64(rest).Mul(&last, lastLimbWeight))
 	}
 	for range slotShift {
 		value.Halve()
@@ -86,6 +97,9 @@ func (m *pairMachine) Get(variable int) (value curve.E2) {
 func (m *pairMachine) Run(instructions []Instruction) {
 	for index := range instructions {
 		instruction := &instructions[index].pairs
+		if count := len(instruction.multiples); count > 0 {
+			scaleSlots(&m.slots[firstMultipleSlot], &m.slots[0], &instruction.multiples[0], count)
+		}
 		for index, terms := range instruction.forms {
 			combineSlots(&m.slots[firstFormSlot+index], &m.slots[0], &terms[0], len(terms), &pairConstants[0])
 		}
