@@ -10,9 +10,13 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// rowMessageSize is the body size, in bytes, at which rows are split into
-// messages. A storage node forwards one message while it receives the next.
-const rowMessageSize = 160 << 10
+// The body sizes, in bytes, at which rows are split into messages.
+const (
+	// A storage node forwards one message while it receives the next.
+	assignedMessageSize = 160 << 10
+	// A message that fits one record of a link is processed without a copy.
+	forwardedMessageSize = 60 << 10
+)
 
 // getPushedRowCount returns the number of half-rows in a broadcast: the K
 // systematic rows and K/4 parity rows, so that the slowest fifth of the
@@ -27,11 +31,16 @@ func getRowShare(network *roster.Network, geometry square.Geometry) int {
 
 // sendRows queues encoded half-rows, which must stay unmodified, to each node.
 func sendRows(runtime *service.Runtime, nodes []roster.NodeID, blockHeader header.Header, flags RowFlags, rows [][]byte) {
-	prefix := encodeBlockPrefix(blockHeader, flags)
-	rowsPerMessage := max(1, rowMessageSize/blockHeader.Commitment.Geometry().EncodedHalfRowSize())
-	for batch := range slices.Chunk(rows, rowsPerMessage) {
-		parts := append([][]byte{prefix}, batch...)
-		for _, node := range nodes {
+	prefix, messageSize := encodeBlockPrefix(blockHeader, flags), forwardedMessageSize
+	if flags&RowsAssigned != 0 {
+		messageSize = assignedMessageSize
+	}
+	var messages [][][]byte
+	for batch := range slices.Chunk(rows, max(1, messageSize/blockHeader.Commitment.Geometry().EncodedHalfRowSize())) {
+		messages = append(messages, append([][]byte{prefix}, batch...))
+	}
+	for _, node := range nodes {
+		for _, parts := range messages {
 			if !runtime.Mesh.Send(node, KindRows, transport.PriorityLow, parts...) {
 				runtime.CountDrop("rows_not_queued")
 			}
