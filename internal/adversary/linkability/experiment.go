@@ -22,9 +22,9 @@ const (
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
-	// minUploaderCount is the fewest uploaders for which the figures on uploaded cells are bounded.
+	// minHolderCount is the fewest holders of a block for which the figures on uploaded cells are bounded.
 	// With fewer, an entry has so few clients that one late node changes them.
-	minUploaderCount = 500
+	minHolderCount = 500
 )
 
 var colludingPercentages = []int{10, 20, 33}
@@ -41,7 +41,7 @@ type experiment struct {
 	isItemized bool
 	// pairCount replaces defaultTrialCount.
 	pairCount int
-	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the uploaders.
+	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the block's holders.
 	isAboutUploads bool
 
 	// runners holds the trials of each coalition.
@@ -53,7 +53,7 @@ func listExperiments(known *truth) []*experiment {
 	const unlinkable, measured, control = history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl
 	views, uploadClaim := known.views, history.ClaimBounded
 	for _, recovered := range known.recoveries {
-		if len(recovered.uploaders) < minUploaderCount {
+		if len(recovered.holders) < minHolderCount {
 			uploadClaim = measured
 		}
 	}
@@ -118,7 +118,7 @@ func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
 			if recovered, found := known.recoveries[height]; !current.isAboutUploads {
 				current.startBlockTrials(&workers, samples, askers, int(known.head))
 			} else if found {
-				current.startBlockTrials(&workers, selectUploaded(samples), recovered.uploaders, len(known.recoveries))
+				current.startBlockTrials(&workers, selectUploaded(samples), recovered.holders, len(known.recoveries))
 			}
 		}
 		_ = workers.Wait() // No function of the group fails.

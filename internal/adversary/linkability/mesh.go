@@ -106,26 +106,32 @@ func (m *recordingMesh) recordRequests(observed Observation, payload []byte, lay
 			m.unanswered.Store(linkCircuit{observed.PeerIndex, request.CircuitID}, nil)
 		}
 	}
-	m.log.add(observed, func() []Item {
-		return mapSlice(requests, func(request relayproto.Request) Item { return m.describeRequest(observed, request) })
-	})
+	m.log.add(observed, func() []Item { return m.describeRequests(observed, requests) })
 }
 
-// describeRequest decrypts the layer that is sealed to this relay, if any.
-func (m *recordingMesh) describeRequest(observed Observation, request relayproto.Request) Item {
-	network, key := m.runtime.Network, m.runtime.Key.Onion
-	described := Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
-	switch observed.Kind {
+// describeRequests decrypts the layers that are sealed to this relay, if any.
+func (m *recordingMesh) describeRequests(observed Observation, requests []relayproto.Request) []Item {
+	items := mapSlice(requests, func(request relayproto.Request) Item {
+		return Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
+	})
+	layers := mapSlice(requests, func(request relayproto.Request) onion.ReceivedLayer {
+		return onion.ReceivedLayer{PreviousHop: observed.PeerIndex, Heights: request.Heights, Layer: request.Layer}
+	})
+	switch network, key := m.runtime.Network, m.runtime.Key.Onion; observed.Kind {
 	case MiddleReceivedRequests:
-		if forward, _, err := (*onion.MiddleLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
-			described.InnerTag = ComputeTag(forward.Layer[:])
+		for index, opened := range onion.OpenMiddleLayers(network, key, layers) {
+			if opened.Err == nil {
+				items[index].InnerTag = ComputeTag(opened.Layer[:])
+			}
 		}
 	case ExitReceivedRequests:
-		if subscription, _, err := (*onion.ExitLayer)(request.Layer).Open(network, key, observed.PeerIndex, request.Heights); err == nil {
-			described.Heights, described.Seed = request.Heights, subscription.Seed[:]
+		for index, opened := range onion.OpenExitLayers(network, key, layers) {
+			if opened.Err == nil {
+				items[index].Heights, items[index].Seed = requests[index].Heights, opened.Seed[:]
+			}
 		}
 	}
-	return described
+	return items
 }
 
 func (m *recordingMesh) recordReplies(observed Observation, payload []byte) {

@@ -1,7 +1,6 @@
 package linkability
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,12 +17,6 @@ type truth struct {
 	subscriptions []subscription
 	// recoveries is indexed by height.
 	recoveries map[uint64]recoveryTruth
-}
-
-type recoveryTruth struct {
-	// uploaders is sorted. It holds every node that answered the call, even if its cells were never released.
-	uploaders []nodeID
-	arrivals  map[ownedShard][]*arrival
 }
 
 type ownedShard struct {
@@ -80,37 +73,6 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 		return nil, fmt.Errorf("the secrets of %d light nodes do not explain %d seeds that exits logged", len(nodes), len(unclaimed))
 	}
 	return t, nil
-}
-
-// traceRecoveries attributes each released cell to its uploader, from the logs of all relays.
-func traceRecoveries(views []*view) map[uint64]recoveryTruth {
-	var released []*arrival
-	uploaders := map[Tag][]nodeID{}
-	for _, relayView := range views {
-		for block, seen := range relayView.recoveries {
-			uploaders[block] = append(uploaders[block], seen.firstAnswers.nodes...)
-			for _, arrivals := range seen.arrivals {
-				if arrivals[0].release != nil {
-					released = append(released, arrivals...)
-				}
-			}
-		}
-	}
-	slices.SortFunc(released, func(a, b *arrival) int { return cmp.Compare(a.time, b.time) })
-	recoveries, everyone := map[uint64]recoveryTruth{}, coalition{views: views}
-	for _, arrived := range released {
-		height := arrived.release.height
-		if recoveries[height].arrivals == nil {
-			recoveries[height] = recoveryTruth{slices.Compact(slices.Sorted(slices.Values(uploaders[arrived.block]))), map[ownedShard][]*arrival{}}
-		}
-		node, found := everyone.traceUpload(arrived)
-		arrivals, key := recoveries[height].arrivals, ownedShard{node, arrived.shardIndex}
-		// A first arrival after the release is of a cell that another node uploaded too.
-		if found && (arrived.time <= arrived.release.time || arrivals[key] != nil) {
-			arrivals[key] = append(arrivals[key], arrived)
-		}
-	}
-	return recoveries
 }
 
 // listSamples returns the cells that were requested of height, grouped by owner, and their owners.

@@ -1,0 +1,65 @@
+package linkability
+
+import (
+	"cmp"
+	"slices"
+)
+
+// recoveryTruth is who uploaded the cells of one block.
+type recoveryTruth struct {
+	// holders is sorted, and defines chance for the uploaded cells.
+	holders  []nodeID
+	arrivals map[ownedShard][]*arrival
+}
+
+// traceRecoveries attributes each released cell to its uploader, from the logs of all relays.
+func traceRecoveries(views []*view) map[uint64]recoveryTruth {
+	var released []*arrival
+	for _, exit := range views {
+		for _, seen := range exit.recoveries {
+			for _, arrivals := range seen.arrivals {
+				if arrivals[0].release != nil {
+					released = append(released, arrivals...)
+				}
+			}
+		}
+	}
+	slices.SortFunc(released, func(a, b *arrival) int { return cmp.Compare(a.time, b.time) })
+	recoveries, everyone := map[uint64]recoveryTruth{}, coalition{views: views}
+	for _, arrived := range released {
+		height := arrived.release.height
+		if recoveries[height].arrivals == nil {
+			recoveries[height] = recoveryTruth{listHolders(views, arrived), map[ownedShard][]*arrival{}}
+		}
+		node, found := everyone.traceUpload(arrived)
+		arrivals, key := recoveries[height].arrivals, ownedShard{node, arrived.shardIndex}
+		// A first arrival after the release is of a cell that another node uploaded too.
+		if found && (arrived.time <= arrived.release.time || arrivals[key] != nil) {
+			arrivals[key] = append(arrivals[key], arrived)
+		}
+	}
+	return recoveries
+}
+
+// listHolders returns the nodes that answered the call, and those that were online both before the block and
+// at any time after its first upload. A release that does not wait for the latter thus counts as an advantage.
+func listHolders(views []*view, first *arrival) (holders []nodeID) {
+	var laterNodes []nodeID
+	hasSampled := map[nodeID]bool{}
+	for _, entry := range views {
+		if seen := entry.recoveries[first.block]; seen != nil {
+			holders = append(holders, seen.firstAnswers.nodes...)
+		}
+		for _, client := range entry.sessions {
+			if client.hasCircuits && client.startHead < first.release.height {
+				hasSampled[client.node] = true
+			}
+			if client.end > first.time {
+				laterNodes = append(laterNodes, client.node)
+			}
+		}
+	}
+	holders = append(holders, slices.DeleteFunc(laterNodes, func(node nodeID) bool { return !hasSampled[node] })...)
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}
