@@ -118,7 +118,7 @@ func (o *outbox) waitUntilDrained(ctx context.Context) bool {
 // writeMessages writes queued messages and heartbeats to conn until a write fails or ctx ends.
 func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
 	defer o.discardQueue()
-	heartbeat := time.NewTimer(lightproto.HeartbeatInterval)
+	heartbeat := time.NewTimer(computeHeartbeatDelay())
 	defer heartbeat.Stop()
 	for {
 		select {
@@ -132,7 +132,7 @@ func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
 		var err error
 		if data := o.appendQueued(buffer.Bytes[:0]); len(data) > 0 {
 			err = conn.Write(data)
-			heartbeat.Reset(lightproto.HeartbeatInterval)
+			heartbeat.Reset(computeHeartbeatDelay())
 		}
 		buffer.Release()
 		if err != nil {
@@ -165,4 +165,11 @@ func (o *outbox) discardQueue() {
 	defer o.mutex.Unlock()
 	o.isClosed, o.queue = true, nil
 	o.adjustSizes(-o.size, -o.ownedSize)
+}
+
+// computeHeartbeatDelay rounds the next heartbeat's time down, so that one wake-up sends those of many connections.
+func computeHeartbeatDelay() time.Duration {
+	const granularity = 200 * time.Millisecond
+	now := time.Now().Round(0)
+	return now.Add(lightproto.HeartbeatInterval).Truncate(granularity).Sub(now)
 }
