@@ -49,6 +49,8 @@ type clientSet struct {
 type announcedHeader struct {
 	height      uint64
 	isCertified bool
+	// hasDelivery is set once a client has been sent samples, and may lack only the certificate.
+	hasDelivery bool
 }
 
 type recoveryCall struct {
@@ -142,6 +144,22 @@ func (s *clientSet) broadcastLocked(message lightproto.Message) {
 	}
 }
 
+// broadcastLazilyLocked lets message share each client's next write, such as that of a block's samples.
+func (s *clientSet) broadcastLazilyLocked(message lightproto.Message) {
+	for c := range s.clients {
+		c.outbox.sendLazily(message)
+	}
+}
+
+func (s *clientSet) recordDelivery(hash header.Hash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if announced, found := s.announced[hash]; found {
+		announced.hasDelivery = true
+		s.announced[hash] = announced
+	}
+}
+
 func (s *clientSet) hasHints(hints *lightproto.Hints) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -157,13 +175,12 @@ func (s *clientSet) setHints(hints *lightproto.Hints) (packetCount int) {
 	defer s.mutex.Unlock()
 	isUrgent := slices.ContainsFunc(hints.RelayIndices, func(relayIndex int) bool { return !slices.Contains(s.hints.RelayIndices, relayIndex) })
 	s.hints = hints
-	for c := range s.clients {
-		if c.outbox.sendLazily(hints); isUrgent {
-			c.outbox.pending.notify()
-			packetCount++
-		}
+	if !isUrgent {
+		s.broadcastLazilyLocked(hints)
+		return 0
 	}
-	return packetCount
+	s.broadcastLocked(hints)
+	return len(s.clients)
 }
 
 func (s *clientSet) scheduleAnnouncement(record ledger.Record) {
@@ -189,16 +206,15 @@ func (s *clientSet) announce(record ledger.Record) {
 	previous, isAnnounced := s.announced[hash]
 	switch {
 	case !isAnnounced && time.Since(s.announcedAt) > burstInterval:
-		announcement := newAnnouncement(record)
-		for c := range s.clients {
-			c.outbox.sendLazily(announcement) // It shares a write with the block's samples.
-		}
+		s.broadcastLazilyLocked(newAnnouncement(record))
 	case !isAnnounced:
 		s.broadcastLocked(newAnnouncement(record))
-	case !previous.isCertified && record.Certificate != nil:
+	case previous.isCertified || record.Certificate == nil:
+		return
+	case previous.hasDelivery:
 		s.broadcastLocked(&lightproto.Certificate{HeaderHash: hash, Certificate: record.Certificate})
 	default:
-		return
+		s.broadcastLazilyLocked(&lightproto.Certificate{HeaderHash: hash, Certificate: record.Certificate})
 	}
 	s.announcedAt = time.Now()
 	s.announced[hash] = announcedHeader{height: record.Header.Height, isCertified: record.Certificate != nil}

@@ -141,6 +141,7 @@ func (e *entry) sendDueBundles(c *client, now time.Time) {
 	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *replyBundle) bool {
 		isDue := bundle.isDue(now)
 		if isDue {
+			e.clients.recordDelivery(bundle.message.HeaderHash)
 			c.outbox.send(bundle.message)
 			e.runtime.ObserveStage("entry", now.Sub(bundle.startedAt))
 		}
