@@ -40,6 +40,8 @@ instructions of the IFMA loop, which leaves no margin over the scalar one.
 
 ## Rejected
 
+The AVX2 loop, the square roots and a variant without the subgroup check were adopted later: see [light-node-cpu.md](light-node-cpu.md).
+
 - **The library's loop with precomputed lines** wants them for both points, and the sum of keys changes with every block: 420 us.
 - **Skipping the signature's subgroup check** would save 39 us and allow no forgery, but dasnet would accept certificates
   that a standard BLS library refuses.
