@@ -106,3 +106,15 @@ The P3 violation is not due to load, because the next block's p99 was 1.4 s. Fro
 the beacons of 23 relays, and 31 colluders supply those among themselves. Audits protect P3 only against a third of the
 relays. With six relays, "just under half" is a third, so the rehearsal passed.
 [Security](../docs/security.md) already states this limit, so that block of `attacks` exceeds the assumption of P3.
+
+## Scenario changes after the first run
+
+- **Silent entries.** 31 of 64 exceeded the third that P3 assumes, so that block tested nothing that is promised. Only 21
+  colluders now attack it, and the other 10 follow the protocol. All 31 still attack the other blocks. The result with 31
+  stands above as the point where P3 stops holding.
+- **Power loss at a known peak.** The hosts' own clocks stop the 67 storage nodes with SIGSTOP 300 ms into block 5, during
+  dispersal, and the power loss follows within 30 s. A stopped process syncs nothing more, so the writes that were unsynced
+  at the peak are dropped. Until the power loss the kernel still acknowledges packets, which a dead machine would not.
+- **Delay and partition** cannot be timed that way. Seven blocks with their own label cover each transition, so the blocks
+  labelled `round-trip-100ms` and `partition` see the whole fault. The failover falls into `partitioning`.
+- **Recovery** destroys the copies after 31 s instead of 7 s. A run counts only if the block's last verdict precedes that.
