@@ -27,8 +27,8 @@ In the first row, the square roots alone took hashing from 49 to 17 µs (75 runs
 Skipping the subgroup check would have accepted non-standard signatures; now every accepted point determines a standard one.
 
 The guess that AVX2 would halve the loop was wrong on this processor: the first version only equalled the scalar one. `llvm-mca` gives
-135 cycles on Zen 3 for four products, of which the multiplications need 74, and 304 for four reductions. The loop has not been
-timed on a processor that really lacks AVX-512.
+135 cycles on Zen 3 for four products, of which the multiplications need 74, and 304 for four reductions. On the Zen 3 machine that
+really lacks AVX-512, with 32 copies of the benchmark at once and before the fourth row, **it took 396 µs and the scalar loop 668 µs**.
 
 Not built, with estimates from operation counts:
 
