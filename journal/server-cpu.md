@@ -37,3 +37,42 @@ its disperse stage rose from 358-424 ms to 385-668 ms, and p99 did not improve.
   five runs. One run without it took 11 s, so the cause is not established.
 - **Faster AVX2 kernels** were not attempted. No row is hashed twice during verification, and parity rows past the K-th are dropped unhashed
   unless the node forwards them.
+
+## Second pass
+
+A storage node used 110 ms per block at the reference load, of which the kernels explained 61. This profile is from `perf record` on
+4 saturated cores, after all changes below but the last. The short retention brings the steady state forward.
+
+    GODEBUG=cpu.avx512f=off,cpu.avx512vl=off,cpu.avx512dq=off dasnet devnet --storage 48 --relays 12 --light 4 --blocks 13 --retention 10s
+
+| Part | ms per storage node and block, of 94 |
+|---|---|
+| Hash kernel | 26.6 |
+| FFT kernels | 11.2 |
+| Sending (AES-GCM 5.3) | 14.0 |
+| Receiving (AES-GCM 4.1) | 8.2 |
+| Go's monitor thread and scheduler | 7.8 |
+| Copies, some within the above | 4.7 |
+| Shard file and vote | 2.3 |
+
+With 64 relays and 64 KiB blocks, a relay used 71 ms per block and a storage node 36. The relay spent 18 ms in writes against 3.4:
+it sends 630 beacons per block. Dispersal's gossip is about 20 messages per node, and handling its records takes 0.7 ms.
+
+| Change | Gain by itself |
+|---|---|
+| AVX2 butterflies skip two of eight tables for twiddle factors in GF(2^8), and the product for coset 0 | `BenchmarkVerifyBlock/systematic`, user seconds for 20 blocks: 0.88, 0.85, 0.88 before and 0.73, 0.83, 0.86 after |
+| No copy of the block into the cache; collections between blocks ([memory](server-memory.md)) | Not measured |
+| Idle polls once per second instead of four times, on the tick of the ledger and anti-entropy | Not measured |
+| Keepalives on the wall clock, so that they arrive in one burst | Not measured |
+| Forwarders serve relays first, which are idle and have three more hops to go | Within the noise on one machine: a relay's disperse stage was 21 and 86 ms longer than a storage node's, and is 4 and 53 ms shorter. Not measured on separate machines |
+| A forwarded message fits one record | Removes a copy of 0.8 ms in the profile |
+
+Together, in two simultaneous runs of `--storage 12 --relays 6 --light 4 --blocks 28`, a storage node went from 132 to 122 ms per block and
+a relay from 137 to 122. The disperse stage fell from 384 to 322 ms and the verify stage from 222 to 189. The second binary also had
+a cheaper certificate check and key agreement.
+
+Rejected without a trial:
+
+- **Rows without encryption.** They are public and the commitment authenticates them, and it would save a tenth. But an observer of a
+  link could then drop blocks by content.
+- **Half as many forwarders.** It halves the messages, but doubles a forwarder's upload, which is the critical path on a one-core machine.

@@ -1,0 +1,50 @@
+# Server memory
+
+## Problem
+
+The reference load did not fit 64 GiB: a storage node peaked at 280 MiB and a relay at 300 to 370. The 60 s cache holds 15 blocks
+while the 16th arrives, which is 128 MiB. Verification needs 8 MiB of parity rows and 8 MiB of leaf hashes, and a relay 24 MiB more
+for right halves and row trees. The floors are therefore 144 and 168 MiB.
+
+## Changes
+
+1. **One buffer per quadrant.** A square was one or two buffers of 24 MiB, and the block was copied out of it. Now the cache takes the
+   buffer that received the block, and every buffer of an 8 MiB block has the same size, so one free list replaces the spare buffers.
+2. **A download releases the squares of lower heights**, and expired blocks, before it allocates. A relay held the previous square
+   during the next broadcast. The price is that a late subscription to the previous height takes the slower path one broadcast earlier.
+3. **The collector's headroom follows the memory that it scans**, not the whole heap. 25% of the cache and the ballast was 48 MiB.
+4. **The next buffer is written between blocks** while the cache grows. Change 1 had moved its page faults onto the first row.
+5. **Collections run between blocks.**
+
+```sh
+dasnet devnet --storage 6 --relays 6 --light 10 --blocks 28
+```
+
+Peak resident MiB of two nodes per role at second 108, on 4 cores that other work saturated. Each figure includes 19 MiB of the
+executable, which the processes of a machine share.
+
+| Changes | Storage | Relay |
+|---|---|---|
+| None | 285, 286 | 282, 291 |
+| 1 to 3, with 6 MiB of headroom, at the same time | 195, 202 | 253, 261 |
+| 1 to 4 | 187, 184 | 206, 208 |
+| 1 to 5 | 186, 184 | 209, 205 |
+
+Changes 1 to 3 were not measured separately. In the first two runs blocks took over 10 s and overlapped, which costs a second decoder
+and, on a relay, 8 MiB of parity for each old block that is sampled. That, not change 4, separates the second row from the third.
+Two simultaneous runs without overlap (`--storage 12 --relays 6 --light 4 --blocks 28`) gave 241 and 250 MiB before, and 185 and 208 after.
+In the last row a process had 38 to 131 page faults in the final 36 s.
+
+With 60 peers, goroutine stacks take 1.7 MiB. No run had 263 peers; they should add about 7 MiB to the table.
+
+## What failed
+
+- **A small headroom alone.** A collection then started in almost every broadcast, and on saturated cores its pauses took up to 60 ms.
+  The headroom is now at least 24 MiB, and an idle node collects from 3 MiB of garbage on.
+- **Writing the next buffer with `clear`.** The allocation started a collection, which waited for the page faults of a call that cannot
+  be preempted: marking took up to 636 ms. With one write per page and change 5, the same collections take 1 to 6 ms.
+
+## Not tried
+
+A storage node could drop the leaf hashes of rebuilt rows, 3 to 4 MiB, at the price of a second mode in the decoder's fraud search.
+Dropping all of them means hashing each received row twice.
