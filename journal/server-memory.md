@@ -37,6 +37,12 @@ In the last row a process had 38 to 131 page faults in the final 36 s.
 
 With 60 peers, goroutine stacks take 1.7 MiB. No run had 263 peers; they should add about 7 MiB to the table.
 
+## The first block
+
+A server writes the buffers of an 8 MiB square at start. A network with smaller blocks wastes them: 24 MiB per storage node and 48 per relay.
+In three alternating runs of `--storage 32 --relays 12 --light 4 --blocks 3`, the first block took 1,121, 822 and 831 ms without this,
+and 709, 782 and 794 ms with it.
+
 ## What failed
 
 - **A small headroom alone.** A collection then started in almost every broadcast, and on saturated cores its pauses took up to 60 ms.

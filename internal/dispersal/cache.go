@@ -29,6 +29,8 @@ const (
 	// A block that expires within reserveHorizon provides the buffer of the next one.
 	reserveHorizon     = 3 * time.Second
 	decoderBufferCount = 3
+	squareBufferCount  = 6
+	expectedBlockSize  = 8 << 20
 )
 
 // blockCache holds the blocks verified in the last blockCacheLifetime.
@@ -145,6 +147,19 @@ func (c *blockCache) reclaimBuffers(height uint64) {
 	c.releaseSquareIf(&c.idle, isLower)
 	c.releaseSquareIf(&c.pinned, isLower)
 	c.expireBlocks(time.Now())
+}
+
+var firstReservation sync.Once
+
+// reserveFirstBuffers prepares the memory of a process's first block.
+func (c *blockCache) reserveFirstBuffers(maxBlockSize int) {
+	count := decoderBufferCount
+	if c.pinsNewest {
+		count = squareBufferCount
+	}
+	if maxBlockSize >= expectedBlockSize {
+		firstReservation.Do(func() { buffer.Reserve(expectedBlockSize, count) })
+	}
 }
 
 // reserveBuffers prepares the memory of the next block while the cache grows.

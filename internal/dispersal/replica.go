@@ -139,6 +139,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 // runMaintenance compares tips with two peers and manages the memory of blocks.
 func (r *Replica) runMaintenance() {
+	r.cache.reserveFirstBuffers(r.runtime.Network.MaxBlockSize)
 	for timing.WaitForTick(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
