@@ -107,13 +107,21 @@ const minStrangerRatio = 10
 // and its clients of any other cell. Both lists are sorted.
 type baseline struct{ clients, others []nodeID }
 
-// newBaseline splits the nodes that ask about height.
-func (c *coalition) newBaseline(askers []nodeID, height uint64) (split baseline) {
+// anonymitySet is the sorted nodes that may own a cell of one block.
+type anonymitySet struct {
+	nodes []nodeID
+	// isCurrent reports whether a session may have carried the cell.
+	isCurrent func(*session) bool
+}
+
+// newBaseline splits the candidates for the cells of height.
+func (c *coalition) newBaseline(candidates anonymitySet, height uint64) (split baseline) {
+	askers := candidates.nodes
 	var formerClients []nodeID
 	for _, node := range askers {
 		sessions := c.sessions[node]
 		switch {
-		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits && s.startHead < height && height <= s.endHead }):
+		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits && candidates.isCurrent(s) }):
 			split.clients = append(split.clients, node)
 		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
 			split.others = append(split.others, node)

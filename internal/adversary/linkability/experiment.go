@@ -22,6 +22,8 @@ const (
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
+	// maxMeasuredTrialCount bounds the time spent on an asker figure that the check does not enforce.
+	maxMeasuredTrialCount = 8_000_000
 	// minHolderCount is the fewest holders of a block for which the figures on uploaded cells are bounded.
 	// With fewer, an entry has so few clients that one late node changes them.
 	minHolderCount = 500
@@ -53,7 +55,7 @@ func listExperiments(known *truth) []*experiment {
 	const unlinkable, measured, control = history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl
 	views, uploadClaim := known.views, history.ClaimBounded
 	for _, recovered := range known.recoveries {
-		if len(recovered.holders) < minHolderCount {
+		if len(recovered.holders.nodes) < minHolderCount {
 			uploadClaim = measured
 		}
 	}
@@ -131,10 +133,13 @@ func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
 
 // startBlockTrials starts one block's share of the trials. Each trial draws its cells independently.
 // Only the few uploaded cells get more trials than there are cells.
-func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample, askers []nodeID, blockCount int) {
+func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample, askers anonymitySet, blockCount int) {
 	askerTrialCount, shareCount := defaultTrialCount, blockCount*len(e.coalitions)
 	if len(e.coalitions[0].members) == 1 {
-		askerTrialCount = chanceSuccessCount * len(askers)
+		askerTrialCount = chanceSuccessCount * len(askers.nodes)
+	}
+	if e.askerClaim == history.ClaimMeasured {
+		askerTrialCount = min(askerTrialCount, maxMeasuredTrialCount)
 	}
 	populations := slices.Repeat([][]sample{samples}, len(e.coalitions))
 	if e.selectCells != nil {

@@ -47,10 +47,13 @@ type askerGuess struct {
 	suspects [ruleCount][]nodeID
 	// circuits are those with which the cell was requested from the coalition.
 	circuits []*exitCircuit
+	// isServed means that a member was the exit of one of those or of an upload.
+	isServed bool
 }
 
 func (c *coalition) guessAsker(asked challenge) askerGuess {
 	guess := askerGuess{circuits: c.listCircuits(asked.seed)}
+	guess.isServed = len(guess.circuits) > 0
 	for _, circuit := range guess.circuits {
 		if _, origin := c.traceCircuit(circuit); origin != nil {
 			guess.suspects[ruleTrace] = []nodeID{origin.node}

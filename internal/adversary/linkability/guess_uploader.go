@@ -28,6 +28,7 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 		if c.views[arrived.exitIndex] == nil {
 			continue
 		}
+		guess.isServed = true
 		if node, found := c.traceUpload(arrived); found {
 			guess.suspects[ruleTrace] = []nodeID{node}
 		}

@@ -18,12 +18,10 @@ import (
 )
 
 const (
-	testRelayCount, testNodeCount = 12, 120
+	testRelayCount, testNodeCount, testHead = 12, 120, 8
 	// tracedRate and endsRate are the fractions of paths whose three relays, and whose two ends, are among 4 given relays.
 	tracedRate, endsRate = 4.0 * 3 * 2 / (12 * 11 * 10), 4.0 * 3 / (12 * 11)
 )
-
-var testHeights = onion.HeightRange{First: 1, Last: 8}
 
 // leaks selects the faults of a synthetic protocol. Without any, all nodes act at the same instant.
 type leaks struct {
@@ -105,12 +103,12 @@ func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, pat
 func (r *syntheticRun) addCircuit(client scenario.Connection, shardIndex int, path onion.Path) {
 	r.circuitID++
 	id, outerTag, innerTag := r.circuitID, Tag(2*r.circuitID), Tag(2*r.circuitID+1)
-	seed := deriveTestSeed(client.Light, shardIndex, 1)
-	r.addObservation(path.Entry, Observation{Kind: EntryReceivedRequests, Time: client.Time, Address: client.LocalAddress}, Item{Tag: outerTag, Heights: testHeights})
+	seed, heights := deriveTestSeed(client.Light, shardIndex, 1), onion.HeightRange{First: 1, Last: testHead + uint64(shardIndex)}
+	r.addObservation(path.Entry, Observation{Kind: EntryReceivedRequests, Time: client.Time, Address: client.LocalAddress}, Item{Tag: outerTag, Heights: heights})
 	r.addObservation(path.Entry, Observation{Kind: EntrySentRequests, Time: client.Time, PeerIndex: path.Middle}, Item{CircuitID: id, Tag: outerTag})
 	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
 	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
-		Item{CircuitID: id, Tag: innerTag, Heights: testHeights, Seed: seed[:]})
+		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seed: seed[:]})
 }
 
 func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) Recording {
@@ -120,7 +118,7 @@ func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) 
 	}
 	for relayIndex := range relayCount {
 		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: 2, Height: 1})
-		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: history.Time(0).Add(time.Hour), Height: testHeights.Last})
+		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: history.Time(0).Add(time.Hour), Height: testHead})
 		slices.SortStableFunc(run.logs[relayIndex], func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
 	}
 	return Recording{

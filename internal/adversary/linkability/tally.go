@@ -31,6 +31,7 @@ func (s *score) add(other score) {
 type askerEvidence struct {
 	hasSuspects [ruleCount]bool
 	purpose     purpose
+	isServed    bool
 }
 
 // askerOutcomes holds the outcome of each rule and, at index ruleCount, of the baseline.
@@ -59,11 +60,11 @@ func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Val
 
 type askerTally map[askerEvidence]*[foldCount][exposureCount]askerOutcomes
 
-// addTrial draws one suspect for each rule. chance is the baseline's success probability.
-func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, chance float64) {
-	var evidence askerEvidence
+// addTrials draws trialCount suspects for each rule. chance is the baseline's success probability.
+func (t askerTally) addTrials(random *rand.Rand, asked sample, guess *askerGuess, chance float64, trialCount int) {
+	evidence := askerEvidence{isServed: guess.isServed}
 	probabilities := [ruleCount + 1]float64{ruleCount: chance}
-	for applied, suspects := range guess.suspects {
+	for applied, suspects := range &guess.suspects {
 		evidence.hasSuspects[applied] = len(suspects) > 0
 		probabilities[applied] = estimateFrequency(random, suspects, asked.owner)
 	}
@@ -71,29 +72,34 @@ func (t askerTally) addTrial(random *rand.Rand, asked sample, guess askerGuess, 
 		evidence.purpose = max(evidence.purpose, circuit.purpose)
 	}
 	outcomes := &getOrCreate(t, evidence)[asked.getFold()][asked.getExposure()]
-	outcomes.trialCount++
-	draw := random.Float64()
-	for applied, probability := range probabilities {
-		if outcomes.expectedCounts[applied] += probability; draw < probability {
-			outcomes.successCounts[applied]++
+	outcomes.trialCount += trialCount
+	for range trialCount {
+		draw := random.Float64()
+		for applied, probability := range probabilities {
+			if outcomes.expectedCounts[applied] += probability; draw < probability {
+				outcomes.successCounts[applied]++
+			}
 		}
 	}
 }
 
 // estimateFrequency returns the fraction of suspects that equal owner. Of a long
 // list it reads a random cyclic window, which leaves the estimate unbiased.
-func estimateFrequency(random *rand.Rand, suspects []nodeID, owner nodeID) (frequency float64) {
+func estimateFrequency(random *rand.Rand, suspects []nodeID, owner nodeID) float64 {
 	const maxWindowLength = 128
 	if len(suspects) == 0 {
 		return 0
 	}
 	first, windowLength := random.IntN(len(suspects)), min(len(suspects), maxWindowLength)
-	for offset := range windowLength {
-		if suspects[(first+offset)%len(suspects)] == owner {
-			frequency += 1 / float64(windowLength)
+	window, matchCount := suspects[first:min(first+windowLength, len(suspects))], 0
+	for _, part := range [][]nodeID{window, suspects[:windowLength-len(window)]} {
+		for _, suspect := range part {
+			if suspect == owner {
+				matchCount++
+			}
 		}
 	}
-	return frequency
+	return float64(matchCount) / float64(windowLength)
 }
 
 func (t askerTally) addTally(other askerTally) {

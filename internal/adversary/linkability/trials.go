@@ -15,16 +15,23 @@ type trialRunner struct {
 	pairs   pairTally
 }
 
-func (r *trialRunner) runAskerTrials(population []sample, askers []nodeID, trialCount int) {
+func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, trialCount int) {
 	split := r.guesser.newBaseline(askers, population[0].height)
+	drawCounts := make([]int32, len(population)) // Drawn first, so that each cell is guessed once and in memory order.
 	for range trialCount {
-		asked := population[r.random.IntN(len(population))]
+		drawCounts[r.random.IntN(len(population))]++
+	}
+	for index, drawCount := range drawCounts {
+		if drawCount == 0 {
+			continue
+		}
+		asked := population[index]
 		guess, chance := r.guesser.guessAsker(asked.challenge), 0.0
-		suspects := split.listSuspects(len(guess.circuits) > 0)
+		suspects := split.listSuspects(guess.isServed)
 		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
 			chance = 1 / float64(len(suspects))
 		}
-		r.askers.addTrial(r.random, asked, guess, chance)
+		r.askers.addTrials(r.random, asked, &guess, chance, int(drawCount))
 	}
 }
 

@@ -76,17 +76,17 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 }
 
 // listSamples returns the cells that were requested of height, grouped by owner, and their owners.
-func (t *truth) listSamples(height uint64) (samples []sample, askers []nodeID) {
+func (t *truth) listSamples(height uint64) (samples []sample, askers anonymitySet) {
+	askers.isCurrent = func(s *session) bool { return s.startHead < height && height <= s.endHead }
 	samples = make([]sample, 0, len(t.subscriptions))
 	for index := range t.subscriptions {
 		requested := t.findSample(&t.subscriptions[index], height)
 		if requested.circuits == nil {
 			continue
 		}
-		if samples = append(samples, requested); len(askers) == 0 || askers[len(askers)-1] != requested.owner {
-			askers = append(askers, requested.owner)
-		}
+		samples, askers.nodes = append(samples, requested), append(askers.nodes, requested.owner)
 	}
+	askers.nodes = slices.Compact(askers.nodes)
 	return samples, askers
 }
 

@@ -7,8 +7,8 @@ import (
 
 // recoveryTruth is who uploaded the cells of one block.
 type recoveryTruth struct {
-	// holders is sorted, and defines chance for the uploaded cells.
-	holders  []nodeID
+	// holders defines chance for the uploaded cells.
+	holders  anonymitySet
 	arrivals map[ownedShard][]*arrival
 }
 
@@ -43,8 +43,9 @@ func traceRecoveries(views []*view) map[uint64]recoveryTruth {
 
 // listHolders returns the nodes that answered the call, and those that were online both before the block and
 // at any time after its first upload. A release that does not wait for the latter thus counts as an advantage.
-func listHolders(views []*view, first *arrival) (holders []nodeID) {
-	var laterNodes []nodeID
+func listHolders(views []*view, first *arrival) anonymitySet {
+	var holders, laterNodes []nodeID
+	isCurrent := func(client *session) bool { return client.end > first.time }
 	hasSampled := map[nodeID]bool{}
 	for _, entry := range views {
 		if seen := entry.recoveries[first.block]; seen != nil {
@@ -54,12 +55,12 @@ func listHolders(views []*view, first *arrival) (holders []nodeID) {
 			if client.hasCircuits && client.startHead < first.release.height {
 				hasSampled[client.node] = true
 			}
-			if client.end > first.time {
+			if isCurrent(client) {
 				laterNodes = append(laterNodes, client.node)
 			}
 		}
 	}
 	holders = append(holders, slices.DeleteFunc(laterNodes, func(node nodeID) bool { return !hasSampled[node] })...)
 	slices.Sort(holders)
-	return slices.Compact(holders)
+	return anonymitySet{slices.Compact(holders), isCurrent}
 }
