@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -12,12 +13,13 @@ import (
 	"github.com/baltra/dasnet/internal/recovery"
 	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
-	// uploadFlushDelay is how long each hop collects uploads, so that a link carries few frames.
-	uploadFlushDelay = 400 * time.Millisecond
+	// uploadFlushInterval is the period at which an entry or a middle forwards uploads, so that a link carries few frames.
+	uploadFlushInterval = 400 * time.Millisecond
 	// uploadHoldTimeout is how long an upload waits for this relay to open the recovery call itself.
 	uploadHoldTimeout = 10 * time.Second
 	// maxQueuedUploadCount bounds one hop's queue. Each peer has an equal share.
@@ -41,9 +43,19 @@ func newUploadRouter(links *peers, pool *recovery.Pool) *uploadRouter {
 
 func (u *uploadRouter) listTasks() []task {
 	return []task{
-		batchTask(u.entryQueue.pending, uploadFlushDelay, u.forwardToMiddles),
-		batchTask(u.middleQueue.pending, uploadFlushDelay, u.forwardToExits),
-		batchTask(u.exitQueue.pending, uploadFlushDelay/4, u.poolCells),
+		alignedTask(u.entryQueue.pending, uploadFlushInterval, u.forwardToMiddles),
+		alignedTask(u.middleQueue.pending, uploadFlushInterval, u.forwardToExits),
+		batchTask(u.exitQueue.pending, uploadFlushInterval/4, u.poolCells),
+	}
+}
+
+// alignedTask is batchTask at multiples of interval, so that one wake-up of a peer receives the frames of many relays.
+func alignedTask(trigger signal, interval time.Duration, flush func()) task {
+	return func(ctx context.Context) error {
+		for trigger.wait(ctx) && timing.WaitForTick(ctx, interval) {
+			flush()
+		}
+		return nil
 	}
 }
 
