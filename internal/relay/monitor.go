@@ -109,8 +109,8 @@ func (m *monitor) getHints() *lightproto.Hints {
 	return &lightproto.Hints{RelayIndices: m.listUnhealthyRelays(), UnverifiedHeights: m.beacons.getUnverifiedHeights()}
 }
 
-// listUnhealthyRelays returns the relays that are down, then the slow ones. Light nodes believe a prefix of the list.
-// Silence of more than a third suggests that this relay is the one at fault, so it is not reported.
+// listUnhealthyRelays returns the relays that are down, then the slow ones. Light nodes believe at most a third of the roster.
+// Of the silent relays it lists the third that has been silent longest, or none if a majority is silent and this relay thus at fault.
 func (m *monitor) listUnhealthyRelays() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -126,10 +126,14 @@ func (m *monitor) listUnhealthyRelays() []int {
 			slow = append(slow, index)
 		}
 	}
-	if len(silent) > lightproto.GetFaultLimit(len(m.relays)) {
+	if len(silent) > len(m.relays)/2 {
 		silent = nil
 	}
-	return slices.Concat(disconnected, silent, slow)
+	slices.SortStableFunc(silent, func(a, b int) int { return m.relays[b].silentTickCount - m.relays[a].silentTickCount })
+	silent = silent[:min(len(silent), lightproto.GetFaultLimit(len(m.relays)))]
+	slices.Sort(silent)
+	unhealthy := slices.Concat(disconnected, silent, slow)
+	return unhealthy[:min(len(unhealthy), lightproto.GetFaultLimit(len(m.relays)))]
 }
 
 // update runs once per monitorInterval.

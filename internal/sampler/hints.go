@@ -31,6 +31,9 @@ func (s *Sampler) handleRelayHints(c *connection, relayIndices []int) {
 	failed := slices.DeleteFunc(slices.Clone(c.hints), func(relayIndex int) bool {
 		return slices.Contains(previous, relayIndex) || !c.hintQuota.AllowN(s.now, 1)
 	})
+	if len(failed) > 0 {
+		s.Logger.Debug("entry reports failed relays", "relays", failed)
+	}
 	s.closeCircuitsThrough(failed, allShards)
 }
 
