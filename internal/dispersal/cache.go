@@ -40,6 +40,7 @@ type blockCache struct {
 	maxHistoricalBytes int
 	lifetime           time.Duration
 	extensionSlots     chan struct{}
+	sampled            sampledSquares
 
 	mutex  sync.RWMutex
 	blocks []*cachedBlock // oldest first
@@ -132,9 +133,7 @@ func (c *blockCache) expireBlocks(now time.Time) {
 	})
 	remaining := slices.Clone(c.blocks)
 	c.mutex.Unlock()
-	for _, block := range remaining {
-		block.expireParity(now)
-	}
+	c.sampled.expireSamplingData(remaining, now)
 	for _, block := range expired {
 		block.recycleData()
 	}

@@ -1,6 +1,8 @@
 package dispersal
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -8,16 +10,76 @@ import (
 	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
-// parityLifetime is how long a block's parity rows are kept after their last use.
-const parityLifetime = 3 * time.Second
+const (
+	// samplingLifetime is how long a block's parity rows or restored square are kept after the last request for samples.
+	samplingLifetime = 4 * time.Second
+	// maxSampledBytes bounds the blocks whose squares, five times as large, are restored for samples.
+	maxSampledBytes = 48 << 20
+)
 
 // RecentBlock provides the samples of a block that was verified in the last 60 s.
 type RecentBlock struct{ block *cachedBlock }
 
-// GetRecentBlock returns false if the block with hash is not in memory.
-func (r *Replica) GetRecentBlock(hash header.Hash) (RecentBlock, bool) {
+// GetRecentBlock returns false if the block with hash is not in memory. If sampleCount samples would
+// load a large part of its rows, as in a failover, it restores the square for these and later requests.
+func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (RecentBlock, bool) {
 	block := r.cache.getBlock(hash)
-	return RecentBlock{block}, block != nil
+	if block == nil {
+		return RecentBlock{}, false
+	}
+	block.mutex.Lock()
+	block.samplingExpiry = time.Now().Add(samplingLifetime)
+	isExtended := block.extended != nil
+	block.mutex.Unlock()
+	if !isExtended && sampleCount >= block.header.Commitment.Geometry().Width()/4 {
+		r.cache.sampled.addBlock(block, r.cache.extensionSlots)
+	}
+	return RecentBlock{block}, true
+}
+
+// sampledSquares is a user of the squares of the blocks that are in demand.
+// It evicts none for another, because more blocks than fit would be restored in a loop.
+type sampledSquares struct {
+	mutex  sync.Mutex
+	blocks []*cachedBlock
+}
+
+func (s *sampledSquares) addBlock(added *cachedBlock, extensionSlots chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	size := added.header.Commitment.Geometry().QuadrantSize()
+	for _, block := range s.blocks {
+		size += block.header.Commitment.Geometry().QuadrantSize()
+	}
+	if size > maxSampledBytes {
+		return
+	}
+	if _, err := added.acquireSquare(extensionSlots); err == nil {
+		s.blocks = append(s.blocks, added)
+	}
+}
+
+func (s *sampledSquares) removeBlock(removed *cachedBlock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blocks = slices.DeleteFunc(s.blocks, func(block *cachedBlock) bool {
+		if block == removed {
+			block.releaseSquare()
+		}
+		return block == removed
+	})
+}
+
+// expireSamplingData frees the parity rows of blocks, and the squares, that no sample has needed for samplingLifetime.
+func (s *sampledSquares) expireSamplingData(blocks []*cachedBlock, now time.Time) {
+	s.mutex.Lock()
+	blocks = slices.Concat(blocks, s.blocks)
+	s.mutex.Unlock()
+	for _, block := range blocks {
+		if block.expireParity(now) {
+			s.removeBlock(block)
+		}
+	}
 }
 
 // AppendSample returns nil if the block is no longer extended.
@@ -58,15 +120,15 @@ func (b *cachedBlock) appendParityRows(dst []byte, firstRow, rowCount int) ([]by
 		}
 		b.parity = square.ComputeParityRows(geometry, data)
 	}
-	b.parityExpiry = time.Now().Add(parityLifetime)
 	return append(dst, b.parity[firstRow*geometry.HalfRowSize():][:rowCount*geometry.HalfRowSize()]...), nil
 }
 
-func (b *cachedBlock) expireParity(now time.Time) {
+func (b *cachedBlock) expireParity(now time.Time) (isExpired bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if now.After(b.parityExpiry) {
+	if isExpired = now.After(b.samplingExpiry); isExpired {
 		buffer.Recycle(b.parity)
 		b.parity = nil
 	}
+	return isExpired
 }

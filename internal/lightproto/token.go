@@ -62,3 +62,8 @@ func (r Renewal) append(dst []byte) []byte {
 func readRenewal(reader *wire.Reader) Renewal {
 	return Renewal{RelayIndex: int(reader.ReadUint16()), Token: readToken(reader)}
 }
+
+// IsRenewalOf reports whether the beacon's token and time continue the chain of earlier.
+func (b *Beacon) IsRenewalOf(earlier Beacon) bool {
+	return earlier.Renew(b.Token) && earlier.Time.Equal(b.Time)
+}

@@ -123,7 +123,11 @@ func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) 
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
 func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
-	if recent, found := a.replica.GetRecentBlock(block.header.Hash()); found {
+	sampleCount := 0
+	for _, job := range block.jobs {
+		sampleCount += len(job.circuits)
+	}
+	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), sampleCount); found {
 		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: recent.LoadRow})
 		return
 	}

@@ -98,10 +98,8 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	defer t.mutex.Unlock()
 	t.lastChainID++
 	stored.chainID = t.lastChainID
-	if previous := t.newest[beacon.RelayIndex]; previous != nil {
-		if renewed := previous.Beacon; renewed.Renew(beacon.Token) && renewed.Time.Equal(beacon.Time) {
-			stored.chainID = previous.chainID
-		}
+	if previous := t.newest[beacon.RelayIndex]; previous != nil && beacon.IsRenewalOf(previous.Beacon) {
+		stored.chainID = previous.chainID
 	}
 	t.newest[beacon.RelayIndex] = stored
 }

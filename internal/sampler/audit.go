@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,11 +18,13 @@ const (
 	auditInterval, auditAdvance = 4500 * time.Millisecond, 2 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
+	// signedAuditInterval is the least time between two of those, which cost ten times as much as the others.
+	signedAuditInterval = 8 * time.Second
+	// maxLateAuditCount is the number of consecutive audits that other entries may pass for a primary that is merely slow.
+	maxLateAuditCount = 3
 	// An audit times out after auditTimeout, or later while the beacons of the last one are younger than maxBeaconAge.
-	// That leaves three waves of dials within 10 s of a hidden fraud proof.
+	// That leaves time for the fast dials within 10 s of a hidden fraud proof.
 	auditTimeout, maxBeaconAge = time.Second, 7 * time.Second
-	// starvationTimeout is how long an entry may fail to deliver the samples of a block that a relay claims to have verified.
-	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 4 * time.Minute
 )
 
 // auditState detects an entry that hides or delays headers, fraud proofs or
@@ -29,16 +32,19 @@ const (
 // third of the relays that claim nothing the node lacks. This tells a silent
 // entry from a silent producer without a new connection.
 type auditState struct {
-	auditAt, stalledAt time.Time
-	trustedUntil       time.Time             // When the beacons of the last passed audit are maxBeaconAge old.
-	attestedHead       uint64                // The lowest Head of those beacons.
-	clockOffsets       map[int]time.Duration // Each entry's clock minus the node's.
-	starvationCount    int                   // Entries replaced since that last made a block available.
+	auditAt, stalledAt, signedAuditAt time.Time
+	// witnesses holds the beacons of the last answer, whose token chains authenticate later ones from any entry.
+	witnesses    map[int]*lightproto.Beacon
+	trustedUntil time.Time             // When the beacons of the last passed audit are maxBeaconAge old.
+	attestedHead uint64                // The lowest Head of those beacons.
+	clockOffsets map[int]time.Duration // Each entry's clock minus the node's.
+	starvationState
 }
 
 type pendingAudit struct {
 	lightproto.Audit
-	deadline time.Time
+	deadline       time.Time
+	followsFailure bool
 }
 
 func (s *Sampler) observeAvailable(b *block) {
@@ -49,20 +55,10 @@ func (s *Sampler) observeAvailable(b *block) {
 			s.auditAt = s.renewAt
 		}
 	}
+	s.highestAvailable = max(s.highestAvailable, b.height)
 	if s.now.Sub(b.startedAt) > starvationTimeout {
 		s.starvationCount = 0
 	}
-}
-
-// listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.
-func (s *Sampler) listStarvedHeights() (heights []uint64) {
-	cutoff := s.now.Add(-computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount))
-	for _, b := range s.pending {
-		if b.roundCount > stalledRoundCount && b.height+lightproto.ClaimedHeightCount > s.head && s.primary != nil && s.primary.adoptedAt.Before(cutoff) {
-			heights = append(heights, b.height)
-		}
-	}
-	return heights
 }
 
 func (s *Sampler) auditPrimary() {
@@ -72,15 +68,19 @@ func (s *Sampler) auditPrimary() {
 		}
 	}
 	if s.primary != nil && s.isDue(s.auditAt) {
-		s.auditAt = s.now.Add(auditInterval)
+		s.auditAt = s.addAligned(auditInterval)
 		s.startAudit(s.primary)
 	}
 }
 
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
-		acceptsRenewals := s.now.Before(s.stalledAt) && !c.hasFailedAudit && len(s.listStarvedHeights()) == 0
-		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(auditTimeout)}
+		needsHeads := !s.now.Before(s.signedAuditAt) && (!s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0)
+		if needsHeads {
+			s.signedAuditAt = s.now.Add(signedAuditInterval)
+		}
+		acceptsRenewals := !needsHeads && !c.hasFailedAudit
+		c.audit = &pendingAudit{lightproto.Audit{Time: s.estimateNetworkTime(), AcceptsRenewals: acceptsRenewals}, s.now.Add(auditTimeout), c.hasFailedAudit}
 		if c == s.primary && s.trustedUntil.After(c.audit.deadline) {
 			c.audit.deadline = s.trustedUntil
 		}
@@ -119,6 +119,9 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified) || (len(starvedHeights) > 0 && s.isHeadContradicted(beacon.Head))
 		}
 	}
+	if networkTime.Sub(c.audit.Time) < maxBeaconAge-auditInterval {
+		c.lateAuditCount = 0
+	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
 	if !c.hasFailedAudit {
 		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
@@ -132,10 +135,20 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 			c.isFaulty = true
 			s.starvationCount++
 		}
-	case !c.hasFailedAudit:
+	case c.hasFailedAudit:
+	case s.isPrimaryMerelySlow():
+		s.primary.lateAuditCount++
+		s.primary.audit.deadline, s.primary.hasFailedAudit, s.search = s.now.Add(max(auditTimeout, maxBeaconAge-beaconAge)), false, entrySearch{}
+	default:
 		c.adoptAt = s.now.Add(s.now.Sub(c.dialedAt))
 	}
 	return nil
+}
+
+// isPrimaryMerelySlow reports whether the primary still sends although its audit is overdue. Leaving it would add 32 circuits to a busy network.
+func (s *Sampler) isPrimaryMerelySlow() bool {
+	c := s.primary
+	return !s.isPrimaryLost() && !s.isPrimarySilent() && c.audit != nil && !c.audit.followsFailure && c.hasFailedAudit && c.lateAuditCount < maxLateAuditCount
 }
 
 // updateBeacons replaces the connection's beacons with those of answer, one for each relay.
@@ -151,17 +164,16 @@ func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error
 	}
 	for checkIndex, index := range s.Random.Perm(len(answer.Beacons)) {
 		beacon := &answer.Beacons[index]
-		known := previous[beacon.RelayIndex]
+		known := cmp.Or(previous[beacon.RelayIndex], s.witnesses[beacon.RelayIndex])
 		isChecked := checkIndex < spotCheckCount || beacon.Head > s.head+header.HeightWindow
-		if !isChecked && known != nil && known.Renew(beacon.Token) && known.Time.Equal(beacon.Time) {
-			known.Head, known.VerifiedMask = beacon.Head, beacon.VerifiedMask
+		if !isChecked && known != nil && beacon.IsRenewalOf(*known) {
+			beacon.Frauds = known.Frauds
 		} else if err := beacon.Verify(s.Network); err != nil {
 			return err
-		} else {
-			known = new(*beacon)
 		}
-		c.beacons[beacon.RelayIndex] = known
+		c.beacons[beacon.RelayIndex] = new(*beacon)
 	}
+	s.witnesses = c.beacons
 	return nil
 }
 

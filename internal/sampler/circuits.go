@@ -91,6 +91,9 @@ func (s *Sampler) maintainCircuits() {
 	if len(s.pending) == 0 && s.head > 0 && s.settledHead == s.head {
 		return
 	}
+	if s.head == s.primary.lostHead && !s.isDue(s.primary.subscribeAt) {
+		return
+	}
 	s.closeUnusedCircuits()
 	s.requestSamples()
 	hasReopenDelay := slices.ContainsFunc(s.shards[:], func(shard shardCircuits) bool { return shard.reopenAt.After(s.now) })

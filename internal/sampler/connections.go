@@ -27,6 +27,9 @@ const (
 	// Hints close the circuits through at most a third of the roster per hintQuotaPeriod.
 	hintQuotaPeriod = 20 * time.Second
 
+	// recoveryPriorityDuration is how long circuits leave the relays to recovery uploads, after the servers have lost every block.
+	recoveryPriorityDuration = 8 * time.Second
+
 	maxOutgoingSize = 32 << 10
 )
 
@@ -58,6 +61,10 @@ type connection struct {
 	audit                       *pendingAudit
 	beacons                     map[int]*lightproto.Beacon // From the last audit, by relay index.
 	claimedHead                 uint64                     // The highest Head of those beacons.
+	lateAuditCount              int
+	// Until subscribeAt, no circuit is opened while the head is lostHead.
+	lostHead    uint64
+	subscribeAt time.Time
 	// hasFailedAudit lasts until an audit passes. isFaulty is final.
 	hasFailedAudit, isFaulty bool
 
@@ -94,7 +101,11 @@ func (s *Sampler) isPrimaryLost() bool {
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.hasTimedOut(s.primary.receivedAt.Add(s.primary.getSilenceTimeout()))
+	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.isPrimarySilent()
+}
+
+func (s *Sampler) isPrimarySilent() bool {
+	return s.hasTimedOut(s.primary.receivedAt.Add(s.primary.getSilenceTimeout()))
 }
 
 func (s *Sampler) maintainConnections() {
@@ -195,6 +206,9 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	if s.auditAt.IsZero() {
 		s.trustedUntil = s.now.Add(maxBeaconAge)
 		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
+	}
+	if c.hello.Head == 0 && s.head > 0 {
+		c.lostHead, c.subscribeAt = s.head, s.addJitter(recoveryPriorityDuration)
 	}
 	s.storeEntry()
 	s.offerHeaders(c)

@@ -46,6 +46,7 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 		}
 	}
 	if b.verifiedShards != previousShards {
+		s.sampleReceivedAt = s.now
 		s.retainSamples(b, &samples)
 		s.extendRetryTimeout(b)
 		s.decideVerdict(b)

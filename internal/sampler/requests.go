@@ -17,7 +17,7 @@ const (
 	// Beyond urgentLookahead a renewal waits until renewalDelay after the newest verdict, off that block's critical path.
 	// The answer to the audit that it carries then replaces the entry's heartbeat.
 	subscriptionLookahead, urgentLookahead = 4, 2
-	renewalDelay, maxRenewalDelay          = 1600 * time.Millisecond, 3 * time.Second
+	renewalDelay, maxRenewalDelay          = 2200 * time.Millisecond, 4 * time.Second
 
 	sampleTimeout, maxSampleTimeout = 1500 * time.Millisecond, 30 * time.Second
 	timeoutPerMissingSample         = 100 * time.Millisecond
@@ -63,7 +63,7 @@ func iterateBits(mask uint32) iter.Seq[int] {
 
 // scheduleRenewal keeps a pending renewal that is due sooner.
 func (s *Sampler) scheduleRenewal(delay time.Duration) {
-	if renewAt := s.addJitter(delay); !s.renewAt.After(s.now) || renewAt.Before(s.renewAt) {
+	if renewAt := s.addAligned(delay); !s.renewAt.After(s.now) || renewAt.Before(s.renewAt) {
 		s.renewAt = renewAt
 	}
 }

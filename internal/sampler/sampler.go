@@ -234,6 +234,13 @@ func (s *Sampler) addJitter(delay time.Duration) time.Time {
 	return s.now.Add(delay + time.Duration(s.Random.Int64N(int64(delay/2)+1)))
 }
 
+// addAligned returns the last multiple of the beacon interval within delay. Routine messages
+// leave at those times, so that one wake-up of an entry receives those of many nodes.
+func (s *Sampler) addAligned(delay time.Duration) time.Time {
+	deadline := s.now.Add(delay)
+	return deadline.Add(deadline.Truncate(lightproto.BeaconInterval).Sub(deadline.Round(0)))
+}
+
 // computeBackoff doubles base count times, up to limit.
 func computeBackoff(base, limit time.Duration, count int) time.Duration {
 	return min(base<<min(count, 16), limit)

@@ -58,7 +58,8 @@ type simulation struct {
 	// serveSample returns nil to drop a reply.
 	serveSample func(testCircuit, *testBlock) []byte
 	// beaconDelay is how far behind an entry's beacons are.
-	beaconDelay map[int]time.Duration
+	beaconDelay   map[int]time.Duration
+	ignoresAudits func(entryIndex int) bool
 	// hiddenHeights holds the height that an entry omits from its answers to queries.
 	hiddenHeights map[int]uint64
 	hints         []int
@@ -227,6 +228,9 @@ func (s *simulation) answerMessage(entryIndex int, message lightproto.Message) {
 			}
 		}
 	case *lightproto.Audit:
+		if s.ignoresAudits != nil && s.ignoresAudits(entryIndex) {
+			return
+		}
 		answer := &lightproto.Beacons{}
 		for relayIndex := range lightproto.GetBeaconQuorum(len(s.Network.Relays)) {
 			beacon := s.claims

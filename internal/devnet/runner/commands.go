@@ -79,7 +79,7 @@ func computeProcessorCount(host plan.Host, role string, coreCount int) int {
 	case history.RoleSwarm:
 		processCount = len(host.Swarms)
 	}
-	return min(coreCount, max(2, 2*coreCount/processCount))
+	return min(coreCount, max(1, 2*coreCount/processCount))
 }
 
 // listServerArguments selects the command that operators run, unless the scenario changes the server.

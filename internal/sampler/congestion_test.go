@@ -1,0 +1,82 @@
+package sampler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+func TestUnverifiedHeightIsRetriedOnlyOnceRelaysVerifyIt(t *testing.T) {
+	s := newSimulation(t, 12)
+	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
+	b := s.publishBlock(s.newBlock(1))
+	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{UnverifiedHeights: []uint64{1}})
+	openedCount := len(s.opened)
+	if s.advanceClock(20 * time.Second); len(s.opened) > openedCount+1 {
+		t.Errorf("%d circuits, expected only a renewal", len(s.opened)-openedCount)
+	}
+	s.serveSample = serveHonestly
+	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{})
+	s.advanceClock(2 * time.Second)
+	s.requireStatus(b, StatusAvailable)
+}
+
+func TestFalseUnverifiedHintOnlyDelaysRetries(t *testing.T) {
+	s := newSimulation(t, 12)
+	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
+	b := s.publishBlock(s.newBlock(1))
+	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{UnverifiedHeights: []uint64{1}})
+	s.serveSample = serveHonestly
+	s.advanceClock(time.Minute)
+	s.requireStatus(b, StatusAvailable)
+}
+
+func TestEntryThatAnswersNoAuditIsKeptBrieflyWhileOthersAnswer(t *testing.T) {
+	s := newSimulation(t, 20)
+	entryIndex := s.primary.relayIndex
+	s.ignoresAudits = func(relayIndex int) bool { return relayIndex == entryIndex }
+	for range 15 {
+		if s.advanceClock(time.Second); s.primary.relayIndex != entryIndex || s.clock.After(s.trustedUntil.Add(fastDialDuration)) {
+			t.Fatalf("entry %d with beacons until %v, expected entry %d and beacons at %v", s.primary.relayIndex, s.trustedUntil, entryIndex, s.clock)
+		}
+	}
+	if s.advanceClock(20 * time.Second); s.primary.relayIndex == entryIndex {
+		t.Errorf("node still uses entry %d", entryIndex)
+	}
+}
+
+func TestFastDialsReachAnHonestEntryWithinTenSeconds(t *testing.T) {
+	s := newSimulation(t, 64)
+	s.advanceClock(auditInterval)
+	deadline := s.trustedUntil.Add(10*time.Second - maxBeaconAge)
+	s.ignoresAudits = func(relayIndex int) bool { return slices.Contains(s.entryOrder[:fastDialCount], relayIndex) }
+	if s.advanceClock(deadline.Sub(s.clock) - 100*time.Millisecond); !s.trustedUntil.After(deadline) {
+		t.Errorf("no audit passed after %d dials", s.dialCount)
+	}
+}
+
+func TestNodeBehindAStaleHeadCatchesUp(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlock(s.newBlock(1))
+	newest := s.publishBlock(s.newBlock(5000))
+	s.requireStatus(newest, StatusUnknown)
+	s.claims = lightproto.Beacon{Head: 5000, VerifiedMask: 1}
+	s.advanceClock(20 * time.Second)
+	s.requireStatus(newest, StatusAvailable)
+}
+
+func TestEntryThatDropsOneSampleOfEveryBlockIsReplaced(t *testing.T) {
+	s := newSimulation(t, 6)
+	entryIndex := s.primary.relayIndex
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.Entry == entryIndex && c.ShardIndex == 3 })
+	for height := uint64(1); height <= 16; height++ {
+		s.publishBlock(s.newBlock(height))
+		s.claims = lightproto.Beacon{Head: height, VerifiedMask: 1<<height - 1}
+		if s.advanceClock(4 * time.Second); height <= 8 && s.primary.relayIndex != entryIndex {
+			t.Fatalf("node left its entry at height %d, while the network may only have been slow", height)
+		}
+	}
+	s.requireAvailableThrough(16)
+}

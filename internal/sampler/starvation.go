@@ -1,0 +1,36 @@
+package sampler
+
+import (
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const (
+	// starvationTimeout is how long an entry may fail to deliver the samples of a block that a relay claims to have verified.
+	starvationTimeout, maxStarvationTimeout = 10 * time.Second, 4 * time.Minute
+	// congestionFactor multiplies that timeout while samples arrive but complete no block, which suggests a slow network.
+	congestionFactor = 4
+)
+
+// starvationState detects an entry that drops the samples of a block.
+type starvationState struct {
+	starvationCount  int // Entries replaced since that last made a block available.
+	highestAvailable uint64
+	sampleReceivedAt time.Time
+}
+
+// listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.
+func (s *Sampler) listStarvedHeights() (heights []uint64) {
+	for _, b := range s.pending {
+		if b.roundCount <= stalledRoundCount || b.height+lightproto.ClaimedHeightCount <= s.head || s.primary == nil {
+			continue
+		}
+		timeout := computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount)
+		isCongested := b.height > s.highestAvailable && s.now.Sub(s.sampleReceivedAt) < starvationTimeout
+		if s.now.Sub(s.primary.adoptedAt) > timeout && (!isCongested || s.now.Sub(b.startedAt) > congestionFactor*timeout) {
+			heights = append(heights, b.height)
+		}
+	}
+	return heights
+}
