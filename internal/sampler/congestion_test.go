@@ -9,7 +9,7 @@ import (
 )
 
 func TestUnverifiedHeightIsRetriedOnlyOnceRelaysVerifyIt(t *testing.T) {
-	s := newSimulation(t, 12)
+	s := newSimulation(t, 64)
 	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
 	b := s.publishBlock(s.newBlock(1))
 	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{UnverifiedHeights: []uint64{1}})
@@ -24,7 +24,7 @@ func TestUnverifiedHeightIsRetriedOnlyOnceRelaysVerifyIt(t *testing.T) {
 }
 
 func TestFalseUnverifiedHintOnlyDelaysRetries(t *testing.T) {
-	s := newSimulation(t, 12)
+	s := newSimulation(t, 64)
 	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
 	b := s.publishBlock(s.newBlock(1))
 	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{UnverifiedHeights: []uint64{1}})
