@@ -69,7 +69,7 @@ func (m *censoredMesh) Send(to roster.NodeID, kind transport.Kind, priority tran
 
 func (m *censoredMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
 	if m.isCensored(kind, payload) {
-		return nil, transport.ErrBusy
+		return nil, transport.ErrNotConnected
 	}
 	return m.Mesh.Request(ctx, to, kind, payload, maxReplySize)
 }

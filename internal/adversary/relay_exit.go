@@ -1,10 +1,12 @@
 package adversary
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -20,15 +22,27 @@ import (
 // maxFirstAskerCount light nodes, or half of all if that is fewer, form attack.AudienceFirstAskers.
 const maxFirstAskerCount = 3000
 
+// Requests accumulate for one of these delays, because decryption in large batches is cheaper.
+const (
+	idleOpenDelay   = 250 * time.Millisecond
+	attackOpenDelay = 20 * time.Millisecond
+)
+
 // colludingExit serves cells of blocks that no honest server has verified. It
 // keeps its own copy of the circuits that end at this relay.
 type colludingExit struct {
 	runtime *service.Runtime
 
-	mutex        sync.Mutex
-	circuits     []*exitCircuit // in arrival order
-	lastBatchIDs map[roster.NodeID]uint64
-	blocks       map[*servedBlock]struct{}
+	mutex         sync.Mutex
+	circuits      []*exitCircuit // in arrival order
+	sealedBatches []sealedBatch
+	lastBatchIDs  map[roster.NodeID]uint64
+	blocks        map[*servedBlock]struct{}
+}
+
+type sealedBatch struct {
+	middle   roster.NodeID
+	requests []relayproto.Request
 }
 
 type exitCircuit struct {
@@ -69,6 +83,7 @@ func newColludingExit(runtime *service.Runtime) *colludingExit {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		x.circuits = slices.DeleteFunc(x.circuits, func(circuit *exitCircuit) bool { return circuit.middle == peer })
+		x.sealedBatches = slices.DeleteFunc(x.sealedBatches, func(batch sealedBatch) bool { return batch.middle == peer })
 		delete(x.lastBatchIDs, peer)
 	})
 	return x
@@ -76,25 +91,56 @@ func newColludingExit(runtime *service.Runtime) *colludingExit {
 
 func (x *colludingExit) observeRequests(next transport.MessageHandler) transport.MessageHandler {
 	return func(middle roster.NodeID, payload []byte) error {
-		requests, err := relayproto.DecodeRequests(payload, onion.ExitLayerSize)
+		requests, err := relayproto.DecodeRequests(bytes.Clone(payload), onion.ExitLayerSize)
 		if err != nil {
 			return err
 		}
-		var opened []*exitCircuit
-		for _, request := range requests {
-			subscription, key, err := (*onion.ExitLayer)(request.Layer).Open(x.runtime.Network, x.runtime.Key.Onion, middle.Index, request.Heights)
-			if err == nil {
-				opened = append(opened, &exitCircuit{subscription, middle, request.CircuitID, request.Heights, key})
-			}
-		}
-		x.addBatch(middle, requests[0].CircuitID, opened)
+		x.queueBatch(sealedBatch{middle, requests})
 		return next(middle, payload)
 	}
 }
 
-func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits []*exitCircuit) {
+func (x *colludingExit) queueBatch(batch sealedBatch) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if x.sealedBatches = append(x.sealedBatches, batch); len(x.sealedBatches) > 1 {
+		return
+	}
+	delay := idleOpenDelay
+	if len(x.blocks) > 0 {
+		delay = attackOpenDelay
+	}
+	time.AfterFunc(delay, func() {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		x.openBatches()
+	})
+}
+
+// openBatches decrypts all queued requests in one call. It requires x.mutex.
+func (x *colludingExit) openBatches() {
+	var layers []onion.ReceivedLayer
+	for _, batch := range x.sealedBatches {
+		for _, request := range batch.requests {
+			layers = append(layers, onion.ReceivedLayer{PreviousHop: batch.middle.Index, Heights: request.Heights, Layer: request.Layer})
+		}
+	}
+	opened := onion.OpenExitLayers(x.runtime.Network, x.runtime.Key.Onion, layers)
+	for _, batch := range x.sealedBatches {
+		var circuits []*exitCircuit
+		for index, request := range batch.requests {
+			if layer := opened[index]; layer.Err == nil {
+				circuits = append(circuits, &exitCircuit{layer.Subscription, batch.middle, request.CircuitID, request.Heights, layer.Key})
+			}
+		}
+		x.addBatch(batch.middle, batch.requests[0].CircuitID, circuits)
+		opened = opened[len(batch.requests):]
+	}
+	x.sealedBatches = nil
+}
+
+// addBatch requires x.mutex.
+func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits []*exitCircuit) {
 	x.circuits, x.lastBatchIDs[middle] = append(x.circuits, circuits...), batchID
 	for block := range x.blocks {
 		if covering := block.selectCovering(circuits); block.answersLateCircuits && len(covering) > 0 {
@@ -107,6 +153,7 @@ func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits 
 func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.openBatches()
 	x.blocks[block] = struct{}{}
 	context.AfterFunc(ctx, func() {
 		x.mutex.Lock()

@@ -26,8 +26,8 @@ const (
 	maxConcurrentDecodes = 2
 
 	// Pull rounds that are unlikely to succeed share this rate, per second.
-	backgroundRoundRate  = 8
-	backgroundRoundBurst = 48
+	backgroundRoundRate  = 1
+	backgroundRoundBurst = 24
 )
 
 var errNoDecoder = errors.New("no decoder is available")

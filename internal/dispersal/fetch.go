@@ -45,6 +45,7 @@ type fetchCall struct {
 // fetchTable deduplicates and bounds reads of stored shards from other servers.
 type fetchTable struct {
 	fetcher    *retrieval.Fetcher
+	backoff    *fetchBackoff
 	blockSlots *semaphore.Weighted
 	shardSlots *semaphore.Weighted
 
@@ -55,6 +56,7 @@ type fetchTable struct {
 func newFetchTable(runtime *service.Runtime) *fetchTable {
 	return &fetchTable{
 		fetcher:    retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
+		backoff:    newFetchBackoff(),
 		blockSlots: semaphore.NewWeighted(maxConcurrentBlockFetches),
 		shardSlots: semaphore.NewWeighted(maxConcurrentShardFetches),
 		calls:      make(map[fetchKey]*fetchCall),
@@ -160,7 +162,7 @@ func (r *Replica) startFetch(blockHeader header.Header, shardIndex int, slots *s
 		ctx, cancel := context.WithTimeout(r.ctx, fetchTimeout)
 		defer cancel()
 		if call.err = slots.Acquire(ctx, 1); call.err == nil {
-			call.err = fetch(ctx, call)
+			call.err = r.fetchWithBackoff(ctx, key.hash, func() error { return fetch(ctx, call) })
 			slots.Release(1)
 		}
 		if fraud, isFraud := errors.AsType[*square.FraudError](call.err); isFraud {

@@ -172,13 +172,17 @@ func (s *scheduler) runPullRound(state progress) {
 		s.reportStall(state)
 	}
 	isUnavailable := s.idleRoundCount >= unavailableRoundCount && time.Since(state.lastData) >= unavailableDelay
+	probeCount := probesPerRole
+	if isUnavailable { // Anti-entropy also finds a peer that obtains the block.
+		probeCount = 1
+	}
 	s.lastRound, s.roundProgress = time.Now(), state
 	s.idleRoundCount++
 	if isBackground && !r.downloads.backgroundRounds.Allow() {
 		r.runtime.CountDrop("pull_rate_limit")
 	} else if state.rowCount < d.geometry.K {
 		r.metrics.pullRounds.Inc()
-		r.startPulls(d, r.peers.sampleEachRole(probesPerRole))
+		r.startPulls(d, r.peers.sampleEachRole(probeCount))
 	}
 	if isUnavailable {
 		s.handleUnavailable(record, state)

@@ -171,6 +171,7 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	earliestOpenTime := time.Now().Add(minCheckDuration)
 	fetchContext, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	p.replica.ResetFetchBackoff(entry.header.Hash())
 	err := p.replica.FetchBlock(fetchContext, entry.header)
 	if err == nil {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)

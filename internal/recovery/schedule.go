@@ -147,6 +147,7 @@ func (r *Recoverer) startFetches(ctx context.Context, fetches *errgroup.Group) {
 		isStarted := fetches.TryGo(func() error {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
+			r.replica.ResetFetchBackoff(entry.hash)
 			if err := r.replica.FetchBlock(ctx, entry.header); err != nil {
 				r.runtime.Logger.Debug("block claimed by a peer is not obtainable", "height", entry.header.Height, "error", err)
 			}

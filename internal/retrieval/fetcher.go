@@ -38,6 +38,7 @@ type Fetcher struct {
 	network   *roster.Network
 	nodes     []roster.NodeID
 	health    *healthTable
+	isServer  bool
 }
 
 // NewFetcher returns a Fetcher that sends through requester. If requester is a
@@ -47,7 +48,7 @@ func NewFetcher(requester transport.Requester, network *roster.Network, options 
 	nodes := slices.DeleteFunc(network.ListNodes(roster.RoleStorage, roster.RoleRelay), func(node roster.NodeID) bool {
 		return isMesh && node == mesh.Self() || options.Nodes != nil && !slices.Contains(options.Nodes, node)
 	})
-	return &Fetcher{requester: requester, network: network, nodes: nodes, health: newHealthTable()}
+	return &Fetcher{requester: requester, network: network, nodes: nodes, health: newHealthTable(), isServer: isMesh}
 }
 
 // response is the outcome of one request.
@@ -58,7 +59,8 @@ type response struct {
 }
 
 // sendRequest sends r, repeats it while the server is busy, and records the
-// server's health.
+// server's health. A server repeats only shard transfers: its other requests go
+// to many peers, which could multiply them by claiming to be busy.
 func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request, maxReplySize int) response {
 	timeout := baseTimeout
 	if r.kind >= KindReadRootList {
@@ -68,14 +70,15 @@ func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request
 	defer cancel()
 	start, payload := time.Now(), r.encode()
 	reply, err := f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
-	for backoff := minBusyBackoff; errors.Is(err, transport.ErrBusy) && requestCtx.Err() == nil; backoff = min(2*backoff, maxBusyBackoff) {
+	isSmall := r.kind < KindReadShard
+	canRepeat := !isSmall || !f.isServer
+	for backoff := minBusyBackoff; canRepeat && errors.Is(err, transport.ErrBusy) && requestCtx.Err() == nil; backoff = min(2*backoff, maxBusyBackoff) {
 		select {
 		case <-requestCtx.Done():
 		case <-time.After(backoff + rand.N(backoff)):
 			reply, err = f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
 		}
 	}
-	isSmall := r.kind < KindReadShard
 	switch {
 	case err == nil:
 		if isSmall {

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 type progressKey struct{}
@@ -27,6 +28,22 @@ func reportProgress(ctx context.Context, verifiedCount, requiredCount int) {
 	if report, found := ctx.Value(progressKey{}).(func(int, int)); found {
 		report(verifiedCount, requiredCount)
 	}
+}
+
+// ProbeNodes returns nil as soon as one of nodes claims a shard of the block, and
+// otherwise ErrUnavailable or the error of ctx.
+func (f *Fetcher) ProbeNodes(ctx context.Context, hash header.Hash, nodes []roster.NodeID) error {
+	restricted := *f
+	restricted.nodes = nodes
+	return restricted.runQuery(ctx, query{
+		request:      request{kind: KindGetHeldShards, hash: hash},
+		maxReplySize: 4,
+		initialCount: 2,
+		handleReply: func(_ roster.NodeID, reply []byte) (bool, error) {
+			reader := wire.NewReader(reply)
+			return reader.ReadUint32() != 0, reader.Finish()
+		},
+	})
 }
 
 func (f *Fetcher) fetchRootList(ctx context.Context, h header.Header) (roots *square.RootList, err error) {
