@@ -49,10 +49,10 @@ func (u *uploadRouter) listTasks() []task {
 	}
 }
 
-// alignedTask is batchTask at multiples of interval, so that one wake-up of a peer receives the frames of many relays.
+// alignedTask is batchTask at wall-clock multiples of interval, so that one wake-up of a peer receives the frames of many relays.
 func alignedTask(trigger signal, interval time.Duration, flush func()) task {
 	return func(ctx context.Context) error {
-		for trigger.wait(ctx) && timing.WaitForTick(ctx, interval) {
+		for trigger.wait(ctx) && timing.Sleep(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
 			flush()
 		}
 		return nil
