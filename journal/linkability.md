@@ -65,8 +65,7 @@ The two changes of the fifth row were measured only together, and not on a starv
 
 From the third row on, except the fourth, the interval is 4 s instead of 3 s. The reconnection falls in a fixed gap without blocks, which did not change.
 
-Uploaded cells remain a leak: 11 and 13 x chance in the last two runs, against 1.6 to 3.2 x in earlier ones. The suspected cause is
-slower reconnection, which makes exits release batches by their 4 s timeout. Holding them longer would delay recovery; it was not tried.
+Uploaded cells gave 11 and 13 x chance in the last two runs, against 1.6 to 3.2 x in earlier ones. [uploads.md](uploads.md) has the fix.
 
 ## Two choices of what the check enforces
 

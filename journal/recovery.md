@@ -21,7 +21,7 @@ A collector's CPU is not the limit. `BenchmarkCollectReferenceBlock` verifies 24
 
 A call makes light nodes upload cells, so a malicious storage node could use calls to load them or to collect timing samples.
 Each relay first tries to get the block from servers, and a call for an obtainable block costs its caller 16 tokens of a bucket that
-refills at 4 per second. Exits release cells in sorted batches, never in arrival order.
+refills at 4 per second. Exits release cells in sorted batches, never in arrival order; [uploads.md](uploads.md) says when.
 
 A producer can create withheld headers at will, and each starts a recovery. They have their own slots, apart from those of
 certified headers and of headers that only light nodes still know.
@@ -33,3 +33,7 @@ collector that took over waited those 12 s again, and the last of 6 nodes had no
 
 Cancelling attempts on two failure reports would let two malicious nodes end an honest attempt. The reports now only
 shorten the idle timeout to 5 s. An attempt that still receives cells continues, and all 6 nodes report within 30 s.
+
+Exits now hold their first release for up to 10 s, which a collector would mistake for silence. They therefore report that they are
+gathering, and the collector believes each relay for those 10 s. The 12 s became 5 s without progress, but 13 s in all at least.
+In `light-recovery-too-few` the first report comes 11 s after the first call.
