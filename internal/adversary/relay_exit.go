@@ -159,6 +159,7 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		delete(x.blocks, block)
+		block.cells.Release()
 	})
 	x.circuits = slices.DeleteFunc(x.circuits, func(circuit *exitCircuit) bool {
 		return circuit.heights.Last+onion.SpanLength < block.header.Height

@@ -99,10 +99,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		r.removeJob(slices.MaxFunc(slices.Collect(maps.Values(r.jobs)), compareImportance))
 		r.runtime.CountDrop("recovery_queue_full")
 	}
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
+	r.wakeScheduler()
 }
 
 // FinishRecovery ends the recovery of a block, if there is one, because the
@@ -127,6 +124,7 @@ func (r *Recoverer) removeJob(entry *job) {
 		entry.cancelAttempt()
 	}
 	delete(r.jobs, entry.hash)
+	r.wakeScheduler()
 }
 
 // runAttempt collects and decodes one block and publishes the result.
@@ -165,6 +163,7 @@ func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collect
 // recordInsufficient requires r.lock.
 func (r *Recoverer) recordInsufficient(entry *job) {
 	entry.scheduleRetry(StateInsufficient)
+	r.wakeScheduler()
 	r.insufficientCount.Inc()
 	r.runtime.Logger.Warn("too few cells from light nodes to rebuild block",
 		"height", entry.header.Height, "header_hash", entry.hash, "cell_count", entry.cellCount,

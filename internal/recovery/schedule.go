@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	scheduleInterval = 100 * time.Millisecond
-	maxFetchCount    = 2
+	minScheduleInterval = 20 * time.Millisecond
+	maxScheduleInterval = time.Second
+	maxFetchCount       = 2
 
 	// A block of largeBlockLength bytes or more occupies two slots of its class.
 	largeBlockLength = 4 << 20
@@ -36,9 +37,10 @@ func (r *Recoverer) Run(ctx context.Context) error {
 		var tick <-chan time.Time
 		r.lock.Lock()
 		if len(r.jobs) > 0 {
+			now := time.Now()
 			r.advanceJobs(ctx, &attempts)
 			r.startFetches(ctx, &fetches)
-			tick = time.After(scheduleInterval)
+			tick = time.After(computeScheduleDelay(r.jobs, now))
 		}
 		r.lock.Unlock()
 		select {
@@ -48,6 +50,30 @@ func (r *Recoverer) Run(ctx context.Context) error {
 		case <-tick:
 		}
 	}
+}
+
+// wakeScheduler makes Run examine the jobs now.
+func (r *Recoverer) wakeScheduler() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// computeScheduleDelay returns the time from now to the next round, takeover or fetch.
+func computeScheduleDelay(jobs map[header.Hash]*job, now time.Time) time.Duration {
+	delay := maxScheduleInterval
+	for _, entry := range jobs {
+		for _, deadline := range []time.Time{entry.dueTime, entry.fetchTime} {
+			if deadline.After(now) {
+				delay = min(delay, deadline.Sub(now))
+			}
+		}
+		if entry.state == StateStandby {
+			delay = min(delay, takeoverInterval-now.Sub(entry.roundStartTime)%takeoverInterval)
+		}
+	}
+	return max(delay, minScheduleInterval)
 }
 
 // selectJobs splits the due jobs into those that get a slot and the rest. A
@@ -126,6 +152,7 @@ func (r *Recoverer) startAttempt(ctx context.Context, entry *job, attempts *sync
 		r.lock.Lock()
 		defer r.lock.Unlock()
 		entry.requestFetch(time.Now())
+		r.wakeScheduler()
 	})
 	r.recentCollectors = appendBounded(r.recentCollectors, attempt, maxBitmapCount)
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,6 +161,7 @@ func (r *Recoverer) startAttempt(ctx context.Context, entry *job, attempts *sync
 	attempts.Go(func() {
 		defer cancel()
 		r.runAttempt(ctx, entry, attempt)
+		r.wakeScheduler()
 	})
 }
 
@@ -145,6 +173,7 @@ func (r *Recoverer) startFetches(ctx context.Context, fetches *errgroup.Group) {
 			continue
 		}
 		isStarted := fetches.TryGo(func() error {
+			defer r.wakeScheduler()
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			r.replica.ResetFetchBackoff(entry.hash)
