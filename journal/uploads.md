@@ -24,6 +24,8 @@ release adds about 1 x chance, whatever its size**. Larger batches cannot help. 
 | A node's exits collide as independent draws do | Distinct exits | Storage nodes see exits, and a shared one would prove two owners: 52.5% on pairs with 20 relays. The guesser's test finds this leak |
 | | Independent draws among the relays not dialed | Half of the roster doubles the collisions: 52.5% again |
 | A repeat keeps its exits for 18 s, with new middles | New exits | Early nodes' cells would be released twice, and each repeat would postpone the release |
+| Entries repeat a call after 10, 30 and 90 s | Every 10 s | A withheld block would keep all nodes uploading cells that exits already have |
+| | A backoff in each node | Nodes would answer different rounds, and no round would get enough cells |
 | No replay filter | A filter at the middle | Exits discard duplicates. An entry with a colluding exit can mark an upload by a delay as well |
 | Frames at wall-clock multiples of 400 ms | A delay per relay | A peer then wakes once for all senders. The gain was not measured |
 

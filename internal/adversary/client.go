@@ -75,8 +75,8 @@ func waitForMessage[M lightproto.Message](c *client) (matches []M, err error) {
 }
 
 // sealCircuits returns a valid request for each shard, for a whole span from firstHeight.
-func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys) {
-	opens, keys := make([]*lightproto.Open, square.ShardCount), make([]onion.Keys, square.ShardCount)
+func (c *client) sealCircuits(firstHeight uint64) []*lightproto.Open {
+	opens := make([]*lightproto.Open, square.ShardCount)
 	for shardIndex := range opens {
 		request := onion.Request{
 			Path:         c.drawPath(),
@@ -87,9 +87,8 @@ func (c *client) sealCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.K
 		sealed := onion.SealRequests(c.network, []onion.Request{request})[0]
 		c.lastCircuitID++
 		opens[shardIndex] = &lightproto.Open{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights, Layer: sealed.Layer}
-		keys[shardIndex] = sealed.Keys
 	}
-	return opens, keys
+	return opens
 }
 
 func (c *client) drawPath() onion.Path {
@@ -110,9 +109,9 @@ func encodeMessages[M lightproto.Message](messages ...M) (data []byte) {
 }
 
 // openCircuits seals and sends one request for each shard.
-func (c *client) openCircuits(firstHeight uint64) ([]*lightproto.Open, []onion.Keys, error) {
-	opens, keys := c.sealCircuits(firstHeight)
-	return opens, keys, sendMessages(c, opens...)
+func (c *client) openCircuits(firstHeight uint64) ([]*lightproto.Open, error) {
+	opens := c.sealCircuits(firstHeight)
+	return opens, sendMessages(c, opens...)
 }
 
 // discardMessages reads until the connection closes.

@@ -32,7 +32,7 @@ func (c *client) stopReading(ctx context.Context) (err error) {
 	const circuitBurstCount = 8 // An entry throttles further circuits, and the queries behind them.
 	for burstIndex := 0; err == nil && timing.Sleep(ctx, burstInterval); burstIndex++ {
 		if burstIndex < circuitBurstCount {
-			_, _, err = c.openCircuits(1)
+			_, err = c.openCircuits(1)
 		} else {
 			err = sendMessages(c, slices.Repeat([]lightproto.Message{getOldestHeaders}, 16)...)
 		}
@@ -43,7 +43,7 @@ func (c *client) stopReading(ctx context.Context) (err error) {
 // replayRequests sends the same sealed requests again under new circuit IDs.
 func (c *client) replayRequests(ctx context.Context) error {
 	go c.discardMessages()
-	opens, _, err := c.openCircuits(c.head + 1)
+	opens, err := c.openCircuits(c.head + 1)
 	for err == nil && timing.Sleep(ctx, burstInterval) {
 		for _, open := range opens {
 			open.CircuitID += uint16(len(opens))
@@ -75,7 +75,7 @@ func (c *client) replaceCircuits() error {
 	for index := range closes {
 		closes[index] = &lightproto.Close{CircuitID: c.lastCircuitID - uint16(index)}
 	}
-	if _, _, err := c.openCircuits(1); err != nil {
+	if _, err := c.openCircuits(1); err != nil {
 		return err
 	}
 	return sendMessages(c, closes...)

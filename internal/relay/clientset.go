@@ -22,8 +22,6 @@ const (
 	// uncertifiedRate (per second) and uncertifiedBurst bound the headers without a certificate that
 	// clients get unasked. The others wait for their certificate or samples, so a flood stops here.
 	uncertifiedRate, uncertifiedBurst = 2, 8
-	// recoveryCallInterval is the least time between two calls to one light node for one block.
-	recoveryCallInterval = 10 * time.Second
 	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
 	maxListedRecordCount = 512
 )
@@ -51,11 +49,6 @@ type announcedHeader struct {
 	isCertified bool
 	// hasDelivery is set once a client has been sent samples, and may lack only the certificate.
 	hasDelivery bool
-}
-
-type recoveryCall struct {
-	broadcastAt time.Time // When every client was last called.
-	updatedAt   time.Time // Clients that connected before this time have been called.
 }
 
 func newClientSet(records *ledger.Ledger) *clientSet {
@@ -240,17 +233,14 @@ func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
 func (s *clientSet) callForCells(hash header.Hash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, call := time.Now(), s.calls[hash]
-	if now.Sub(call.broadcastAt) > recoveryCallInterval {
-		call = recoveryCall{broadcastAt: now}
-	}
+	call := s.calls[hash]
+	calledBefore := call.advance(time.Now())
 	message := &lightproto.RecoveryCall{HeaderHash: hash}
 	for c := range s.clients {
-		if !c.connectedAt.Before(call.updatedAt) {
+		if !c.connectedAt.Before(calledBefore) {
 			c.outbox.sendShared(message)
 		}
 	}
-	call.updatedAt = now
 	s.calls[hash] = call
 }
 
@@ -266,7 +256,7 @@ func (s *clientSet) announceDue() {
 		}
 	}
 	maps.DeleteFunc(s.announced, func(_ header.Hash, announced announcedHeader) bool { return s.isOld(announced.height) })
-	maps.DeleteFunc(s.calls, func(_ header.Hash, call recoveryCall) bool { return now.Sub(call.broadcastAt) > recoveryCallInterval })
+	maps.DeleteFunc(s.calls, func(_ header.Hash, call recoveryCall) bool { return call.isExpired(now) })
 	s.mutex.Unlock()
 	for _, hash := range due {
 		s.ensureAnnounced(hash)

@@ -19,7 +19,7 @@ func sealUpload(c *relaytest.Cluster, block storagetest.Block, row, column, exit
 
 func waitForDrops(c *relaytest.Cluster, relayIndex int, reason string, expected int) {
 	c.WaitUntil("the relay counted "+reason, func() bool {
-		return int(c.SumMetric(`dasnet_dropped_total{reason="`+reason+`"}`, c.Relays[relayIndex])) == expected
+		return c.SumMetric(`dasnet_dropped_total{reason="`+reason+`"}`, c.Relays[relayIndex]) == expected
 	})
 }
 
@@ -29,7 +29,7 @@ func TestBlockIsRecoveredWithoutCircuitsDespiteInvalidUploads(t *testing.T) {
 		sendMessage := func(message lightproto.Message) { c.RequireNoError(client.conn.Write(lightproto.Append(nil, message))) }
 		sendMessage(sealUpload(c, block, 0, 0, 2)) // Before the call.
 		sendMessage(&lightproto.Offer{Header: block.Header})
-		c.WaitUntil("every relay opened the call", func() bool { return int(c.SumMetric("dasnet_recovery_open_calls", c.Relays...)) == len(c.Relays) })
+		c.WaitUntil("every relay opened the call", func() bool { return c.SumMetric("dasnet_recovery_open_calls", c.Relays...) == len(c.Relays) })
 
 		truncated, misrouted := sealUpload(c, block, 0, 0, 2), sealUpload(c, block, 0, 0, 2)
 		truncated.Layer, misrouted.MiddleIndex = truncated.Layer[1:], len(c.Relays)
