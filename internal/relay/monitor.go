@@ -18,8 +18,8 @@ const (
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
 	silenceTickCount = 12
-	// While over a third of the relays have recently resumed after longer silences, the network
-	// is congested, and the limit is twice those silences, up to maxSilenceTickCount.
+	// After longer silences of one relay, or of an eighth of the relays, the limit for that one or for all
+	// is twice those silences, up to maxSilenceTickCount. A silence beyond that was an outage, not congestion.
 	maxSilenceTickCount = 60
 	// silenceDecay halves a relay's longest silence in 20 s.
 	silenceDecay = 0.9965
@@ -34,10 +34,10 @@ type monitor struct {
 	*peers
 	beacons *beaconTable
 
-	mutex        sync.Mutex
-	relays       []relayState
-	pushes       pushTracker
-	silenceLimit int // In ticks.
+	mutex         sync.Mutex
+	relays        []relayState
+	pushes        pushTracker
+	commonSilence float64 // The longestSilence that an eighth of the relays reach.
 	// startUpTicksLeft is 0 once all links were up.
 	startUpTicksLeft int
 }
@@ -67,7 +67,7 @@ func decodeBeaconFrame(payload []byte) (beaconFrame, error) {
 func newMonitor(links *peers) *monitor {
 	m := &monitor{
 		peers: links, beacons: newBeaconTable(links), relays: make([]relayState, links.relayCount()), pushes: newPushTracker(links.relayCount()),
-		silenceLimit: silenceTickCount, startUpTicksLeft: startUpTickCount,
+		startUpTicksLeft: startUpTickCount,
 	}
 	handleFrames(links, relayproto.KindBeacon, lightproto.MaxBeaconSize+1, decodeBeaconFrame, m.handleBeacon)
 	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return len(m.listUnhealthyRelays()) })
@@ -81,7 +81,10 @@ func (m *monitor) handleBeacon(relayIndex int, frame beaconFrame) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &m.relays[relayIndex]
-	*state = relayState{longestSilence: max(state.longestSilence, float64(min(state.silentTickCount, maxSilenceTickCount/2))), findsUsSlow: frame.findsUsSlow}
+	if state.silentTickCount < maxSilenceTickCount {
+		state.longestSilence = max(state.longestSilence, float64(state.silentTickCount))
+	}
+	state.silentTickCount, state.findsUsSlow = 0, frame.findsUsSlow
 }
 
 // observePush records an exit's push, and reports whether every healthy exit has now pushed that block.
@@ -98,7 +101,9 @@ func (m *monitor) observePush(exitIndex int, hash header.Hash) (isComplete bool)
 }
 
 func (m *monitor) isResponsive(relayIndex int) bool {
-	return m.relays[relayIndex].silentTickCount < m.silenceLimit && m.isConnected(relayIndex)
+	state := &m.relays[relayIndex]
+	limit := min(max(int(2*max(state.longestSilence, m.commonSilence)), silenceTickCount), maxSilenceTickCount)
+	return state.silentTickCount < limit && m.isConnected(relayIndex)
 }
 
 func (m *monitor) isHealthy(relayIndex int) bool {
@@ -140,7 +145,7 @@ func (m *monitor) listUnhealthyRelays() []int {
 func (m *monitor) update(now time.Time) health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.updateSilenceLimit()
+	m.updateCommonSilence()
 	m.beacons.updateUnverifiedHeights()
 	m.pushes.scoreRounds(now, m.isResponsive)
 	connectedCount, complaintCount := 0, 0
@@ -184,13 +189,12 @@ func (m *monitor) sendBeacon(beacon lightproto.Beacon) {
 	}
 }
 
-func (m *monitor) updateSilenceLimit() {
+func (m *monitor) updateCommonSilence() {
 	silences := make([]float64, len(m.relays))
 	for index := range m.relays {
 		m.relays[index].longestSilence *= silenceDecay
 		silences[index] = m.relays[index].longestSilence
 	}
 	slices.Sort(silences)
-	common := silences[len(silences)-lightproto.GetBeaconQuorum(len(silences))]
-	m.silenceLimit = min(max(int(2*common), silenceTickCount), maxSilenceTickCount)
+	m.commonSilence = silences[len(silences)-max(3, len(silences)/8)]
 }

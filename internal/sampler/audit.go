@@ -61,13 +61,17 @@ func (s *Sampler) observeAvailable(b *block) {
 	}
 }
 
-func (s *Sampler) auditPrimary() {
+func (s *Sampler) expireAudits() {
 	for _, c := range s.connections {
 		if c.audit != nil && s.hasTimedOut(c.audit.deadline) {
 			c.hasFailedAudit = true // A late answer still counts.
 		}
 	}
-	if s.primary != nil && s.isDue(s.auditAt) {
+}
+
+// auditPrimary runs after queryOpenHeights, so that the fraud proofs of missed heights arrive before the beacons that claim them.
+func (s *Sampler) auditPrimary() {
+	if s.isDue(s.auditAt) {
 		s.auditAt = s.addAligned(auditInterval)
 		s.startAudit(s.primary)
 	}
@@ -128,7 +132,9 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	}
 	switch {
 	case c == s.primary && c.hasFailedAudit:
-		s.auditAt = s.now.Add(auditTimeout)
+		if !s.isCongested() {
+			s.auditAt = s.now.Add(auditTimeout)
+		}
 	case c == s.primary:
 		s.search = entrySearch{}
 		if isStarved && !c.isFaulty {
@@ -138,7 +144,10 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	case c.hasFailedAudit:
 	case s.isPrimaryMerelySlow():
 		s.primary.lateAuditCount++
-		s.primary.audit.deadline, s.primary.hasFailedAudit, s.search = s.now.Add(max(auditTimeout, maxBeaconAge-beaconAge)), false, entrySearch{}
+		s.primary.hasFailedAudit, s.search = false, entrySearch{}
+		if s.primary.audit != nil {
+			s.primary.audit.deadline = s.now.Add(max(auditTimeout, maxBeaconAge-beaconAge))
+		}
 	default:
 		c.adoptAt = s.now.Add(s.now.Sub(c.dialedAt))
 	}
@@ -148,7 +157,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 // isPrimaryMerelySlow reports whether the primary still sends although its audit is overdue. Leaving it would add 32 circuits to a busy network.
 func (s *Sampler) isPrimaryMerelySlow() bool {
 	c := s.primary
-	return !s.isPrimaryLost() && !s.isPrimarySilent() && c.audit != nil && !c.audit.followsFailure && c.hasFailedAudit && c.lateAuditCount < maxLateAuditCount
+	return !s.isPrimaryLost() && !s.isPrimarySilent() && c.hasFailedAudit && (s.isCongested() || (c.audit != nil && !c.audit.followsFailure && c.lateAuditCount < maxLateAuditCount))
 }
 
 // updateBeacons replaces the connection's beacons with those of answer, one for each relay.

@@ -38,11 +38,12 @@ type connectionTable struct {
 	connections map[int]*connection // By relay index.
 	primary     *connection
 
-	entryOrder       []int
-	nextEntry        int // Index into entryOrder.
-	search           entrySearch
-	needsSecondEntry bool
-	contacts         []contact // Newest last.
+	entryOrder                      []int
+	nextEntry                       int // Index into entryOrder.
+	search                          entrySearch
+	congestedUntil, congestedDialAt time.Time
+	needsSecondEntry                bool
+	contacts                        []contact // Newest last.
 }
 
 type connection struct {
@@ -96,7 +97,7 @@ func (s *Sampler) flushConnection(c *connection) {
 
 // isPrimaryLost reports whether any entry that greets should become the primary.
 func (s *Sampler) isPrimaryLost() bool {
-	return s.primary == nil || s.primary.isFaulty || s.hasTimedOut(s.primary.receivedAt.Add(abandonTimeout))
+	return s.primary == nil || s.primary.isFaulty || (!s.isCongested() && s.hasTimedOut(s.primary.receivedAt.Add(abandonTimeout)))
 }
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.

@@ -94,7 +94,7 @@ func TestDialsAvoidTheExitsOfUnconfirmedCircuits(t *testing.T) {
 			connectAfterFailures(s, failureCount)
 			s.primary.hasFailedAudit = true
 			dialed := map[int]bool{}
-			for range 200 {
+			for range 1200 {
 				s.HandleData(s.now, s.primary.relayIndex, lightproto.Append(nil, &lightproto.Heartbeat{}))
 				for _, relayIndex := range s.Advance(s.now.Add(2 * pollInterval)).Dials {
 					dialed[relayIndex] = true

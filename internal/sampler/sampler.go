@@ -143,12 +143,13 @@ func (s *Sampler) closeAllConnections() {
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
 func (s *Sampler) Advance(now time.Time) Output {
 	s.now, s.tickAt = now, now.Add(maxTickDelay)
-	s.auditPrimary()
+	s.expireAudits()
 	s.maintainConnections()
 	s.reportOverdueBlocks()
 	s.pruneExpiredBlocks()
 	if s.primary != nil {
 		s.queryOpenHeights()
+		s.auditPrimary()
 		s.maintainCircuits()
 	}
 	for _, c := range s.connections {

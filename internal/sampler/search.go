@@ -15,20 +15,38 @@ const (
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
 	redialDelay = 50 * time.Millisecond
+	// If no fast dial passes an audit although the primary still sends, all relays are overloaded, and fast dials and changes
+	// of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
+	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
 )
 
 // entrySearch paces the dials of a node that needs an entry. When many nodes do,
 // relays answer slowly, and every superfluous dial makes them slower still.
 type entrySearch struct {
 	dialCount int
+	startedAt time.Time
 	// The next entry is dialed at dialAt, or at redialAt if every dial has failed by then.
 	dialAt, redialAt time.Time
 }
+
+func (s *Sampler) isCongested() bool { return s.now.Before(s.congestedUntil) }
 
 // searchForEntry dials one entry if that is due. candidateCount earlier dials may still succeed.
 func (s *Sampler) searchForEntry(candidateCount int) {
 	if candidateCount >= fastDialCount || (!s.hasTimedOut(s.search.dialAt) && (candidateCount > 0 || !s.isDue(s.search.redialAt))) {
 		return
+	}
+	if s.search.dialCount == fastDialCount && s.primary != nil && s.primary.receivedAt.After(s.search.startedAt) && !s.isCongested() {
+		s.congestedUntil, s.congestedDialAt = s.addJitter(congestionDuration), s.addJitter(congestedDialInterval/2)
+	}
+	if s.isCongested() && s.primary != nil {
+		if !s.isDue(s.congestedDialAt) {
+			return
+		}
+		s.congestedDialAt = s.addJitter(congestedDialInterval)
+	}
+	if s.search.dialCount == 0 {
+		s.search.startedAt = s.now
 	}
 	s.Logger.Debug("dialing an entry", "reason", s.describePrimary(), "dial_count", s.search.dialCount)
 	s.dialNextEntry(true)
@@ -41,6 +59,8 @@ func (s *Sampler) searchForEntry(candidateCount int) {
 func (s *Sampler) computeNextDialTime() time.Time {
 	remainingCount, remainingTime := fastDialCount-s.search.dialCount, s.trustedUntil.Add(fastDialDuration).Sub(s.now)
 	switch {
+	case s.isCongested():
+		return s.addJitter(maxDialInterval)
 	case remainingCount > 0 && s.primary != nil && s.primary.hasFailedAudit:
 		return s.now.Add(minDialInterval)
 	case remainingCount > 0 && remainingTime > 0:

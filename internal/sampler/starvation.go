@@ -23,12 +23,12 @@ type starvationState struct {
 // listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.
 func (s *Sampler) listStarvedHeights() (heights []uint64) {
 	for _, b := range s.pending {
-		if b.roundCount <= stalledRoundCount || b.height+lightproto.ClaimedHeightCount <= s.head || s.primary == nil {
+		if b.roundCount <= stalledRoundCount || b.height+lightproto.ClaimedHeightCount <= s.head || s.primary == nil || s.isCongested() {
 			continue
 		}
 		timeout := computeBackoff(starvationTimeout, maxStarvationTimeout, s.starvationCount)
-		isCongested := b.height > s.highestAvailable && s.now.Sub(s.sampleReceivedAt) < starvationTimeout
-		if s.now.Sub(s.primary.adoptedAt) > timeout && (!isCongested || s.now.Sub(b.startedAt) > congestionFactor*timeout) {
+		isSlow := b.height > s.highestAvailable && s.now.Sub(s.sampleReceivedAt) < starvationTimeout
+		if s.now.Sub(s.primary.adoptedAt) > timeout && (!isSlow || s.now.Sub(b.startedAt) > congestionFactor*timeout) {
 			heights = append(heights, b.height)
 		}
 	}
