@@ -64,3 +64,47 @@ passed with 100 light nodes.
 **Open.** A node stopped with SIGSTOP for 900 blocks did not reconnect on waking, and read its old announcements up to height 575. That
 restarted the clock of its height limit, so the real head was out of reach. The check posts at the limit's own rate of 4 blocks per
 second, so the node never caught up. Why the reconnect on lag did not fire is not established; a stop inside a step would explain it.
+
+## Second review: 5f0a281 to 1f1275d
+
+The unchanged script passed all 121 checks on 1f1275d, in one run. The killed, stopped, rolled-back and corrupted nodes had all 900
+verdicts after 14.5 s. An added case stopped 16 nodes for 900 blocks: each had its newest verdict within 0.4 s, so the open fault
+above did not recur. Catching up together, they took 52 s, which misses the 30 s target; one pass of the script takes 8 s of that.
+
+### Cryptography
+
+No fault was found in the certificate verifier, the Ed25519 tables, X25519 or the HPKE key schedule. The review covered the Go code
+and the X25519 generator. The Miller loop's assembly was only compared with scalar code, and constant time was not measured.
+
+- **No subgroup check.** The pairing is bilinear on the whole curve over Fp and maps points of small order to 1. No line vanishes there.
+- **Hints.** The two candidates' values of `y^2` differ by a non-square and are not zero, so one `y` passes.
+- **Witness.** `c = a + w` is never zero, and `r` divides `p + z`.
+- **Limbs.** The largest AVX2 column is about 232 x 2^55, against a limit of 256 x 2^55.
+- **Malleability.** Anyone can add a point of small order to a certificate. The ledger keeps a header's first certificate, and nothing compares their bytes.
+
+`internal/bls/witness_test.go` has the malformed inputs. Reading the relay's reply paths and the send queue found no pooled buffer used after release.
+
+### Sampler
+
+No finding gives a wrong verdict. The times are from simulations of 1f1275d, with at most a third of the relays colluding.
+
+| | Attack | Effect | Remedy |
+|---|---|---|---|
+| A | An entry shows false fraud claims of colluders, which the node copies into other entries' answers | Every honest entry fails its audit | Verify a beacon whose claims changed |
+| B | Two entries in a row hide a proof in the 2 to 3 minutes after an overload | Rejection after 15 to 24 s | End the congested state when an audit passes |
+| C | One entry answers an audit late, with the beacons of its start | Rejection after 11.5 s | Audit before the beacons expire |
+| D | Three entries in a row disconnect just before their deadlines | Rejection after 14.1 s | The same |
+| E | One entry releases a block per 5.4 s, until fraud claims exceed the node's height limit | 0 of 397 audits ask for heads; first dial after 13.5 s | Ask for heads periodically |
+| F | An entry fails its first audit after an outage (from reading) | No fast dials | Reset the dial count |
+| G | One entry drops all samples and alternates its hints | No verdict in 150 blocks | A hint restarts a block's retries once |
+
+### Changed tests
+
+| Test | Change | As strict? |
+|---|---|---|
+| `TestOutageBacksOff` | At most 32 dials instead of 72; subscribed in 4.5 s instead of 2 s | No. Reconnecting takes 0.2 to 3.6 s, so a running node can miss the 2 s target for its newest verdict |
+| `TestDialsAvoidTheExitsOfUnconfirmedCircuits` | 600 s instead of 12.5 s | On exposure, yes. On reaching a third of the relays, no: see B |
+| `TestUnansweredDialsAreBoundedAndOutliveTheAdoption` | Smaller steps | Yes |
+| `TestSteadyStateRenewsOneCircuitPerBlock` | Blocks 4 s apart instead of 2 s | The change was unnecessary: the counts are the same at 1, 2 and 4 s |
+| Chance for uploads excludes a relay's current clients | Made after a failure | Right: the definition grants the baseline the rules and its own clients |
+| Chance for uploads counts only holders | | No: the definition counts all askers. In `linkability-recovery`, 0.0533% is 1.03 x this chance and 1.65 x 1/3,099. That guesser is told who still holds cells, which one relay does not know. The row over all askers has too few trials to decide |
