@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/baltra/dasnet/internal/adversary/attack"
+	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/lightlink"
@@ -80,14 +81,16 @@ func (c *filteredConn) Write(data []byte) error {
 	c.entry.mutex.Lock()
 	filters := c.entry.filters
 	c.entry.mutex.Unlock()
-	var kept []byte
+	buffer := bufferpool.Get(len(data))
+	defer buffer.Release()
+	kept := buffer.Bytes[:0]
 	err := lightproto.Decode(data, func(message lightproto.Message) error {
 		if !slices.ContainsFunc(filters, func(filter messageFilter) bool { return filter.ctx.Err() == nil && filter.shouldDrop(c, message) }) {
 			kept = lightproto.Append(kept, message)
 		}
 		return nil
 	})
-	if err != nil || kept == nil {
+	if err != nil || len(kept) == 0 {
 		return err
 	}
 	return c.writeUnfiltered(kept)

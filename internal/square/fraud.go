@@ -15,7 +15,7 @@ const MaxFraudProofSize = 1280 << 10
 
 // A fraud proof starts with fraudProofVersion and its kind.
 const (
-	fraudProofVersion    = 1
+	fraudProofVersion    = 2
 	fraudProofPrefixSize = 2
 
 	kindPadding = 1

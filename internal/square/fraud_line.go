@@ -1,7 +1,9 @@
 package square
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"
@@ -41,7 +43,7 @@ type lineCell struct {
 	position int
 	treeAxis axis
 	data     []byte
-	path     []Hash
+	path     []Hash // Only for encoding, which omits the hashes that other cells determine.
 }
 
 func newRootClaim(lineRoots tree, lineIndex int) lineClaim {
@@ -53,8 +55,16 @@ func (p *lineProof) encode() []byte {
 	encoded = append(appendIndex(encoded, p.claim.position), p.claim.hash[:]...)
 	encoded = appendHashes(encoded, p.claim.path)
 	for _, cell := range p.cells {
-		encoded = append(appendIndex(encoded, cell.position), byte(cell.treeAxis))
-		encoded = appendHashes(append(encoded, cell.data...), cell.path)
+		encoded = append(append(appendIndex(encoded, cell.position), byte(cell.treeAxis)), cell.data...)
+	}
+	for _, treeAxis := range []axis{axisRow, axisColumn} {
+		if cells := p.listCells(treeAxis); len(cells) > 0 {
+			indices, paths := make([]int, len(cells)), make([][]Hash, len(cells))
+			for index, cell := range cells {
+				indices[index], paths[index] = p.getLeafIndex(1<<(len(cell.path)/2), treeAxis, cell.position), cell.path
+			}
+			encoded = appendMultiproof(encoded, indices, paths)
+		}
 	}
 	return encoded
 }
@@ -85,12 +95,22 @@ func readLineProof(reader *wire.Reader, g Geometry) (*lineProof, error) {
 			position: readIndex(reader, "cell position", g.Width()),
 			treeAxis: readAxis(reader),
 			data:     reader.ReadBytes(g.CellSize),
-			path:     readHashes(reader, 2*g.lineDepth()),
 		}
 		reader.Fail(checkAscending(previous, cell.position))
 		p.cells, previous = append(p.cells, cell), cell.position
 	}
-	return p, reader.Finish()
+	return p, reader.Err()
+}
+
+func (p *lineProof) listCells(treeAxis axis) []lineCell {
+	return slices.DeleteFunc(slices.Clone(p.cells), func(cell lineCell) bool { return cell.treeAxis != treeAxis })
+}
+
+func (p *lineProof) getLeafIndex(width int, treeAxis axis, position int) int {
+	if treeAxis != p.axis {
+		return position*width + p.lineIndex
+	}
+	return p.lineIndex*width + position
 }
 
 func verifyLineProof(reader *wire.Reader, g Geometry, commitment Commitment) error {
@@ -99,29 +119,39 @@ func verifyLineProof(reader *wire.Reader, g Geometry, commitment Commitment) err
 		return err
 	}
 	roots := [2]Hash{axisRow: commitment.RowRoot, axisColumn: commitment.ColumnRoot}
-	isCommittedLeaf := func(treeAxis axis, position int, leaf Hash, path []Hash) bool {
-		leafIndex := p.lineIndex*g.Width() + position
-		if treeAxis != p.axis {
-			leafIndex = position*g.Width() + p.lineIndex
-		}
-		return computePathRoot(leaf, leafIndex, path) == roots[treeAxis]
-	}
 	if p.claim.position == rootPosition {
 		if computePathRoot(p.claim.hash, p.lineIndex, p.claim.path) != roots[p.axis] {
 			return fmt.Errorf("claimed root of line %d is not committed", p.lineIndex)
 		}
-	} else if !isCommittedLeaf(p.axis^1, p.claim.position, p.claim.hash, p.claim.path) {
+	} else if computePathRoot(p.claim.hash, p.getLeafIndex(g.Width(), p.axis^1, p.claim.position), p.claim.path) != roots[p.axis^1] {
 		return fmt.Errorf("claimed leaf %d of line %d is not committed", p.claim.position, p.lineIndex)
 	}
-	for _, cell := range p.cells {
-		if !isCommittedLeaf(cell.treeAxis, cell.position, treehash.HashLeaf(cell.data), cell.path) {
-			return fmt.Errorf("cell %d of line %d is not committed", cell.position, p.lineIndex)
+	for treeAxis, root := range roots {
+		if !p.verifyCells(reader, g, axis(treeAxis), root) {
+			return cmp.Or(reader.Err(), fmt.Errorf("cells of line %d are not committed under axis %d", p.lineIndex, treeAxis))
 		}
+	}
+	if err := reader.Finish(); err != nil {
+		return err
 	}
 	if !p.contradictsClaim(g) {
 		return errNoContradiction
 	}
 	return nil
+}
+
+// verifyCells reads the multiproof of the cells under treeAxis, if there are any.
+func (p *lineProof) verifyCells(reader *wire.Reader, g Geometry, treeAxis axis, root Hash) bool {
+	cells := p.listCells(treeAxis)
+	if len(cells) == 0 {
+		return true
+	}
+	indices, leaves, data := make([]int, len(cells)), make([]Hash, len(cells)), make([]byte, 0, len(cells)*g.CellSize)
+	for index, cell := range cells {
+		indices[index], data = p.getLeafIndex(g.Width(), treeAxis, cell.position), append(data, cell.data...)
+	}
+	treehash.HashLeaves(leaves, data, g.CellSize)
+	return computeMultiproofRoot(reader, indices, leaves, 2*g.lineDepth()) == root
 }
 
 // contradictsClaim reports whether the codeword through the K cells hashes to

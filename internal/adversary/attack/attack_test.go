@@ -117,7 +117,7 @@ func TestForgedProofsFailOnTheirContent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index, expected := range []string{"consistent with a correct encoding", "cell 0 of line 0", "cell 1 of line 0", "cell 0 of line 0", "not committed"} {
+	for index, expected := range []string{"consistent with a correct encoding", "cells of line 0", "cells of line 0", "cells of line 0", "not committed"} {
 		if err := square.VerifyFraudProof(encoding.ComputeCommitment(), proofs[index]); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("proof %d: error %v, expected %q", index, err, expected)
 		}

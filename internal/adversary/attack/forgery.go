@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/square"
@@ -39,14 +40,14 @@ func (a Attack) ForgeFraudProofs(valid Encoding) ([][]byte, error) {
 // encodeFirstRowProof claims that cells are the left half of row 0 and
 // contradict its root. Package square encodes only genuine proofs.
 func encodeFirstRowProof(roots *square.RootList, cells []square.ProvenCell) []byte {
-	const version, kindLine, axisRow, rootPosition = 1, 2, 0, 0xFFFF
+	const version, kindLine, axisRow, rootPosition = 2, 2, 0, 0xFFFF
 	proof := binary.BigEndian.AppendUint16([]byte{version, kindLine, axisRow, 0, 0}, rootPosition)
 	proof = appendHashes(append(proof, roots.Rows[0][:]...), roots.ProveRow(0))
 	for position, cell := range cells {
 		proof = append(binary.BigEndian.AppendUint16(proof, uint16(position)), axisRow)
-		proof = appendHashes(append(proof, cell.Data...), cell.Proof)
+		proof = append(proof, cell.Data...)
 	}
-	return proof
+	return appendHashes(proof, cells[0].Proof[bits.TrailingZeros(uint(len(cells))):])
 }
 
 func appendHashes(dst []byte, hashes []square.Hash) []byte {
