@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hdevalence/ed25519consensus"
+
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/wire"
@@ -75,13 +77,17 @@ func (b *Beacon) Sign(network *roster.Network, key ed25519.PrivateKey) {
 	copy(b.Signature[:], ed25519.Sign(key, b.encodeSignedMessage(network)))
 }
 
-// Verify checks the signature against the roster key of RelayIndex.
-func (b Beacon) Verify(network *roster.Network) error {
-	if b.RelayIndex >= len(network.Relays) {
-		return fmt.Errorf("beacon relayIndex %d out of range [0, %d)", b.RelayIndex, len(network.Relays))
+// VerifyBeacons checks each signature against the roster key of its RelayIndex. A batch costs half as much per beacon.
+func VerifyBeacons(network *roster.Network, beacons ...*Beacon) error {
+	verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(beacons))
+	for _, b := range beacons {
+		if b.RelayIndex >= len(network.Relays) {
+			return fmt.Errorf("beacon relayIndex %d out of range [0, %d)", b.RelayIndex, len(network.Relays))
+		}
+		verifier.Add(network.Relays[b.RelayIndex].IdentityKey, b.encodeSignedMessage(network), b.Signature[:])
 	}
-	if !ed25519.Verify(network.Relays[b.RelayIndex].IdentityKey, b.encodeSignedMessage(network), b.Signature[:]) {
-		return fmt.Errorf("invalid signature on the beacon of relay %d", b.RelayIndex)
+	if len(beacons) > 0 && !verifier.Verify() {
+		return fmt.Errorf("invalid signature on one of %d beacons", len(beacons))
 	}
 	return nil
 }
@@ -92,14 +98,7 @@ func (b Beacon) Append(dst []byte) []byte { return append(b.appendFields(dst), b
 // ReadBeacon decodes a beacon without verifying it.
 func ReadBeacon(reader *wire.Reader) Beacon {
 	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64(), VerifiedMask: reader.ReadUint64()}
-	beacon.Frauds = wire.ReadList(reader, fraudClaimSize, func(reader *wire.Reader) FraudClaim {
-		claim := FraudClaim{Height: reader.ReadUint64()}
-		reader.ReadInto(claim.HashPrefix[:])
-		return claim
-	})
-	if len(beacon.Frauds) > MaxFraudClaimCount {
-		reader.Fail(fmt.Errorf("beacon has %d fraud claims, more than %d", len(beacon.Frauds), MaxFraudClaimCount))
-	}
+	beacon.Frauds = readFraudClaims(reader)
 	reader.ReadInto(beacon.Signature[:])
 	return beacon
 }
@@ -111,7 +110,23 @@ func (b Beacon) encodeSignedMessage(network *roster.Network) []byte {
 func (b Beacon) appendFields(dst []byte) []byte {
 	dst = append(appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time), b.Token[:]...)
 	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, b.Head), b.VerifiedMask)
-	return wire.AppendList(dst, b.Frauds, func(claim FraudClaim, dst []byte) []byte {
+	return appendFraudClaims(dst, b.Frauds)
+}
+
+func appendFraudClaims(dst []byte, claims []FraudClaim) []byte {
+	return wire.AppendList(dst, claims, func(claim FraudClaim, dst []byte) []byte {
 		return append(binary.BigEndian.AppendUint64(dst, claim.Height), claim.HashPrefix[:]...)
 	})
+}
+
+func readFraudClaims(reader *wire.Reader) []FraudClaim {
+	claims := wire.ReadList(reader, fraudClaimSize, func(reader *wire.Reader) FraudClaim {
+		claim := FraudClaim{Height: reader.ReadUint64()}
+		reader.ReadInto(claim.HashPrefix[:])
+		return claim
+	})
+	if len(claims) > MaxFraudClaimCount {
+		reader.Fail(fmt.Errorf("%d fraud claims exceed the limit of %d", len(claims), MaxFraudClaimCount))
+	}
+	return claims
 }

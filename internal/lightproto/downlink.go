@@ -20,16 +20,18 @@ type Hello struct {
 	Time time.Time
 	// Oldest and Head bound the certified heights that the entry knows. Both are 0 if it knows none.
 	Oldest, Head uint64
+	// Frauds names the fraud proofs from Head on. A node asks for those that it lacks.
+	Frauds []FraudClaim
 }
 
 func (*Hello) getType() messageType { return typeHello }
 
 func (m *Hello) appendBody(dst []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(appendTime(dst, m.Time), m.Oldest), m.Head)
+	return appendFraudClaims(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(appendTime(dst, m.Time), m.Oldest), m.Head), m.Frauds)
 }
 
 func (m *Hello) readBody(reader *wire.Reader) {
-	*m = Hello{Time: readTime(reader), Oldest: reader.ReadUint64(), Head: reader.ReadUint64()}
+	*m = Hello{Time: readTime(reader), Oldest: reader.ReadUint64(), Head: reader.ReadUint64(), Frauds: readFraudClaims(reader)}
 }
 
 // Announcement introduces a header. Certificate is empty if none exists yet.

@@ -20,7 +20,7 @@ func listTestMessages() []Message {
 	signed := header.Header{Epoch: 1, Height: 9, Commitment: square.Commitment{BlockLength: 100}}
 	beacon := Beacon{RelayIndex: 2, Time: now, Token: Token{3}, Head: 9, VerifiedMask: 5, Frauds: []FraudClaim{NewFraudClaim(8, header.Hash{4})}}
 	return []Message{
-		&Hello{Time: now, Oldest: 1, Head: 9},
+		&Hello{Time: now, Oldest: 1, Head: 9, Frauds: []FraudClaim{{Height: 10}}},
 		&Announcement{Header: signed, ShardRoots: square.ShardRoots{{1}}, Certificate: []byte{2}},
 		&Certificate{HeaderHash: header.Hash{1}, Certificate: []byte{2}},
 		&Fraud{Header: signed, Proof: []byte{1}},
@@ -71,7 +71,7 @@ func FuzzDecode(f *testing.F) {
 func TestBeaconSignatureCoversEveryField(t *testing.T) {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	signed := Beacon{Time: time.UnixMilli(1)}
-	if signed.Sign(network, keys[roster.NodeID{Role: roster.RoleRelay}].Identity); signed.Verify(network) != nil {
+	if signed.Sign(network, keys[roster.NodeID{Role: roster.RoleRelay}].Identity); VerifyBeacons(network, &signed) != nil {
 		t.Fatal("signed beacon does not verify")
 	}
 	for index, alter := range []func(*Beacon){
@@ -80,7 +80,7 @@ func TestBeaconSignatureCoversEveryField(t *testing.T) {
 		func(b *Beacon) { b.Frauds = []FraudClaim{{}} },
 	} {
 		altered := signed
-		if alter(&altered); altered.Verify(network) == nil {
+		if alter(&altered); VerifyBeacons(network, &altered) == nil {
 			t.Errorf("alteration %d verifies", index)
 		}
 	}

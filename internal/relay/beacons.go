@@ -93,7 +93,7 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	if !t.canBackClaims(beacon) {
 		return
 	}
-	stored := &storedBeacon{Beacon: beacon, verify: sync.OnceValue(func() error { return beacon.Verify(t.runtime.Network) })}
+	stored := &storedBeacon{Beacon: beacon, verify: sync.OnceValue(func() error { return lightproto.VerifyBeacons(t.runtime.Network, &beacon) })}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastChainID++

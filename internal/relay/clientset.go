@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -32,16 +31,18 @@ type clientSet struct {
 	ledger           *ledger.Ledger
 	sessions         sync.WaitGroup
 	uncertifiedQuota *rate.Limiter
+	hasFraudProofs   signal
 
-	mutex       sync.Mutex
-	clients     map[*client]struct{}
-	isAccepting bool
-	isShutDown  bool
-	hints       *lightproto.Hints
-	scheduled   map[header.Hash]time.Time
-	announced   map[header.Hash]announcedHeader
-	announcedAt time.Time
-	calls       map[header.Hash]recoveryCall
+	mutex           sync.Mutex
+	clients         map[*client]struct{}
+	isAccepting     bool
+	isShutDown      bool
+	hints           *lightproto.Hints
+	scheduled       map[header.Hash]time.Time
+	announced       map[header.Hash]announcedHeader
+	announcedAt     time.Time
+	unsentProofSize int
+	calls           map[header.Hash]recoveryCall
 }
 
 type announcedHeader struct {
@@ -54,8 +55,8 @@ type announcedHeader struct {
 func newClientSet(records *ledger.Ledger) *clientSet {
 	return &clientSet{
 		ledger: records, clients: map[*client]struct{}{}, hints: &lightproto.Hints{},
-		uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
-		scheduled:        map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
+		uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst), hasFraudProofs: newSignal(),
+		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
 	}
 }
 
@@ -133,14 +134,15 @@ func (s *clientSet) shutDown() {
 
 func (s *clientSet) broadcastLocked(message lightproto.Message) {
 	for c := range s.clients {
-		c.outbox.sendShared(message)
+		c.outbox.queueShared(message)
+		c.outbox.pending.notify()
 	}
 }
 
 // broadcastLazilyLocked lets message share each client's next write, such as that of a block's samples.
 func (s *clientSet) broadcastLazilyLocked(message lightproto.Message) {
 	for c := range s.clients {
-		c.outbox.sendLazily(message)
+		c.outbox.queueShared(message)
 	}
 }
 
@@ -223,12 +225,6 @@ func (s *clientSet) ensureAnnounced(hash header.Hash) bool {
 	return true
 }
 
-func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.broadcastLocked(&lightproto.Fraud{Header: rejected, Proof: bytes.Clone(proof)})
-}
-
 // callForCells passes a recovery call to the clients that have not had it recently.
 func (s *clientSet) callForCells(hash header.Hash) {
 	s.mutex.Lock()
@@ -238,7 +234,7 @@ func (s *clientSet) callForCells(hash header.Hash) {
 	message := &lightproto.RecoveryCall{HeaderHash: hash}
 	for c := range s.clients {
 		if !c.connectedAt.Before(calledBefore) {
-			c.outbox.sendShared(message)
+			c.outbox.send(message)
 		}
 	}
 	s.calls[hash] = call

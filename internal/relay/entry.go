@@ -94,6 +94,7 @@ func (e *entry) listTasks() []task {
 		batchTask(e.hasRenewals, renewalBatchDelay, e.hasRequests.notify),
 		pacedTask(e.hasNotices, noticeBatchDelay, e.flushNotices),
 		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
+		e.clients.flushFraudProofs,
 		repeatTask(announcementDelay/4, e.clients.announceDue),
 		repeatTask(expiryInterval, e.expireCircuits),
 	}

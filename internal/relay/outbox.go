@@ -19,8 +19,6 @@ const (
 	// Fraud proofs do not count toward the total when all queues share one copy.
 	maxTotalOutboxSize  = 256 << 20
 	pressuredOutboxSize = 64 << 10
-	// usualWriteSize holds one block's announcement and samples.
-	usualWriteSize = 32 << 10
 	// targetWriteSize is the size at which the writer stops adding messages to one write.
 	targetWriteSize = 256 << 10
 )
@@ -67,10 +65,9 @@ func (o *outbox) send(message lightproto.Message) {
 	o.pending.notify()
 }
 
-// sendShared queues a message that other outboxes hold too.
-func (o *outbox) sendShared(message lightproto.Message) {
+// queueShared is sendLazily for a message that other outboxes hold too.
+func (o *outbox) queueShared(message lightproto.Message) {
 	o.enqueue(queuedMessage{message: message, size: estimateSize(message), ownedSize: estimateSize(nil)})
-	o.pending.notify()
 }
 
 // sendLazily queues message for the next write, at the latest with the heartbeat.
@@ -100,13 +97,16 @@ func (o *outbox) adjustSizes(size, ownedSize int) {
 	o.totalSize.Add(int64(ownedSize))
 }
 
+func (o *outbox) getSize() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.size
+}
+
 // waitUntilDrained applies backpressure to the answers to a node's own requests. It returns false if ctx ends first.
 func (o *outbox) waitUntilDrained(ctx context.Context) bool {
 	for {
-		o.mutex.Lock()
-		size := o.size
-		o.mutex.Unlock()
-		if size < pressuredOutboxSize/2 {
+		if o.getSize() < pressuredOutboxSize/2 {
 			return true
 		}
 		if !o.drained.wait(ctx) {
@@ -128,7 +128,7 @@ func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
 		case <-ctx.Done():
 			return
 		}
-		buffer := bufferpool.Get(usualWriteSize)
+		buffer := bufferpool.Get(min(o.getSize(), 2*targetWriteSize))
 		var err error
 		if data := o.appendQueued(buffer.Bytes[:0]); len(data) > 0 {
 			err = conn.Write(data)

@@ -66,12 +66,20 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 		defer cancel()
 		c.outbox.writeMessages(ctx, conn)
 	})
-	if e.sendFraudProofs(ctx, c, newest) == nil {
-		c.outbox.send(&lightproto.Hello{Time: e.runtime.Now(), Oldest: e.ledger.Oldest(), Head: e.ledger.Head()})
-		e.readMessages(ctx, c, conn)
-	}
+	c.outbox.send(e.newHello(newest))
+	e.readMessages(ctx, c, conn)
 	cancel()
 	writer.Wait()
+}
+
+func (e *entry) newHello(newest []ledger.Record) *lightproto.Hello {
+	hello := &lightproto.Hello{Time: e.runtime.Now(), Oldest: e.ledger.Oldest(), Head: e.ledger.Head()}
+	for _, record := range newest {
+		if record.Rejected && len(hello.Frauds) < lightproto.MaxFraudClaimCount {
+			hello.Frauds = append(hello.Frauds, lightproto.NewFraudClaim(record.Header.Height, record.Header.Hash()))
+		}
+	}
+	return hello
 }
 
 func (e *entry) readMessages(ctx context.Context, c *client, conn lightlink.Conn) {

@@ -20,6 +20,8 @@ const (
 	stallTimeout = 5500 * time.Millisecond
 	// signedAuditInterval is the least time between two of those, which cost ten times as much as the others.
 	signedAuditInterval = 8 * time.Second
+	// maxSignedAuditInterval bounds how long an entry can pass blocks on more slowly than they are produced.
+	maxSignedAuditInterval = 5 * time.Minute
 	// maxLateAuditCount is the number of consecutive audits that other entries may pass for a primary that is merely slow.
 	maxLateAuditCount = 3
 	// An audit times out after auditTimeout, or later while the beacons of the last one are younger than maxBeaconAge.
@@ -71,7 +73,8 @@ func (s *Sampler) expireAudits() {
 
 // auditPrimary runs after queryOpenHeights, so that the fraud proofs of missed heights arrive before the beacons that claim them.
 func (s *Sampler) auditPrimary() {
-	if s.isDue(s.auditAt) {
+	// A late answer or a change of entry can leave beacons that expire before auditAt.
+	if s.isDue(s.auditAt) || (s.primary.audit == nil && !s.primary.hasFailedAudit && !s.isCongested() && s.isDue(s.trustedUntil.Add(-auditTimeout))) {
 		s.auditAt = s.addAligned(auditInterval)
 		s.startAudit(s.primary)
 	}
@@ -79,7 +82,8 @@ func (s *Sampler) auditPrimary() {
 
 func (s *Sampler) startAudit(c *connection) {
 	if c.audit == nil {
-		needsHeads := !s.now.Before(s.signedAuditAt) && (!s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0)
+		isOverdue := s.now.Sub(s.signedAuditAt) > maxSignedAuditInterval
+		needsHeads := !s.now.Before(s.signedAuditAt) && (isOverdue || !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0)
 		if needsHeads {
 			s.signedAuditAt = s.now.Add(signedAuditInterval)
 		}
@@ -117,18 +121,23 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	c.claimedHead = 0
 	beaconAge, lowestHead := time.Duration(0), header.MaxHeight
 	for _, beacon := range c.beacons {
-		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon) {
+		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon.Frauds) {
 			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
 			beaconAge, lowestHead = max(beaconAge, networkTime.Sub(beacon.Time)), min(lowestHead, beacon.Head)
 			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified) || (len(starvedHeights) > 0 && s.isHeadContradicted(beacon.Head))
 		}
 	}
-	if networkTime.Sub(c.audit.Time) < maxBeaconAge-auditInterval {
+	if c.promptAuditCount++; networkTime.Sub(c.audit.Time) < auditTimeout && witnessCount == quorum {
 		c.lateAuditCount = 0
+	} else {
+		c.promptAuditCount = 0
 	}
 	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
 	if !c.hasFailedAudit {
 		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
+		if c.promptAuditCount >= 2 || (c != s.primary && s.now.Sub(c.dialedAt) < auditTimeout) {
+			s.congestedUntil = time.Time{}
+		}
 	}
 	switch {
 	case c == s.primary && c.hasFailedAudit:
@@ -171,25 +180,27 @@ func (s *Sampler) updateBeacons(c *connection, answer *lightproto.Beacons) error
 			c.beacons[renewal.RelayIndex] = known
 		}
 	}
+	var unverified []*lightproto.Beacon
 	for checkIndex, index := range s.Random.Perm(len(answer.Beacons)) {
 		beacon := &answer.Beacons[index]
 		known := cmp.Or(previous[beacon.RelayIndex], s.witnesses[beacon.RelayIndex])
 		isChecked := checkIndex < spotCheckCount || beacon.Head > s.head+header.HeightWindow
-		if !isChecked && known != nil && beacon.IsRenewalOf(*known) {
-			beacon.Frauds = known.Frauds
-		} else if err := beacon.Verify(s.Network); err != nil {
-			return err
+		if isChecked || known == nil || !slices.Equal(beacon.Frauds, known.Frauds) || !beacon.IsRenewalOf(*known) {
+			unverified = append(unverified, beacon)
 		}
 		c.beacons[beacon.RelayIndex] = new(*beacon)
+	}
+	if err := lightproto.VerifyBeacons(s.Network, unverified...); err != nil {
+		return err
 	}
 	s.witnesses = c.beacons
 	return nil
 }
 
-// checkFraudClaims reports whether the node has every fraud proof that beacon claims. It opens the height of each that it lacks.
-func (s *Sampler) checkFraudClaims(beacon *lightproto.Beacon) bool {
-	isKnown := len(beacon.Frauds) < lightproto.MaxFraudClaimCount
-	for _, claim := range beacon.Frauds {
+// checkFraudClaims reports whether the node has every fraud proof of claims. It opens the height of each that it lacks.
+func (s *Sampler) checkFraudClaims(claims []lightproto.FraudClaim) bool {
+	isKnown := len(claims) < lightproto.MaxFraudClaimCount
+	for _, claim := range claims {
 		isRejected := slices.ContainsFunc(s.blocksByHeight[claim.Height], func(b *block) bool {
 			return b.status == StatusRejected && lightproto.NewFraudClaim(b.height, b.hash) == claim
 		})

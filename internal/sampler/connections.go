@@ -57,12 +57,12 @@ type connection struct {
 	hints             []int
 	unverifiedHeights []uint64
 	// longestSilence is the longest recent time between two messages.
-	longestSilence              time.Duration
-	replacementQuota, hintQuota *rate.Limiter
-	audit                       *pendingAudit
-	beacons                     map[int]*lightproto.Beacon // From the last audit, by relay index.
-	claimedHead                 uint64                     // The highest Head of those beacons.
-	lateAuditCount              int
+	longestSilence                   time.Duration
+	replacementQuota, hintQuota      *rate.Limiter
+	audit                            *pendingAudit
+	beacons                          map[int]*lightproto.Beacon // From the last audit, by relay index.
+	claimedHead                      uint64                     // The highest Head of those beacons.
+	lateAuditCount, promptAuditCount int
 	// Until subscribeAt, no circuit is opened while the head is lostHead.
 	lostHead    uint64
 	subscribeAt time.Time
@@ -163,6 +163,7 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
 	offset := hello.Time.Sub(s.WallClock())
 	s.clockOffsets[c.relayIndex] = max(offset, min(0, offset+s.now.Sub(c.dialedAt)))
+	s.checkFraudClaims(hello.Frauds)
 	if s.isPrimaryLost() {
 		s.adoptPrimary(c)
 		return nil
@@ -187,6 +188,9 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	}
 	c.closeAt = time.Time{}
 	s.primary, c.adoptedAt = c, s.now
+	if s.search.dialCount >= fastDialCount { // An outage used up the fast dials, and this entry may be faulty.
+		s.search = entrySearch{}
+	}
 	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
 	faultLimit := lightproto.GetFaultLimit(len(s.Network.Relays))
 	c.hintQuota = rate.NewLimiter(rate.Every(hintQuotaPeriod/time.Duration(faultLimit)), faultLimit)
@@ -205,7 +209,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		}
 	}
 	if s.auditAt.IsZero() {
-		s.trustedUntil = s.now.Add(maxBeaconAge)
+		s.trustedUntil, s.signedAuditAt = s.now.Add(maxBeaconAge), s.now
 		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	if c.hello.Head == 0 && s.head > 0 {

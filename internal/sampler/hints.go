@@ -7,11 +7,12 @@ import (
 )
 
 // handleUnverifiedHeights restarts the retries of the blocks that relays have verified since the entry's last hints.
+// It does so once per block, because an entry could otherwise postpone its starvation check indefinitely.
 func (s *Sampler) handleUnverifiedHeights(c *connection, heights []uint64) {
 	for _, b := range s.pending {
 		isVerified := slices.Contains(c.unverifiedHeights, b.height) && !slices.Contains(heights, b.height) && b.height+lightproto.HintedHeightCount > s.head+1
-		if c == s.primary && isVerified {
-			b.roundCount = 0
+		if c == s.primary && isVerified && !b.wasRestartedByHint {
+			b.roundCount, b.wasRestartedByHint = 0, true
 			s.extendRetryTimeout(b)
 		}
 	}

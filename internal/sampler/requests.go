@@ -37,9 +37,9 @@ const (
 )
 
 type retryState struct {
-	retryAt     time.Time
-	roundCount  int // Timeouts since a retry last succeeded.
-	hasTimedOut bool
+	retryAt                         time.Time
+	roundCount                      int // Timeouts since a retry last succeeded.
+	hasTimedOut, wasRestartedByHint bool
 	// dueShards await a retry circuit. retriedShards have had one since the last timeout.
 	dueShards, retriedShards uint32
 	retryCounts              [square.ShardCount]int

@@ -17,7 +17,7 @@ func TestSteadyStateRenewsOneCircuitPerBlock(t *testing.T) {
 		initialCount := len(s.opened)
 		for height := uint64(1); height <= 40; height++ {
 			s.requireStatus(s.publishBlock(s.newBlock(height)), StatusAvailable)
-			s.advanceClock(4 * time.Second)
+			s.advanceClock(2 * time.Second)
 		}
 		if count := len(s.opened) - initialCount; count != 40 || s.dialCount != 1 || s.GetProgress().AvailableThrough != 40 {
 			t.Errorf("%d relays: %d renewals, %d dials, progress %+v, expected 40, 1 and 40 available", relayCount, count, s.dialCount, s.GetProgress())
