@@ -115,6 +115,55 @@ relays. With six relays, "just under half" is a third, so the rehearsal passed.
 - **Power loss at a known peak.** The hosts' own clocks stop the 67 storage nodes with SIGSTOP 300 ms into block 5, during
   dispersal, and the power loss follows within 30 s. A stopped process syncs nothing more, so the writes that were unsynced
   at the peak are dropped. Until the power loss the kernel still acknowledges packets, which a dead machine would not.
-- **Delay and partition** cannot be timed that way. Seven blocks with their own label cover each transition, so the blocks
+- **Delay and partition** cannot be timed that way. Blocks with their own label cover 28 s or more of each transition, so the blocks
   labelled `round-trip-100ms` and `partition` see the whole fault. The failover falls into `partitioning`.
-- **Recovery** destroys the copies after 31 s instead of 7 s. A run counts only if the block's last verdict precedes that.
+- **Recovery** destroys the copies after 16 s instead of 7 s. A run counts only if the block's last verdict precedes that.
+
+## Rehearsal with 64 relays and 50,000 light nodes
+
+The producer, 18 storage nodes and 64 relays each had a one-core machine, and 12 machines with 8 cores held the light nodes.
+Blocks have 8 MiB. Each row is one run, all on the same machines, whose speeds can differ by a factor of 2. A list gives the
+p99 of consecutive blocks. No run had a wrong verdict.
+
+| Run | Commit | Interval | Result |
+|---|---|---|---|
+| Fault-free | 4278ec1 | 4 s | **4.1**, 2.5, 2.0, 2.0, 2.2, 2.1 s. The median relay is 41% busy, and 18% without blocks. Over all runs the first block took 3.0 to 4.6 s |
+| A third of the storage nodes loses power | 4278ec1 | 4 s | 2.2, 2.0, 1.9 s; no block lost |
+| 21 relays and a third of the storage nodes partitioned | 4278ec1 | 4 s | **Collapse:** 17% available on the first block, none from the sixth; 1.2 million dials |
+| The same, with a limit on dials under congestion | 7bf9519 | 4 s | **Collapse, and no recovery within 65 s of the heal;** 1.4 million dials |
+| The same partition | 4278ec1 | 8 s | **20.7, 12.8**, 5.3, 4.2, 3.1, 5.3 s; no block missed; 26,060 dials |
+| Recovery from light nodes, 30% churn | 4278ec1, 66ab15f | | Rebuilt in 12.9 s and in 13.2 s |
+| Two consecutive bad encodings, then the other attacks | ac80b83 | 4 s | **Collapse that lasted to the end. P3 violated,** first by a rejection after 10.3 s |
+| Bad encodings, 24 s apart | 5bd15d6 | 12 s | **P3 violated:** last rejections after 10.0 and 11.5 s, and after 19.0 s with 21 silent entries; then a retry storm |
+| The same, with smaller fraud proofs that are sent on demand | 66ab15f | 12 s | Last rejections after 7.0 and 5.9 s. **With silent entries 10.02 s, so one node violates P3.** The next block has 4.3 s; no block missed; 53,565 dials |
+| Honest blocks after withholding | 7bf9519 | 4 s | 2.7, 2.3, 2.4 s |
+| Honest blocks after three selective disclosures | 7bf9519 | 8 s | **17.7, 10.7, 5.1**, 4.0 s against a limit of 4 s. P1, P2 and P4 held; no block missed; 2,597 dials |
+| Linkability, 14 blocks | ac80b83 | 4 s | P5 held. One relay: 0.99 x chance (at most 1.07 x), and 49.9% on pairs. 6, 13 and 21 relays: 0.52%, 2.1% and 5.8%. The guessers took 134 s and 4.4 GiB on 8 cores |
+
+- **The partition at 4 s** first exceeds the relays' capacity: the 43 survivors have no idle time 4 s after it begins, while few nodes
+  dial. Audits then fail, and the dials that follow keep the relays saturated. The light nodes' machines reached their limit of 20,000 open
+  files and over 90% CPU in the storm, which may have prolonged it.
+- **A fraud proof** had up to 181 KB, which is 141 MB for a relay's 780 nodes, and every new connection received the recent proofs again.
+  The two fixes were measured only together.
+- **Linkability at 4 s** kept the median relay 66% to 94% busy under churn, and the crash of one relay raised the p99 to 15 s.
+
+The scenarios therefore keep 4 s for the fault-free phase, the delay, the power loss and withholding. Linkability has 6 s, the
+partition and selective disclosure 8 s, and bad encodings 12 s, in a scenario of their own. Intervals between those in the table were not
+tried, so these may not be the shortest possible. No limit changed, and the failures at 4 s stand as misses.
+
+## Predictions for the second run on 1,000 machines
+
+Written before that run. Dispersal from 200 storage nodes should be about 0.4 s faster than from 18, and a core holds 68 light nodes instead
+of 520. Against that, a relay has 264 links instead of 82, so it has less idle time for a failover.
+
+| Phase | Interval | Prediction with 50,000 light nodes |
+|---|---|---|
+| Fault-free | 12 s and 4 s | p99 1.7 s at both, a miss of the 1 s target; 3.5 s on the first block |
+| 100 ms round trip | 4 s | p99 2.1 s |
+| 67 storage nodes lose power | 4 s | p99 2.5 s; no block lost |
+| Partition | 8 s | p99 25 s on the first block, and under 6 s from the fourth; no block missed. This phase is the most likely to collapse |
+| Withholding | 4 s | No false "available"; p99 2.5 s on the next blocks |
+| Selective disclosure | 8 s | No false "available"; p99 18 s on the next block, which violates the latency limit, and 4 s on the fourth |
+| Bad encodings | 12 s | Last rejection 6 s; 9.5 s with silent entries, so P3 holds narrowly |
+| Linkability | 6 s | One relay: 1.0 x chance and 50.0%. 6, 13 and 21 relays: 0.5%, 2.1% and 5.8% |
+| Recovery from light nodes | | 15 s |
