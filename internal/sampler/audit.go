@@ -115,24 +115,26 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	if err := s.updateBeacons(c, answer); err != nil {
 		return err
 	}
-	witnessCount, isStarved, starvedHeights := 0, false, s.listStarvedHeights()
+	witnesses := make([]*lightproto.Beacon, 0, quorum)
 	// A beacon can overtake the announcement of its head, so the entry has until the next audit.
 	networkTime, isHeadHidden := s.estimateNetworkTime(), c.claimedHead > s.head
 	c.claimedHead = 0
 	beaconAge, lowestHead := time.Duration(0), header.MaxHeight
 	for _, beacon := range c.beacons {
 		if beacon.IsFresh(c.audit.Time, networkTime) && s.checkFraudClaims(beacon.Frauds) {
-			witnessCount, c.claimedHead = witnessCount+1, max(c.claimedHead, beacon.Head)
+			witnesses, c.claimedHead = append(witnesses, beacon), max(c.claimedHead, beacon.Head)
 			beaconAge, lowestHead = max(beaconAge, networkTime.Sub(beacon.Time)), min(lowestHead, beacon.Head)
-			isStarved = isStarved || slices.ContainsFunc(starvedHeights, beacon.ClaimsVerified) || (len(starvedHeights) > 0 && s.isHeadContradicted(beacon.Head))
 		}
 	}
-	if c.promptAuditCount++; networkTime.Sub(c.audit.Time) < auditTimeout && witnessCount == quorum {
+	if c.promptAuditCount++; networkTime.Sub(c.audit.Time) < auditTimeout && len(witnesses) == quorum {
 		c.lateAuditCount = 0
 	} else {
 		c.promptAuditCount = 0
 	}
-	c.audit, c.hasFailedAudit = nil, witnessCount < quorum || isHeadHidden
+	if c == s.primary && len(witnesses) == quorum {
+		s.handleVerificationClaims(witnesses, beaconAge)
+	}
+	c.audit, c.hasFailedAudit = nil, len(witnesses) < quorum || isHeadHidden
 	if !c.hasFailedAudit {
 		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
 		if c.promptAuditCount >= 2 || (c != s.primary && s.now.Sub(c.dialedAt) < auditTimeout) {
@@ -146,7 +148,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		}
 	case c == s.primary:
 		s.search = entrySearch{}
-		if isStarved && !c.isFaulty {
+		if !c.isFaulty && s.isStarved(witnesses) {
 			c.isFaulty = true
 			s.starvationCount++
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -32,7 +33,7 @@ func TestNewerVerdictEndsTheSlowNetworkTimeout(t *testing.T) {
 	s := newSimulation(t, 6)
 	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
 	b := s.publishBlock(s.newBlock(1))
-	s.serveSample = serveHonestly
+	s.serveSample, s.claims = serveHonestly, lightproto.Beacon{Head: 1, VerifiedMask: 1}
 	for shardIndex := range 4 {
 		s.advanceClock(4 * time.Second)
 		s.deliverMessage(s.primary.relayIndex, s.newReplies(b, s.listOpened(shardIndex, 1)...))

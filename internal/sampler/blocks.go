@@ -48,10 +48,7 @@ type sampling struct {
 	shardRoots  *square.ShardRoots
 	isCertified bool
 	startedAt   time.Time
-	// verifiedShards has bit i set once exits[i] served a valid sample of shard i.
-	verifiedShards uint32
-	exits          [square.ShardCount]int
-	distinctExits  []int
+	sampleSources
 	// samples holds the verified samples that rank highest for retention.
 	samples        [square.ShardCount][]byte
 	storedShards   uint32 // The value of verifiedShards at the last write.
@@ -202,6 +199,9 @@ func (s *Sampler) markCertified(b *block) {
 // decideVerdict is the only source of StatusAvailable.
 func (s *Sampler) decideVerdict(b *block) {
 	if b.isCertified && b.verifiedShards == allShards && len(b.distinctExits) >= s.Network.RequiredExitCount() {
+		for _, retry := range b.answeredRetries {
+			s.replaceFailedCircuits(retry, b.height)
+		}
 		s.observeAvailable(b)
 		s.shortenRetryTimeouts(b)
 		s.finishBlock(b, StatusAvailable)

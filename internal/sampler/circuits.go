@@ -187,7 +187,7 @@ func (s *Sampler) chargeReplacement() {
 // replaceFailedCircuits moves a subscription to the path of a retry that answered height before it.
 func (s *Sampler) replaceFailedCircuits(retry *circuit, height uint64) {
 	for _, c := range slices.Clone(s.shards[retry.ShardIndex].circuits) {
-		if !c.isRetry && c.Heights.Contains(height) && c.Heights.Last > s.head && c.highestAnswered < height {
+		if !c.isRetry && c.Entry == retry.Entry && c.Heights.Contains(height) && c.Heights.Last > s.head && c.highestAnswered < height {
 			s.attempts[c.span()] = retry.attempt
 			s.closeCircuit(c)
 			s.chargeReplacement()

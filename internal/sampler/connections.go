@@ -204,6 +204,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		open.queryAt = s.now
 	}
 	for _, b := range s.pending {
+		b.isUnclaimed = false
 		if s.extendRetryTimeout(b); b.roundCount >= stalledRoundCount {
 			b.roundCount, b.retryAt = stalledRoundCount, s.now
 		}

@@ -233,6 +233,6 @@ func TestHintsOverTheQuotaApplyOnceSamplesAreMissing(t *testing.T) {
 	})
 	s.retryQuota.SetBurst(0)
 	b := s.publishBlock(s.newBlock(1))
-	s.advanceClock(5 * time.Second)
+	s.advanceClock(sampleTimeout)
 	s.requireStatus(b, StatusAvailable)
 }

@@ -2,21 +2,46 @@ package sampler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
+// verificationTimeout is how long after its certificate a block is expected in the claims of beacons.
+const verificationTimeout = 3 * time.Second
+
 // handleUnverifiedHeights restarts the retries of the blocks that relays have verified since the entry's last hints.
-// It does so once per block, because an entry could otherwise postpone its starvation check indefinitely.
 func (s *Sampler) handleUnverifiedHeights(c *connection, heights []uint64) {
 	for _, b := range s.pending {
 		isVerified := slices.Contains(c.unverifiedHeights, b.height) && !slices.Contains(heights, b.height) && b.height+lightproto.HintedHeightCount > s.head+1
-		if c == s.primary && isVerified && !b.wasRestartedByHint {
-			b.roundCount, b.wasRestartedByHint = 0, true
-			s.extendRetryTimeout(b)
+		if c == s.primary && isVerified {
+			s.restartRetries(b)
 		}
 	}
 	c.unverifiedHeights = heights
+}
+
+// handleVerificationClaims finds the unverified heights that the entry's hints omit, from beacons that are at most beaconAge old.
+// An entry that shows false claims instead fails the starvation check.
+func (s *Sampler) handleVerificationClaims(beacons []*lightproto.Beacon, beaconAge time.Duration) {
+	for _, b := range s.pending {
+		isClaimed := slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool { return beacon.ClaimsVerified(b.height) })
+		if isClaimed && b.isUnclaimed && !slices.Contains(s.primary.unverifiedHeights, b.height) {
+			s.restartRetries(b)
+		}
+		isClaimExpected := b.isCertified && b.height+lightproto.HintedHeightCount > s.head+1 && s.now.Sub(b.startedAt) > verificationTimeout+beaconAge
+		if !s.primary.audit.AcceptsRenewals { // A renewed beacon has old claims.
+			b.isUnclaimed = isClaimExpected && !isClaimed && !b.wasRestartedByHint
+		}
+	}
+}
+
+// restartRetries resets the backoff once per block, because an entry could otherwise postpone its starvation check indefinitely.
+func (s *Sampler) restartRetries(b *block) {
+	if b.isUnclaimed = false; !b.wasRestartedByHint {
+		b.roundCount, b.wasRestartedByHint = 0, true
+		s.extendRetryTimeout(b)
+	}
 }
 
 // handleRelayHints believes at most a third of the roster to be down, so that an entry cannot narrow the choice to its accomplices.
@@ -25,10 +50,11 @@ func (s *Sampler) handleRelayHints(c *connection, relayIndices []int) {
 	spareExitCount := relayCount - 1 - s.Network.RequiredExitCount()
 	previous := c.hints
 	c.hints = slices.Clone(relayIndices[:min(len(relayIndices), lightproto.GetFaultLimit(relayCount), spareExitCount)])
-	if c != s.primary {
+	// An entry must not close working circuits by naming one third after another. Hints
+	// that only displace others, or exceed the quota, wait until missing samples confirm them.
+	if c != s.primary || len(c.hints) <= len(previous) {
 		return
 	}
-	// The quota keeps an entry from closing working circuits by naming one third after another.
 	failed := slices.DeleteFunc(slices.Clone(c.hints), func(relayIndex int) bool {
 		return slices.Contains(previous, relayIndex) || !c.hintQuota.AllowN(s.now, 1)
 	})
@@ -38,10 +64,28 @@ func (s *Sampler) handleRelayHints(c *connection, relayIndices []int) {
 	s.closeCircuitsThrough(failed, allShards)
 }
 
+// isExplainedByHints reports whether each missing sample of b has a circuit through a hinted relay, and no newer block is available.
+// A withheld block also lacks the samples of the honest exits that the entry did not name.
+func (s *Sampler) isExplainedByHints(b *block) bool {
+	if s.primary == nil || b.height < s.highestAvailable {
+		return false
+	}
+	for shardIndex := range iterateBits(^b.verifiedShards) {
+		if !slices.ContainsFunc(s.shards[shardIndex].circuits, func(c *circuit) bool { return c.Heights.Contains(b.height) && c.usesAnyRelay(s.primary.hints) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *circuit) usesAnyRelay(relayIndices []int) bool {
+	return slices.Contains(relayIndices, c.Middle) || slices.Contains(relayIndices, c.Exit)
+}
+
 // closeCircuitsThrough closes the circuits of the shards in shardMask whose middle or exit is one of relayIndices.
 func (s *Sampler) closeCircuitsThrough(relayIndices []int, shardMask uint32) {
 	for _, open := range s.circuits {
-		if shardMask>>open.ShardIndex&1 == 1 && (slices.Contains(relayIndices, open.Middle) || slices.Contains(relayIndices, open.Exit)) {
+		if shardMask>>open.ShardIndex&1 == 1 && open.usesAnyRelay(relayIndices) {
 			s.closeCircuit(open)
 			if open.Heights.Last > s.head {
 				s.chargeReplacement()

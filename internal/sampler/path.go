@@ -16,9 +16,12 @@ const middlesPerExit = 2
 // relay that drops a circuit moves it along a fixed sequence, not to a new draw.
 func (s *Sampler) choosePath(c *circuit, isOld bool, contacts []int) onion.Path {
 	exits := s.listUsableRelays("exits", c.span(), contacts)
-	shardsByExit, repeatCount := s.mapExitUse(c)
-	if repeatCount >= s.getMaxExitRepeatCount() {
-		exits = preferRelays(exits, func(exitIndex int) bool { return shardsByExit[exitIndex] == 0 })
+	// Each block needs its own distinct exits. Pending blocks take precedence, newest first.
+	for _, b := range slices.Backward(s.listPending(c.Heights)) {
+		exits = s.preferUnusedExits(exits, c.ShardIndex, b.height, &b.sampleSources)
+	}
+	for _, height := range s.listStartHeights(c.Heights) {
+		exits = s.preferUnusedExits(exits, c.ShardIndex, height, &sampleSources{})
 	}
 	if isOld && c.attempt < 2*middlesPerExit {
 		exits = preferRelays(exits, func(exitIndex int) bool {
@@ -62,25 +65,44 @@ func (s *Sampler) getMaxExitRepeatCount() int {
 	return square.ShardCount - s.Network.RequiredExitCount()
 }
 
-// mapExitUse returns, for each exit, the mask of other shards that it serves at
-// the heights of c, and the number of those shards beyond one per exit.
-func (s *Sampler) mapExitUse(c *circuit) (shardsByExit []uint32, repeatCount int) {
-	shardsByExit = make([]uint32, len(s.Network.Relays))
-	for shardIndex := range s.shards {
-		for _, other := range s.shards[shardIndex].circuits {
-			if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
-				shardsByExit[other.Exit] |= 1 << shardIndex
+// listStartHeights returns, in ascending order, each circuit's first height within heights that has no block yet.
+// Any other height without a block has a subset of the circuits of one of them.
+func (s *Sampler) listStartHeights(heights onion.HeightRange) (startHeights []uint64) {
+	for _, c := range s.circuits {
+		for height := max(c.Heights.First, heights.First); height <= min(c.Heights.Last, heights.Last); height++ {
+			if len(s.blocksByHeight[height]) == 0 {
+				startHeights = append(startHeights, height)
+				break
 			}
 		}
 	}
-	for _, b := range s.listPending(c.Heights) {
-		for shardIndex := range iterateBits(b.verifiedShards) {
-			shardsByExit[b.exits[shardIndex]] |= 1 << shardIndex
+	slices.Sort(startHeights)
+	return slices.Compact(startHeights)
+}
+
+// preferUnusedExits narrows exits to those that no other shard uses at height, if the other shards leave no repeat to shardIndex.
+func (s *Sampler) preferUnusedExits(exits []int, shardIndex int, height uint64, sources *sampleSources) []int {
+	if sources.countRepeats() >= s.getMaxExitRepeatCount() { // acceptSample would discard a sample from a known exit.
+		exits = preferRelays(exits, func(exitIndex int) bool { return !slices.Contains(sources.distinctExits, exitIndex) })
+	}
+	shardsByExit := make([]uint32, len(s.Network.Relays))
+	for otherIndex := range iterateBits(allShards &^ (1 << shardIndex)) {
+		if sources.verifiedShards>>otherIndex&1 == 1 {
+			shardsByExit[sources.exits[otherIndex]] |= 1 << otherIndex
+			continue
+		}
+		for _, other := range s.shards[otherIndex].circuits {
+			if other.Heights.Contains(height) {
+				shardsByExit[other.Exit] |= 1 << otherIndex
+			}
 		}
 	}
-	for exitIndex := range shardsByExit {
-		shardsByExit[exitIndex] &^= 1 << c.ShardIndex
-		repeatCount += max(0, bits.OnesCount32(shardsByExit[exitIndex])-1)
+	repeatCount := 0
+	for _, shardMask := range shardsByExit {
+		repeatCount += max(0, bits.OnesCount32(shardMask)-1)
 	}
-	return shardsByExit, repeatCount
+	if repeatCount < s.getMaxExitRepeatCount() {
+		return exits
+	}
+	return preferRelays(exits, func(exitIndex int) bool { return shardsByExit[exitIndex] == 0 })
 }

@@ -11,6 +11,18 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
+// sampleSources records which exits served a block.
+type sampleSources struct {
+	// verifiedShards has bit i set once exits[i] served a valid sample of shard i.
+	verifiedShards uint32
+	exits          [square.ShardCount]int
+	distinctExits  []int
+}
+
+func (s *sampleSources) countRepeats() int {
+	return bits.OnesCount32(s.verifiedShards) - len(s.distinctExits)
+}
+
 // handleReplies verifies each sample against the cell index that the node derived itself.
 // An invalid reply is ignored: it may be a middle's dummy, or the fault of any relay on the path.
 func (s *Sampler) handleReplies(replies *lightproto.Replies) {
@@ -56,8 +68,7 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 // acceptSample counts a valid sample, unless that leaves too few shards for the exits that are still required.
 func (s *Sampler) acceptSample(b *block, c *circuit) bool {
 	isNewExit := !slices.Contains(b.distinctExits, c.Exit)
-	repeatCount := bits.OnesCount32(b.verifiedShards) - len(b.distinctExits)
-	if b.verifiedShards>>c.ShardIndex&1 == 1 || (!isNewExit && repeatCount >= s.getMaxExitRepeatCount()) {
+	if b.verifiedShards>>c.ShardIndex&1 == 1 || (!isNewExit && b.countRepeats() >= s.getMaxExitRepeatCount()) {
 		return false
 	}
 	if isNewExit {
@@ -66,13 +77,28 @@ func (s *Sampler) acceptSample(b *block, c *circuit) bool {
 	b.verifiedShards |= 1 << c.ShardIndex
 	b.exits[c.ShardIndex] = c.Exit
 	c.highestAnswered = max(c.highestAnswered, b.height)
-	// Colluding exits can serve nearly every sample of a withheld block. That must neither cause more retries nor attract subscriptions.
-	if c.isRetry && (isNewExit || len(b.distinctExits) >= s.Network.RequiredExitCount()) {
-		b.roundCount = 0
-		b.scheduleProbes()
-		s.replaceFailedCircuits(c, b.height)
+	if c.isRetry {
+		s.handleAnsweredRetry(b, c, isNewExit)
 	}
 	return true
+}
+
+// handleAnsweredRetry requests further samples. Colluding exits can serve nearly every sample of
+// a withheld block, which must neither sustain its retries nor attract subscriptions.
+func (s *Sampler) handleAnsweredRetry(b *block, retry *circuit, isNewExit bool) {
+	b.answeredRetries = append(b.answeredRetries, retry)
+	if !isNewExit && len(b.distinctExits) < s.Network.RequiredExitCount() {
+		if !b.hasFailedRetry {
+			b.scheduleProbes(1)
+		}
+		return
+	}
+	b.roundCount = 0
+	b.scheduleProbes(probeCount)
+	// Otherwise the verdict replaces them. With many failed subscriptions, the retry quota may allow no verdict.
+	if b.height > s.highestAvailable+maxDeferredHeightCount {
+		s.replaceFailedCircuits(retry, b.height)
+	}
 }
 
 // retainSamples keeps, of the earlier samples and the new ones, those that rank

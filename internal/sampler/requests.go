@@ -30,6 +30,8 @@ const (
 	probeCount = 2
 	// stalledRoundCount is the number of failed retries after which a block gets only probes.
 	stalledRoundCount = 2
+	// maxDeferredHeightCount is the number of heights above the last available one at which only a verdict replaces subscriptions.
+	maxDeferredHeightCount = 3
 	// retryRate and retryBurst bound the circuits for retries, per second and at once.
 	retryRate, retryBurst = 2, 64
 	// maxBacklogCircuitCount leaves a part of the connection's quota to the newest blocks.
@@ -40,9 +42,13 @@ type retryState struct {
 	retryAt                         time.Time
 	roundCount                      int // Timeouts since a retry last succeeded.
 	hasTimedOut, wasRestartedByHint bool
+	// isUnclaimed is set while no beacon of the entry's last signed audit claims to have verified the block.
+	isUnclaimed bool
 	// dueShards await a retry circuit. retriedShards have had one since the last timeout.
 	dueShards, retriedShards uint32
 	retryCounts              [square.ShardCount]int
+	hasFailedRetry           bool
+	answeredRetries          []*circuit
 }
 
 // sampleRequest is a circuit that the node needs.
@@ -78,7 +84,7 @@ func (s *Sampler) extendRetryTimeout(b *block) {
 		timeout = oldSampleTimeout
 	}
 	// Before the first retry, many missing or slowly arriving samples suggest a slow network, which retries would only load.
-	if !b.hasTimedOut {
+	if !b.hasTimedOut && !s.isExplainedByHints(b) {
 		timeout += b.getMissingSampleTimeout() + s.now.Sub(b.startedAt)
 	}
 	b.retryAt = s.now.Add(computeBackoff(timeout, maxSampleTimeout, max(0, b.roundCount-1)))
@@ -102,20 +108,24 @@ func (b *block) getMissingSampleTimeout() time.Duration {
 
 func (s *Sampler) startRetryRound(b *block) {
 	s.Logger.Debug("samples timed out", "height", b.height, "missing_count", bits.OnesCount32(^b.verifiedShards), "round", b.roundCount)
-	s.closeCircuitsThrough(s.primary.hints, ^b.verifiedShards) // The missing samples confirm any hints that were over the quota.
+	if s.isExplainedByHints(b) {
+		s.closeCircuitsThrough(s.primary.hints, ^b.verifiedShards)
+	}
+	b.hasFailedRetry = b.retriedShards&^b.verifiedShards != 0 || b.hasFailedRetry
 	b.dueShards, b.retriedShards = 0, 0
 	// The entry may lie, so such a block still gets probes at the longest timeout.
-	if !slices.Contains(s.primary.unverifiedHeights, b.height) || computeBackoff(sampleTimeout, maxSampleTimeout, b.roundCount) == maxSampleTimeout {
-		b.scheduleProbes()
+	isUnverified := b.isUnclaimed || slices.Contains(s.primary.unverifiedHeights, b.height)
+	if !isUnverified || computeBackoff(sampleTimeout, maxSampleTimeout, b.roundCount) == maxSampleTimeout {
+		b.scheduleProbes(probeCount)
 	}
 	b.roundCount, b.hasTimedOut = b.roundCount+1, true
 	s.extendRetryTimeout(b)
 }
 
-// scheduleProbes marks as due the missing samples that were retried least, and not yet in this round.
-func (b *block) scheduleProbes() {
+// scheduleProbes marks as due up to count missing samples that were retried least, and not yet in this round.
+func (b *block) scheduleProbes(count int) {
 	missing := slices.SortedStableFunc(iterateBits(^(b.verifiedShards | b.dueShards | b.retriedShards)), func(x, y int) int { return b.retryCounts[x] - b.retryCounts[y] })
-	for _, shardIndex := range missing[:min(probeCount, len(missing))] {
+	for _, shardIndex := range missing[:min(count, len(missing))] {
 		b.dueShards |= 1 << shardIndex
 	}
 }

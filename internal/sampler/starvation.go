@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/lightproto"
@@ -18,6 +19,14 @@ type starvationState struct {
 	starvationCount  int // Entries replaced since that last made a block available.
 	highestAvailable uint64
 	sampleReceivedAt time.Time
+}
+
+// isStarved reports whether one of beacons shows that the primary should have delivered a starved height.
+func (s *Sampler) isStarved(beacons []*lightproto.Beacon) bool {
+	heights := s.listStarvedHeights()
+	return len(heights) > 0 && slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool {
+		return slices.ContainsFunc(heights, beacon.ClaimsVerified) || s.isHeadContradicted(beacon.Head)
+	})
 }
 
 // listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.
