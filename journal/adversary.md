@@ -92,6 +92,46 @@ counted 83 retries and about 70 other circuits per node after start-up. Once rel
 per second) and 15 to 47 nodes per second change entry, each with at least 32 new circuits, which sustains the overload.
 Not tried: a lower retry quota for blocks that a beacon denies having verified.
 
+## Honest blocks after selective disclosure
+
+With 9 relays and 60 light nodes, one or two nodes took 7 to 24 s on an honest block. With 31 of 64 relays colluding and 50,000 nodes,
+the attack cost about 50 circuits per node, which overloaded the relays. The sampler's simulation reproduces both (`disclosure_test.go`).
+There, all extra circuits come from nodes with a colluding entry.
+
+| Cause | Change |
+|---|---|
+| An exit counted as used if any height of a new circuit used it, so one block could lack distinct exits and a valid sample was discarded | Exits are counted per height |
+| Rotating hints closed working circuits | A list that does not grow closes none at once |
+| Every timeout of a withheld block applied the remaining hints | They apply only if they explain every missing sample, and the timeout is then 1.5 s |
+| A retry that a colluding exit answered replaced the subscription | The block's verdict replaces it, unless the last available block is more than 3 heights back |
+| A colluding entry omits the hint that a height is unverified | A block that no signed beacon of an audit claims counts as unverified too |
+| Retries stopped when two successes brought no new exit | Such a success earns one more retry, until a retry of the block has failed |
+
+Extra circuits of a node with a colluding entry, as subscriptions + circuits for past heights. 64 relays, three withheld blocks
+8 s apart and then three honest ones, mean of 12 secrets. The changes within a column were not measured separately.
+
+| Colluding exits serve | Before | All but the beacon rule | All changes |
+|---|---|---|---|
+| No circuit | 40 + 30 | 20 + 30 | 20 + 8 |
+| Every circuit | 47 + 65 | 23 + 70 | 23 + 22 |
+| Only new circuits | 115 + 107 | 24 + 104 | 25 + 46 |
+
+| Simulated | Before | After |
+|---|---|---|
+| Honest blocks that needed a retry, of 720 (9 relays, three withheld blocks 0.3 s apart) | 26 | 0 |
+| All 32 samples lost, 12 relays, slowest of 20 secrets | 7.7 s | 4.7 s |
+| A second third of 64 relays fails 10 s after the first, median | 2.4 s | 1.5 s |
+| Blocks available within 4 s, of 720, if 4 of 64 relays drop replies and the entry gives no hint | 649 | 636 |
+| The same with 10 of 64 | 229 | 176 |
+
+`relay-pause` with 100 nodes had a worst p99 of 2.9 to 3.0 s before (2 runs) and 2.6 to 3.0 s after (3 runs).
+
+- Tried: two retries for a success from a known exit. With 9 relays it raised the circuits for past heights from 41 to 76.
+- Rejected by argument: refuting hints with a beacon or sample of a hinted relay. The entry chooses which ones it forwards, and honest
+  hints name slow relays, which send both.
+- Remaining: the first forged hint costs about 20 circuits, because it looks like a real failure. Withheld blocks 0.3 s apart
+  still cost 40 to 77 circuits (58 to 94 before).
+
 ## Evidence that the attacks are real
 
 - With a colluding majority, exactly one victim is deceived and the check of P1 fails.
