@@ -22,7 +22,7 @@ const (
 	signedAuditInterval = 8 * time.Second
 	// maxSignedAuditInterval bounds how long an entry can pass blocks on more slowly than they are produced.
 	maxSignedAuditInterval = 5 * time.Minute
-	// maxLateAuditCount is the number of consecutive audits that other entries may pass for a primary that is merely slow.
+	// maxLateAuditCount is the number of consecutive audits that faster entries may pass for a primary that is merely slow.
 	maxLateAuditCount = 3
 	// An audit times out after auditTimeout, or later while the beacons of the last one are younger than maxBeaconAge.
 	// That leaves time for the fast dials within 10 s of a hidden fraud proof.
@@ -40,6 +40,7 @@ type auditState struct {
 	trustedUntil time.Time             // When the beacons of the last passed audit are maxBeaconAge old.
 	attestedHead uint64                // The lowest Head of those beacons.
 	clockOffsets map[int]time.Duration // Each entry's clock minus the node's.
+	auditLatency time.Duration         // Of the primary's last passed audit.
 	starvationState
 }
 
@@ -73,8 +74,8 @@ func (s *Sampler) expireAudits() {
 
 // auditPrimary runs after queryOpenHeights, so that the fraud proofs of missed heights arrive before the beacons that claim them.
 func (s *Sampler) auditPrimary() {
-	// A late answer or a change of entry can leave beacons that expire before auditAt.
-	if s.isDue(s.auditAt) || (s.primary.audit == nil && !s.primary.hasFailedAudit && !s.isCongested() && s.isDue(s.trustedUntil.Add(-auditTimeout))) {
+	// A slow entry, or a change of entry, can leave beacons that expire before the answer to an audit at auditAt.
+	if s.isDue(s.auditAt) || (s.primary.audit == nil && !s.primary.hasFailedAudit && !s.isCongested() && s.isDue(s.trustedUntil.Add(-auditTimeout-2*s.auditLatency))) {
 		s.auditAt = s.addAligned(auditInterval)
 		s.startAudit(s.primary)
 	}
@@ -126,7 +127,8 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 			beaconAge, lowestHead = max(beaconAge, networkTime.Sub(beacon.Time)), min(lowestHead, beacon.Head)
 		}
 	}
-	if c.promptAuditCount++; networkTime.Sub(c.audit.Time) < auditTimeout && len(witnesses) == quorum {
+	latency := networkTime.Sub(c.audit.Time)
+	if c.promptAuditCount++; latency < auditTimeout && len(witnesses) == quorum {
 		c.lateAuditCount = 0
 	} else {
 		c.promptAuditCount = 0
@@ -137,8 +139,8 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	c.audit, c.hasFailedAudit = nil, len(witnesses) < quorum || isHeadHidden
 	if !c.hasFailedAudit {
 		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
-		if c.promptAuditCount >= 2 || (c != s.primary && s.now.Sub(c.dialedAt) < auditTimeout) {
-			s.congestedUntil = time.Time{}
+		if c.promptAuditCount >= 2 {
+			s.congestionState = congestionState{}
 		}
 	}
 	switch {
@@ -147,14 +149,16 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 			s.auditAt = s.now.Add(auditTimeout)
 		}
 	case c == s.primary:
-		s.search = entrySearch{}
+		s.search, s.auditLatency = entrySearch{}, max(latency, 0)
 		if !c.isFaulty && s.isStarved(witnesses) {
 			c.isFaulty = true
 			s.starvationCount++
 		}
 	case c.hasFailedAudit:
 	case s.isPrimaryMerelySlow():
-		s.primary.lateAuditCount++
+		if s.now.Sub(c.dialedAt) < 2*auditTimeout {
+			s.primary.lateAuditCount++
+		}
 		s.primary.hasFailedAudit, s.search = false, entrySearch{}
 		if s.primary.audit != nil {
 			s.primary.audit.deadline = s.now.Add(max(auditTimeout, maxBeaconAge-beaconAge))

@@ -84,7 +84,7 @@ func TestEntryThatDropsOneSampleOfEveryBlockIsReplaced(t *testing.T) {
 func TestOverloadedRelaysGetOneRoundOfFastDials(t *testing.T) {
 	s := newSimulation(t, 64)
 	entryIndex := s.primary.relayIndex
-	s.ignoresAudits = func(int) bool { return true }
+	s.ignoresDials, s.ignoresAudits = true, func(int) bool { return true }
 	if s.advanceClock(congestionDuration); s.dialCount > 1+fastDialCount+int(congestionDuration/congestedDialInterval) || s.primary.relayIndex != entryIndex {
 		t.Errorf("%d dials and entry %d, expected few dials and entry %d", s.dialCount, s.primary.relayIndex, entryIndex)
 	}

@@ -38,12 +38,12 @@ type connectionTable struct {
 	connections map[int]*connection // By relay index.
 	primary     *connection
 
-	entryOrder                      []int
-	nextEntry                       int // Index into entryOrder.
-	search                          entrySearch
-	congestedUntil, congestedDialAt time.Time
-	needsSecondEntry                bool
-	contacts                        []contact // Newest last.
+	entryOrder []int
+	nextEntry  int // Index into entryOrder.
+	search     entrySearch
+	congestionState
+	needsSecondEntry bool
+	contacts         []contact // Newest last.
 }
 
 type connection struct {
@@ -149,6 +149,9 @@ func (s *Sampler) closeConnection(c *connection) {
 	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
 	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool { return message.RelayIndex == c.relayIndex })
 	s.recordContact(c.relayIndex)
+	if c.hello == nil {
+		s.observeDial(c)
+	}
 	if c == s.primary {
 		s.primary = nil
 		s.removeAllCircuits()
@@ -160,6 +163,7 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 		return errors.New("second Hello on one connection")
 	}
 	c.hello, c.greetedAt = hello, s.now
+	s.observeDial(c)
 	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
 	offset := hello.Time.Sub(s.WallClock())
 	s.clockOffsets[c.relayIndex] = max(offset, min(0, offset+s.now.Sub(c.dialedAt)))
@@ -177,6 +181,7 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 
 // adoptPrimary moves the node to entry c. The next Advance opens its circuits and repeats its queries.
 func (s *Sampler) adoptPrimary(c *connection) {
+	s.Logger.Debug("connected", "entry", c.relayIndex, "reason", s.describePrimary())
 	if s.primary != nil {
 		s.closeConnection(s.primary)
 	}
@@ -218,5 +223,4 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	}
 	s.storeEntry()
 	s.offerHeaders(c)
-	s.Logger.Debug("connected", "entry", c.relayIndex)
 }

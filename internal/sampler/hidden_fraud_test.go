@@ -105,8 +105,11 @@ func TestFalseClaimsFromOneEntryDoNotFailTheAuditsOfOthers(t *testing.T) {
 func TestPastOverloadDoesNotDelayARejection(t *testing.T) {
 	s := newFraudSimulation(t, 2)
 	answerAudit := s.ignoresAudits
-	s.ignoresAudits = func(int) bool { return true }
-	s.advanceClock(15 * time.Second)
+	s.ignoresDials, s.ignoresAudits = true, func(int) bool { return true }
+	if s.advanceClock(30 * time.Second); !s.isCongested() {
+		t.Fatal("node did not detect the overload")
+	}
+	s.ignoresDials = false
 	s.ignoresAudits, s.answerAsColluder = answerAudit, func(int) {}
 	s.advanceUntilAuditPasses()
 	s.requireTimelyRejection(func() {})

@@ -15,8 +15,9 @@ const (
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
 	redialDelay = 50 * time.Millisecond
-	// If no fast dial passes an audit although the primary still sends, all relays are overloaded, and fast dials and changes
-	// of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
+	// If fastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
+	// changes of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
+	greetingTimeout                           = 1200 * time.Millisecond
 	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
 )
 
@@ -24,9 +25,31 @@ const (
 // relays answer slowly, and every superfluous dial makes them slower still.
 type entrySearch struct {
 	dialCount int
-	startedAt time.Time
 	// The next entry is dialed at dialAt, or at redialAt if every dial has failed by then.
 	dialAt, redialAt time.Time
+}
+
+// congestionState detects that all relays are overloaded, which a third of them cannot simulate.
+type congestionState struct {
+	slowDialCount                   int
+	slowDialAt                      time.Time
+	congestedUntil, congestedDialAt time.Time
+}
+
+// observeDial takes a connection at its greeting, or at its end if it had none.
+func (s *Sampler) observeDial(c *connection) {
+	if s.now.Sub(c.dialedAt) < greetingTimeout {
+		if c.hello != nil {
+			s.congestionState = congestionState{}
+		}
+		return
+	}
+	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {
+		s.slowDialCount = 0
+	}
+	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= fastDialCount {
+		s.congestedUntil = s.now.Add(congestionDuration)
+	}
 }
 
 func (s *Sampler) isCongested() bool { return s.now.Before(s.congestedUntil) }
@@ -36,17 +59,11 @@ func (s *Sampler) searchForEntry(candidateCount int) {
 	if candidateCount >= fastDialCount || (!s.hasTimedOut(s.search.dialAt) && (candidateCount > 0 || !s.isDue(s.search.redialAt))) {
 		return
 	}
-	if s.search.dialCount == fastDialCount && s.primary != nil && s.primary.receivedAt.After(s.search.startedAt) && !s.isCongested() {
-		s.congestedUntil, s.congestedDialAt = s.addJitter(congestionDuration), s.addJitter(congestedDialInterval/2)
-	}
 	if s.isCongested() && s.primary != nil {
 		if !s.isDue(s.congestedDialAt) {
 			return
 		}
 		s.congestedDialAt = s.addJitter(congestedDialInterval)
-	}
-	if s.search.dialCount == 0 {
-		s.search.startedAt = s.now
 	}
 	s.Logger.Debug("dialing an entry", "reason", s.describePrimary(), "dial_count", s.search.dialCount)
 	s.dialNextEntry(true)

@@ -61,10 +61,10 @@ type simulation struct {
 	beaconDelay   map[int]time.Duration
 	ignoresAudits func(entryIndex int) bool
 	// hiddenHeights holds the height that an entry omits from its answers to queries.
-	hiddenHeights map[int]uint64
-	hints         []int
-	claims        lightproto.Beacon
-	isOffline     bool
+	hiddenHeights           map[int]uint64
+	hints                   []int
+	claims                  lightproto.Beacon
+	isOffline, ignoresDials bool
 
 	published []*testBlock
 	entries   map[int]map[uint16]testCircuit // Open circuits, by connected entry.
@@ -203,6 +203,9 @@ func (s *simulation) settleEvents() {
 func (s *simulation) acceptConnection(entryIndex int) {
 	if s.dialCount++; s.isOffline {
 		s.HandleDisconnect(s.clock, entryIndex)
+		return
+	}
+	if s.ignoresDials {
 		return
 	}
 	s.entries[entryIndex] = map[uint16]testCircuit{}
