@@ -24,6 +24,8 @@ const (
 	maxSignedAuditInterval = 5 * time.Minute
 	// maxLateAuditCount is the number of consecutive audits that faster entries may pass for a primary that is merely slow.
 	maxLateAuditCount = 3
+	// fraudPriorityDuration delays a change of entry after a fraud proof, while the relays serve that proof to other nodes.
+	fraudPriorityDuration = 3 * time.Second
 	// An audit times out after auditTimeout, or later while the beacons of the last one are younger than maxBeaconAge.
 	// That leaves time for the fast dials within 10 s of a hidden fraud proof.
 	auditTimeout, maxBeaconAge = time.Second, 7 * time.Second
@@ -34,7 +36,7 @@ const (
 // third of the relays that claim nothing the node lacks. This tells a silent
 // entry from a silent producer without a new connection.
 type auditState struct {
-	auditAt, stalledAt, signedAuditAt time.Time
+	auditAt, stalledAt, signedAuditAt, rejectedAt time.Time
 	// witnesses holds the beacons of the last answer, whose token chains authenticate later ones from any entry.
 	witnesses    map[int]*lightproto.Beacon
 	trustedUntil time.Time             // When the beacons of the last passed audit are maxBeaconAge old.
@@ -75,7 +77,7 @@ func (s *Sampler) expireAudits() {
 // auditPrimary runs after queryOpenHeights, so that the fraud proofs of missed heights arrive before the beacons that claim them.
 func (s *Sampler) auditPrimary() {
 	// A slow entry, or a change of entry, can leave beacons that expire before the answer to an audit at auditAt.
-	if s.isDue(s.auditAt) || (s.primary.audit == nil && !s.primary.hasFailedAudit && !s.isCongested() && s.isDue(s.trustedUntil.Add(-auditTimeout-2*s.auditLatency))) {
+	if s.isDue(s.auditAt) || (s.primary.audit == nil && !s.primary.hasFailedAudit && !s.isCongested() && s.hasTimedOut(s.trustedUntil.Add(-auditTimeout-2*s.auditLatency))) {
 		s.auditAt = s.addAligned(auditInterval)
 		s.startAudit(s.primary)
 	}
@@ -163,6 +165,8 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 		if s.primary.audit != nil {
 			s.primary.audit.deadline = s.now.Add(max(auditTimeout, maxBeaconAge-beaconAge))
 		}
+	case s.now.Sub(s.rejectedAt) < fraudPriorityDuration:
+		c.adoptAt = s.addJitter(fraudPriorityDuration)
 	default:
 		c.adoptAt = s.now.Add(s.now.Sub(c.dialedAt))
 	}

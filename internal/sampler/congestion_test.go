@@ -89,3 +89,13 @@ func TestOverloadedRelaysGetOneRoundOfFastDials(t *testing.T) {
 		t.Errorf("%d dials and entry %d, expected few dials and entry %d", s.dialCount, s.primary.relayIndex, entryIndex)
 	}
 }
+
+func TestGraduallyGrowingLagKeepsTheConnection(t *testing.T) {
+	s := newSimulation(t, 6)
+	for _, lag := range []time.Duration{5 * time.Second, 2 * maxLag} {
+		s.SetLag(lag)
+	}
+	if s.settleEvents(); s.dialCount != 1 {
+		t.Errorf("%d dials, expected 1", s.dialCount)
+	}
+}

@@ -20,7 +20,7 @@ const (
 	maxTickDelay, pollInterval = 2 * time.Second, 250 * time.Millisecond
 	// lagFactor scales the caller's scheduling lag into extra time for the network's answers.
 	lagFactor = 8
-	// A lag above maxLag means that the process was suspended.
+	// A sudden lag above maxLag means that the process was suspended.
 	maxLag = 30 * time.Second
 )
 
@@ -165,8 +165,9 @@ func (s *Sampler) Advance(now time.Time) Output {
 // unread answers, and must not add load by treating them as timeouts.
 // A node that was suspended reconnects, because its unread announcements would be sampled oldest first.
 func (s *Sampler) SetLag(lag time.Duration) {
+	isSuspension := lag > maxLag && s.lag < time.Second // A queue grows gradually.
 	// A queue comes in bursts, so one punctual tick reduces the estimate by only a fifth.
-	if s.lag = max(lag, min(s.lag, time.Second)*4/5); lag > maxLag {
+	if s.lag = max(lag, min(s.lag, time.Second)*4/5); isSuspension {
 		s.lag = 0
 		s.closeAllConnections()
 	}
