@@ -1,5 +1,7 @@
 # The reference load on 1,000 machines
 
+The sections are in chronological order. The newest figures are in [Confirmation on 286 machines](#confirmation-on-286-machines).
+
 ## Questions
 
 On one machine all nodes compete for the same cores, and share one disk and loopback. That leaves three questions.
@@ -151,19 +153,138 @@ The scenarios therefore keep 4 s for the fault-free phase, the delay, the power 
 partition and selective disclosure 8 s, and bad encodings 12 s, in a scenario of their own. Intervals between those in the table were not
 tried, so these may not be the shortest possible. No limit changed, and the failures at 4 s stand as misses.
 
-## Predictions for the second run on 1,000 machines
+## No second run on 1,000 machines
 
-Written before that run. Dispersal from 200 storage nodes should be about 0.4 s faster than from 18, and a core holds 68 light nodes instead
-of 520. Against that, a relay has 264 links instead of 82, so it has less idle time for a failover.
+The requirement is one run on 1,000 machines, and then a confirmation of each fix at the smallest size that reproduces its fault. That run
+was made, so a prepared second one was dropped. The faults arise at one-core relays with 780 clients and 264 links each, which takes every
+server on its own machine, but not 734 machines of light nodes. **The fixed code has therefore never run on 1,000 machines.**
 
-| Phase | Interval | Prediction with 50,000 light nodes |
+## Confirmation on 286 machines
+
+Commit a9e90b1. The producer, 200 storage nodes and 64 relays each had a one-core virtual machine, and the reader host had 8 cores. 20 machines
+with 8 cores held the 50,000 light nodes, in 3 processes each (only the planner was built with `MaxSwarmSize` 834), and no process
+reached its limit of open files. The machines were held for 26 minutes, 3 of them for start-up, which is 182 core-hours. Their speeds
+can differ by a factor of 2. One relay was profiled, and one machine of light nodes logged at debug level.
+
+Blocks have 8 MiB. Each scenario ran once, except `linkability`: in its first run the tunnel between the reader host and one relay was
+down, and the reader host's replacement came too late for the guessers. In the repetition a machine of light nodes was the reader host.
+
+The predictions were written beforehand for the dropped run, that is for commit 66ab15f with 68 light nodes on each one-core machine.
+They precede the fix for selective disclosure. Those marked * are from the top of this page.
+
+### Latency
+
+Seconds until "available". p50 and p99 cover all verdicts of a phase, and "worst" is the highest p99 of one block.
+
+| Phase | Interval | Blocks | Predicted p99 | p50 | p99 | Worst | p99 of consecutive blocks |
+|---|---|---|---|---|---|---|---|
+| Fault-free, from the first block | 12 s | 3 | 3.5, then 1.7 | 1.89 | **3.36** | 3.88 | 3.88, 2.15, 2.00 |
+| Fault-free | 4 s | 8 | 1.7 | 1.46 | **2.00** | 2.11 | |
+| 100 ms round trip | 4 s | 5 | 2.1 | 1.46 | 1.91 | 1.92 | |
+| 67 storage nodes lose power during dispersal | 4 s | 1 | 2.5 | 1.51 | 1.75 | 1.75 | |
+| ... while they are down | 4 s | 7 | 2.5 | 1.40 | 1.89 | 1.94 | |
+| ... while they restart | 4 s | 4 | | 1.48 | 1.81 | 1.93 | |
+| 21 relays and 67 storage nodes partitioned: failover | 8 s | 4 | 25; under 6 from the fourth | 6.08 | **23.21** | 24.31 | 24.31, 20.46, 13.45, 6.27 |
+| ... rest of the partition | 8 s | 3 | under 6 | 2.20 | 3.01 | 3.24 | 3.24, 2.60, 2.58 |
+| ... from the heal | 8 s | 4 | | 2.48 | 2.93 | 3.01 | |
+| ... from 32 s after the heal | 8 s | 2 | | 2.47 | 3.00 | 3.01 | |
+| The same partition | 4 s | 29 | none | | **collapse** | | see below |
+| Honest blocks after withholding | 4 s | 3 | 2.5 | 1.79 to 1.91 | | 2.54 | 2.36, 2.54, 2.20 |
+| Honest blocks after selective disclosure | 8 s | 4 | 18; 4 on the fourth | 2.11 to 2.41 | | 3.58 | 3.58, 2.90, 2.87, 2.53 |
+| Honest block after each bad encoding | 12 s | 3 | | 1.56 to 2.27 | | 2.79 | 2.28, 2.32, 2.79 |
+| `linkability`, with churn and a relay crash | 6 s | 14 | | 2.25 | 5.76 | 6.30 | |
+| ... its first run | 6 s | 14 | | 2.36 | 6.14 | 9.68 | |
+| Honest block after the recovery | | 1 | | 3.24 | 4.91 | 4.91 | |
+
+A range gives the p50 of single blocks. The first block of a run had a p99 of 2.95 to 3.88 s, and the slowest verdict of the failover took 30.2 s.
+
+### Promises
+
+| Measure | Prediction | Result |
 |---|---|---|
-| Fault-free | 12 s and 4 s | p99 1.7 s at both, a miss of the 1 s target; 3.5 s on the first block |
-| 100 ms round trip | 4 s | p99 2.1 s |
-| 67 storage nodes lose power | 4 s | p99 2.5 s; no block lost |
-| Partition | 8 s | p99 25 s on the first block, and under 6 s from the fourth; no block missed. This phase is the most likely to collapse |
-| Withholding | 4 s | No false "available"; p99 2.5 s on the next blocks |
-| Selective disclosure | 8 s | No false "available"; p99 18 s on the next block, which violates the latency limit, and 4 s on the fourth |
-| Bad encodings | 12 s | Last rejection 6 s; 9.5 s with silent entries, so P3 holds narrowly |
-| Linkability | 6 s | One relay: 1.0 x chance and 50.0%. 6, 13 and 21 relays: 0.5%, 2.1% and 5.8% |
-| Recovery from light nodes | | 15 s |
+| Power loss, and partition at 8 s | No block lost or missed | None. All 67 machines lost power while their nodes were stopped |
+| Rebuild in `faults` | 0.5 s* | 0.04 to 0.30 s for 26 blocks. 33 reads, some while the nodes were down, took at most 0.41 s |
+| Rebuild in `steady` | | 0.33 to 0.40 s before the delay, and at most 1.02 s with 100 ms round trips |
+| Withholding | No false "available" | 0 in 50,000 verdicts |
+| Selective disclosure | No false "available" | 0 in 150,000 verdicts |
+| Last rejection of a bad cell and of a bad row | 6 s | **4.33 and 4.32 s** against a target of 3 s; p50 3.04 and 3.05 s |
+| ... with 21 silent entries | 9.5 s | **9.89 s**; p50 3.99 s. P3 held by 0.11 s, and the rehearsal missed it by 0.02 s |
+| Recovery from light nodes, 30% churn | 15 s | **14.6 s** against a target of 10 s and a promise of 30 s. The last verdict came at 3.3 s, and the copies were destroyed at 16 s |
+
+Linkability has no recovery uploads. Parentheses hold the lower and the upper one-sided 95% bound.
+
+| Coalition | Prediction | Identifies the asker | ... on renewed circuits | Decides a pair |
+|---|---|---|---|---|
+| One relay | 1.0 x chance, 50.0% | 0.94 x chance (0.87, 1.02) | 1.06 x (0.83, 1.34) | 49.81% (49.24, 50.39) |
+| 6 relays | 0.5% | 0.56% (0.54, 0.58) | 0.11% (0.08, 0.14) | 50.44% (50.31, 50.57) |
+| 13 relays | 2.1% | 2.48% (2.44, 2.52) | 0.89% (0.82, 0.97) | 51.66% (51.52, 51.79) |
+| 21 relays | 5.8% | 6.40% (6.34, 6.47) | 3.51% (3.36, 3.66) | 54.47% (54.34, 54.60) |
+| All relays (control) | | 99.89% | | 99.996% |
+
+The one-relay row has 24,109,312 and 20,796 trials. Of the experiments that the P5 check excludes, a relay that also sees all connection
+times reached 2.74 x chance, a relay decided 70.3% of the pairs among cells that it served itself, and 21 relays identified 14.7% of the askers in catch-up.
+
+### Verdicts and checks
+
+No run had a wrong verdict.
+
+| Scenario | "Available" or "rejected" verdicts | Dials after start-up | Clock error bound (predicted 10 ms*) | Histories | Violated checks |
+|---|---|---|---|---|---|
+| `steady` | 1,150,000; none missed | 0 | 16 ms | 2.7 MiB | **`latency`**: 8 blocks over 1 s |
+| `faults` | 1,450,000; none missed | 32,332 | **3,484 ms** | 3.9 MiB | **`latency`**: 4 blocks, through the clock error |
+| `linkability` | 697,398 | 13,557 | 19 ms | 10.2 MiB | none |
+| ... its first run | 697,083 | 13,384 | 25 ms | 10.2 MiB | **`P5`** (no trials) and **`evidence`** (no end event), without a reader host |
+| `attacks` | 450,000; none missed | 12,859 | 41 ms | 2.2 MiB | none |
+| `recovery` | 112,000 | 469,271 | 10 ms | 1.4 MiB | none |
+| `bad-encodings` | 400,000, of which 150,000 "rejected"; none missed | 50,479 | 28 ms | 1.7 MiB | none |
+| Partition at 4 s | **257,396 of 1,600,000** | 1,952,830 | **1,729 ms** | 4.7 MiB | **`no-block-missed`**: 29 blocks. **`latency`**: 1 block, through the clock error |
+
+- All histories take 37.0 MiB (predicted 40 MiB*), and those of the six scenarios alone 22.1 MiB.
+- Each large clock error comes from one partitioned storage node's machine, for a reason that was not investigated. Every other host's
+  error is at most 61 ms, and under 10 ms on the machines of light nodes. The checker adds the bound of the two worst hosts to every
+  latency, so blocks with a p99 of 1.72 to 3.11 s violate the limit of 4 s.
+- In `linkability`, 91 verdicts (249 in the first run) stayed "unknown" after the relay crash. None of those nodes was still online at the last block.
+
+### Costs
+
+| CPU per block | Prediction* | `steady` | `faults` | Busy time of the machine in `steady` (median, maximum) |
+|---|---|---|---|---|
+| Producer | | 0.11 s | 0.14 s | 16% |
+| Storage node | 0.12 s | 0.11 s | 0.14 s | 15%, 26% |
+| Relay | 0.3 s | 0.52 s | 0.72 s | 42%, 57% |
+| Light node | 1.5 ms | 1.19 ms | 1.73 ms | 11%, 15% |
+
+Mean stages in `steady`, half of whose blocks had the delay: submit 34 ms, extend 67 ms, persist 3 ms, disperse 378 ms, verify 21 ms, fsync 9 ms,
+certify 98 ms, exit 333 ms, middle 561 ms and entry 451 ms. The relay stages overlap. At 4 s without the delay, the certificate took 0.47 to 0.80 s (predicted
+0.5 s*), and the median verdict about 0.9 s more (predicted 0.45 s*). A light node downloaded 20,593 bytes per block and uploaded 195.
+
+### The partition at 4 s still collapses
+
+This run had the groups of `faults`, no power loss, and 32 blocks. The partition began at 13 s, during block 4, and was healed by 46 s. Blocks 4
+to 10 became available at 41,721, 20,503, 20,330, 15,063, 7,718, 2,045 and 16 nodes, and **the other 22 blocks at none. The network had not recovered 86 s after the heal.**
+Every block was certified and read back. Dials are those of 250 logged nodes.
+
+| Time | Dials per node | State |
+|---|---|---|
+| 13 to 40 s | 0.7 | The 43 remaining relays have no idle time from 16 s on. The exit circuits of one grow from 27,000 to 61,000 |
+| 40 to 60 s | 16 | Audits time out, beginning before the heal, and cause 84% of the dials. The 21 healed relays are saturated from 48 s on |
+| 60 to 80 s | 3.5 | Fewer dials, as the overload detection intends, but every relay stays saturated. One has 4,901 clients |
+| 80 to 100 s | 8.2 | 310 new searches for an entry begin, and 86 searches reach their twelfth dial |
+
+The relays' capacity is thus exceeded first, and dials follow. The machines of light nodes did not cause it: they were at most 59% busy until 44 s, though
+at the end the median was 79% and the maximum 96%. Three causes may keep the relays saturated, none confirmed by an experiment:
+
+- The detection needs 12 slow dials per node, which is 600,000 dials in all.
+- One greeting within 1.2 s clears the detection, so the next search dials quickly again.
+- Sample timeouts grow with the backlog of blocks, from 0.3 to 3.2 per node and second.
+
+### Answers after the fixes
+
+1. With every server on its own one-core machine, 50,000 light nodes get 8 MiB every 4 s with a p99 of 2.0 s. P1 to P5 held in their scenarios, P3 with
+   almost no margin. Power loss costs neither a block nor latency. A partition of a third of the relays is survived at 8 s, but not at 4 s.
+2. The 1 s p99 does not hold. Most of the time is now spent after the certificate.
+3. The retry storm no longer occurs in start-up, after the attacks at these intervals, or in recovery. It still occurs, and did not end, once the load
+   exceeds the capacity of the remaining relays.
+
+Most predictions for this run were within 20%. Power loss and rejections were about 25% to 30% faster than predicted, and the block after
+selective disclosure 5 times faster.
