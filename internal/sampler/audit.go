@@ -142,7 +142,7 @@ func (s *Sampler) handleBeacons(c *connection, answer *lightproto.Beacons) error
 	if !c.hasFailedAudit {
 		s.trustedUntil, s.attestedHead = s.now.Add(maxBeaconAge-beaconAge), lowestHead
 		if c.promptAuditCount >= 2 {
-			s.congestionState = congestionState{}
+			s.observePromptAnswer()
 		}
 	}
 	switch {

@@ -99,3 +99,23 @@ func TestGraduallyGrowingLagKeepsTheConnection(t *testing.T) {
 		t.Errorf("%d dials, expected 1", s.dialCount)
 	}
 }
+
+func TestIncompleteBlocksCostFewCircuitsAndCompleteAfterwards(t *testing.T) {
+	const blockCount = 30
+	s := newSimulation(t, 64)
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.ShardIndex%2 == 0 })
+	openedCount := len(s.opened)
+	for height := uint64(1); height <= blockCount; height++ {
+		s.claims = lightproto.Beacon{Head: height, VerifiedMask: 1<<height - 1}
+		s.starvationCount = 8 // No other entry would do better.
+		s.publishBlock(s.newBlock(height))
+		s.advanceClock(4 * time.Second)
+	}
+	if retryCount := len(s.opened) - openedCount - blockCount; retryCount > retryBurst+4*backlogBlockCount*retryRate+blockCount {
+		t.Errorf("%d retries, expected at most the full quota until the backlog, and then one per block", retryCount)
+	}
+	s.serveSample = serveHonestly
+	s.publishBlock(s.newBlock(blockCount + 1))
+	s.advanceClock(time.Minute)
+	s.requireAvailableThrough(blockCount + 1)
+}

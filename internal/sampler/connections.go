@@ -12,7 +12,7 @@ import (
 
 const (
 	// silenceTimeout is how long an entry may send nothing before others are dialed.
-	silenceTimeout = lightproto.HeartbeatInterval + 600*time.Millisecond
+	silenceTimeout = lightproto.HeartbeatInterval + 900*time.Millisecond
 	// connection.longestSilence shrinks by the elapsed time divided by silenceDecayRatio.
 	silenceDecayRatio = 32
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
@@ -140,6 +140,9 @@ func (s *Sampler) isExpired(c *connection) bool {
 	}
 	if c != s.primary && c.isCandidate && !s.isPrimarySuspect() {
 		return true
+	}
+	if c == s.primary && s.isCongested() {
+		return s.hasTimedOut(c.receivedAt.Add(congestionFactor * closeTimeout))
 	}
 	return s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime)))
 }

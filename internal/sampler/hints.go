@@ -93,3 +93,7 @@ func (s *Sampler) closeCircuitsThrough(relayIndices []int, shardMask uint32) {
 		}
 	}
 }
+
+func (s *Sampler) isUnverified(b *block) bool {
+	return b.isUnclaimed || (s.primary != nil && slices.Contains(s.primary.unverifiedHeights, b.height))
+}

@@ -114,8 +114,7 @@ func (s *Sampler) startRetryRound(b *block) {
 	b.hasFailedRetry = b.retriedShards&^b.verifiedShards != 0 || b.hasFailedRetry
 	b.dueShards, b.retriedShards = 0, 0
 	// The entry may lie, so such a block still gets probes at the longest timeout.
-	isUnverified := b.isUnclaimed || slices.Contains(s.primary.unverifiedHeights, b.height)
-	if !isUnverified || computeBackoff(sampleTimeout, maxSampleTimeout, b.roundCount) == maxSampleTimeout {
+	if !s.isUnverified(b) || computeBackoff(sampleTimeout, maxSampleTimeout, b.roundCount) == maxSampleTimeout {
 		b.scheduleProbes(probeCount)
 	}
 	b.roundCount, b.hasTimedOut = b.roundCount+1, true
@@ -153,11 +152,14 @@ func (s *Sampler) requestSamples() {
 
 // openCircuits opens the circuits of the requests that the quotas allow.
 func (s *Sampler) openCircuits(requests []sampleRequest) {
-	contacts := s.listContacts()
+	contacts, backlogHeight := s.listContacts(), s.findBacklogHeight()
+	if s.retryQuota.SetLimitAt(s.now, retryRate); backlogHeight > 0 {
+		s.retryQuota.SetLimitAt(s.now, backlogRetryRate)
+	}
 	var added []*circuit
 	for _, request := range requests {
 		isOverQuota := len(s.circuits) >= lightproto.MaxCircuitCount || (request.isOld && len(s.circuits) >= maxBacklogCircuitCount)
-		if isOverQuota || (request.retryCount > 0 && !s.admitRetry(request)) {
+		if isOverQuota || request.heights.Last < backlogHeight || (request.retryCount > 0 && !s.admitRetry(request)) {
 			continue
 		}
 		added = append(added, s.addCircuit(request, contacts))

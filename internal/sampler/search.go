@@ -15,10 +15,6 @@ const (
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
 	redialDelay = 50 * time.Millisecond
-	// If fastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
-	// changes of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
-	greetingTimeout                           = 1200 * time.Millisecond
-	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
 )
 
 // entrySearch paces the dials of a node that needs an entry. When many nodes do,
@@ -28,31 +24,6 @@ type entrySearch struct {
 	// The next entry is dialed at dialAt, or at redialAt if every dial has failed by then.
 	dialAt, redialAt time.Time
 }
-
-// congestionState detects that all relays are overloaded, which a third of them cannot simulate.
-type congestionState struct {
-	slowDialCount                   int
-	slowDialAt                      time.Time
-	congestedUntil, congestedDialAt time.Time
-}
-
-// observeDial takes a connection at its greeting, or at its end if it had none.
-func (s *Sampler) observeDial(c *connection) {
-	if s.now.Sub(c.dialedAt) < greetingTimeout {
-		if c.hello != nil {
-			s.congestionState = congestionState{}
-		}
-		return
-	}
-	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {
-		s.slowDialCount = 0
-	}
-	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= fastDialCount {
-		s.congestedUntil = s.now.Add(congestionDuration)
-	}
-}
-
-func (s *Sampler) isCongested() bool { return s.now.Before(s.congestedUntil) }
 
 // searchForEntry dials one entry if that is due. candidateCount earlier dials may still succeed.
 func (s *Sampler) searchForEntry(candidateCount int) {

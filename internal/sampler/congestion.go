@@ -1,0 +1,59 @@
+package sampler
+
+import "time"
+
+const (
+	// If fastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
+	// changes of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
+	greetingTimeout                           = 1200 * time.Millisecond
+	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
+	// With backlogBlockCount incomplete blocks and no newer available one, a node requests old samples
+	// only for the newest of them, and its retry quota refills at backlogRetryRate per second.
+	backlogBlockCount, backlogRetryRate = 3, 0.25
+)
+
+// congestionState detects that all relays are overloaded, which a third of them cannot simulate.
+type congestionState struct {
+	slowDialCount                   int
+	slowDialAt                      time.Time
+	congestedUntil, congestedDialAt time.Time
+}
+
+// observeDial takes a connection at its greeting, or at its end if it had none.
+func (s *Sampler) observeDial(c *connection) {
+	if s.now.Sub(c.dialedAt) < greetingTimeout {
+		if c.hello != nil {
+			s.observePromptAnswer()
+		}
+		return
+	}
+	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {
+		s.slowDialCount = 0
+	}
+	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= fastDialCount {
+		s.congestedUntil = s.now.Add(congestionDuration)
+	}
+}
+
+func (s *Sampler) isCongested() bool { return s.now.Before(s.congestedUntil) }
+
+// observePromptAnswer ends the congestion, unless blocks are still incomplete: dials that resume then restart the overload.
+func (s *Sampler) observePromptAnswer() {
+	if s.slowDialCount = 0; s.findBacklogHeight() == 0 {
+		s.congestedUntil = time.Time{}
+	}
+}
+
+// findBacklogHeight returns the newest of at least backlogBlockCount blocks that have timed out
+// with some samples, above the highest available one. It returns 0 if there are fewer.
+func (s *Sampler) findBacklogHeight() (height uint64) {
+	count := 0
+	for _, b := range s.pending[s.findPending(s.highestAvailable+1):] {
+		if b.hasTimedOut && b.verifiedShards != 0 && !s.isUnverified(b) {
+			if count++; count >= backlogBlockCount {
+				height = b.height
+			}
+		}
+	}
+	return height
+}
