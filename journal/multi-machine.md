@@ -1,6 +1,6 @@
 # The reference load on 1,000 machines
 
-The sections are in chronological order. The newest figures are in [Confirmation on 286 machines](#confirmation-on-286-machines).
+The sections are in chronological order. The newest figures for all scenarios are in [Confirmation on 286 machines](#confirmation-on-286-machines).
 
 ## Questions
 
@@ -288,3 +288,27 @@ at the end the median was 79% and the maximum 96%. Three causes may keep the rel
 
 Most predictions for this run were within 20%. Power loss and rejections were about 25% to 30% faster than predicted, and the block after
 selective disclosure 5 times faster.
+
+## The partition at 4 s with retry shedding
+
+Commit b37b976 sheds retries while three blocks are incomplete, and keeps the congested state until a block completes. It ran once on 102 machines:
+the producer, 18 storage nodes and 64 relays with one core each, a 2-core reader host, and 50,000 light nodes on 18 machines with 8 cores and one
+process each. There were 50 blocks of 8 MiB. 21 relays and 6 storage nodes were partitioned from 14 s to 44 s.
+
+**The network still collapsed, and had not recovered 160 s after the heal.** Blocks 1 to 3 had a p99 of 3.41, 2.65 and 2.06 s. Blocks 4 to 11 became
+available at 49,997, 37,967, 37,866, 36,022, 29,645, 18,874, 8,417 and 561 nodes, and the other 39 at none, which violates `no-block-missed`.
+No verdict was wrong, and every block was certified and read back. There were 1,416,495 dials. The table covers 277 logged nodes.
+
+| Time | Dials per node and second | Sample timeouts per node and second | State |
+|---|---|---|---|
+| 10 to 50 s | 0.04 | 0.1 | The median remaining relay is 94% to 100% busy from 16 s on |
+| 50 to 70 s | 0.85 | 1.1 | The only wave of dials follows the heal. The logged machine reaches its limit of 20,000 open files |
+| 70 to 130 s | 0.13 | 2.1 | The median relay has no idle time |
+| 130 to 200 s | 0.02 | 2.3 | The same. The median machine of light nodes is about 68% busy |
+
+The change removed the second wave of dials, but the relays stay saturated without it. On the profiled relay the queue of old heights grew from 6
+at 44 s to 54 at 200 s, and 89,390 requests for old samples were dropped as unavailable. The median storage node went from 14% to about 55% busy.
+Two causes are possible, and neither was confirmed by an experiment:
+
+- Shedding counts only blocks with at least one verified sample. The one node that was inspected lacked all 32 samples of blocks 28 to 50.
+- Relays may keep fetching and extending old blocks for the backlog.
