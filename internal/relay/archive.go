@@ -31,14 +31,15 @@ type archive struct {
 	replica        *dispersal.Replica
 	shards         *shardstore.Store
 	assignedShards []int
+	isCongested    func() bool
 
 	newest, old, shardFetches, blockFetches *jobQueue
 }
 
-func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Store) *archive {
+func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Store, isCongested func() bool) *archive {
 	newQueue := func() *jobQueue { return newJobQueue(links.relayCount(), maxQueuedSampleCount) }
 	a := &archive{
-		peers: links, replica: replica, shards: shards,
+		peers: links, replica: replica, shards: shards, isCongested: isCongested,
 		assignedShards: custody.GetRelayShards(links.relayCount(), links.runtime.Self.Index),
 		newest:         newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 	}
@@ -134,7 +135,9 @@ func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
 	cachedMask := a.getCachedShards(block.header)
 	block.jobs = slices.DeleteFunc(block.jobs, func(job replyJob) bool {
 		needsFetch := job.getShardMask()&^cachedMask != 0
-		if needsFetch {
+		if needsFetch && a.isCongested() { // One sample would cost a whole shard's transfer.
+			a.runtime.CountDrop("old_height_congested")
+		} else if needsFetch {
 			a.enqueue(a.shardFetches, block.header, job)
 		}
 		return needsFetch

@@ -21,6 +21,7 @@ const (
 	// After longer silences of one relay, or of an eighth of the relays, the limit for that one or for all
 	// is twice those silences, up to maxSilenceTickCount. A silence beyond that was an outage, not congestion.
 	maxSilenceTickCount = 60
+	congestionTickCount = 40
 	// silenceDecay halves a relay's longest silence in 20 s.
 	silenceDecay = 0.9965
 	// startUpTickCount is how long a new relay waits for all its links before it settles for enough of them. Hints
@@ -44,6 +45,7 @@ type monitor struct {
 
 type relayState struct {
 	silentTickCount int
+	lateTicksLeft   int
 	longestSilence  float64 // In ticks, of the silences that ended.
 	findsUsSlow     bool
 }
@@ -83,6 +85,9 @@ func (m *monitor) handleBeacon(relayIndex int, frame beaconFrame) {
 	state := &m.relays[relayIndex]
 	if state.silentTickCount < maxSilenceTickCount {
 		state.longestSilence = max(state.longestSilence, float64(state.silentTickCount))
+	}
+	if state.silentTickCount >= silenceTickCount*2/3 {
+		state.lateTicksLeft = congestionTickCount
 	}
 	state.silentTickCount, state.findsUsSlow = 0, frame.findsUsSlow
 }
@@ -193,8 +198,24 @@ func (m *monitor) updateCommonSilence() {
 	silences := make([]float64, len(m.relays))
 	for index := range m.relays {
 		m.relays[index].longestSilence *= silenceDecay
+		m.relays[index].lateTicksLeft = max(m.relays[index].lateTicksLeft-1, 0)
 		silences[index] = m.relays[index].longestSilence
 	}
 	slices.Sort(silences)
-	m.commonSilence = silences[len(silences)-max(3, len(silences)/8)]
+	m.commonSilence = silences[len(silences)-m.getCongestionQuorum()]
 }
+
+// isCongested reports whether the beacons of an eighth of the relays have been late in the last congestionTickCount ticks.
+func (m *monitor) isCongested() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lateCount := 0
+	for _, state := range m.relays {
+		if state.lateTicksLeft > 0 {
+			lateCount++
+		}
+	}
+	return lateCount >= m.getCongestionQuorum()
+}
+
+func (m *monitor) getCongestionQuorum() int { return max(3, len(m.relays)/8) }

@@ -82,7 +82,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
 	r.middle = newMiddle(links, r.monitor)
-	r.exit = newExit(links, newArchive(links, r.replica, shards))
+	r.exit = newExit(links, newArchive(links, r.replica, shards, r.monitor.isCongested))
 	return r, nil
 }
 

@@ -60,7 +60,7 @@ func (s *Sampler) observeAvailable(b *block) {
 			s.auditAt = s.renewAt
 		}
 	}
-	s.highestAvailable = max(s.highestAvailable, b.height)
+	s.raiseHighestAvailable(b.height)
 	if s.now.Sub(b.startedAt) > starvationTimeout {
 		s.starvationCount = 0
 	}

@@ -45,15 +45,28 @@ func (s *Sampler) observePromptAnswer() {
 }
 
 // findBacklogHeight returns the newest of at least backlogBlockCount blocks that have timed out
-// with some samples, above the highest available one. It returns 0 if there are fewer.
+// above the highest available one. It returns 0 if there are fewer.
 func (s *Sampler) findBacklogHeight() (height uint64) {
 	count := 0
 	for _, b := range s.pending[s.findPending(s.highestAvailable+1):] {
-		if b.hasTimedOut && b.verifiedShards != 0 && !s.isUnverified(b) {
+		if b.hasTimedOut && !s.isUnverified(b) {
 			if count++; count >= backlogBlockCount {
 				height = b.height
 			}
 		}
 	}
 	return height
+}
+
+// raiseHighestAvailable resumes the retries that a backlog suspended, if height ends it.
+func (s *Sampler) raiseHighestAvailable(height uint64) {
+	backlog, hadBacklog := s.pending[s.findPending(s.highestAvailable+1):], s.findBacklogHeight() > 0
+	if s.highestAvailable = max(s.highestAvailable, height); !hadBacklog || s.findBacklogHeight() > 0 {
+		return
+	}
+	for _, b := range backlog {
+		if b.hasTimedOut && !s.isUnverified(b) {
+			b.roundCount, b.retryAt = min(b.roundCount, stalledRoundCount), s.now
+		}
+	}
 }
