@@ -65,6 +65,23 @@ The machine had under 10% idle time for about 15 s after the first bad block and
 ### Selective disclosure
 
 `X --retention 10m --scenario selective-disclosure-colluding-storage --interval 12s` passes P1 and `no-block-missed`, and **violates `latency`.**
-None of the six selectively disclosed blocks became available at any node. The two steered blocks became available at 2 and 368 nodes, and were
-rebuilt in 88 and 126 ms. The honest blocks had a p99 of 2.24, **11.53** (after three simultaneous disclosures), 3.97, 3.31, 3.30 and 3.66 s.
+None of the six selectively disclosed blocks became available at any node. The two steered blocks became available everywhere, with a p99 of 36.0 and
+15.6 s, and were rebuilt in 88 and 126 ms. The honest blocks had a p99 of 2.24, **11.53** (after three simultaneous disclosures), 3.97, 3.31, 3.30 and 3.66 s.
 There were 109,743 dials.
+
+### Every kind of bad encoding
+
+`X --retention 10m --scenario bad-encoding-colluding-storage --interval 12s` **collapsed, and ran out of memory after 6 of 20 blocks.** Block 1 had a p99
+of 2.60 s. The block with a forged fraud proof became available at every node, with a p99 of 7.36 s. The scenario submits blocks 3 to 6 within 750 ms,
+whatever the interval. They left no idle time, and used the remaining 26 GiB in about 12 s. At most 775 nodes had a verdict on any of them.
+Only 7 nodes rejected the bad encoding within 10 s, so **P3 was violated.** No verdict was wrong.
+
+## Faults
+
+Figures of killed runs come from `dasnet check` on their histories. No verdict was wrong.
+
+| `X` with | Result |
+|---|---|
+| `--retention 10m --scenario light-recovery` | P1 and `recovery` pass. The block was rebuilt in **20.9 s,** against a target of 10 s and a promise of 30 s. The next block had a p99 of **17.7 s.** 326,996 dials |
+| `--retention 2m --scenario relay-crash --interval 6s` | From the crash on, p99 **31.8, 25.6, 19.6, 14.1, 9.1,** 3.3 and 2.1 s. **One node had no verdict on any of those seven blocks,** for an unknown reason. 39,085 dials. **Out of memory** after 9 of 10 blocks |
+| `--retention 2m --scenario churn --interval 6s` | **Collapse.** Block 2 had a p99 of 9.3 s. Blocks 3 to 7 were available at 90%, 32%, 22%, 15% and 12% of the nodes when the machine ran **out of memory** |
