@@ -26,6 +26,8 @@ an unknown amount of hypervisor page faults.
 | 2 | The same | 15 blocks with all 750,000 verdicts "available": p99 2.42 s on block 1, then 1.61 to 2.10 s. Then **out of memory,** as the 60 s block caches filled |
 | 3 | `--retention 1m --env swarm:GOGC=25` | **Overloaded from block 1,** and out of memory after 8 blocks |
 | 4 | `--retention 40s --env swarm:GOGC=50` | **All 2,500,000 verdicts "available": p50 1.41 s, p99 2.20 s, maximum 2.55 s.** The worst block was the first, with a p99 of 2.52 s |
+| 5 | The same | All "available": p50 1.35 s, p99 2.16 s, maximum 2.75 s; worst block (the first) 2.72 s |
+| 6 | The same | All "available": p50 1.44 s, p99 2.36 s, maximum 2.75 s; worst block (the eleventh) 2.65 s |
 
 A retention under 60 s also shortens the servers' block caches: 40 s saves 5 blocks on each of 264 servers. Run 4 left 4.7 GiB available.
 Runs 1 and 2 had the same command. In run 2 the kernel took 5% to 16%, and about 40% of the CPU time was idle. The hypervisor's page faults and
@@ -85,3 +87,8 @@ Figures of killed runs come from `dasnet check` on their histories. No verdict w
 | `--retention 10m --scenario light-recovery` | P1 and `recovery` pass. The block was rebuilt in **20.9 s,** against a target of 10 s and a promise of 30 s. The next block had a p99 of **17.7 s.** 326,996 dials |
 | `--retention 2m --scenario relay-crash --interval 6s` | From the crash on, p99 **31.8, 25.6, 19.6, 14.1, 9.1,** 3.3 and 2.1 s. **One node had no verdict on any of those seven blocks,** for an unknown reason. 39,085 dials. **Out of memory** after 9 of 10 blocks |
 | `--retention 2m --scenario churn --interval 6s` | **Collapse.** Block 2 had a p99 of 9.3 s. Blocks 3 to 7 were available at 90%, 32%, 22%, 15% and 12% of the nodes when the machine ran **out of memory** |
+
+## Answer
+
+The machine carries the fault-free load with a retention of 40 s, at a p99 of 2.2 to 2.4 s. It has too little CPU and memory left for attacks and
+faults: each of the six scenarios missed a limit or a target, even at a longer interval.
