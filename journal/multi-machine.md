@@ -312,3 +312,29 @@ Two causes are possible, and neither was confirmed by an experiment:
 
 - Shedding counts only blocks with at least one verified sample. The one node that was inspected lacked all 32 samples of blocks 28 to 50.
 - Relays may keep fetching and extending old blocks for the backlog.
+
+## The partition at 4 s with shedding of old samples
+
+Commit 7199f79 addresses both possible causes: shedding also counts blocks without a verified sample, and a congested relay drops requests for old
+samples that need a shard's transfer. The previous run was repeated once on 20c145a, with the same scenario and machine sizes. The partition lasted from 13 s to 44 s.
+
+**The network still collapsed, and had not recovered 160 s after the heal.** Blocks 1 to 3 had a p99 of 3.35, 2.74 and 2.18 s. Blocks 4 to 7 became
+available at 3,852, 4,165, 3,775 and 546 nodes, and the other 43 at none, which violates `no-block-missed`. No verdict was wrong, and every block
+was certified and read back. Rates are per node and second, from 277 logged nodes, whose machine again reached its limit of open files.
+
+| Measure | b37b976 | 20c145a |
+|---|---|---|
+| "Available" verdicts from block 4 on | 219,349 | 12,338 |
+| Dials | 1,416,495 | 1,543,563 |
+| Wave of dials, at a rate of 0.85 | 50 to 70 s | 30 to 50 s |
+| Rate of sample timeouts | 2.3 (130 to 200 s) | 2.6 (130 to 180 s) |
+| Busy time of the median storage machine, 130 to 200 s | about 55% | about 19% |
+| Busy time of the median relay machine, from 48 s | 100% | 100% |
+| Old heights queued on the profiled relay | 54 at 200 s | 46 at 197 s |
+
+The change removed the load on storage nodes, and the profiled relay dropped 84,943 requests as `old_height_congested`, but the relays' machines stayed saturated.
+The collapse came earlier. The partition also began about 1 s earlier, before block 4 was sampled, so one run cannot attribute that to the change.
+
+The relay processes used only about a quarter of their cores: 1.06 s of CPU per 4 s block over all relays, and 25% in profiles between 139 and 195 s.
+Of the profiled time, 20% read clients' messages, 16% wrote to clients and 14% served samples in the archive. The rest of the machines' busy time
+was not attributed. The network tunnels, which run on the same core, probably take it, in which case the packet rate sustains the overload.
