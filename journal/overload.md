@@ -32,7 +32,43 @@ accepts, commit 4b3c292 ran the same 20,000 nodes for 50 blocks with a p99 of 2.
   exceeds the failover timeouts whatever the interval is, and after 5.5 s without a block audits switch to costly signed beacons.
 - An LRU of three restored squares thrashed as soon as four heights were requested.
 
-## Left
+## Left after the first round
 
 The timeouts cannot simply grow, because P3 needs a hidden fraud proof found within 10 s. Cheaper circuits would shrink both the steady
 cost and every storm. Untried: moving circuits to a new entry without new onions, and batched key agreement in vector lanes.
+
+## Second round
+
+The 1,000-machine run showed that the storms were not an artefact of one machine. Cheaper circuits (`key-agreement.md`), certificates
+(`light-node-cpu.md`) and servers (`server-memory.md`, `unobtainable-blocks.md`) went in together with the changes below, so a row isolates
+a change only where it says so. Runs have 50,000 nodes, on the 32 vCPUs without AVX-512 or on one-core relays.
+
+| Finding | Change | Result |
+|---|---|---|
+| A join cost 105 packets each way, dials doubled each second, paced accepts locked nodes out, and each late sample extended a row | Batches that grow with load, frames deferred to the next beacon, aligned beacons, one dial at a time with backoff, no pacing of accepts, samples sorted by row, hints for unverified heights | 35,000 nodes at 4 s and 50,000 at 6 s stable. A simultaneous start settles in 6 to 10 s with 1.2 dials per node, where 7 M dials had given no verdict |
+| Servers with two threads spin, and take CPU time from swarms | `GOMAXPROCS` 1 for crowded servers | Ten blocks at 4 s with a p99 of 3.29 s, once |
+| With 21 relays down, two late beacons made "more than a third silent", and every hint vanished | Keep the longest silent third | `relay-crash` at 8 s still never recovered |
+| Late audits caused 30,000 needless changes of entry; rows were hashed again for each batch (7.7% of the machine); signed audits took 5.9% | Another entry's audit stands in; squares restored on demand; half the signed audits | `relay-crash` recovers with no block missed: worst p99 44 s, and 23 s after the later rows |
+| After a total loss, 1.6 M circuits competed with the uploads | Circuits wait 8 to 12 s | Recovery in 18.6 s instead of 35.6 s (with the row above) |
+| Every greeting and query repeated 181 KB proofs | Multiproofs, claims in the greeting, a spread broadcast, batch verification of beacons | Last rejection on one-core relays 5.9 to 7.0 s instead of 10 to 11.5 s, and no storm |
+| Dials continued in deep overload | A congested state after 12 slow greetings, which lasts while blocks are incomplete | One wave of dials instead of one per 40 s, but the relays stayed saturated |
+
+Dials no longer double, as the design proposed. Twelve dials at 200 ms reach as many relays by the deadline of P3, and a healthy network
+needs one or two of them.
+
+### Wrong guesses
+
+- I planned to move circuits to a new entry without new onions. When a third of the relays fail, 55% of the circuits lose their middle or
+  exit anyway, so that would have saved a fifth. It was not built.
+- One good run of ten blocks at 4 s made me expect 50 to hold. Four runs then collapsed. The 19% of idle time was less headroom than it
+  seemed, presumably because vCPUs share cores, and in overload the servers' cost per block nearly doubled.
+- Each rule that spares the relays is also a way for an entry to hide a fraud proof. An independent review found six such gaps
+  (`promise-check.md`).
+- Limiting a backlog's retry to one height slowed the catch-up after an outage from 23 s to over 48 s in the simulation, and was dropped.
+
+### Left
+
+- P3 with 50,000 nodes on one machine. A fraud proof restarts every token chain, so each node checks 23 signatures besides the proof, and
+  each dial 23 more. By the profiles, a bad block costs about 250 core-s, and silent entries add 17,000 changes of entry. Untried: one
+  aggregate signature per audit, and preferring 34 KB row proofs to 108 KB column proofs.
+- In one `relay-crash` run, 1 of 50,000 nodes had no verdict on seven blocks. The cause is unknown.

@@ -91,7 +91,7 @@ No finding gives a wrong verdict. The times are from simulations of 1f1275d, wit
 | | Attack | Effect | Remedy |
 |---|---|---|---|
 | A | An entry shows false fraud claims of colluders, which the node copies into other entries' answers | Every honest entry fails its audit | Verify a beacon whose claims changed |
-| B | Two entries in a row hide a proof in the 2 to 3 minutes after an overload | Rejection after 15 to 24 s | End the congested state when an audit passes |
+| B | Two entries in a row hide a proof in the 2 to 3 minutes after an overload | Rejection after 15 to 24 s | A prompt greeting or two prompt audits end the congested state, unless blocks are incomplete. That gap is in `docs/security.md` |
 | C | One entry answers an audit late, with the beacons of its start | Rejection after 11.5 s | Audit before the beacons expire |
 | D | Three entries in a row disconnect just before their deadlines | Rejection after 14.1 s | The same |
 | E | One entry releases a block per 5.4 s, until fraud claims exceed the node's height limit | 0 of 397 audits ask for heads; first dial after 13.5 s | Ask for heads periodically |
@@ -108,3 +108,9 @@ No finding gives a wrong verdict. The times are from simulations of 1f1275d, wit
 | `TestSteadyStateRenewsOneCircuitPerBlock` | Blocks 4 s apart instead of 2 s | The change was unnecessary: the counts are the same at 1, 2 and 4 s |
 | Chance for uploads excludes a relay's current clients | Made after a failure | Right: the definition grants the baseline the rules and its own clients |
 | Chance for uploads counts only holders | | No: the definition counts all askers. In `linkability-recovery`, 0.0533% is 1.03 x this chance and 1.65 x 1/3,099. That guesser is told who still holds cells, which one relay does not know. The row over all askers has too few trials to decide |
+
+## Last run
+
+On 7199f79, with the remedies for A to G, all 121 checks of the unchanged script passed. The later changes to the congested state, the
+multiproof and the batch verification of beacons were not part of the independent review. `TestPastOverloadDoesNotDelayARejection` was
+adapted to the new detection of overload, which needs unanswered dials.

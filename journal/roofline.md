@@ -28,3 +28,11 @@ The shared limits add up to 1.1 s, and the median verdict takes 1.3 to 1.4 s. Th
 
 That is 177 of the 128 available. A light node's 1.9 ms is 0.7 ms for the verdict, about 0.3 ms to seal a renewal, and the rest for
 five packets, the audit, timers and garbage collection. Of a relay's 0.92 ms, two key agreements take about 0.25 ms.
+
+## After the second round
+
+`--light 50000 --blocks 50 --interval 5s` on the same machine uses 18.5 core-s per block on storage nodes, 37.6 on relays and 60.8 on light
+nodes: 117 instead of 177. Mean stages are disperse 461 ms, verify 204 ms, fsync 25 ms, certify 150 ms, exit 243 ms, middle 697 ms and
+entry 242 ms, and the p99 is 3.26 s. The machine has no idle time between submission and the last verdict, so latency is total work
+divided by 32. In a profile at 4 s, certificates take 22% of the machine, the rest of the light nodes 21%, relays 24% and storage nodes 14%.
+No other single function exceeds 4%. With AVX-512 the total is 82 core-s (`reference-load-avx512.md`).
