@@ -59,27 +59,20 @@ func (s *sampledSquares) addBlock(added *cachedBlock, extensionSlots chan struct
 	}
 }
 
-func (s *sampledSquares) removeBlock(removed *cachedBlock) {
+// expireSamplingData frees the parity rows of blocks, and the squares, that no sample has needed for samplingLifetime.
+func (s *sampledSquares) expireSamplingData(blocks []*cachedBlock, now time.Time) {
+	for _, block := range blocks {
+		block.expireParity(now)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.blocks = slices.DeleteFunc(s.blocks, func(block *cachedBlock) bool {
-		if block == removed {
+		isExpired := block.expireParity(now)
+		if isExpired {
 			block.releaseSquare()
 		}
-		return block == removed
+		return isExpired
 	})
-}
-
-// expireSamplingData frees the parity rows of blocks, and the squares, that no sample has needed for samplingLifetime.
-func (s *sampledSquares) expireSamplingData(blocks []*cachedBlock, now time.Time) {
-	s.mutex.Lock()
-	blocks = slices.Concat(blocks, s.blocks)
-	s.mutex.Unlock()
-	for _, block := range blocks {
-		if block.expireParity(now) {
-			s.removeBlock(block)
-		}
-	}
 }
 
 // AppendSample returns nil if the block is no longer extended.

@@ -77,7 +77,7 @@ func (b *Beacon) Sign(network *roster.Network, key ed25519.PrivateKey) {
 	copy(b.Signature[:], ed25519.Sign(key, b.encodeSignedMessage(network)))
 }
 
-// VerifyBeacons checks each signature against the roster key of its RelayIndex. A batch costs half as much per beacon.
+// VerifyBeacons checks each signature against the roster key of its RelayIndex. A batch costs less per beacon.
 func VerifyBeacons(network *roster.Network, beacons ...*Beacon) error {
 	verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(beacons))
 	for _, b := range beacons {

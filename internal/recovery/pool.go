@@ -88,12 +88,24 @@ func (p *Pool) MapOpenCalls() map[header.Hash]square.Geometry {
 	defer p.lock.Unlock()
 	geometries := map[header.Hash]square.Geometry{}
 	for hash, entry := range p.calls {
-		if entry.status == CallOpen && entry.isLeased() {
+		if entry.asksLightNodes() {
 			geometries[hash] = entry.header.Commitment.Geometry()
 		}
 	}
 	return geometries
 }
+
+// GetOpenCall returns the element of MapOpenCalls for hash, without building the map.
+func (p *Pool) GetOpenCall(hash header.Hash) (geometry square.Geometry, isOpen bool) {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	if entry := p.calls[hash]; entry != nil && entry.asksLightNodes() {
+		return entry.header.Commitment.Geometry(), true
+	}
+	return geometry, false
+}
+
+func (c *call) asksLightNodes() bool { return c.status == CallOpen && c.isLeased() }
 
 // AddUpload verifies a light node's cell and copies it into the block's pool.
 // A duplicate is not an error.

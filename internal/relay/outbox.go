@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -170,6 +171,5 @@ func (o *outbox) discardQueue() {
 // computeHeartbeatDelay rounds the next heartbeat's time down, so that one wake-up sends those of many connections.
 func computeHeartbeatDelay() time.Duration {
 	const granularity = 200 * time.Millisecond
-	now := time.Now().Round(0)
-	return now.Add(lightproto.HeartbeatInterval).Truncate(granularity).Sub(now)
+	return timing.AlignDelay(time.Now(), lightproto.HeartbeatInterval, granularity)
 }

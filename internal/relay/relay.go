@@ -54,7 +54,7 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	if err != nil {
 		return err
 	}
-	// A refused connection costs a tenth of a handshake, and after an outage every light node is dialing.
+	// A refused connection costs less than a handshake, and after an outage every light node is dialing.
 	return relay.serveAfter(ctx, relay.becameReady, options, relay.ServeClient)
 }
 

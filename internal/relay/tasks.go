@@ -51,3 +51,13 @@ func pacedTask(trigger signal, delay time.Duration, flush func() (packetCount in
 		return batchTask(trigger, delay, func() { timing.Sleep(ctx, min(time.Duration(flush())*packetPause, maxPause)-delay) })(ctx)
 	}
 }
+
+// alignedTask is batchTask at wall-clock multiples of interval, so that one wake-up of a peer receives the frames of many relays.
+func alignedTask(trigger signal, interval time.Duration, flush func()) task {
+	return func(ctx context.Context) error {
+		for trigger.wait(ctx) && timing.Sleep(ctx, timing.AlignDelay(time.Now(), interval, interval)) {
+			flush()
+		}
+		return nil
+	}
+}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/recovery"
 	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -49,19 +47,9 @@ func (u *uploadRouter) listTasks() []task {
 	}
 }
 
-// alignedTask is batchTask at wall-clock multiples of interval, so that one wake-up of a peer receives the frames of many relays.
-func alignedTask(trigger signal, interval time.Duration, flush func()) task {
-	return func(ctx context.Context) error {
-		for trigger.wait(ctx) && timing.Sleep(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
-			flush()
-		}
-		return nil
-	}
-}
-
 // queueClientUpload accepts only the one size of the called block, which thus identifies no light node.
 func (u *uploadRouter) queueClientUpload(upload *lightproto.Upload) {
-	geometry, isOpen := u.pool.MapOpenCalls()[upload.HeaderHash]
+	geometry, isOpen := u.pool.GetOpenCall(upload.HeaderHash)
 	if !isOpen || len(upload.Layer) != geometry.ProvenCellSize()+onion.UploadOverhead || upload.MiddleIndex >= u.relayCount() || !u.isConnected(upload.MiddleIndex) {
 		u.runtime.CountDrop("upload_refused")
 		return

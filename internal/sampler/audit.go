@@ -18,7 +18,7 @@ const (
 	auditInterval, auditAdvance = 4500 * time.Millisecond, 2 * time.Second
 	// stallTimeout is how long after the last available block audits ask for the relays' heads too.
 	stallTimeout = 5500 * time.Millisecond
-	// signedAuditInterval is the least time between two of those, which cost ten times as much as the others.
+	// signedAuditInterval is the least time between two of those, which carry and check signatures.
 	signedAuditInterval = 8 * time.Second
 	// maxSignedAuditInterval bounds how long an entry can pass blocks on more slowly than they are produced.
 	maxSignedAuditInterval = 5 * time.Minute

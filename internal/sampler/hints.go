@@ -13,7 +13,7 @@ const verificationTimeout = 3 * time.Second
 // handleUnverifiedHeights restarts the retries of the blocks that relays have verified since the entry's last hints.
 func (s *Sampler) handleUnverifiedHeights(c *connection, heights []uint64) {
 	for _, b := range s.pending {
-		isVerified := slices.Contains(c.unverifiedHeights, b.height) && !slices.Contains(heights, b.height) && b.height+lightproto.HintedHeightCount > s.head+1
+		isVerified := slices.Contains(c.unverifiedHeights, b.height) && !slices.Contains(heights, b.height) && s.isInHintWindow(b)
 		if c == s.primary && isVerified {
 			s.restartRetries(b)
 		}
@@ -29,7 +29,7 @@ func (s *Sampler) handleVerificationClaims(beacons []*lightproto.Beacon, beaconA
 		if isClaimed && b.isUnclaimed && !slices.Contains(s.primary.unverifiedHeights, b.height) {
 			s.restartRetries(b)
 		}
-		isClaimExpected := b.isCertified && b.height+lightproto.HintedHeightCount > s.head+1 && s.now.Sub(b.startedAt) > verificationTimeout+beaconAge
+		isClaimExpected := b.isCertified && s.isInHintWindow(b) && s.now.Sub(b.startedAt) > verificationTimeout+beaconAge
 		if !s.primary.audit.AcceptsRenewals { // A renewed beacon has old claims.
 			b.isUnclaimed = isClaimExpected && !isClaimed && !b.wasRestartedByHint
 		}
@@ -96,4 +96,9 @@ func (s *Sampler) closeCircuitsThrough(relayIndices []int, shardMask uint32) {
 
 func (s *Sampler) isUnverified(b *block) bool {
 	return b.isUnclaimed || (s.primary != nil && slices.Contains(s.primary.unverifiedHeights, b.height))
+}
+
+// isInHintWindow reports whether hints and beacons still cover b, also from a relay that is one block ahead.
+func (s *Sampler) isInHintWindow(b *block) bool {
+	return b.height+lightproto.HintedHeightCount > s.head+1
 }

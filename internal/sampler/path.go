@@ -33,10 +33,14 @@ func (s *Sampler) choosePath(c *circuit, isOld bool, contacts []int) onion.Path 
 	return onion.Path{Entry: s.primary.relayIndex, Middle: middles[c.attempt%len(middles)], Exit: exitIndex}
 }
 
-// listUsableRelays returns at least three relays, because a roster has six and hints cover at most a third.
-// contacts come last.
+// listUsableRelays returns the usable relays in the secret order that label and key select.
 func (s *Sampler) listUsableRelays(label string, key span, contacts []int) []int {
-	order := s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays))
+	return s.selectUsableRelays(s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays)), contacts)
+}
+
+// selectUsableRelays removes the entry and its hints from a permutation of the roster, and moves contacts to the end.
+// At least three relays remain, because a roster has six and hints cover at most a third.
+func (s *Sampler) selectUsableRelays(order, contacts []int) []int {
 	order = removeRelays(append(removeRelays(order, contacts), contacts...), s.primary.hints)
 	return removeElement(order, s.primary.relayIndex)
 }

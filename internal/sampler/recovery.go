@@ -78,7 +78,7 @@ func (s *Sampler) admitRecoveryCall(hash header.Hash) *recoveryCall {
 // of two nodes. Each cell draws one of as many slots as there are live relays, and each distinct
 // slot gets the next relay, which leaves the contacts at the end of the list unused.
 func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.Path {
-	relays, previousExits := s.listUploadRelays(), call.exits
+	relays, previousExits := s.selectUsableRelays(s.Random.Perm(len(s.Network.Relays)), s.listContacts()), call.exits
 	paths := make([]onion.Path, cellCount)
 	call.exits = make([]int, cellCount)
 	var slots []int
@@ -96,15 +96,6 @@ func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.P
 		call.exits[index] = exitIndex
 	}
 	return paths
-}
-
-// listUploadRelays returns the relays besides the entry and its hints, in random order with the contacts last.
-func (s *Sampler) listUploadRelays() []int {
-	contacts := s.listContacts()
-	order := slices.DeleteFunc(s.Random.Perm(len(s.Network.Relays)), func(relayIndex int) bool { return slices.Contains(contacts, relayIndex) })
-	return slices.DeleteFunc(append(order, contacts...), func(relayIndex int) bool {
-		return relayIndex == s.primary.relayIndex || slices.Contains(s.primary.hints, relayIndex)
-	})
 }
 
 // offerHeaders gives an entry headers that it lacks, so that recovery starts even if every server lost them.

@@ -59,7 +59,7 @@ func (c ProvenCell) Verify(commitment Commitment) error {
 	if err := c.checkShape(g); err != nil {
 		return err
 	}
-	return c.checkRoot(computePathRoot(hashCell(c.Data), c.Row*g.Width()+c.Column, c.Proof), commitment)
+	return c.checkRoot(computePathRoot(treehash.HashLeaf(c.Data), c.Row*g.Width()+c.Column, c.Proof), commitment)
 }
 
 func (c ProvenCell) checkShape(g Geometry) error {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
 var (
@@ -154,7 +156,7 @@ func (d *Decoder) AddCell(cell ProvenCell) error {
 	if err := cell.checkShape(g); err != nil {
 		return err
 	}
-	leaf := hashCell(cell.Data)
+	leaf := treehash.HashLeaf(cell.Data)
 	return d.updateRow(cell.Row, func(state *decoderRow) error {
 		rowRoot, err := d.verifyCell(cell, leaf, state.partial)
 		if err != nil {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
 // proveLineCell returns a cell of a line of s, proven under the root of treeAxis.
@@ -30,7 +32,7 @@ func forgeLineProof(s *Square, seed int) *lineProof {
 	p.claim = newRootClaim(buildTree([][]Hash{s.roots.Rows, s.roots.Columns}[p.axis]), p.lineIndex)
 	if seed/2%2 == 1 {
 		cell := proveLineCell(s, p.axis, p.axis^1, p.lineIndex, random.IntN(g.Width()))
-		p.claim = lineClaim{position: cell.position, hash: hashCell(cell.data), path: cell.path}
+		p.claim = lineClaim{position: cell.position, hash: treehash.HashLeaf(cell.data), path: cell.path}
 	}
 	for _, position := range slices.Sorted(slices.Values(random.Perm(g.Width())[:g.K])) {
 		p.cells = append(p.cells, proveLineCell(s, p.axis, axis(random.IntN(2)), p.lineIndex, position))

@@ -39,7 +39,7 @@ func ComputeSampleRoot(g Geometry, cellIndex int, sample []byte) (Hash, error) {
 	if err := checkSampleShape(g, cellIndex, sample); err != nil {
 		return Hash{}, err
 	}
-	return computePathRoot(hashCell(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
+	return computePathRoot(treehash.HashLeaf(sample[:g.CellSize]), cellIndex, treehash.AsHashes(sample[g.CellSize:])), nil
 }
 
 // SampleCheck asks whether Sample proves the cell at CellIndex under ShardRoot.

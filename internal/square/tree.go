@@ -9,9 +9,6 @@ import (
 // Hash is a node of a Merkle tree.
 type Hash = [32]byte
 
-// hashCell returns the leaf hash of cell, which must have a geometry's CellSize.
-func hashCell(cell []byte) Hash { return treehash.HashLeaf(cell) }
-
 // HashNode returns the interior node with children left and right.
 func HashNode(left, right Hash) Hash { return treehash.HashNode(&left, &right) }
 

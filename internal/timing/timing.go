@@ -32,8 +32,12 @@ func WaitForTick(ctx context.Context, interval time.Duration) bool {
 
 // GetTickDelay returns the time until the next tick of interval; see WaitForTick.
 func GetTickDelay(interval time.Duration) time.Duration {
-	now := time.Now().Add(tickPhase)
-	return interval - now.Sub(now.Truncate(interval))
+	return AlignDelay(time.Now().Add(tickPhase), interval, interval)
+}
+
+// AlignDelay shortens delay so that it ends at a multiple of granularity on the wall clock.
+func AlignDelay(now time.Time, delay, granularity time.Duration) time.Duration {
+	return now.Add(delay).Truncate(granularity).Sub(now)
 }
 
 // RunPeriodically calls task at once, and again at each tick of interval, until ctx is cancelled.

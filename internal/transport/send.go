@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/bufferpool"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 // maxBatchSize bounds one write, and with it the PriorityLow bytes that are
@@ -42,7 +43,7 @@ func (l *link) writeFrames() (err error) {
 // getKeepaliveDelay aligns keepalives to the wall clock, so that a server sends
 // and receives them in one burst.
 func getKeepaliveDelay() time.Duration {
-	return keepaliveInterval - time.Duration(time.Now().UnixNano())%keepaliveInterval
+	return timing.AlignDelay(time.Now(), keepaliveInterval, keepaliveInterval)
 }
 
 func (l *link) getQueuedBytes() int {
