@@ -89,3 +89,32 @@ func BenchmarkSamples(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkFraudProof measures a server's work from the first row to the proof, and a light node's verification.
+func BenchmarkFraudProof(b *testing.B) {
+	encodings := listBadEncodings(newBlock(referenceBlockLength), 256)
+	for _, name := range []string{"cell 1 255", "cell 1 256", "cell 511 256", "row 1", "row root 1", "column root 1"} {
+		s := encodings[name](b)
+		findProof := func(b *testing.B) []byte {
+			decoder := openDecoder(b, s.Commitment())
+			defer decoder.Release()
+			for rowIndex := range s.Geometry().K + 1 {
+				_ = decoder.AddHalfRow(s.HalfRow(rowIndex)) // A row that is not a codeword is refused.
+			}
+			requireSuccess(b, decoder.SetRootList(s.RootList()))
+			return requireFraudProof(b, decoder)
+		}
+		b.Run("find/"+name, func(b *testing.B) {
+			for b.Loop() {
+				findProof(b)
+			}
+		})
+		b.Run("verify/"+name, func(b *testing.B) {
+			proof := findProof(b)
+			for b.Loop() {
+				requireSuccess(b, VerifyFraudProof(s.Commitment(), proof))
+			}
+			b.ReportMetric(float64(len(proof)), "B/proof")
+		})
+	}
+}

@@ -1,14 +1,6 @@
 package square
 
-import (
-	"cmp"
-	"fmt"
-	"slices"
-
-	"github.com/baltra/dasnet/internal/square/erasure"
-	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
-)
+import "slices"
 
 // axis selects rows or columns, and with them RowRoot or ColumnRoot.
 type axis uint8
@@ -43,7 +35,7 @@ type lineCell struct {
 	position int
 	treeAxis axis
 	data     []byte
-	path     []Hash // Only for encoding, which omits the hashes that other cells determine.
+	path     []Hash // The encoding omits the hashes that other cells determine.
 }
 
 func newRootClaim(lineRoots tree, lineIndex int) lineClaim {
@@ -69,39 +61,6 @@ func (p *lineProof) encode() []byte {
 	return encoded
 }
 
-func readAxis(reader *wire.Reader) axis {
-	value := reader.ReadUint8()
-	reader.Fail(checkIndex("axis", int(value), 2))
-	return axis(value)
-}
-
-func readIndex(reader *wire.Reader, name string, limit int) int {
-	index := int(reader.ReadUint16())
-	reader.Fail(checkIndex(name, index, limit))
-	return index
-}
-
-func readLineProof(reader *wire.Reader, g Geometry) (*lineProof, error) {
-	p := &lineProof{axis: readAxis(reader), lineIndex: readIndex(reader, "lineIndex", g.Width())}
-	p.claim = lineClaim{position: int(reader.ReadUint16()), hash: reader.ReadHash()}
-	claimDepth := g.lineDepth()
-	if p.claim.position != rootPosition {
-		reader.Fail(checkIndex("claim position", p.claim.position, g.Width()))
-		claimDepth *= 2
-	}
-	p.claim.path = readHashes(reader, claimDepth)
-	for previous := -1; len(p.cells) < g.K && reader.Err() == nil; {
-		cell := lineCell{
-			position: readIndex(reader, "cell position", g.Width()),
-			treeAxis: readAxis(reader),
-			data:     reader.ReadBytes(g.CellSize),
-		}
-		reader.Fail(checkAscending(previous, cell.position))
-		p.cells, previous = append(p.cells, cell), cell.position
-	}
-	return p, reader.Err()
-}
-
 func (p *lineProof) listCells(treeAxis axis) []lineCell {
 	return slices.DeleteFunc(slices.Clone(p.cells), func(cell lineCell) bool { return cell.treeAxis != treeAxis })
 }
@@ -111,61 +70,4 @@ func (p *lineProof) getLeafIndex(width int, treeAxis axis, position int) int {
 		return position*width + p.lineIndex
 	}
 	return p.lineIndex*width + position
-}
-
-func verifyLineProof(reader *wire.Reader, g Geometry, commitment Commitment) error {
-	p, err := readLineProof(reader, g)
-	if err != nil {
-		return err
-	}
-	roots := [2]Hash{axisRow: commitment.RowRoot, axisColumn: commitment.ColumnRoot}
-	if p.claim.position == rootPosition {
-		if computePathRoot(p.claim.hash, p.lineIndex, p.claim.path) != roots[p.axis] {
-			return fmt.Errorf("claimed root of line %d is not committed", p.lineIndex)
-		}
-	} else if computePathRoot(p.claim.hash, p.getLeafIndex(g.Width(), p.axis^1, p.claim.position), p.claim.path) != roots[p.axis^1] {
-		return fmt.Errorf("claimed leaf %d of line %d is not committed", p.claim.position, p.lineIndex)
-	}
-	for treeAxis, root := range roots {
-		if !p.verifyCells(reader, g, axis(treeAxis), root) {
-			return cmp.Or(reader.Err(), fmt.Errorf("cells of line %d are not committed under axis %d", p.lineIndex, treeAxis))
-		}
-	}
-	if err := reader.Finish(); err != nil {
-		return err
-	}
-	if !p.contradictsClaim(g) {
-		return errNoContradiction
-	}
-	return nil
-}
-
-// verifyCells reads the multiproof of the cells under treeAxis, if there are any.
-func (p *lineProof) verifyCells(reader *wire.Reader, g Geometry, treeAxis axis, root Hash) bool {
-	cells := p.listCells(treeAxis)
-	if len(cells) == 0 {
-		return true
-	}
-	indices, leaves, data := make([]int, len(cells)), make([]Hash, len(cells)), make([]byte, 0, len(cells)*g.CellSize)
-	for index, cell := range cells {
-		indices[index], data = p.getLeafIndex(g.Width(), treeAxis, cell.position), append(data, cell.data...)
-	}
-	treehash.HashLeaves(leaves, data, g.CellSize)
-	return computeMultiproofRoot(reader, indices, leaves, 2*g.lineDepth()) == root
-}
-
-// contradictsClaim reports whether the codeword through the K cells hashes to
-// another value than the claim.
-func (p *lineProof) contradictsClaim(g Geometry) bool {
-	line, present := make([]byte, 2*g.HalfRowSize()), make([]bool, g.Width())
-	for _, cell := range p.cells {
-		copy(g.getCell(line, cell.position), cell.data)
-		present[cell.position] = true
-	}
-	erasure.RepairLine(line, present)
-	nodes := buildLineTree(g, line)
-	if p.claim.position == rootPosition {
-		return nodes.root() != p.claim.hash
-	}
-	return nodes.leaves[p.claim.position] != p.claim.hash
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/dasnet/internal/parallel"
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 // canProveCell reports whether the decoder has a cell and its path to RowRoot.
@@ -17,6 +18,9 @@ func (d *Decoder) canProveCell(rowIndex, column int) bool {
 func (d *Decoder) getProvableCell(rowIndex, column int) []byte {
 	if partial := d.rows[rowIndex].partial; partial != nil {
 		return d.geometry.getCell(partial.cells, column)
+	}
+	if column < d.geometry.K { // Avoids allocating the right halves.
+		return d.geometry.getCell(d.grid.getLeft(rowIndex), column)
 	}
 	return d.grid.getRow(rowIndex).getCell(d.geometry, column)
 }
@@ -35,13 +39,10 @@ func (d *Decoder) getOpenedLeaf(rowIndex, column int) *Hash {
 
 // getLeafPath returns the siblings from an opened leaf up to RowRoot.
 func (d *Decoder) getLeafPath(rowIndex, column int) []Hash {
-	var nodes tree
 	if partial := d.rows[rowIndex].partial; partial != nil {
-		nodes = partial.nodes.tree
-	} else {
-		nodes = d.grid.getRow(rowIndex).tree
+		return slices.Concat(partial.nodes.getPath(column), d.rowRoots.getPath(rowIndex))
 	}
-	return slices.Concat(nodes.getPath(column), d.rowRoots.getPath(rowIndex))
+	return slices.Concat(computeLeafPath(d.grid.getLeaves(rowIndex), column), d.rowRoots.getPath(rowIndex))
 }
 
 // proveCell returns a cell for which canProveCell holds. Data aliases d.
@@ -56,10 +57,10 @@ func (d *Decoder) proveRootMismatch(computed *RootList) {
 	d.searchColumns(func(column int) bool {
 		return hasPartialRows || d.columnRoots.contradictsLeaf(column, computed.Columns[column])
 	})
-	d.searchRows(func(rowIndex int) bool { return d.rowRoots.contradictsLeaf(rowIndex, computed.Rows[rowIndex]) })
-	if !d.hasFraudProof() && d.columnRoots.hasLeaf(0) {
+	if !d.hasFraudProof() && slices.Equal(d.columnRoots.leaves, computed.Columns) {
 		d.searchSubtrees(buildTree(computed.Rows))
 	}
+	d.searchRows(func(rowIndex int) bool { return d.rowRoots.contradictsLeaf(rowIndex, computed.Rows[rowIndex]) })
 	if !d.hasFraudProof() && d.geometry.squareProofSize() <= MaxFraudProofSize {
 		var halfRows []HalfRow
 		for rowIndex := 0; len(halfRows) < d.geometry.K; rowIndex++ {
@@ -94,11 +95,11 @@ func (d *Decoder) findContradictedClaim(column int, nodes tree) (claim lineClaim
 	return lineClaim{}, false
 }
 
-// reportColumnFraud reports that the first K provable cells of a column contradict claim.
-func (d *Decoder) reportColumnFraud(column int, claim lineClaim) {
+// reportColumnFraud reports that the K provable cells of a column that sources marks contradict claim.
+func (d *Decoder) reportColumnFraud(column int, sources []bool, claim lineClaim) {
 	proof := lineProof{axis: axisColumn, lineIndex: column, claim: claim}
-	for rowIndex := 0; len(proof.cells) < d.geometry.K; rowIndex++ {
-		if d.canProveCell(rowIndex, column) {
+	for rowIndex, isSource := range sources {
+		if isSource {
 			cell := d.proveCell(rowIndex, column)
 			proof.cells = append(proof.cells, lineCell{position: rowIndex, treeAxis: axisRow, data: cell.Data, path: cell.Proof})
 		}
@@ -115,8 +116,11 @@ func (d *Decoder) searchRows(isSelected func(rowIndex int) bool) {
 		}
 		proof := lineProof{axis: axisRow, lineIndex: rowIndex, claim: newRootClaim(d.rowRoots.tree, rowIndex)}
 		proof.cells = d.collectRowCells(rowIndex)
-		if len(proof.cells) == d.geometry.K && proof.contradictsClaim(d.geometry) {
-			d.reportFraud(proof.encode())
+		if len(proof.cells) < d.geometry.K {
+			continue
+		}
+		if encoded := proof.encode(); verifyLineProof(wire.NewReader(encoded[fraudProofPrefixSize:]), d.geometry, d.commitment) == nil {
+			d.reportFraud(encoded)
 		}
 	}
 }
@@ -142,8 +146,8 @@ func (d *Decoder) collectRowCells(rowIndex int) (collected []lineCell) {
 	return collected
 }
 
-// searchSubtrees reports the lowest opened node above the row roots that differs
-// from computed, if its proof fits. The grid's leaf hashes match ColumnRoot.
+// searchSubtrees reports the lowest opened node of the tree over the row roots that
+// differs from computed, if its proof fits. The grid's leaf hashes match ColumnRoot.
 func (d *Decoder) searchSubtrees(computed tree) {
 	g := d.geometry
 	for position := 2*g.Width() - 1; position > 0; position-- {
@@ -151,10 +155,31 @@ func (d *Decoder) searchSubtrees(computed tree) {
 		if g.subtreeProofSize(height) > MaxFraudProofSize {
 			return
 		}
-		if node := *d.rowRoots.getNode(position); d.rowRoots.known[position] && node != *computed.getNode(position) {
-			proof := newSubtreeProof(d.grid, d.rowRoots.tree, height, position-g.Width()>>height)
-			d.reportFraud(proof.encode())
-			return
+		if !d.rowRoots.known[position] || *d.rowRoots.getNode(position) == *computed.getNode(position) {
+			continue
 		}
+		if nodeIndex := position - g.Width()>>height; height == 0 {
+			d.reportRebuiltRowFraud(nodeIndex)
+		} else {
+			d.reportFraud(newSubtreeProof(d.grid, d.rowRoots.tree, height, nodeIndex).encode())
+		}
+		return
 	}
+}
+
+// reportRebuiltRowFraud reports that the left half of a row of the grid, proven
+// under ColumnRoot, contradicts the row's root.
+func (d *Decoder) reportRebuiltRowFraud(rowIndex int) {
+	proof := lineProof{axis: axisRow, lineIndex: rowIndex, claim: newRootClaim(d.rowRoots.tree, rowIndex)}
+	leaves := make([]Hash, d.geometry.Width())
+	for column := range d.geometry.K {
+		d.grid.copyColumnLeaves(leaves, column)
+		proof.cells = append(proof.cells, lineCell{
+			position: column,
+			treeAxis: axisColumn,
+			data:     d.geometry.getCell(d.grid.getLeft(rowIndex), column),
+			path:     slices.Concat(computeLeafPath(leaves, rowIndex), d.columnRoots.getPath(column)),
+		})
+	}
+	d.reportFraud(proof.encode())
 }

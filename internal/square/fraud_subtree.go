@@ -41,9 +41,7 @@ func newSubtreeProof(cells *grid, rowRoots tree, height, nodeIndex int) *subtree
 	}
 	parallel.RunTasks(width, func(column int) {
 		leaves := make([]Hash, width)
-		for rowIndex := range leaves {
-			leaves[rowIndex] = cells.getLeaves(rowIndex)[column]
-		}
+		cells.copyColumnLeaves(leaves, column)
 		buildTree(leaves).copyPath(getChunk(p.columnPaths, column, pathLength), position)
 	})
 	return p

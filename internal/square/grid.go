@@ -119,6 +119,12 @@ func (g *grid) getLeft(rowIndex int) []byte {
 
 func (g *grid) getLeaves(rowIndex int) []Hash { return getChunk(g.base.hashes, rowIndex, g.Width()) }
 
+func (g *grid) copyColumnLeaves(leaves []Hash, column int) {
+	for rowIndex := range leaves {
+		leaves[rowIndex] = g.getLeaves(rowIndex)[column]
+	}
+}
+
 func (g *grid) viewRow(rowIndex int) row {
 	return row{
 		left:  g.getLeft(rowIndex),
@@ -147,15 +153,15 @@ func (g *grid) getRow(rowIndex int) row {
 	})
 }
 
-// repairLeftHalves computes the left half of each row that is not present,
-// and reports whether the present rows agree with each other on every column.
+// repairLeftHalves computes the left half of each row that is not present.
+// It stops and returns false if the present rows disagree on a column.
 func (g *grid) repairLeftHalves(present []bool) (consistent bool) {
 	pattern := erasure.NewPattern(present)
 	stride, stripSize := g.HalfRowSize(), pattern.StripSize()
 	var mismatch atomic.Bool
 	parallel.RunTasks(stride/stripSize, func(stripIndex int) {
 		offset := stripIndex * stripSize
-		if !pattern.Repair(erasure.Codeword{Data: g.base.upper[offset:], Parity: g.base.lower[offset:], K: g.K, Stride: stride, Size: stripSize}) {
+		if !mismatch.Load() && !pattern.Repair(erasure.Codeword{Data: g.base.upper[offset:], Parity: g.base.lower[offset:], K: g.K, Stride: stride, Size: stripSize}) {
 			mismatch.Store(true)
 		}
 	})

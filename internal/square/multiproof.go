@@ -1,6 +1,7 @@
 package square
 
 import (
+	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/treehash"
 	"github.com/baltra/dasnet/internal/wire"
 )
@@ -37,14 +38,16 @@ func appendMultiproof(dst []byte, indices []int, paths [][]Hash) []byte {
 
 // computeMultiproofRoot reads a multiproof for at least one leaf of a tree of depth levels. It overwrites indices and nodes.
 func computeMultiproofRoot(reader *wire.Reader, indices []int, nodes []Hash, depth int) Hash {
-	children := make([]Hash, 2*len(nodes))
+	scratch := buffer.GetScratch(2 * len(nodes) * hashSize)
+	defer scratch.Release()
+	children := treehash.AsHashes(scratch.Bytes)
 	for range depth {
 		indices = ascendLevel(indices, func(parent, child int, hasSibling bool) {
 			known := 2*parent + indices[child]&1
 			if children[known] = nodes[child]; hasSibling {
 				children[known^1] = nodes[child+1]
 			} else {
-				children[known^1] = reader.ReadHash()
+				reader.ReadInto(children[known^1][:])
 			}
 		})
 		treehash.HashLevel(nodes[:len(indices)], children)

@@ -155,15 +155,8 @@ func (d *Decoder) repairColumns() (progress bool) {
 // Otherwise it calls use, whose arguments are valid during the call.
 func (d *Decoder) useColumn(column int, use func(cells []byte, nodes tree)) {
 	g := d.geometry
-	// Exactly K cells, as in a fraud proof: a further cell must be recomputed to be checked.
-	present, presentCount := make([]bool, g.Width()), 0
-	for rowIndex := range present {
-		if presentCount < g.K && d.canProveCell(rowIndex, column) {
-			present[rowIndex] = true
-			presentCount++
-		}
-	}
-	if presentCount < g.K {
+	present := d.selectColumnSources(column)
+	if present == nil {
 		return
 	}
 	line := buffer.GetScratch(2 * g.HalfRowSize())
@@ -176,8 +169,31 @@ func (d *Decoder) useColumn(column int, use func(cells []byte, nodes tree)) {
 	erasure.RepairLine(line.Bytes, present)
 	nodes := buildLineTree(g, line.Bytes)
 	if claim, found := d.findContradictedClaim(column, nodes); found {
-		d.reportColumnFraud(column, claim)
+		d.reportColumnFraud(column, present, claim)
 		return
 	}
 	use(line.Bytes, nodes)
+}
+
+// selectColumnSources marks exactly K provable cells of a column, as in a fraud
+// proof, or returns nil. It prefers a whole half, which is the cheapest to repair from.
+func (d *Decoder) selectColumnSources(column int) []bool {
+	k, sources := d.geometry.K, make([]bool, len(d.rows))
+	for rowIndex := range sources {
+		sources[rowIndex] = d.canProveCell(rowIndex, column)
+	}
+	if countTrue(sources[:k]) < k && countTrue(sources[k:]) == k {
+		clear(sources[:k])
+	}
+	count := 0
+	for rowIndex, isProvable := range sources {
+		if isProvable {
+			count++
+		}
+		if count == k {
+			clear(sources[rowIndex+1:])
+			return sources
+		}
+	}
+	return nil
 }

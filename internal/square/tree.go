@@ -3,6 +3,7 @@ package square
 import (
 	"math/bits"
 
+	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
@@ -41,6 +42,15 @@ func buildTree(leaves []Hash) tree {
 	t := tree{leaves: leaves, interior: make([]Hash, len(leaves))}
 	t.hashInterior()
 	return t
+}
+
+// computeLeafPath returns the siblings from leaf leafIndex up to the root over leaves.
+func computeLeafPath(leaves []Hash, leafIndex int) []Hash {
+	scratch := buffer.GetScratch(len(leaves) * hashSize)
+	defer scratch.Release()
+	t := tree{leaves: leaves, interior: treehash.AsHashes(scratch.Bytes)}
+	t.hashInterior()
+	return t.getPath(leafIndex)
 }
 
 // buildLineTree returns the tree over the Width contiguous cells of a line.

@@ -11,6 +11,7 @@ package erasure
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -72,8 +73,8 @@ type Pattern struct {
 	// sourceEnd is the index after the k-th present element.
 	sourceEnd int
 	kernels   kernelSet
-	// multipliers is set for GF(2^16) when a data element is absent.
-	multipliers elementList
+	// factors is set for GF(2^16), unless the first k present elements are all data or all parity.
+	factors []uint16
 }
 
 // NewPattern prepares the repair of codewords that have the elements marked in
@@ -90,8 +91,8 @@ func newPatternWithKernels(present []bool, kernels kernelSet) *Pattern {
 			count++
 		}
 	}
-	if p.k > maxGF8K && !p.isSystematic() {
-		p.multipliers = p.computeMultipliers()
+	if p.k > maxGF8K && !p.isSystematic() && slices.Contains(present[:p.k], true) {
+		p.factors = p.computeFactors()
 	}
 	return p
 }

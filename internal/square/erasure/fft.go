@@ -1,6 +1,10 @@
 package erasure
 
-import "github.com/baltra/dasnet/internal/square/buffer"
+import (
+	"sync"
+
+	"github.com/baltra/dasnet/internal/square/buffer"
+)
 
 // Element i of a codeword is the value of a polynomial of degree below k at
 // the point whose symbol is i XOR k. The transforms convert between values at
@@ -19,24 +23,28 @@ func encodeWithFFT(k int, parity, data []byte) {
 }
 
 func (p *Pattern) repairWithFFT(elements Codeword) bool {
-	if p.isSystematic() {
-		return p.repairParity(elements)
+	switch {
+	case p.factors != nil:
+		return p.repairErasures(elements)
+	case p.isSystematic():
+		return p.repairHalf(elements, 0, dataCoset, parityCoset)
 	}
-	return p.repairErasures(elements)
+	return p.repairHalf(elements, p.k, parityCoset, dataCoset)
 }
 
-// repairParity encodes the data elements, which are all present.
-func (p *Pattern) repairParity(elements Codeword) bool {
+// repairHalf computes one half of the codeword from the other, which starts at index firstSource and is complete.
+func (p *Pattern) repairHalf(elements Codeword, firstSource, sourceCoset, targetCoset int) bool {
 	scratch := buffer.GetScratch(p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
-	for index := range p.k {
-		copy(work.get(index), elements.get(index))
+	for offset := range p.k {
+		copy(work.get(offset), elements.get(firstSource+offset))
 	}
-	encodeWithFFT(p.k, work.Data, work.Data)
-	for index := range p.k {
-		if !p.present[p.k+index] {
-			copy(elements.get(p.k+index), work.get(index))
+	p.kernels.interpolate(work.Data, work.Data, work.Size, sourceCoset)
+	p.kernels.evaluate(work.Data, work.Size, targetCoset)
+	for offset := range p.k {
+		if index := p.k - firstSource + offset; !p.present[index] {
+			copy(elements.get(index), work.get(offset))
 		}
 	}
 	return p.matchesSurplus(elements, func(index int) []byte { return work.get(index - p.k) })
@@ -48,9 +56,14 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 	scratch := buffer.GetScratch(2 * p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
+	var multiplier []byte
+	multiplyByFactor := func(destination, source []byte, index int) {
+		multiplier = p.kernels.appendMultiplier(multiplier[:0], p.factors[index])
+		p.kernels.multiply(destination, source, multiplier)
+	}
 	for index := range p.present {
 		if point := index ^ p.k; p.isSource(index) {
-			p.kernels.multiply(work.get(point), elements.get(index), p.multipliers.get(index))
+			multiplyByFactor(work.get(point), elements.get(index), index)
 		} else {
 			clear(work.get(point))
 		}
@@ -66,38 +79,44 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 		if present {
 			destination = value
 		}
-		p.kernels.multiply(destination, value, p.multipliers.get(index))
+		multiplyByFactor(destination, value, index)
 	}
 	return p.matchesSurplus(elements, func(index int) []byte { return work.get(index ^ p.k) })
 }
 
-// computeMultipliers returns L at each source index and 1/L' at each other
+// convolutionPool keeps the 16 KiB of computeFactors off the stack, which would stay that large.
+var convolutionPool = sync.Pool{New: func() any { return new([2][2 * MaxK]int64) }}
+
+// computeFactors returns L at each source index and 1/L' at each other
 // index. log L and log L' are the sum of log(index XOR e) over the erased indices
 // e != index: an XOR convolution, computed with Walsh-Hadamard transforms.
-func (p *Pattern) computeMultipliers() elementList {
+func (p *Pattern) computeFactors() []uint16 {
 	count, f := len(p.present), getField()
-	var erased, logs [2 * MaxK]int64
+	operands := convolutionPool.Get().(*[2][2 * MaxK]int64)
+	defer convolutionPool.Put(operands)
+	erased, logs := operands[0][:count], operands[1][:count]
+	clear(erased)
 	for index := range count {
 		logs[index] = int64(f.log[index])
 		if !p.isSource(index) {
 			erased[index] = 1
 		}
 	}
-	transformWalshHadamard(erased[:count])
-	transformWalshHadamard(logs[:count])
+	transformWalshHadamard(erased)
+	transformWalshHadamard(logs)
 	for index := range count {
 		logs[index] *= erased[index]
 	}
-	transformWalshHadamard(logs[:count])
-	var multipliers []byte
+	transformWalshHadamard(logs)
+	factors := make([]uint16, count)
 	for index := range count {
 		factorLog := logs[index] / int64(count) % groupOrder
 		if !p.isSource(index) {
 			factorLog = groupOrder - factorLog
 		}
-		multipliers = p.kernels.appendMultiplier(multipliers, f.exp[factorLog])
+		factors[index] = f.exp[factorLog]
 	}
-	return newContiguousElements(multipliers, len(multipliers)/count)
+	return factors
 }
 
 func transformWalshHadamard(values []int64) {

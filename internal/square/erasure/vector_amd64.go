@@ -3,7 +3,9 @@
 package erasure
 
 import (
+	"crypto/subtle"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/sys/cpu"
 )
@@ -23,12 +25,17 @@ type vectorKernels struct {
 	multiplyVectors           func(output, input *byte, size int, factor *byte)
 	// encodeMultiplier appends the linear map that takes input bit i to products[i].
 	encodeMultiplier func(dst []byte, products [16]uint16) []byte
+	// byteMultipliers[i][value] is the multiplier of the factor value<<(8*i).
+	byteMultipliers [2][256][]byte
 	// twiddles holds the multiplier of each coset.
 	twiddles []byte
 }
 
 func listVectorKernels() (sets []kernelSet) {
 	addSet := func(k *vectorKernels) {
+		for value := range uint16(256) {
+			k.byteMultipliers[0][value], k.byteMultipliers[1][value] = k.computeMultiplier(value), k.computeMultiplier(value<<8)
+		}
 		for coset := range uint16(MaxK) {
 			k.twiddles = k.appendMultiplier(k.twiddles, 2*coset)
 		}
@@ -82,13 +89,21 @@ func appendNibbleTables(dst []byte, products [16]uint16) []byte {
 	return dst
 }
 
-func (k *vectorKernels) appendMultiplier(dst []byte, factor uint16) []byte {
+func (k *vectorKernels) computeMultiplier(factor uint16) []byte {
 	f := getField()
 	var products [16]uint16
 	for bit := range products {
 		products[bit] = f.multiplyByLog(factor, f.log[1<<bit])
 	}
-	return k.encodeMultiplier(dst, products)
+	return k.encodeMultiplier(nil, products)
+}
+
+// appendMultiplier adds two table entries, because a multiplier is linear in its factor.
+func (k *vectorKernels) appendMultiplier(dst []byte, factor uint16) []byte {
+	low, high := k.byteMultipliers[0][byte(factor)], k.byteMultipliers[1][factor>>8]
+	extended := slices.Grow(dst, len(low))[:len(dst)+len(low)]
+	subtle.XORBytes(extended[len(dst):], low, high)
+	return extended
 }
 
 func (k *vectorKernels) multiply(destination, source, multiplier []byte) {
