@@ -86,7 +86,7 @@ func (c *client) sealCircuits(firstHeight uint64) []*lightproto.Open {
 		}
 		sealed := onion.SealRequests(c.network, []onion.Request{request})[0]
 		c.lastCircuitID++
-		opens[shardIndex] = &lightproto.Open{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights, Layer: sealed.Layer}
+		opens[shardIndex] = &lightproto.Open{Route: lightproto.Route{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights}, Layer: sealed.Layer}
 	}
 	return opens
 }

@@ -152,14 +152,12 @@ type Hints struct {
 func (*Hints) getType() messageType { return typeHints }
 
 func (m *Hints) appendBody(dst []byte) []byte {
-	dst = wire.AppendList(dst, m.RelayIndices, func(relayIndex int, dst []byte) []byte {
-		return binary.BigEndian.AppendUint16(dst, uint16(relayIndex))
-	})
+	dst = wire.AppendList(dst, m.RelayIndices, appendRelayIndex)
 	return wire.AppendList(dst, m.UnverifiedHeights, func(height uint64, dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, height) })
 }
 
 func (m *Hints) readBody(reader *wire.Reader) {
-	m.RelayIndices = wire.ReadList(reader, 2, func(reader *wire.Reader) int { return int(reader.ReadUint16()) })
+	m.RelayIndices = wire.ReadList(reader, 2, readRelayIndex)
 	if m.UnverifiedHeights = wire.ReadList(reader, 8, (*wire.Reader).ReadUint64); len(m.UnverifiedHeights) > HintedHeightCount {
 		reader.Fail(fmt.Errorf("hints have %d heights, more than %d", len(m.UnverifiedHeights), HintedHeightCount))
 	}
@@ -201,3 +199,9 @@ func appendTime(dst []byte, value time.Time) []byte {
 }
 
 func readTime(reader *wire.Reader) time.Time { return time.UnixMilli(int64(reader.ReadUint64())) }
+
+func appendRelayIndex(relayIndex int, dst []byte) []byte {
+	return binary.BigEndian.AppendUint16(dst, uint16(relayIndex))
+}
+
+func readRelayIndex(reader *wire.Reader) int { return int(reader.ReadUint16()) }

@@ -32,6 +32,7 @@ const (
 	typeAudit
 	typeOffer
 	typeUpload
+	typeMove
 )
 
 // Message is a pointer to one of this package's message types.
@@ -58,6 +59,7 @@ var constructors = map[messageType]func() Message{
 	typeAudit:         func() Message { return new(Audit) },
 	typeOffer:         func() Message { return new(Offer) },
 	typeUpload:        func() Message { return new(Upload) },
+	typeMove:          func() Message { return new(Move) },
 }
 
 // Append appends the type, body length and body of message to dst.

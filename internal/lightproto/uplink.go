@@ -14,26 +14,51 @@ const (
 	MaxCircuitCount = 512
 	// CircuitLinger is how long relays keep a circuit once its last height is certified.
 	CircuitLinger = 40 * time.Second
+	// ReplayedHeightCount is the number of heights, from the head down, whose replies a middle keeps for a Move.
+	ReplayedHeightCount = 2
 )
 
-// Open creates a circuit. CircuitID must differ from the connection's open circuits.
-type Open struct {
+// Route is what an entry learns about a circuit. CircuitID must differ from the connection's open circuits.
+type Route struct {
 	CircuitID   uint16
 	MiddleIndex int
 	Heights     onion.HeightRange
-	Layer       onion.MiddleLayer
 }
 
-func (*Open) getType() messageType { return typeOpen }
-
-func (m *Open) appendBody(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, m.CircuitID), uint16(m.MiddleIndex))
-	return append(m.Heights.Append(dst), m.Layer[:]...)
+func (r Route) append(dst []byte) []byte {
+	return r.Heights.Append(appendRelayIndex(r.MiddleIndex, binary.BigEndian.AppendUint16(dst, r.CircuitID)))
 }
+
+func readRoute(reader *wire.Reader) Route {
+	return Route{CircuitID: reader.ReadUint16(), MiddleIndex: readRelayIndex(reader), Heights: onion.ReadHeightRange(reader)}
+}
+
+// Open creates a circuit.
+type Open struct {
+	Route
+	Layer onion.MiddleLayer
+}
+
+func (*Open) getType() messageType           { return typeOpen }
+func (m *Open) appendBody(dst []byte) []byte { return append(m.append(dst), m.Layer[:]...) }
 
 func (m *Open) readBody(reader *wire.Reader) {
-	*m = Open{CircuitID: reader.ReadUint16(), MiddleIndex: int(reader.ReadUint16()), Heights: onion.ReadHeightRange(reader)}
+	m.Route = readRoute(reader)
 	reader.ReadInto(m.Layer[:])
+}
+
+// Move continues a circuit of an earlier connection. The middle repeats its replies for the ReplayedHeightCount newest heights.
+type Move struct {
+	Route
+	Ticket onion.MoveTicket
+}
+
+func (*Move) getType() messageType           { return typeMove }
+func (m *Move) appendBody(dst []byte) []byte { return append(m.append(dst), m.Ticket[:]...) }
+
+func (m *Move) readBody(reader *wire.Reader) {
+	m.Route = readRoute(reader)
+	reader.ReadInto(m.Ticket[:])
 }
 
 // Close stops the delivery of a circuit's replies. The middle and the exit are not told.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/relayproto"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // entry knows which connection owns a circuit and the circuit's middle, but not its exit or its cells.
@@ -32,7 +34,7 @@ type entry struct {
 
 type middleLink struct {
 	circuits     map[uint64]*entryCircuit
-	requests     []queuedRequest[entryCircuit]
+	opens, moves []queuedRequest[entryCircuit]
 	earlyReplies []earlyReplies
 }
 
@@ -100,25 +102,29 @@ func (e *entry) listTasks() []task {
 	}
 }
 
-func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
-	if open.MiddleIndex >= len(e.links) || open.MiddleIndex == e.runtime.Self.Index {
-		return fmt.Errorf("middleIndex %d is the entry or out of range [0, %d)", open.MiddleIndex, len(e.links))
+// openCircuit queues layer, an onion.MiddleLayer or an onion.MoveTicket, for the middle.
+func (e *entry) openCircuit(c *client, route lightproto.Route, layer []byte) error {
+	if route.MiddleIndex >= len(e.links) || route.MiddleIndex == e.runtime.Self.Index {
+		return fmt.Errorf("middleIndex %d is the entry or out of range [0, %d)", route.MiddleIndex, len(e.links))
 	}
 	head := e.ledger.Head()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if c.circuits[open.CircuitID] != nil {
-		return fmt.Errorf("circuitID %d is in use", open.CircuitID)
+	if c.circuits[route.CircuitID] != nil {
+		return fmt.Errorf("circuitID %d is in use", route.CircuitID)
 	}
 	if len(c.circuits) >= lightproto.MaxCircuitCount {
 		e.runtime.CountDrop("client_circuit_quota")
-		c.outbox.send(&lightproto.CircuitStatus{CircuitID: open.CircuitID})
+		c.outbox.send(&lightproto.CircuitStatus{CircuitID: route.CircuitID})
 		return nil
 	}
-	circuit := &entryCircuit{lifetime: lifetime{heights: open.Heights}, client: c, clientID: open.CircuitID, middleIndex: open.MiddleIndex, headAtOpen: head}
-	c.circuits[open.CircuitID] = circuit
-	link := &e.links[open.MiddleIndex]
-	link.requests = append(link.requests, queuedRequest[entryCircuit]{circuit, open.Layer[:]})
+	circuit := &entryCircuit{lifetime: lifetime{heights: route.Heights}, client: c, clientID: route.CircuitID, middleIndex: route.MiddleIndex, headAtOpen: head}
+	c.circuits[route.CircuitID] = circuit
+	queue := &e.links[route.MiddleIndex].opens
+	if len(layer) == onion.MoveTicketSize {
+		queue = &e.links[route.MiddleIndex].moves
+	}
+	*queue = append(*queue, queuedRequest[entryCircuit]{circuit, layer})
 	c.adjustBundles(circuit, 1)
 	if circuit.isRenewal() {
 		e.hasRenewals.notify()
@@ -128,38 +134,42 @@ func (e *entry) openCircuit(c *client, open *lightproto.Open) error {
 	return nil
 }
 
-// flushRequests assigns circuit IDs after shuffling, so that neither order nor ID identifies a connection.
 func (e *entry) flushRequests() (packetCount int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for middleIndex := range e.links {
 		link := &e.links[middleIndex]
-		shuffle(link.requests)
-		var requests []relayproto.Request
-		isUrgent := false
-		for _, queued := range link.requests {
-			circuit := queued.circuit
-			if circuit.client.circuits[circuit.clientID] != circuit {
-				continue
-			}
-			if !e.isConnected(middleIndex) {
-				e.failCircuit(circuit)
-				continue
-			}
-			e.circuitIDs[middleIndex]++
-			circuit.middleID = e.circuitIDs[middleIndex]
-			link.circuits[circuit.middleID], isUrgent = circuit, isUrgent || !circuit.isRenewal()
-			requests = append(requests, relayproto.Request{CircuitID: circuit.middleID, Heights: circuit.heights, Layer: queued.layer})
-		}
-		link.requests = nil
-		for batch := range slices.Chunk(requests, relayproto.MaxBatchLength) {
-			e.send(middleIndex, relayproto.KindMiddleRequests, isUrgent, relayproto.EncodeRequests(batch))
-		}
-		if isUrgent {
+		hasUrgentMove := e.sendRequests(middleIndex, relayproto.KindMiddleMoves, link.moves)
+		if e.sendRequests(middleIndex, relayproto.KindMiddleRequests, link.opens) || hasUrgentMove {
 			packetCount++
 		}
+		link.opens, link.moves = nil, nil
 	}
 	return packetCount
+}
+
+// sendRequests assigns circuit IDs after shuffling, so that neither order nor ID identifies a connection.
+func (e *entry) sendRequests(middleIndex int, kind transport.Kind, queue []queuedRequest[entryCircuit]) (isUrgent bool) {
+	shuffle(queue)
+	var requests []relayproto.Request
+	for _, queued := range queue {
+		circuit := queued.circuit
+		if circuit.client.circuits[circuit.clientID] != circuit {
+			continue
+		}
+		if !e.isConnected(middleIndex) {
+			e.failCircuit(circuit)
+			continue
+		}
+		e.circuitIDs[middleIndex]++
+		circuit.middleID = e.circuitIDs[middleIndex]
+		e.links[middleIndex].circuits[circuit.middleID], isUrgent = circuit, isUrgent || !circuit.isRenewal()
+		requests = append(requests, relayproto.Request{CircuitID: circuit.middleID, Heights: circuit.heights, Layer: queued.layer})
+	}
+	for batch := range slices.Chunk(requests, relayproto.MaxBatchLength) {
+		e.send(middleIndex, kind, isUrgent, relayproto.EncodeRequests(batch))
+	}
+	return isUrgent
 }
 
 func (e *entry) handleStatuses(middleIndex int, statuses []relayproto.Status) {

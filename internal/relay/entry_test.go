@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"bytes"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/onion"
@@ -12,21 +14,22 @@ import (
 	"github.com/baltra/dasnet/light"
 )
 
-// rawClient speaks the light protocol to relay 0, and records circuit statuses.
+// rawClient speaks the light protocol, and records circuit statuses and replies.
 type rawClient struct {
 	cluster *relaytest.Cluster
 	conn    lightlink.Conn
 
 	mutex    sync.Mutex
 	statuses map[uint16]bool
+	replies  map[header.Hash][]byte
 	isClosed bool
 }
 
-func connectRawClient(t *testing.T, c *relaytest.Cluster) *rawClient {
-	conn, err := lightlink.Dial(t.Context(), c.Network, 0, c.Dial)
+func connectRawClient(t *testing.T, c *relaytest.Cluster, entryIndex int) *rawClient {
+	conn, err := lightlink.Dial(t.Context(), c.Network, entryIndex, c.Dial)
 	c.RequireNoError(err)
 	t.Cleanup(func() { _ = conn.Close() })
-	client := &rawClient{cluster: c, conn: conn, statuses: map[uint16]bool{}}
+	client := &rawClient{cluster: c, conn: conn, statuses: map[uint16]bool{}, replies: map[header.Hash][]byte{}}
 	go func() {
 		for client.readMessage() {
 		}
@@ -39,8 +42,13 @@ func (r *rawClient) readMessage() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed = err != nil || lightproto.Decode(data, func(message lightproto.Message) error {
-		if status, isStatus := message.(*lightproto.CircuitStatus); isStatus {
-			r.statuses[status.CircuitID] = status.Established
+		switch typed := message.(type) {
+		case *lightproto.CircuitStatus:
+			r.statuses[typed.CircuitID] = typed.Established
+		case *lightproto.Replies:
+			for _, reply := range typed.All() {
+				r.replies[typed.HeaderHash] = bytes.Clone(reply)
+			}
 		}
 		return nil
 	}) != nil
@@ -64,14 +72,14 @@ func (r *rawClient) exchangeData(data []byte) (establishedCount, refusedCount in
 func (r *rawClient) newOpen(circuitID uint16, path onion.Path) *lightproto.Open {
 	heights := onion.HeightRange{First: 1, Last: 1}
 	layer := onion.SealRequests(r.cluster.Network, []onion.Request{{Path: path, Heights: heights}})[0].Layer
-	return &lightproto.Open{CircuitID: circuitID, MiddleIndex: path.Middle, Heights: heights, Layer: layer}
+	return &lightproto.Open{Route: lightproto.Route{CircuitID: circuitID, MiddleIndex: path.Middle, Heights: heights}, Layer: layer}
 }
 
 var validPath = onion.Path{Entry: 0, Middle: 1, Exit: 2}
 
 func TestRelaysRefuseReplayedTaggedAndLoopingRequests(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		client := connectRawClient(t, c)
+		client := connectRawClient(t, c, 0)
 		valid, tagged := client.newOpen(1, validPath), client.newOpen(2, validPath)
 		replayed := *valid
 		replayed.CircuitID, tagged.Heights.Last = 3, 2
@@ -88,7 +96,7 @@ func TestRelaysRefuseReplayedTaggedAndLoopingRequests(t *testing.T) {
 func TestConnectionHasACircuitQuota(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		c.CertifyBlock(1)
-		client := connectRawClient(t, c)
+		client := connectRawClient(t, c, 0)
 		for circuitID := range uint16(lightproto.MaxCircuitCount) {
 			c.RequireNoError(client.conn.Write(lightproto.Append(nil, client.newOpen(circuitID, validPath))))
 		}
@@ -100,14 +108,14 @@ func TestConnectionHasACircuitQuota(t *testing.T) {
 
 func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		node, otherClient := c.StartLightNode(light.Config{}), connectRawClient(t, c)
+		node, otherClient := c.StartLightNode(light.Config{}), connectRawClient(t, c, 0)
 		for name, data := range map[string][]byte{
 			"unknown type":     {0xff, 0, 0, 0, 0},
 			"huge length":      {32, 0xff, 0xff, 0xff, 0xff},
 			"downlink message": lightproto.Append(nil, &lightproto.Heartbeat{}),
-			"absent middle":    lightproto.Append(nil, &lightproto.Open{MiddleIndex: 6, Heights: onion.HeightRange{First: 1, Last: 1}}),
+			"absent middle":    lightproto.Append(nil, &lightproto.Open{Route: lightproto.Route{MiddleIndex: 6, Heights: onion.HeightRange{First: 1, Last: 1}}}),
 		} {
-			if _, _, isClosed := connectRawClient(t, c).exchangeData(data); !isClosed {
+			if _, _, isClosed := connectRawClient(t, c, 0).exchangeData(data); !isClosed {
 				t.Errorf("%s: connection is still open", name)
 			}
 		}
@@ -120,7 +128,7 @@ func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 
 func TestCircuitsOutliveTheirNodeAndThenExpire(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		client := connectRawClient(t, c)
+		client := connectRawClient(t, c, 0)
 		client.exchangeData(lightproto.Append(nil, client.newOpen(1, validPath)))
 		c.RequireNoError(client.conn.Close())
 		c.CertifyBlock(1)

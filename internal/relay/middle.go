@@ -20,6 +20,7 @@ type middle struct {
 	hasRequests, hasPushes, hasLateReplies signal
 
 	mutex          sync.Mutex
+	circuits       map[onion.ReplayTag]*middleCircuit
 	entries        []entryLink // By entry index.
 	exits          []exitLink  // By exit index.
 	circuitIDs     []uint64    // The last ID used toward each exit.
@@ -34,19 +35,23 @@ type entryLink struct {
 	circuits map[uint64]*middleCircuit
 	replays  replayFilter
 	statuses []relayproto.Status
+	replies  []pooledReply // Scratch space of releasePool.
 }
 
 type exitLink struct {
 	circuits []*middleCircuit // In ascending order of exitID.
 	requests []queuedRequest[middleCircuit]
+	releasedFrames
 }
 
 type middleCircuit struct {
 	lifetime
 	key                      onion.MiddleKey
+	tag                      onion.ReplayTag
 	entryIndex, exitIndex    int
-	entryID, exitID, batchID uint64 // exitID and batchID are 0 until the request is sent.
-	replyCount               uint16
+	entryID                  uint64 // 0 from the end of the entry's link until a move.
+	exitID, batchID          uint64 // 0 until the request is sent.
+	replyCount, moveNumber   uint16
 	isEstablished, isRemoved bool
 }
 
@@ -55,7 +60,7 @@ func newMiddle(links *peers, monitor *monitor) *middle {
 		peers: links, monitor: monitor,
 		hasRequests: newSignal(), hasPushes: newSignal(), hasLateReplies: newSignal(),
 		entries: make([]entryLink, links.relayCount()), exits: make([]exitLink, links.relayCount()),
-		circuitIDs: newCircuitIDs(links.relayCount()), pools: map[poolKey]*replyPool{},
+		circuitIDs: newCircuitIDs(links.relayCount()), pools: map[poolKey]*replyPool{}, circuits: map[onion.ReplayTag]*middleCircuit{},
 	}
 	for index := range m.entries {
 		m.entries[index] = entryLink{circuits: map[uint64]*middleCircuit{}, replays: replayFilter{capacity: maxReplayTagCount / len(m.entries)}}
@@ -65,6 +70,7 @@ func newMiddle(links *peers, monitor *monitor) *middle {
 		return onion.OpenMiddleLayers(m.runtime.Network, m.runtime.Key.Onion, layers)
 	}
 	m.queue.handleRequests(links, relayproto.KindMiddleRequests, relayproto.KindEntryStatuses, onion.MiddleLayerSize)
+	handleFrames(links, relayproto.KindMiddleMoves, relayproto.MaxBatchFrameSize, decodeMoves, m.handleMoves)
 	handleFrames(links, relayproto.KindMiddleStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, m.handleStatuses)
 	handleFrames(links, relayproto.KindMiddleReplies, relayproto.MaxRepliesFrameSize, relayproto.DecodeReplies, m.handleReplies)
 	links.onLinkDown(m.handleLinkDown)
@@ -76,7 +82,10 @@ func (m *middle) listTasks() []task {
 	return []task{
 		m.queue.run,
 		pacedTask(m.hasRequests, requestBatchDelay, m.flushRequests),
-		repeatTask(monitorInterval, m.updateDueHeight),
+		repeatTask(monitorInterval, func() {
+			m.updateDueHeight()
+			m.expireReleasedFrames()
+		}),
 		batchTask(m.hasPushes, pushSweepInterval, m.releaseOverduePushes),
 		pacedTask(m.hasLateReplies, lateReplyDelay, m.releaseLateReplies),
 		repeatTask(expiryInterval, m.expireCircuits),
@@ -89,8 +98,9 @@ func (l *exitLink) listBatches(firstBatchID, lastBatchID uint64) []*middleCircui
 	return later[:sort.Search(len(later), func(index int) bool { return later[index].batchID > lastBatchID })]
 }
 
-func (l *exitLink) findCircuit(exitID uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(l.circuits, exitID, func(circuit *middleCircuit, id uint64) int { return cmp.Compare(circuit.exitID, id) })
+// findCircuit searches circuits of one exit, in ascending order of exitID.
+func findCircuit(circuits []*middleCircuit, exitID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(circuits, exitID, func(circuit *middleCircuit, id uint64) int { return cmp.Compare(circuit.exitID, id) })
 }
 
 // handleStatuses applies the status of a batch's first circuit to the whole batch and ignores any
@@ -112,18 +122,29 @@ func (m *middle) reportStatus(circuit *middleCircuit, isEstablished bool) {
 	if circuit.isEstablished = isEstablished; !isEstablished {
 		m.removeCircuit(circuit)
 	}
-	link := &m.entries[circuit.entryIndex]
-	link.statuses = append(link.statuses, relayproto.Status{CircuitID: circuit.entryID, Established: isEstablished})
+	if circuit.entryID != 0 {
+		m.queueStatus(circuit.entryIndex, relayproto.Status{CircuitID: circuit.entryID, Established: isEstablished})
+	}
+}
+
+func (m *middle) queueStatus(entryIndex int, status relayproto.Status) {
+	m.entries[entryIndex].statuses = append(m.entries[entryIndex].statuses, status)
 	m.hasRequests.notify()
+}
+
+func (m *middle) refuseRequest(entryIndex int, request relayproto.Request, reason string) {
+	m.runtime.CountDrop(reason)
+	m.queueStatus(entryIndex, relayproto.Status{CircuitID: request.CircuitID})
 }
 
 // removeCircuit leaves the circuit in its exit's slices until their next compaction.
 func (m *middle) removeCircuit(circuit *middleCircuit) {
 	circuit.isRemoved = true
 	delete(m.entries[circuit.entryIndex].circuits, circuit.entryID)
+	delete(m.circuits, circuit.tag)
 }
 
-// handleLinkDown drops the circuits that the peer dropped, as their exit or their entry.
+// handleLinkDown drops the circuits whose exit is the peer. Those whose entry it is await a move.
 func (m *middle) handleLinkDown(relayIndex int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -135,19 +156,18 @@ func (m *middle) handleLinkDown(relayIndex int) {
 	}
 	m.exits[relayIndex] = exitLink{}
 	for _, circuit := range m.entries[relayIndex].circuits {
-		m.removeCircuit(circuit)
+		circuit.entryID = 0
 	}
+	clear(m.entries[relayIndex].circuits)
 }
 
 func (m *middle) expireCircuits() {
 	head, now := m.ledger.Head(), time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, link := range m.entries {
-		for _, circuit := range link.circuits {
-			if circuit.checkExpired(head, now) {
-				m.removeCircuit(circuit)
-			}
+	for _, circuit := range m.circuits {
+		if circuit.checkExpired(head, now) {
+			m.removeCircuit(circuit)
 		}
 	}
 	for index := range m.exits {
@@ -155,11 +175,8 @@ func (m *middle) expireCircuits() {
 	}
 }
 
-func (m *middle) countCircuits() (count int) {
+func (m *middle) countCircuits() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, link := range m.entries {
-		count += len(link.circuits)
-	}
-	return count
+	return len(m.circuits)
 }

@@ -19,7 +19,6 @@ const (
 	pushSweepInterval = 25 * time.Millisecond
 	// lateReplyDelay is how long a middle collects the replies to circuits that arrived after their block.
 	lateReplyDelay = 10 * time.Millisecond
-	poolBufferSize = 32 << 10
 	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
 	maxCircuitReplyCount = 16 * onion.SpanLength
 )
@@ -27,19 +26,29 @@ const (
 // dummyReply replaces an absent reply. Under the middle's layer it looks like any other.
 var dummyReply [relayproto.MaxReplySize]byte
 
-type poolKey struct {
+// frameKey holds the fields that all replies of a frame share.
+type frameKey struct {
 	headerHash header.Hash
 	height     uint64
 	replySize  int
-	isPush     bool
 }
 
-// replyPool holds one block's re-encrypted replies until they leave together.
+type poolKey struct {
+	frameKey
+	isPush bool
+}
+
+// wrappedFrame holds the re-encrypted replies of one exit's frame.
+type wrappedFrame struct {
+	frameKey
+	circuits []*middleCircuit   // In ascending order of exitID.
+	buffer   *bufferpool.Buffer // One reply for each circuit.
+}
+
+// replyPool holds one block's frames until they leave together.
 type replyPool struct {
 	startedAt, updatedAt time.Time
-	replies              [][]pooledReply      // By entry index.
-	buffers              []*bufferpool.Buffer // They back the replies.
-	free                 []byte               // The unused end of the last buffer.
+	frames               []*wrappedFrame
 }
 
 type pooledReply struct {
@@ -50,21 +59,19 @@ type pooledReply struct {
 // handleReplies forwards one reply for every circuit that the frame should
 // answer, so that an exit cannot mark a circuit by omitting it.
 func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
-	key := poolKey{replies.HeaderHash, replies.Height, replies.ReplySize + onion.MiddleReplyOverhead, replies.FirstBatchID == 0}
+	key := poolKey{frameKey{replies.HeaderHash, replies.Height, replies.ReplySize + onion.MiddleReplyOverhead}, replies.FirstBatchID == 0}
 	if key.replySize > relayproto.MaxReplySize {
 		m.runtime.CountDrop("reply_oversized")
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	answered := exitLink{}
-	for _, circuit := range m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID) {
-		if !circuit.isRemoved && circuit.heights.Contains(replies.Height) && circuit.replyCount < maxCircuitReplyCount {
-			answered.circuits = append(answered.circuits, circuit)
-		}
-	}
-	if len(answered.circuits) > 0 {
-		m.getPool(key).addReplies(&answered, replies)
+	answered := slices.DeleteFunc(slices.Clone(m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)), func(circuit *middleCircuit) bool {
+		return circuit.isRemoved || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount
+	})
+	if len(answered) > 0 {
+		pool := m.getPool(key)
+		pool.frames, pool.updatedAt = append(pool.frames, wrapReplies(key.frameKey, answered, replies)), time.Now()
 		if key.isPush {
 			m.hasPushes.notify()
 		} else {
@@ -78,56 +85,70 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 
 func (m *middle) getPool(key poolKey) *replyPool {
 	if m.pools[key] == nil {
-		m.pools[key] = &replyPool{startedAt: time.Now(), replies: make([][]pooledReply, len(m.entries))}
+		m.pools[key] = &replyPool{startedAt: time.Now()}
 	}
 	return m.pools[key]
 }
 
-func (p *replyPool) addReplies(answered *exitLink, replies *relayproto.Replies) {
-	p.updatedAt = time.Now()
-	received := make([][]byte, len(answered.circuits))
+func wrapReplies(key frameKey, answered []*middleCircuit, replies *relayproto.Replies) *wrappedFrame {
+	received := make([][]byte, len(answered))
 	for exitID, reply := range replies.All() {
-		if index, found := answered.findCircuit(exitID); found {
+		if index, found := findCircuit(answered, exitID); found {
 			received[index] = reply
 		}
 	}
-	for index, circuit := range answered.circuits {
+	frame := &wrappedFrame{key, answered, bufferpool.Get(len(answered)*key.replySize + onion.ExitReplyOverhead)}
+	wrapped := frame.buffer.Bytes[:0]
+	for index, circuit := range answered {
 		reply := received[index]
 		if reply == nil {
 			reply = dummyReply[:replies.ReplySize]
 		}
-		if len(p.free) < relayproto.MaxReplySize+onion.ExitReplyOverhead {
-			buffer := bufferpool.Get(poolBufferSize)
-			p.buffers, p.free = append(p.buffers, buffer), buffer.Bytes
-		}
-		wrapped := circuit.key.WrapReply(p.free[:0], circuit.replyCount, reply)
-		p.free = p.free[len(wrapped):]
+		wrapped = circuit.key.WrapReply(wrapped, circuit.replyCount, reply)
 		circuit.replyCount++
-		p.replies[circuit.entryIndex] = append(p.replies[circuit.entryIndex], pooledReply{circuit.entryID, wrapped})
 	}
+	return frame
 }
 
-// releasePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
+func (f *wrappedFrame) getReply(index int) pooledReply {
+	return pooledReply{f.circuits[index].entryID, f.buffer.Bytes[index*f.replySize:][:f.replySize]}
+}
+
 func (m *middle) releasePool(key poolKey) (frameCount int) {
 	pool := m.pools[key]
 	delete(m.pools, key)
-	for entryIndex, pooled := range pool.replies {
-		slices.SortFunc(pooled, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
-		for batch := range slices.Chunk(pooled, relayproto.MaxLinkCircuitCount) {
-			frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
-			m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, true, frame, len(batch), func(frame *relayproto.Replies) {
-				for _, reply := range batch {
-					frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
-				}
-			})
-			frameCount++
+	for _, frame := range pool.frames {
+		for index, circuit := range frame.circuits {
+			if link := &m.entries[circuit.entryIndex]; circuit.entryID != 0 {
+				link.replies = append(link.replies, frame.getReply(index))
+			}
 		}
 	}
-	for _, buffer := range pool.buffers {
-		buffer.Release()
+	for entryIndex := range m.entries {
+		link := &m.entries[entryIndex]
+		frameCount += m.forwardReplies(entryIndex, key.frameKey, link.replies)
+		link.replies = slices.Delete(link.replies, 0, len(link.replies))
+	}
+	for _, frame := range pool.frames {
+		m.exits[frame.circuits[0].exitIndex].retainFrame(frame)
 	}
 	if key.isPush {
 		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
+	}
+	return frameCount
+}
+
+// forwardReplies sends an entry its replies in the order of its own circuit IDs, which is independent of the exits.
+func (m *middle) forwardReplies(entryIndex int, key frameKey, replies []pooledReply) (frameCount int) {
+	slices.SortFunc(replies, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
+	for batch := range slices.Chunk(replies, relayproto.MaxLinkCircuitCount) {
+		frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
+		m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, true, frame, len(batch), func(frame *relayproto.Replies) {
+			for _, reply := range batch {
+				frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
+			}
+		})
+		frameCount++
 	}
 	return frameCount
 }

@@ -19,9 +19,7 @@ func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request, o
 	defer m.mutex.Unlock()
 	for index, request := range requests {
 		if refusal := m.addCircuit(entryIndex, request, opened[index], head); refusal != "" {
-			m.runtime.CountDrop(refusal)
-			m.entries[entryIndex].statuses = append(m.entries[entryIndex].statuses, relayproto.Status{CircuitID: request.CircuitID})
-			m.hasRequests.notify()
+			m.refuseRequest(entryIndex, request, refusal)
 		} else if head == 0 || request.Heights.First <= max(m.dueHeight, head+1) {
 			m.hasDueRequests = true
 			m.hasRequests.notify()
@@ -31,7 +29,7 @@ func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request, o
 
 // addCircuit returns the reason for which it refuses the request, or "".
 func (m *middle) addCircuit(entryIndex int, request relayproto.Request, opened onion.OpenedMiddleLayer, head uint64) (refusal string) {
-	link := &m.entries[entryIndex]
+	link, tag := &m.entries[entryIndex], (*onion.MiddleLayer)(request.Layer).ReplayTag()
 	switch {
 	case opened.Err != nil || opened.ExitIndex == entryIndex || link.circuits[request.CircuitID] != nil:
 		return "request_invalid"
@@ -39,14 +37,14 @@ func (m *middle) addCircuit(entryIndex int, request relayproto.Request, opened o
 		return "exit_unreachable"
 	case !hasLinkCapacity(len(link.circuits), request.Heights, head):
 		return "peer_circuit_quota"
-	case !link.replays.admit((*onion.MiddleLayer)(request.Layer).ReplayTag(), opened.IssueHeight, head):
+	case m.circuits[tag] != nil || !link.replays.admit(tag, opened.IssueHeight, head):
 		return "request_replayed_or_stale"
 	}
 	circuit := &middleCircuit{
-		lifetime: lifetime{heights: request.Heights}, key: opened.Key,
+		lifetime: lifetime{heights: request.Heights}, key: opened.Key, tag: tag,
 		entryIndex: entryIndex, entryID: request.CircuitID, exitIndex: opened.ExitIndex,
 	}
-	link.circuits[request.CircuitID] = circuit
+	link.circuits[request.CircuitID], m.circuits[tag] = circuit, circuit
 	exit := &m.exits[opened.ExitIndex]
 	exit.requests = append(exit.requests, queuedRequest[middleCircuit]{circuit, bytes.Clone(opened.Layer[:])})
 	return ""

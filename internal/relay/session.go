@@ -103,7 +103,9 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	}
 	switch typed := message.(type) {
 	case *lightproto.Open:
-		return e.openCircuit(c, typed)
+		return e.openCircuit(c, typed.Route, typed.Layer[:])
+	case *lightproto.Move:
+		return e.openCircuit(c, typed.Route, typed.Ticket[:])
 	case *lightproto.Close:
 		e.closeCircuit(c, typed.CircuitID)
 	case *lightproto.Upload:
@@ -140,6 +142,8 @@ func (c *client) waitForQuota(ctx context.Context, message lightproto.Message, h
 				return err
 			}
 		}
+	case *lightproto.Move:
+		cost = circuitCost
 	case *lightproto.Upload:
 		cost = uploadCost
 	case *lightproto.Offer:

@@ -29,6 +29,7 @@ const (
 	KindMiddleUploads                             // Uploads from an entry.
 	KindExitUploads                               // Uploads from a middle.
 	KindBeacon                                    // A lightproto.Beacon, then a boolean: the sender finds the receiver slow.
+	KindMiddleMoves                               // Requests from an entry for circuits that another entry opened.
 )
 
 const (
@@ -50,7 +51,7 @@ const (
 type Request struct {
 	CircuitID uint64
 	Heights   onion.HeightRange
-	// Layer is an onion.MiddleLayer or an onion.ExitLayer.
+	// Layer is an onion.MiddleLayer, an onion.ExitLayer or an onion.MoveTicket.
 	Layer []byte
 }
 

@@ -18,6 +18,8 @@ type circuitTable struct {
 	circuits      map[uint16]*circuit
 	shards        [square.ShardCount]shardCircuits
 	lastCircuitID uint16
+	// detached holds the circuits of the last entry until the next one takes them.
+	detached []*circuit
 	// attempts holds, for each span whose first path failed, the position in its order of paths.
 	attempts map[span]int
 	renewAt  time.Time
@@ -33,9 +35,11 @@ type shardCircuits struct {
 
 type circuit struct {
 	onion.Request
-	id      uint16
-	keys    onion.Keys
-	attempt int
+	id        uint16
+	keys      onion.Keys
+	tag       onion.ReplayTag
+	moveCount uint16
+	attempt   int
 	// isRetry marks a circuit for heights that another circuit failed to answer.
 	isRetry, isEstablished bool
 	establishedAt          time.Time
@@ -44,18 +48,26 @@ type circuit struct {
 
 func (c *circuit) span() span { return findSpan(c.ShardIndex, c.Heights.Last) }
 
+func (c *circuit) getRoute() lightproto.Route {
+	return lightproto.Route{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights}
+}
+
 func (s *Sampler) addCircuit(request sampleRequest, contacts []int) *circuit {
 	c := &circuit{isRetry: request.retryCount > 0}
 	c.Heights, c.IssueHeight = request.heights, s.head
 	c.Subscription = onion.Subscription{ShardIndex: request.shardIndex, Seed: s.Secret.DeriveSeed(request.shardIndex, c.Heights.Last)}
 	c.attempt = s.attempts[c.span()] + request.retryCount
 	c.Path = s.choosePath(c, request.isOld, contacts)
+	s.registerCircuit(c)
+	return c
+}
+
+func (s *Sampler) registerCircuit(c *circuit) {
 	for s.lastCircuitID++; s.circuits[s.lastCircuitID] != nil; {
 		s.lastCircuitID++
 	}
 	c.id, s.circuits[s.lastCircuitID] = s.lastCircuitID, c
 	s.shards[c.ShardIndex].circuits = append(s.shards[c.ShardIndex].circuits, c)
-	return c
 }
 
 func (s *Sampler) sendCircuits(added []*circuit) {
@@ -65,8 +77,8 @@ func (s *Sampler) sendCircuits(added []*circuit) {
 	}
 	for index, sealed := range onion.SealRequests(s.Network, requests) {
 		c := added[index]
-		c.keys = sealed.Keys
-		s.sendMessage(s.primary, &lightproto.Open{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights, Layer: sealed.Layer})
+		c.keys, c.tag = sealed.Keys, sealed.Layer.ReplayTag()
+		s.sendMessage(s.primary, &lightproto.Open{Route: c.getRoute(), Layer: sealed.Layer})
 	}
 }
 
@@ -79,12 +91,6 @@ func (s *Sampler) removeCircuit(c *circuit) {
 func (s *Sampler) closeCircuit(c *circuit) {
 	s.removeCircuit(c)
 	s.queueMessage(s.primary, &lightproto.Close{CircuitID: c.id})
-}
-
-func (s *Sampler) removeAllCircuits() {
-	clear(s.circuits)
-	clear(s.attempts)
-	s.shards, s.settledHead = [square.ShardCount]shardCircuits{}, 0
 }
 
 func (s *Sampler) maintainCircuits() {
@@ -166,7 +172,9 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 		c.isEstablished, c.establishedAt, shard.refusalCount = true, s.now, 0
 		return
 	}
-	s.removeCircuit(c)
+	if s.removeCircuit(c); c.moveCount > 0 && !c.isEstablished {
+		return // The circuit ended before this entry took it.
+	}
 	if c.Heights.Last > s.head {
 		s.chargeReplacement()
 	}

@@ -157,7 +157,7 @@ func (s *Sampler) closeConnection(c *connection) {
 	}
 	if c == s.primary {
 		s.primary = nil
-		s.removeAllCircuits()
+		s.detachCircuits()
 	}
 }
 
@@ -222,8 +222,9 @@ func (s *Sampler) adoptPrimary(c *connection) {
 		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
 	}
 	if c.hello.Head == 0 && s.head > 0 {
-		c.lostHead, c.subscribeAt = s.head, s.addJitter(recoveryPriorityDuration)
+		c.lostHead, c.subscribeAt, s.detached = s.head, s.addJitter(recoveryPriorityDuration), nil
 	}
+	s.moveCircuits()
 	s.storeEntry()
 	s.offerHeaders(c)
 }

@@ -66,17 +66,18 @@ type simulation struct {
 	claims                  lightproto.Beacon
 	isOffline, ignoresDials bool
 
-	published []*testBlock
-	entries   map[int]map[uint16]testCircuit // Open circuits, by connected entry.
-	opened    []testCircuit
-	uplink    []lightproto.Message
-	dialCount int
+	published     []*testBlock
+	entries       map[int]map[uint16]testCircuit // Open circuits, by connected entry.
+	opened        []testCircuit
+	circuitsByTag map[onion.ReplayTag]testCircuit
+	uplink        []lightproto.Message
+	dialCount     int
 }
 
 func newSimulation(t testing.TB, relayCount int) *simulation {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
 	s := &simulation{t: t, keys: keys, store: mapStore{}, clock: time.UnixMilli(1 << 40), serveSample: serveHonestly, beaconDelay: map[int]time.Duration{}}
-	s.hiddenHeights = map[int]uint64{}
+	s.hiddenHeights, s.circuitsByTag = map[int]uint64{}, map[onion.ReplayTag]testCircuit{}
 	s.Sampler = &Sampler{Config: Config{
 		Network: network, Secret: Secret{1}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
 		WallClock: func() time.Time { return s.clock.Add(s.skew) }, Random: rand.New(rand.NewPCG(1, 2)),
@@ -222,6 +223,8 @@ func (s *simulation) answerMessage(entryIndex int, message lightproto.Message) {
 	switch typed := message.(type) {
 	case *lightproto.Open:
 		s.acceptCircuit(entryIndex, typed)
+	case *lightproto.Move:
+		s.acceptMove(entryIndex, typed)
 	case *lightproto.Close:
 		delete(s.entries[entryIndex], typed.CircuitID)
 	case *lightproto.GetHeaders:
@@ -253,11 +256,26 @@ func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
 	subscription, exitKey, err := forward.Layer.Open(s.Network, s.getRelayKey(forward.ExitIndex).Onion, open.MiddleIndex, open.Heights)
 	s.requireNoError(err)
 	path := onion.Path{Entry: entryIndex, Middle: open.MiddleIndex, Exit: forward.ExitIndex}
+	c := testCircuit{onion.Request{Path: path, Subscription: subscription, Heights: open.Heights}, open.CircuitID, onion.Keys{Middle: middleKey, Exit: exitKey}}
+	s.opened, s.circuitsByTag[open.Layer.ReplayTag()] = append(s.opened, c), c
+	s.serveCircuit(c)
+}
+
+func (s *simulation) acceptMove(entryIndex int, move *lightproto.Move) {
+	c := s.circuitsByTag[move.Ticket.ReplayTag()]
+	if c.keys.Middle.OpenMove(&move.Ticket, entryIndex, move.Heights) == 0 || move.Heights.First+lightproto.ReplayedHeightCount <= s.head {
+		s.t.Fatalf("move of heights %+v at head %d has an invalid ticket, or needs replies that middles have discarded", move.Heights, s.head)
+	}
+	c.id, c.Entry, c.Heights = move.CircuitID, entryIndex, move.Heights
+	s.serveCircuit(c)
+}
+
+func (s *simulation) serveCircuit(c testCircuit) {
+	path, entryIndex := c.Path, c.Entry
 	if path.Entry == path.Middle || path.Middle == path.Exit || path.Exit == path.Entry || len(s.entries[entryIndex]) >= lightproto.MaxCircuitCount {
 		s.t.Fatalf("path %+v repeats a relay, or %d circuits exceed the quota", path, len(s.entries[entryIndex]))
 	}
-	c := testCircuit{onion.Request{Path: path, Subscription: subscription, Heights: open.Heights}, open.CircuitID, onion.Keys{Middle: middleKey, Exit: exitKey}}
-	s.entries[entryIndex][c.id], s.opened = c, append(s.opened, c)
+	s.entries[entryIndex][c.id] = c
 	s.deliverMessage(entryIndex, &lightproto.CircuitStatus{CircuitID: c.id, Established: true})
 	for _, b := range s.published {
 		if c.Heights.Contains(b.Header.Height) {
