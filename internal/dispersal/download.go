@@ -60,6 +60,8 @@ type progress struct {
 	isSealed bool
 	// isStalled means that pulling has begun.
 	isStalled bool
+	// hasInvalidRow means that a row was refused, so the systematic rows may never be complete.
+	hasInvalidRow bool
 	// isRepeated means that this node verified the block before.
 	isRepeated bool
 	// wasEvicted restricts pulls to peers with the whole block. Otherwise nodes

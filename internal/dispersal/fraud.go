@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/timing"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -18,6 +19,9 @@ const (
 	// fraudHedgeDelay is the wait before a proof is requested from twice as
 	// many of the peers that announced it.
 	fraudHedgeDelay = 200 * time.Millisecond
+	// fallbackDelayPerMiB is how long a fallback proof waits, by its size, for a node with the
+	// root list to find a smaller one. Every light node downloads whichever spreads first.
+	fallbackDelayPerMiB = time.Second
 	// maxFraudNoticesPerPeer bounds the table without letting one peer's false
 	// notices displace those of another.
 	maxFraudNoticesPerPeer = 32
@@ -107,6 +111,20 @@ func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
 	}
 	_, _, err = r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, fraudProof: message.Body, fromProducer: from == producerID})
 	return ignoreRefusal(err)
+}
+
+func (s *scheduler) publishFraud(fraud *square.FraudError) {
+	r, rejected := s.replica, s.download.header
+	if !fraud.IsFallback() {
+		r.PublishFraud(rejected, fraud.Proof)
+	} else if !s.hasFallbackProof {
+		s.hasFallbackProof = true
+		r.startTask(func() {
+			if timing.Sleep(r.ctx, scaleByMiB(fallbackDelayPerMiB, len(fraud.Proof))) {
+				r.PublishFraud(rejected, fraud.Proof)
+			}
+		})
+	}
 }
 
 // PublishFraud verifies and stores a fraud proof, and announces it to every

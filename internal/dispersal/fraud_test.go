@@ -35,6 +35,27 @@ func TestWrongCellInEachQuadrantIsRejectedEverywhere(t *testing.T) {
 	})
 }
 
+func TestFallbackProofSpreadsOnlyIfNoNodeGetsTheRootList(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		for index, sendsRootList := range []bool{false, true} {
+			block := c.newCorruptBlock(uint64(index+1), 30, 20)
+			for _, n := range c.nodes[:2] {
+				c.sendFromProducer(n, KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+			}
+			time.Sleep(time.Millisecond)
+			if sendsRootList {
+				c.sendFromProducer(c.nodes[2], KindRootList, EncodeRootList(block.header, block.extended.RootList()))
+				c.sendFromProducer(c.nodes[2], KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+			}
+			c.waitForNodes("rejected", time.Second, block.isRejectedBy)
+			c.waitForNodes("expected kind of proof", 0, func(n *testNode) bool {
+				proof, _ := n.ledger.GetFraudProof(block.hash)
+				return (&square.FraudError{Proof: proof}).IsFallback() != sendsRootList
+			})
+		}
+	})
+}
+
 func TestFraudProofReachesNodesAfterAPartition(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		isolated, ids := c.excludeNodes(2)

@@ -67,6 +67,8 @@ func (r *Replica) addRow(d *download, row square.HalfRow, source delivery) error
 		err := decoder.AddHalfRow(row)
 		if err == nil {
 			d.recordRow(row.Row, source)
+		} else {
+			d.updateState(func() { d.hasInvalidRow = true })
 		}
 		return err
 	})

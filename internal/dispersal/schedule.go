@@ -45,8 +45,9 @@ type scheduler struct {
 	replica  *Replica
 	download *download
 
-	decodedVersion int       // progress.version at the last failed decode
-	decodeBackoff  time.Time // no decode starts earlier
+	decodedVersion   int       // progress.version at the last failed decode
+	decodeBackoff    time.Time // no decode starts earlier
+	hasFallbackProof bool      // its publication is scheduled
 
 	lastReport     time.Time // zero before the first stall report
 	lastRound      time.Time // zero before the first pull round
@@ -126,7 +127,7 @@ func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDeco
 		state.rowCount < geometry.K && state.cellCount == 0 {
 		return time.Time{}, false
 	}
-	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled {
+	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled && !state.hasInvalidRow {
 		timeout := max(scaleByMiB(systematicWaitPerMiB, geometry.BlockLength), state.decodableTime.Sub(s.download.start)/systematicWaitDivisor)
 		decodeTime = getIdleDeadline(state.decodableTime, state.lastData, timeout)
 	}
@@ -235,7 +236,7 @@ func (s *scheduler) decodeBlock(state progress) {
 	block, err := s.runDecoder(hasEnoughRows)
 	slots.Release(1)
 	if fraud, isFraud := errors.AsType[*square.FraudError](err); isFraud {
-		r.PublishFraud(d.header, fraud.Proof)
+		s.publishFraud(fraud)
 	}
 	if err != nil {
 		s.decodeBackoff = time.Now().Add(max(minDecodeBackoff, decodeBackoffFactor*time.Since(start)))

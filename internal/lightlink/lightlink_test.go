@@ -256,12 +256,16 @@ func TestCloseUnblocksReadAndWrite(t *testing.T) {
 
 func BenchmarkDownlinkMessage(b *testing.B) {
 	client, server := startTCPRelay(b).connect(b)
-	message := make([]byte, 18_000)
-	b.ReportAllocs()
-	for b.Loop() {
-		requireError(b, server.Write(message), nil)
-		_, err := client.Read()
-		requireError(b, err, nil)
+	for name, size := range map[string]int{"samples": 18_000, "fraud-proof": 108_000} {
+		b.Run(name, func(b *testing.B) {
+			message := make([]byte, size)
+			b.ReportAllocs()
+			for b.Loop() {
+				requireError(b, server.Write(message), nil)
+				_, err := client.Read()
+				requireError(b, err, nil)
+			}
+		})
 	}
 }
 

@@ -3,8 +3,8 @@ package square
 // Decode rebuilds the square, recomputes every row and column root and checks
 // the padding. It succeeds only if the commitment equals that of Extend on the
 // rebuilt block. After ErrNotEnoughCells or ErrUnprovable, add more input and
-// call it again. A *FraudError is final. Each success returns a new Square that
-// shares the Decoder's memory.
+// call it again. Only SetRootList changes a *FraudError. Each success returns a
+// new Square that shares the Decoder's memory.
 func (d *Decoder) Decode() (*Square, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -33,6 +33,8 @@ type Decoder struct {
 	hasNewInput atomic.Bool
 	// fraud holds the first fraud proof found.
 	fraud atomic.Pointer[FraudError]
+	// refusedRow is the first half-row that did not match its root, without its proof.
+	refusedRow atomic.Pointer[HalfRow]
 
 	// mutex is held shared to add or read one row, and exclusively otherwise.
 	mutex    sync.RWMutex
@@ -97,7 +99,7 @@ func (d *Decoder) getGrid() *grid {
 
 // SetRootList verifies and copies the producer's root list. An honest block
 // decodes without it. With it, every incorrect encoding that Decode detects
-// yields a fraud proof.
+// yields a fraud proof, which replaces a fallback.
 func (d *Decoder) SetRootList(roots *RootList) error {
 	if err := roots.verify(d.geometry, d.commitment); err != nil {
 		return err
@@ -110,6 +112,9 @@ func (d *Decoder) SetRootList(roots *RootList) error {
 	d.rowRoots.setLeaves(roots.Rows)
 	d.columnRoots.setLeaves(roots.Columns)
 	clear(d.repairedColumns)
+	if fraud := d.fraud.Load(); fraud != nil && fraud.IsFallback() {
+		d.fraud.Store(nil)
+	}
 	d.hasNewInput.Store(true)
 	return nil
 }
@@ -130,6 +135,9 @@ func (d *Decoder) AddHalfRow(halfRow HalfRow) error {
 		copy(left, halfRow.Data)
 		rowRoot := d.grid.hashRow(halfRow.Row)
 		if err := halfRow.checkRoot(rowRoot, d.commitment); err != nil {
+			if d.refusedRow.Load() == nil {
+				d.refusedRow.Store(&HalfRow{Row: halfRow.Row, Data: bytes.Clone(halfRow.Data)})
+			}
 			return err
 		}
 		d.addRowRoot(halfRow.Row, rowRoot, halfRow.Proof)

@@ -36,6 +36,9 @@ func (e *FraudError) Error() string {
 	return fmt.Sprintf("block is encoded incorrectly (fraud proof of %d bytes)", len(e.Proof))
 }
 
+// IsFallback reports whether the proof is of a large kind, which a node with the root list never needs.
+func (e *FraudError) IsFallback() bool { return e.Proof[1] == kindSubtree || e.Proof[1] == kindSquare }
+
 // VerifyFraudProof returns nil if proof shows that commitment is not the
 // commitment of any correctly encoded block.
 func VerifyFraudProof(commitment Commitment, proof []byte) error {

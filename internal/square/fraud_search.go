@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/dasnet/internal/parallel"
+	"github.com/baltra/dasnet/internal/square/treehash"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -53,6 +54,9 @@ func (d *Decoder) proveCell(rowIndex, column int) ProvenCell {
 // proveRootMismatch searches for a fraud proof, smallest kinds first. The grid
 // holds a valid encoding whose roots, computed, differ from the commitment.
 func (d *Decoder) proveRootMismatch(computed *RootList) {
+	if refused := d.refusedRow.Load(); refused != nil {
+		d.searchRefusedRow(refused, computed)
+	}
 	hasPartialRows := d.hasPartialRows()
 	d.searchColumns(func(column int) bool {
 		return hasPartialRows || d.columnRoots.contradictsLeaf(column, computed.Columns[column])
@@ -69,6 +73,32 @@ func (d *Decoder) proveRootMismatch(computed *RootList) {
 			}
 		}
 		d.reportFraud(encodeSquareProof(halfRows))
+	}
+}
+
+// searchRefusedRow looks for a column whose committed root differs from the computed one
+// only by its cell in refused. Cells proven under that root need a third of the bytes.
+func (d *Decoder) searchRefusedRow(refused *HalfRow, computed *RootList) {
+	g, leaves := d.geometry, make([]Hash, d.geometry.Width())
+	for column := range g.K {
+		if !d.columnRoots.contradictsLeaf(column, computed.Columns[column]) {
+			continue
+		}
+		d.grid.copyColumnLeaves(leaves, column)
+		leaves[refused.Row] = treehash.HashLeaf(g.getCell(refused.Data, column))
+		nodes := buildTree(leaves)
+		if nodes.root() != d.columnRoots.leaves[column] {
+			continue
+		}
+		proof := lineProof{axis: axisColumn, lineIndex: column, claim: newRootClaim(d.columnRoots.tree, column)}
+		for rowIndex := range g.Width() {
+			if rowIndex/g.K != refused.Row/g.K {
+				path := slices.Concat(nodes.getPath(rowIndex), proof.claim.path)
+				proof.cells = append(proof.cells, lineCell{position: rowIndex, treeAxis: axisColumn, data: g.getCell(d.grid.getLeft(rowIndex), column), path: path})
+			}
+		}
+		d.reportFraud(proof.encode())
+		return
 	}
 }
 

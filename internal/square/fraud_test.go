@@ -159,6 +159,29 @@ func TestUnopenedColumnRootIsUnprovableUntilRootListArrives(t *testing.T) {
 	requireFraudProof(t, decoder)
 }
 
+func TestRootListReplacesFallbackProof(t *testing.T) {
+	s := commitModifiedRoots(t, newBlock(100_000), func(roots *RootList) { roots.Rows[40][0]++ })
+	decoder := openDecoder(t, s.Commitment())
+	addRows(t, decoder, s, listRange(0, s.Geometry().K))
+	fallback := FraudError{requireFraudProof(t, decoder)}
+	requireSuccess(t, decoder.SetRootList(s.RootList()))
+	if final := (FraudError{requireFraudProof(t, decoder)}); !fallback.IsFallback() || final.IsFallback() {
+		t.Errorf("proofs have kinds %d and %d, expected %d and %d", fallback.Proof[1], final.Proof[1], kindSubtree, kindLine)
+	}
+}
+
+func TestRefusedRowYieldsProofUnderTheColumnsOwnRoot(t *testing.T) {
+	for _, rowIndex := range []int{3, 40} {
+		s := commitModifiedCells(t, newBlock(100_000), func(g Geometry, cells []byte) { corruptCell(g, cells, rowIndex, 5) })
+		g := s.Geometry()
+		decoder := receiveRows(t, s, 1, g.Width())
+		requireSuccess(t, decoder.SetRootList(s.RootList()))
+		if size, limit := len(requireFraudProof(t, decoder)), g.K*(g.CellSize+hashSize); size > limit {
+			t.Errorf("row %d: proof has %d bytes, expected at most %d", rowIndex, size, limit)
+		}
+	}
+}
+
 type provenFraud struct {
 	commitment Commitment
 	proof      []byte
