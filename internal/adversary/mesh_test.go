@@ -22,7 +22,7 @@ func TestMeshCensorsOnlyServerMessagesAboutAttackedBlock(t *testing.T) {
 			dispersal.KindRecord:         dispersal.EncodeRecord(ledger.Record{Header: named}),
 			dispersal.KindRows:           dispersal.EncodeRows(named, 0),
 			dispersal.KindFraudNotice:    dispersal.EncodeHash(named.Hash()),
-			voting.KindVote:              voting.EncodeVote(named, header.Vote{}),
+			voting.KindVote:              voting.VoteMessage{Header: named}.Encode(),
 			relayproto.KindMiddleReplies: (&relayproto.Replies{HeaderHash: named.Hash()}).Encode()[0],
 		} {
 			expected := named == attackedHeader && kind != relayproto.KindMiddleReplies

@@ -11,6 +11,8 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 type fixture struct {
@@ -34,15 +36,15 @@ func newFixture(t testing.TB, keyCount int, extraKeys ...*PrivateKey) *fixture {
 	return f
 }
 
-func (f *fixture) signMessage(indices []int, message []byte) (Bitmap, Signature) {
+func (f *fixture) signMessage(indices []int, message []byte) (wire.Bitmap, Signature) {
 	var signatures []Signature
 	for _, index := range indices {
 		signatures = append(signatures, f.privateKeys[index].Sign(message))
 	}
-	return NewBitmap(len(f.privateKeys), indices), AggregateSignatures(signatures)
+	return wire.NewBitmap(len(f.privateKeys), indices), AggregateSignatures(signatures)
 }
 
-func (f *fixture) sumKeys(signers Bitmap, present bool) (key curve.G2Affine) {
+func (f *fixture) sumKeys(signers wire.Bitmap, present bool) (key curve.G2Affine) {
 	var sum curve.G2Jac
 	for index, key := range f.publicKeys {
 		if signers.Has(index) == present {
@@ -53,7 +55,7 @@ func (f *fixture) sumKeys(signers Bitmap, present bool) (key curve.G2Affine) {
 }
 
 // verifyWithLibrary is the standard equation, using only the library's functions.
-func (f *fixture) verifyWithLibrary(signers Bitmap, message []byte, signature Signature) bool {
+func (f *fixture) verifyWithLibrary(signers wire.Bitmap, message []byte, signature Signature) bool {
 	hash, hashErr := curve.HashToG1(message, []byte(signatureDomain))
 	_, _, _, generator := curve.Generators()
 	valid, err := curve.PairingCheck([]curve.G1Affine{hash, signature.point},
@@ -61,7 +63,7 @@ func (f *fixture) verifyWithLibrary(signers Bitmap, message []byte, signature Si
 	return valid && hashErr == nil && err == nil
 }
 
-func (f *fixture) expectResult(t *testing.T, expected bool, signers Bitmap, message []byte, signature Signature) {
+func (f *fixture) expectResult(t *testing.T, expected bool, signers wire.Bitmap, message []byte, signature Signature) {
 	t.Helper()
 	witness := f.set.ComputeWitness(signers, message, signature)
 	plain, witnessed := f.set.Verify(signers, message, signature), f.set.VerifyWitness(signers, message, &witness)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 // windowSize is the number of keys per table of subset sums; it divides 8.
@@ -43,8 +45,8 @@ func buildKeySet(keys []*PublicKey) *KeySet {
 }
 
 // Verify reports whether signature is the sum of the signers' signatures of
-// message. signers must have the size that NewBitmap gives it.
-func (s *KeySet) Verify(signers Bitmap, message []byte, signature Signature) bool {
+// message. signers must have the size that wire.NewBitmap gives it.
+func (s *KeySet) Verify(signers wire.Bitmap, message []byte, signature Signature) bool {
 	e := equation{signature: signature.point, key: s.aggregateKeys(signers)}
 	if e.isDegenerate() || !e.signature.IsInSubGroup() {
 		return false
@@ -57,8 +59,8 @@ func (s *KeySet) Verify(signers Bitmap, message []byte, signature Signature) boo
 
 // aggregateKeys subtracts the absent keys, a third at most in a certificate, from the total.
 // It returns the identity if signers has the wrong size.
-func (s *KeySet) aggregateKeys(signers Bitmap) (key curve.G2Affine) {
-	if len(signers) != GetBitmapSize(s.keyCount) {
+func (s *KeySet) aggregateKeys(signers wire.Bitmap) (key curve.G2Affine) {
+	if len(signers) != wire.GetBitmapSize(s.keyCount) {
 		return key
 	}
 	var absentSum curve.G2Jac

@@ -8,6 +8,8 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 // WitnessSize is the length of an encoded Witness in bytes.
@@ -40,7 +42,7 @@ var getWitnessExponent = sync.OnceValue(func() *big.Int {
 
 // ComputeWitness returns the witness for arguments that Verify accepts. It costs
 // several times as much as Verify.
-func (s *KeySet) ComputeWitness(signers Bitmap, message []byte, signature Signature) (witness Witness) {
+func (s *KeySet) ComputeWitness(signers wire.Bitmap, message []byte, signature Signature) (witness Witness) {
 	scalar := fr.NewElement(effectiveCofactor)
 	witness.signature.ScalarMultiplication(&signature.point, scalar.Inverse(&scalar).BigInt(new(big.Int)))
 	for index, point := range hashToIsogenousCurve(message, signatureDomain) {
@@ -55,7 +57,7 @@ func (s *KeySet) ComputeWitness(signers Bitmap, message []byte, signature Signat
 
 // VerifyWitness reports whether witness is valid, which implies that Verify accepts
 // the signature in it. It costs less than half as much as Verify.
-func (s *KeySet) VerifyWitness(signers Bitmap, message []byte, witness *Witness) bool {
+func (s *KeySet) VerifyWitness(signers wire.Bitmap, message []byte, witness *Witness) bool {
 	e, ok := s.buildEquation(signers, message, witness)
 	if !ok {
 		return false
@@ -67,7 +69,7 @@ func (s *KeySet) VerifyWitness(signers Bitmap, message []byte, witness *Witness)
 	return product.C1.IsZero() && !product.C0.IsZero()
 }
 
-func (s *KeySet) buildEquation(signers Bitmap, message []byte, witness *Witness) (e equation, ok bool) {
+func (s *KeySet) buildEquation(signers wire.Bitmap, message []byte, witness *Witness) (e equation, ok bool) {
 	var points [2]curve.G1Affine
 	for index, element := range hashToField(message, signatureDomain) {
 		if points[index], ok = verifyMappedPoint(element, witness.hashRoots[index]); !ok {

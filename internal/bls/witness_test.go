@@ -7,6 +7,8 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 // multiplyCurvePoint is correct outside G1 too, unlike the library's multiplication.
@@ -34,7 +36,7 @@ func listSmallOrderPoints() (points []curve.G1Affine) {
 }
 
 // fitWitness replaces the witness's point, and computes the value that is valid if any is.
-func (f *fixture) fitWitness(signers Bitmap, witness Witness, point curve.G1Affine) *Witness {
+func (f *fixture) fitWitness(signers wire.Bitmap, witness Witness, point curve.G1Affine) *Witness {
 	witness.signature = point
 	e, _ := f.set.buildEquation(signers, nil, &witness)
 	root := new(curve.GT).Exp(e.runMillerLoop(new(curve.GT).SetOne()), getWitnessExponent())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/wire"
 )
 
 // ErrInvalidVote is wrapped by every error of Aggregator.Add.
@@ -66,8 +67,9 @@ func (a *Aggregator) Add(storageIndex int, vote Vote) (Certificate, error) {
 	}
 	if a.Count() >= a.network.Quorum() {
 		signers, signature := a.aggregateVotes(slices.Collect(maps.Keys(a.votes)))
-		fields := certificateFields{a.network.StorageKeys().ComputeWitness(signers, a.message, signature), signers}
-		a.certificate = fields.encode()
+		witness := a.network.BLSKeys().ComputeWitness(signers, a.message, signature)
+		encoded := witness.Bytes()
+		a.certificate = blsForm.encode(signers, encoded[:])
 	}
 	return a.certificate, nil
 }
@@ -83,7 +85,7 @@ func (a *Aggregator) recordVote(storageIndex int, signature bls.Signature) {
 		a.unverified = append(a.unverified, storageIndex)
 	case found && (previous == signature || !slices.Contains(a.unverified, storageIndex)):
 		// A duplicate, or the recorded vote is a summand of a verified aggregate.
-	case a.verifyAggregate(bls.NewBitmap(len(a.network.Storage), []int{storageIndex}), signature):
+	case a.verifyAggregate(wire.NewBitmap(len(a.network.Storage), []int{storageIndex}), signature):
 		a.votes[storageIndex] = signature
 	}
 }
@@ -102,14 +104,14 @@ func (a *Aggregator) discardInvalidVotes(indices []int) {
 	a.discardInvalidVotes(indices[len(indices)/2:])
 }
 
-func (a *Aggregator) aggregateVotes(indices []int) (bls.Bitmap, bls.Signature) {
+func (a *Aggregator) aggregateVotes(indices []int) (wire.Bitmap, bls.Signature) {
 	signatures := make([]bls.Signature, len(indices))
 	for i, storageIndex := range indices {
 		signatures[i] = a.votes[storageIndex]
 	}
-	return bls.NewBitmap(len(a.network.Storage), indices), bls.AggregateSignatures(signatures)
+	return wire.NewBitmap(len(a.network.Storage), indices), bls.AggregateSignatures(signatures)
 }
 
-func (a *Aggregator) verifyAggregate(signers bls.Bitmap, signature bls.Signature) bool {
-	return a.network.StorageKeys().Verify(signers, a.message, signature)
+func (a *Aggregator) verifyAggregate(signers wire.Bitmap, signature bls.Signature) bool {
+	return a.network.BLSKeys().Verify(signers, a.message, signature)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/schnorr"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -13,11 +14,10 @@ const (
 	// VoteSize is the length of a Vote in bytes.
 	VoteSize = bls.SignatureSize
 	// MaxCertificateSize is the length in bytes of a Certificate of the largest roster.
-	MaxCertificateSize = bitmapOffset + (roster.MaxStorageCount+7)/8
+	MaxCertificateSize = blsBitmapOffset + (roster.MaxStorageCount+7)/8
 
-	certificateVersion = 2
-	bitmapOffset       = 1 + bls.WitnessSize
-	voteDomain         = "dasnet/vote/v1"
+	blsBitmapOffset = 1 + bls.WitnessSize
+	voteDomain      = "dasnet/vote/v1"
 )
 
 // Vote is a storage node's encoded BLS signature, stating that it verified a
@@ -31,55 +31,80 @@ func SignVote(key *roster.PrivateKey, hash Hash) Vote {
 
 func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomain), hash[:]) }
 
-// Certificate is the encoded aggregate of a quorum of votes: a version byte, the
-// witness of the aggregate signature and the signer bitmap. A header
-// has many valid certificates.
+// Certificate states that a quorum voted for a header. It consists of a version
+// byte, which selects the form, a signature and the signer bitmap. A header has
+// many valid certificates.
 type Certificate []byte
 
-// certificateFields is a decoded Certificate.
-type certificateFields struct {
-	witness bls.Witness
-	signers bls.Bitmap
+// certificateForm is the layout of one kind of Certificate.
+type certificateForm struct {
+	version       byte
+	signatureSize int
 }
 
-func (f *certificateFields) encode() Certificate {
-	witness := f.witness.Bytes()
-	return slices.Concat([]byte{certificateVersion}, witness[:], []byte(f.signers))
+var (
+	// blsForm has the witness of the sum of the votes. Servers store and exchange it.
+	blsForm = certificateForm{2, bls.WitnessSize}
+	// schnorrForm is cheaper to verify, but exists only if all of its signers complete a second round.
+	schnorrForm = certificateForm{3, schnorr.SignatureSize}
+)
+
+func (f certificateForm) encode(signers wire.Bitmap, signature []byte) Certificate {
+	return slices.Concat([]byte{f.version}, signature, []byte(signers))
+}
+
+func (f certificateForm) decode(network *roster.Network, certificate Certificate) (signers wire.Bitmap, signature []byte, err error) {
+	reader := wire.NewReader(certificate)
+	reader.ExpectVersion(f.version)
+	signature, signers = reader.ReadBytes(f.signatureSize), ReadSigners(reader, network)
+	if err := reader.Finish(); err != nil {
+		return nil, nil, fmt.Errorf("decode certificate: %w", err)
+	}
+	return signers, signature, nil
+}
+
+// ReadSigners reads a bitmap, and records failure in reader unless it lists a
+// quorum of network's storage nodes.
+func ReadSigners(reader *wire.Reader, network *roster.Network) wire.Bitmap {
+	storageCount := len(network.Storage)
+	signers := wire.Bitmap(reader.ReadBytes(wire.GetBitmapSize(storageCount)))
+	for index := storageCount; index < 8*len(signers); index++ {
+		if signers.Has(index) {
+			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
+		}
+	}
+	if signerCount := signers.Count(); signerCount < network.Quorum() {
+		reader.Fail(fmt.Errorf("%d signers, expected at least %d", signerCount, network.Quorum()))
+	}
+	return signers
 }
 
 // Verify checks that a quorum of network's storage nodes voted for hash. It
-// computes a pairing on the calling goroutine and caches nothing.
+// accepts both forms, runs on the calling goroutine and caches nothing.
 func (c Certificate) Verify(network *roster.Network, hash Hash) error {
-	fields, err := c.decode(len(network.Storage))
+	if c.IsSchnorr() {
+		return c.VerifySchnorr(network, hash)
+	}
+	return c.VerifyBLS(network, hash)
+}
+
+// VerifyBLS is Verify for the BLS form alone.
+func (c Certificate) VerifyBLS(network *roster.Network, hash Hash) error {
+	signers, signature, err := blsForm.decode(network, c)
+	if err != nil {
+		return err
+	}
+	witness, err := bls.DecodeWitness([bls.WitnessSize]byte(signature))
 	if err != nil {
 		return fmt.Errorf("decode certificate: %w", err)
 	}
-	if signerCount := fields.signers.Count(); signerCount < network.Quorum() {
-		return fmt.Errorf("certificate has %d signers, expected at least %d", signerCount, network.Quorum())
-	}
-	if !network.StorageKeys().VerifyWitness(fields.signers, encodeVoteMessage(hash), &fields.witness) {
+	if !network.BLSKeys().VerifyWitness(signers, encodeVoteMessage(hash), &witness) {
 		return fmt.Errorf("certificate signature is invalid for header %s", hash)
 	}
 	return nil
 }
 
-func (c Certificate) decode(storageCount int) (fields certificateFields, err error) {
-	var witness [bls.WitnessSize]byte
-	reader := wire.NewReader(c)
-	reader.ExpectVersion(certificateVersion)
-	reader.ReadInto(witness[:])
-	fields.signers = reader.ReadBytes(bls.GetBitmapSize(storageCount))
-	for index := storageCount; index < 8*len(fields.signers); index++ {
-		if fields.signers.Has(index) {
-			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
-		}
-	}
-	fields.witness, err = bls.DecodeWitness(witness)
-	reader.Fail(err)
-	return fields, reader.Finish()
+// HasSigner reports whether c, which has the BLS form, lists storageIndex. It does not verify.
+func (c Certificate) HasSigner(storageIndex int) bool {
+	return wire.Bitmap(c[min(len(c), blsBitmapOffset):]).Has(storageIndex)
 }
-
-// HasSigner reports whether the certificate lists storageIndex. It does not verify.
-func (c Certificate) HasSigner(storageIndex int) bool { return c.getSigners().Has(storageIndex) }
-
-func (c Certificate) getSigners() bls.Bitmap { return bls.Bitmap(c[min(len(c), bitmapOffset):]) }

@@ -14,8 +14,8 @@ import (
 
 const (
 	// publicFileVersion is the format version of network and member files.
-	publicFileVersion = 2
-	keyFileVersion    = 1
+	publicFileVersion = 3
+	keyFileVersion    = 2
 	// maxFileSize is several times the largest roster encoded as UTF-16.
 	maxFileSize = 8 << 20
 )

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/atomicfile"
 	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/keyagreement"
+	"github.com/baltra/dasnet/internal/schnorr"
 )
 
 // PrivateKey holds all secrets of one server; see Member for their uses.
@@ -21,6 +22,7 @@ type PrivateKey struct {
 	Onion    *keyagreement.PrivateKey // relays only
 	Link     *ecdh.PrivateKey         // relays only
 	BLS      *bls.PrivateKey          // storage nodes only
+	Schnorr  *schnorr.PrivateKey      // storage nodes only
 }
 
 // keyFile is the TOML form of a PrivateKey. Its key names differ from those of
@@ -32,6 +34,7 @@ type keyFile struct {
 	Onion    hexString `toml:"onion_secret,omitzero"`
 	Link     hexString `toml:"link_secret,omitzero"`
 	BLS      hexString `toml:"bls_secret,omitzero"`
+	Schnorr  hexString `toml:"schnorr_secret,omitzero"`
 }
 
 // GenerateKey returns new random secrets for a server role.
@@ -42,7 +45,7 @@ func GenerateKey(role Role) (*PrivateKey, error) {
 	switch role {
 	case RoleProducer:
 	case RoleStorage:
-		key.BLS = bls.GenerateKey()
+		key.BLS, key.Schnorr = bls.GenerateKey(), schnorr.GenerateKey()
 	case RoleRelay:
 		key.Onion = keyagreement.GenerateKey()
 		key.Link, linkErr = ecdh.X25519().GenerateKey(rand.Reader)
@@ -64,7 +67,7 @@ func (k *PrivateKey) NewMember(address, lightURL string) Member {
 	member := Member{Role: k.Role, Address: address, LightURL: lightURL, IdentityKey: k.IdentityKey()}
 	switch k.Role {
 	case RoleStorage:
-		member.BLSKey = k.BLS.DerivePublicKey()
+		member.BLSKey, member.SchnorrKey = k.BLS.DerivePublicKey(), k.Schnorr.DerivePublicKey()
 	case RoleRelay:
 		member.OnionKey, member.LinkKey = k.Onion.PublicKey(), [32]byte(k.Link.PublicKey().Bytes())
 	}
@@ -77,7 +80,7 @@ func (k *PrivateKey) Save(path string) error {
 	file := keyFile{Version: keyFileVersion, Role: k.Role.String(), Identity: newHexString(k.Identity.Seed())}
 	switch k.Role {
 	case RoleStorage:
-		file.BLS = newHexString(k.BLS.Bytes())
+		file.BLS, file.Schnorr = newHexString(k.BLS.Bytes()), newHexString(k.Schnorr.Bytes())
 	case RoleRelay:
 		file.Onion, file.Link = newHexString(k.Onion.Bytes()), newHexString(k.Link.Bytes())
 	}
@@ -114,6 +117,7 @@ func parseKey(data []byte) (*PrivateKey, error) {
 	if err := cmp.Or(err,
 		checkLength("identity_secret", file.Identity.Bytes(), ed25519.SeedSize),
 		checkPresence("bls_secret", !file.BLS.IsZero(), role, RoleStorage),
+		checkPresence("schnorr_secret", !file.Schnorr.IsZero(), role, RoleStorage),
 		checkPresence("onion_secret", !file.Onion.IsZero(), role, RoleRelay),
 		checkPresence("link_secret", !file.Link.IsZero(), role, RoleRelay)); err != nil {
 		return nil, err
@@ -124,6 +128,10 @@ func parseKey(data []byte) (*PrivateKey, error) {
 		if key.BLS, err = bls.DecodePrivateKey(file.BLS.Bytes()); err != nil {
 			return nil, fmt.Errorf("bls_secret: %w", err)
 		}
+		if err := checkLength("schnorr_secret", file.Schnorr.Bytes(), schnorr.PrivateKeySize); err != nil {
+			return nil, err
+		}
+		key.Schnorr = schnorr.NewPrivateKey([schnorr.PrivateKeySize]byte(file.Schnorr.Bytes()))
 	case RoleRelay:
 		if err := checkLength("onion_secret", file.Onion.Bytes(), keyagreement.Size); err != nil {
 			return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/keyagreement"
+	"github.com/baltra/dasnet/internal/schnorr"
 )
 
 // Member is the public description of one server.
@@ -25,6 +26,7 @@ type Member struct {
 	OnionKey    *keyagreement.PublicKey // relays only: X25519, encrypts circuit layers
 	LinkKey     [32]byte                // relays only: X25519, authenticates light node links
 	BLSKey      *bls.PublicKey          // storage nodes only: verifies votes
+	SchnorrKey  *schnorr.PublicKey      // storage nodes only: verifies the Schnorr form of certificates
 }
 
 var (
@@ -36,7 +38,7 @@ var (
 type uniqueField struct{ name, value string }
 
 // Validate checks everything that does not depend on other members, except the
-// proof of possession.
+// BLS proof of possession.
 func (m Member) Validate() error {
 	_, err := m.listUniqueFields()
 	return err
@@ -54,7 +56,7 @@ func (m Member) listUniqueFields() ([]uniqueField, error) {
 	fields := []uniqueField{{"identity_key", string(m.IdentityKey)}, {"address", address}}
 	switch m.Role {
 	case RoleStorage:
-		fields = append(fields, uniqueField{"bls_key", string(m.BLSKey.Bytes())})
+		fields = append(fields, uniqueField{"bls_key", string(m.BLSKey.Bytes())}, uniqueField{"schnorr_key", string(m.SchnorrKey.Bytes())})
 	case RoleRelay:
 		endpoint, err := normalizeLightURL(m.LightURL)
 		if err != nil {
@@ -70,6 +72,7 @@ func (m Member) validateRoleFields() error {
 	return cmp.Or(
 		checkLength("identity_key", m.IdentityKey, ed25519.PublicKeySize),
 		checkPresence("bls_key", m.BLSKey != nil, m.Role, RoleStorage),
+		checkPresence("schnorr_key", m.SchnorrKey != nil, m.Role, RoleStorage),
 		checkPresence("light_url", m.LightURL != "", m.Role, RoleRelay),
 		checkPresence("onion_key", m.OnionKey != nil, m.Role, RoleRelay),
 		checkPresence("link_key", m.LinkKey != [32]byte{}, m.Role, RoleRelay))

@@ -7,17 +7,20 @@ import (
 
 	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/keyagreement"
+	"github.com/baltra/dasnet/internal/schnorr"
 )
 
 // memberTable is the TOML form of a Member without its role.
 type memberTable struct {
-	Address     string    `toml:"address"`
-	LightURL    string    `toml:"light_url,omitempty"`
-	IdentityKey hexString `toml:"identity_key"`
-	OnionKey    hexString `toml:"onion_key,omitzero"`
-	LinkKey     hexString `toml:"link_key,omitzero"`
-	BLSKey      hexString `toml:"bls_key,omitzero"`
-	BLSProof    hexString `toml:"bls_proof,omitzero"`
+	Address      string    `toml:"address"`
+	LightURL     string    `toml:"light_url,omitempty"`
+	IdentityKey  hexString `toml:"identity_key"`
+	OnionKey     hexString `toml:"onion_key,omitzero"`
+	LinkKey      hexString `toml:"link_key,omitzero"`
+	BLSKey       hexString `toml:"bls_key,omitzero"`
+	BLSProof     hexString `toml:"bls_proof,omitzero"`
+	SchnorrKey   hexString `toml:"schnorr_key,omitzero"`
+	SchnorrProof hexString `toml:"schnorr_proof,omitzero"`
 }
 
 // memberFile is the public file that an operator sends to whoever assembles the network.
@@ -35,13 +38,25 @@ func newMemberTable(member Member) memberTable {
 	if member.BLSKey != nil {
 		table.BLSKey, table.BLSProof = newHexString(member.BLSKey.Bytes()), newHexString(member.BLSKey.ProofBytes())
 	}
+	if member.SchnorrKey != nil {
+		table.SchnorrKey, table.SchnorrProof = newHexString(member.SchnorrKey.Bytes()), newHexString(member.SchnorrKey.ProofBytes())
+	}
 	return table
 }
 
-type blsKeyDecoder func(key, proof []byte) (*bls.PublicKey, error)
+// keyDecoders decode the keys that have a proof of possession.
+type keyDecoders struct {
+	decodeBLSKey     func(key, proof []byte) (*bls.PublicKey, error)
+	decodeSchnorrKey func(key, proof []byte) (*schnorr.PublicKey, error)
+}
+
+var (
+	untrustedKeyDecoders = keyDecoders{bls.DecodePublicKey, schnorr.DecodePublicKey}
+	verifiedKeyDecoders  = keyDecoders{bls.DecodeVerifiedPublicKey, schnorr.DecodeVerifiedPublicKey}
+)
 
 // decodeMember decodes the keys that are present; Member.Validate decides which are required.
-func (t memberTable) decodeMember(role Role, decodeBLSKey blsKeyDecoder) (member Member, err error) {
+func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
 	if !t.OnionKey.IsZero() {
 		if member.OnionKey, err = keyagreement.NewPublicKey(t.OnionKey.Bytes()); err != nil {
@@ -55,8 +70,13 @@ func (t memberTable) decodeMember(role Role, decodeBLSKey blsKeyDecoder) (member
 		member.LinkKey = [32]byte(t.LinkKey.Bytes())
 	}
 	if !t.BLSKey.IsZero() || !t.BLSProof.IsZero() {
-		if member.BLSKey, err = decodeBLSKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
+		if member.BLSKey, err = decoders.decodeBLSKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
+		}
+	}
+	if !t.SchnorrKey.IsZero() || !t.SchnorrProof.IsZero() {
+		if member.SchnorrKey, err = decoders.decodeSchnorrKey(t.SchnorrKey.Bytes(), t.SchnorrProof.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("schnorr_key, schnorr_proof: %w", err)
 		}
 	}
 	return member, nil
@@ -80,7 +100,7 @@ func parseMember(data []byte) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	member, err := file.decodeMember(role, bls.DecodePublicKey)
+	member, err := file.decodeMember(role, untrustedKeyDecoders)
 	if err != nil {
 		return Member{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/bls"
+	"github.com/baltra/dasnet/internal/schnorr"
 	"github.com/baltra/dasnet/internal/tomlfile"
 )
 
@@ -47,7 +48,8 @@ type Network struct {
 	Storage, Relays  []Member
 
 	nodesByIdentity map[string]NodeID
-	storageKeys     *bls.KeySet
+	blsKeys         *bls.KeySet
+	schnorrKeys     *schnorr.KeySet
 }
 
 // Parameters are the inputs of NewNetwork besides the members; see Network.
@@ -156,11 +158,12 @@ func (n *Network) indexMembers() error {
 }
 
 func (n *Network) buildStorageKeys() (err error) {
-	keys := make([]*bls.PublicKey, len(n.Storage))
+	blsKeys, schnorrKeys := make([]*bls.PublicKey, len(n.Storage)), make([]*schnorr.PublicKey, len(n.Storage))
 	for index, member := range n.Storage {
-		keys[index] = member.BLSKey
+		blsKeys[index], schnorrKeys[index] = member.BLSKey, member.SchnorrKey
 	}
-	n.storageKeys, err = bls.NewKeySet(keys)
+	n.schnorrKeys = schnorr.NewKeySet(schnorrKeys)
+	n.blsKeys, err = bls.NewKeySet(blsKeys)
 	if invalid, ok := errors.AsType[*bls.PossessionError](err); ok {
 		return fmt.Errorf("%s (%s): bls_proof: %w", NodeID{RoleStorage, invalid.Index}, n.Storage[invalid.Index].Address, err)
 	}
@@ -220,8 +223,11 @@ func (n *Network) IdentifyKey(key *PrivateKey) (NodeID, error) {
 	return id, nil
 }
 
-// StorageKeys returns the BLS keys of the storage nodes, in index order.
-func (n *Network) StorageKeys() *bls.KeySet { return n.storageKeys }
+// BLSKeys returns the BLS keys of the storage nodes, in index order.
+func (n *Network) BLSKeys() *bls.KeySet { return n.blsKeys }
+
+// SchnorrKeys returns the Schnorr keys of the storage nodes, in index order.
+func (n *Network) SchnorrKeys() *schnorr.KeySet { return n.schnorrKeys }
 
 // Quorum returns the number of votes in a certificate: n - ceil(n/3) of n storage nodes.
 func (n *Network) Quorum() int { return len(n.Storage) - (len(n.Storage)+2)/3 }

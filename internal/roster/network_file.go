@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/baltra/dasnet/internal/bls"
 	"github.com/baltra/dasnet/internal/parallel"
 	"github.com/baltra/dasnet/internal/tomlfile"
 )
@@ -28,15 +27,15 @@ type networkFile struct {
 func LoadNetwork(path string) (*Network, error) { return loadFile("network file", path, ParseNetwork) }
 
 // ParseNetwork decodes and validates a network file, including every proof of possession.
-func ParseNetwork(data []byte) (*Network, error) { return parseNetwork(data, bls.DecodePublicKey) }
+func ParseNetwork(data []byte) (*Network, error) { return parseNetwork(data, untrustedKeyDecoders) }
 
-// ParseVerifiedNetwork is ParseNetwork without the costly checks of the BLS keys.
+// ParseVerifiedNetwork is ParseNetwork without the costly checks of storage nodes' keys.
 // It is safe only for the exact data that ParseNetwork has accepted before.
 func ParseVerifiedNetwork(data []byte) (*Network, error) {
-	return parseNetwork(data, bls.DecodeVerifiedPublicKey)
+	return parseNetwork(data, verifiedKeyDecoders)
 }
 
-func parseNetwork(data []byte, decodeBLSKey blsKeyDecoder) (*Network, error) {
+func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 	file := networkFile{
 		Epoch:            1,
 		MaxBlockSize:     DefaultMaxBlockSize,
@@ -49,7 +48,7 @@ func parseNetwork(data []byte, decodeBLSKey blsKeyDecoder) (*Network, error) {
 	if err := checkLength("id", file.ID.Bytes(), 32); err != nil {
 		return nil, err
 	}
-	members, err := file.decodeMembers(decodeBLSKey)
+	members, err := file.decodeMembers(decoders)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +66,7 @@ func parseNetwork(data []byte, decodeBLSKey blsKeyDecoder) (*Network, error) {
 	return network, nil
 }
 
-func (f *networkFile) decodeMembers(decodeBLSKey blsKeyDecoder) ([]Member, error) {
+func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
 	tablesByRole := [...][]memberTable{RoleStorage: f.Storage, RoleRelay: f.Relays}
 	if f.Producer != nil {
 		tablesByRole[RoleProducer] = []memberTable{*f.Producer}
@@ -76,7 +75,7 @@ func (f *networkFile) decodeMembers(decodeBLSKey blsKeyDecoder) ([]Member, error
 	for role, tables := range tablesByRole {
 		decoded, decodeErrors := make([]Member, len(tables)), make([]error, len(tables))
 		parallel.RunTasks(len(tables), func(index int) {
-			decoded[index], decodeErrors[index] = tables[index].decodeMember(Role(role), decodeBLSKey)
+			decoded[index], decodeErrors[index] = tables[index].decodeMember(Role(role), decoders)
 		})
 		for index, err := range decodeErrors {
 			if err != nil {

@@ -52,10 +52,10 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 6)
 	encoded, first, second := string(encodeNetwork(t, network)), network.Storage[0], network.Storage[1]
 	for _, edit := range []struct{ old, replacement, expected string }{
-		{"version = 2", "", `missing "version = 2"`},
-		{"version = 2", "version = 3\nnew_key = 1", "unsupported version 3"},
-		{"version = 2", "version = 1", "unsupported version 1, expected 2"},
-		{"version = 2", strings.Repeat(" ", 8<<20), "exceeds the limit"},
+		{"version = 3", "", `missing "version = 3"`},
+		{"version = 3", "version = 4\nnew_key = 1", "unsupported version 4"},
+		{"version = 3", "version = 1", "unsupported version 1, expected 3"},
+		{"version = 3", strings.Repeat(" ", 8<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},
 		{"'7d'", "7", "retention 7ns is below"},
@@ -75,6 +75,8 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 		{"link_key", "# link_key", "link_key is required"},
 		{hex.EncodeToString(second.IdentityKey), hex.EncodeToString(first.IdentityKey), "identity_key duplicates"},
 		{hex.EncodeToString(second.BLSKey.ProofBytes()), hex.EncodeToString(first.BLSKey.ProofBytes()), "invalid proof of possession for key 1"},
+		{hex.EncodeToString(second.SchnorrKey.ProofBytes()), hex.EncodeToString(first.SchnorrKey.ProofBytes()), "storage-1: schnorr_key, schnorr_proof: invalid proof"},
+		{"schnorr_proof", "# schnorr_proof", "32 and 0 bytes, expected 32 and 64"},
 	} {
 		_, err := roster.ParseNetwork([]byte(strings.Replace(encoded, edit.old, edit.replacement, 1)))
 		expectErrorText(t, err, edit.expected)

@@ -1,17 +1,18 @@
 // Package voting turns storage nodes' votes into certificates. A voter sends
 // its vote to a few aggregators chosen by header hash, and to more after each
-// timeout. Every node aggregates what it receives. The package does not decide
-// which headers to vote for.
+// timeout. Every node aggregates what it receives. The votes yield the BLS form
+// of the certificate, and a second round among a quorum of the voters yields the
+// Schnorr form. The package does not decide which headers to vote for.
 package voting
 
 import (
 	"context"
-	"fmt"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // MaxHeaderCount bounds the headers with a pending vote, and separately those
@@ -31,17 +32,25 @@ type Hooks struct {
 // Certifier sends this node's votes and aggregates received ones. It is safe
 // for concurrent use.
 type Certifier struct {
-	sender    *sender
-	collector *collector
+	admitHeader func(header.Header) bool
+	sender      *sender
+	collector   *collector
+	coordinator *coordinator
+	// aggregations is unbuffered, and passes work to Run while that is idle.
+	aggregations chan func()
 }
 
-// NewCertifier registers the KindVote handler on the runtime's mesh.
+// NewCertifier registers the handlers of votes, challenges and shares on the runtime's mesh.
 func NewCertifier(runtime *service.Runtime, hooks Hooks) *Certifier {
-	c := &Certifier{collector: newCollector(runtime, hooks)}
-	c.sender = newSender(runtime, hooks.AdmitHeader, func(blockHeader header.Header, vote header.Vote) {
-		c.collector.addVote(runtime.Self.Index, blockHeader, vote)
+	messages := &router{runtime.Mesh, make(map[transport.Kind]messageHandler)}
+	c := &Certifier{
+		admitHeader: hooks.AdmitHeader, aggregations: make(chan func()),
+		collector: newCollector(runtime, hooks.OnCertificate), coordinator: newCoordinator(runtime, messages),
+	}
+	c.sender = newSender(runtime, newCosigner(runtime, messages), hooks.AdmitHeader, func(message VoteMessage) {
+		c.addVote(runtime.Self.Index, message)
 	})
-	runtime.Mesh.Handle(KindVote, MessageSize, c.handleVote)
+	messages.registerHandler(KindVote, c.handleVote)
 	runtime.Mesh.OnLinkChange(c.sender.handleLinkChange)
 	return c
 }
@@ -68,22 +77,48 @@ func (c *Certifier) RecordCertificate(height uint64, certificate header.Certific
 // CountPendingVotes returns the number of this node's votes that await a certificate.
 func (c *Certifier) CountPendingVotes() int { return c.sender.countVotes() }
 
-// Run resends votes until ctx is cancelled, and then returns nil.
+// Run resends votes and computes BLS certificates until ctx is cancelled, and then returns nil.
 func (c *Certifier) Run(ctx context.Context) error {
-	c.sender.run(ctx)
-	return nil
+	var resends sync.WaitGroup
+	defer resends.Wait()
+	resends.Go(func() { c.sender.run(ctx) })
+	for {
+		select {
+		case aggregate := <-c.aggregations:
+			aggregate()
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
-func (c *Certifier) handleVote(from roster.NodeID, payload []byte) error {
-	if from.Role != roster.RoleStorage {
-		return fmt.Errorf("vote from %s, which is not a storage node", from)
+func (c *Certifier) handleVote(storageIndex int, payload []byte) error {
+	message, err := DecodeVote(payload)
+	if err == nil {
+		c.addVote(storageIndex, message)
 	}
-	blockHeader, vote, err := DecodeVote(payload)
-	if err != nil {
-		return err
+	return err
+}
+
+func (c *Certifier) addVote(storageIndex int, message VoteMessage) {
+	hash, isAdmitted := message.Header.Hash(), c.admitHeader(message.Header)
+	if isAdmitted && message.Nonce != nil {
+		c.coordinator.startAttempt(hash)
 	}
-	c.collector.addVote(from.Index, blockHeader, vote)
-	return nil
+	isChallenged := message.Nonce != nil && c.coordinator.addNonce(hash, storageIndex, message.Nonce)
+	if !isAdmitted {
+		return
+	}
+	aggregate := func() { c.collector.addVote(storageIndex, message.Header, message.Vote) }
+	if isChallenged {
+		// This vote triggers the pairing, which must not block the link that carries the voter's share.
+		select {
+		case c.aggregations <- aggregate:
+			return
+		default:
+		}
+	}
+	aggregate()
 }
 
 // evictLowestHeight makes room in a full table and reports whether it did.

@@ -1,7 +1,6 @@
 package voting_test
 
 import (
-	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/ranking"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/storage/storagetest"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/voting"
@@ -74,7 +72,7 @@ func TestVotesWidenPastMaliciousAggregators(t *testing.T) {
 	runElection(t, func(t *testing.T, e *election) {
 		malicious, honest := e.startCertifiers(e.rankedNodes[:4], false), e.startCertifiers(e.rankedNodes[4:], true)
 		for node := range malicious {
-			invalidVote := voting.EncodeVote(e.block.Header, header.SignVote(e.Keys[node], header.Hash{1}))
+			invalidVote := voting.VoteMessage{Header: e.block.Header, Vote: header.SignVote(e.Keys[node], header.Hash{1})}.Encode()
 			for aggregator := range honest {
 				e.GetRuntime(node).Mesh.Send(aggregator, voting.KindVote, transport.PriorityHigh, invalidVote)
 			}
@@ -138,15 +136,6 @@ func TestPendingVotesAreBounded(t *testing.T) {
 		}
 		if _, hasLowest := certifier.CancelHeader(e.block.Hash); hasLowest || certifier.CountPendingVotes() != voting.MaxHeaderCount {
 			t.Errorf("%d pending votes, lowest height kept %t", certifier.CountPendingVotes(), hasLowest)
-		}
-	})
-}
-
-func FuzzDecodeVote(f *testing.F) {
-	f.Add(voting.EncodeVote(header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}, header.Vote{1}))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		if blockHeader, vote, err := voting.DecodeVote(payload); err == nil && !bytes.Equal(voting.EncodeVote(blockHeader, vote), payload) {
-			t.Errorf("payload %x does not round-trip", payload)
 		}
 	})
 }

@@ -9,8 +9,8 @@ import (
 
 // collector aggregates the votes that reach this node.
 type collector struct {
-	runtime *service.Runtime
-	hooks   Hooks
+	runtime       *service.Runtime
+	onCertificate func(header.Header, header.Certificate)
 
 	lock        sync.Mutex
 	collections map[header.Hash]*collection
@@ -24,20 +24,17 @@ type collection struct {
 	aggregator *header.Aggregator // nil once the certificate was produced
 }
 
-func newCollector(runtime *service.Runtime, hooks Hooks) *collector {
-	return &collector{runtime: runtime, hooks: hooks, collections: make(map[header.Hash]*collection)}
+func newCollector(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *collector {
+	return &collector{runtime: runtime, onCertificate: onCertificate, collections: make(map[header.Hash]*collection)}
 }
 
 func (c *collector) addVote(storageIndex int, blockHeader header.Header, vote header.Vote) {
-	if !c.hooks.AdmitHeader(blockHeader) {
-		return
-	}
 	certificate, err := c.getCollection(blockHeader).addVote(storageIndex, vote)
 	if err != nil {
 		c.runtime.CountDrop("invalid_vote")
 	}
 	if certificate != nil {
-		c.hooks.OnCertificate(blockHeader, certificate)
+		c.onCertificate(blockHeader, certificate)
 	}
 }
 

@@ -28,8 +28,9 @@ const (
 // sender delivers this node's votes to aggregators.
 type sender struct {
 	runtime      *service.Runtime
+	cosigner     *cosigner
 	admitHeader  func(header.Header) bool
-	addLocalVote func(header.Header, header.Vote)
+	addLocalVote func(VoteMessage)
 	messageCount prometheus.Counter
 	wakeup       chan struct{}
 
@@ -43,7 +44,6 @@ type sender struct {
 type pendingVote struct {
 	header      header.Header
 	vote        header.Vote
-	payload     []byte
 	rankedNodes []roster.NodeID
 	submitTime  time.Time
 
@@ -53,9 +53,10 @@ type pendingVote struct {
 	deadline        time.Time
 }
 
-func newSender(runtime *service.Runtime, admitHeader func(header.Header) bool, addLocalVote func(header.Header, header.Vote)) *sender {
+func newSender(runtime *service.Runtime, cosigner *cosigner, admitHeader func(header.Header) bool, addLocalVote func(VoteMessage)) *sender {
 	return &sender{
 		runtime:      runtime,
+		cosigner:     cosigner,
 		admitHeader:  admitHeader,
 		addLocalVote: addLocalVote,
 		messageCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
@@ -71,7 +72,6 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	entry := &pendingVote{
 		header:          blockHeader,
 		vote:            vote,
-		payload:         EncodeVote(blockHeader, vote),
 		rankedNodes:     ranking.RankStorageNodes(len(s.runtime.Network.Storage), hash, 0),
 		submitTime:      now,
 		aggregatorCount: initialAggregatorCount,
@@ -90,7 +90,7 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	case s.wakeup <- struct{}{}:
 	default:
 	}
-	s.sendToAggregators(entry, initialAggregatorCount)
+	s.sendToAggregators(entry, initialAggregatorCount, true)
 }
 
 func (s *sender) removeVote(hash header.Hash) (elapsed time.Duration, wasPending bool) {
@@ -121,7 +121,7 @@ func (s *sender) recordCertificate(height uint64, certificate header.Certificate
 // sendToAggregators sends the vote to the first aggregatorCount reachable nodes,
 // and to further ones until a recipient signed headCertificate, because a paused
 // node keeps its links. The local copy comes last, because it may trigger a pairing.
-func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int) {
+func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int, includeNonces bool) {
 	s.lock.Lock()
 	certificate := s.headCertificate
 	s.lock.Unlock()
@@ -130,19 +130,28 @@ func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int) {
 		if aggregatorCount <= 0 && includesSigner {
 			break
 		}
-		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry) {
+		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry, includeNonces) {
 			includesSelf = includesSelf || isSelf
 			includesSigner = includesSigner || certificate.HasSigner(node.Index)
 			aggregatorCount--
 		}
 	}
 	if includesSelf {
-		s.addLocalVote(entry.header, entry.vote)
+		s.addLocalVote(s.newMessage(s.runtime.Self, entry, includeNonces))
 	}
 }
 
-func (s *sender) sendVote(to roster.NodeID, entry *pendingVote) bool {
-	isQueued := s.runtime.Mesh.Send(to, KindVote, transport.PriorityHigh, entry.payload)
+func (s *sender) newMessage(to roster.NodeID, entry *pendingVote, includeNonce bool) VoteMessage {
+	message := VoteMessage{Header: entry.header, Vote: entry.vote}
+	if includeNonce {
+		message.Nonce = s.cosigner.issueNonce(entry.header, to.Index)
+	}
+	return message
+}
+
+func (s *sender) sendVote(to roster.NodeID, entry *pendingVote, includeNonce bool) bool {
+	mesh := s.runtime.Mesh
+	isQueued := mesh.IsConnected(to) && mesh.Send(to, KindVote, transport.PriorityHigh, s.newMessage(to, entry, includeNonce).Encode())
 	if isQueued {
 		s.messageCount.Inc()
 	}
@@ -158,7 +167,7 @@ func (s *sender) handleLinkChange(peer roster.NodeID, connected bool) {
 	s.lock.Lock()
 	defer s.lock.Unlock()
 	for _, entry := range s.pending {
-		s.sendVote(peer, entry)
+		s.sendVote(peer, entry, false)
 	}
 }
 
@@ -167,7 +176,7 @@ func (s *sender) run(ctx context.Context) {
 		aggregatorCounts, nextDeadline := s.advanceExpiredVotes(time.Now())
 		for entry, aggregatorCount := range aggregatorCounts {
 			if s.admitHeader(entry.header) {
-				s.sendToAggregators(entry, aggregatorCount)
+				s.sendToAggregators(entry, aggregatorCount, false)
 			} else {
 				s.removeVote(entry.header.Hash())
 			}

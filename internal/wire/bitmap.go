@@ -1,17 +1,17 @@
-package bls
+package wire
 
 import "math/bits"
 
-// Bitmap is a set of key indices: index i is bit i%8 of byte i/8, least
+// Bitmap is a set of indices: index i is bit i%8 of byte i/8, least
 // significant bit first.
 type Bitmap []byte
 
-// GetBitmapSize returns the length in bytes of a Bitmap over keyCount keys.
-func GetBitmapSize(keyCount int) int { return (keyCount + 7) / 8 }
+// GetBitmapSize returns the length in bytes of a Bitmap over [0, indexCount).
+func GetBitmapSize(indexCount int) int { return (indexCount + 7) / 8 }
 
-// NewBitmap returns a Bitmap over keyCount keys that contains indices.
-func NewBitmap(keyCount int, indices []int) Bitmap {
-	bitmap := make(Bitmap, GetBitmapSize(keyCount))
+// NewBitmap returns a Bitmap over [0, indexCount) that contains indices.
+func NewBitmap(indexCount int, indices []int) Bitmap {
+	bitmap := make(Bitmap, GetBitmapSize(indexCount))
 	for _, index := range indices {
 		bitmap[index/8] |= 1 << (index % 8)
 	}
