@@ -133,6 +133,10 @@ type ResourceSample struct {
 	DiskBytes       int64   `json:"disk_bytes,omitzero"`
 	Goroutines      int     `json:"goroutines,omitzero"`
 	FileDescriptors int     `json:"file_descriptors,omitzero"`
+
+	// Certificates that a relay wrote to light nodes since the process started.
+	BLSCertificates     int64 `json:"bls_certificates,omitzero"`
+	SchnorrCertificates int64 `json:"schnorr_certificates,omitzero"`
 }
 
 // StageSample is the count and total duration of one stage (extend, verify,

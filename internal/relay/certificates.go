@@ -37,12 +37,15 @@ type schnorrEntry struct {
 }
 
 func newSchnorrCache(runtime *service.Runtime, records *ledger.Ledger) *schnorrCache {
-	sent := promauto.With(runtime.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "dasnet_relay_certificates_sent_total", Help: "Certificates written to light nodes, by form.",
-	}, []string{"form"})
+	metrics := promauto.With(runtime.Metrics)
 	c := &schnorrCache{
 		runtime: runtime, ledger: records, entries: map[header.Hash]schnorrEntry{},
-		sentBLS: sent.WithLabelValues("bls"), sentSchnorr: sent.WithLabelValues("schnorr"),
+		sentBLS: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_relay_sent_bls_certificates_total", Help: "Certificates written to light nodes in the BLS form.",
+		}),
+		sentSchnorr: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_relay_sent_schnorr_certificates_total", Help: "Certificates written to light nodes in the Schnorr form.",
+		}),
 	}
 	runtime.Mesh.Handle(voting.KindSchnorrCertificate, voting.MaxMessageSize, c.handleCertificate)
 	return c

@@ -145,6 +145,8 @@ func (r *Report) addRoleCosts(role string, samples []history.ResourceSample, loa
 		seconds += counters.last.CPUSeconds - counters.baseline.CPUSeconds
 		received += counters.last.ReceivedBytes - counters.baseline.ReceivedBytes
 		sent += counters.last.SentBytes - counters.baseline.SentBytes
+		r.BLSCertificateCount += counters.last.BLSCertificates - counters.baseline.BLSCertificates
+		r.SchnorrCertificateCount += counters.last.SchnorrCertificates - counters.baseline.SchnorrCertificates
 	}
 	cost.NodeCount = len(nodes)
 	cost.ReceivedBytesPerBlock = divide(received, len(nodes)*len(load.scheduled))
@@ -164,6 +166,8 @@ func fillCounters(samples []history.ResourceSample) []history.ResourceSample {
 		sample.CPUSeconds = max(sample.CPUSeconds, latest[key].CPUSeconds)
 		sample.ReceivedBytes = max(sample.ReceivedBytes, latest[key].ReceivedBytes)
 		sample.SentBytes = max(sample.SentBytes, latest[key].SentBytes)
+		sample.BLSCertificates = max(sample.BLSCertificates, latest[key].BLSCertificates)
+		sample.SchnorrCertificates = max(sample.SchnorrCertificates, latest[key].SchnorrCertificates)
 		samples[index], latest[key] = sample, sample
 	}
 	return samples

@@ -41,6 +41,9 @@ type Report struct {
 	Startup            Startup             `json:"startup"`
 	// LightDialCount counts the connection attempts of all light nodes after start-up.
 	LightDialCount int64 `json:"light_dial_count"`
+	// These count, by form, the certificates that relays wrote to light nodes after start-up.
+	BLSCertificateCount     int64 `json:"bls_certificate_count"`
+	SchnorrCertificateCount int64 `json:"schnorr_certificate_count"`
 
 	HostCount int `json:"host_count"`
 	// ClockError bounds the error of an interval measured between any two hosts.

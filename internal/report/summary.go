@@ -83,6 +83,7 @@ func (r *Report) writeMeasurements(table io.Writer) {
 	if cost := r.LightNodePerBlock; cost != (LightCost{}) {
 		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes)
 		fmt.Fprintf(table, "light node dials\t%d in all after start-up\n", r.LightDialCount)
+		fmt.Fprintf(table, "certificates sent\t%d Schnorr, %d BLS\n", r.SchnorrCertificateCount, r.BLSCertificateCount)
 	}
 	for _, row := range []struct {
 		name string

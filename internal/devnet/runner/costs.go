@@ -97,6 +97,9 @@ func (families metricFamilies) listSamples(name history.Node, pid int, diskBytes
 		ResidentBytes:   int64(families.sumValues("process_resident_memory_bytes")),
 		Goroutines:      int(families.sumValues("go_goroutines")),
 		FileDescriptors: int(families.sumValues("process_open_fds")),
+
+		BLSCertificates:     int64(families.sumValues("dasnet_relay_sent_bls_certificates_total")),
+		SchnorrCertificates: int64(families.sumValues("dasnet_relay_sent_schnorr_certificates_total")),
 	}
 	samples := []history.Event{resources}
 	if name.Role == history.RoleSwarm {
