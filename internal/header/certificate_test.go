@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/header/headertest"
 	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/roster/rostertest"
 )
 
 func (f *fixture) signVote(storageIndex int, hash header.Hash) header.Vote {
@@ -17,19 +19,38 @@ func (f *fixture) signVote(storageIndex int, hash header.Hash) header.Vote {
 
 func TestChangedCertificateIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if err := f.certificate.Verify(f.network, f.header.Hash()); err != nil {
-		t.Fatalf("valid certificate of %d bytes: error %v", len(f.certificate), err)
-	}
-	variants := []header.Certificate{nil, f.certificate[:len(f.certificate)-1], append(slices.Clone(f.certificate), 0)}
-	for bit := range 8 * len(f.certificate) {
-		if isBitmap := bit/8 >= len(f.certificate)-2; isBitmap || bit%7 == 0 {
-			variants = append(variants, slices.Clone(f.certificate))
-			variants[len(variants)-1][bit/8] ^= 1 << (bit % 8)
+	hash := f.header.Hash()
+	for _, valid := range []header.Certificate{f.certificate, headertest.CertifySchnorr(t, f.network, f.keys, hash, 7)} {
+		requireSuccess(t, valid.Verify(f.network, hash))
+		variants := []header.Certificate{nil, valid[:len(valid)-1], append(slices.Clone(valid), 0)}
+		for bit := range 8 * len(valid) {
+			if isBitmap := bit/8 >= len(valid)-2; isBitmap || valid.IsSchnorr() || bit%7 == 0 {
+				variants = append(variants, slices.Clone(valid))
+				variants[len(variants)-1][bit/8] ^= 1 << (bit % 8)
+			}
+		}
+		for _, variant := range variants {
+			if variant.Verify(f.network, hash) == nil {
+				t.Errorf("certificate %x was accepted", variant)
+			}
 		}
 	}
-	for _, variant := range variants {
-		if variant.Verify(f.network, f.header.Hash()) == nil {
-			t.Errorf("certificate %x was accepted", variant)
+}
+
+func TestValidSchnorrSignatureIsRefusedOutsideItsContext(t *testing.T) {
+	f := newFixture(t)
+	hash, otherNetwork := f.header.Hash(), *f.network
+	otherNetwork.ID[0]++
+	valid := headertest.CertifySchnorr(t, f.network, f.keys, hash, 6)
+	requireSuccess(t, valid.Verify(f.network, hash))
+	for expected, err := range map[string]error{
+		"5 signers, expected at least 6":                 headertest.CertifySchnorr(t, f.network, f.keys, hash, 5).Verify(f.network, hash),
+		"signature for header " + hash.String():          valid.Verify(&otherNetwork, hash),
+		"signature for header " + header.Hash{}.String(): valid.Verify(f.network, header.Hash{}),
+		"version 3": valid.VerifyBLS(f.network, hash),
+	} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected it to contain %q", err, expected)
 		}
 	}
 }
@@ -82,9 +103,24 @@ func TestAggregatorCertifiesExactlyWhenQuorumIsValid(t *testing.T) {
 func FuzzCertificateNeverVerifiesForUnsignedHash(f *testing.F) {
 	valid := newFixture(f)
 	f.Add([]byte(valid.certificate))
+	f.Add([]byte(headertest.CertifySchnorr(f, valid.network, valid.keys, valid.header.Hash(), 6)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if header.Certificate(data).Verify(valid.network, header.Hash{}) == nil {
 			t.Error("certificate verified for a hash that no node signed")
 		}
 	})
+}
+
+func BenchmarkVerifyCertificate(b *testing.B) {
+	network, keys := rostertest.NewNetwork(b, 200, 6)
+	for name, certificate := range map[string]header.Certificate{
+		"BLS":     headertest.Certify(b, network, keys, header.Hash{}),
+		"Schnorr": headertest.CertifySchnorr(b, network, keys, header.Hash{}, network.Quorum()),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				requireSuccess(b, certificate.Verify(network, header.Hash{}))
+			}
+		})
+	}
 }
