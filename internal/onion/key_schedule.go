@@ -56,18 +56,18 @@ func deriveLayerKeys(agreement *keyagreement.Agreement, recipient *keyagreement.
 // extractKey is LabeledExtract.
 func (p labelPrefix) extractKey(salt *[sha256.Size]byte, label string, keyMaterial []byte) [sha256.Size]byte {
 	input := make([]byte, 0, hmacInputCapacity)
-	return computeHMAC(salt, append(append(append(input, p...), label...), keyMaterial...))
+	return ComputeHMAC(salt, append(append(append(input, p...), label...), keyMaterial...))
 }
 
 // expandKey is LabeledExpand, whose output is the first length bytes of the result.
 func (p labelPrefix) expandKey(key *[sha256.Size]byte, label string, info []byte, length byte) [sha256.Size]byte {
 	const blockNumber = 1
 	input := append(append(make([]byte, 0, hmacInputCapacity), 0, length), p...)
-	return computeHMAC(key, append(append(append(input, label...), info...), blockNumber))
+	return ComputeHMAC(key, append(append(append(input, label...), info...), blockNumber))
 }
 
-// computeHMAC is HMAC-SHA256. crypto/hmac allocates for each key, and every key here is used at most three times.
-func computeHMAC(key *[sha256.Size]byte, input []byte) [sha256.Size]byte {
+// ComputeHMAC is HMAC-SHA256 without the five allocations that crypto/hmac makes for each key.
+func ComputeHMAC(key *[sha256.Size]byte, input []byte) [sha256.Size]byte {
 	computeHash := func(pad, message []byte) [sha256.Size]byte {
 		block := append(make([]byte, 0, sha256.BlockSize+hmacInputCapacity), pad...)
 		subtle.XORBytes(block, pad, key[:])

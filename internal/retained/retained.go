@@ -47,19 +47,24 @@ type Record struct {
 // Fits reports whether a record can hold the cells of the shards in shardMask.
 func Fits(geometry square.Geometry, shardMask uint32) bool {
 	cellCount := bits.OnesCount32(shardMask)
-	return cellCount <= MaxCellCount && fixedSize+cellCount*geometry.SampleSize()+len(listSiblings(shardMask))*hashSize <= MaxSize
+	return cellCount <= MaxCellCount && fixedSize+cellCount*geometry.SampleSize()+bits.OnesCount64(findSiblings(shardMask))*hashSize <= MaxSize
 }
 
-// listSiblings returns, in descending order, the tree nodes that are beside a path from a shard in shardMask, but on none.
-func listSiblings(shardMask uint32) []int {
-	onPath := uint64(shardMask) << square.ShardCount
-	var nodes []int
-	for node := len(shardTree{}) - 1; node > 1; node-- {
-		if onPath>>node&1 == 1 {
-			onPath |= 1 << (node / 2)
-		} else if onPath>>(node^1)&1 == 1 {
-			nodes = append(nodes, node)
+// findSiblings returns the mask of the tree nodes that are beside a path from a shard in shardMask, but on none.
+func findSiblings(shardMask uint32) uint64 {
+	var onPath, besidePath uint64
+	for ; shardMask != 0; shardMask &= shardMask - 1 {
+		for node := square.ShardCount + bits.TrailingZeros32(shardMask); node > 1; node /= 2 {
+			onPath, besidePath = onPath|1<<node, besidePath|1<<(node^1)
 		}
+	}
+	return besidePath &^ onPath
+}
+
+// listSiblings returns the nodes of findSiblings in descending order.
+func listSiblings(shardMask uint32) (nodes []int) {
+	for mask := findSiblings(shardMask); mask != 0; mask &^= 1 << nodes[len(nodes)-1] {
+		nodes = append(nodes, bits.Len64(mask)-1)
 	}
 	return nodes
 }

@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/custody"
@@ -9,8 +8,12 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// middlesPerExit is the number of middles that must fail before a circuit moves to the next exit.
-const middlesPerExit = 2
+const (
+	// middlesPerExit is the number of middles that must fail before a circuit moves to the next exit.
+	middlesPerExit = 2
+	// stackRelayCount is the largest roster whose per-relay tables need no allocation.
+	stackRelayCount = 128
+)
 
 // choosePath follows the span's secret orders of exits and middles, so a
 // relay that drops a circuit moves it along a fixed sequence, not to a new draw.
@@ -47,7 +50,7 @@ func (s *Sampler) selectUsableRelays(order, contacts []int) []int {
 
 // removeRelays removes the elements of removed from a permutation of the roster.
 func removeRelays(order, removed []int) []int {
-	isRemoved := make([]bool, len(order))
+	isRemoved := append(make([]bool, 0, stackRelayCount), make([]bool, len(order))...)
 	for _, relayIndex := range removed {
 		if relayIndex < len(order) {
 			isRemoved[relayIndex] = true
@@ -72,16 +75,19 @@ func (s *Sampler) getMaxExitRepeatCount() int {
 // listStartHeights returns, in ascending order, each circuit's first height within heights that has no block yet.
 // Any other height without a block has a subset of the circuits of one of them.
 func (s *Sampler) listStartHeights(heights onion.HeightRange) (startHeights []uint64) {
-	for _, c := range s.circuits {
-		for height := max(c.Heights.First, heights.First); height <= min(c.Heights.Last, heights.Last); height++ {
-			if len(s.blocksByHeight[height]) == 0 {
-				startHeights = append(startHeights, height)
-				break
+	for shardIndex := range s.shards {
+		for _, c := range s.shards[shardIndex].circuits {
+			lastHeight := min(c.Heights.Last, heights.Last)
+			for height := max(c.Heights.First, heights.First); height <= lastHeight && !slices.Contains(startHeights, height); height++ {
+				if len(s.blocksByHeight[height]) == 0 {
+					startHeights = append(startHeights, height)
+					break
+				}
 			}
 		}
 	}
 	slices.Sort(startHeights)
-	return slices.Compact(startHeights)
+	return startHeights
 }
 
 // preferUnusedExits narrows exits to those that no other shard uses at height, if the other shards leave no repeat to shardIndex.
@@ -89,21 +95,23 @@ func (s *Sampler) preferUnusedExits(exits []int, shardIndex int, height uint64, 
 	if sources.countRepeats() >= s.getMaxExitRepeatCount() { // acceptSample would discard a sample from a known exit.
 		exits = preferRelays(exits, func(exitIndex int) bool { return !slices.Contains(sources.distinctExits, exitIndex) })
 	}
-	shardsByExit := make([]uint32, len(s.Network.Relays))
+	shardsByExit, repeatCount := append(make([]uint32, 0, stackRelayCount), make([]uint32, len(s.Network.Relays))...), 0
+	countUse := func(exitIndex, otherIndex int) {
+		if shardMask := shardsByExit[exitIndex]; shardMask != 0 && shardMask>>otherIndex&1 == 0 {
+			repeatCount++
+		}
+		shardsByExit[exitIndex] |= 1 << otherIndex
+	}
 	for otherIndex := range iterateBits(allShards &^ (1 << shardIndex)) {
 		if sources.verifiedShards>>otherIndex&1 == 1 {
-			shardsByExit[sources.exits[otherIndex]] |= 1 << otherIndex
+			countUse(sources.exits[otherIndex], otherIndex)
 			continue
 		}
 		for _, other := range s.shards[otherIndex].circuits {
 			if other.Heights.Contains(height) {
-				shardsByExit[other.Exit] |= 1 << otherIndex
+				countUse(other.Exit, otherIndex)
 			}
 		}
-	}
-	repeatCount := 0
-	for _, shardMask := range shardsByExit {
-		repeatCount += max(0, bits.OnesCount32(shardMask)-1)
 	}
 	if repeatCount < s.getMaxExitRepeatCount() {
 		return exits

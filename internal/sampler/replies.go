@@ -34,35 +34,50 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	buffer := bufferpool.Get(len(replies.Entries) + replies.ReplySize)
 	defer buffer.Release()
 	plaintext := buffer.Bytes[:0]
-	checks, circuits := make([]square.SampleCheck, 0, square.ShardCount), make([]*circuit, 0, square.ShardCount)
-	for circuitID, reply := range replies.All() {
-		c := s.circuits[circuitID]
-		if c == nil || !c.Heights.Contains(b.height) || b.verifiedShards>>c.ShardIndex&1 == 1 {
-			continue
+	received := s.appendExpectedReplies(make([]circuitReply, 0, square.ShardCount), b, replies)
+	checks := make([]square.SampleCheck, 0, square.ShardCount)
+	for _, reply := range received {
+		check := square.SampleCheck{ShardRoot: b.shardRoots[reply.ShardIndex], CellIndex: reply.Seed.DeriveCellIndex(b.hash, geometry)}
+		if extended, err := reply.keys.OpenReply(plaintext, &b.hash, reply.ciphertext); err == nil {
+			check.Sample, plaintext = extended[len(plaintext):], extended
 		}
-		extended, err := c.keys.OpenReply(plaintext, &b.hash, reply)
-		if err != nil {
-			continue
-		}
-		checks = append(checks, square.SampleCheck{
-			ShardRoot: b.shardRoots[c.ShardIndex], CellIndex: c.Seed.DeriveCellIndex(b.hash, geometry), Sample: extended[len(plaintext):],
-		})
-		plaintext, circuits = extended, append(circuits, c)
+		checks = append(checks, check)
 	}
 	square.VerifySamples(geometry, checks)
 	var samples [square.ShardCount][]byte
 	previousShards := b.verifiedShards
 	for index, check := range checks {
-		if check.Valid && s.acceptSample(b, circuits[index]) {
-			samples[circuits[index].ShardIndex] = check.Sample
+		if check.Valid && s.acceptSample(b, received[index].circuit) {
+			samples[received[index].ShardIndex] = check.Sample
 		}
 	}
-	if b.verifiedShards != previousShards {
-		s.sampleReceivedAt = s.now
-		s.retainSamples(b, &samples)
-		s.extendRetryTimeout(b)
-		s.decideVerdict(b)
+	if b.verifiedShards == previousShards {
+		return
 	}
+	s.sampleReceivedAt = s.now
+	s.retainSamples(b, &samples)
+	s.extendRetryTimeout(b)
+	if s.decideVerdict(b); b.sampling != nil { // The retained samples outlive buffer.
+		for shardIndex := range iterateBits(b.verifiedShards &^ previousShards) {
+			b.samples[shardIndex] = bytes.Clone(b.samples[shardIndex])
+		}
+	}
+}
+
+type circuitReply struct {
+	*circuit
+	ciphertext []byte
+}
+
+// appendExpectedReplies appends the replies that may hold a missing sample of b.
+// Without decryption in the loop, the cache misses of its lookups overlap.
+func (s *Sampler) appendExpectedReplies(expected []circuitReply, b *block, replies *lightproto.Replies) []circuitReply {
+	for circuitID, ciphertext := range replies.All() {
+		if c := s.circuits[circuitID]; c != nil && c.Heights.Contains(b.height) && b.verifiedShards>>c.ShardIndex&1 == 0 {
+			expected = append(expected, circuitReply{c, ciphertext})
+		}
+	}
+	return expected
 }
 
 // acceptSample counts a valid sample, unless that leaves too few shards for the exits that are still required.
@@ -110,7 +125,7 @@ func (s *Sampler) retainSamples(b *block, samples *[square.ShardCount][]byte) {
 		case count == retained.MaxCellCount:
 			b.samples[shardIndex] = nil
 		case samples[shardIndex] != nil:
-			b.samples[shardIndex] = bytes.Clone(samples[shardIndex])
+			b.samples[shardIndex] = samples[shardIndex]
 			count++
 		case b.samples[shardIndex] != nil:
 			count++

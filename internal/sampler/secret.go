@@ -1,11 +1,8 @@
 package sampler
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/onion"
@@ -37,9 +34,8 @@ func (s span) encode() []byte {
 }
 
 func (s Secret) deriveKey(label string, input []byte) [32]byte {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write(append([]byte("dasnet/1 "+label+"\x00"), input...))
-	return [32]byte(mac.Sum(nil))
+	prefix := append(append(make([]byte, 0, 64), "dasnet/1 "...), label...)
+	return onion.ComputeHMAC((*[32]byte)(&s), append(append(prefix, 0), input...))
 }
 
 func (s Secret) derivePermutation(label string, input []byte, length int) []int {
@@ -58,9 +54,13 @@ func (s Secret) DeriveCellIndex(sampled header.Header, shardIndex int) int {
 }
 
 // deriveRetentionOrder returns all shards in order of preference, those of one aligned group first.
-func (s Secret) deriveRetentionOrder(hash header.Hash) []int {
-	order := s.derivePermutation("retention", hash[:], square.ShardCount)
-	group := order[0] / retentionGroupSize
-	slices.SortStableFunc(order, func(a, b int) int { return (a/retentionGroupSize ^ group) - (b/retentionGroupSize ^ group) })
+func (s Secret) deriveRetentionOrder(hash header.Hash) (order [square.ShardCount]int) {
+	permutation := s.derivePermutation("retention", hash[:], square.ShardCount)
+	var shardCounts [square.ShardCount / retentionGroupSize]int
+	for _, shardIndex := range permutation {
+		groupRank := (shardIndex ^ permutation[0]) / retentionGroupSize
+		order[groupRank*retentionGroupSize+shardCounts[groupRank]] = shardIndex
+		shardCounts[groupRank]++
+	}
 	return order
 }
