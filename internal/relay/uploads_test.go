@@ -25,7 +25,7 @@ func waitForDrops(c *relaytest.Cluster, relayIndex int, reason string, expected 
 
 func TestBlockIsRecoveredWithoutCircuitsDespiteInvalidUploads(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		block, client := c.NewBlock(1, 0), connectRawClient(t, c)
+		block, client := c.NewBlock(1, 0), connectRawClient(t, c, 0)
 		sendMessage := func(message lightproto.Message) { c.RequireNoError(client.conn.Write(lightproto.Append(nil, message))) }
 		sendMessage(sealUpload(c, block, 0, 0, 2)) // Before the call.
 		sendMessage(&lightproto.Offer{Header: block.Header})
