@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hdevalence/ed25519consensus"
-
+	"github.com/baltra/dasnet/internal/batchverify"
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/wire"
@@ -74,19 +73,20 @@ func (b *Beacon) ClaimsVerified(height uint64) bool {
 
 // Sign sets the signature.
 func (b *Beacon) Sign(network *roster.Network, key ed25519.PrivateKey) {
-	copy(b.Signature[:], ed25519.Sign(key, b.encodeSignedMessage(network)))
+	copy(b.Signature[:], ed25519.Sign(key, b.appendSignedMessage(nil, network)))
 }
 
 // VerifyBeacons checks each signature against the roster key of its RelayIndex. A batch costs less per beacon.
 func VerifyBeacons(network *roster.Network, beacons ...*Beacon) error {
-	verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(beacons))
+	batch, message := batchverify.NewBatch(), []byte(nil)
 	for _, b := range beacons {
 		if b.RelayIndex >= len(network.Relays) {
 			return fmt.Errorf("beacon relayIndex %d out of range [0, %d)", b.RelayIndex, len(network.Relays))
 		}
-		verifier.Add(network.Relays[b.RelayIndex].IdentityKey, b.encodeSignedMessage(network), b.Signature[:])
+		message = b.appendSignedMessage(message[:0], network)
+		batch.Add(network.Relays[b.RelayIndex].IdentityKey, message, &b.Signature)
 	}
-	if len(beacons) > 0 && !verifier.Verify() {
+	if !batch.Verify() {
 		return fmt.Errorf("invalid signature on one of %d beacons", len(beacons))
 	}
 	return nil
@@ -103,8 +103,8 @@ func ReadBeacon(reader *wire.Reader) Beacon {
 	return beacon
 }
 
-func (b Beacon) encodeSignedMessage(network *roster.Network) []byte {
-	return b.appendFields(append([]byte(beaconLabel), network.ID[:]...))
+func (b Beacon) appendSignedMessage(dst []byte, network *roster.Network) []byte {
+	return b.appendFields(append(append(dst, beaconLabel...), network.ID[:]...))
 }
 
 func (b Beacon) appendFields(dst []byte) []byte {
