@@ -38,10 +38,10 @@ func connectClients(t *testing.T, entry *colludingEntry, count int) {
 	}
 }
 
-// broadcastBlock writes an Announcement, Replies and a Heartbeat as the honest entry would.
+// broadcastBlock writes an Announcement, Replies and Beacons as the honest entry would.
 func broadcastBlock(t *testing.T, entry *colludingEntry) {
 	for _, conn := range entry.listConns() {
-		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Heartbeat{})
+		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Beacons{})
 		if err := conn.Write(data); err != nil {
 			t.Fatal(err)
 		}
@@ -66,11 +66,11 @@ func TestEntryDisclosesOnlyToAudience(t *testing.T) {
 		isTargetEntry bool
 		expected      []string // The last client connects after the block.
 	}{
-		{attack.AudienceOneEntry, true, []string{"ARH", "ARH", "ARH", "ARH", "ARH"}},
-		{attack.AudienceOneEntry, false, []string{"AH", "AH", "AH", "AH", "AH"}},
-		{attack.AudienceVictim, true, []string{"ARH", "AH", "AH", "AH", "AH"}},
-		{attack.AudienceLateJoiners, false, []string{"AH", "AH", "AH", "AH", "ARH"}},
-		{attack.AudienceHeaderToFew, false, []string{"ARH", "ARH", "ARH", "H", "H"}},
+		{attack.AudienceOneEntry, true, []string{"ARB", "ARB", "ARB", "ARB", "ARB"}},
+		{attack.AudienceOneEntry, false, []string{"AB", "AB", "AB", "AB", "AB"}},
+		{attack.AudienceVictim, true, []string{"ARB", "AB", "AB", "AB", "AB"}},
+		{attack.AudienceLateJoiners, false, []string{"AB", "AB", "AB", "AB", "ARB"}},
+		{attack.AudienceHeaderToFew, false, []string{"ARB", "ARB", "ARB", "B", "B"}},
 	} {
 		t.Run(test.audience, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -92,10 +92,10 @@ func TestEntryConcealsBlockUntilAttackEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		entry.concealBlock(ctx, attackedHeader.Hash())
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARH", "H", "")
+		checkReceived(t, entry, "ARB", "B", "")
 		cancel()
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARHARH", "HARH", "ARH")
+		checkReceived(t, entry, "ARBARB", "BARB", "ARB")
 	})
 }
 
@@ -106,8 +106,8 @@ func TestEntryDeliversDelayedBlockWhenAttackEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		entry.delayBlock(ctx, attackedHeader.Hash())
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARH", "H")
+		checkReceived(t, entry, "ARB", "B")
 		cancel()
-		checkReceived(t, entry, "ARH", "HAR")
+		checkReceived(t, entry, "ARB", "BAR")
 	})
 }

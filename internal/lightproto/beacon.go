@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// BeaconTolerance is how far a fresh beacon's time may lie outside its audit.
-	BeaconTolerance = 2 * time.Second
+	// WitnessCount random relays all belong to a faulty third of 64 with probability 1e-7.
+	WitnessCount = 12
 	// MaxFraudClaimCount is the number of fraud claims that a beacon holds at most.
 	// A full beacon may have omitted claims, so it does not pass an audit.
 	MaxFraudClaimCount = 128
@@ -59,11 +59,6 @@ type Beacon struct {
 	VerifiedMask uint64
 	Frauds       []FraudClaim
 	Signature    [ed25519.SignatureSize]byte
-}
-
-// IsFresh reports whether the beacon is valid for an audit that lasted from start to end.
-func (b *Beacon) IsFresh(start, end time.Time) bool {
-	return start.Sub(b.Time) <= BeaconTolerance && b.Time.Sub(end) <= BeaconTolerance
 }
 
 // ClaimsVerified reports whether the relay claims to have verified a certified block at height.

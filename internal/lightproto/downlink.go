@@ -12,7 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/wire"
 )
 
-// HeartbeatInterval is how long an entry leaves a connection idle.
+// HeartbeatInterval is the longest time between two Beacons messages.
 const HeartbeatInterval = 2500 * time.Millisecond
 
 // Hello ends the entry's greeting, which carries its hints and its newest headers.
@@ -163,10 +163,11 @@ func (m *Hints) readBody(reader *wire.Reader) {
 	}
 }
 
-// Beacons answers an Audit with one beacon or one renewal from each of a quorum of relays.
+// Beacons holds one beacon or one renewal from each of the witnesses of the last Audit, or
+// of a quorum of relays. Before the first Audit it is empty, and shows only that the entry is running.
 type Beacons struct {
 	Beacons []Beacon
-	// Renewals are for relays that were in the connection's previous answer.
+	// Renewals are for relays that were in the connection's previous Beacons.
 	Renewals []Renewal
 }
 
@@ -186,13 +187,6 @@ type RecoveryCall struct{ HeaderHash header.Hash }
 func (*RecoveryCall) getType() messageType           { return typeRecoveryCall }
 func (m *RecoveryCall) appendBody(dst []byte) []byte { return append(dst, m.HeaderHash[:]...) }
 func (m *RecoveryCall) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
-
-// Heartbeat shows that an idle entry is running.
-type Heartbeat struct{}
-
-func (*Heartbeat) getType() messageType         { return typeHeartbeat }
-func (*Heartbeat) appendBody(dst []byte) []byte { return dst }
-func (*Heartbeat) readBody(*wire.Reader)        {}
 
 func appendTime(dst []byte, value time.Time) []byte {
 	return binary.BigEndian.AppendUint64(dst, uint64(value.UnixMilli()))

@@ -22,7 +22,6 @@ const (
 	typeHints
 	typeBeacons
 	typeRecoveryCall
-	typeHeartbeat
 )
 
 const (
@@ -52,7 +51,6 @@ var constructors = map[messageType]func() Message{
 	typeHints:         func() Message { return new(Hints) },
 	typeBeacons:       func() Message { return new(Beacons) },
 	typeRecoveryCall:  func() Message { return new(RecoveryCall) },
-	typeHeartbeat:     func() Message { return new(Heartbeat) },
 	typeOpen:          func() Message { return new(Open) },
 	typeClose:         func() Message { return new(Close) },
 	typeGetHeaders:    func() Message { return new(GetHeaders) },

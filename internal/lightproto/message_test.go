@@ -29,12 +29,11 @@ func listTestMessages() []Message {
 		&Hints{RelayIndices: []int{3, 1}, UnverifiedHeights: []uint64{7}},
 		&Beacons{Beacons: []Beacon{beacon}, Renewals: []Renewal{{RelayIndex: 4, Token: Token{5}}}},
 		&RecoveryCall{HeaderHash: header.Hash{1}},
-		&Heartbeat{},
 		&Open{Route{CircuitID: 7, MiddleIndex: 3, Heights: heights}, onion.MiddleLayer{4}},
 		&Move{Route{CircuitID: 7, MiddleIndex: 3, Heights: heights}, onion.MoveTicket{4}},
 		&Close{CircuitID: 7},
 		&GetHeaders{Heights: heights},
-		&Audit{Time: now, AcceptsRenewals: true},
+		&Audit{Time: now, Witnesses: []int{5, WitnessCount - 1: 6}},
 		&Offer{Header: signed},
 		&Upload{MiddleIndex: 7, Upload: onion.Upload{HeaderHash: header.Hash{1}, Layer: []byte{1}}},
 	}

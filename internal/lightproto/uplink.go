@@ -2,6 +2,7 @@ package lightproto
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -75,21 +76,24 @@ func (*GetHeaders) getType() messageType           { return typeGetHeaders }
 func (m *GetHeaders) appendBody(dst []byte) []byte { return m.Heights.Append(dst) }
 func (m *GetHeaders) readBody(reader *wire.Reader) { m.Heights = onion.ReadHeightRange(reader) }
 
-// Audit asks for a quorum of beacons that are fresh at Time.
+// Audit asks for signed beacons that are fresh at Time, and for their renewals from then on.
 type Audit struct {
 	Time time.Time
-	// AcceptsRenewals is false if the node needs current Head claims, which only signed beacons have.
-	AcceptsRenewals bool
+	// Witnesses holds no relay, or WitnessCount relays whose beacons the node accepts instead of a quorum.
+	Witnesses []int
 }
 
 func (*Audit) getType() messageType { return typeAudit }
 
 func (m *Audit) appendBody(dst []byte) []byte {
-	return wire.AppendBool(appendTime(dst, m.Time), m.AcceptsRenewals)
+	return wire.AppendList(appendTime(dst, m.Time), m.Witnesses, appendRelayIndex)
 }
 
 func (m *Audit) readBody(reader *wire.Reader) {
-	*m = Audit{Time: readTime(reader), AcceptsRenewals: reader.ReadBool()}
+	*m = Audit{Time: readTime(reader), Witnesses: wire.ReadList(reader, 2, readRelayIndex)}
+	if len(m.Witnesses) != 0 && len(m.Witnesses) != WitnessCount {
+		reader.Fail(fmt.Errorf("%d witnesses, expected 0 or %d", len(m.Witnesses), WitnessCount))
+	}
 }
 
 // Offer gives the entry a header that it lacks and whose cells the light node retains.

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"crypto/rand"
 	"slices"
 	"sync"
@@ -26,7 +25,7 @@ type beaconTable struct {
 	*peers
 
 	mutex                      sync.Mutex
-	newest                     []*storedBeacon // By relay index.
+	newest                     []*storedBeacon // By relay index. Immutable.
 	lastChainID                uint64
 	verifiedHead, verifiedMask uint64
 	frauds                     []recentFraud
@@ -83,12 +82,6 @@ func (t *beaconTable) updateUnverifiedHeights() {
 	t.recentHeads[copy(t.recentHeads[:], t.recentHeads[1:])] = head
 }
 
-func (t *beaconTable) getUnverifiedHeights() []uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.unverifiedHeights
-}
-
 func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	if !t.canBackClaims(beacon) {
 		return
@@ -101,7 +94,14 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	if previous := t.newest[beacon.RelayIndex]; previous != nil && beacon.IsRenewalOf(previous.Beacon) {
 		stored.chainID = previous.chainID
 	}
+	t.newest = slices.Clone(t.newest)
 	t.newest[beacon.RelayIndex] = stored
+}
+
+func (t *beaconTable) getBeacons() (newest []*storedBeacon, unverifiedHeights []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.newest, t.unverifiedHeights
 }
 
 // canBackClaims reports whether this relay can give a light node everything that beacon claims.
@@ -114,48 +114,6 @@ func (t *beaconTable) canBackClaims(beacon lightproto.Beacon) bool {
 		}
 	}
 	return beacon.Head <= t.ledger.Head()
-}
-
-// answerAudit selects a quorum of fresh beacons, preferably renewals of those that the client knows, and returns them too.
-func (t *beaconTable) answerAudit(audit *lightproto.Audit, known []*storedBeacon) (*lightproto.Beacons, []*storedBeacon) {
-	t.mutex.Lock()
-	candidates, unverifiedHeights := slices.Clone(t.newest), t.unverifiedHeights
-	t.mutex.Unlock()
-	// A client that lacks a block leaves an entry whose witnesses claim it, so a minority's claims come last.
-	rankBeacon := func(stored *storedBeacon) time.Duration {
-		distance := stored.Time.Sub(audit.Time).Abs()
-		if slices.ContainsFunc(unverifiedHeights, stored.ClaimsVerified) {
-			return max(distance, lightproto.BeaconTolerance)
-		}
-		return distance
-	}
-	quorum, now := lightproto.GetBeaconQuorum(len(candidates)), t.runtime.Now()
-	answer, selected := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, quorum)}, known[:0]
-	for _, previous := range known {
-		stored := candidates[previous.RelayIndex]
-		switch {
-		case stored.chainID != previous.chainID || !stored.IsFresh(audit.Time, now):
-			continue
-		case audit.AcceptsRenewals:
-			answer.Renewals = append(answer.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
-		case slices.ContainsFunc(unverifiedHeights, stored.ClaimsVerified) || stored.verify() != nil:
-			continue
-		default:
-			answer.Beacons = append(answer.Beacons, stored.Beacon)
-		}
-		selected, candidates[stored.RelayIndex] = append(selected, stored), nil
-	}
-	if len(selected) == quorum {
-		return answer, selected
-	}
-	candidates = slices.DeleteFunc(candidates, func(stored *storedBeacon) bool { return stored == nil })
-	slices.SortFunc(candidates, func(a, b *storedBeacon) int { return cmp.Compare(rankBeacon(a), rankBeacon(b)) })
-	for _, stored := range candidates {
-		if len(selected) < quorum && stored.verify() == nil {
-			answer.Beacons, selected = append(answer.Beacons, stored.Beacon), append(selected, stored)
-		}
-	}
-	return answer, selected
 }
 
 func (t *beaconTable) observeRecord(hash header.Hash) {

@@ -112,7 +112,7 @@ func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 		for name, data := range map[string][]byte{
 			"unknown type":     {0xff, 0, 0, 0, 0},
 			"huge length":      {32, 0xff, 0xff, 0xff, 0xff},
-			"downlink message": lightproto.Append(nil, &lightproto.Heartbeat{}),
+			"downlink message": lightproto.Append(nil, &lightproto.Beacons{}),
 			"absent middle":    lightproto.Append(nil, &lightproto.Open{Route: lightproto.Route{MiddleIndex: 6, Heights: onion.HeightRange{First: 1, Last: 1}}}),
 		} {
 			if _, _, isClosed := connectRawClient(t, c, 0).exchangeData(data); !isClosed {

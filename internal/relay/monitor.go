@@ -116,7 +116,8 @@ func (m *monitor) isHealthy(relayIndex int) bool {
 }
 
 func (m *monitor) getHints() *lightproto.Hints {
-	return &lightproto.Hints{RelayIndices: m.listUnhealthyRelays(), UnverifiedHeights: m.beacons.getUnverifiedHeights()}
+	_, unverifiedHeights := m.beacons.getBeacons()
+	return &lightproto.Hints{RelayIndices: m.listUnhealthyRelays(), UnverifiedHeights: unverifiedHeights}
 }
 
 // listUnhealthyRelays returns the relays that are down, then the slow ones. Light nodes believe at most a third of the roster.

@@ -55,8 +55,8 @@ func estimateSize(message lightproto.Message) int {
 		return overhead + len(typed.Proof)
 	case *lightproto.Announcement:
 		return 1536
-	case *lightproto.Beacons:
-		return overhead + (len(typed.Beacons)+len(typed.Renewals))*lightproto.MaxBeaconSize
+	case *lightproto.Beacons: // Their fraud claims are shared.
+		return overhead * (1 + 3*len(typed.Beacons) + len(typed.Renewals))
 	}
 	return overhead
 }
@@ -117,8 +117,8 @@ func (o *outbox) waitUntilDrained(ctx context.Context) bool {
 	}
 }
 
-// writeMessages writes queued messages and heartbeats to conn until a write fails or ctx ends.
-func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
+// writeMessages writes queued messages, followed by any beacons that are due, to conn until a write fails or ctx ends.
+func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, takeBeacons func() *lightproto.Beacons) {
 	defer o.discardQueue()
 	heartbeat := time.NewTimer(computeHeartbeatDelay())
 	defer heartbeat.Stop()
@@ -126,15 +126,17 @@ func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn) {
 		select {
 		case <-o.pending:
 		case <-heartbeat.C:
-			o.sendLazily(&lightproto.Heartbeat{})
 		case <-ctx.Done():
 			return
+		}
+		if beacons := takeBeacons(); beacons != nil {
+			o.sendLazily(beacons)
+			heartbeat.Reset(computeHeartbeatDelay())
 		}
 		buffer := bufferpool.Get(min(o.getSize(), 2*targetWriteSize))
 		var err error
 		if data := o.appendQueued(buffer.Bytes[:0]); len(data) > 0 {
 			err = conn.Write(data)
-			heartbeat.Reset(computeHeartbeatDelay())
 		}
 		buffer.Release()
 		if err != nil {

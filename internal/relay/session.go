@@ -33,7 +33,7 @@ type client struct {
 	outbox               outbox
 	disconnect           context.CancelFunc
 	liveQuota, workQuota *rate.Limiter
-	beacons              []*storedBeacon // Those of the last audit answer.
+	audits               auditFeed
 
 	connectedAt time.Time // Guarded by clientSet.mutex.
 
@@ -47,7 +47,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &client{
-		disconnect: cancel, circuits: map[uint16]*entryCircuit{},
+		disconnect: cancel, audits: auditFeed{table: e.monitor.beacons, sentAt: time.Now()}, circuits: map[uint16]*entryCircuit{},
 		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
 		outbox: outbox{totalSize: &e.outboxSize, certificates: e.certificates, pending: newSignal(), drained: newSignal(), onOverflow: func() {
 			e.runtime.CountDrop("client_not_reading")
@@ -64,7 +64,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		defer cancel()
-		c.outbox.writeMessages(ctx, conn)
+		c.outbox.writeMessages(ctx, conn, c.audits.takeBeacons)
 	})
 	c.outbox.send(e.newHello(newest))
 	e.readMessages(ctx, c, conn)
@@ -111,9 +111,8 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	case *lightproto.Upload:
 		e.uploads.queueClientUpload(typed)
 	case *lightproto.Audit:
-		var answer *lightproto.Beacons
-		answer, c.beacons = e.monitor.beacons.answerAudit(typed, c.beacons)
-		c.outbox.send(answer)
+		defer c.outbox.pending.notify()
+		return c.audits.requestAudit(typed)
 	case *lightproto.Offer:
 		if e.offerHeader(typed.Header) != nil {
 			e.runtime.CountDrop("offer_refused")

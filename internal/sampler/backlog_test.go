@@ -23,7 +23,7 @@ func TestBlocksOfAnOutageShareTheirRetryCircuits(t *testing.T) {
 		s.publishBlock(s.newBlock(height))
 		s.advanceClock(time.Second)
 	}
-	s.serveSample = serveHonestly
+	s.serveSample, s.claims = serveHonestly, lightproto.Beacon{Head: blockCount + 1, VerifiedMask: 1<<(blockCount+1) - 1}
 	s.publishBlock(s.newBlock(blockCount + 1))
 	s.advanceClock(3 * square.ShardCount / retryRate * time.Second) // The heights touch up to 3 spans of each shard.
 	s.requireAvailableThrough(blockCount + 1)

@@ -122,7 +122,6 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 	if b.sampling == nil {
 		b.sampling = &sampling{header: fraud.Header}
 	}
-	s.rejectedAt = s.now
 	s.finishBlock(b, StatusRejected)
 	return nil
 }

@@ -127,7 +127,7 @@ func (s *Sampler) isCircuitNeeded(c *circuit) bool {
 		}
 	}
 	// A block below the head may not be announced yet.
-	for height := c.Heights.Last; height >= c.Heights.First && height > s.primary.hello.Head && height+header.HeightWindow > s.head; height-- {
+	for height := c.Heights.Last; height >= c.Heights.First && height+lightproto.ReplayedHeightCount > s.primary.hello.Head && height+header.HeightWindow > s.head; height-- {
 		if len(s.blocksByHeight[height]) == 0 && height >= s.firstHeight {
 			return true
 		}

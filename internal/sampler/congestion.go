@@ -3,10 +3,12 @@ package sampler
 import "time"
 
 const (
-	// If fastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
+	// If maxFastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
 	// changes of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
 	greetingTimeout                           = 1200 * time.Millisecond
 	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
+	// promptBeaconCount consecutive messages of beacons younger than greetingTimeout show that the overload has ended.
+	promptBeaconCount = 3
 	// With backlogBlockCount incomplete blocks and no newer available one, a node requests old samples
 	// only for the newest of them, and its retry quota refills at backlogRetryRate per second.
 	backlogBlockCount, backlogRetryRate = 3, 0.25
@@ -30,7 +32,7 @@ func (s *Sampler) observeDial(c *connection) {
 	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {
 		s.slowDialCount = 0
 	}
-	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= fastDialCount {
+	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= maxFastDialCount {
 		s.congestedUntil = s.now.Add(congestionDuration)
 	}
 }

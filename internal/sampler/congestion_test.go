@@ -33,25 +33,21 @@ func TestFalseUnverifiedHintOnlyDelaysRetries(t *testing.T) {
 	s.requireStatus(b, StatusAvailable)
 }
 
-func TestEntryThatAnswersNoAuditIsKeptBrieflyWhileOthersAnswer(t *testing.T) {
+func TestEntryThatSendsNoBeaconsIsReplacedWithOneDial(t *testing.T) {
 	s := newSimulation(t, 20)
 	entryIndex := s.primary.relayIndex
 	s.ignoresAudits = func(relayIndex int) bool { return relayIndex == entryIndex }
-	for range 15 {
-		if s.advanceClock(time.Second); s.primary.relayIndex != entryIndex || s.clock.After(s.trustedUntil.Add(fastDialDuration)) {
-			t.Fatalf("entry %d with beacons until %v, expected entry %d and beacons at %v", s.primary.relayIndex, s.trustedUntil, entryIndex, s.clock)
-		}
-	}
-	if s.advanceClock(20 * time.Second); s.primary.relayIndex == entryIndex {
-		t.Errorf("node still uses entry %d", entryIndex)
+	s.opened = nil
+	if s.advanceClock(maxBeaconAge); s.primary.relayIndex == entryIndex || s.dialCount != 2 || len(s.opened) > 0 {
+		t.Errorf("entry %d after %d dials and %d circuits, expected another entry than %d, 2 and 0", s.primary.relayIndex, s.dialCount, len(s.opened), entryIndex)
 	}
 }
 
-func TestFastDialsReachAnHonestEntryWithinTenSeconds(t *testing.T) {
+func TestFastDialsReachAnHonestEntryInTimeForARejection(t *testing.T) {
 	s := newSimulation(t, 64)
-	s.advanceClock(auditInterval)
-	deadline := s.trustedUntil.Add(10*time.Second - maxBeaconAge)
-	s.ignoresAudits = func(relayIndex int) bool { return slices.Contains(s.entryOrder[:fastDialCount], relayIndex) }
+	s.advanceClock(maxBeaconAge)
+	deadline := s.trustedUntil.Add(rejectionTimeout - maxBeaconAge)
+	s.ignoresAudits = func(relayIndex int) bool { return slices.Contains(s.entryOrder[:maxFastDialCount], relayIndex) }
 	if s.advanceClock(deadline.Sub(s.clock) - 100*time.Millisecond); !s.trustedUntil.After(deadline) {
 		t.Errorf("no audit passed after %d dials", s.dialCount)
 	}
@@ -85,7 +81,7 @@ func TestOverloadedRelaysGetOneRoundOfFastDials(t *testing.T) {
 	s := newSimulation(t, 64)
 	entryIndex := s.primary.relayIndex
 	s.ignoresDials, s.ignoresAudits = true, func(int) bool { return true }
-	if s.advanceClock(congestionDuration); s.dialCount > 1+fastDialCount+int(congestionDuration/congestedDialInterval) || s.primary.relayIndex != entryIndex {
+	if s.advanceClock(congestionDuration); s.dialCount > 1+maxFastDialCount+int(congestionDuration/congestedDialInterval) || s.primary.relayIndex != entryIndex {
 		t.Errorf("%d dials and entry %d, expected few dials and entry %d", s.dialCount, s.primary.relayIndex, entryIndex)
 	}
 }

@@ -16,7 +16,8 @@ const (
 	// connection.longestSilence shrinks by the elapsed time divided by silenceDecayRatio.
 	silenceDecayRatio = 32
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
-	abandonTimeout = 6 * time.Second
+	abandonTimeout    = 6 * time.Second
+	firstAuditTimeout = 3 * time.Second
 	// closeTimeout is the silence after which any connection is closed.
 	closeTimeout = 15 * time.Second
 	// secondaryLifetime is how long a connection other than the primary stays open after its greeting.
@@ -57,17 +58,13 @@ type connection struct {
 	hints             []int
 	unverifiedHeights []uint64
 	// longestSilence is the longest recent time between two messages.
-	longestSilence                   time.Duration
-	replacementQuota, hintQuota      *rate.Limiter
-	audit                            *pendingAudit
-	beacons                          map[int]*lightproto.Beacon // From the last audit, by relay index.
-	claimedHead                      uint64                     // The highest Head of those beacons.
-	lateAuditCount, promptAuditCount int
+	longestSilence              time.Duration
+	replacementQuota, hintQuota *rate.Limiter
+	connectionAudit
 	// Until subscribeAt, no circuit is opened while the head is lostHead.
 	lostHead    uint64
 	subscribeAt time.Time
-	// hasFailedAudit lasts until an audit passes. isFaulty is final.
-	hasFailedAudit, isFaulty bool
+	isFaulty    bool
 
 	outgoing    []byte
 	shouldFlush bool
@@ -102,7 +99,7 @@ func (s *Sampler) isPrimaryLost() bool {
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.primary.hasFailedAudit || s.isPrimarySilent()
+	return s.isPrimaryLost() || s.hasTimedOut(s.primary.trustedUntil) || s.isPrimarySilent()
 }
 
 func (s *Sampler) isPrimarySilent() bool {
@@ -128,6 +125,8 @@ func (s *Sampler) maintainConnections() {
 	switch {
 	case s.isPrimarySuspect():
 		s.searchForEntry(candidateCount)
+	case s.search.dialCount > 0:
+		s.endSearch()
 	case s.needsSecondEntry && candidateCount == 0:
 		s.needsSecondEntry = false
 		s.dialNextEntry(false)
@@ -196,9 +195,11 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	}
 	c.closeAt = time.Time{}
 	s.primary, c.adoptedAt = c, s.now
-	if s.search.dialCount >= fastDialCount { // An outage used up the fast dials, and this entry may be faulty.
-		s.search = entrySearch{}
+	// After a start or an outage, the entry gets time to show beacons before the fast dials begin.
+	if s.trustedUntil.IsZero() || s.search.fastDialCount >= maxFastDialCount {
+		s.trustedUntil, s.search.fastDialCount = s.now.Add(firstAuditTimeout), 0
 	}
+	c.trustedUntil = s.trustedUntil
 	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
 	faultLimit := lightproto.GetFaultLimit(len(s.Network.Relays))
 	c.hintQuota = rate.NewLimiter(rate.Every(hintQuotaPeriod/time.Duration(faultLimit)), faultLimit)
@@ -217,14 +218,9 @@ func (s *Sampler) adoptPrimary(c *connection) {
 			b.roundCount, b.retryAt = stalledRoundCount, s.now
 		}
 	}
-	if s.auditAt.IsZero() {
-		s.trustedUntil, s.signedAuditAt = s.now.Add(maxBeaconAge), s.now
-		s.auditAt = s.now.Add(time.Duration(s.Random.Int64N(int64(auditInterval))))
-	}
 	if c.hello.Head == 0 && s.head > 0 {
 		c.lostHead, c.subscribeAt, s.detached = s.head, s.addJitter(recoveryPriorityDuration), nil
 	}
-	s.moveCircuits()
 	s.storeEntry()
 	s.offerHeaders(c)
 }

@@ -92,10 +92,10 @@ func TestDialsAvoidTheExitsOfUnconfirmedCircuits(t *testing.T) {
 		for _, failureCount := range []int{0, 3, relayCount + 5} {
 			s := newUnconnectedSampler(t, network, Secret{}, nil)
 			connectAfterFailures(s, failureCount)
-			s.primary.hasFailedAudit = true
+			s.primary.trustedUntil = s.now
 			dialed := map[int]bool{}
 			for range 1200 {
-				s.HandleData(s.now, s.primary.relayIndex, lightproto.Append(nil, &lightproto.Heartbeat{}))
+				s.HandleData(s.now, s.primary.relayIndex, lightproto.Append(nil, &lightproto.Beacons{}))
 				for _, relayIndex := range s.Advance(s.now.Add(2 * pollInterval)).Dials {
 					dialed[relayIndex] = true
 					s.HandleDisconnect(s.now, relayIndex)

@@ -156,7 +156,7 @@ func TestUnclaimedBlockIsRetriedOnceABeaconClaimsIt(t *testing.T) {
 		t.Errorf("%d circuits for an unclaimed block, expected 0", len(s.opened))
 	}
 	s.serveSample, s.claims = serveHonestly, lightproto.Beacon{Head: 1, VerifiedMask: 1}
-	s.advanceClock(2*auditInterval + sampleTimeout)
+	s.advanceClock(9*time.Second + sampleTimeout)
 	if s.requireStatus(b, StatusAvailable); s.dialCount != 1 {
 		t.Errorf("%d dials, expected 1", s.dialCount)
 	}

@@ -81,14 +81,14 @@ func TestEntryThatDropsOneHeightIsReplaced(t *testing.T) {
 	b := s.publishBlock(s.newBlock(1))
 	s.publishBlock(s.newBlock(2))
 	s.claims = lightproto.Beacon{Head: 2, VerifiedMask: 0b11}
-	s.advanceClock(starvationTimeout + 2*auditInterval)
+	s.advanceClock(starvationTimeout + 9*time.Second)
 	s.requireStatus(b, StatusAvailable)
 }
 
 func TestEntryWithStaleBeaconsIsReplacedDespiteVerdicts(t *testing.T) {
 	s := newSimulation(t, 12)
 	entryIndex := s.primary.relayIndex
-	s.beaconDelay[entryIndex] = lightproto.BeaconTolerance + time.Second
+	s.beaconDelay[entryIndex] = 3 * time.Second
 	for height := uint64(1); height <= 5; height++ {
 		s.publishBlock(s.newBlock(height))
 		s.advanceClock(time.Second)
@@ -102,11 +102,11 @@ func TestHiddenFraudClaimMakesTheNodeAskOtherEntries(t *testing.T) {
 	s := newSimulation(t, 20)
 	misencoded, fraud := s.newFraud(1)
 	s.claims.Frauds = []lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}
-	if s.advanceClock(auditInterval + time.Second); s.dialCount < 7 {
+	if s.advanceClock(5500 * time.Millisecond); s.dialCount < 7 {
 		t.Fatalf("%d dials, expected at least 1 + 2 + 4", s.dialCount)
 	}
 	s.deliverMessage(s.primary.relayIndex, fraud)
-	s.advanceClock(2 * auditInterval)
+	s.advanceClock(9 * time.Second)
 	if s.requireStatus(misencoded, StatusRejected); len(s.entries) != 1 {
 		t.Errorf("%d connections after the proof arrived, expected 1", len(s.entries))
 	}
@@ -129,7 +129,7 @@ func TestOutageBacksOff(t *testing.T) {
 	s := newSimulation(t, 12)
 	s.isOffline = true
 	s.HandleDisconnect(s.clock, s.primary.relayIndex)
-	if s.advanceClock(time.Minute); s.dialCount > fastDialCount+20 || s.GetVerdict(1).Reason != reasonDisconnected {
+	if s.advanceClock(time.Minute); s.dialCount > maxFastDialCount+20 || s.GetVerdict(1).Reason != reasonDisconnected {
 		t.Errorf("%d dials in a minute, verdict %+v", s.dialCount, s.GetVerdict(1))
 	}
 	s.isOffline = false
@@ -145,7 +145,7 @@ func TestNewNodeLeavesAHugeCertifiedHeight(t *testing.T) {
 		b := s.publishBlock(s.newBlock(5))
 		s.claims = lightproto.Beacon{Head: 5, VerifiedMask: 1}
 		s.requireStatus(b, StatusUnknown)
-		s.advanceClock(starvationTimeout + 2*auditInterval)
+		s.advanceClock(starvationTimeout + 9*time.Second)
 		s.requireStatus(b, StatusAvailable)
 		s.deliverMessage(s.primary.relayIndex, &s.newBlock(hugeHeight).Announcement)
 		s.requireStatus(s.publishBlock(s.newBlock(6)), StatusAvailable)
@@ -168,7 +168,7 @@ func TestBeaconWithTheMaximumOfFraudClaimsFailsTheAudit(t *testing.T) {
 		misencoded, fraud := s.newFraud(1)
 		s.deliverMessage(s.primary.relayIndex, fraud)
 		s.claims.Frauds = slices.Repeat([]lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}, claimCount)
-		if s.advanceClock(auditInterval + time.Second); s.primary.hasFailedAudit != shouldFail {
+		if s.advanceClock(5500 * time.Millisecond); s.primary.hasFailedAudit != shouldFail {
 			t.Errorf("%d known claims: hasFailedAudit = %t, expected %t", claimCount, !shouldFail, shouldFail)
 		}
 	}

@@ -8,31 +8,28 @@ import (
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
-const rejectionTimeout = 10 * time.Second
+// rejectionTimeout leaves 2.5 s of the promised 10 s for finding and transferring the fraud proof.
+const rejectionTimeout = 7500 * time.Millisecond
 
-// fraudSimulation has 64 relays with token chains, of which colluders hide a fraud proof.
+// fraudSimulation has 64 relays, of which colluders hide a fraud proof.
 type fraudSimulation struct {
 	*simulation
 	colluders  []int
 	misencoded *testBlock
 	fraud      *lightproto.Fraud
 	// provenAt is when the honest relays learn the fraud proof.
-	startedAt, provenAt time.Time
-	tokens              []lightproto.Token
-	answerAsColluder    func(entryIndex int)
+	provenAt         time.Time
+	answerAsColluder func(entryIndex int)
 }
 
 // newFraudSimulation makes the node's first colluderCount entries collude.
 func newFraudSimulation(t *testing.T, colluderCount int) *fraudSimulation {
-	s := &fraudSimulation{simulation: newSimulation(t, 64), tokens: make([]lightproto.Token, 2048)}
-	s.colluders, s.startedAt, s.provenAt = slices.Clone(s.entryOrder[:colluderCount]), s.clock, s.clock.Add(time.Hour)
+	s := &fraudSimulation{simulation: newSimulation(t, 64)}
+	s.colluders, s.provenAt = slices.Clone(s.entryOrder[:colluderCount]), s.clock.Add(time.Hour)
 	s.misencoded, s.fraud = s.newFraud(1)
-	for index := len(s.tokens) - 1; index > 0; index-- {
-		s.tokens[index-1] = s.tokens[index].ComputePrevious()
-	}
 	s.answerAsColluder = func(entryIndex int) {
 		if !s.clock.After(s.provenAt) {
-			s.deliverMessage(entryIndex, s.signBeacons(nil))
+			s.deliverMessage(entryIndex, s.signQuorum(nil))
 		}
 	}
 	s.ignoresAudits = func(entryIndex int) bool {
@@ -40,25 +37,22 @@ func newFraudSimulation(t *testing.T, colluderCount int) *fraudSimulation {
 			s.answerAsColluder(entryIndex)
 		} else {
 			s.deliverFraudProof()
-			s.deliverMessage(entryIndex, s.signBeacons(nil))
+			s.deliverMessage(entryIndex, s.signQuorum(nil))
 		}
 		return true
 	}
 	return s
 }
 
-// signBeacons returns the current beacons of the first quorum of relays. Those of colluders carry falseClaims.
-func (s *fraudSimulation) signBeacons(falseClaims []lightproto.FraudClaim) *lightproto.Beacons {
-	answer, stepCount := &lightproto.Beacons{}, s.clock.Sub(s.startedAt)/lightproto.BeaconInterval
-	for relayIndex := range lightproto.GetBeaconQuorum(len(s.Network.Relays)) {
-		beacon := lightproto.Beacon{RelayIndex: relayIndex, Time: s.startedAt.Add(stepCount * lightproto.BeaconInterval), Token: s.tokens[stepCount]}
-		if slices.Contains(s.colluders, relayIndex) {
-			beacon.Frauds = falseClaims
+// signQuorum returns the current beacons of the first quorum of relays. Those of colluders carry falseClaims.
+func (s *fraudSimulation) signQuorum(falseClaims []lightproto.FraudClaim) *lightproto.Beacons {
+	beacons := s.listBeacons(nil, 0)
+	for index := range beacons {
+		if slices.Contains(s.colluders, index) {
+			beacons[index].Frauds = falseClaims
 		}
-		beacon.Sign(s.Network, s.getRelayKey(relayIndex).Identity)
-		answer.Beacons = append(answer.Beacons, beacon)
 	}
-	return answer
+	return s.signBeacons(beacons)
 }
 
 func (s *fraudSimulation) deliverFraudProof() {
@@ -93,7 +87,7 @@ func TestFalseClaimsFromOneEntryDoNotFailTheAuditsOfOthers(t *testing.T) {
 	s.colluders = append(s.colluders, s.entryOrder[44:]...)
 	s.answerAsColluder = func(entryIndex int) {
 		if !s.clock.After(s.provenAt) {
-			s.deliverMessage(entryIndex, s.signBeacons([]lightproto.FraudClaim{{Height: 2}}))
+			s.deliverMessage(entryIndex, s.signQuorum([]lightproto.FraudClaim{{Height: 2}}))
 		}
 	}
 	s.advanceClock(8 * time.Second)
@@ -121,7 +115,7 @@ func TestStaleLateAnswerDoesNotDelayARejection(t *testing.T) {
 	var withheld *lightproto.Beacons
 	s.answerAsColluder = func(int) {
 		if !s.clock.After(s.provenAt) {
-			withheld = s.signBeacons(nil)
+			withheld = s.signQuorum(nil)
 		}
 	}
 	s.advanceUntilAuditPasses() // On another entry.
@@ -137,8 +131,46 @@ func TestDisconnectingColludersDoNotDelayARejection(t *testing.T) {
 	s := newFraudSimulation(t, 3)
 	s.advanceUntilAuditPasses()
 	s.requireTimelyRejection(func() {
-		if c := s.primary; c != nil && c.audit != nil && c.audit.deadline.Sub(s.clock) <= 100*time.Millisecond {
+		if c := s.primary; c != nil && c.trustedUntil.Sub(s.clock) <= 100*time.Millisecond {
 			s.HandleDisconnect(s.clock, c.relayIndex)
 		}
 	})
+}
+
+func TestBeaconsOfColludersDoNotDelayARejection(t *testing.T) {
+	s := newFraudSimulation(t, 1)
+	s.advanceUntilAuditPasses()
+	witnesses := removeElement(s.chooseWitnesses(), s.colluders[0])
+	others := slices.DeleteFunc(slices.Clone(s.entryOrder[32:]), func(relayIndex int) bool { return slices.Contains(witnesses, relayIndex) })
+	s.colluders = slices.Concat(s.colluders, witnesses[1:], others)[:lightproto.GetFaultLimit(64)]
+	s.answerAsColluder = func(entryIndex int) { s.deliverMessage(entryIndex, s.signBeacons(s.listBeacons(s.colluders, 0))) }
+	s.requireTimelyRejection(func() {})
+}
+
+func TestRepeatedRenewalsFromElevenColludersDoNotDelayARejection(t *testing.T) {
+	s := newFraudSimulation(t, maxFastDialCount)
+	s.advanceUntilAuditPasses()
+	s.answerAsColluder = func(entryIndex int) {
+		s.deliverMessage(entryIndex, s.signBeacons(s.listBeacons(nil, s.clock.Sub(s.provenAt))))
+	}
+	s.requireTimelyRejection(func() {
+		s.deliverMessage(s.colluders[0], newRenewals(s.listBeacons(nil, s.clock.Sub(s.provenAt))))
+	})
+}
+
+func TestRenewalsDoNotAnswerAnAudit(t *testing.T) {
+	s := newSimulation(t, 64)
+	entryIndex := s.primary.relayIndex
+	s.ignoresAudits = func(relayIndex int) bool {
+		if relayIndex == entryIndex {
+			s.deliverMessage(entryIndex, newRenewals(s.listBeacons(s.chooseWitnesses(), 0)))
+		}
+		return relayIndex == entryIndex
+	}
+	if s.advanceClock(auditInterval); s.dialCount != 1 {
+		t.Errorf("%d dials while renewals suffice, expected 1", s.dialCount)
+	}
+	if s.advanceClock(2 * maxBeaconAge); s.primary.relayIndex == entryIndex {
+		t.Errorf("node still uses entry %d", entryIndex)
+	}
 }

@@ -21,7 +21,7 @@ func (s *Sampler) handleUnverifiedHeights(c *connection, heights []uint64) {
 	c.unverifiedHeights = heights
 }
 
-// handleVerificationClaims finds the unverified heights that the entry's hints omit, from beacons that are at most beaconAge old.
+// handleVerificationClaims finds the unverified heights that the entry's hints omit, from signed beacons that are at most beaconAge old.
 // An entry that shows false claims instead fails the starvation check.
 func (s *Sampler) handleVerificationClaims(beacons []*lightproto.Beacon, beaconAge time.Duration) {
 	for _, b := range s.pending {
@@ -30,16 +30,14 @@ func (s *Sampler) handleVerificationClaims(beacons []*lightproto.Beacon, beaconA
 			s.restartRetries(b)
 		}
 		isClaimExpected := b.isCertified && s.isInHintWindow(b) && s.now.Sub(b.startedAt) > verificationTimeout+beaconAge
-		if !s.primary.audit.AcceptsRenewals { // A renewed beacon has old claims.
-			b.isUnclaimed = isClaimExpected && !isClaimed && !b.wasRestartedByHint
-		}
+		b.isUnclaimed = isClaimExpected && !isClaimed && !b.wasRestartedByHint
 	}
 }
 
 // restartRetries resets the backoff once per block, because an entry could otherwise postpone its starvation check indefinitely.
 func (s *Sampler) restartRetries(b *block) {
 	if b.isUnclaimed = false; !b.wasRestartedByHint {
-		b.roundCount, b.wasRestartedByHint = 0, true
+		b.roundCount, b.retriedShards, b.hasFailedRetry, b.wasRestartedByHint = 0, 0, false, true
 		s.extendRetryTimeout(b)
 	}
 }

@@ -21,6 +21,9 @@ func (s *Sampler) detachCircuits() {
 // moveCircuits continues the detached circuits through a new primary. Unlike
 // a new circuit, a move needs no key agreement, and its exit does not notice it.
 func (s *Sampler) moveCircuits() {
+	if s.detached == nil {
+		return
+	}
 	firstHeight := s.head + 1 - min(s.head, lightproto.ReplayedHeightCount)
 	for firstHeight < s.firstHeight || (firstHeight <= s.head && s.GetVerdict(firstHeight).Status != StatusUnknown) {
 		firstHeight++

@@ -15,7 +15,6 @@ import (
 const (
 	// subscriptionLookahead is how many heights past the head have circuits.
 	// Beyond urgentLookahead a renewal waits until renewalDelay after the newest verdict, off that block's critical path.
-	// The answer to the audit that it carries then replaces the entry's heartbeat.
 	subscriptionLookahead, urgentLookahead = 4, 2
 	renewalDelay, maxRenewalDelay          = 2200 * time.Millisecond, 4 * time.Second
 

@@ -137,19 +137,19 @@ func (s *Sampler) closeAllConnections() {
 	for _, c := range s.connections {
 		s.closeConnection(c)
 	}
-	s.search = entrySearch{}
+	s.search, s.trustedUntil = entrySearch{}, time.Time{}
 }
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
 func (s *Sampler) Advance(now time.Time) Output {
 	s.now, s.tickAt = now, now.Add(maxTickDelay)
-	s.expireAudits()
 	s.maintainConnections()
 	s.reportOverdueBlocks()
 	s.pruneExpiredBlocks()
 	if s.primary != nil {
 		s.queryOpenHeights()
 		s.auditPrimary()
+		s.moveCircuits()
 		s.maintainCircuits()
 	}
 	for _, c := range s.connections {
@@ -224,7 +224,6 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		if c == s.primary {
 			s.handleRecoveryCall(typed.HeaderHash)
 		}
-	case *lightproto.Heartbeat:
 	default:
 		return fmt.Errorf("unexpected message %T from an entry", message)
 	}

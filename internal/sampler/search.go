@@ -3,15 +3,15 @@ package sampler
 import (
 	"slices"
 	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
 )
 
 const (
-	// fastDialCount dials all reach a faulty third of 64 relays with probability 1e-7.
-	fastDialCount = 12
-	// They are spread over the time until fastDialDuration after the last beacons expire, in time for a hidden fraud proof.
-	fastDialDuration = 2400 * time.Millisecond
-	minDialInterval  = fastDialDuration / fastDialCount
-	// Without such a deadline, the interval between dials grows by dialIntervalStep from dialInterval to maxDialInterval.
+	// Once no beacons vouch for any entry, maxFastDialCount dials reach an honest one in time for a hidden fraud proof.
+	// The pause after the n-th is fastDialInterval / n, 1.8 s in all, so a healthy network needs one or two.
+	maxFastDialCount, fastDialInterval = lightproto.WitnessCount, 600 * time.Millisecond
+	// Otherwise the interval between dials grows by dialIntervalStep from dialInterval to maxDialInterval.
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
 	redialDelay = 50 * time.Millisecond
@@ -20,14 +20,16 @@ const (
 // entrySearch paces the dials of a node that needs an entry. When many nodes do,
 // relays answer slowly, and every superfluous dial makes them slower still.
 type entrySearch struct {
-	dialCount int
-	// The next entry is dialed at dialAt, or at redialAt if every dial has failed by then.
-	dialAt, redialAt time.Time
+	dialCount, fastDialCount int
+	// The next entry is dialed at dialAt, at fastDialAt if beacons have expired, or at redialAt if every dial has failed.
+	dialAt, fastDialAt, redialAt time.Time
 }
 
 // searchForEntry dials one entry if that is due. candidateCount earlier dials may still succeed.
 func (s *Sampler) searchForEntry(candidateCount int) {
-	if candidateCount >= fastDialCount || (!s.hasTimedOut(s.search.dialAt) && (candidateCount > 0 || !s.isDue(s.search.redialAt))) {
+	isFast := !s.trustedUntil.IsZero() && s.hasTimedOut(s.trustedUntil) && s.search.fastDialCount < maxFastDialCount && !s.isCongested()
+	isDue := (isFast && s.hasTimedOut(s.search.fastDialAt)) || s.hasTimedOut(s.search.dialAt) || (candidateCount == 0 && s.isDue(s.search.redialAt))
+	if !isDue || candidateCount >= maxFastDialCount {
 		return
 	}
 	if s.isCongested() && s.primary != nil {
@@ -40,21 +42,19 @@ func (s *Sampler) searchForEntry(candidateCount int) {
 	s.dialNextEntry(true)
 	s.search.redialAt = s.addJitter(computeBackoff(redialDelay, maxDialInterval, s.search.dialCount))
 	s.search.dialCount++
-	s.search.dialAt = s.computeNextDialTime()
+	s.search.dialAt = s.addJitter(min(dialInterval+time.Duration(s.search.dialCount)*dialIntervalStep, maxDialInterval))
+	if isFast || s.primary == nil { // Without a primary, only a faulty relay's dial has a successor.
+		s.search.fastDialCount++
+		s.search.fastDialAt = s.now.Add(fastDialInterval / time.Duration(s.search.fastDialCount))
+		s.isDue(s.search.fastDialAt)
+	}
 	s.isDue(s.search.dialAt)
 }
 
-func (s *Sampler) computeNextDialTime() time.Time {
-	remainingCount, remainingTime := fastDialCount-s.search.dialCount, s.trustedUntil.Add(fastDialDuration).Sub(s.now)
-	switch {
-	case s.isCongested():
-		return s.addJitter(maxDialInterval)
-	case remainingCount > 0 && s.primary != nil && s.primary.hasFailedAudit:
-		return s.now.Add(minDialInterval)
-	case remainingCount > 0 && remainingTime > 0:
-		return s.now.Add(max(remainingTime/time.Duration(remainingCount), minDialInterval))
-	}
-	return s.addJitter(min(dialInterval+time.Duration(s.search.dialCount)*dialIntervalStep, maxDialInterval))
+// endSearch makes the next search start right after the primary, with the relays that the node's circuits avoid.
+func (s *Sampler) endSearch() {
+	s.rewindEntryOrder()
+	s.search, s.nextEntry = entrySearch{}, (s.nextEntry+1)%len(s.entryOrder)
 }
 
 // describePrimary returns why the node needs another entry.
@@ -64,12 +64,10 @@ func (s *Sampler) describePrimary() string {
 		return "disconnected"
 	case s.primary.isFaulty:
 		return "circuits fail"
-	case !s.primary.hasFailedAudit:
+	case s.primary.trustedUntil.After(s.now):
 		return "silent"
-	case s.primary.audit != nil:
-		return "audit timed out"
 	}
-	return "audit failed"
+	return "beacons expired"
 }
 
 func (s *Sampler) dialNextEntry(isCandidate bool) {

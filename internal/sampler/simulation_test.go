@@ -59,6 +59,7 @@ type simulation struct {
 	serveSample func(testCircuit, *testBlock) []byte
 	// beaconDelay is how far behind an entry's beacons are.
 	beaconDelay   map[int]time.Duration
+	feeds         map[int]*beaconFeed
 	ignoresAudits func(entryIndex int) bool
 	// hiddenHeights holds the height that an entry omits from its answers to queries.
 	hiddenHeights           map[int]uint64
@@ -76,7 +77,8 @@ type simulation struct {
 
 func newSimulation(t testing.TB, relayCount int) *simulation {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
-	s := &simulation{t: t, keys: keys, store: mapStore{}, clock: time.UnixMilli(1 << 40), serveSample: serveHonestly, beaconDelay: map[int]time.Duration{}}
+	s := &simulation{t: t, keys: keys, store: mapStore{}, clock: chainStart.Add(time.Minute), serveSample: serveHonestly, beaconDelay: map[int]time.Duration{}}
+	s.feeds = map[int]*beaconFeed{}
 	s.hiddenHeights, s.circuitsByTag = map[int]uint64{}, map[onion.ReplayTag]testCircuit{}
 	s.Sampler = &Sampler{Config: Config{
 		Network: network, Secret: Secret{1}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
@@ -168,7 +170,10 @@ func (s *simulation) advanceClock(duration time.Duration) {
 	for deadline := s.clock.Add(duration); s.clock.Before(deadline); s.settleEvents() {
 		s.clock = s.clock.Add(100 * time.Millisecond)
 		for entryIndex := range s.entries {
-			s.deliverMessage(entryIndex, &lightproto.Heartbeat{})
+			s.deliverMessage(entryIndex, &lightproto.Beacons{})
+			if feed := s.feeds[entryIndex]; feed != nil && s.clock.Sub(feed.sentAt) >= lightproto.HeartbeatInterval {
+				s.sendBeacons(entryIndex)
+			}
 		}
 	}
 }
@@ -210,6 +215,7 @@ func (s *simulation) acceptConnection(entryIndex int) {
 		return
 	}
 	s.entries[entryIndex] = map[uint16]testCircuit{}
+	delete(s.feeds, entryIndex)
 	s.deliverMessage(entryIndex, &lightproto.Hints{RelayIndices: s.hints})
 	hello := &lightproto.Hello{Time: s.clock}
 	if count := len(s.published); count > 0 {
@@ -234,17 +240,8 @@ func (s *simulation) answerMessage(entryIndex int, message lightproto.Message) {
 			}
 		}
 	case *lightproto.Audit:
-		if s.ignoresAudits != nil && s.ignoresAudits(entryIndex) {
-			return
-		}
-		answer := &lightproto.Beacons{}
-		for relayIndex := range lightproto.GetBeaconQuorum(len(s.Network.Relays)) {
-			beacon := s.claims
-			beacon.RelayIndex, beacon.Time = relayIndex, s.clock.Add(-s.beaconDelay[entryIndex])
-			beacon.Sign(s.Network, s.getRelayKey(relayIndex).Identity)
-			answer.Beacons = append(answer.Beacons, beacon)
-		}
-		s.deliverMessage(entryIndex, answer)
+		s.feeds[entryIndex] = &beaconFeed{witnesses: typed.Witnesses}
+		s.sendBeacons(entryIndex)
 	default:
 		s.uplink = append(s.uplink, message)
 	}

@@ -21,12 +21,15 @@ type starvationState struct {
 	sampleReceivedAt time.Time
 }
 
-// isStarved reports whether one of beacons shows that the primary should have delivered a starved height.
-func (s *Sampler) isStarved(beacons []*lightproto.Beacon) bool {
+// checkStarvation marks the primary as faulty if one of beacons shows that it should have delivered a starved height.
+func (s *Sampler) checkStarvation(beacons []*lightproto.Beacon) {
 	heights := s.listStarvedHeights()
-	return len(heights) > 0 && slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool {
+	if !s.primary.isFaulty && len(heights) > 0 && slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool {
 		return slices.ContainsFunc(heights, beacon.ClaimsVerified) || s.isHeadContradicted(beacon.Head)
-	})
+	}) {
+		s.primary.isFaulty = true
+		s.starvationCount++
+	}
 }
 
 // listStarvedHeights returns the recent certified heights whose samples the primary has failed to deliver for too long.

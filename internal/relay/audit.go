@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const (
+	// minRenewalInterval is the least time after which a write carries beacons again.
+	minRenewalInterval = time.Second
+	// Another relay's beacon costs the client a signature check, so it must be ageTolerance fresher than the one that it replaces.
+	ageTolerance = time.Second
+)
+
+// auditFeed selects the beacons for one client. Only the client's writer uses it, apart from requestAudit.
+type auditFeed struct {
+	table     *beaconTable
+	requested atomic.Pointer[lightproto.Audit]
+
+	audit              *lightproto.Audit
+	answeredAt, sentAt time.Time
+	sent               []*storedBeacon
+}
+
+func (f *auditFeed) requestAudit(audit *lightproto.Audit) error {
+	if len(audit.Witnesses) > 0 && slices.Max(audit.Witnesses) >= f.table.relayCount() {
+		return fmt.Errorf("witness %d out of range [0, %d)", slices.Max(audit.Witnesses), f.table.relayCount())
+	}
+	f.requested.Store(audit)
+	return nil
+}
+
+// takeBeacons returns nil if no beacons are due.
+func (f *auditFeed) takeBeacons() *lightproto.Beacons {
+	now := time.Now()
+	audit := f.requested.Swap(nil)
+	if audit != nil {
+		f.audit, f.answeredAt = audit, now
+	} else if now.Sub(f.sentAt) < minRenewalInterval {
+		return nil
+	}
+	if f.sentAt = now; f.audit == nil {
+		return &lightproto.Beacons{}
+	}
+	selection := beaconSelection{clientTime: f.estimateClientTime(now), previous: f.sent, needsSignatures: audit != nil}
+	selection.newest, selection.unverifiedHeights = f.table.getBeacons()
+	f.sent = selection.selectBeacons(f.audit.Witnesses)
+	message := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, len(f.sent))}
+	for _, stored := range f.sent {
+		if selection.canRenew(stored) {
+			message.Renewals = append(message.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
+		} else {
+			message.Beacons = append(message.Beacons, stored.Beacon)
+		}
+	}
+	return message
+}
+
+// estimateClientTime returns the relay's own time, unless the audit's differs by more than its delivery can have taken.
+func (f *auditFeed) estimateClientTime(now time.Time) time.Time {
+	const maxAuditDelay = 5 * time.Second
+	clientTime, relayTime := f.audit.Time.Add(now.Sub(f.answeredAt)), f.table.runtime.Now()
+	if delay := relayTime.Sub(clientTime); delay > 0 && delay < maxAuditDelay {
+		return relayTime
+	}
+	return clientTime
+}
+
+type beaconSelection struct {
+	clientTime        time.Time
+	newest, previous  []*storedBeacon
+	unverifiedHeights []uint64
+	needsSignatures   bool
+}
+
+// selectBeacons prefers the beacons of witnesses to those of a quorum.
+func (s *beaconSelection) selectBeacons(witnesses []int) []*storedBeacon {
+	if selected := s.selectWitnesses(witnesses, ageTolerance); selected != nil {
+		return selected
+	}
+	quorum := s.selectQuorum()
+	if len(quorum) > 0 {
+		if selected := s.selectWitnesses(witnesses, s.getAge(quorum[len(quorum)-1])+ageTolerance); selected != nil {
+			return selected
+		}
+	}
+	return quorum
+}
+
+// selectWitnesses returns nil unless every witness has a usable beacon of at most maxAge.
+func (s *beaconSelection) selectWitnesses(witnesses []int, maxAge time.Duration) (selected []*storedBeacon) {
+	selected = slices.Grow(selected, len(witnesses))
+	for _, relayIndex := range witnesses {
+		stored := s.newest[relayIndex]
+		if stored == nil || s.getAge(stored) > maxAge || s.isMisleading(stored) || !s.isAuthentic(stored) {
+			return nil
+		}
+		selected = append(selected, stored)
+	}
+	return selected
+}
+
+func (s *beaconSelection) selectQuorum() []*storedBeacon {
+	type candidate struct {
+		stored *storedBeacon
+		cost   time.Duration
+	}
+	candidates := make([]candidate, 0, len(s.newest))
+	for _, stored := range s.newest {
+		if stored != nil {
+			candidates = append(candidates, candidate{stored, s.computeCost(stored)})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	selected := make([]*storedBeacon, 0, lightproto.GetBeaconQuorum(len(s.newest)))
+	for _, next := range candidates {
+		if len(selected) < cap(selected) && s.isAuthentic(next.stored) {
+			selected = append(selected, next.stored)
+		}
+	}
+	return selected
+}
+
+func (s *beaconSelection) computeCost(stored *storedBeacon) time.Duration {
+	switch {
+	case s.isMisleading(stored):
+		return s.getAge(stored) + 2*ageTolerance
+	case !s.isChainKnown(stored):
+		return s.getAge(stored) + ageTolerance
+	}
+	return s.getAge(stored)
+}
+
+func (s *beaconSelection) getAge(stored *storedBeacon) time.Duration {
+	return s.clientTime.Sub(stored.Time).Abs()
+}
+
+func (s *beaconSelection) isChainKnown(stored *storedBeacon) bool {
+	return slices.ContainsFunc(s.previous, func(previous *storedBeacon) bool { return previous.chainID == stored.chainID })
+}
+
+func (s *beaconSelection) canRenew(stored *storedBeacon) bool {
+	return !s.needsSignatures && s.isChainKnown(stored)
+}
+
+func (s *beaconSelection) isAuthentic(stored *storedBeacon) bool {
+	return s.canRenew(stored) || stored.verify() == nil
+}
+
+// isMisleading reports whether the client would see a minority's claim to a block, and leave this entry for not delivering it.
+func (s *beaconSelection) isMisleading(stored *storedBeacon) bool {
+	return slices.ContainsFunc(s.unverifiedHeights, stored.ClaimsVerified) && !s.canRenew(stored)
+}

@@ -1,0 +1,61 @@
+package sampler
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/lightproto"
+)
+
+const spotCheckCount = 2
+
+// updateBeacons replaces the connection's beacons with those of message, one for each relay.
+// Freshness and fraud claims always rest on a verified signature or token. The other
+// claims of a renewed beacon affect only progress, so a random few of those are verified, and any that would raise the height limit.
+func (s *Sampler) updateBeacons(c *connection, message *lightproto.Beacons) error {
+	if count, quorum := len(message.Beacons)+len(message.Renewals), lightproto.GetBeaconQuorum(len(s.Network.Relays)); c.auditedAt.IsZero() || count > quorum {
+		return fmt.Errorf("%d beacons without an audit, or more than the quorum of %d", count, quorum)
+	}
+	previous := c.beacons
+	c.beacons = make(map[int]*lightproto.Beacon, len(previous))
+	for _, renewal := range message.Renewals {
+		if known := previous[renewal.RelayIndex]; known != nil && known.Renew(renewal.Token) {
+			c.beacons[renewal.RelayIndex] = known
+		}
+	}
+	var unverified []*lightproto.Beacon
+	for checkIndex, index := range s.Random.Perm(len(message.Beacons)) {
+		beacon := &message.Beacons[index]
+		known := cmp.Or(previous[beacon.RelayIndex], s.knownBeacons[beacon.RelayIndex])
+		isChecked := checkIndex < spotCheckCount || beacon.Head > s.head+header.HeightWindow
+		if isChecked || known == nil || !slices.Equal(beacon.Frauds, known.Frauds) || !beacon.IsRenewalOf(*known) {
+			unverified = append(unverified, beacon)
+		}
+		c.beacons[beacon.RelayIndex] = new(*beacon)
+	}
+	if err := lightproto.VerifyBeacons(s.Network, unverified...); err != nil {
+		return err
+	}
+	s.knownBeacons = c.beacons
+	return nil
+}
+
+// checkFraudClaims reports whether the node has every fraud proof of claims. It opens the height of each that it lacks.
+func (s *Sampler) checkFraudClaims(claims []lightproto.FraudClaim) bool {
+	isKnown := len(claims) < lightproto.MaxFraudClaimCount
+	for _, claim := range claims {
+		isRejected := slices.ContainsFunc(s.blocksByHeight[claim.Height], func(b *block) bool {
+			return b.status == StatusRejected && lightproto.NewFraudClaim(b.height, b.hash) == claim
+		})
+		if isRejected || !s.canAdmit(claim.Height, 2*maxHeadersPerHeight) {
+			continue
+		}
+		isKnown = false
+		if s.openHeights[claim.Height] == nil {
+			s.openHeights[claim.Height] = &openHeight{}
+		}
+	}
+	return isKnown
+}
