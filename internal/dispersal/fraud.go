@@ -74,6 +74,17 @@ func (r *Replica) isRejected(hash header.Hash) bool {
 	return record.Rejected
 }
 
+// announceFraud notifies every relay, because light nodes wait for them. Storage
+// nodes learn of the proof from its finder or by gossip.
+func (r *Replica) announceFraud(hash header.Hash, source origin) {
+	storageCount := gossipFanout
+	if source == originLocal {
+		storageCount = len(r.peers.storage)
+	}
+	recipients := append(r.peers.sampleConnected(r.peers.relays, len(r.peers.relays)), r.peers.sampleConnected(r.peers.storage, storageCount)...)
+	r.peers.sendControl(recipients, KindFraudNotice, EncodeHash(hash))
+}
+
 func (r *Replica) handleFraudNotice(from roster.NodeID, hash header.Hash) {
 	if !r.isRejected(hash) && r.fraudPulls.addNotice(from, hash) {
 		r.startTask(func() { r.pullFraudProof(hash) })

@@ -43,8 +43,7 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 
 func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source origin) {
 	if added.Has(ledger.FlagRejected) {
-		// Fraud is rare and urgent, and the notice is small, so it goes to everyone.
-		r.peers.sendControl(r.peers.listConnected(), KindFraudNotice, EncodeHash(record.Header.Hash()))
+		r.announceFraud(record.Header.Hash(), source)
 		return
 	}
 	if source == originSync {

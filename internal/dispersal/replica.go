@@ -197,6 +197,9 @@ func isClosed(channel <-chan struct{}) bool {
 
 // waitForSignal waits for signal or timeout, and returns false if ctx has ended.
 func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	if timeout <= 0 { // Expired timers crash the race detector under testing/synctest.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 	case <-signal:
