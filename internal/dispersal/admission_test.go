@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/header/headertest"
 	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -57,6 +58,7 @@ func TestInvalidFactsAreNotStored(t *testing.T) {
 			"signature":   {Header: altered},
 			"shard roots": {Header: valid, ShardRoots: new(square.ShardRoots)},
 			"certificate": {Header: valid, Certificate: c.certifyHeader(altered).Certificate},
+			"form":        {Header: valid, Certificate: headertest.CertifySchnorr(t, c.network, c.keys, valid.Hash(), 6)},
 		} {
 			if err := n.handleRecord(producerID, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
 				t.Errorf("record with invalid %s: error %v, %d records stored", name, err, n.countRecords())
