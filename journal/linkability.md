@@ -3,7 +3,7 @@
 ## Problem
 
 P5 is a claim about every guesser, and a weak guesser passes any protocol. The measurement therefore needs a guesser that is
-known to find leaks. `internal/adversary/linkability` has synthetic protocols with three planted leaks, and its tests require the
+known to find leaks. `internal/adversary/linkability` has synthetic protocols with planted leaks, and its tests require the
 guesser to find each, and to stay at chance without them.
 
 ## Decisions about the measurement
@@ -66,6 +66,27 @@ The two changes of the fifth row were measured only together, and not on a starv
 From the third row on, except the fourth, the interval is 4 s instead of 3 s. The reconnection falls in a fixed gap without blocks, which did not change.
 
 Uploaded cells gave 11 and 13 x chance in the last two runs, against 1.6 to 3.2 x in earlier ones. [uploads.md](uploads.md) has the fix.
+
+## Moves
+
+Until relays logged moves, the guesser knew only a circuit's first entry. It now also uses:
+
+- the ticket, which names the circuit to a later entry and the middle;
+- the middle and the last height of a move, which a later entry can match with an exit's circuits;
+- for one relay, which shards an arriving node rebuilt, and that a node which moved has no circuit through it.
+
+A circuit cannot move to its own exit. In a synthetic run (12 relays, 120 nodes, each changing entry once), one relay names the asker
+of the cells that it served at these multiples of chance:
+
+| Protocol | Success |
+|---|---|
+| Rebuild only the circuits whose exit is the new entry | 6.8 |
+| Rebuild all circuits | 0.91 |
+| Keep the next entry off every path, and move all circuits | 1.03 |
+
+The product does the third, and the second if the new entry is on a path anyway. One `linkability` run on 4 cores then gave one relay
+0.96 x chance (at most 1.02 x), 1.06 x (at most 1.12 x) on the cells that it served, and 50.4% on pairs. Coalitions of 2, 4 and 7 of
+20 relays named 0.79%, 4.0% and 13.1% of the askers, against 0.78%, 4.0% and 12.5% in a run without moves.
 
 ## Two choices of what the check enforces
 

@@ -33,6 +33,8 @@ type leaks struct {
 	releaseTiming bool
 	// distinctUploadExits gives each of a node's uploads another exit.
 	distinctUploadExits bool
+	// secondEntry makes each node change to the next relay, as the mode describes.
+	secondEntry changeMode
 }
 
 type syntheticRun struct {
@@ -72,7 +74,12 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 		return onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]}
 	}
 	for shardIndex := range square.ShardCount {
-		r.addCircuit(connection, shardIndex, drawPath())
+		path := drawPath()
+		for r.secondEntry.isExcluded(path, len(r.logs)) {
+			path = drawPath()
+		}
+		r.addCircuit(connection, shardIndex, path)
+		r.addChangeOfEntry(connection, shardIndex, path)
 	}
 	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
 	for exits := []int{}; len(exits) < retained.MaxCellCount; {
@@ -149,6 +156,9 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{requestTiming: true}:                    {{served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.95, 1}, {third, asker, 0.9 * endsRate, 1.3 * endsRate}},
 		{requestTiming: true, formerEntry: true}: {{served, asker, 0.95, 1}},
 		{releaseTiming: true}:                    {{uploaded, asker, 4 * chance, 1}, {uploaded, pair, 0.9, 1}},
+		{secondEntry: changeByMoves}:             {{served, asker, 0.8 * chance, 1.2 * chance}},
+		{secondEntry: changeByPartialRebuild}:    {{served, asker, 4 * chance, 1}},
+		{secondEntry: changeByFullRebuild}:       {{served, asker, 0.8 * chance, 1.2 * chance}},
 		{distinctUploadExits: true}:              {{uploaded, pair, 0.53, 0.56}},
 	} {
 		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
@@ -163,7 +173,7 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 				if rate := float64(result.Successes) / float64(result.Trials); rate < expected.minRate || rate > expected.maxRate {
 					t.Errorf("success rate %.4f, expected %+v", rate, expected)
 				}
-				if result.Coalition == served && result.Question == asker && (result.Chance < 0.999*chance || result.Chance > 1.001*chance) {
+				if faults.secondEntry == changeNever && result.Coalition == served && result.Question == asker && (result.Chance < 0.999*chance || result.Chance > 1.001*chance) {
 					t.Errorf("chance is %.5f, expected %.5f", result.Chance, chance)
 				}
 			}

@@ -26,6 +26,7 @@ var (
 		relayproto.KindEntryStatuses:  EntryReceivedStatuses,
 		relayproto.KindEntryReplies:   EntryReceivedReplies,
 		relayproto.KindMiddleRequests: MiddleReceivedRequests,
+		relayproto.KindMiddleMoves:    MiddleReceivedMoves,
 		relayproto.KindExitRequests:   ExitReceivedRequests,
 		relayproto.KindMiddleUploads:  MiddleReceivedUploads,
 		relayproto.KindExitUploads:    ExitReceivedUploads,
@@ -83,6 +84,8 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 	switch observed.Kind {
 	case EntrySentRequests, MiddleReceivedRequests:
 		m.recordRequests(observed, payload, onion.MiddleLayerSize)
+	case MiddleReceivedMoves:
+		m.recordRequests(observed, payload, onion.MoveTicketSize)
 	case ExitReceivedRequests:
 		m.recordRequests(observed, payload, onion.ExitLayerSize)
 	case EntryReceivedStatuses, ExitSentStatuses:
@@ -101,7 +104,7 @@ func (m *recordingMesh) recordRequests(observed Observation, payload []byte, lay
 	if err != nil {
 		return
 	}
-	if observed.Kind != MiddleReceivedRequests {
+	if observed.Kind == EntrySentRequests || observed.Kind == ExitReceivedRequests {
 		for _, request := range requests {
 			m.unanswered.Store(linkCircuit{observed.PeerIndex, request.CircuitID}, nil)
 		}
@@ -112,7 +115,7 @@ func (m *recordingMesh) recordRequests(observed Observation, payload []byte, lay
 // describeRequests decrypts the layers that are sealed to this relay, if any.
 func (m *recordingMesh) describeRequests(observed Observation, requests []relayproto.Request) []Item {
 	items := mapSlice(requests, func(request relayproto.Request) Item {
-		return Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
+		return Item{CircuitID: request.CircuitID, Tag: computeCircuitTag(request.Layer)}
 	})
 	layers := mapSlice(requests, func(request relayproto.Request) onion.ReceivedLayer {
 		return onion.ReceivedLayer{PreviousHop: observed.PeerIndex, Heights: request.Heights, Layer: request.Layer}
@@ -121,7 +124,7 @@ func (m *recordingMesh) describeRequests(observed Observation, requests []relayp
 	case MiddleReceivedRequests:
 		for index, opened := range onion.OpenMiddleLayers(network, key, layers) {
 			if opened.Err == nil {
-				items[index].InnerTag = ComputeTag(opened.Layer[:])
+				items[index].InnerTag = computeCircuitTag(opened.Layer[:])
 			}
 		}
 	case ExitReceivedRequests:

@@ -22,6 +22,8 @@ const (
 	RelayStarted ObservationKind = iota + 1
 	EntryConnected
 	EntryDisconnected
+	// EntryReceivedMoves precedes the EntryReceivedRequests of the same message.
+	EntryReceivedMoves
 	EntryReceivedRequests
 	EntrySentRequests
 	EntryReceivedStatuses
@@ -29,6 +31,7 @@ const (
 	EntryReceivedUploads
 	EntrySentUploads
 	MiddleReceivedRequests
+	MiddleReceivedMoves
 	MiddleReceivedUploads
 	ExitReceivedRequests
 	ExitSentStatuses
@@ -56,7 +59,7 @@ type Observation struct {
 type Item struct {
 	CircuitID uint64
 	Heights   onion.HeightRange
-	// Tag identifies a ciphertext on the link, or a cell.
+	// Tag identifies a ciphertext on the link, or a cell. A move has the Tag of its circuit's request.
 	Tag Tag
 	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
 	InnerTag Tag
@@ -64,6 +67,8 @@ type Item struct {
 	Seed []byte
 	// Block identifies the header of an upload or a released cell.
 	Block Tag
+	// MiddleIndex is the destination of a move.
+	MiddleIndex int
 	// ExitIndex is what a middle decrypted from an upload.
 	ExitIndex int
 	// ShardIndex and CellIndex, which is row-major, locate a released cell.
@@ -78,3 +83,6 @@ func ComputeTag(parts ...[]byte) Tag {
 	digest := sha256.Sum256(slices.Concat(parts...))
 	return Tag(binary.BigEndian.Uint64(digest[:]))
 }
+
+// computeCircuitTag returns the same Tag for a request's layer and for the tickets that move its circuit.
+func computeCircuitTag(layer []byte) Tag { return ComputeTag(layer[:len(onion.ReplayTag{})]) }

@@ -17,6 +17,7 @@ type trialRunner struct {
 
 func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, trialCount int) {
 	split := r.guesser.newBaseline(askers, population[0].height)
+	nonMovers := r.guesser.excludeMovers(split.others)
 	drawCounts := make([]int32, len(population)) // Drawn first, so that each cell is guessed once and in memory order.
 	for range trialCount {
 		drawCounts[r.random.IntN(len(population))]++
@@ -27,6 +28,9 @@ func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, t
 		}
 		asked := population[index]
 		guess, chance := r.guesser.guessAsker(asked.challenge), 0.0
+		if guess.isServed {
+			guess.suspects[ruleNoMove] = nonMovers
+		}
 		suspects := split.listSuspects(guess.isServed)
 		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
 			chance = 1 / float64(len(suspects))

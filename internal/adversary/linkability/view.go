@@ -54,6 +54,8 @@ type view struct {
 	cohorts       map[cohort][]*entryCircuit
 	// As a middle, by the tag of the exit's layer.
 	forwards map[Tag]forward
+	// As an entry and as a middle.
+	moveView
 	// As an exit.
 	exitCircuits map[onion.Seed][]*exitCircuit
 	// In all three roles, by block.
@@ -66,7 +68,9 @@ type session struct {
 	start, end history.Time
 	// startHead and endHead are the newest heights at start and at end.
 	startHead, endHead uint64
-	hasCircuits        bool
+	// adoptedAt is the time of the first request or move.
+	adoptedAt             history.Time
+	hasCircuits, hasMoves bool
 }
 
 // cohort holds the fields of a circuit that are equal at its entry and its exit.

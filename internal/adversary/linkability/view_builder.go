@@ -24,7 +24,7 @@ func newViewBuilder(relayIndex, spanLength int, identify func(string, history.Ti
 	return &viewBuilder{
 		view: &view{
 			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
-			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
+			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{}, moveView: newMoveView(),
 		},
 		relayIndex: int32(relayIndex), spanLength: spanLength, identify: identify, openSessions: map[string]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
@@ -47,6 +47,12 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		}
 	case EntryReceivedRequests:
 		b.addClientRequests(observed)
+	case EntryReceivedMoves:
+		b.addClientMoves(observed)
+	case MiddleReceivedMoves:
+		for _, move := range observed.Items {
+			b.laterEntries[move.Tag] = append(b.laterEntries[move.Tag], observed.PeerIndex)
+		}
 	case EntrySentRequests, EntryReceivedStatuses, EntryReceivedReplies:
 		b.addEntryFrame(observed)
 	case MiddleReceivedRequests:
@@ -86,7 +92,8 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 	for _, request := range observed.Items {
 		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
 	}
-	client.hasCircuits = true
+	client.hasCircuits, client.adoptedAt = true, cmp.Or(client.adoptedAt, observed.Time)
+	b.addRebuilds(client, observed)
 }
 
 var eventsByKind = [...]int{
