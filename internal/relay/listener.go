@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/rawsocket"
 	"github.com/baltra/dasnet/internal/service"
 )
 
@@ -46,7 +47,7 @@ func prepareListener(runtime *service.Runtime, options Options) (func() (net.Lis
 		if err != nil {
 			return nil, fmt.Errorf("listen for light nodes: %w", err)
 		}
-		listener = netutil.LimitListener(listener, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
+		listener = netutil.LimitListener(rawsocket.Listener{Listener: listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
 		if tlsConfig != nil {
 			listener = tls.NewListener(listener, tlsConfig)
 		}

@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"io"
 	"net"
-	"os"
-	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/baltra/dasnet/internal/rawsocket"
 )
 
 // configureSocket sets the options of a link's TCP socket, and returns the
@@ -29,58 +27,5 @@ func configureSocket(conn net.Conn) net.Conn {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxBatchSize)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds()))
 	})
-	return &rawSocket{Conn: conn, read: newSocketCall("read", unix.SYS_READ, raw.Read), write: newSocketCall("write", unix.SYS_WRITE, raw.Write)}
-}
-
-// rawSocket reads and writes a non-blocking socket without notifying the Go
-// scheduler. The notification wakes the runtime's monitor thread, which costs an
-// otherwise idle process more than the transfer. See journal/transport.md.
-type rawSocket struct {
-	net.Conn
-	read, write func(buffer []byte) (int, error)
-}
-
-// newSocketCall returns a function that makes one system call, after waiting in
-// poll if the socket is not ready. It is not safe for concurrent use.
-func newSocketCall(name string, number uintptr, poll func(func(descriptor uintptr) bool) error) func([]byte) (int, error) {
-	var (
-		buffer    []byte
-		byteCount uintptr
-		errno     syscall.Errno
-	)
-	tryCall := func(descriptor uintptr) bool {
-		for errno = unix.EINTR; errno == unix.EINTR; {
-			byteCount, _, errno = unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-		}
-		return errno != unix.EAGAIN
-	}
-	return func(data []byte) (int, error) {
-		buffer = data
-		err := poll(tryCall)
-		buffer = nil
-		if err != nil {
-			return 0, err
-		}
-		if errno != 0 {
-			return 0, os.NewSyscallError(name, errno)
-		}
-		return int(byteCount), nil
-	}
-}
-
-func (s *rawSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.read(buffer)
-	if byteCount == 0 && err == nil && len(buffer) > 0 {
-		err = io.EOF
-	}
-	return byteCount, err
-}
-
-func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
-	for writtenCount < len(data) && err == nil {
-		var byteCount int
-		byteCount, err = s.write(data[writtenCount:])
-		writtenCount += byteCount
-	}
-	return writtenCount, err
+	return rawsocket.WrapConn(conn)
 }

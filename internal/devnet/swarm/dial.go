@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/rawsocket"
 )
 
 // newDialFunc returns the Dial of the member's current generation.
@@ -39,7 +40,7 @@ func (m *member) newDialFunc() netem.DialFunc {
 		if err := s.connections.recordConnection(dialTime, id, conn); err != nil {
 			s.recordFailure(m, err)
 		}
-		return m.dialer.trackConn(conn), nil
+		return m.dialer.trackConn(rawsocket.WrapConn(conn)), nil
 	}
 	if s.isEmulated {
 		return s.injector.GetEndpoint(m.Node).WrapDial(dial)

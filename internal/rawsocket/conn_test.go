@@ -1,4 +1,4 @@
-package transport
+package rawsocket
 
 import (
 	"bytes"
@@ -11,20 +11,20 @@ import (
 	"time"
 )
 
-func TestTunedSocketKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
+func TestConnKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	tuneConnection := func(conn net.Conn, err error) net.Conn {
+	requireConn := func(conn net.Conn, err error) net.Conn {
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		return configureSocket(conn)
+		return conn
 	}
-	sender, receiver := tuneConnection(net.Dial("tcp", listener.Addr().String())), tuneConnection(listener.Accept())
+	sender, receiver := WrapConn(requireConn(net.Dial("tcp", listener.Addr().String()))), requireConn(Listener{listener}.Accept())
 
 	_ = sender.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, err := sender.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -1,0 +1,74 @@
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// WrapConn returns the connection to use in place of conn. It allows one Read and one Write at a time.
+func WrapConn(conn net.Conn) net.Conn {
+	socket, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	return &rawSocket{Conn: conn, read: newSocketCall("read", unix.SYS_READ, raw.Read), write: newSocketCall("write", unix.SYS_WRITE, raw.Write)}
+}
+
+type rawSocket struct {
+	net.Conn
+	read, write func(buffer []byte) (int, error)
+}
+
+// newSocketCall returns a function that makes one system call, after waiting in
+// poll if the socket is not ready. It is not safe for concurrent use.
+func newSocketCall(name string, number uintptr, poll func(func(descriptor uintptr) bool) error) func([]byte) (int, error) {
+	var (
+		buffer    []byte
+		byteCount uintptr
+		errno     syscall.Errno
+	)
+	tryCall := func(descriptor uintptr) bool {
+		for errno = unix.EINTR; errno == unix.EINTR; {
+			byteCount, _, errno = unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		}
+		return errno != unix.EAGAIN
+	}
+	return func(data []byte) (int, error) {
+		buffer = data
+		err := poll(tryCall)
+		buffer = nil
+		if err != nil {
+			return 0, err
+		}
+		if errno != 0 {
+			return 0, os.NewSyscallError(name, errno)
+		}
+		return int(byteCount), nil
+	}
+}
+
+func (s *rawSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.read(buffer)
+	if byteCount == 0 && err == nil && len(buffer) > 0 {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		var byteCount int
+		byteCount, err = s.write(data[writtenCount:])
+		writtenCount += byteCount
+	}
+	return writtenCount, err
+}
