@@ -11,9 +11,9 @@ import (
 	"github.com/baltra/dasnet/internal/hugepage"
 )
 
-// A server's heap is mostly cached blocks, which cost nothing to scan but which
-// the default GOGC would match with garbage. The allocation between two
-// collections is therefore proportional to the memory that they scan.
+// A heap is mostly a server's cached blocks or a swarm's records, which cost nothing
+// to scan but which the default GOGC would match with garbage. The allocation between
+// two collections is therefore proportional to the memory that they scan.
 const (
 	headroomPerScannedByte = 3
 	minHeadroomBytes       = 24 << 20
@@ -22,19 +22,26 @@ const (
 	minIdleHeadroomBytes       = 3 << 20
 
 	// minHeapBytes is the least size to which the runtime applies the percentage.
-	minHeapBytes     = 4 << 20
-	expectedHeapSize = 512 << 20
+	minHeapBytes   = 4 << 20
+	serverHeapSize = 512 << 20
 )
 
-// idleHeapGoal is 0 if the collector has its own settings.
-var idleHeapGoal atomic.Uint64
+var (
+	configureHeapOnce sync.Once
+	// idleHeapGoal is 0 if the collector has its own settings.
+	idleHeapGoal atomic.Uint64
+)
 
-var configureGarbageCollector = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		hugepage.AdviseHeap(expectedHeapSize)
-		updateGCTargets()
-	}
-})
+// ConfigureHeap requests huge pages for expectedSize bytes and, unless GOGC is set,
+// controls the collector's targets. Only the first call of a process has an effect.
+func ConfigureHeap(expectedSize int) {
+	configureHeapOnce.Do(func() {
+		hugepage.AdviseHeap(expectedSize)
+		if os.Getenv("GOGC") == "" {
+			updateGCTargets()
+		}
+	})
+}
 
 // readHeapSizes returns the live and scanned bytes of the last collection, and the bytes in use now.
 func readHeapSizes() (liveBytes, scannedBytes, usedBytes uint64) {

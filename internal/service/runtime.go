@@ -70,7 +70,7 @@ type Runtime struct {
 // the data directory and binds the ports. It sets the process's garbage
 // collection target unless GOGC is set. The caller must call Close.
 func Open(config Config, role roster.Role) (*Runtime, error) {
-	configureGarbageCollector()
+	ConfigureHeap(serverHeapSize)
 	return OpenWithMesh(config, role, nil)
 }
 

@@ -57,14 +57,17 @@ func (r *runner) createNodes() error {
 
 func (r *runner) newNode(role string, index, httpPort int) *node {
 	name := history.Node{Role: role, Index: index}
-	processorCount := computeProcessorCount(r.host, role, runtime.GOMAXPROCS(0))
+	environment := []string{"GOMAXPROCS=" + strconv.Itoa(computeProcessorCount(r.host, role, runtime.GOMAXPROCS(0)))}
+	if role == history.RoleSwarm { // The next block would grow every node's stack again.
+		environment = append(environment, "GODEBUG=gcshrinkstackoff=1,"+os.Getenv("GODEBUG"))
+	}
 	return &node{
 		NodeEntry: NodeEntry{
 			Node: name, HTTP: plan.JoinAddress(plan.LoopbackAddress, httpPort), DataDirectory: filepath.Join(r.DataDirectory, "data", name.String()),
 		},
 		runner:      r,
 		logPath:     filepath.Join(r.DataDirectory, "logs", name.String()+".log"),
-		environment: append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, r.Plan.Environment[role]...),
+		environment: append(environment, r.Plan.Environment[role]...),
 	}
 }
 

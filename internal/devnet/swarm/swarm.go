@@ -20,7 +20,6 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/hugepage"
 	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/service"
 )
@@ -33,6 +32,8 @@ const (
 	MetricStoredBytes   = "dasnet_swarm_stored_bytes"
 	MetricStoredRecords = "dasnet_swarm_stored_records"
 )
+
+const expectedHeapSize = 2047 << 20
 
 // Config selects one swarm of a plan.
 type Config struct {
@@ -64,8 +65,7 @@ type swarm struct {
 
 // Run runs the swarm until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
-	const expectedHeapSize = 2047 << 20
-	hugepage.AdviseHeap(expectedHeapSize)
+	service.ConfigureHeap(expectedHeapSize)
 	s := &swarm{Config: config, isEmulated: conditions.AffectsLinks(config.Plan.Timeline)}
 	if s.host, s.share, err = s.Plan.FindSwarm(s.SwarmIndex); err != nil {
 		return err
