@@ -62,6 +62,24 @@ func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstSampledSquaresOutliveTheNextHeight(t *testing.T) {
+	replica := &Replica{cache: newBlockCache(roster.RoleRelay, nil, blockCacheLifetime)}
+	for value := range byte(maxSampledCount + 1) {
+		block := addUniformBlock(t, replica.cache, value)
+		for range 2 {
+			replica.GetRecentBlock(block.hash, 1000)
+		}
+		replica.cache.reclaimBuffers(block.header.Height + 1)
+		if isKept := block.extended != nil; isKept != (value < maxSampledCount) {
+			t.Errorf("square %d is kept: %t", value, isKept)
+		}
+	}
+	replica.cache.expireBlocks(time.Now().Add(2 * samplingLifetime))
+	if slices.ContainsFunc(replica.cache.blocks, func(block *cachedBlock) bool { return block.extended != nil }) {
+		t.Error("a square is kept after samplingLifetime")
+	}
+}
+
 func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 	cache := newBlockCache(roster.RoleStorage, nil, blockCacheLifetime)
 	expired := addUniformBlock(t, cache, 1)

@@ -13,15 +13,15 @@ import (
 const (
 	// samplingLifetime is how long a block's parity rows or restored square are kept after the last request for samples.
 	samplingLifetime = 4 * time.Second
-	// maxSampledBytes bounds the blocks whose squares, five times as large, are restored for samples.
-	maxSampledBytes = 48 << 20
+	// maxSampledCount and maxSampledBytes bound the blocks whose squares, six times as large, are kept for samples.
+	maxSampledCount, maxSampledBytes = 2, 48 << 20
 )
 
 // RecentBlock provides the samples of a block that was verified in the last 60 s.
 type RecentBlock struct{ block *cachedBlock }
 
 // GetRecentBlock returns false if the block with hash is not in memory. If sampleCount samples would
-// load a large part of its rows, as in a failover, it restores the square for these and later requests.
+// load a large part of its rows, as in a failover, it keeps or restores the square for these and later requests.
 func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (RecentBlock, bool) {
 	block := r.cache.getBlock(hash)
 	if block == nil {
@@ -29,9 +29,8 @@ func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (RecentBlock
 	}
 	block.mutex.Lock()
 	block.samplingExpiry = time.Now().Add(samplingLifetime)
-	isExtended := block.extended != nil
 	block.mutex.Unlock()
-	if !isExtended && sampleCount >= block.header.Commitment.Geometry().Width()/4 {
+	if sampleCount >= block.header.Commitment.Geometry().Width()/4 {
 		r.cache.sampled.addBlock(block, r.cache.extensionSlots)
 	}
 	return RecentBlock{block}, true
@@ -51,7 +50,7 @@ func (s *sampledSquares) addBlock(added *cachedBlock, extensionSlots chan struct
 	for _, block := range s.blocks {
 		size += block.header.Commitment.Geometry().QuadrantSize()
 	}
-	if size > maxSampledBytes {
+	if len(s.blocks) == maxSampledCount || size > maxSampledBytes || slices.Contains(s.blocks, added) {
 		return
 	}
 	if _, err := added.acquireSquare(extensionSlots); err == nil {

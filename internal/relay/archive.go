@@ -83,7 +83,7 @@ func (a *archive) storeBlock(verified header.Header, cells *square.Square) {
 }
 
 // serveBatch queues the replies that one batch of new circuits is owed for known blocks.
-func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCircuit) {
+func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []exitCircuit) {
 	head := a.ledger.Head()
 	for _, heights := range listCoveredRanges(circuits) {
 		for _, record := range a.ledger.List(heights.First, heights.Last, maxListedRecordCount) {
@@ -102,7 +102,7 @@ func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCi
 }
 
 // listCoveredRanges returns disjoint ranges that together contain every height of circuits.
-func listCoveredRanges(circuits []*exitCircuit) map[uint64]onion.HeightRange {
+func listCoveredRanges(circuits []exitCircuit) map[uint64]onion.HeightRange {
 	ranges := map[uint64]onion.HeightRange{}
 	for _, circuit := range circuits {
 		for group := circuit.heights.First / onion.SpanLength; group <= circuit.heights.Last/onion.SpanLength; group++ {
@@ -124,15 +124,18 @@ func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) 
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
 func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
-	sampleCount := 0
-	for _, job := range block.jobs {
-		sampleCount += len(job.circuits)
-	}
-	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), sampleCount); found {
-		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: recent.LoadRow})
+	cachedMask, loadCachedRow := a.getCachedShards(block.header), a.newCacheLoader(block.header)
+	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), block.countSamples(^cachedMask)); found {
+		geometry := block.header.Commitment.Geometry()
+		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
+			// From memory, one parity row costs all of them.
+			if rowIndex >= geometry.K && cachedMask>>(rowIndex/geometry.RowsPerShard())&1 == 1 && loadCachedRow(sampler, rowIndex) == nil {
+				return nil
+			}
+			return recent.LoadRow(sampler, rowIndex)
+		}})
 		return
 	}
-	cachedMask := a.getCachedShards(block.header)
 	block.jobs = slices.DeleteFunc(block.jobs, func(job replyJob) bool {
 		needsFetch := job.getShardMask()&^cachedMask != 0
 		if needsFetch && a.isCongested() { // One sample would cost a whole shard's transfer.
@@ -142,16 +145,27 @@ func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
 		}
 		return needsFetch
 	})
-	a.serveJobs(block, sampleSource{loadRow: a.newCacheLoader(block.header)})
+	a.serveJobs(block, sampleSource{loadRow: loadCachedRow})
 }
 
 func (a *archive) getCachedShards(sampled header.Header) (mask uint32) {
+	missing := a.shards.FindMissingShards(shardstore.NewKey(sampled), a.assignedShards)
 	for _, shardIndex := range a.assignedShards {
-		if a.shards.Has(sampled, shardIndex) {
+		if !slices.Contains(missing, shardIndex) {
 			mask |= 1 << shardIndex
 		}
 	}
 	return mask
+}
+
+// countSamples counts the samples requested from the shards in shardMask.
+func (b *blockJobs) countSamples(shardMask uint32) (count int) {
+	for _, job := range b.jobs {
+		for _, circuit := range job.circuits {
+			count += int(shardMask >> circuit.ShardIndex & 1)
+		}
+	}
+	return count
 }
 
 func (j replyJob) getShardMask() (mask uint32) {

@@ -24,12 +24,10 @@ type exit struct {
 
 type subscriberLink struct {
 	mutex       sync.Mutex
-	circuits    []*exitCircuit // In arrival order.
-	byID        map[uint64]*exitCircuit
+	circuits    []exitCircuit // In arrival order.
 	lastBatchID uint64
 }
 
-// exitCircuit is immutable apart from lifetime.idleSince, which its link's mutex guards.
 type exitCircuit struct {
 	lifetime
 	onion.Subscription
@@ -41,14 +39,11 @@ type exitCircuit struct {
 type replyJob struct {
 	middleIndex               int
 	firstBatchID, lastBatchID uint64
-	circuits                  []*exitCircuit // Those of the batches that cover the block's height.
+	circuits                  []exitCircuit // Includes all of the batches' circuits that cover the block's height.
 }
 
 func newExit(links *peers, archive *archive) *exit {
 	x := &exit{peers: links, archive: archive, middles: make([]subscriberLink, links.relayCount())}
-	for index := range x.middles {
-		x.middles[index].byID = map[uint64]*exitCircuit{}
-	}
 	x.queue.accept = x.acceptRequests
 	x.queue.open = func(layers []onion.ReceivedLayer) []onion.OpenedExitLayer {
 		return onion.OpenExitLayers(x.runtime.Network, x.runtime.Key.Onion, layers)
@@ -65,18 +60,17 @@ func (x *exit) listTasks() []task {
 
 func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request, opened []onion.OpenedExitLayer) {
 	head, link := x.ledger.Head(), &x.middles[middleIndex]
-	var accepted []*exitCircuit
+	var accepted []exitCircuit
 	link.mutex.Lock()
 	for index, request := range requests {
 		switch layer := &opened[index]; {
-		case layer.Err != nil || link.byID[request.CircuitID] != nil:
+		case layer.Err != nil:
 			x.runtime.CountDrop("request_invalid")
 		case !hasLinkCapacity(len(link.circuits), request.Heights, head):
 			x.runtime.CountDrop("peer_circuit_quota")
 		default:
-			circuit := &exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: layer.Subscription, id: request.CircuitID, key: layer.Key}
-			link.circuits, link.byID[circuit.id] = append(link.circuits, circuit), circuit
-			accepted = append(accepted, circuit)
+			circuit := exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: layer.Subscription, id: request.CircuitID, key: layer.Key}
+			link.circuits, accepted = append(link.circuits, circuit), append(accepted, circuit)
 		}
 	}
 	link.lastBatchID = requests[0].CircuitID
@@ -100,8 +94,8 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 		group.Go(func() error {
 			link := &x.middles[middleIndex]
 			link.mutex.Lock()
-			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height)}
-			link.mutex.Unlock()
+			defer link.mutex.Unlock()
+			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: link.circuits}
 			buffer := make([]byte, 0, cells.Geometry().SampleSize())
 			x.sendReplies(verified, job, true, func(index int) []byte {
 				return cells.AppendSample(buffer, job.circuits[index].ShardIndex, job.circuits[index].Seed.DeriveCellIndex(hash, cells.Geometry()))
@@ -114,8 +108,11 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 	x.archive.storeBlock(verified, cells)
 }
 
-func selectCovering(circuits []*exitCircuit, height uint64) []*exitCircuit {
-	covering := make([]*exitCircuit, 0, len(circuits))
+// selectCovering returns circuits itself if all of them cover height.
+func selectCovering(circuits []exitCircuit, height uint64) (covering []exitCircuit) {
+	if !slices.ContainsFunc(circuits, func(circuit exitCircuit) bool { return !circuit.heights.Contains(height) }) {
+		return circuits
+	}
 	for _, circuit := range circuits {
 		if circuit.heights.Contains(height) {
 			covering = append(covering, circuit)
@@ -131,7 +128,11 @@ func (p *peers) sendReplies(sampled header.Header, job replyJob, isUrgent bool, 
 		ReplySize: sampled.Commitment.Geometry().SampleSize() + onion.ExitReplyOverhead,
 	}
 	p.sendReplyFrame(job.middleIndex, relayproto.KindMiddleReplies, isUrgent, frame, len(job.circuits), func(frame *relayproto.Replies) {
-		for index, circuit := range job.circuits {
+		for index := range job.circuits {
+			circuit := &job.circuits[index]
+			if !circuit.heights.Contains(sampled.Height) {
+				continue
+			}
 			if sample := getSample(index); sample != nil {
 				frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, sample)
 			} else {
@@ -144,13 +145,13 @@ func (p *peers) sendReplies(sampled header.Header, job replyJob, isUrgent bool, 
 func (l *subscriberLink) removeCircuits(shouldRemove func(*exitCircuit) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.circuits = slices.DeleteFunc(l.circuits, func(circuit *exitCircuit) bool {
-		if !shouldRemove(circuit) {
-			return false
+	kept := l.circuits[:0]
+	for index := range l.circuits {
+		if !shouldRemove(&l.circuits[index]) {
+			kept = append(kept, l.circuits[index])
 		}
-		delete(l.byID, circuit.id)
-		return true
-	})
+	}
+	l.circuits = kept
 }
 
 func (x *exit) expireCircuits() {

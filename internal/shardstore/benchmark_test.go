@@ -38,9 +38,9 @@ func BenchmarkAppendSample(b *testing.B) {
 	}
 }
 
-func BenchmarkHas(b *testing.B) {
+func BenchmarkFindMissingShards(b *testing.B) {
 	f := newFixture(b, 8<<20, Options{})
 	for b.Loop() {
-		f.Has(f.header, 20)
+		f.FindMissingShards(NewKey(f.header), []int{20})
 	}
 }

@@ -10,11 +10,6 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// Has reports whether the block's file lists shardIndex. It reads only metadata.
-func (s *Store) Has(blockHeader header.Header, shardIndex int) bool {
-	return len(s.FindMissingShards(NewKey(blockHeader), []int{shardIndex})) == 0
-}
-
 // FindMissingShards returns those of shardIndices that the block's file does
 // not list, or all of them if it is unreadable. It reads only metadata.
 func (s *Store) FindMissingShards(key Key, shardIndices []int) []int {

@@ -103,7 +103,7 @@ func TestStoreServesShardsAndSamples(t *testing.T) {
 func TestStoreRefusesInvalidArguments(t *testing.T) {
 	f := newFixture(t, 1000, Options{})
 	for _, shardIndex := range []int{-1, 4, square.ShardCount + 3} {
-		if _, _, err := f.ReadShard(f.header, shardIndex); !errors.Is(err, ErrNotFound) || f.Has(f.header, shardIndex) {
+		if _, _, err := f.ReadShard(f.header, shardIndex); !errors.Is(err, ErrNotFound) || len(f.FindMissingShards(NewKey(f.header), []int{shardIndex})) == 0 {
 			t.Errorf("shard %d: error %v, expected ErrNotFound", shardIndex, err)
 		}
 	}
@@ -165,7 +165,7 @@ func TestCorruptRowIsNeverServedAsSample(t *testing.T) {
 	f := newFixture(t, 1000, Options{})
 	f.editFile(func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
 	sample, err := f.appendSample(nil, 20, f.extended.Geometry().CellsPerShard()-1)
-	if !errors.Is(err, ErrCorrupt) || sample != nil || f.Has(f.header, 20) {
+	if !errors.Is(err, ErrCorrupt) || sample != nil || len(f.FindMissingShards(NewKey(f.header), []int{20})) == 0 {
 		t.Errorf("sample of %d bytes, error %v; expected ErrCorrupt and the shard discarded", len(sample), err)
 	}
 }
