@@ -110,9 +110,11 @@ func (s *Sampler) maintainCircuits() {
 
 // closeUnusedCircuits closes the circuits that cover no future height and no missing sample.
 func (s *Sampler) closeUnusedCircuits() {
-	for _, c := range s.circuits {
-		if c.Heights.Last <= s.head && !s.isCircuitNeeded(c) {
-			s.closeCircuit(c)
+	for shardIndex := range s.shards {
+		for _, c := range slices.Backward(s.shards[shardIndex].circuits) { // Closing c moves only the later circuits.
+			if c.Heights.Last <= s.head && !s.isCircuitNeeded(c) {
+				s.closeCircuit(c)
+			}
 		}
 	}
 	if len(s.pending) == 0 {
