@@ -8,13 +8,18 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
 	// minRenewalInterval is the least time after which a write carries beacons again.
 	minRenewalInterval = time.Second
 	// Another relay's beacon costs the client a signature check, so it must be ageTolerance fresher than the one that it replaces.
-	ageTolerance = time.Second
+	ageTolerance = 2 * time.Second
+	// Beacons are renewed by the time that they are renewalAge old, which leaves time for the delivery.
+	renewalAge = lightproto.MaxBeaconAge - 1500*time.Millisecond
+	// Heartbeats leave at multiples of heartbeatGranularity, so that one wake-up sends those of many connections.
+	heartbeatGranularity = 200 * time.Millisecond
 )
 
 // auditFeed selects the beacons for one client. Only the client's writer uses it, apart from requestAudit.
@@ -24,6 +29,7 @@ type auditFeed struct {
 
 	audit              *lightproto.Audit
 	answeredAt, sentAt time.Time
+	sentAge            time.Duration // Of the oldest beacon of sent.
 	sent               []*storedBeacon
 }
 
@@ -51,7 +57,9 @@ func (f *auditFeed) takeBeacons() *lightproto.Beacons {
 	selection.newest, selection.unverifiedHeights = f.table.getBeacons()
 	f.sent = selection.selectBeacons(f.audit.Witnesses)
 	message := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, len(f.sent))}
+	f.sentAge = 0
 	for _, stored := range f.sent {
+		f.sentAge = max(f.sentAge, selection.getAge(stored))
 		if selection.canRenew(stored) {
 			message.Renewals = append(message.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
 		} else {
@@ -59,6 +67,12 @@ func (f *auditFeed) takeBeacons() *lightproto.Beacons {
 		}
 	}
 	return message
+}
+
+// computeHeartbeatDelay returns the time from the last beacons until the next ones need a write of their own.
+func (f *auditFeed) computeHeartbeatDelay() time.Duration {
+	delay := min(max(renewalAge-f.sentAge, minRenewalInterval+heartbeatGranularity), lightproto.HeartbeatInterval)
+	return timing.AlignDelay(time.Now(), delay, heartbeatGranularity)
 }
 
 // estimateClientTime returns the relay's own time, unless the audit's differs by more than its delivery can have taken.
@@ -85,7 +99,7 @@ func (s *beaconSelection) selectBeacons(witnesses []int) []*storedBeacon {
 	}
 	quorum := s.selectQuorum()
 	if len(quorum) > 0 {
-		if selected := s.selectWitnesses(witnesses, s.getAge(quorum[len(quorum)-1])+ageTolerance); selected != nil {
+		if selected := s.selectWitnesses(witnesses, min(s.getAge(quorum[len(quorum)-1])+ageTolerance, renewalAge)); selected != nil {
 			return selected
 		}
 	}
@@ -136,8 +150,10 @@ func (s *beaconSelection) computeCost(stored *storedBeacon) time.Duration {
 	return s.getAge(stored)
 }
 
+// getAge counts a time in the future twice, because clients tolerate less of that.
 func (s *beaconSelection) getAge(stored *storedBeacon) time.Duration {
-	return s.clientTime.Sub(stored.Time).Abs()
+	age := s.clientTime.Sub(stored.Time)
+	return max(age, -2*age)
 }
 
 func (s *beaconSelection) isChainKnown(stored *storedBeacon) bool {
@@ -152,7 +168,8 @@ func (s *beaconSelection) isAuthentic(stored *storedBeacon) bool {
 	return s.canRenew(stored) || stored.verify() == nil
 }
 
-// isMisleading reports whether the client would see a minority's claim to a block, and leave this entry for not delivering it.
+// isMisleading reports whether the beacon would make the client leave this entry: it
+// may omit fraud claims, or it shows a minority's claim to a block that cannot be delivered.
 func (s *beaconSelection) isMisleading(stored *storedBeacon) bool {
-	return slices.ContainsFunc(s.unverifiedHeights, stored.ClaimsVerified) && !s.canRenew(stored)
+	return len(stored.Frauds) >= lightproto.MaxFraudClaimCount || (slices.ContainsFunc(s.unverifiedHeights, stored.ClaimsVerified) && !s.canRenew(stored))
 }

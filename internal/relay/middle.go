@@ -19,16 +19,20 @@ type middle struct {
 
 	hasRequests, hasPushes, hasLateReplies signal
 
-	mutex          sync.Mutex
-	circuits       map[onion.ReplayTag]*middleCircuit
-	entries        []entryLink // By entry index.
-	exits          []exitLink  // By exit index.
-	circuitIDs     []uint64    // The last ID used toward each exit.
-	pools          map[poolKey]*replyPool
-	head           uint64
-	headSince      time.Time
+	mutex      sync.Mutex
+	circuits   map[onion.ReplayTag]*middleCircuit
+	entries    []entryLink // By entry index.
+	exits      []exitLink  // By exit index.
+	circuitIDs []uint64    // The last ID used toward each exit.
+	pools      map[poolKey]*replyPool
+	head       uint64
+	headSince  time.Time
+	// decidedHeight is the end of the run of rejected heights that follows the head, or the head.
+	decidedHeight  uint64
+	decidedAt      time.Time
 	dueHeight      uint64 // Requests that start above it are held.
 	hasDueRequests bool
+	answered       []*middleCircuit // Scratch space of handleReplies.
 }
 
 type entryLink struct {
@@ -49,10 +53,11 @@ type middleCircuit struct {
 	key                      onion.MiddleKey
 	tag                      onion.ReplayTag
 	entryIndex, exitIndex    int
-	entryID                  uint64 // 0 from the end of the entry's link until a move.
+	entryID                  uint64
 	exitID, batchID          uint64 // 0 until the request is sent.
 	replyCount, moveNumber   uint16
 	isEstablished, isRemoved bool
+	isDetached               bool // From the end of the entry's link until a move. The circuit still counts toward that entry's quota.
 }
 
 func newMiddle(links *peers, monitor *monitor) *middle {
@@ -122,7 +127,7 @@ func (m *middle) reportStatus(circuit *middleCircuit, isEstablished bool) {
 	if circuit.isEstablished = isEstablished; !isEstablished {
 		m.removeCircuit(circuit)
 	}
-	if circuit.entryID != 0 {
+	if !circuit.isDetached {
 		m.queueStatus(circuit.entryIndex, relayproto.Status{CircuitID: circuit.entryID, Established: isEstablished})
 	}
 }
@@ -156,9 +161,8 @@ func (m *middle) handleLinkDown(relayIndex int) {
 	}
 	m.exits[relayIndex] = exitLink{}
 	for _, circuit := range m.entries[relayIndex].circuits {
-		circuit.entryID = 0
+		circuit.isDetached = true
 	}
-	clear(m.entries[relayIndex].circuits)
 }
 
 func (m *middle) expireCircuits() {

@@ -14,6 +14,8 @@ const (
 	replayGracePeriod = time.Second
 	// maxReleasedReplyCount bounds the kept replies of an exit, per circuit through it.
 	maxReleasedReplyCount = 4 * lightproto.ReplayedHeightCount
+	// maxReleasedFrameCount bounds the frames of an exit that a move searches.
+	maxReleasedFrameCount = 256
 )
 
 // releasedFrames keeps one exit's newest replies, which a failed entry may have lost.
@@ -24,6 +26,10 @@ type releasedFrames struct {
 
 func (l *exitLink) retainFrame(frame *wrappedFrame) {
 	l.frames, l.replyCount = append(l.frames, frame), l.replyCount+len(frame.circuits)
+	if len(l.frames) > maxReleasedFrameCount {
+		smallest := slices.MinFunc(l.frames, func(a, b *wrappedFrame) int { return len(a.circuits) - len(b.circuits) })
+		l.discardFrames(func(frame *wrappedFrame) bool { return frame == smallest })
+	}
 	if limit := maxReleasedReplyCount * len(l.circuits); l.replyCount > limit {
 		l.discardFrames(func(*wrappedFrame) bool { return l.replyCount > limit })
 	}
@@ -94,7 +100,7 @@ func (m *middle) moveCircuit(circuit *middleCircuit, entryIndex int, move relayp
 		return "peer_circuit_quota"
 	}
 	delete(m.entries[circuit.entryIndex].circuits, circuit.entryID)
-	circuit.entryIndex, circuit.entryID, circuit.moveNumber = entryIndex, move.CircuitID, moveNumber
+	circuit.entryIndex, circuit.entryID, circuit.moveNumber, circuit.isDetached = entryIndex, move.CircuitID, moveNumber, false
 	link.circuits[move.CircuitID] = circuit
 	return ""
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/baltra/dasnet/internal/lightproto"
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/relay/relaytest"
+	"github.com/baltra/dasnet/internal/relayproto"
 	"github.com/baltra/dasnet/internal/storage/storagetest"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // movableCircuit is a circuit on validPath for heights 1 to 9.
@@ -76,6 +78,34 @@ func TestOnlyTheOwnersNewestTicketMovesACircuit(t *testing.T) {
 		block := c.CertifyBlock(1)
 		if time.Sleep(2 * time.Second); !circuit.hasSample(owner, block) {
 			t.Error("the owner lost its circuit")
+		}
+	})
+}
+
+func TestReconnectionDoesNotResetARelaysCircuitQuota(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlock(1)
+		heights, circuitID := onion.HeightRange{First: 30, Last: 61}, uint64(0)
+		for range 2 {
+			time.Sleep(3 * time.Second)
+			for range relayproto.MaxLinkCircuitCount/relayproto.MaxBatchLength/2 + 1 {
+				plain := make([]onion.Request, relayproto.MaxBatchLength)
+				for index := range plain {
+					plain[index] = onion.Request{Path: validPath, Heights: heights}
+				}
+				var requests []relayproto.Request
+				for _, sealed := range onion.SealRequests(c.Network, plain) {
+					circuitID++
+					requests = append(requests, relayproto.Request{CircuitID: circuitID, Heights: heights, Layer: sealed.Layer[:]})
+				}
+				c.GetRuntime(c.Relays[0]).Mesh.Send(c.Relays[1], relayproto.KindMiddleRequests, transport.PriorityHigh, relayproto.EncodeRequests(requests))
+				time.Sleep(time.Second)
+			}
+			c.StopNodes(c.Relays[0])
+			c.StartRelays(c.Relays[0])
+		}
+		if count := c.SumMetric("dasnet_relay_middle_circuits", c.Relays[1]); count > relayproto.MaxLinkCircuitCount {
+			t.Errorf("the middle holds %d circuits of one relay, expected at most %d", count, relayproto.MaxLinkCircuitCount)
 		}
 	})
 }

@@ -66,12 +66,12 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	answered := slices.DeleteFunc(slices.Clone(m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)), func(circuit *middleCircuit) bool {
+	m.answered = slices.DeleteFunc(append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...), func(circuit *middleCircuit) bool {
 		return circuit.isRemoved || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount
 	})
-	if len(answered) > 0 {
+	if len(m.answered) > 0 {
 		pool := m.getPool(key)
-		pool.frames, pool.updatedAt = append(pool.frames, wrapReplies(key.frameKey, answered, replies)), time.Now()
+		pool.frames, pool.updatedAt = append(pool.frames, wrapReplies(key.frameKey, slices.Clone(m.answered), replies)), time.Now()
 		if key.isPush {
 			m.hasPushes.notify()
 		} else {
@@ -91,21 +91,23 @@ func (m *middle) getPool(key poolKey) *replyPool {
 }
 
 func wrapReplies(key frameKey, answered []*middleCircuit, replies *relayproto.Replies) *wrappedFrame {
-	received := make([][]byte, len(answered))
-	for exitID, reply := range replies.All() {
-		if index, found := findCircuit(answered, exitID); found {
-			received[index] = reply
-		}
-	}
 	frame := &wrappedFrame{key, answered, bufferpool.Get(len(answered)*key.replySize + onion.ExitReplyOverhead)}
 	wrapped := frame.buffer.Bytes[:0]
-	for index, circuit := range answered {
-		reply := received[index]
-		if reply == nil {
-			reply = dummyReply[:replies.ReplySize]
+	wrapNext := func(reply []byte) {
+		wrapped = answered[0].key.WrapReply(wrapped, answered[0].replyCount, reply)
+		answered[0].replyCount++
+		answered = answered[1:]
+	}
+	for exitID, reply := range replies.All() {
+		for len(answered) > 0 && answered[0].exitID < exitID {
+			wrapNext(dummyReply[:replies.ReplySize])
 		}
-		wrapped = circuit.key.WrapReply(wrapped, circuit.replyCount, reply)
-		circuit.replyCount++
+		if len(answered) > 0 && answered[0].exitID == exitID {
+			wrapNext(reply)
+		}
+	}
+	for len(answered) > 0 {
+		wrapNext(dummyReply[:replies.ReplySize])
 	}
 	return frame
 }
@@ -119,7 +121,7 @@ func (m *middle) releasePool(key poolKey) (frameCount int) {
 	delete(m.pools, key)
 	for _, frame := range pool.frames {
 		for index, circuit := range frame.circuits {
-			if link := &m.entries[circuit.entryIndex]; circuit.entryID != 0 {
+			if link := &m.entries[circuit.entryIndex]; !circuit.isDetached {
 				link.replies = append(link.replies, frame.getReply(index))
 			}
 		}

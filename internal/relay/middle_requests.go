@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/ledger"
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/relayproto"
 )
@@ -58,8 +59,14 @@ func (m *middle) updateDueHeight() {
 	if head != m.head {
 		m.head, m.headSince = head, now
 	}
-	dueHeight := head + 1
-	if now.Sub(m.headSince) > renewalReleaseDelay {
+	if head > m.decidedHeight {
+		m.decidedHeight, m.decidedAt = head, now
+	}
+	if slices.ContainsFunc(m.ledger.List(m.decidedHeight+1, m.decidedHeight+1, maxListedRecordCount), func(record ledger.Record) bool { return record.Rejected }) {
+		m.decidedHeight, m.decidedAt = m.decidedHeight+1, now
+	}
+	dueHeight := m.decidedHeight + 1
+	if now.Sub(m.decidedAt) > renewalReleaseDelay {
 		dueHeight++
 	}
 	if dueHeight != m.dueHeight {

@@ -18,10 +18,12 @@ const (
 	// silenceTickCount is the number of monitor intervals without a beacon after which a relay counts
 	// as down. Counting ticks, not time, keeps a relay that was itself paused from blaming its peers.
 	silenceTickCount = 12
-	// After longer silences of one relay, or of an eighth of the relays, the limit for that one or for all
-	// is twice those silences, up to maxSilenceTickCount. A silence beyond that was an outage, not congestion.
-	maxSilenceTickCount = 60
-	congestionTickCount = 40
+	// That limit grows to twice a relay's own longest silence, and to commonLatenessFactor times the lateness that an eighth of the
+	// relays reach, because a false hint replaces the circuits through a busy relay. A silence beyond maxSilenceTickCount was an outage.
+	commonLatenessFactor = 6
+	beaconTickCount      = float64(lightproto.BeaconInterval / monitorInterval)
+	maxSilenceTickCount  = 60
+	congestionTickCount  = 40
 	// silenceDecay halves a relay's longest silence in 20 s.
 	silenceDecay = 0.9965
 	// startUpTickCount is how long a new relay waits for all its links before it settles for enough of them. Hints
@@ -107,7 +109,7 @@ func (m *monitor) observePush(exitIndex int, hash header.Hash) (isComplete bool)
 
 func (m *monitor) isResponsive(relayIndex int) bool {
 	state := &m.relays[relayIndex]
-	limit := min(max(int(2*max(state.longestSilence, m.commonSilence)), silenceTickCount), maxSilenceTickCount)
+	limit := min(max(int(max(2*state.longestSilence, commonLatenessFactor*(m.commonSilence-beaconTickCount))), silenceTickCount), maxSilenceTickCount)
 	return state.silentTickCount < limit && m.isConnected(relayIndex)
 }
 

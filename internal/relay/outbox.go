@@ -10,7 +10,6 @@ import (
 	"github.com/baltra/dasnet/internal/bufferpool"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (
@@ -118,9 +117,9 @@ func (o *outbox) waitUntilDrained(ctx context.Context) bool {
 }
 
 // writeMessages writes queued messages, followed by any beacons that are due, to conn until a write fails or ctx ends.
-func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, takeBeacons func() *lightproto.Beacons) {
+func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, audits *auditFeed) {
 	defer o.discardQueue()
-	heartbeat := time.NewTimer(computeHeartbeatDelay())
+	heartbeat := time.NewTimer(audits.computeHeartbeatDelay())
 	defer heartbeat.Stop()
 	for {
 		select {
@@ -129,9 +128,9 @@ func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, takeBea
 		case <-ctx.Done():
 			return
 		}
-		if beacons := takeBeacons(); beacons != nil {
+		if beacons := audits.takeBeacons(); beacons != nil {
 			o.sendLazily(beacons)
-			heartbeat.Reset(computeHeartbeatDelay())
+			heartbeat.Reset(audits.computeHeartbeatDelay())
 		}
 		buffer := bufferpool.Get(min(o.getSize(), 2*targetWriteSize))
 		var err error
@@ -169,10 +168,4 @@ func (o *outbox) discardQueue() {
 	defer o.mutex.Unlock()
 	o.isClosed, o.queue = true, nil
 	o.adjustSizes(-o.size, -o.ownedSize)
-}
-
-// computeHeartbeatDelay rounds the next heartbeat's time down, so that one wake-up sends those of many connections.
-func computeHeartbeatDelay() time.Duration {
-	const granularity = 200 * time.Millisecond
-	return timing.AlignDelay(time.Now(), lightproto.HeartbeatInterval, granularity)
 }

@@ -64,7 +64,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		defer cancel()
-		c.outbox.writeMessages(ctx, conn, c.audits.takeBeacons)
+		c.outbox.writeMessages(ctx, conn, &c.audits)
 	})
 	c.outbox.send(e.newHello(newest))
 	e.readMessages(ctx, c, conn)

@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +10,6 @@ import (
 )
 
 const (
-	// maxBeaconAge is how long beacons vouch for an entry. It leaves time for the fast dials within 10 s of a mis-encoded block.
-	maxBeaconAge = 5 * time.Second
 	// maxClockLead is how far a beacon's time may lie in the future.
 	maxClockLead = 2 * time.Second
 
@@ -32,9 +29,12 @@ type auditState struct {
 	// knownBeacons holds the last beacons from any entry, whose token chains authenticate later ones from another.
 	knownBeacons map[int]*lightproto.Beacon
 	// trustedUntil is the latest connectionAudit.trustedUntil of any entry.
-	trustedUntil time.Time
-	attestedHead uint64                // The lowest Head of the beacons that last vouched for an entry.
-	clockOffsets map[int]time.Duration // Each entry's clock minus the node's.
+	trustedUntil      time.Time
+	attestedHead      uint64                // The lowest Head of the beacons that last vouched for an entry.
+	clockOffsets      map[int]time.Duration // Each entry's clock minus the node's.
+	clockOffset       time.Duration         // The network's time minus the node's.
+	chosenWitnesses   []int
+	witnessesExpireAt time.Time
 	starvationState
 }
 
@@ -44,8 +44,11 @@ type connectionAudit struct {
 	witnesses    []int
 	beacons      map[int]*lightproto.Beacon // From the last message, by relay index.
 	claimedHead  uint64                     // The highest Head of those beacons.
-	// trustedUntil is when the beacons that last vouched for the entry are maxBeaconAge old.
+	// trustedUntil is when the beacons that last vouched for the entry are MaxBeaconAge old.
 	trustedUntil time.Time
+	// Those beacons arrived at vouchedAt, and were then beaconAge old.
+	vouchedAt time.Time
+	beaconAge time.Duration
 	// hasFailedAudit is set if the last message did not vouch for the entry.
 	hasFailedAudit bool
 	// freshCount is the number of consecutive messages whose beacons arrived promptly.
@@ -85,24 +88,34 @@ func (s *Sampler) startAudit(c *connection) {
 	s.sendMessage(c, &lightproto.Audit{Time: s.estimateNetworkTime(), Witnesses: c.witnesses})
 }
 
-// chooseWitnesses returns nil if a quorum is no larger. They change every maxAuditInterval, so that entries cannot recognize the node by them.
+// chooseWitnesses returns nil if a quorum is no larger. They expire, so that entries cannot recognize the node by them for long.
 func (s *Sampler) chooseWitnesses() []int {
-	if lightproto.GetBeaconQuorum(len(s.Network.Relays)) <= lightproto.WitnessCount {
-		return nil
+	if lightproto.GetBeaconQuorum(len(s.Network.Relays)) > lightproto.WitnessCount && !s.now.Before(s.witnessesExpireAt) {
+		s.chosenWitnesses, s.witnessesExpireAt = s.Random.Perm(len(s.Network.Relays))[:lightproto.WitnessCount], s.now.Add(maxAuditInterval)
 	}
-	period := binary.BigEndian.AppendUint64(nil, uint64(s.WallClock().Truncate(maxAuditInterval).Unix()))
-	return slices.Clone(s.Secret.derivePermutation("witnesses", period, len(s.Network.Relays))[:lightproto.WitnessCount])
+	return slices.Clone(s.chosenWitnesses)
 }
 
-// estimateNetworkTime returns the median of the node's clock and those of its entries so far.
-// Of two middle values it takes the later, because only an earlier time admits stale beacons.
-func (s *Sampler) estimateNetworkTime() time.Time {
-	if len(s.clockOffsets) < 2 {
-		return s.WallClock()
+func (s *Sampler) estimateNetworkTime() time.Time { return s.WallClock().Add(s.clockOffset) }
+
+// observeClockOffset sets clockOffset to the median of the node's clock and those of its entries so far. An
+// earlier time admits stale beacons, so it needs the agreement of so many entries that one of them is honest.
+func (s *Sampler) observeClockOffset(relayIndex int, offset time.Duration) {
+	if s.clockOffsets[relayIndex] = offset; len(s.clockOffsets) < 2 {
+		return
 	}
-	offsets := slices.AppendSeq([]time.Duration{0}, maps.Values(s.clockOffsets))
+	offsets, lowestOffset := slices.Sorted(maps.Values(s.clockOffsets)), time.Duration(0)
+	if count := s.getHonestSampleSize(); len(offsets) >= count {
+		lowestOffset = min(0, offsets[count-1])
+	}
+	offsets = append(offsets, 0)
 	slices.Sort(offsets)
-	return s.WallClock().Add(offsets[len(offsets)/2])
+	s.clockOffset = max(offsets[len(offsets)/2], lowestOffset)
+}
+
+// getHonestSampleSize returns how many random relays include an honest one.
+func (s *Sampler) getHonestSampleSize() int {
+	return min(lightproto.WitnessCount, lightproto.GetBeaconQuorum(len(s.Network.Relays)))
 }
 
 func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) error {
@@ -117,7 +130,7 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 	isHeadHidden := c.claimedHead > s.head
 	beacons, age := s.listVouchingBeacons(c)
 	c.awaitsAnswer = c.awaitsAnswer && !isSigned
-	if c.hasFailedAudit = beacons == nil || isHeadHidden || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > maxBeaconAge); c.hasFailedAudit {
+	if c.hasFailedAudit = beacons == nil || isHeadHidden || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > lightproto.MaxBeaconAge); c.hasFailedAudit {
 		s.revokeTrust(c)
 	} else {
 		s.extendTrust(c, age)
@@ -139,7 +152,7 @@ func (s *Sampler) listVouchingBeacons(c *connection) (beacons []*lightproto.Beac
 	networkTime := s.estimateNetworkTime()
 	beacons = make([]*lightproto.Beacon, 0, len(c.beacons))
 	for _, beacon := range c.beacons {
-		if age := networkTime.Sub(beacon.Time); age < maxBeaconAge && age >= -maxClockLead && s.checkFraudClaims(beacon.Frauds) {
+		if age := networkTime.Sub(beacon.Time); age < lightproto.MaxBeaconAge && age >= -maxClockLead && s.checkFraudClaims(beacon.Frauds) {
 			beacons, maxAge = append(beacons, beacon), max(maxAge, age)
 		}
 	}
@@ -157,7 +170,7 @@ func (s *Sampler) revokeTrust(c *connection) {
 }
 
 func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
-	c.trustedUntil = s.now.Add(maxBeaconAge - beaconAge)
+	c.trustedUntil, c.vouchedAt, c.beaconAge = s.now.Add(lightproto.MaxBeaconAge-beaconAge), s.now, beaconAge
 	if c.trustedUntil.After(s.trustedUntil) {
 		s.trustedUntil, s.search.fastDialCount = c.trustedUntil, 0
 	}
@@ -168,11 +181,16 @@ func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
 	}
 	switch {
 	case c == s.primary || !c.adoptAt.IsZero():
-	case s.isCongested() && !s.isPrimaryLost() && !s.isPrimarySilent():
+	case !s.isPrimaryLost() && !s.isPrimarySilent() && (s.isCongested() || s.isPrimaryAsPrompt(c)):
 		s.primary.trustedUntil = s.trustedUntil
 	default:
-		c.adoptAt = s.now.Add(min(s.now.Sub(c.dialedAt), maxBeaconAge-beaconAge))
+		c.adoptAt = s.now.Add(min(s.now.Sub(c.dialedAt), lightproto.MaxBeaconAge-beaconAge))
 	}
+}
+
+// isPrimaryAsPrompt reports whether the primary still sends beacons, and they are about as old as those of c.
+func (s *Sampler) isPrimaryAsPrompt(c *connection) bool {
+	return !s.primary.hasFailedAudit && s.now.Sub(s.primary.vouchedAt) < silenceTimeout && s.primary.beaconAge < c.beaconAge+time.Second
 }
 
 func (s *Sampler) handleHeadClaims(c *connection, beacons []*lightproto.Beacon) {

@@ -110,8 +110,10 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 	if (b == nil && !s.canAdmit(height, 2*maxHeadersPerHeight)) || (b != nil && b.status == StatusRejected) {
 		return nil
 	}
-	if err := fraud.Header.Verify(s.Network); err != nil {
-		return err
+	if b == nil {
+		if err := fraud.Header.Verify(s.Network); err != nil {
+			return err
+		}
 	}
 	if err := square.VerifyFraudProof(fraud.Header.Commitment, fraud.Proof); err != nil {
 		return fmt.Errorf("fraud proof at height %d: %w", height, err)
@@ -123,6 +125,8 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 		b.sampling = &sampling{header: fraud.Header}
 	}
 	s.finishBlock(b, StatusRejected)
+	s.scheduleRenewal(renewalDelay)
+	s.settledHead = 0
 	return nil
 }
 

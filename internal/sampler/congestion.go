@@ -17,6 +17,7 @@ const (
 // congestionState detects that all relays are overloaded, which a third of them cannot simulate.
 type congestionState struct {
 	slowDialCount                   int
+	slowRelays                      []int // The distinct relays of those dials.
 	slowDialAt                      time.Time
 	congestedUntil, congestedDialAt time.Time
 }
@@ -30,9 +31,10 @@ func (s *Sampler) observeDial(c *connection) {
 		return
 	}
 	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {
-		s.slowDialCount = 0
+		s.slowDialCount, s.slowRelays = 0, nil
 	}
-	if s.slowDialCount, s.slowDialAt = s.slowDialCount+1, s.now; s.slowDialCount >= maxFastDialCount {
+	s.slowDialCount, s.slowDialAt, s.slowRelays = s.slowDialCount+1, s.now, append(removeElement(s.slowRelays, c.relayIndex), c.relayIndex)
+	if s.slowDialCount >= maxFastDialCount && len(s.slowRelays) >= s.getHonestSampleSize() {
 		s.congestedUntil = s.now.Add(congestionDuration)
 	}
 }
@@ -41,7 +43,7 @@ func (s *Sampler) isCongested() bool { return s.now.Before(s.congestedUntil) }
 
 // observePromptAnswer ends the congestion, unless blocks are still incomplete: dials that resume then restart the overload.
 func (s *Sampler) observePromptAnswer() {
-	if s.slowDialCount = 0; s.findBacklogHeight() == 0 {
+	if s.slowDialCount, s.slowRelays = 0, nil; s.findBacklogHeight() == 0 {
 		s.congestedUntil = time.Time{}
 	}
 }

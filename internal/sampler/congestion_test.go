@@ -38,15 +38,15 @@ func TestEntryThatSendsNoBeaconsIsReplacedWithOneDial(t *testing.T) {
 	entryIndex := s.primary.relayIndex
 	s.ignoresAudits = func(relayIndex int) bool { return relayIndex == entryIndex }
 	s.opened = nil
-	if s.advanceClock(maxBeaconAge); s.primary.relayIndex == entryIndex || s.dialCount != 2 || len(s.opened) > 0 {
+	if s.advanceClock(lightproto.MaxBeaconAge); s.primary.relayIndex == entryIndex || s.dialCount != 2 || len(s.opened) > 0 {
 		t.Errorf("entry %d after %d dials and %d circuits, expected another entry than %d, 2 and 0", s.primary.relayIndex, s.dialCount, len(s.opened), entryIndex)
 	}
 }
 
 func TestFastDialsReachAnHonestEntryInTimeForARejection(t *testing.T) {
 	s := newSimulation(t, 64)
-	s.advanceClock(maxBeaconAge)
-	deadline := s.trustedUntil.Add(rejectionTimeout - maxBeaconAge)
+	s.advanceClock(lightproto.MaxBeaconAge)
+	deadline := s.trustedUntil.Add(rejectionTimeout - lightproto.MaxBeaconAge)
 	s.ignoresAudits = func(relayIndex int) bool { return slices.Contains(s.entryOrder[:maxFastDialCount], relayIndex) }
 	if s.advanceClock(deadline.Sub(s.clock) - 100*time.Millisecond); !s.trustedUntil.After(deadline) {
 		t.Errorf("no audit passed after %d dials", s.dialCount)
@@ -114,4 +114,21 @@ func TestIncompleteBlocksCostFewCircuitsAndCompleteAfterwards(t *testing.T) {
 	s.publishBlock(s.newBlock(blockCount + 1))
 	s.advanceClock(time.Minute)
 	s.requireAvailableThrough(blockCount + 1)
+}
+
+func TestLateBeaconsAtEveryEntryDoNotCauseEndlessMoves(t *testing.T) {
+	s := newSimulation(t, 64)
+	s.publishBlock(s.newBlock(1))
+	for relayIndex := range 64 {
+		s.beaconDelay[relayIndex] = 2600 * time.Millisecond
+	}
+	s.opened = nil
+	entries := map[int]bool{}
+	for range 600 {
+		s.advanceClock(100 * time.Millisecond)
+		entries[s.primary.relayIndex] = true
+	}
+	if len(entries) > 4 {
+		t.Errorf("%d entries, %d dials and %d new circuits in a minute, expected at most 4 entries", len(entries), s.dialCount, len(s.opened))
+	}
 }

@@ -168,7 +168,7 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 	s.observeDial(c)
 	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
 	offset := hello.Time.Sub(s.WallClock())
-	s.clockOffsets[c.relayIndex] = max(offset, min(0, offset+s.now.Sub(c.dialedAt)))
+	s.observeClockOffset(c.relayIndex, max(offset, min(0, offset+s.now.Sub(c.dialedAt))))
 	s.checkFraudClaims(hello.Frauds)
 	if s.isPrimaryLost() {
 		s.adoptPrimary(c)

@@ -129,3 +129,12 @@ func TestUnansweredDialsAreBoundedAndOutliveTheAdoption(t *testing.T) {
 		t.Errorf("%d later disconnections, expected 9", len(closed))
 	}
 }
+
+func TestEntryCannotRecognizeARestartedNodeByItsWitnesses(t *testing.T) {
+	s := newSimulation(t, 64)
+	previous := s.primary.witnesses
+	s.advanceClock(time.Second)
+	if s.restartNode(); slices.Equal(s.primary.witnesses, previous) {
+		t.Errorf("both connections name the witnesses %v", previous)
+	}
+}

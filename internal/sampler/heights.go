@@ -216,3 +216,12 @@ func (s *Sampler) queryHeights(c *connection, heights []uint64) {
 		end = start
 	}
 }
+
+// findDecidedHeight returns the end of the run of rejected heights that follows the head, or the head. The next block is expected after it.
+func (s *Sampler) findDecidedHeight() uint64 {
+	height := s.head
+	for slices.ContainsFunc(s.blocksByHeight[height+1], func(b *block) bool { return b.status == StatusRejected }) {
+		height++
+	}
+	return height
+}

@@ -120,7 +120,7 @@ func TestStaleLateAnswerDoesNotDelayARejection(t *testing.T) {
 	}
 	s.advanceUntilAuditPasses() // On another entry.
 	s.requireTimelyRejection(func() {
-		if withheld != nil && s.clock.Sub(s.provenAt) >= maxBeaconAge-500*time.Millisecond {
+		if withheld != nil && s.clock.Sub(s.provenAt) >= lightproto.MaxBeaconAge-500*time.Millisecond {
 			s.deliverMessage(s.colluders[0], withheld)
 			withheld = nil
 		}
@@ -170,7 +170,51 @@ func TestRenewalsDoNotAnswerAnAudit(t *testing.T) {
 	if s.advanceClock(auditInterval); s.dialCount != 1 {
 		t.Errorf("%d dials while renewals suffice, expected 1", s.dialCount)
 	}
-	if s.advanceClock(2 * maxBeaconAge); s.primary.relayIndex == entryIndex {
+	if s.advanceClock(2 * lightproto.MaxBeaconAge); s.primary.relayIndex == entryIndex {
 		t.Errorf("node still uses entry %d", entryIndex)
 	}
+}
+
+// The entry starts and ends searches at will, and each search begins with the same two colluders, which never greet.
+func TestThreeColludersCannotSimulateCongestion(t *testing.T) {
+	s := newFraudSimulation(t, 3)
+	s.answerAsColluder, s.silentRelays = func(int) {}, s.colluders[1:]
+	entryIndex := s.colluders[0]
+	sendValidBeacons := func() { s.deliverMessage(entryIndex, s.signBeacons(s.listBeacons(nil, greetingTimeout))) }
+	for range maxFastDialCount {
+		for range greetingTimeout / (100 * time.Millisecond) {
+			sendValidBeacons() // Resets fastDialCount.
+			s.deliverMessage(entryIndex, s.signBeacons(s.listBeacons([]int{entryIndex}, 0)))
+			s.settleEvents()
+			s.clock = s.clock.Add(100 * time.Millisecond)
+		}
+		sendValidBeacons()
+		s.settleEvents()
+	}
+	if s.isCongested() {
+		t.Error("node assumes congestion, although only two relays were slow")
+	}
+	s.requireTimelyRejection(func() {})
+}
+
+func TestTwoColludersCannotDelayTheNetworkTime(t *testing.T) {
+	const clockDelay = 30 * time.Second
+	s := newFraudSimulation(t, 2)
+	s.helloDelay = map[int]time.Duration{s.colluders[0]: clockDelay, s.colluders[1]: clockDelay}
+	s.answerAsColluder = func(entryIndex int) {
+		if entryIndex == s.colluders[1] && !s.clock.Add(-clockDelay).After(s.provenAt) {
+			s.deliverMessage(entryIndex, s.signBeacons(s.listBeacons(nil, clockDelay)))
+		}
+	}
+	s.restartNode()
+	delete(s.entries, s.colluders[0])
+	s.HandleDisconnect(s.clock, s.colluders[0])
+	s.advanceClock(10 * time.Second)
+	s.requireTimelyRejection(func() {})
+}
+
+func TestSmallLagDoesNotAccumulateOverFastDials(t *testing.T) {
+	s := newFraudSimulation(t, 8)
+	s.advanceUntilAuditPasses()
+	s.requireTimelyRejection(func() { s.SetLag(50 * time.Millisecond) })
 }

@@ -187,7 +187,7 @@ func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) 
 		lookahead = urgentLookahead
 	}
 	requestedFrom := uint64(math.MaxUint64)
-	for height := s.head + lookahead; height > s.head; height-- {
+	for height := s.findDecidedHeight() + lookahead; height > s.head; height-- {
 		if !s.isCovered(shardIndex, height) {
 			heights := s.findSubscriptionHeights(shardIndex, height)
 			requests = append(requests, sampleRequest{shardIndex: shardIndex, heights: heights})

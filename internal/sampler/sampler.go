@@ -39,7 +39,7 @@ type Config struct {
 	Retention time.Duration
 	// WallClock dates records and audits. Timeouts use the times passed to the Sampler's methods.
 	WallClock func() time.Time
-	// Random spreads timeouts and chooses spot checks.
+	// Random spreads timeouts and chooses spot checks and witnesses.
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -137,7 +137,7 @@ func (s *Sampler) closeAllConnections() {
 	for _, c := range s.connections {
 		s.closeConnection(c)
 	}
-	s.search, s.trustedUntil = entrySearch{}, time.Time{}
+	s.search, s.trustedUntil, s.witnessesExpireAt = entrySearch{}, time.Time{}, time.Time{}
 }
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.

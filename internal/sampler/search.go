@@ -28,7 +28,7 @@ type entrySearch struct {
 // searchForEntry dials one entry if that is due. candidateCount earlier dials may still succeed.
 func (s *Sampler) searchForEntry(candidateCount int) {
 	isFast := !s.trustedUntil.IsZero() && s.hasTimedOut(s.trustedUntil) && s.search.fastDialCount < maxFastDialCount && !s.isCongested()
-	isDue := (isFast && s.hasTimedOut(s.search.fastDialAt)) || s.hasTimedOut(s.search.dialAt) || (candidateCount == 0 && s.isDue(s.search.redialAt))
+	isDue := (isFast && s.isDue(s.search.fastDialAt)) || s.hasTimedOut(s.search.dialAt) || (candidateCount == 0 && s.isDue(s.search.redialAt))
 	if !isDue || candidateCount >= maxFastDialCount {
 		return
 	}

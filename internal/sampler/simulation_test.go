@@ -66,6 +66,8 @@ type simulation struct {
 	hints                   []int
 	claims                  lightproto.Beacon
 	isOffline, ignoresDials bool
+	silentRelays            []int
+	helloDelay              map[int]time.Duration
 
 	published     []*testBlock
 	entries       map[int]map[uint16]testCircuit // Open circuits, by connected entry.
@@ -211,13 +213,13 @@ func (s *simulation) acceptConnection(entryIndex int) {
 		s.HandleDisconnect(s.clock, entryIndex)
 		return
 	}
-	if s.ignoresDials {
+	if s.ignoresDials || slices.Contains(s.silentRelays, entryIndex) {
 		return
 	}
 	s.entries[entryIndex] = map[uint16]testCircuit{}
 	delete(s.feeds, entryIndex)
 	s.deliverMessage(entryIndex, &lightproto.Hints{RelayIndices: s.hints})
-	hello := &lightproto.Hello{Time: s.clock}
+	hello := &lightproto.Hello{Time: s.clock.Add(-s.helloDelay[entryIndex])}
 	if count := len(s.published); count > 0 {
 		hello.Oldest, hello.Head = s.published[0].Header.Height, s.published[count-1].Header.Height
 		s.deliverMessage(entryIndex, &s.published[count-1].Announcement)

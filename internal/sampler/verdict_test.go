@@ -192,3 +192,18 @@ func TestCertifiedHeadersOfAHeightAreBounded(t *testing.T) {
 	s.requireStatus(s.publishBlock(s.newBlock(1)), StatusUnknown)
 	s.requireStatus(s.publishBlock(s.newBlock(2)), StatusAvailable)
 }
+
+func TestCircuitsCoverTheHeightAfterRejectedBlocks(t *testing.T) {
+	const rejectedCount = 2 * subscriptionLookahead
+	s := newSimulation(t, 6)
+	for height := range uint64(rejectedCount) {
+		_, fraud := s.newFraud(height + 1)
+		s.deliverMessage(s.primary.relayIndex, fraud)
+		s.advanceClock(4 * time.Second)
+	}
+	for shardIndex := range square.ShardCount {
+		if count := len(s.listOpened(shardIndex, rejectedCount+1)); count != 1 {
+			t.Errorf("shard %d has %d circuits for the next height, expected 1", shardIndex, count)
+		}
+	}
+}
