@@ -92,7 +92,7 @@ func TestSmallOrderAndNonCanonicalPointsFollowZIP215(t *testing.T) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	for _, count := range []int{1, 2, 23} {
+	for _, count := range []int{1, 12, 23} {
 		signed := signMessages(count)
 		b.Run(fmt.Sprint("tables/", count), func(b *testing.B) {
 			for b.Loop() {

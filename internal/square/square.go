@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/parallel"
+	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/square/erasure"
 )
 
 // Square is an extended block with its Merkle trees. Concurrent reads are
@@ -81,16 +83,17 @@ func extendColumns(g Geometry, block []byte) *grid {
 
 // ExtendCells returns the cells of the extended square of block, row-major.
 func ExtendCells(block []byte) (Geometry, []byte, error) {
-	s, err := Extend(block)
+	g, err := NewGeometry(len(block))
 	if err != nil {
 		return Geometry{}, nil, err
 	}
-	defer s.Release()
-	g := s.geometry
-	cells := make([]byte, 0, 2*g.Width()*g.HalfRowSize())
+	leftHalves := extendColumns(g, block)
+	defer leftHalves.release()
+	cells := buffer.Allocate(2 * g.Width() * g.HalfRowSize())
 	for rowIndex := range g.Width() {
-		r := s.getGrid().getRow(rowIndex)
-		cells = append(append(cells, r.left...), r.right...)
+		fullRow := getChunk(cells, rowIndex, 2*g.HalfRowSize())
+		copy(fullRow, leftHalves.getLeft(rowIndex))
+		erasure.Encode(g.K, fullRow[g.HalfRowSize():], fullRow[:g.HalfRowSize()])
 	}
 	return g, cells, nil
 }
