@@ -3,6 +3,7 @@ package sampler
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/onion"
@@ -38,8 +39,16 @@ func (s Secret) deriveKey(label string, input []byte) [32]byte {
 	return onion.ComputeHMAC((*[32]byte)(&s), append(append(prefix, 0), input...))
 }
 
+// generatorPool holds zeroed generators.
+var generatorPool = sync.Pool{New: func() any { return new(rand.ChaCha8) }}
+
 func (s Secret) derivePermutation(label string, input []byte, length int) []int {
-	return rand.New(rand.NewChaCha8(s.deriveKey(label, input))).Perm(length)
+	generator := generatorPool.Get().(*rand.ChaCha8)
+	defer generatorPool.Put(generator)
+	generator.Seed(s.deriveKey(label, input))
+	permutation := rand.New(generator).Perm(length)
+	*generator = rand.ChaCha8{}
+	return permutation
 }
 
 // DeriveSeed returns the seed that the node sends to the exit of a shard at height.

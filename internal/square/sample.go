@@ -52,16 +52,18 @@ type SampleCheck struct {
 
 // VerifySamples sets Valid in each check. It verifies one sample per SIMD lane.
 func VerifySamples(g Geometry, checks []SampleCheck) {
-	batch := make([]*SampleCheck, 0, sampleBatchSize)
+	var batch [sampleBatchSize]*SampleCheck // Appending to a slice would move checks to the heap.
+	count := 0
 	for index := range checks {
 		check := &checks[index]
 		check.Valid = false
 		if checkSampleShape(g, check.CellIndex, check.Sample) == nil {
-			batch = append(batch, check)
+			batch[count] = check
+			count++
 		}
-		if len(batch) == sampleBatchSize || len(batch) > 0 && index == len(checks)-1 {
-			verifySampleBatch(g, batch)
-			batch = batch[:0]
+		if count == sampleBatchSize || count > 0 && index == len(checks)-1 {
+			verifySampleBatch(g, batch[:count])
+			count = 0
 		}
 	}
 }
