@@ -46,7 +46,8 @@ The AVX2 loop, the square roots and a variant without the subgroup check were ad
 - **Skipping the signature's subgroup check** would save 39 us and allow no forgery, but dasnet would accept certificates
   that a standard BLS library refuses.
 - **Square roots as hints for hashing** could save at most the 33 us that they take in the profile, for 96 B and our own copy of the map.
-- **Schnorr multi-signatures** (not built) need a second round among a signer set that must then stay up.
+- **Schnorr multi-signatures** need a second round among a signer set that must then stay up. They were added later as an
+  [optional second form](schnorr-certificate.md).
 
 ## Loading the roster
 

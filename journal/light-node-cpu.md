@@ -36,7 +36,7 @@ Not built, with estimates from operation counts:
 - **Merging five of the generator's lines into one precomputed polynomial** would save a tenth of the loop.
 - **Subset sums over 8 keys** would save 16 of 40 additions, for a table of 1.2 MB that every wallet builds at start.
 - **A Schnorr multi-signature beside the BLS one** would remove most of the certificate's cost, but needs a second voting round, and
-  one silent signer forces the fallback.
+  one silent signer forces the fallback. It was [built later](schnorr-certificate.md).
 
 ## Link
 
