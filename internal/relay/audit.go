@@ -70,8 +70,8 @@ func (f *auditFeed) takeBeacons() *lightproto.Beacons {
 }
 
 // computeHeartbeatDelay returns the time from the last beacons until the next ones need a write of their own.
-func (f *auditFeed) computeHeartbeatDelay() time.Duration {
-	delay := min(max(renewalAge-f.sentAge, minRenewalInterval+heartbeatGranularity), lightproto.HeartbeatInterval)
+func (f *auditFeed) computeHeartbeatDelay(maxDelay time.Duration) time.Duration {
+	delay := min(max(renewalAge-f.sentAge, minRenewalInterval+heartbeatGranularity), maxDelay)
 	return timing.AlignDelay(time.Now(), delay, heartbeatGranularity)
 }
 
@@ -97,6 +97,9 @@ func (s *beaconSelection) selectBeacons(witnesses []int) []*storedBeacon {
 	if selected := s.selectWitnesses(witnesses, ageTolerance); selected != nil {
 		return selected
 	}
+	if renewed := s.renewQuorum(); renewed != nil {
+		return renewed
+	}
 	quorum := s.selectQuorum()
 	if len(quorum) > 0 {
 		if selected := s.selectWitnesses(witnesses, min(s.getAge(quorum[len(quorum)-1])+ageTolerance, renewalAge)); selected != nil {
@@ -117,6 +120,18 @@ func (s *beaconSelection) selectWitnesses(witnesses []int, maxAge time.Duration)
 		selected = append(selected, stored)
 	}
 	return selected
+}
+
+// renewQuorum returns nil unless the previous beacons are a quorum that is still fresh. It saves the sorting of selectQuorum.
+func (s *beaconSelection) renewQuorum() []*storedBeacon {
+	if len(s.previous) < lightproto.GetBeaconQuorum(len(s.newest)) {
+		return nil
+	}
+	relayIndices := make([]int, len(s.previous))
+	for index, previous := range s.previous {
+		relayIndices[index] = previous.RelayIndex
+	}
+	return s.selectWitnesses(relayIndices, ageTolerance)
 }
 
 func (s *beaconSelection) selectQuorum() []*storedBeacon {

@@ -21,6 +21,8 @@ const (
 	pressuredOutboxSize = 64 << 10
 	// targetWriteSize is the size at which the writer stops adding messages to one write.
 	targetWriteSize = 256 << 10
+	// firstHeartbeatDelay puts the heartbeat that follows a block's samples before the next block.
+	firstHeartbeatDelay = 2 * time.Second
 )
 
 var repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
@@ -119,18 +121,20 @@ func (o *outbox) waitUntilDrained(ctx context.Context) bool {
 // writeMessages writes queued messages, followed by any beacons that are due, to conn until a write fails or ctx ends.
 func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, audits *auditFeed) {
 	defer o.discardQueue()
-	heartbeat := time.NewTimer(audits.computeHeartbeatDelay())
+	heartbeat := time.NewTimer(audits.computeHeartbeatDelay(lightproto.HeartbeatInterval))
 	defer heartbeat.Stop()
 	for {
+		maxDelay := lightproto.HeartbeatInterval
 		select {
 		case <-o.pending:
+			maxDelay = firstHeartbeatDelay
 		case <-heartbeat.C:
 		case <-ctx.Done():
 			return
 		}
 		if beacons := audits.takeBeacons(); beacons != nil {
 			o.sendLazily(beacons)
-			heartbeat.Reset(audits.computeHeartbeatDelay())
+			heartbeat.Reset(audits.computeHeartbeatDelay(maxDelay))
 		}
 		buffer := bufferpool.Get(min(o.getSize(), 2*targetWriteSize))
 		var err error

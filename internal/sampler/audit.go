@@ -13,7 +13,7 @@ const (
 	// maxClockLead is how far a beacon's time may lie in the future.
 	maxClockLead = 2 * time.Second
 
-	// stallTimeout is how long after the last available block the node asks for the relays' heads, which only signed beacons have.
+	// stallTimeout is how long after the last new head or fraud proof the node asks for the relays' heads, which only signed beacons have.
 	stallTimeout = 5500 * time.Millisecond
 	// auditInterval is the least time between two of those audits, unless beacons fail to vouch for the primary.
 	auditInterval, auditRetryDelay = 8 * time.Second, time.Second
@@ -57,7 +57,6 @@ type connectionAudit struct {
 
 func (s *Sampler) observeAvailable(b *block) {
 	if b.height == s.head {
-		s.stalledAt = s.now.Add(stallTimeout)
 		s.scheduleRenewal(renewalDelay)
 	}
 	s.raiseHighestAvailable(b.height)
@@ -74,13 +73,17 @@ func (s *Sampler) auditPrimary() {
 	case c.awaitsAnswer:
 		return
 	case c.hasFailedAudit && !s.isCongested(): // The entry may be selecting beacons for a wrong time.
-		interval = auditRetryDelay
-	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0:
+		interval = auditRetryDelay + lagFactor*s.lag
+	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0 || s.hasNewBlockTimedOut():
 		interval = auditInterval
 	}
 	if s.now.Sub(c.auditedAt) >= interval {
 		s.startAudit(c)
 	}
+}
+
+func (s *Sampler) hasNewBlockTimedOut() bool {
+	return slices.ContainsFunc(s.pending[s.findPending(s.highestAvailable+1):], func(b *block) bool { return b.hasTimedOut })
 }
 
 func (s *Sampler) startAudit(c *connection) {

@@ -126,7 +126,7 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 	}
 	s.finishBlock(b, StatusRejected)
 	s.scheduleRenewal(renewalDelay)
-	s.settledHead = 0
+	s.settledHead, s.stalledAt = 0, s.now.Add(stallTimeout)
 	return nil
 }
 

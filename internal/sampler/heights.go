@@ -56,7 +56,7 @@ func (s *Sampler) advanceHead(b *block) {
 	if s.firstHeight > 0 {
 		s.queueHeights(s.head+1, b.height-1)
 	}
-	s.head, s.headFirstSeen = b.height, b.firstSeen
+	s.head, s.headFirstSeen, s.stalledAt = b.height, b.firstSeen, s.now.Add(stallTimeout)
 	s.scheduleRenewal(maxRenewalDelay)
 }
 

@@ -16,7 +16,7 @@ const (
 	// subscriptionLookahead is how many heights past the head have circuits.
 	// Beyond urgentLookahead a renewal waits until renewalDelay after the newest verdict, off that block's critical path.
 	subscriptionLookahead, urgentLookahead = 4, 2
-	renewalDelay, maxRenewalDelay          = 2200 * time.Millisecond, 4 * time.Second
+	renewalDelay, maxRenewalDelay          = time.Second, 4 * time.Second
 
 	sampleTimeout, maxSampleTimeout = 1500 * time.Millisecond, 30 * time.Second
 	timeoutPerMissingSample         = 100 * time.Millisecond
