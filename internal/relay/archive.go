@@ -124,18 +124,19 @@ func (a *archive) enqueue(queue *jobQueue, sampled header.Header, job replyJob) 
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
 func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
-	cachedMask, loadCachedRow := a.getCachedShards(block.header), a.newCacheLoader(block.header)
-	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), block.countSamples(^cachedMask)); found {
+	assignedMask, loadCachedRow := buildShardMask(a.assignedShards), a.newCacheLoader(block.header)
+	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), block.countSamples(^assignedMask)); found {
 		geometry := block.header.Commitment.Geometry()
 		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
 			// From memory, one parity row costs all of them.
-			if rowIndex >= geometry.K && cachedMask>>(rowIndex/geometry.RowsPerShard())&1 == 1 && loadCachedRow(sampler, rowIndex) == nil {
+			if rowIndex >= geometry.K && assignedMask>>(rowIndex/geometry.RowsPerShard())&1 == 1 && loadCachedRow(sampler, rowIndex) == nil {
 				return nil
 			}
 			return recent.LoadRow(sampler, rowIndex)
 		}})
 		return
 	}
+	cachedMask := a.getCachedShards(block.header)
 	block.jobs = slices.DeleteFunc(block.jobs, func(job replyJob) bool {
 		needsFetch := job.getShardMask()&^cachedMask != 0
 		if needsFetch && a.isCongested() { // One sample would cost a whole shard's transfer.
@@ -149,11 +150,12 @@ func (a *archive) serveLocally(_ context.Context, block *blockJobs) {
 }
 
 func (a *archive) getCachedShards(sampled header.Header) (mask uint32) {
-	missing := a.shards.FindMissingShards(shardstore.NewKey(sampled), a.assignedShards)
-	for _, shardIndex := range a.assignedShards {
-		if !slices.Contains(missing, shardIndex) {
-			mask |= 1 << shardIndex
-		}
+	return buildShardMask(a.assignedShards) &^ buildShardMask(a.shards.FindMissingShards(shardstore.NewKey(sampled), a.assignedShards))
+}
+
+func buildShardMask(shardIndices []int) (mask uint32) {
+	for _, shardIndex := range shardIndices {
+		mask |= 1 << shardIndex
 	}
 	return mask
 }
