@@ -15,6 +15,8 @@ import (
 const (
 	// MaxBeaconAge is how long beacons vouch for an entry. It leaves a node time to ask others within 10 s of a mis-encoded block.
 	MaxBeaconAge = 5 * time.Second
+	// FraudClaimLifetime is how long beacons mention a fraud proof.
+	FraudClaimLifetime = 20 * time.Second
 	// WitnessCount random relays all belong to a faulty third of 64 with probability 1e-7.
 	WitnessCount = 12
 	// MaxFraudClaimCount is the number of fraud claims that a beacon holds at most.

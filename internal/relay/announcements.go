@@ -64,7 +64,7 @@ func (s *clientSet) isOld(height uint64) bool { return height+header.HeightWindo
 
 // announce broadcasts whatever part of record has not been broadcast yet.
 func (s *clientSet) announce(record ledger.Record) {
-	if record.ShardRoots == nil || s.isOld(record.Header.Height) {
+	if record.ShardRoots == nil || record.Rejected || s.isOld(record.Header.Height) {
 		return
 	}
 	hash := record.Header.Hash()

@@ -15,7 +15,7 @@ func newTestSelection(age time.Duration) *beaconSelection {
 	selection := &beaconSelection{clientTime: time.Now(), unverifiedHeights: []uint64{7}}
 	for relayIndex := range 64 {
 		beacon := lightproto.Beacon{RelayIndex: relayIndex, Time: selection.clientTime.Add(-age)}
-		selection.newest = append(selection.newest, &storedBeacon{beacon, uint64(relayIndex + 1), func() error { return nil }})
+		selection.newest = append(selection.newest, &storedBeacon{Beacon: beacon, chainID: uint64(relayIndex + 1), verify: func() error { return nil }})
 	}
 	return selection
 }

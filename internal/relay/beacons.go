@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -12,8 +13,6 @@ import (
 )
 
 const (
-	// fraudClaimLifetime is how long beacons mention a fraud proof.
-	fraudClaimLifetime = 20 * time.Second
 	// verificationTickCount is the number of monitor intervals that relays get to verify a certified block and say so.
 	verificationTickCount = 12
 	// minChainLength is the length of relay 0's token chains. Others' are longer, so that chains end at different times.
@@ -42,6 +41,8 @@ type storedBeacon struct {
 	// chainID is shared by a relay's successive beacons while each is a renewal of the last.
 	chainID uint64
 	verify  func() error
+	// wasBatched is set once the beacon was in a batch, and passedBatch if that batch was valid.
+	wasBatched, passedBatch atomic.Bool
 }
 
 type recentFraud struct {
@@ -86,7 +87,16 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	if !t.canBackClaims(beacon) {
 		return
 	}
-	stored := &storedBeacon{Beacon: beacon, verify: sync.OnceValue(func() error { return lightproto.VerifyBeacons(t.runtime.Network, &beacon) })}
+	stored := &storedBeacon{Beacon: beacon}
+	stored.verify = sync.OnceValue(func() error {
+		if !stored.wasBatched.Load() {
+			t.verifyNewest()
+		}
+		if stored.passedBatch.Load() {
+			return nil
+		}
+		return lightproto.VerifyBeacons(t.runtime.Network, &stored.Beacon)
+	})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastChainID++
@@ -96,6 +106,20 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	}
 	t.newest = slices.Clone(t.newest)
 	t.newest[beacon.RelayIndex] = stored
+}
+
+// verifyNewest checks all new beacons together, at a quarter of the cost of each.
+func (t *beaconTable) verifyNewest() {
+	newest, _ := t.getBeacons()
+	batch := slices.DeleteFunc(slices.Clone(newest), func(stored *storedBeacon) bool { return stored == nil || stored.wasBatched.Swap(true) })
+	beacons := make([]*lightproto.Beacon, len(batch))
+	for index, stored := range batch {
+		beacons[index] = &stored.Beacon
+	}
+	isValid := lightproto.VerifyBeacons(t.runtime.Network, beacons...) == nil
+	for _, stored := range batch {
+		stored.passedBatch.Store(isValid)
+	}
 }
 
 func (t *beaconTable) getBeacons() (newest []*storedBeacon, unverifiedHeights []uint64) {
@@ -128,7 +152,7 @@ func (t *beaconTable) observeRecord(hash header.Hash) {
 func (t *beaconTable) observeFraud(rejected header.Header) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.frauds = append(t.frauds, recentFraud{lightproto.NewFraudClaim(rejected.Height, rejected.Hash()), time.Now().Add(fraudClaimLifetime)})
+	t.frauds = append(t.frauds, recentFraud{lightproto.NewFraudClaim(rejected.Height, rejected.Hash()), time.Now().Add(lightproto.FraudClaimLifetime)})
 	t.frauds, t.tokens = t.frauds[max(0, len(t.frauds)-lightproto.MaxFraudClaimCount):], nil
 }
 

@@ -95,6 +95,9 @@ func (e *entry) bundleReplies(middleIndex int, replies *relayproto.Replies) {
 		e.runtime.CountDrop("reply_mismatches_header")
 		return
 	}
+	if record.Rejected {
+		return
+	}
 	now := time.Now()
 	for circuitID, reply := range replies.All() {
 		circuit := e.links[middleIndex].circuits[circuitID]
@@ -149,6 +152,14 @@ func (e *entry) sendDueBundles(c *client, now time.Time) {
 	})
 	if len(c.bundles) == 0 {
 		delete(e.waiting, c)
+	}
+}
+
+func (e *entry) discardBundles(hash header.Hash) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for c := range e.waiting {
+		c.bundles = slices.DeleteFunc(c.bundles, func(bundle *replyBundle) bool { return bundle.message.HeaderHash == hash })
 	}
 }
 

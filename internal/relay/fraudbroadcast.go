@@ -17,6 +17,9 @@ func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
 	message := &lightproto.Fraud{Header: rejected, Proof: bytes.Clone(proof)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for c := range s.clients {
+		c.outbox.discardAnnouncement(rejected)
+	}
 	s.broadcastLazilyLocked(message)
 	s.unsentProofSize += len(proof)
 	s.hasFraudProofs.notify()

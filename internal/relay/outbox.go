@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/bufferpool"
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightlink"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
@@ -92,6 +93,19 @@ func (o *outbox) enqueue(queued queuedMessage) {
 	}
 	o.queue = append(o.queue, queued)
 	o.adjustSizes(queued.size, queued.ownedSize)
+}
+
+// discardAnnouncement removes any unsent announcement of rejected.
+func (o *outbox) discardAnnouncement(rejected header.Header) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.queue = slices.DeleteFunc(o.queue, func(queued queuedMessage) bool {
+		if announcement, isAnnouncement := queued.message.(*lightproto.Announcement); !isAnnouncement || announcement.Header != rejected {
+			return false
+		}
+		o.adjustSizes(-queued.size, -queued.ownedSize)
+		return true
+	})
 }
 
 func (o *outbox) adjustSizes(size, ownedSize int) {

@@ -141,6 +141,7 @@ func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 }
 
 func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
+	r.entry.discardBundles(record.Header.Hash())
 	r.entry.clients.announceFraud(record.Header, proof)
 	r.monitor.beacons.observeFraud(record.Header)
 }

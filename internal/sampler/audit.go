@@ -29,7 +29,9 @@ type auditState struct {
 	// knownBeacons holds the last beacons from any entry, whose token chains authenticate later ones from another.
 	knownBeacons map[int]*lightproto.Beacon
 	// trustedUntil is the latest connectionAudit.trustedUntil of any entry.
-	trustedUntil      time.Time
+	trustedUntil time.Time
+	// Up to unauditedHeight, beacons may have claimed fraud proofs while the node saw none.
+	unauditedHeight   uint64
 	attestedHead      uint64                // The lowest Head of the beacons that last vouched for an entry.
 	clockOffsets      map[int]time.Duration // Each entry's clock minus the node's.
 	clockOffset       time.Duration         // The network's time minus the node's.
@@ -74,7 +76,7 @@ func (s *Sampler) auditPrimary() {
 		return
 	case c.hasFailedAudit && !s.isCongested(): // The entry may be selecting beacons for a wrong time.
 		interval = auditRetryDelay + lagFactor*s.lag
-	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0 || s.hasNewBlockTimedOut():
+	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0 || s.hasNewBlockTimedOut() || s.needsClaims:
 		interval = auditInterval
 	}
 	if s.now.Sub(c.auditedAt) >= interval {
@@ -144,6 +146,7 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 	}
 	if c == s.primary && beacons != nil && isSigned {
 		s.handleVerificationClaims(beacons, age)
+		s.markClaimedHeights(beacons)
 		s.checkStarvation(beacons)
 	}
 	return nil
@@ -174,6 +177,9 @@ func (s *Sampler) revokeTrust(c *connection) {
 
 func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
 	c.trustedUntil, c.vouchedAt, c.beaconAge = s.now.Add(lightproto.MaxBeaconAge-beaconAge), s.now, beaconAge
+	if s.now.Sub(s.trustedUntil) > lightproto.FraudClaimLifetime-2*lightproto.MaxBeaconAge {
+		s.unauditedHeight = s.head + 1
+	}
 	if c.trustedUntil.After(s.trustedUntil) {
 		s.trustedUntil, s.search.fastDialCount = c.trustedUntil, 0
 	}

@@ -78,3 +78,15 @@ func TestSuspendedNodeDiscardsUnreadAnnouncements(t *testing.T) {
 		t.Errorf("verdicts %+v from entry %d, expected the newest first, from entry %d", s.verdicts, s.primary.relayIndex, entryIndex)
 	}
 }
+
+func TestMissingHeightCostsADialOnlyIfABeaconClaimsIt(t *testing.T) {
+	for verifiedMask, expectedDialCount := range map[uint64]int{0b01: 1, 0b11: 2} {
+		s := newSimulation(t, 12)
+		s.published, s.hiddenHeights[s.primary.relayIndex] = []*testBlock{s.newBlock(1)}, 1
+		s.claims = lightproto.Beacon{Head: 2, VerifiedMask: verifiedMask}
+		s.publishBlock(s.newBlock(2))
+		if s.advanceClock(20 * time.Second); s.dialCount != expectedDialCount || (s.availableThrough == 2) != (expectedDialCount == 2) {
+			t.Errorf("mask %b: %d dials and heights available through %d, expected %d dials", verifiedMask, s.dialCount, s.availableThrough, expectedDialCount)
+		}
+	}
+}

@@ -59,3 +59,8 @@ func (s *Sampler) checkFraudClaims(claims []lightproto.FraudClaim) bool {
 	}
 	return isKnown
 }
+
+// isClaimed reports whether one of beacons claims a verified block at height.
+func isClaimed(beacons []*lightproto.Beacon, height uint64) bool {
+	return slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool { return beacon.ClaimsVerified(height) })
+}

@@ -99,7 +99,12 @@ func (s *Sampler) isPrimaryLost() bool {
 
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.hasTimedOut(s.primary.trustedUntil) || s.isPrimarySilent()
+	return s.isPrimaryLost() || s.hasTrustExpired() || s.isPrimarySilent()
+}
+
+// hasTrustExpired ignores the node's lag once a search has begun, which may itself cause lag.
+func (s *Sampler) hasTrustExpired() bool {
+	return s.hasTimedOut(s.primary.trustedUntil) || (s.search.fastDialCount > 0 && s.isDue(s.primary.trustedUntil))
 }
 
 func (s *Sampler) isPrimarySilent() bool {
@@ -197,7 +202,7 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	s.primary, c.adoptedAt = c, s.now
 	// After a start or an outage, the entry gets time to show beacons before the fast dials begin.
 	if s.trustedUntil.IsZero() || s.search.fastDialCount >= maxFastDialCount {
-		s.trustedUntil, s.search.fastDialCount = s.now.Add(firstAuditTimeout), 0
+		s.trustedUntil, s.search.fastDialCount, s.unauditedHeight = s.now.Add(firstAuditTimeout), 0, max(s.head, c.hello.Head)
 	}
 	c.trustedUntil = s.trustedUntil
 	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)

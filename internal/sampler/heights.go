@@ -35,6 +35,8 @@ type heightTable struct {
 	openHeights map[uint64]*openHeight
 	// hasSkippedHeights is set if a height was closed without a header. The next entry may have it.
 	hasSkippedHeights bool
+	// needsClaims asks for an audit, because the entry has no certificate for a height.
+	needsClaims bool
 }
 
 // openHeight is a height about which the node queries its entry.
@@ -43,6 +45,8 @@ type openHeight struct {
 	queryCount int
 	// wasRejected limits the height to one query, because each answer repeats the fraud proof.
 	wasRejected bool
+	// isClaimed is set once a beacon claims a verified block at the height.
+	isClaimed bool
 }
 
 // advanceHead opens the height of a certified block, and queues the heights that it skips.
@@ -189,11 +193,33 @@ func (s *Sampler) queryOpenHeights() {
 		case open.queryCount > 1 && open.wasRejected && s.GetVerdict(height).Status == StatusRejected:
 			delete(s.openHeights, height)
 		case !isCertified || open.queryCount != secondEntryQueryCount:
-			s.needsSecondEntry = s.needsSecondEntry || (!isCertified && open.queryCount >= secondEntryQueryCount && open.queryCount <= maxHeaderlessQueryCount)
+			if !isCertified && open.queryCount >= secondEntryQueryCount && open.queryCount <= maxHeaderlessQueryCount {
+				s.checkMissingHeight(height, open)
+			}
 			due = append(due, height)
 		}
 	}
 	s.queryHeights(s.primary, due)
+}
+
+// checkMissingHeight checks the entry's failure to supply a height. Where beacons suffice it dials
+// no other entry, because one uncertified header would cost every node several dials.
+func (s *Sampler) checkMissingHeight(height uint64, open *openHeight) {
+	if open.isClaimed || height <= s.unauditedHeight || height+lightproto.HintedHeightCount <= s.head {
+		s.needsSecondEntry = true
+	} else {
+		s.needsClaims = true
+	}
+}
+
+func (s *Sampler) markClaimedHeights(beacons []*lightproto.Beacon) {
+	s.needsClaims = false
+	for height, open := range s.openHeights {
+		if !open.isClaimed && isClaimed(beacons, height) {
+			open.isClaimed = true
+			s.needsSecondEntry = s.needsSecondEntry || (open.queryCount >= secondEntryQueryCount && !slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples))
+		}
+	}
 }
 
 // queryRecentHeights asks an additional entry about the open heights near the head, and about older ones whose certificate is overdue.
@@ -220,7 +246,7 @@ func (s *Sampler) queryHeights(c *connection, heights []uint64) {
 // findDecidedHeight returns the end of the run of rejected heights that follows the head, or the head. The next block is expected after it.
 func (s *Sampler) findDecidedHeight() uint64 {
 	height := s.head
-	for slices.ContainsFunc(s.blocksByHeight[height+1], func(b *block) bool { return b.status == StatusRejected }) {
+	for height < s.head+header.HeightWindow && slices.ContainsFunc(s.blocksByHeight[height+1], func(b *block) bool { return b.status == StatusRejected }) {
 		height++
 	}
 	return height

@@ -25,12 +25,12 @@ func (s *Sampler) handleUnverifiedHeights(c *connection, heights []uint64) {
 // An entry that shows false claims instead fails the starvation check.
 func (s *Sampler) handleVerificationClaims(beacons []*lightproto.Beacon, beaconAge time.Duration) {
 	for _, b := range s.pending {
-		isClaimed := slices.ContainsFunc(beacons, func(beacon *lightproto.Beacon) bool { return beacon.ClaimsVerified(b.height) })
-		if isClaimed && b.isUnclaimed && !slices.Contains(s.primary.unverifiedHeights, b.height) {
+		hasClaim := isClaimed(beacons, b.height)
+		if hasClaim && b.isUnclaimed && !slices.Contains(s.primary.unverifiedHeights, b.height) {
 			s.restartRetries(b)
 		}
 		isClaimExpected := b.isCertified && s.isInHintWindow(b) && s.now.Sub(b.startedAt) > verificationTimeout+beaconAge
-		b.isUnclaimed = isClaimExpected && !isClaimed && !b.wasRestartedByHint
+		b.isUnclaimed = isClaimExpected && !hasClaim && !b.wasRestartedByHint
 	}
 }
 

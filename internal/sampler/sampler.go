@@ -6,6 +6,7 @@ package sampler
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 const (
 	maxTickDelay, pollInterval = 2 * time.Second, 250 * time.Millisecond
 	// lagFactor scales the caller's scheduling lag into extra time for the network's answers.
-	lagFactor = 8
+	lagFactor   = 8
+	lagHalfLife = 700 * time.Millisecond
 	// A sudden lag above maxLag means that the process was suspended.
 	maxLag = 30 * time.Second
 )
@@ -72,6 +74,7 @@ type Sampler struct {
 	Config
 	now, tickAt time.Time
 	lag         time.Duration
+	laggedAt    time.Time // When lag was last updated.
 	output      Output
 
 	blockTable
@@ -166,8 +169,9 @@ func (s *Sampler) Advance(now time.Time) Output {
 // A node that was suspended reconnects, because its unread announcements would be sampled oldest first.
 func (s *Sampler) SetLag(lag time.Duration) {
 	isSuspension := lag > maxLag && s.lag < time.Second // A queue grows gradually.
-	// A queue comes in bursts, so one punctual tick reduces the estimate by only a fifth.
-	if s.lag = max(lag, min(s.lag, time.Second)*4/5); isSuspension {
+	// A queue comes in bursts, so the estimate decays gradually.
+	decayed := time.Duration(float64(min(s.lag, time.Second)) * math.Exp2(-s.tickAt.Sub(s.laggedAt).Abs().Seconds()/lagHalfLife.Seconds()))
+	if s.lag, s.laggedAt = max(lag, decayed), s.tickAt; isSuspension {
 		s.lag = 0
 		s.closeAllConnections()
 	}

@@ -11,6 +11,8 @@ const (
 	// Once no beacons vouch for any entry, maxFastDialCount dials reach an honest one in time for a hidden fraud proof.
 	// The pause after the n-th is fastDialInterval / n, 1.8 s in all, so a healthy network needs one or two.
 	maxFastDialCount, fastDialInterval = lightproto.WitnessCount, 600 * time.Millisecond
+	// dialStepCount is how often a dial waits for the node's own scheduler until it has an answer.
+	dialStepCount = 3
 	// Otherwise the interval between dials grows by dialIntervalStep from dialInterval to maxDialInterval.
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
@@ -27,7 +29,7 @@ type entrySearch struct {
 
 // searchForEntry dials one entry if that is due. candidateCount earlier dials may still succeed.
 func (s *Sampler) searchForEntry(candidateCount int) {
-	isFast := !s.trustedUntil.IsZero() && s.hasTimedOut(s.trustedUntil) && s.search.fastDialCount < maxFastDialCount && !s.isCongested()
+	isFast := !s.trustedUntil.IsZero() && s.isDue(s.trustedUntil) && s.search.fastDialCount < maxFastDialCount && !s.isCongested()
 	isDue := (isFast && s.isDue(s.search.fastDialAt)) || s.hasTimedOut(s.search.dialAt) || (candidateCount == 0 && s.isDue(s.search.redialAt))
 	if !isDue || candidateCount >= maxFastDialCount {
 		return
@@ -38,14 +40,14 @@ func (s *Sampler) searchForEntry(candidateCount int) {
 		}
 		s.congestedDialAt = s.addJitter(congestedDialInterval)
 	}
-	s.Logger.Debug("dialing an entry", "reason", s.describePrimary(), "dial_count", s.search.dialCount)
+	s.Logger.Debug("dialing an entry", "reason", s.describePrimary(), "dial_count", s.search.dialCount, "lag", s.lag)
 	s.dialNextEntry(true)
 	s.search.redialAt = s.addJitter(computeBackoff(redialDelay, maxDialInterval, s.search.dialCount))
 	s.search.dialCount++
 	s.search.dialAt = s.addJitter(min(dialInterval+time.Duration(s.search.dialCount)*dialIntervalStep, maxDialInterval))
 	if isFast || s.primary == nil { // Without a primary, only a faulty relay's dial has a successor.
 		s.search.fastDialCount++
-		s.search.fastDialAt = s.now.Add(fastDialInterval / time.Duration(s.search.fastDialCount))
+		s.search.fastDialAt = s.now.Add(max(fastDialInterval/time.Duration(s.search.fastDialCount), dialStepCount*s.lag))
 		s.isDue(s.search.fastDialAt)
 	}
 	s.isDue(s.search.dialAt)
