@@ -4,13 +4,14 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// WrapConn returns the connection to use in place of conn. It allows one Read and one Write at a time.
+// WrapConn returns the connection to use in place of conn. It is a *Conn if conn is a TCP socket.
 func WrapConn(conn net.Conn) net.Conn {
 	socket, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -20,13 +21,23 @@ func WrapConn(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &rawSocket{Conn: conn, read: newSocketCall("read", unix.SYS_READ, raw.Read), write: newSocketCall("write", unix.SYS_WRITE, raw.Write)}
+	return &Conn{
+		Conn: conn, raw: raw,
+		read: newSocketCall("read", unix.SYS_READ, raw.Read), write: newSocketCall("write", unix.SYS_WRITE, raw.Write),
+	}
 }
 
-type rawSocket struct {
+// Conn is a TCP socket. Like every net.Conn, it is safe for concurrent use.
+type Conn struct {
 	net.Conn
-	read, write func(buffer []byte) (int, error)
+	raw syscall.RawConn
+
+	readMutex, writeMutex sync.Mutex
+	read, write           func(buffer []byte) (int, error)
 }
+
+// Control calls use with the socket's file descriptor.
+func (c *Conn) Control(use func(descriptor uintptr)) error { return c.raw.Control(use) }
 
 // newSocketCall returns a function that makes one system call, after waiting in
 // poll if the socket is not ready. It is not safe for concurrent use.
@@ -56,18 +67,22 @@ func newSocketCall(name string, number uintptr, poll func(func(descriptor uintpt
 	}
 }
 
-func (s *rawSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.read(buffer)
+func (c *Conn) Read(buffer []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	byteCount, err := c.read(buffer)
 	if byteCount == 0 && err == nil && len(buffer) > 0 {
 		err = io.EOF
 	}
 	return byteCount, err
 }
 
-func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
+func (c *Conn) Write(data []byte) (writtenCount int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	for writtenCount < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.write(data[writtenCount:])
+		byteCount, err = c.write(data[writtenCount:])
 		writtenCount += byteCount
 	}
 	return writtenCount, err

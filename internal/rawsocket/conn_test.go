@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 )
 
-func TestConnKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
+func connectPair(t *testing.T) (dialed, accepted net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -24,8 +26,33 @@ func TestConnKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 		return conn
 	}
-	sender, receiver := WrapConn(requireConn(net.Dial("tcp", listener.Addr().String()))), requireConn(Listener{listener}.Accept())
+	return WrapConn(requireConn(net.Dial("tcp", listener.Addr().String()))), requireConn(Listener{listener}.Accept())
+}
 
+func TestConcurrentWritesDoNotInterleave(t *testing.T) {
+	const writerCount, writeSize = 4, 8 << 20 // exceeds the socket buffers
+	sender, receiver := connectPair(t)
+	var writers sync.WaitGroup
+	for writerIndex := range byte(writerCount) {
+		writers.Go(func() { _, _ = sender.Write(bytes.Repeat([]byte{writerIndex}, writeSize)) })
+	}
+	go func() {
+		writers.Wait()
+		_ = sender.Close()
+	}()
+	received, err := io.ReadAll(receiver)
+	if err != nil || len(received) != writerCount*writeSize {
+		t.Fatalf("received %d bytes, expected %d, error %v", len(received), writerCount*writeSize, err)
+	}
+	for written := range slices.Chunk(received, writeSize) {
+		if bytes.Count(written, written[:1]) != writeSize {
+			t.Errorf("the data of writer %d contains bytes of another writer", written[0])
+		}
+	}
+}
+
+func TestConnKeepsPartialWritesDeadlinesAndEndOfStream(t *testing.T) {
+	sender, receiver := connectPair(t)
 	_ = sender.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, err := sender.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("Read returned %v, expected %v", err, os.ErrDeadlineExceeded)

@@ -14,18 +14,14 @@ func configureSocket(conn net.Conn) net.Conn {
 	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
 		configureSocket(wrapper.NetConn())
 	}
-	socket, ok := conn.(*net.TCPConn)
+	socket, ok := rawsocket.WrapConn(conn).(*rawsocket.Conn)
 	if !ok {
 		return conn
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return conn
-	}
-	_ = raw.Control(func(descriptor uintptr) {
+	_ = socket.Control(func(descriptor uintptr) {
 		// The backlog of a slow link stays in the send queues, where PriorityHigh frames can preempt it.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxBatchSize)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds()))
 	})
-	return rawsocket.WrapConn(conn)
+	return socket
 }
