@@ -2,10 +2,12 @@ package dispersal
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -54,6 +56,54 @@ func TestFallbackProofSpreadsOnlyIfNoNodeGetsTheRootList(t *testing.T) {
 			})
 		}
 	})
+}
+
+// ignoreFraudNotices makes n request no fraud proof, while its links stay up.
+func (c *cluster) ignoreFraudNotices(n *testNode) {
+	n.fraudPulls.mutex.Lock()
+	defer n.fraudPulls.mutex.Unlock()
+	for _, peer := range c.network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
+		n.fraudPulls.noticeCounts[peer] = maxFraudNoticesPerPeer
+	}
+}
+
+func (b testBlock) findFraudProof(t *testing.T) []byte {
+	decoder, err := square.NewDecoder(b.header.Commitment)
+	requireNoError(t, err)
+	requireNoError(t, decoder.SetRootList(b.extended.RootList()))
+	for rowIndex := range b.extended.Geometry().Width() {
+		_ = decoder.AddHalfRow(b.extended.HalfRow(rowIndex)) // The row with the wrong cell is refused.
+	}
+	_, err = decoder.Decode()
+	fraud, isFraud := errors.AsType[*square.FraudError](err)
+	if !isFraud {
+		t.Fatalf("Decode returned %v, expected a fraud error", err)
+	}
+	return fraud.Proof
+}
+
+func TestFraudProofOfOneRelayReachesEveryHonestServer(t *testing.T) {
+	for name, isFaulty := range map[string]func(roster.NodeID) bool{
+		"a third of each role": func(id roster.NodeID) bool { return id.Index%3 == 0 },
+		"all storage nodes":    func(id roster.NodeID) bool { return id.Role == roster.RoleStorage },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 24, func(t *testing.T, c *cluster) {
+				for _, n := range c.nodes {
+					if isFaulty(n.runtime.Self) {
+						c.ignoreFraudNotices(n)
+					}
+				}
+				c.nodes = slices.DeleteFunc(c.nodes, func(n *testNode) bool { return isFaulty(n.runtime.Self) })
+				block := c.newCorruptBlock(1, 1, 2)
+				c.sendFromProducer(c.nodes[len(c.nodes)-1], KindFraudProof, append(encodeBlockPrefix(block.header, 0), block.findFraudProof(t)...))
+				c.waitForNodes("rejected by relays", fraudHedgeDelay, func(n *testNode) bool {
+					return n.runtime.Self.Role != roster.RoleRelay || block.isRejectedBy(n)
+				})
+				c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)
+			})
+		})
+	}
 }
 
 func TestFraudProofReachesNodesAfterAPartition(t *testing.T) {

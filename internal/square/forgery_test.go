@@ -78,6 +78,25 @@ func TestProofsFromCorrectBlockShowNoContradiction(t *testing.T) {
 	}
 }
 
+// Each whole half of a line has its own repair algorithm, and the verifier's memory is reused between proofs.
+func TestContiguousCellsOfCorrectLineShowNoContradiction(t *testing.T) {
+	for _, length := range []int{100_000, referenceBlockLength} {
+		s := extendBlock(t, newBlock(length))
+		k := s.Geometry().K
+		for seed := range 8 {
+			for _, firstPosition := range []int{0, 1, k - 1, k} {
+				proof := forgeLineProof(s, seed)
+				for offset, cell := range proof.cells {
+					proof.cells[offset] = proveLineCell(s, proof.axis, cell.treeAxis, proof.lineIndex, firstPosition+offset)
+				}
+				if err := VerifyFraudProof(s.Commitment(), proof.encode()); !errors.Is(err, errNoContradiction) {
+					t.Errorf("k %d, seed %d, firstPosition %d: error %v, expected %v", k, seed, firstPosition, err, errNoContradiction)
+				}
+			}
+		}
+	}
+}
+
 func TestRearrangedProofsFromCorrectBlockAreRefused(t *testing.T) {
 	s := extendBlock(t, newBlock(16<<10))
 	g := s.Geometry()
