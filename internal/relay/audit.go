@@ -17,7 +17,7 @@ const (
 	// Another relay's beacon costs the client a signature check, so it must be ageTolerance fresher than the one that it replaces.
 	ageTolerance = 2 * time.Second
 	// Beacons are renewed by the time that they are renewalAge old, which leaves time for the delivery.
-	renewalAge = lightproto.MaxBeaconAge - 1500*time.Millisecond
+	renewalAge = lightproto.MaxBeaconAge - 2*time.Second
 	// Heartbeats leave at multiples of heartbeatGranularity, so that one wake-up sends those of many connections.
 	heartbeatGranularity = 200 * time.Millisecond
 )
@@ -57,9 +57,8 @@ func (f *auditFeed) takeBeacons() *lightproto.Beacons {
 	selection.newest, selection.unverifiedHeights = f.table.getBeacons()
 	f.sent = selection.selectBeacons(f.audit.Witnesses)
 	message := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, len(f.sent))}
-	f.sentAge = 0
+	f.sentAge = selection.getMaxAge(f.sent)
 	for _, stored := range f.sent {
-		f.sentAge = max(f.sentAge, selection.getAge(stored))
 		if selection.canRenew(stored) {
 			message.Renewals = append(message.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
 		} else {
@@ -101,10 +100,9 @@ func (s *beaconSelection) selectBeacons(witnesses []int) []*storedBeacon {
 		return renewed
 	}
 	quorum := s.selectQuorum()
-	if len(quorum) > 0 {
-		if selected := s.selectWitnesses(witnesses, min(s.getAge(quorum[len(quorum)-1])+ageTolerance, renewalAge)); selected != nil {
-			return selected
-		}
+	quorumAge := s.getMaxAge(quorum)
+	if selected := s.selectWitnesses(witnesses, max(min(quorumAge+ageTolerance, renewalAge), quorumAge+minRenewalInterval)); selected != nil {
+		return selected
 	}
 	return quorum
 }
@@ -169,6 +167,13 @@ func (s *beaconSelection) computeCost(stored *storedBeacon) time.Duration {
 func (s *beaconSelection) getAge(stored *storedBeacon) time.Duration {
 	age := s.clientTime.Sub(stored.Time)
 	return max(age, -2*age)
+}
+
+func (s *beaconSelection) getMaxAge(beacons []*storedBeacon) (maxAge time.Duration) {
+	for _, stored := range beacons {
+		maxAge = max(maxAge, s.getAge(stored))
+	}
+	return maxAge
 }
 
 func (s *beaconSelection) isChainKnown(stored *storedBeacon) bool {

@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +9,8 @@ import (
 )
 
 const (
+	// Each node takes up to maxBeaconAgeJitter off MaxBeaconAge, which spreads the dials when many entries hide a fraud proof.
+	maxBeaconAgeJitter = time.Second
 	// maxClockLead is how far a beacon's time may lie in the future.
 	maxClockLead = 2 * time.Second
 
@@ -25,16 +26,16 @@ const (
 // must keep showing fresh beacons, of relays that include an honest one, which claim nothing
 // that the node lacks. This tells a silent entry from a silent producer without a new connection.
 type auditState struct {
-	stalledAt time.Time
-	// knownBeacons holds the last beacons from any entry, whose token chains authenticate later ones from another.
-	knownBeacons map[int]*lightproto.Beacon
+	maxBeaconAge time.Duration
+	stalledAt    time.Time
+	// verifiedBeacons holds the last verified beacons from any entry, whose token chains authenticate later ones from another.
+	verifiedBeacons map[int]*heldBeacon
 	// trustedUntil is the latest connectionAudit.trustedUntil of any entry.
 	trustedUntil time.Time
 	// Up to unauditedHeight, beacons may have claimed fraud proofs while the node saw none.
-	unauditedHeight   uint64
-	attestedHead      uint64                // The lowest Head of the beacons that last vouched for an entry.
-	clockOffsets      map[int]time.Duration // Each entry's clock minus the node's.
-	clockOffset       time.Duration         // The network's time minus the node's.
+	unauditedHeight uint64
+	attestedHead    uint64 // The lowest Head of the beacons that last vouched for an entry.
+	clockState
 	chosenWitnesses   []int
 	witnessesExpireAt time.Time
 	starvationState
@@ -44,9 +45,9 @@ type connectionAudit struct {
 	auditedAt    time.Time
 	awaitsAnswer bool // No signed beacons have arrived since auditedAt.
 	witnesses    []int
-	beacons      map[int]*lightproto.Beacon // From the last message, by relay index.
-	claimedHead  uint64                     // The highest Head of those beacons.
-	// trustedUntil is when the beacons that last vouched for the entry are MaxBeaconAge old.
+	beacons      map[int]*heldBeacon // From the last message, by relay index.
+	claimedHead  uint64              // The highest Head of those beacons.
+	// trustedUntil is when the beacons that last vouched for the entry are maxBeaconAge old.
 	trustedUntil time.Time
 	// Those beacons arrived at vouchedAt, and were then beaconAge old.
 	vouchedAt time.Time
@@ -101,23 +102,6 @@ func (s *Sampler) chooseWitnesses() []int {
 	return slices.Clone(s.chosenWitnesses)
 }
 
-func (s *Sampler) estimateNetworkTime() time.Time { return s.WallClock().Add(s.clockOffset) }
-
-// observeClockOffset sets clockOffset to the median of the node's clock and those of its entries so far. An
-// earlier time admits stale beacons, so it needs the agreement of so many entries that one of them is honest.
-func (s *Sampler) observeClockOffset(relayIndex int, offset time.Duration) {
-	if s.clockOffsets[relayIndex] = offset; len(s.clockOffsets) < 2 {
-		return
-	}
-	offsets, lowestOffset := slices.Sorted(maps.Values(s.clockOffsets)), time.Duration(0)
-	if count := s.getHonestSampleSize(); len(offsets) >= count {
-		lowestOffset = min(0, offsets[count-1])
-	}
-	offsets = append(offsets, 0)
-	slices.Sort(offsets)
-	s.clockOffset = max(offsets[len(offsets)/2], lowestOffset)
-}
-
 // getHonestSampleSize returns how many random relays include an honest one.
 func (s *Sampler) getHonestSampleSize() int {
 	return min(lightproto.WitnessCount, lightproto.GetBeaconQuorum(len(s.Network.Relays)))
@@ -131,20 +115,23 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 		return err
 	}
 	isSigned := len(message.Renewals) == 0
-	// A beacon can overtake the announcement of its head, so the entry has until the next message.
-	isHeadHidden := c.claimedHead > s.head
-	beacons, age := s.listVouchingBeacons(c)
 	c.awaitsAnswer = c.awaitsAnswer && !isSigned
-	if c.hasFailedAudit = beacons == nil || isHeadHidden || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > lightproto.MaxBeaconAge); c.hasFailedAudit {
+	beacons, age := s.listVouchingBeacons(c)
+	if beacons == nil {
+		s.revokeTrust(c)
+		return nil
+	}
+	if err := s.verifyBeacons(c); err != nil {
+		return err
+	}
+	// A beacon can overtake the announcement of its head, so the entry has until the next message.
+	if c.claimedHead > s.head || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > lightproto.MaxBeaconAge) {
 		s.revokeTrust(c)
 	} else {
 		s.extendTrust(c, age)
 	}
-	c.claimedHead = 0
-	if beacons != nil {
-		s.handleHeadClaims(c, beacons)
-	}
-	if c == s.primary && beacons != nil && isSigned {
+	s.handleHeadClaims(c, beacons)
+	if c == s.primary && isSigned {
 		s.handleVerificationClaims(beacons, age)
 		s.markClaimedHeights(beacons)
 		s.checkStarvation(beacons)
@@ -158,8 +145,8 @@ func (s *Sampler) listVouchingBeacons(c *connection) (beacons []*lightproto.Beac
 	networkTime := s.estimateNetworkTime()
 	beacons = make([]*lightproto.Beacon, 0, len(c.beacons))
 	for _, beacon := range c.beacons {
-		if age := networkTime.Sub(beacon.Time); age < lightproto.MaxBeaconAge && age >= -maxClockLead && s.checkFraudClaims(beacon.Frauds) {
-			beacons, maxAge = append(beacons, beacon), max(maxAge, age)
+		if age := networkTime.Sub(beacon.Time); age < s.maxBeaconAge && age >= -maxClockLead && s.checkFraudClaims(beacon.Frauds) {
+			beacons, maxAge = append(beacons, &beacon.Beacon), max(maxAge, age)
 		}
 	}
 	hasWitnesses := c.witnesses != nil && !slices.ContainsFunc(c.witnesses, func(relayIndex int) bool { return c.beacons[relayIndex] == nil })
@@ -170,13 +157,13 @@ func (s *Sampler) listVouchingBeacons(c *connection) (beacons []*lightproto.Beac
 }
 
 func (s *Sampler) revokeTrust(c *connection) {
-	if c.freshCount = 0; c == s.primary && c.trustedUntil.After(s.now) {
+	if c.hasFailedAudit, c.freshCount = true, 0; c == s.primary && c.trustedUntil.After(s.now) {
 		c.trustedUntil, s.trustedUntil = s.now, s.now
 	}
 }
 
 func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
-	c.trustedUntil, c.vouchedAt, c.beaconAge = s.now.Add(lightproto.MaxBeaconAge-beaconAge), s.now, beaconAge
+	c.hasFailedAudit, c.trustedUntil, c.vouchedAt, c.beaconAge = false, s.now.Add(s.maxBeaconAge-beaconAge), s.now, beaconAge
 	if s.now.Sub(s.trustedUntil) > lightproto.FraudClaimLifetime-2*lightproto.MaxBeaconAge {
 		s.unauditedHeight = s.head + 1
 	}
@@ -193,7 +180,7 @@ func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
 	case !s.isPrimaryLost() && !s.isPrimarySilent() && (s.isCongested() || s.isPrimaryAsPrompt(c)):
 		s.primary.trustedUntil = s.trustedUntil
 	default:
-		c.adoptAt = s.now.Add(min(s.now.Sub(c.dialedAt), lightproto.MaxBeaconAge-beaconAge))
+		c.adoptAt = s.now.Add(min(s.now.Sub(c.dialedAt), s.maxBeaconAge-beaconAge))
 	}
 }
 

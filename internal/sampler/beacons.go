@@ -11,6 +11,13 @@ import (
 
 const spotCheckCount = 2
 
+// heldBeacon is a relay's beacon as of its last renewal.
+type heldBeacon struct {
+	lightproto.Beacon
+	// unverified is the beacon as it was signed, until its signature has been checked.
+	unverified *lightproto.Beacon
+}
+
 // updateBeacons replaces the connection's beacons with those of message, one for each relay.
 // Freshness and fraud claims always rest on a verified signature or token. The other
 // claims of a renewed beacon affect only progress, so a random few of those are verified, and any that would raise the height limit.
@@ -19,26 +26,36 @@ func (s *Sampler) updateBeacons(c *connection, message *lightproto.Beacons) erro
 		return fmt.Errorf("%d beacons without an audit, or more than the quorum of %d", count, quorum)
 	}
 	previous := c.beacons
-	c.beacons = make(map[int]*lightproto.Beacon, len(previous))
+	c.beacons = make(map[int]*heldBeacon, len(previous))
 	for _, renewal := range message.Renewals {
 		if known := previous[renewal.RelayIndex]; known != nil && known.Renew(renewal.Token) {
 			c.beacons[renewal.RelayIndex] = known
 		}
 	}
-	var unverified []*lightproto.Beacon
 	for checkIndex, index := range s.Random.Perm(len(message.Beacons)) {
-		beacon := &message.Beacons[index]
-		known := cmp.Or(previous[beacon.RelayIndex], s.knownBeacons[beacon.RelayIndex])
-		isChecked := checkIndex < spotCheckCount || beacon.Head > s.head+header.HeightWindow
-		if isChecked || known == nil || !slices.Equal(beacon.Frauds, known.Frauds) || !beacon.IsRenewalOf(*known) {
-			unverified = append(unverified, beacon)
+		held := &heldBeacon{Beacon: message.Beacons[index]}
+		known := cmp.Or(previous[held.RelayIndex], s.verifiedBeacons[held.RelayIndex])
+		isChecked := checkIndex < spotCheckCount || held.Head > s.head+header.HeightWindow
+		if isChecked || known == nil || known.unverified != nil || !slices.Equal(held.Frauds, known.Frauds) || !held.IsRenewalOf(known.Beacon) {
+			held.unverified = &message.Beacons[index]
 		}
-		c.beacons[beacon.RelayIndex] = new(*beacon)
+		c.beacons[held.RelayIndex] = held
+	}
+	return nil
+}
+
+// verifyBeacons checks the outstanding signatures. It is called only for beacons that would vouch for c, so stale ones cost little.
+func (s *Sampler) verifyBeacons(c *connection) error {
+	var unverified []*lightproto.Beacon
+	for _, held := range c.beacons {
+		if held.unverified != nil {
+			unverified, held.unverified = append(unverified, held.unverified), nil
+		}
 	}
 	if err := lightproto.VerifyBeacons(s.Network, unverified...); err != nil {
-		return err
+		return err // The connection and its beacons are discarded.
 	}
-	s.knownBeacons = c.beacons
+	s.verifiedBeacons = c.beacons
 	return nil
 }
 

@@ -26,6 +26,7 @@ type fraudSimulation struct {
 func newFraudSimulation(t *testing.T, colluderCount int) *fraudSimulation {
 	s := &fraudSimulation{simulation: newSimulation(t, 64)}
 	s.colluders, s.provenAt = slices.Clone(s.entryOrder[:colluderCount]), s.clock.Add(time.Hour)
+	s.maxBeaconAge = lightproto.MaxBeaconAge
 	s.misencoded, s.fraud = s.newFraud(1)
 	s.answerAsColluder = func(entryIndex int) {
 		if !s.clock.After(s.provenAt) {
@@ -217,4 +218,24 @@ func TestSmallLagDoesNotAccumulateOverFastDials(t *testing.T) {
 	s := newFraudSimulation(t, 8)
 	s.advanceUntilAuditPasses()
 	s.requireTimelyRejection(func() { s.SetLag(50 * time.Millisecond) })
+}
+
+func TestRenewalsDoNotAuthenticateForgedStaleBeacons(t *testing.T) {
+	for _, isRenewed := range []bool{false, true} {
+		s := newSimulation(t, 64)
+		entryIndex, quorum := s.primary.relayIndex, s.Random.Perm(64)[:lightproto.GetBeaconQuorum(64)]
+		forge := func(age time.Duration) *lightproto.Beacons {
+			message := s.signBeacons(s.listBeacons(quorum, age))
+			message.Beacons[slices.IndexFunc(quorum, func(relayIndex int) bool { return !slices.Contains(s.chosenWitnesses, relayIndex) })].Signature[0]++
+			return message
+		}
+		s.deliverMessage(entryIndex, forge(2*lightproto.MaxBeaconAge))
+		fresh := forge(0)
+		if isRenewed {
+			fresh = newRenewals(fresh.Beacons)
+		}
+		if s.deliverMessage(entryIndex, fresh); s.connections[entryIndex] != nil {
+			t.Errorf("renewals %t: the connection is still open", isRenewed)
+		}
+	}
 }

@@ -98,7 +98,10 @@ func New(config Config) (*Sampler, error) {
 			connections: map[int]*connection{},
 			entryOrder:  config.Secret.derivePermutation("entries", nil, len(config.Network.Relays)),
 		},
-		auditState:    auditState{clockOffsets: map[int]time.Duration{}},
+		auditState: auditState{
+			clockState:   clockState{clockOffsets: map[int]time.Duration{}},
+			maxBeaconAge: lightproto.MaxBeaconAge - time.Duration(config.Random.Int64N(int64(maxBeaconAgeJitter))),
+		},
 		retryQuota:    rate.NewLimiter(retryRate, retryBurst),
 		recoveryCalls: map[header.Hash]*recoveryCall{},
 	}
