@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/history"
@@ -52,7 +53,7 @@ func checkPresence(in *input, found *finding) {
 		}
 		if slices.ContainsFunc(in.blocks, func(b block) bool {
 			verdict := b.GetVerdict(light)
-			return verdict.IsRecorded() && max(verdict.FirstAvailable, verdict.FirstRejected) < in.end
+			return verdict.IsRecorded() && cmp.Or(max(verdict.FirstAvailable, verdict.FirstRejected), verdict.GetLastChange()) < in.end
 		}) {
 			found.addViolation("light node %d has verdicts, but was never recorded as online", light.ID)
 		}

@@ -21,6 +21,9 @@ type NodeVerdict struct {
 // IsRecorded reports whether the node recorded any verdict.
 func (v NodeVerdict) IsRecorded() bool { return v.lastChange != 0 }
 
+// GetLastChange returns the time of the node's last verdict.
+func (v NodeVerdict) GetLastChange() history.Time { return history.Time(v.lastChange >> 2) }
+
 // GetFinalStatus returns the node's last verdict.
 func (v NodeVerdict) GetFinalStatus() history.Status { return history.Status(v.lastChange & 3) }
 

@@ -132,3 +132,17 @@ func TestLateBeaconsAtEveryEntryDoNotCauseEndlessMoves(t *testing.T) {
 		t.Errorf("%d entries, %d dials and %d new circuits in a minute, expected at most 4 entries", len(entries), s.dialCount, len(s.opened))
 	}
 }
+
+func TestLagDuringASearchDoesNotDiscardItsResult(t *testing.T) {
+	s := newSimulation(t, 64)
+	s.ignoresAudits = func(int) bool { return true }
+	for s.dialCount == 1 {
+		s.advanceClock(100 * time.Millisecond)
+	}
+	s.SetLag(time.Second)
+	s.ignoresAudits = nil
+	s.sendBeacons(s.entryOrder[1])
+	if s.settleEvents(); s.primary.relayIndex != s.entryOrder[1] {
+		t.Errorf("entry %d, expected %d, which passed its audit", s.primary.relayIndex, s.entryOrder[1])
+	}
+}

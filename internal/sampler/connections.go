@@ -104,7 +104,7 @@ func (s *Sampler) isPrimarySuspect() bool {
 
 // hasTrustExpired ignores the node's lag once a search has begun, which may itself cause lag.
 func (s *Sampler) hasTrustExpired() bool {
-	return s.hasTimedOut(s.primary.trustedUntil) || (s.search.fastDialCount > 0 && s.isDue(s.primary.trustedUntil))
+	return s.hasTimedOut(s.primary.trustedUntil) || (s.search.dialCount > 0 && s.isDue(s.primary.trustedUntil))
 }
 
 func (s *Sampler) isPrimarySilent() bool {
@@ -116,7 +116,7 @@ func (s *Sampler) maintainConnections() {
 	for _, c := range s.connections {
 		isChosen := c != s.primary && !c.adoptAt.IsZero() && s.isPrimarySuspect()
 		switch {
-		case isChosen && s.hasTimedOut(c.adoptAt):
+		case isChosen && s.isDue(c.adoptAt):
 			s.adoptPrimary(c)
 			return
 		case isChosen:
