@@ -338,3 +338,14 @@ The collapse came earlier. The partition also began about 1 s earlier, before bl
 The relay processes used only about a quarter of their cores: 1.06 s of CPU per 4 s block over all relays, and 25% in profiles between 139 and 195 s.
 Of the profiled time, 20% read clients' messages, 16% wrote to clients and 14% served samples in the archive. The rest of the machines' busy time
 was not attributed. The network tunnels, which run on the same core, probably take it, in which case the packet rate sustains the overload.
+
+## Second run on 286 machines
+
+Since a9e90b1, light nodes verify a Schnorr certificate, circuits move to a new entry, entries push audits, and fraud proofs are cheaper.
+One 32-core machine cannot answer the following questions, because its own cores saturate first. The predictions precede the run.
+
+| Question | Why it needs separate machines | Prediction |
+|---|---|---|
+| 1. Does P3 hold in the unmodified scenario `bad-encoding` with 8 MiB blocks and 50,000 light nodes? | It submits four blocks within 750 ms, which is more than 10 s of work for 32 cores | Yes: the last rejection takes 9.5 s with silent entries, and 4 s otherwise. The same in `bad-encodings` |
+| 2. What are the p99, a light node's bytes and CPU time, and the share of Schnorr certificates in `steady`? | Signing rounds and relay hops depend on real round trips, and on servers that share no core | p99 1.8 s, and 1.9 s at 100 ms; 20,000 B; 0.7 ms; over 90% |
+| 3. Does a partition of a third of the relays at a 4 s interval still cause a lasting collapse? | The collapse arises at one-core relays, for which every packet is costly | No: a p99 of 20 s during the failover, and recovery within 30 s of the heal |
