@@ -14,7 +14,7 @@ const (
 	// samplingLifetime is how long a block's parity rows or restored square are kept after the last request for samples.
 	samplingLifetime = 4 * time.Second
 	// maxSampledCount and maxSampledBytes bound the blocks whose squares, six times as large, are kept for samples.
-	maxSampledCount, maxSampledBytes = 2, 48 << 20
+	maxSampledCount, maxSampledBytes = 4, 48 << 20
 )
 
 // RecentBlock provides the samples of a block that was verified in the last 60 s.

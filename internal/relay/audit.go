@@ -57,7 +57,9 @@ func (f *auditFeed) takeBeacons() *lightproto.Beacons {
 	selection.newest, selection.unverifiedHeights = f.table.getBeacons()
 	f.sent = selection.selectBeacons(f.audit.Witnesses)
 	message := &lightproto.Beacons{Renewals: make([]lightproto.Renewal, 0, len(f.sent))}
-	f.sentAge = selection.getMaxAge(f.sent)
+	if f.sentAge = selection.getMaxAge(f.sent); f.sent == nil {
+		f.sentAge = renewalAge
+	}
 	for _, stored := range f.sent {
 		if selection.canRenew(stored) {
 			message.Renewals = append(message.Renewals, lightproto.Renewal{RelayIndex: stored.RelayIndex, Token: stored.Token})
@@ -132,6 +134,7 @@ func (s *beaconSelection) renewQuorum() []*storedBeacon {
 	return s.selectWitnesses(relayIndices, ageTolerance)
 }
 
+// selectQuorum returns nil while a new relay has too few beacons.
 func (s *beaconSelection) selectQuorum() []*storedBeacon {
 	type candidate struct {
 		stored *storedBeacon
@@ -146,11 +149,14 @@ func (s *beaconSelection) selectQuorum() []*storedBeacon {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 	selected := make([]*storedBeacon, 0, lightproto.GetBeaconQuorum(len(s.newest)))
 	for _, next := range candidates {
-		if len(selected) < cap(selected) && s.isAuthentic(next.stored) {
+		if s.isAuthentic(next.stored) {
 			selected = append(selected, next.stored)
 		}
+		if len(selected) == cap(selected) {
+			return selected
+		}
 	}
-	return selected
+	return nil
 }
 
 func (s *beaconSelection) computeCost(stored *storedBeacon) time.Duration {

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// The newest extendedClaimCount fraud claims last longer, for the nodes that an overload has kept from their proofs.
+	extendedClaimCount, extendedClaimLifetime = 8, 2 * time.Minute
 	// verificationTickCount is the number of monitor intervals that relays get to verify a certified block and say so.
 	verificationTickCount = 12
 	// minChainLength is the length of relay 0's token chains. Others' are longer, so that chains end at different times.
@@ -46,8 +48,8 @@ type storedBeacon struct {
 }
 
 type recentFraud struct {
-	claim    lightproto.FraudClaim
-	deadline time.Time
+	claim      lightproto.FraudClaim
+	observedAt time.Time
 }
 
 func newBeaconTable(links *peers) *beaconTable {
@@ -152,7 +154,7 @@ func (t *beaconTable) observeRecord(hash header.Hash) {
 func (t *beaconTable) observeFraud(rejected header.Header) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.frauds = append(t.frauds, recentFraud{lightproto.NewFraudClaim(rejected.Height, rejected.Hash()), time.Now().Add(lightproto.FraudClaimLifetime)})
+	t.frauds = append(t.frauds, recentFraud{lightproto.NewFraudClaim(rejected.Height, rejected.Hash()), time.Now()})
 	t.frauds, t.tokens = t.frauds[max(0, len(t.frauds)-lightproto.MaxFraudClaimCount):], nil
 }
 
@@ -165,7 +167,7 @@ func (t *beaconTable) signBeacon() lightproto.Beacon {
 	if t.verifiedHead > prunedHeight {
 		beacon.Head, beacon.VerifiedMask = t.verifiedHead, t.verifiedMask
 	}
-	t.frauds = slices.DeleteFunc(t.frauds, func(fraud recentFraud) bool { return time.Now().After(fraud.deadline) })
+	t.frauds = removeExpiredClaims(t.frauds, t.runtime.Network.Retention)
 	for _, fraud := range t.frauds {
 		beacon.Frauds = append(beacon.Frauds, fraud.claim)
 	}
@@ -173,6 +175,16 @@ func (t *beaconTable) signBeacon() lightproto.Beacon {
 	beacon.Sign(t.runtime.Network, t.runtime.Key.Identity)
 	t.addBeacon(beacon)
 	return beacon
+}
+
+func removeExpiredClaims(frauds []recentFraud, retention time.Duration) []recentFraud {
+	for ; len(frauds) > 0; frauds = frauds[1:] {
+		age := time.Since(frauds[0].observedAt)
+		if age <= lightproto.FraudClaimLifetime || (len(frauds) <= extendedClaimCount && age <= min(extendedClaimLifetime, retention/2)) {
+			break
+		}
+	}
+	return frauds
 }
 
 // advanceChain moves to the token for now.
