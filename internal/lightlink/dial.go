@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	protocolLabel   = "dasnet light link"
 
 	cipherAESGCM     = 1

@@ -19,15 +19,15 @@ var vectors = []struct {
 }{
 	{
 		cipherID: cipherAESGCM, cipher: noise.CipherAESGCM,
-		hello:    "02015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22737895f3f6773155c246ab4c73d415b9",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b449ae605047b97816b87b5dbb78eef1d",
+		hello:    "03015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22962055b0f2fd22213294f70e1f8f0480",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b31b841ab20876cf57e99f852fae93804",
 		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
 		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
 	},
 	{
 		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
-		hello:    "02025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef2277271d1c4e609ba64c7ff4286d037945",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10bb3fcd38c566af9aeaa7d10c669684790",
+		hello:    "03025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef220910e9fb3b4b246063c241eb43cdfe6b",
+		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b449bc72f7129ef1c69424c3f51b24e5c",
 		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
 		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
 	},
@@ -97,7 +97,7 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 
 		relay, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256), Pattern: noise.HandshakeNK,
-			Prologue:      append(append([]byte("dasnet light link"), 2, vector.cipherID), repeatByte(1)...),
+			Prologue:      append(append([]byte("dasnet light link"), 3, vector.cipherID), repeatByte(1)...),
 			StaticKeypair: getVectorLinkKey(t), Random: bytes.NewReader(repeatByte(4)),
 		})
 		requireError(t, err, nil)
@@ -125,7 +125,7 @@ func FuzzReadHello(f *testing.F) {
 		valid[vector.hello] = true
 		f.Add(decodeHex(f, vector.hello))
 		f.Add(decodeHex(f, "01"+vector.hello[2:]))
-		f.Add(decodeHex(f, "0203"+vector.hello[4:]))
+		f.Add(decodeHex(f, "0303"+vector.hello[4:]))
 	}
 	f.Fuzz(func(t *testing.T, hello []byte) {
 		if _, err := relay.readHello(hello); (err == nil) != valid[hex.EncodeToString(hello)] {

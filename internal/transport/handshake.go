@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	protocolLabel   = "dasnet server link"
 	dialerLabel     = "dasnet link dialer"
 	listenerLabel   = "dasnet link listener"
