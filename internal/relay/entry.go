@@ -23,6 +23,7 @@ type entry struct {
 	uploads      *uploadRouter
 	offerHeader  func(header.Header) error
 	outboxSize   atomic.Int64
+	semaphore    clientSemaphore
 
 	hasRequests, hasRenewals, hasReplies, hasNotices signal
 
@@ -80,7 +81,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 		certificates: newSchnorrCache(links.runtime, links.ledger),
 		hasRequests:  newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(), hasNotices: newSignal(),
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
-		waiting: map[*client]struct{}{}, refused: map[*client]struct{}{},
+		waiting: map[*client]struct{}{}, refused: map[*client]struct{}{}, semaphore: newClientSemaphore(),
 	}
 	for index := range e.links {
 		e.links[index].circuits = map[uint64]*entryCircuit{}

@@ -35,6 +35,8 @@ type client struct {
 	liveQuota, workQuota *rate.Limiter
 	audits               auditFeed
 
+	permit clientPermit // Of the reader.
+
 	connectedAt time.Time // Guarded by clientSet.mutex.
 
 	// Guarded by entry.mutex.
@@ -47,7 +49,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &client{
-		disconnect: cancel, audits: auditFeed{table: e.monitor.beacons, sentAt: time.Now()}, circuits: map[uint16]*entryCircuit{},
+		disconnect: cancel, permit: clientPermit{semaphore: e.semaphore}, audits: auditFeed{table: e.monitor.beacons, sentAt: time.Now()}, circuits: map[uint16]*entryCircuit{},
 		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
 		outbox: outbox{totalSize: &e.outboxSize, certificates: e.certificates, pending: newSignal(), drained: newSignal(), onOverflow: func() {
 			e.runtime.CountDrop("client_not_reading")
@@ -59,8 +61,6 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 		e.runtime.CountDrop("client_refused_not_ready")
 		return
 	}
-	defer e.clients.remove(c)
-	defer e.removeCircuits(c)
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		defer cancel()
@@ -70,6 +70,10 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	e.readMessages(ctx, c, conn)
 	cancel()
 	writer.Wait()
+	c.permit.acquire()
+	defer c.permit.release()
+	e.removeCircuits(c)
+	e.clients.remove(c)
 }
 
 func (e *entry) newHello(newest []ledger.Record) *lightproto.Hello {
@@ -88,7 +92,8 @@ func (e *entry) readMessages(ctx context.Context, c *client, conn lightlink.Conn
 		if err != nil || c.workQuota.WaitN(ctx, messageCost) != nil {
 			return
 		}
-		if lightproto.Decode(data, func(message lightproto.Message) error { return e.handleMessage(ctx, c, message) }) != nil {
+		err = lightproto.Decode(data, func(message lightproto.Message) error { return e.handleMessage(ctx, c, message) })
+		if c.permit.release(); err != nil {
 			if ctx.Err() == nil {
 				e.runtime.CountDrop("client_protocol_error")
 			}
@@ -101,6 +106,7 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	if err := c.waitForQuota(ctx, message, e.ledger.Head()); err != nil {
 		return err
 	}
+	c.permit.acquire()
 	switch typed := message.(type) {
 	case *lightproto.Open:
 		return e.openCircuit(c, typed.Route, typed.Layer[:])
@@ -137,7 +143,7 @@ func (c *client) waitForQuota(ctx context.Context, message lightproto.Message, h
 			cost += int(min(typed.Heights.Last, head) - typed.Heights.First)
 		}
 		if typed.Heights.Last > head {
-			if err := c.liveQuota.Wait(ctx); err != nil {
+			if err := c.consumeQuota(ctx, c.liveQuota, 1); err != nil {
 				return err
 			}
 		}
@@ -150,7 +156,15 @@ func (c *client) waitForQuota(ctx context.Context, message lightproto.Message, h
 	case *lightproto.GetHeaders, *lightproto.Audit:
 		cost = queryCost
 	}
-	return c.workQuota.WaitN(ctx, cost)
+	return c.consumeQuota(ctx, c.workQuota, cost)
+}
+
+func (c *client) consumeQuota(ctx context.Context, quota *rate.Limiter, cost int) error {
+	if quota.AllowN(time.Now(), cost) {
+		return ctx.Err()
+	}
+	c.permit.release()
+	return quota.WaitN(ctx, cost)
 }
 
 func (c *client) queueAnnouncements(records []ledger.Record) {
@@ -166,6 +180,7 @@ func (e *entry) sendFraudProofs(ctx context.Context, c *client, records []ledger
 		if !record.Rejected {
 			continue
 		}
+		c.permit.release()
 		if c.outbox.pending.notify(); !c.outbox.waitUntilDrained(ctx) {
 			return ctx.Err()
 		}
