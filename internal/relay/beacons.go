@@ -133,13 +133,19 @@ func (t *beaconTable) getBeacons() (newest []*storedBeacon, unverifiedHeights []
 // canBackClaims reports whether this relay can give a light node everything that beacon claims.
 func (t *beaconTable) canBackClaims(beacon lightproto.Beacon) bool {
 	for _, claim := range beacon.Frauds {
-		if !slices.ContainsFunc(t.ledger.List(claim.Height, claim.Height, maxListedRecordCount), func(record ledger.Record) bool {
+		if !t.isOwnClaim(claim) && !slices.ContainsFunc(t.ledger.List(claim.Height, claim.Height, maxListedRecordCount), func(record ledger.Record) bool {
 			return record.Rejected && lightproto.NewFraudClaim(claim.Height, record.Header.Hash()) == claim
 		}) {
 			return false
 		}
 	}
 	return beacon.Head <= t.ledger.Head()
+}
+
+func (t *beaconTable) isOwnClaim(claim lightproto.FraudClaim) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.frauds, func(fraud recentFraud) bool { return fraud.claim == claim })
 }
 
 func (t *beaconTable) observeRecord(hash header.Hash) {
