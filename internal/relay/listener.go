@@ -85,5 +85,5 @@ func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Li
 		IdleTimeout:       upgradeTimeout,
 		ErrorLog:          service.NewHTTPErrorLog(runtime.Logger),
 	}
-	return service.RunHTTPServer(ctx, server, yieldingListener{listener})
+	return service.RunHTTPServer(ctx, server, listener)
 }

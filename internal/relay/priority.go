@@ -23,7 +23,6 @@ func (p *clientPermit) acquire() {
 	if !p.isHeld {
 		p.semaphore <- struct{}{}
 		p.isHeld = true
-		runtime.Gosched() // Other clients now block on the semaphore, and everything else runs first.
 	}
 }
 
@@ -34,10 +33,16 @@ func (p *clientPermit) release() {
 	}
 }
 
-// yieldingListener starts one handshake per round of the scheduler.
-type yieldingListener struct{ net.Listener }
+// yieldingListener starts one handshake per round of the scheduler, and only after the requests that are already waiting.
+type yieldingListener struct {
+	net.Listener
+	semaphore clientSemaphore
+}
 
 func (l yieldingListener) Accept() (net.Conn, error) {
+	permit := clientPermit{semaphore: l.semaphore}
+	permit.acquire()
+	permit.release()
 	runtime.Gosched()
 	return l.Listener.Accept()
 }

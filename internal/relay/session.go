@@ -106,7 +106,9 @@ func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto
 	if err := c.waitForQuota(ctx, message, e.ledger.Head()); err != nil {
 		return err
 	}
-	c.permit.acquire()
+	if _, isAudit := message.(*lightproto.Audit); !isAudit { // An audit takes no shared lock, and a late answer causes dials.
+		c.permit.acquire()
+	}
 	switch typed := message.(type) {
 	case *lightproto.Open:
 		return e.openCircuit(c, typed.Route, typed.Layer[:])
