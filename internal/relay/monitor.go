@@ -40,7 +40,9 @@ type monitor struct {
 	mutex         sync.Mutex
 	relays        []relayState
 	pushes        pushTracker
-	commonSilence float64 // The longestSilence that an eighth of the relays reach.
+	commonSilence float64 // The longestSilence that an eighth of the relays reach, or ownSilence.
+	ownSilence    float64 // The longestSilence that the lateness of this relay's ticks would cause.
+	updatedAt     time.Time
 	// startUpTicksLeft is 0 once all links were up.
 	startUpTicksLeft int
 }
@@ -153,6 +155,7 @@ func (m *monitor) listUnhealthyRelays() []int {
 func (m *monitor) update(now time.Time) health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.observeOwnLateness(now)
 	m.updateCommonSilence()
 	m.beacons.updateUnverifiedHeights()
 	m.pushes.scoreRounds(now, m.isResponsive)
@@ -205,7 +208,16 @@ func (m *monitor) updateCommonSilence() {
 		silences[index] = m.relays[index].longestSilence
 	}
 	slices.Sort(silences)
-	m.commonSilence = silences[len(silences)-m.getCongestionQuorum()]
+	m.commonSilence = max(silences[len(silences)-m.getCongestionQuorum()], m.ownSilence)
+}
+
+// observeOwnLateness notices a burst of blocks before the other relays' late beacons show it.
+func (m *monitor) observeOwnLateness(now time.Time) {
+	m.ownSilence *= silenceDecay
+	if silence := beaconTickCount + float64(now.Sub(m.updatedAt)-monitorInterval)/float64(monitorInterval); silence < maxSilenceTickCount {
+		m.ownSilence = max(m.ownSilence, silence)
+	}
+	m.updatedAt = now
 }
 
 // isCongested reports whether the beacons of an eighth of the relays have been late in the last congestionTickCount ticks.

@@ -1,6 +1,9 @@
 package relay
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLateBeaconsOfAnEighthOfTheRelaysIndicateCongestion(t *testing.T) {
 	m := &monitor{relays: make([]relayState, 64)}
@@ -19,5 +22,15 @@ func TestLateBeaconsOfAnEighthOfTheRelaysIndicateCongestion(t *testing.T) {
 	}
 	if m.isCongested() {
 		t.Error("congestion outlasts the late beacons")
+	}
+}
+
+func TestOwnLatenessCountsAsCommonUnlessItWasAnOutage(t *testing.T) {
+	for lateness, expected := range map[time.Duration]float64{0: beaconTickCount, time.Second: beaconTickCount + 10, time.Minute: 0} {
+		m := &monitor{relays: make([]relayState, 64), updatedAt: time.Now()}
+		m.observeOwnLateness(m.updatedAt.Add(monitorInterval + lateness))
+		if m.updateCommonSilence(); m.commonSilence != expected {
+			t.Errorf("lateness %v: common silence of %v ticks, expected %v", lateness, m.commonSilence, expected)
+		}
 	}
 }

@@ -163,7 +163,11 @@ func (s *Sampler) revokeTrust(c *connection) {
 }
 
 func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
+	isFirst := c.vouchedAt.IsZero()
 	c.hasFailedAudit, c.trustedUntil, c.vouchedAt, c.beaconAge = false, s.now.Add(s.maxBeaconAge-beaconAge), s.now, beaconAge
+	if isFirst {
+		s.observeDial(c)
+	}
 	if s.now.Sub(s.trustedUntil) > lightproto.FraudClaimLifetime-2*lightproto.MaxBeaconAge {
 		s.unauditedHeight = s.head + 1
 	}

@@ -3,7 +3,7 @@ package sampler
 import "time"
 
 const (
-	// If maxFastDialCount consecutive dials get no greeting within greetingTimeout, all relays are overloaded, and fast dials and
+	// If maxFastDialCount consecutive dials get no greeting within greetingTimeout or no valid beacons, all relays are overloaded, and fast dials and
 	// changes of entry would keep them so. For congestionDuration, a node with a primary then dials once per congestedDialInterval.
 	greetingTimeout                           = 1200 * time.Millisecond
 	congestionDuration, congestedDialInterval = 2 * time.Minute, 12 * time.Second
@@ -22,12 +22,15 @@ type congestionState struct {
 	congestedUntil, congestedDialAt time.Time
 }
 
-// observeDial takes a connection at its greeting, or at its end if it had none.
+// observeDial takes a connection when beacons first vouch for it, or at its end if none did.
 func (s *Sampler) observeDial(c *connection) {
-	if s.now.Sub(c.dialedAt) < greetingTimeout {
-		if c.hello != nil {
+	if !c.vouchedAt.IsZero() && c.greetedAt.Sub(c.dialedAt) < greetingTimeout {
+		if c.beaconAge < greetingTimeout {
 			s.observePromptAnswer()
 		}
+		return
+	}
+	if s.now.Sub(c.dialedAt) < greetingTimeout || !c.isCandidate {
 		return
 	}
 	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {

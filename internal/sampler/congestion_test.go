@@ -146,3 +146,17 @@ func TestLagDuringASearchDoesNotDiscardItsResult(t *testing.T) {
 		t.Errorf("entry %d, expected %d, which passed its audit", s.primary.relayIndex, s.entryOrder[1])
 	}
 }
+
+func TestPromptGreetingsWithStaleBeaconsGetOneRoundOfFastDials(t *testing.T) {
+	s := newSimulation(t, 64)
+	for relayIndex := range 64 {
+		s.beaconDelay[relayIndex] = 2 * lightproto.MaxBeaconAge
+	}
+	if s.advanceClock(congestionDuration); s.dialCount > 3+maxFastDialCount+int(congestionDuration/congestedDialInterval) {
+		t.Errorf("%d dials, expected the fast ones and then one per %v", s.dialCount, congestedDialInterval)
+	}
+	clear(s.beaconDelay)
+	if s.advanceClock(2 * congestedDialInterval); s.isCongested() {
+		t.Error("node assumes congestion although beacons are fresh")
+	}
+}

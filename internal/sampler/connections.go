@@ -156,7 +156,7 @@ func (s *Sampler) closeConnection(c *connection) {
 	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
 	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool { return message.RelayIndex == c.relayIndex })
 	s.recordContact(c.relayIndex)
-	if c.hello == nil {
+	if c.vouchedAt.IsZero() {
 		s.observeDial(c)
 	}
 	if c == s.primary {
@@ -170,7 +170,6 @@ func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
 		return errors.New("second Hello on one connection")
 	}
 	c.hello, c.greetedAt = hello, s.now
-	s.observeDial(c)
 	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
 	offset := hello.Time.Sub(s.WallClock())
 	s.observeClockOffset(c.relayIndex, max(offset, min(0, offset+s.now.Sub(c.dialedAt))))
