@@ -62,9 +62,15 @@ func (s *clientSet) scheduleAnnouncement(record ledger.Record) {
 // isOld reports whether light nodes learn of height only by asking.
 func (s *clientSet) isOld(height uint64) bool { return height+header.HeightWindow < s.ledger.Head() }
 
+// isOmittedIfRejected reports whether a rejected block at height needs no announcement.
+// Light nodes need the certificate of a higher one, so that their height limit follows the relay's.
+func isOmittedIfRejected(height, verifiedHead uint64) bool {
+	return height <= verifiedHead+header.HeightWindow
+}
+
 // announce broadcasts whatever part of record has not been broadcast yet.
 func (s *clientSet) announce(record ledger.Record) {
-	if record.ShardRoots == nil || record.Rejected || s.isOld(record.Header.Height) {
+	if record.ShardRoots == nil || (record.Rejected && isOmittedIfRejected(record.Header.Height, s.getVerifiedHead())) || s.isOld(record.Header.Height) {
 		return
 	}
 	hash := record.Header.Hash()

@@ -32,6 +32,8 @@ type beaconTable struct {
 	frauds                     []recentFraud
 	recentHeads                [verificationTickCount]uint64 // The ledger's head at the last ticks, oldest first.
 	unverifiedHeights          []uint64                      // Immutable.
+	// omittedHeights lie above the light nodes' head and up to the ledger's, because their blocks were rejected.
+	omittedHeights []uint64
 	// tokens is the rest of this relay's chain. tokens[0] was revealed at tokenTime.
 	tokens    []lightproto.Token
 	tokenTime time.Time
@@ -85,6 +87,35 @@ func (t *beaconTable) updateUnverifiedHeights() {
 	t.recentHeads[copy(t.recentHeads[:], t.recentHeads[1:])] = head
 }
 
+// updateOmittedHeights also discards the beacons with such a Head, which would make light nodes leave this entry for hiding it.
+func (t *beaconTable) updateOmittedHeights() {
+	var omitted []uint64
+	verifiedHead := t.getVerifiedHead()
+	for height := t.ledger.Head(); height > verifiedHead && isOmittedIfRejected(height, verifiedHead); height-- {
+		if slices.ContainsFunc(t.ledger.ListSummaries(height, height, maxListedRecordCount), func(summary ledger.Summary) bool {
+			return summary.Flags.Has(ledger.FlagCertified) && !summary.Flags.Has(ledger.FlagRejected)
+		}) {
+			break
+		}
+		omitted = append(omitted, height)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.omittedHeights = omitted
+	for relayIndex, stored := range t.newest {
+		if stored != nil && slices.Contains(omitted, stored.Head) {
+			t.newest = slices.Clone(t.newest)
+			t.newest[relayIndex] = nil
+		}
+	}
+}
+
+func (t *beaconTable) getVerifiedHead() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.verifiedHead
+}
+
 func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	if !t.canBackClaims(beacon) {
 		return
@@ -101,6 +132,9 @@ func (t *beaconTable) addBeacon(beacon lightproto.Beacon) {
 	})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if slices.Contains(t.omittedHeights, beacon.Head) {
+		return
+	}
 	t.lastChainID++
 	stored.chainID = t.lastChainID
 	if previous := t.newest[beacon.RelayIndex]; previous != nil && beacon.IsRenewalOf(previous.Beacon) {

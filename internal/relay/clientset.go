@@ -16,6 +16,7 @@ import (
 // same for all: headers, certificates, fraud proofs, hints and recovery calls.
 type clientSet struct {
 	ledger           *ledger.Ledger
+	getVerifiedHead  func() uint64
 	sessions         sync.WaitGroup
 	uncertifiedQuota *rate.Limiter
 	hasFraudProofs   signal
@@ -32,9 +33,9 @@ type clientSet struct {
 	calls           map[header.Hash]recoveryCall
 }
 
-func newClientSet(records *ledger.Ledger) *clientSet {
+func newClientSet(records *ledger.Ledger, getVerifiedHead func() uint64) *clientSet {
 	return &clientSet{
-		ledger: records, clients: map[*client]struct{}{}, hints: &lightproto.Hints{},
+		ledger: records, getVerifiedHead: getVerifiedHead, clients: map[*client]struct{}{}, hints: &lightproto.Hints{},
 		uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst), hasFraudProofs: newSignal(),
 		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]announcedHeader{}, calls: map[header.Hash]recoveryCall{},
 	}

@@ -9,14 +9,19 @@ import (
 	"github.com/baltra/dasnet/internal/ledger"
 )
 
-func TestUncertifiedAnnouncementsHaveAQuota(t *testing.T) {
+func openTestLedger(t *testing.T) *ledger.Ledger {
 	records, err := ledger.Open(t.TempDir(), ledger.Options{Retention: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = records.Close() })
+	return records
+}
+
+func TestUncertifiedAnnouncementsHaveAQuota(t *testing.T) {
+	records := openTestLedger(t)
 	synctest.Test(t, func(t *testing.T) {
-		clients := newClientSet(records)
+		clients := newClientSet(records, func() uint64 { return 0 })
 		for second := range 3 {
 			for index := range 100 {
 				clients.scheduleAnnouncement(ledger.Record{Header: header.Header{Height: uint64(1 + 100*second + index)}})

@@ -77,7 +77,7 @@ type queuedRequest[T any] struct {
 
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
 	e := &entry{
-		peers: links, monitor: monitor, clients: newClientSet(links.ledger), uploads: uploads, offerHeader: offerHeader,
+		peers: links, monitor: monitor, clients: newClientSet(links.ledger, monitor.beacons.getVerifiedHead), uploads: uploads, offerHeader: offerHeader,
 		certificates: newSchnorrCache(links.runtime, links.ledger),
 		hasRequests:  newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(), hasNotices: newSignal(),
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
@@ -101,6 +101,7 @@ func (e *entry) listTasks() []task {
 		batchTask(e.hasReplies, bundleSweepInterval, e.flushOverdueReplies),
 		e.clients.flushFraudProofs,
 		repeatTask(announcementDelay/4, e.clients.announceDue),
+		repeatTask(monitorInterval, e.monitor.beacons.updateOmittedHeights),
 		repeatTask(expiryInterval, e.expireCircuits),
 	}
 }

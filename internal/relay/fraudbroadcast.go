@@ -15,10 +15,13 @@ import (
 // announceFraud queues proof for every client, and leaves it to flushFraudProofs to wake their writers.
 func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
 	message := &lightproto.Fraud{Header: rejected, Proof: bytes.Clone(proof)}
+	isOmitted := isOmittedIfRejected(rejected.Height, s.getVerifiedHead())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c := range s.clients {
-		c.outbox.discardAnnouncement(rejected)
+	if isOmitted {
+		for c := range s.clients {
+			c.outbox.discardAnnouncement(rejected)
+		}
 	}
 	s.broadcastLazilyLocked(message)
 	s.unsentProofSize += len(proof)
