@@ -20,6 +20,8 @@ const (
 	auditInterval, auditRetryDelay = 8 * time.Second, time.Second
 	// maxAuditInterval bounds how long an entry can pass blocks on more slowly than they are produced.
 	maxAuditInterval = 5 * time.Minute
+	// maxStaleRenewalCount bounds the renewals of stale answers to audits, whose heads may be much older than their tokens.
+	maxStaleRenewalCount = 6
 )
 
 // auditState detects an entry that hides or delays headers, fraud proofs or samples. The entry
@@ -54,6 +56,11 @@ type connectionAudit struct {
 	beaconAge time.Duration
 	// hasFailedAudit is set if the last message did not vouch for the entry.
 	hasFailedAudit bool
+	// lacksFreshAnswer is set from an audit until signed beacons vouch. staleRenewalCount renewals have vouched meanwhile.
+	lacksFreshAnswer  bool
+	staleRenewalCount int
+	// hasEmptyAnswer is set if the entry answered its first audit promptly, but had no usable beacons.
+	hasEmptyAnswer bool
 	// freshCount is the number of consecutive messages whose beacons arrived promptly.
 	freshCount int
 }
@@ -75,9 +82,10 @@ func (s *Sampler) auditPrimary() {
 	switch {
 	case c.awaitsAnswer:
 		return
-	case c.hasFailedAudit && !s.isCongested(): // The entry may be selecting beacons for a wrong time.
+	case c.hasFailedAudit && !s.isCongested(), // The entry may be selecting beacons for a wrong time.
+		!c.hasFailedAudit && c.staleRenewalCount > 0:
 		interval = auditRetryDelay + lagFactor*s.lag
-	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0 || s.hasNewBlockTimedOut() || s.needsClaims:
+	case !s.now.Before(s.stalledAt) || len(s.listStarvedHeights()) > 0 || s.hasNewBlockTimedOut() || s.needsClaims || c.staleRenewalCount > 0:
 		interval = auditInterval
 	}
 	if s.now.Sub(c.auditedAt) >= interval {
@@ -90,7 +98,7 @@ func (s *Sampler) hasNewBlockTimedOut() bool {
 }
 
 func (s *Sampler) startAudit(c *connection) {
-	c.auditedAt, c.awaitsAnswer, c.witnesses = s.now, true, s.chooseWitnesses()
+	c.auditedAt, c.awaitsAnswer, c.lacksFreshAnswer, c.witnesses = s.now, true, true, s.chooseWitnesses()
 	s.sendMessage(c, &lightproto.Audit{Time: s.estimateNetworkTime(), Witnesses: c.witnesses})
 }
 
@@ -109,6 +117,7 @@ func (s *Sampler) getHonestSampleSize() int {
 
 func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) error {
 	if len(message.Beacons)+len(message.Renewals) == 0 {
+		c.hasEmptyAnswer = c.hasEmptyAnswer || (c.awaitsAnswer && s.now.Sub(c.dialedAt) < greetingTimeout)
 		return nil
 	}
 	if err := s.updateBeacons(c, message); err != nil {
@@ -124,8 +133,13 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 	if err := s.verifyBeacons(c); err != nil {
 		return err
 	}
+	if isSigned {
+		c.lacksFreshAnswer, c.staleRenewalCount = false, 0
+	} else if c.lacksFreshAnswer {
+		c.staleRenewalCount++
+	}
 	// A beacon can overtake the announcement of its head, so the entry has until the next message.
-	if c.claimedHead > s.head || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > lightproto.MaxBeaconAge) {
+	if c.claimedHead > s.head || c.staleRenewalCount > maxStaleRenewalCount || (c.awaitsAnswer && s.now.Sub(c.auditedAt) > lightproto.MaxBeaconAge) {
 		s.revokeTrust(c)
 	} else {
 		s.extendTrust(c, age)

@@ -28,7 +28,8 @@ type blockTable struct {
 	blocks         map[header.Hash]*block
 	blocksByHeight map[uint64][]*block
 	// pending holds the blocks that are being sampled, in ascending order of height.
-	pending []*block
+	pending         []*block
+	highestRejected uint64
 }
 
 // block is what a node remembers of a header during its retention window.
@@ -125,6 +126,7 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 		b.sampling = &sampling{header: fraud.Header}
 	}
 	s.finishBlock(b, StatusRejected)
+	s.highestRejected = max(s.highestRejected, height)
 	s.scheduleRenewal(renewalDelay)
 	s.settledHead, s.stalledAt = 0, s.now.Add(stallTimeout)
 	return nil
@@ -133,7 +135,9 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 // canAdmit bounds the memory and the work that a producer can cause. The attested head
 // lets a node catch up whose own head is old although it arrived recently.
 func (s *Sampler) canAdmit(height uint64, headerLimit int) bool {
-	heightLimit := max(header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs()), s.attestedHead+header.HeightWindow)
+	// The relays' head may be a rejected block, whose certificate they omit up to HeightWindow above a verified one.
+	omittedCount := min(max(s.highestRejected, s.head)-s.head, header.HeightWindow)
+	heightLimit := max(header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs())+omittedCount, s.attestedHead+header.HeightWindow)
 	return height >= s.firstHeight && len(s.blocksByHeight[height]) < headerLimit && height <= heightLimit
 }
 

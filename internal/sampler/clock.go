@@ -4,12 +4,16 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/baltra/dasnet/internal/lightproto"
 )
 
 // clockState estimates the network's time, which dates beacons.
 type clockState struct {
 	clockOffsets map[int]time.Duration // Each entry's clock minus the node's.
 	clockOffset  time.Duration         // The network's time minus the node's.
+	// needsClockOffsets is set while most entries say that the node's clock is ahead, but too few have been asked to correct it.
+	needsClockOffsets bool
 }
 
 func (s *Sampler) estimateNetworkTime() time.Time { return s.WallClock().Add(s.clockOffset) }
@@ -27,4 +31,5 @@ func (s *Sampler) observeClockOffset(relayIndex int, offset time.Duration) {
 	offsets = append(offsets, 0)
 	slices.Sort(offsets)
 	s.clockOffset = max(offsets[len(offsets)/2], lowestOffset)
+	s.needsClockOffsets = s.clockOffset-offsets[len(offsets)/2] > lightproto.BeaconInterval
 }

@@ -30,7 +30,8 @@ func (s *Sampler) observeDial(c *connection) {
 		}
 		return
 	}
-	if s.now.Sub(c.dialedAt) < greetingTimeout || !c.isCandidate {
+	// The producer alone can cause empty answers at every entry, with a flood of fraud proofs.
+	if s.now.Sub(c.dialedAt) < greetingTimeout || !c.isCandidate || c.hasEmptyAnswer {
 		return
 	}
 	if s.now.Sub(s.slowDialAt) > congestionDuration/2 {

@@ -160,3 +160,30 @@ func TestPromptGreetingsWithStaleBeaconsGetOneRoundOfFastDials(t *testing.T) {
 		t.Error("node assumes congestion although beacons are fresh")
 	}
 }
+
+// With MaxFraudClaimCount recent fraud proofs, honest entries have no usable quorum and answer audits with no beacons.
+func TestFloodOfFraudProofsDoesNotSimulateCongestion(t *testing.T) {
+	s := newFraudSimulation(t, 1)
+	s.ignoresAudits = func(entryIndex int) bool {
+		s.deliverMessage(entryIndex, &lightproto.Beacons{})
+		return true
+	}
+	if s.advanceClock(15 * time.Second); s.isCongested() {
+		t.Error("node assumes congestion, although every entry answered at once")
+	}
+	s.requireTimelyRejection(func() {})
+}
+
+func TestClockAFewSecondsAheadDoesNotCauseEndlessDials(t *testing.T) {
+	for _, skew := range []time.Duration{3 * time.Second, 4 * time.Second} {
+		s := newSimulation(t, 64)
+		s.skew = skew
+		s.restartNode()
+		s.maxBeaconAge = lightproto.MaxBeaconAge
+		s.advanceClock(time.Minute)
+		dialCount := s.dialCount
+		if s.advanceClock(30 * time.Second); s.dialCount != dialCount {
+			t.Errorf("skew %v: dials rose from %d to %d", skew, dialCount, s.dialCount)
+		}
+	}
+}

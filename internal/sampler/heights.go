@@ -186,6 +186,9 @@ func (s *Sampler) queryOpenHeights() {
 		isCertified := slices.ContainsFunc(blocks, (*block).isAwaitingSamples)
 		open.queryCount++
 		open.queryAt = s.now.Add(computeBackoff(queryTimeout, maxQueryTimeout, open.queryCount))
+		if open.queryCount == maxHeaderlessQueryCount-1 {
+			open.queryAt = s.addJitter(maxQueryTimeout) // Spreads the dials of all nodes' last queries.
+		}
 		switch {
 		case len(blocks) == 0 && open.queryCount > maxHeaderlessQueryCount:
 			s.hasSkippedHeights = true
@@ -204,8 +207,9 @@ func (s *Sampler) queryOpenHeights() {
 
 // checkMissingHeight checks the entry's failure to supply a height. Where beacons suffice it dials
 // no other entry, because one uncertified header would cost every node several dials.
+// The last query always dials one, because an entry can alter the claims that escape the spot checks.
 func (s *Sampler) checkMissingHeight(height uint64, open *openHeight) {
-	if open.isClaimed || height <= s.unauditedHeight || height+lightproto.HintedHeightCount <= s.head {
+	if open.isClaimed || open.queryCount == maxHeaderlessQueryCount || height <= s.unauditedHeight || height+lightproto.HintedHeightCount <= s.head {
 		s.needsSecondEntry = true
 	} else {
 		s.needsClaims = true

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/header"
 	"github.com/baltra/dasnet/internal/lightproto"
 )
 
@@ -237,5 +238,16 @@ func TestRenewalsDoNotAuthenticateForgedStaleBeacons(t *testing.T) {
 		if s.deliverMessage(entryIndex, fresh); s.connections[entryIndex] != nil {
 			t.Errorf("renewals %t: the connection is still open", isRenewed)
 		}
+	}
+}
+
+// Entries omit the certificate of a rejected block, although it raises their own height limit.
+func TestRejectedHeightRaisesTheHeightLimitByABoundedCount(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlock(s.newBlock(1))
+	for index, expected := range []Status{StatusRejected, StatusRejected, StatusUnknown} {
+		misencoded, fraud := s.newFraud(1 + uint64(index+1)*header.HeightWindow)
+		s.deliverMessage(s.primary.relayIndex, fraud)
+		s.requireStatus(misencoded, expected)
 	}
 }

@@ -54,9 +54,12 @@ func (s *Sampler) searchForEntry(candidateCount int) {
 }
 
 // endSearch makes the next search start right after the primary, with the relays that the node's circuits avoid.
+// A node that needs more clock offsets continues in its order instead.
 func (s *Sampler) endSearch() {
-	s.rewindEntryOrder()
-	s.search, s.nextEntry = entrySearch{}, (s.nextEntry+1)%len(s.entryOrder)
+	if s.search = (entrySearch{}); !s.needsClockOffsets {
+		s.rewindEntryOrder()
+		s.nextEntry = (s.nextEntry + 1) % len(s.entryOrder)
+	}
 }
 
 // describePrimary returns why the node needs another entry.
