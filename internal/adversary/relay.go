@@ -98,26 +98,50 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 		context.AfterFunc(ctx, func() { r.steeringMethods.Delete(attacked.Hash()) })
 		return nil
 	}
+	if planned.Block.Behavior != attack.BadEncoding || received.records[0].Certificate != nil {
+		return r.attackBlock(ctx, planned, attacked)
+	}
+	// Without a certificate, samples yield no verdict. The publication therefore does not wait for
+	// the encoding, which can take a saturated relay longer than noticeTimeout.
+	r.censorBlock(ctx, planned, attacked)
+	go func() {
+		encoding, err := planned.Encode(0)
+		if err != nil {
+			r.exit.runtime.Logger.Error("cannot encode the attacked block", "height", attacked.Height, "error", err)
+			return
+		}
+		r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
+	}()
+	return nil
+}
+
+// attackBlock starts the attacks that need the block's encoding before its publication.
+func (r *colludingRelay) attackBlock(ctx context.Context, planned attack.Attack, attacked header.Header) error {
 	encoding, err := planned.Encode(0)
 	if err != nil {
 		return err
 	}
-	switch {
-	case planned.Block.Behavior == attack.ForgedFraudProof:
+	switch planned.Block.Behavior {
+	case attack.ForgedFraudProof:
 		proofs, err := planned.ForgeFraudProofs(encoding)
 		r.entry.sendFraudProofs(attacked, proofs)
 		return err
-	case planned.Block.Behavior == attack.SelectiveDisclosure:
+	case attack.SelectiveDisclosure:
 		r.entry.forgeHints(ctx, r.relays.honest)
 		r.restrictAudience(ctx, attacked.Hash(), planned.Audience)
-	case planned.SilentEntries:
+	}
+	r.censorBlock(ctx, planned, attacked)
+	r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
+	return nil
+}
+
+func (r *colludingRelay) censorBlock(ctx context.Context, planned attack.Attack, attacked header.Header) {
+	if planned.SilentEntries {
 		r.entry.concealBlock(ctx, attacked.Hash())
 	}
 	if planned.Block.Behavior != attack.BadEncoding || planned.SilentEntries {
 		r.mesh.censorHeader(attacked)
 	}
-	r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
-	return nil
 }
 
 func (r *colludingRelay) restrictAudience(ctx context.Context, hash header.Hash, audience string) {
