@@ -1,6 +1,7 @@
 # The reference load on 1,000 machines
 
-The sections are in chronological order. The newest figures for all scenarios are in [Confirmation on 286 machines](#confirmation-on-286-machines).
+The sections are in chronological order. [Confirmation on 286 machines](#confirmation-on-286-machines) covers all scenarios, and
+[Second run on 286 machines](#second-run-on-286-machines) has newer figures for some.
 
 ## Questions
 
@@ -349,3 +350,90 @@ One 32-core machine cannot answer the following questions, because its own cores
 | 1. Does P3 hold in the unmodified scenario `bad-encoding` with 8 MiB blocks and 50,000 light nodes? | It submits four blocks within 750 ms, which is more than 10 s of work for 32 cores | Yes: the last rejection takes 9.5 s with silent entries, and 4 s otherwise. The same in `bad-encodings` |
 | 2. What are the p99, a light node's bytes and CPU time, and the share of Schnorr certificates in `steady`? | Signing rounds and relay hops depend on real round trips, and on servers that share no core | p99 1.8 s, and 1.9 s at 100 ms; 20,000 B; 0.7 ms; over 90% |
 | 3. Does a partition of a third of the relays at a 4 s interval still cause a lasting collapse? | The collapse arises at one-core relays, for which every packet is costly | No: a p99 of 20 s during the failover, and recovery within 30 s of the heal |
+
+The layout was that of the first run on 286 machines, again with 3 processes on each machine of light nodes. The machines were held for
+38 minutes, which is 271 core-hours, and their speeds can differ by a factor of 2. One relay was profiled. In runs 3 and 5 to 9, one machine
+of light nodes logged at debug level. No run had a wrong verdict.
+
+| Run | Commit | Scenario | Violated checks | Dials | Relays' busy time | Relays' steal time | Light machines' steal time |
+|---|---|---|---|---|---|---|---|
+| 1 | 18b02ad | `bad-encoding` | **`evidence`**, `P3`, `no-block-missed`, `latency` | 2,868,025 | 94%, 97% | 26.5%, 28.8% | 4.1%, 16.6% |
+| 2 | 18b02ad | `steady` | `latency` (1 s) | 0 | 40%, 59% | 5.0%, 16.3% | 0.8%, 6.7% |
+| 3 | 18b02ad | Power loss, then the partition, at 4 s | **`no-block-missed`**; `latency`, through a clock error bound of 3.9 s | 1,339,091 | 79%, 88% | 20.5%, 25.0% | 2.2%, 7.0% |
+| 4 | 18b02ad | `bad-encodings` | `latency`: 6.48 s on the first block | 25,340 | 34%, 51% | 3.7%, 10.8% | 0.7%, 10.8% |
+| 5 | a85bbcb* | `bad-encoding` | **`P3`**, `no-block-missed`, `latency` | 2,098,485 | 94%, 96% | 26.6%, 29.0% | 3.2%, 9.1% |
+| 6 | 7cfce43* | `bad-encoding`, stopped after block 16 | **`P3`**, `no-block-missed`, `latency`, `evidence` | 1,879,772 | 90%, 95% | 25.0%, 28.8% | 3.6%, 16.6% |
+| 7 | 834429d* | `bad-encoding` | **`P3`**, `latency` | 413,916 | 52%, 66% | 9.2%, 20.5% | 1.4%, 4.2% |
+| 8 | 834429d | The partition at 4 s | **`no-block-missed`** | 1,210,444 | 94%, 98% | 26.3%, 28.7% | 2.4%, 9.8% |
+| 9 | 13882d1* | `bad-encoding` | **`P3`**, `no-block-missed`, `latency` | 457,517 | 52%, 65% | 9.2%, 18.8% | 1.5%, 7.0% |
+
+Percentages are those of the median and the worst machine, and busy time includes steal time. Steal time rises with a relay's own load: the median
+saturated relay of run 3 spent 27% in user code, 43% in the kernel and 30% in steal time. Its process got 21% to 25% of the core.
+
+\* With a change to the adversary. In run 1 **no mis-encoded block was published**, because the producer waited for each colluding relay to encode the
+block, and saturated relays exceeded its timeout of 20 s. Colluders now conceal an uncertified block at once and encode it afterwards. The scenario is unchanged.
+
+### Fault-free load and power loss
+
+| Measure | a9e90b1 | Prediction | 18b02ad |
+|---|---|---|---|
+| p50, p99 and worst block at 4 s | 1.46, 2.00, 2.11 s | p99 1.8 s | 1.33, **1.96**, 2.07 s |
+| The same with a 100 ms round trip | 1.46, 1.91, 1.92 s | p99 1.9 s | 1.43, 1.84, 1.92 s |
+| p99 of the first block | 3.88 s | | 3.76 s |
+| Light node's download and upload per block | 20,593 and 195 B | 20,000 B | 20,099 and 179 B; 4,063 B held |
+| CPU time per block: light node, relay, storage node | 1.19 ms, 0.52 s, 0.11 s | 0.7 ms | 0.75 ms, 0.50 s, 0.11 s |
+| Schnorr certificates | | over 90% | 99.6% of 1,150,000 |
+| p99 with 67 storage nodes without power: at the peak, while down, during the restart | 1.75, 1.89, 1.81 s | | 1.60, 1.99, 2.01 s; no block lost |
+
+The delay reached all machines during block 12, so six of the seven blocks labelled `transition` had it too. Their p99 was 1.62 to **2.13 s**, which
+misses the target of 2 s on two blocks. The costs include three blocks at 12 s; counters interpolated over 18 blocks at 4 s give about 19,500 B and 0.64 ms.
+
+In `bad-encodings`, P3 held. The last rejections took **4.90 and 3.90 s** (before: 4.33 and 4.32 s), and **8.52 s** with silent entries (before: 9.89 s).
+
+### The burst in `bad-encoding`
+
+Blocks 3 to 6 are submitted from 16 s to 16.75 s, and 21 entries conceal the fraud proof of block 6.
+
+| Run | Change | Nodes that had not rejected block 6 after 10 s, and at the end | Last rejection of the later bad blocks | Honest blocks |
+|---|---|---|---|---|
+| 1 | | Not published | Not published | Collapse: block 3 available at 72%, block 18 at none |
+| 5 | The adversary | 8,607 and 7 | 17.7 to 47.3 s, and one node never | Collapse: block 3 available at 46%, block 13 at none |
+| 6 | A relay serves one client at a time, and yields before each packet and each accept | 11,271 and 9,053 | 3.6 to 8.4 s | Blocks 3 to 5 and 9 available at 94% to 99%, block 13 at 1% |
+| 7 | No yield before a packet; accepts queue behind waiting clients; audits bypass the queue; fraud claims are checked without the ledger | 9,433 and 0; the last after 55.4 s | 1.5 to 4.5 s | None missed. p99 22.6 to 29.1 s in the burst, then 3.7 s at most |
+| 9 | Stale beacons count as congestion; fewer false hints | **9,099 and 5** | 0.9 to 3.2 s | None missed. p99 23.0 to 31.2 s in the burst, then 3.5 s at most |
+
+- **Lock convoys sustained the collapse.** In run 3, three goroutine dumps of one relay each showed over 1,100 goroutines waiting for the entry's mutex,
+  among them the readers of other relays' links. The median remaining relay had 39 MB unread on those links, and beacons share them. In run 5 the convoy
+  was already in the first dump after the burst, and later dumps showed convoys on other mutexes.
+- **Run 6 starved the clients.** The unread data fell to 5 MB or less on the inspected relay, a colluder, but nearly all its readers waited for the semaphore.
+  Ten other relays had 3,800 to 6,600 connections each. From reading the code: a scheduler round admitted one connection and one packet, a connection
+  needs several, and an unanswered audit causes more dials.
+- **In runs 7 and 9 the storm ends by itself,** about 28 s after the burst. The four changes of run 7 were measured only together.
+- **P3 still fails on block 6.** Beacons expire at most nodes 4 to 7 s after the burst, at honest entries too, and nodes dial 7 to 8 times each on average.
+  The inspected relay's accept queue was full from 23 s to at least 33 s. From reading the code, the colluders' clients then detect congestion and keep their entry.
+- **Five nodes of run 9 never rejected block 6.** The cause was not confirmed. A congested node dials once per 12 to 18 s, and beacons stop claiming
+  a proof once eight newer ones exist, which was at about 113 s.
+
+### The partition at 4 s
+
+| | Run 3 (18b02ad) | Run 8 (834429d) |
+|---|---|---|
+| Partition | 65 to 97 s | 12 to 45 s |
+| Nodes at which its blocks became available, after the first | 59%, 60%, 55%, 44%, 18%, 1%, 0% | 86% to 89%, with a p50 of 15 to 20 s |
+| Blocks after the heal | 0% | 81%, 68%, 51%, 42%, and falling to 0% on the 18th |
+| No recovery within | 99 s of the heal | 87 s of the heal |
+
+Every block was certified and read back. The remaining relays are saturated within 4 s, in run 3 at only 0.04 dials per node and second after the failover, and
+one relay's middle circuits grew from 36,000 to 61,000. The wave of dials came 27 s into the partition in run 3, and about 15 s after the heal in run 8.
+
+Late in run 8, all 1,044 clients of the inspected relay waited for the semaphore, and its links again held 42 to 81 MB of unread data: the frames of other relays
+alone exceeded its capacity. The priority for connected clients also has a cost. During the partition that relay's clients grew only from 793 to 974, whereas
+those of the relay in run 3 grew from 865 to 1,406, so nodes without an entry wait longer. The partition at 8 s was not repeated with it.
+
+### Answers of the second run
+
+1. No. P3 fails for 18% of the nodes on the block that is concealed during the burst, and holds on the nine other provable blocks and in `bad-encodings`.
+2. A light node needs 37% less CPU time and stays under 20 KiB, but the p99 is unchanged at 2 s. `steady` was not repeated after the relay's changes.
+3. Yes. The collapse is slower, but it still did not end.
+
+The predictions for questions 1 and 3 were wrong. The changes since a9e90b1 saved the light nodes' CPU time, whereas the limit here is that of the relays, which fell by 4%.
