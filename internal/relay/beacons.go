@@ -14,7 +14,7 @@ import (
 
 const (
 	// The newest extendedClaimCount fraud claims last longer, for the nodes that an overload has kept from their proofs.
-	extendedClaimCount, extendedClaimLifetime = 8, 2 * time.Minute
+	extendedClaimCount, extendedClaimLifetime = 32, 2 * time.Minute
 	// verificationTickCount is the number of monitor intervals that relays get to verify a certified block and say so.
 	verificationTickCount = 12
 	// minChainLength is the length of relay 0's token chains. Others' are longer, so that chains end at different times.
