@@ -437,3 +437,9 @@ those of the relay in run 3 grew from 865 to 1,406, so nodes without an entry wa
 3. Yes. The collapse is slower, but it still did not end.
 
 The predictions for questions 1 and 3 were wrong. The changes since a9e90b1 saved the light nodes' CPU time, whereas the limit here is that of the relays, which fell by 4%.
+
+## Relays with four cores
+
+**Question.** The unmodified scenario `bad-encoding` (`--storage 200 --relays 64 --light 50000 --block-size 8MiB --interval 8s --retention 20m`) violates P3 on
+one-core relays, because its burst of four blocks overloads them. Does P3 hold when relays have the headroom that docs/performance.md requires?
+One machine with 32 cores cannot supply that headroom. Prediction: yes, with the last rejection after 9 s with silent entries, and within 4 s otherwise.
