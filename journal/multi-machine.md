@@ -443,3 +443,39 @@ The predictions for questions 1 and 3 were wrong. The changes since a9e90b1 save
 **Question.** The unmodified scenario `bad-encoding` (`--storage 200 --relays 64 --light 50000 --block-size 8MiB --interval 8s --retention 20m`) violates P3 on
 one-core relays, because its burst of four blocks overloads them. Does P3 hold when relays have the headroom that docs/performance.md requires?
 One machine with 32 cores cannot supply that headroom. Prediction: yes, with the last rejection after 9 s with silent entries, and within 4 s otherwise.
+
+Commit fe6df2e, unmodified, on 98 virtual machines. Each relay had its own machine with 4 cores. The other machines had 8 cores: 12 held the 200 storage nodes,
+20 held the 50,000 light nodes in one process each, and the producer and the reader had one each. The machines were held for 13 minutes, which is 113 core-hours,
+and their speeds can differ by a factor of 2. Each scenario ran once. No run had a wrong verdict or a missed block.
+
+| Run | Scenario | Violated checks | Dials | Relays' busy time | Relays' steal time | Light machines' steal time |
+|---|---|---|---|---|---|---|
+| 1 | `bad-encoding` | `latency` (4 s) on block 3 | 24,141 | 9%, 17% | 0.8%, 6.2% | 1.1%, 2.7% |
+| 2 | `bad-encoding-colluding-storage` | `latency` (4 s) on block 3 | 24,396 | 9%, 35% | 0.8%, 22.7% | 1.1%, 4.6% |
+| 3 | 15 blocks at 4 s without faults | `latency` (1 s) on every block | 0 | 11%, 30% | 0.8%, 16.9% | 0.3%, 3.0% |
+| 4 | Partition of 21 relays at 4 s | None | 24,882 | 12%, 28% | 1.2%, 10.6% | 0.5%, 1.8% |
+
+Percentages are means over a run, of the median and the worst machine, and busy time includes steal time.
+
+| Block | Measure | Run 1 | Run 2 |
+|---|---|---|---|
+| 6, with silent entries in the burst | Last rejection | **7.10 s** | **8.13 s** |
+| 7, 8, 10, 11: a bad cell in each quadrant | Last rejection | 0.91, 3.38, 2.32, 2.29 s | 1.33, 3.66, 2.57, 2.67 s |
+| 12, 14, 15: bad row, row root, column root | Last rejection | 2.22, 2.33, 2.68 s | 3.49, 2.68, 2.49 s |
+| 17, 19: bad padding, storage nodes down | Last rejection | 0.39, 3.09 s | 0.85, 2.65 s |
+| 16, with hidden roots | Verdict | Unknown at every node | Unknown at every node |
+| 3, honest, in the burst | p99 | **4.46 s** | **5.63 s** |
+| 4, 5: delayed delivery | p99 | 5.30, 6.22 s | 6.00, 7.36 s |
+| 2, with forged fraud proofs | p99 | 2.22 s | 2.19 s |
+| 1, 9, 13, 18, 20: honest | p99 | 2.18, 2.03, 1.87, 2.03, 2.23 s | 1.71, 1.85, 1.76, 1.96, 2.29 s |
+
+- **Without faults the p99 is 1.85 s,** and 1.90 s on the worst block, against 1.96 s on one-core relays. A block's p50 is at most 0.15 s below its p99.
+  The storage nodes' mean `disperse` stage took 1.43 s.
+- **Run 3 sent no Schnorr certificate,** against 99.6% when each storage node had its own machine. The shares in runs 1, 2 and 4 were 15%, 6% and 1.4%.
+  The cause was not determined. In run 3 a light node downloaded 20,405 B and used 0.81 ms of CPU time per block.
+- **The partition caused no collapse.** It lasted from 13 s to 44 s. The p99 was 5.96 s on the block of the failover (maximum 6.88 s), 2.49 s on the next,
+  and 1.57 to 1.89 s on the other 27. The `latency` check covers only the three blocks before the partition. Unlike the earlier partitions, this one
+  included no storage nodes, because they shared machines.
+
+**Answer.** Yes. P3 holds on all ten provable blocks of both scenarios, but the burst still delays its honest block beyond the limit of 4 s. Relays with 2 or 3 cores
+were not measured. The commit, the producer's cores and the layout of storage and light nodes also differ from the runs on one-core relays.
