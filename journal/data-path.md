@@ -39,7 +39,7 @@ The collector targets should pay only with more retained records than 12 blocks 
 
 ## Late samples
 
-A restored square takes 48 MiB, and an exit restored up to six: 18 GiB for 64 relays. It now keeps two. It keeps a square that is in demand
+A restored square takes 48 MiB, and an exit restored up to six: 18 GiB for 64 relays. It then kept two, and now four (`overload.md`). It keeps a square that is in demand
 when the next block arrives, instead of restoring it a moment later, and it reads the parity rows of its assigned shards from disk.
 
 With 6 relays, 400 of 1,200 nodes woke to nine missed 8 MiB blocks, 3 s apart. A relay's peak fell from 579 to 414 MiB, and the relays' CPU time

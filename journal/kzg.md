@@ -32,7 +32,7 @@ The row's commitment is entry 0 of the same Toeplitz product, so it costs nothin
 | FK20 on all 2K rows | 409 s | 129 s | 60 s |
 | Plus fixed-base tables (48 to 192 MiB) | 273 s | 80 s | 38 s |
 | Plus homomorphic extension of the parity rows | 244 s | 62 s | 24 s |
-| The last design, measured whole | | 73 s | 26 s |
+| The last design, measured whole | 185 s | 73 s | 26 s |
 
 What remains is about 4K²(log₂K - 1) scalar multiplications in Fourier transforms over G1, and 524,288 fixed-base products. Larger cells
 shrink only the first term: the second is 11 s at 2 KiB. Extending the K Toeplitz entries of each row, and not its 2K proofs, halves

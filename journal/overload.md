@@ -66,9 +66,15 @@ needs one or two of them.
   (`promise-check.md`).
 - Limiting a backlog's retry to one height slowed the catch-up after an outage from 23 s to over 48 s in the simulation, and was dropped.
 
+## Third round
+
+`moves-and-audits.md`, `schnorr-certificate.md`, `fraud-proof-cost.md` and `data-path.md` took a block from 117 to 70 core-s, so the
+4 s interval holds without AVX-512. Exits restore four squares: with two, rows were extended and hashed again for 9% of the machine in
+`relay-crash`.
+
 ### Left
 
-- P3 with 50,000 nodes on one machine. A fraud proof restarts every token chain, so each node checks 23 signatures besides the proof, and
-  each dial 23 more. By the profiles, a bad block costs about 250 core-s, and silent entries add 17,000 changes of entry. Untried: one
-  aggregate signature per audit, and preferring 34 KB row proofs to 108 KB column proofs.
-- In one `relay-crash` run, 1 of 50,000 nodes had no verdict on seven blocks. The cause is unknown.
+- Losing a third of the relays needs about 250 core-s by arithmetic and used about 750, with 58 to spare per block. Nodes that fall more
+  than two blocks behind need new circuits for old heights, and expired beacons add dials.
+- Recovery from light nodes takes 15.5 s. Every node reconnects first, with 390,000 dials in all, and exits pool uploads until arrivals subside.
+- In one `relay-crash` run of the second round, 1 of 50,000 nodes had no verdict on seven blocks. The cause is unknown.

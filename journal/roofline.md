@@ -36,3 +36,9 @@ nodes: 117 instead of 177. Mean stages are disperse 461 ms, verify 204 ms, fsync
 entry 242 ms, and the p99 is 3.26 s. The machine has no idle time between submission and the last verdict, so latency is total work
 divided by 32. In a profile at 4 s, certificates take 22% of the machine, the rest of the light nodes 21%, relays 24% and storage nodes 14%.
 No other single function exceeds 4%. With AVX-512 the total is 82 core-s (`reference-load-avx512.md`).
+
+## After the third round
+
+At the real interval of 4 s, the same run uses 18.0, 26.9 and 24.9 core-s: 70 in all. Mean stages are submit 7 ms, extend 11 ms, disperse
+456 ms, verify 179 ms, fsync 17 ms, certify 140 ms, exit 193 ms, middle 654 ms and entry 193 ms. The median verdict takes 1.4 s and the p99
+1.9 s. With 50,000 nodes at about 0.25 ms for a verdict, the shared limits above add up to 1.2 s. Signature checks are now 6% of the machine.
