@@ -46,9 +46,10 @@ type auditState struct {
 type connectionAudit struct {
 	auditedAt    time.Time
 	awaitsAnswer bool // No signed beacons have arrived since auditedAt.
-	witnesses    []int
-	beacons      map[int]*heldBeacon // From the last message, by relay index.
-	claimedHead  uint64              // The highest Head of those beacons.
+	// requestedWitnesses become the witnesses with the answer.
+	witnesses, requestedWitnesses []int
+	beacons                       map[int]*heldBeacon // From the last message, by relay index.
+	claimedHead                   uint64              // The highest Head of those beacons.
 	// trustedUntil is when the beacons that last vouched for the entry are maxBeaconAge old.
 	trustedUntil time.Time
 	// Those beacons arrived at vouchedAt, and were then beaconAge old.
@@ -98,8 +99,8 @@ func (s *Sampler) hasNewBlockTimedOut() bool {
 }
 
 func (s *Sampler) startAudit(c *connection) {
-	c.auditedAt, c.awaitsAnswer, c.lacksFreshAnswer, c.witnesses = s.now, true, true, s.chooseWitnesses()
-	s.sendMessage(c, &lightproto.Audit{Time: s.estimateNetworkTime(), Witnesses: c.witnesses})
+	c.auditedAt, c.awaitsAnswer, c.lacksFreshAnswer, c.requestedWitnesses = s.now, true, true, s.chooseWitnesses()
+	s.sendMessage(c, &lightproto.Audit{Time: s.estimateNetworkTime(), Witnesses: c.requestedWitnesses})
 }
 
 // chooseWitnesses returns nil if a quorum is no larger. They expire, so that entries cannot recognize the node by them for long.
@@ -124,7 +125,9 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 		return err
 	}
 	isSigned := len(message.Renewals) == 0
-	c.awaitsAnswer = c.awaitsAnswer && !isSigned
+	if isSigned {
+		c.awaitsAnswer, c.witnesses = false, c.requestedWitnesses
+	}
 	beacons, age := s.listVouchingBeacons(c)
 	if beacons == nil {
 		s.revokeTrust(c)
@@ -153,62 +156,8 @@ func (s *Sampler) handleBeacons(c *connection, message *lightproto.Beacons) erro
 	return nil
 }
 
-// listVouchingBeacons returns the connection's beacons and the age of the oldest. It returns nil
-// unless they include an honest relay's, and all are fresh and claim only known fraud proofs.
-func (s *Sampler) listVouchingBeacons(c *connection) (beacons []*lightproto.Beacon, maxAge time.Duration) {
-	networkTime := s.estimateNetworkTime()
-	beacons = make([]*lightproto.Beacon, 0, len(c.beacons))
-	for _, beacon := range c.beacons {
-		if age := networkTime.Sub(beacon.Time); age < s.maxBeaconAge && age >= -maxClockLead && s.checkFraudClaims(beacon.Frauds) {
-			beacons, maxAge = append(beacons, &beacon.Beacon), max(maxAge, age)
-		}
-	}
-	hasWitnesses := c.witnesses != nil && !slices.ContainsFunc(c.witnesses, func(relayIndex int) bool { return c.beacons[relayIndex] == nil })
-	if len(beacons) < len(c.beacons) || (!hasWitnesses && len(beacons) < lightproto.GetBeaconQuorum(len(s.Network.Relays))) {
-		return nil, 0
-	}
-	return beacons, maxAge
-}
-
-func (s *Sampler) revokeTrust(c *connection) {
-	if c.hasFailedAudit, c.freshCount = true, 0; c == s.primary && c.trustedUntil.After(s.now) {
-		c.trustedUntil, s.trustedUntil = s.now, s.now
-	}
-}
-
-func (s *Sampler) extendTrust(c *connection, beaconAge time.Duration) {
-	isFirst := c.vouchedAt.IsZero()
-	c.hasFailedAudit, c.trustedUntil, c.vouchedAt, c.beaconAge = false, s.now.Add(s.maxBeaconAge-beaconAge), s.now, beaconAge
-	if isFirst {
-		s.observeDial(c)
-	}
-	if s.now.Sub(s.trustedUntil) > lightproto.FraudClaimLifetime-2*lightproto.MaxBeaconAge {
-		s.unauditedHeight = s.head + 1
-	}
-	if c.trustedUntil.After(s.trustedUntil) {
-		s.trustedUntil, s.search.fastDialCount = c.trustedUntil, 0
-	}
-	if c.freshCount++; beaconAge >= greetingTimeout {
-		c.freshCount = 0
-	} else if c.freshCount >= promptBeaconCount {
-		s.observePromptAnswer()
-	}
-	switch {
-	case c == s.primary || !c.adoptAt.IsZero():
-	case !s.isPrimaryLost() && !s.isPrimarySilent() && (s.isCongested() || s.isPrimaryAsPrompt(c)):
-		s.primary.trustedUntil = s.trustedUntil
-	default:
-		c.adoptAt = s.now.Add(min(s.now.Sub(c.dialedAt), s.maxBeaconAge-beaconAge))
-	}
-}
-
-// isPrimaryAsPrompt reports whether the primary still sends beacons, and they are about as old as those of c.
-func (s *Sampler) isPrimaryAsPrompt(c *connection) bool {
-	return !s.primary.hasFailedAudit && s.now.Sub(s.primary.vouchedAt) < silenceTimeout && s.primary.beaconAge < c.beaconAge+time.Second
-}
-
 func (s *Sampler) handleHeadClaims(c *connection, beacons []*lightproto.Beacon) {
-	s.attestedHead = header.MaxHeight
+	c.claimedHead, s.attestedHead = 0, header.MaxHeight
 	for _, beacon := range beacons {
 		c.claimedHead, s.attestedHead = max(c.claimedHead, beacon.Head), min(s.attestedHead, beacon.Head)
 	}

@@ -16,7 +16,8 @@ const (
 	// connection.longestSilence shrinks by the elapsed time divided by silenceDecayRatio.
 	silenceDecayRatio = 32
 	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
-	abandonTimeout    = 6 * time.Second
+	abandonTimeout = 6 * time.Second
+	// firstAuditTimeout is how long the first entry after a start or an outage has to show beacons.
 	firstAuditTimeout = 3 * time.Second
 	// closeTimeout is the silence after which any connection is closed.
 	closeTimeout = 15 * time.Second
@@ -100,11 +101,6 @@ func (s *Sampler) isPrimaryLost() bool {
 // isPrimarySuspect reports whether an entry that passes an audit should become the primary.
 func (s *Sampler) isPrimarySuspect() bool {
 	return s.isPrimaryLost() || s.hasTrustExpired() || s.isPrimarySilent()
-}
-
-// hasTrustExpired ignores the node's lag once a search has begun, which may itself cause lag.
-func (s *Sampler) hasTrustExpired() bool {
-	return s.hasTimedOut(s.primary.trustedUntil) || (s.search.dialCount > 0 && s.isDue(s.primary.trustedUntil))
 }
 
 func (s *Sampler) isPrimarySilent() bool {
@@ -199,7 +195,6 @@ func (s *Sampler) adoptPrimary(c *connection) {
 	}
 	c.closeAt = time.Time{}
 	s.primary, c.adoptedAt = c, s.now
-	// After a start or an outage, the entry gets time to show beacons before the fast dials begin.
 	if s.trustedUntil.IsZero() || s.search.fastDialCount >= maxFastDialCount {
 		s.trustedUntil, s.search.fastDialCount, s.unauditedHeight = s.now.Add(firstAuditTimeout), 0, max(s.head, c.hello.Head)
 	}

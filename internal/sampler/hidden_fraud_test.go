@@ -251,3 +251,16 @@ func TestRejectedHeightRaisesTheHeightLimitByABoundedCount(t *testing.T) {
 		s.requireStatus(misencoded, expected)
 	}
 }
+
+func TestRenewalsThatCrossAnAuditWithNewWitnessesCauseNoDial(t *testing.T) {
+	s := newSimulation(t, 64)
+	previous := s.primary.witnesses
+	s.witnessesExpireAt = s.now
+	s.startAudit(s.primary)
+	if s.deliverMessage(s.primary.relayIndex, newRenewals(s.listBeacons(previous, 0))); s.isPrimarySuspect() {
+		t.Error("renewals of the previous witnesses made the entry suspect")
+	}
+	if s.settleEvents(); s.dialCount != 1 || slices.Equal(s.primary.witnesses, previous) {
+		t.Errorf("%d dials and witnesses %v, expected 1 dial and new witnesses", s.dialCount, s.primary.witnesses)
+	}
+}

@@ -13,7 +13,7 @@ const (
 	maxFastDialCount, fastDialInterval = lightproto.WitnessCount, 600 * time.Millisecond
 	// dialStepCount is how often a dial waits for the node's own scheduler until it has an answer.
 	dialStepCount = 3
-	// Otherwise the interval between dials grows by dialIntervalStep from dialInterval to maxDialInterval.
+	// Between other dials, the interval grows by dialIntervalStep from dialInterval to maxDialInterval.
 	dialInterval, dialIntervalStep, maxDialInterval = 800 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
 	// redialDelay, doubled for each dial, shortens that interval if every dial has failed.
 	redialDelay = 50 * time.Millisecond
