@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/header"
@@ -100,6 +101,7 @@ func TestHeadersRecoveredAfterStartAreNotSignedAgain(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.AddUncertifiedSquare(3, f.ExtendData([]byte("offered by a light node")))
 		time.Sleep(2 * heightPollInterval)
+		synctest.Wait() // The poll at this instant would otherwise race with AddBlock.
 		f.submitData("first", http.StatusOK, 4)
 
 		f.AddBlock(5, []byte("recovered after the first certificate"))
