@@ -66,17 +66,13 @@ func (b *Batch) Add(key ed25519.PublicKey, message []byte, signature *[ed25519.S
 	}
 	fillOddMultiples(commitmentTable)
 
-	digest := sha512.New()
-	digest.Write(signature[:32])
-	digest.Write(key)
-	digest.Write(message)
-	challenge, _ := edwards25519.NewScalar().SetUniformBytes(digest.Sum(make([]byte, 0, sha512.Size))) // Only a length other than 64 fails.
+	challenge := HashToScalar(signature[:32], key, message)
 	var random [32]byte
 	rand.Read(random[:coefficientSize])
 	factor, _ := edwards25519.NewScalar().SetCanonicalBytes(random[:]) // It is below the group order.
 
 	b.responseSum.MultiplyAdd(factor, response, &b.responseSum)
-	b.terms = append(b.terms, newTerm(factor, commitmentTable), newTerm(challenge.Multiply(challenge, factor), table[:]))
+	b.terms = append(b.terms, newTerm(factor, commitmentTable), newTerm(challenge.Multiply(&challenge, factor), table[:]))
 }
 
 // Verify reports whether every signature is valid. b must not be used afterwards.
@@ -88,4 +84,14 @@ func (b *Batch) Verify() bool {
 	b.terms = append(b.terms, newTerm(b.responseSum.Negate(&b.responseSum), getKeyTable(encodedGenerator)[:]))
 	sum := sumTerms(b.terms)
 	return sum.MultByCofactor(&sum).Equal(edwards25519.NewIdentityPoint()) == 1
+}
+
+// HashToScalar reduces the SHA-512 hash of the concatenated parts, as in RFC 8032, section 5.1.7.
+func HashToScalar(parts ...[]byte) (scalar edwards25519.Scalar) {
+	digest := sha512.New()
+	for _, part := range parts {
+		digest.Write(part)
+	}
+	_, _ = scalar.SetUniformBytes(digest.Sum(make([]byte, 0, sha512.Size))) // Only a length other than 64 fails.
+	return scalar
 }

@@ -3,13 +3,13 @@ package header
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha512"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
+
+	"github.com/baltra/dasnet/internal/batchverify"
 )
 
 const (
@@ -82,10 +82,9 @@ func verifySignature(key [ed25519.PublicKeySize]byte, message []byte, signature 
 	if err != nil {
 		return false
 	}
-	digest := sha512.Sum512(slices.Concat(commitment, key[:], message))
-	challenge, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // Only a length other than 64 fails.
+	challenge := batchverify.HashToScalar(commitment, key[:], message)
 	sum := edwards25519.NewIdentityPoint()
 	getGeneratorTable().addMultiple(sum, response)
-	table.multiples.addMultiple(sum, challenge)
+	table.multiples.addMultiple(sum, &challenge)
 	return bytes.Equal(sum.Bytes(), commitment)
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// MaxBeaconAge is how long beacons vouch for an entry. It leaves a node time to ask others within 10 s of a mis-encoded block.
 	MaxBeaconAge = 5 * time.Second
-	// FraudClaimLifetime is how long beacons mention a fraud proof.
+	// FraudClaimLifetime is how long beacons mention a fraud proof at least.
 	FraudClaimLifetime = 20 * time.Second
 	// WitnessCount random relays all belong to a faulty third of 64 with probability 1e-7.
 	WitnessCount = 12
@@ -96,7 +96,7 @@ func (b Beacon) Append(dst []byte) []byte { return append(b.appendFields(dst), b
 
 // ReadBeacon decodes a beacon without verifying it.
 func ReadBeacon(reader *wire.Reader) Beacon {
-	beacon := Beacon{RelayIndex: int(reader.ReadUint16()), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64(), VerifiedMask: reader.ReadUint64()}
+	beacon := Beacon{RelayIndex: readRelayIndex(reader), Time: readTime(reader), Token: readToken(reader), Head: reader.ReadUint64(), VerifiedMask: reader.ReadUint64()}
 	beacon.Frauds = readFraudClaims(reader)
 	reader.ReadInto(beacon.Signature[:])
 	return beacon
@@ -107,7 +107,7 @@ func (b Beacon) appendSignedMessage(dst []byte, network *roster.Network) []byte 
 }
 
 func (b Beacon) appendFields(dst []byte) []byte {
-	dst = append(appendTime(binary.BigEndian.AppendUint16(dst, uint16(b.RelayIndex)), b.Time), b.Token[:]...)
+	dst = append(appendTime(appendRelayIndex(b.RelayIndex, dst), b.Time), b.Token[:]...)
 	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, b.Head), b.VerifiedMask)
 	return appendFraudClaims(dst, b.Frauds)
 }

@@ -2,7 +2,6 @@ package lightproto
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"time"
 
 	"github.com/baltra/dasnet/internal/wire"
@@ -56,11 +55,11 @@ type Renewal struct {
 }
 
 func (r Renewal) append(dst []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(dst, uint16(r.RelayIndex)), r.Token[:]...)
+	return append(appendRelayIndex(r.RelayIndex, dst), r.Token[:]...)
 }
 
 func readRenewal(reader *wire.Reader) Renewal {
-	return Renewal{RelayIndex: int(reader.ReadUint16()), Token: readToken(reader)}
+	return Renewal{RelayIndex: readRelayIndex(reader), Token: readToken(reader)}
 }
 
 // IsRenewalOf reports whether the beacon's token and time continue the chain of earlier.

@@ -1,8 +1,6 @@
 package lightproto
 
 import (
-	"encoding/binary"
-
 	"github.com/baltra/dasnet/internal/onion"
 	"github.com/baltra/dasnet/internal/wire"
 )
@@ -16,9 +14,9 @@ type Upload struct {
 func (*Upload) getType() messageType { return typeUpload }
 
 func (m *Upload) appendBody(dst []byte) []byte {
-	return m.Append(binary.BigEndian.AppendUint16(dst, uint16(m.MiddleIndex)))
+	return m.Append(appendRelayIndex(m.MiddleIndex, dst))
 }
 
 func (m *Upload) readBody(reader *wire.Reader) {
-	*m = Upload{MiddleIndex: int(reader.ReadUint16()), Upload: onion.ReadUpload(reader)}
+	*m = Upload{MiddleIndex: readRelayIndex(reader), Upload: onion.ReadUpload(reader)}
 }

@@ -62,7 +62,9 @@ func (m *middle) updateDueHeight() {
 	if head > m.decidedHeight {
 		m.decidedHeight, m.decidedAt = head, now
 	}
-	if slices.ContainsFunc(m.ledger.List(m.decidedHeight+1, m.decidedHeight+1, maxListedRecordCount), func(record ledger.Record) bool { return record.Rejected }) {
+	if slices.ContainsFunc(m.ledger.ListSummaries(m.decidedHeight+1, m.decidedHeight+1, maxListedRecordCount), func(summary ledger.Summary) bool {
+		return summary.Flags.Has(ledger.FlagRejected)
+	}) {
 		m.decidedHeight, m.decidedAt = m.decidedHeight+1, now
 	}
 	dueHeight := m.decidedHeight + 1

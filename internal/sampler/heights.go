@@ -183,7 +183,7 @@ func (s *Sampler) queryOpenHeights() {
 			continue
 		}
 		blocks := s.blocksByHeight[height]
-		isCertified := slices.ContainsFunc(blocks, (*block).isAwaitingSamples)
+		isCertified := s.hasBlockAwaitingSamples(height)
 		open.queryCount++
 		open.queryAt = s.now.Add(computeBackoff(queryTimeout, maxQueryTimeout, open.queryCount))
 		if open.queryCount == maxHeaderlessQueryCount-1 {
@@ -205,6 +205,10 @@ func (s *Sampler) queryOpenHeights() {
 	s.queryHeights(s.primary, due)
 }
 
+func (s *Sampler) hasBlockAwaitingSamples(height uint64) bool {
+	return slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples)
+}
+
 // checkMissingHeight checks the entry's failure to supply a height. Where beacons suffice it dials
 // no other entry, because one uncertified header would cost every node several dials.
 // The last query always dials one, because an entry can alter the claims that escape the spot checks.
@@ -221,7 +225,7 @@ func (s *Sampler) markClaimedHeights(beacons []*lightproto.Beacon) {
 	for height, open := range s.openHeights {
 		if !open.isClaimed && isClaimed(beacons, height) {
 			open.isClaimed = true
-			s.needsSecondEntry = s.needsSecondEntry || (open.queryCount >= secondEntryQueryCount && !slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples))
+			s.needsSecondEntry = s.needsSecondEntry || (open.queryCount >= secondEntryQueryCount && !s.hasBlockAwaitingSamples(height))
 		}
 	}
 }
@@ -229,7 +233,7 @@ func (s *Sampler) markClaimedHeights(beacons []*lightproto.Beacon) {
 // queryRecentHeights asks an additional entry about the open heights near the head, and about older ones whose certificate is overdue.
 func (s *Sampler) queryRecentHeights(c *connection) {
 	s.queryHeights(c, slices.DeleteFunc(slices.Collect(maps.Keys(s.openHeights)), func(height uint64) bool {
-		isOverdue := s.openHeights[height].queryCount >= overdueQueryCount && !slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples)
+		isOverdue := s.openHeights[height].queryCount >= overdueQueryCount && !s.hasBlockAwaitingSamples(height)
 		return height+maxActiveHeightCount < s.head && !isOverdue
 	}))
 }

@@ -136,9 +136,10 @@ func (s *Sampler) requestSamples() {
 		}
 	}
 	var requests []sampleRequest
+	decidedHeight := s.findDecidedHeight()
 	for shardIndex := range s.shards {
 		if s.isDue(s.shards[shardIndex].reopenAt) {
-			requests = s.appendShardRequests(requests, shardIndex)
+			requests = s.appendShardRequests(requests, shardIndex, decidedHeight)
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b sampleRequest) int {
@@ -181,13 +182,13 @@ func (s *Sampler) admitRetry(request sampleRequest) bool {
 }
 
 // appendShardRequests appends the requests of one shard in descending order of height.
-func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int) []sampleRequest {
+func (s *Sampler) appendShardRequests(requests []sampleRequest, shardIndex int, decidedHeight uint64) []sampleRequest {
 	lookahead := uint64(subscriptionLookahead)
 	if !s.isDue(s.renewAt) {
 		lookahead = urgentLookahead
 	}
 	requestedFrom := uint64(math.MaxUint64)
-	for height := s.findDecidedHeight() + lookahead; height > s.head; height-- {
+	for height := decidedHeight + lookahead; height > s.head; height-- {
 		if !s.isCovered(shardIndex, height) {
 			heights := s.findSubscriptionHeights(shardIndex, height)
 			requests = append(requests, sampleRequest{shardIndex: shardIndex, heights: heights})

@@ -1,12 +1,12 @@
 package schnorr
 
 import (
-	"crypto/sha512"
 	"errors"
 	"slices"
 
 	"filippo.io/edwards25519"
 
+	"github.com/baltra/dasnet/internal/batchverify"
 	"github.com/baltra/dasnet/internal/wire"
 )
 
@@ -40,16 +40,10 @@ type Session struct {
 // nonces, and signers must have the size that wire.NewBitmap gives it.
 func (s *KeySet) NewSession(signers wire.Bitmap, aggregate *Nonce, message []byte) *Session {
 	key, _ := s.sumKeys(signers)
-	binding := hashToScalar([]byte(bindingDomain), key, aggregate.Append(nil), signers, message)
+	binding := new(batchverify.HashToScalar([]byte(bindingDomain), key, aggregate.Append(nil), signers, message))
 	point := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(binding, &aggregate.points[1], edwards25519.NewScalar())
 	commitment := point.Add(point, &aggregate.points[0]).Bytes()
-	return &Session{keys: s, binding: binding, challenge: hashToScalar(commitment, key, message), commitment: commitment}
-}
-
-func hashToScalar(parts ...[]byte) *edwards25519.Scalar {
-	digest := sha512.Sum512(slices.Concat(parts...))
-	scalar, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // Only a length other than 64 fails.
-	return scalar
+	return &Session{keys: s, binding: binding, challenge: new(batchverify.HashToScalar(commitment, key, message)), commitment: commitment}
 }
 
 // Sign returns the share of key and erases nonce. It fails if nonce is already erased.

@@ -121,7 +121,7 @@ func (c *coalition) newBaseline(candidates anonymitySet, height uint64) (split b
 	for _, node := range askers {
 		sessions := c.sessions[node]
 		switch {
-		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits && candidates.isCurrent(s) }):
+		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits() && candidates.isCurrent(s) }):
 			split.clients = append(split.clients, node)
 		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
 			split.others = append(split.others, node)

@@ -125,7 +125,7 @@ func (c *coalition) matchTiming(circuits []*exitCircuit) (suspects []nodeID) {
 // an exit. It omits the coalition's clients, whose requests other rules find.
 func (c *coalition) findRecentNodes(events *timeline, arrival history.Time) (suspects []nodeID) {
 	const maxSuspectCount = 16
-	isConnected := func(s *session) bool { return s.hasCircuits && s.start <= arrival && arrival < s.end }
+	isConnected := func(s *session) bool { return s.hasCircuits() && s.start <= arrival && arrival < s.end }
 	for window := 16 * minRequestDelay; window < maxRequestDelay && len(suspects) == 0; window *= 2 {
 		for _, node := range slices.Backward(events.listNodes(arrival.Add(-window), arrival.Add(-minRequestDelay))) {
 			if len(suspects) == maxSuspectCount {

@@ -69,9 +69,11 @@ type session struct {
 	// startHead and endHead are the newest heights at start and at end.
 	startHead, endHead uint64
 	// adoptedAt is the time of the first request or move.
-	adoptedAt             history.Time
-	hasCircuits, hasMoves bool
+	adoptedAt history.Time
+	hasMoves  bool
 }
+
+func (s *session) hasCircuits() bool { return s.adoptedAt != 0 }
 
 // cohort holds the fields of a circuit that are equal at its entry and its exit.
 type cohort struct {

@@ -92,7 +92,7 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 	for _, request := range observed.Items {
 		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
 	}
-	client.hasCircuits, client.adoptedAt = true, cmp.Or(client.adoptedAt, observed.Time)
+	client.adoptedAt = cmp.Or(client.adoptedAt, observed.Time)
 	b.addRebuilds(client, observed)
 }
 

@@ -44,7 +44,7 @@ func (b *viewBuilder) addClientMoves(observed Observation) {
 		b.movers[move.Tag] = client.node
 		getOrCreate(b.moversByRoute, movedRoute{move.MiddleIndex, move.Heights.Last}).add(observed.Time, client.node)
 	}
-	client.hasCircuits, client.hasMoves, client.adoptedAt = true, true, cmp.Or(client.adoptedAt, observed.Time)
+	client.hasMoves, client.adoptedAt = true, cmp.Or(client.adoptedAt, observed.Time)
 }
 
 func (b *viewBuilder) addRebuilds(client *session, requests Observation) {
