@@ -11,9 +11,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
-	"github.com/baltra/dasnet/internal/producer"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/storage"
+	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/node/storage"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 const maxReplySize = 4 << 10

@@ -10,7 +10,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
 )
 
 // DirectoryStore is a Store with one file per key. Files are durable on Put and private to their owner.

@@ -18,8 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/sampler"
 )
 

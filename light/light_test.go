@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/relay/relaytest"
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/storage/storagetest"
 	"github.com/baltra/dasnet/light"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightlink"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
 // maxQueuedMessageCount is the backlog at which an entry that does not read is disconnected.

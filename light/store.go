@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/sampler"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 const (

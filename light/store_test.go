@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/light"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/checker"
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/devnet/checker"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 func newCheckCommand() *cobra.Command {

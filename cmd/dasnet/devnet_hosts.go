@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/runner"
-	"github.com/baltra/dasnet/internal/history"
 )
 
 func newPlanCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/gateway"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/node/gateway"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 func newGatewayCommand() *cobra.Command {

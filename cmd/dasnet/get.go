@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/client"
-	"github.com/baltra/dasnet/internal/atomicfile"
-	"github.com/baltra/dasnet/internal/progress"
-	"github.com/baltra/dasnet/internal/tomlfile"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/progress"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 )
 
 type getFlags struct {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/atomicfile"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // advertiseFlags are the addresses that a member file publishes.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/lightapi"
+	"github.com/baltra/dasnet/internal/node/lightapi"
 	"github.com/baltra/dasnet/light"
 )
 

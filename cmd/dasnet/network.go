@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/atomicfile"
-	"github.com/baltra/dasnet/internal/custody"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/tomlfile"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 func newNetworkCommand() *cobra.Command {

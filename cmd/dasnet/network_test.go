@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 func runOperatorCommand(commandLine string) (string, error) {

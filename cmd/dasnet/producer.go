@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/producer"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/tomlfile"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 func newProducerCommand() *cobra.Command {

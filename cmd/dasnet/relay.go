@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/baltra/dasnet/internal/relay"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 func newRelayCommand() *cobra.Command {

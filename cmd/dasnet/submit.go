@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/client"
-	"github.com/baltra/dasnet/internal/producer"
-	"github.com/baltra/dasnet/internal/progress"
+	"github.com/baltra/dasnet/internal/base/progress"
+	"github.com/baltra/dasnet/internal/node/producer"
 )
 
 func newSubmitCommand() *cobra.Command {

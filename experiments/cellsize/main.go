@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
 

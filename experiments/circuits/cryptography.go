@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/baltra/dasnet/internal/adversary/linkability"
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 // sampleSize is the size of a cell of an 8 MiB block with its proof.

@@ -1,7 +1,7 @@
 // Command circuits measures the cost and the linkability of one circuit design:
 // a subscription span of 1 to 32 heights, over a path of 2 or 3 relays.
 //
-// Every request and reply is encrypted and decrypted with internal/onion, and the
+// Every request and reply is encrypted and decrypted with internal/protocol/onion, and the
 // devnet's guesser attacks the relays' logs. Only the clock is simulated.
 // journal/span-and-path-length.md has the results.
 package main

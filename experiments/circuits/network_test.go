@@ -4,8 +4,8 @@ import (
 	"io"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 func TestEveryDesignDeliversSamplesAndIsTracedByAllRelays(t *testing.T) {

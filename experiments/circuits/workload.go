@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/baltra/dasnet/internal/adversary/linkability"
+	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -9,7 +9,7 @@ import (
 	"math/bits"
 	"strconv"
 
-	"github.com/baltra/dasnet/internal/custody/invariant"
+	"github.com/baltra/dasnet/internal/protocol/custody/invariant"
 )
 
 func main() {

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/baltra/dasnet/internal/custody/invariant"
+	"github.com/baltra/dasnet/internal/protocol/custody/invariant"
 )
 
 const (

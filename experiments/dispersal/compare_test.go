@@ -9,15 +9,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	coded "github.com/baltra/dasnet/internal/dispersal"
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/ledger"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
-	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/service/servicetest"
-	"github.com/baltra/dasnet/internal/shardstore"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	coded "github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 

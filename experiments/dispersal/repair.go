@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	coded "github.com/baltra/dasnet/internal/dispersal"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	coded "github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )

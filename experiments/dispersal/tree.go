@@ -10,9 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	coded "github.com/baltra/dasnet/internal/dispersal"
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	coded "github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (

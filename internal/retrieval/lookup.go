@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // latestGracePeriod is how long FindLatest waits for the remaining servers

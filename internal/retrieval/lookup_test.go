@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
-	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 

@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // Request kinds. All are open to anonymous readers.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )

@@ -6,10 +6,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // cellRange is the half-open range [start, end) of the K x K data cells in

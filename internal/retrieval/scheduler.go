@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/custody"
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 

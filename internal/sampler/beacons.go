@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 const spotCheckCount = 2

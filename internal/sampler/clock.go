@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // clockState estimates the network's time, which dates beacons.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 func TestUnverifiedHeightIsRetriedOnlyOnceRelaysVerifyIt(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // audience selects the circuits on which colluding exits serve a withheld block.

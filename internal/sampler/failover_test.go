@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // dropReplies makes the network drop the replies for which shouldDrop is true.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // The entry answers each audit with beacons signed before the block, and renews them in the same write.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // rejectionTimeout leaves 2.5 s of the promised 10 s for finding and transferring the fraud proof.

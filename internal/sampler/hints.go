@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // verificationTimeout is how long after its certificate a block is expected in the claims of beacons.

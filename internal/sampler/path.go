@@ -3,8 +3,8 @@ package sampler
 import (
 	"slices"
 
-	"github.com/baltra/dasnet/internal/custody"
-	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/onion"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/onion"
-	"github.com/baltra/dasnet/internal/retained"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 	"github.com/baltra/dasnet/internal/square"
 )
 

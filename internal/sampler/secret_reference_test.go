@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
 

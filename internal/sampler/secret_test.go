@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 var chainStart = time.UnixMilli(1 << 40)

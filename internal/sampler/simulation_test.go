@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/header/headertest"
-	"github.com/baltra/dasnet/internal/lightproto"
-	"github.com/baltra/dasnet/internal/onion"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/square"
 )
 

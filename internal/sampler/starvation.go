@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/retained"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 )
 
 const (

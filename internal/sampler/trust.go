@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // listVouchingBeacons returns the connection's beacons and the age of the oldest. It returns nil

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 // Status is the outcome of sampling one block.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // ProvenCell is a cell with the siblings from its leaf up to RowRoot.

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/wire/wiretest"
+	"github.com/baltra/dasnet/internal/base/wire/wiretest"
 )
 
 // encodingCase is a valid encoding and a function that decodes and verifies its format.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/wire"
 )
 
 // MaxFraudProofSize bounds the length in bytes of every fraud proof.

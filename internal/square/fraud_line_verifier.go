@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // lineVerifier is the reusable memory for verifying an encoded lineProof, whose cells field stays nil.

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/parallel"
+	"github.com/baltra/dasnet/internal/base/parallel"
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // canProveCell reports whether the decoder has a cell and its path to RowRoot.

@@ -3,8 +3,8 @@ package square
 import (
 	"fmt"
 
-	"github.com/baltra/dasnet/internal/parallel"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/parallel"
+	"github.com/baltra/dasnet/internal/base/wire"
 )
 
 // subtreeProof shows that RowRoot and ColumnRoot bind different leaves for the

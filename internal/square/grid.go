@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/parallel"
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/parallel"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/parallel"
+	"github.com/baltra/dasnet/internal/base/wire"
 )
 
 // HalfRow is the left half of any of the 2K rows, with the siblings from the

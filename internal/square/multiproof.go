@@ -1,9 +1,9 @@
 package square
 
 import (
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/treehash"
-	"github.com/baltra/dasnet/internal/wire"
 )
 
 // A multiproof proves several leaves of one tree. Level by level from the leaves, and from

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/netem"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/netem"
 )
 
 func TestSimultaneousDialsYieldOneLinkThatSurvivesIdleness(t *testing.T) {

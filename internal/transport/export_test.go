@@ -4,7 +4,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // RawSession is an authenticated connection on which a test writes records

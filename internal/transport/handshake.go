@@ -12,9 +12,9 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/noisecipher"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/crypto/noisecipher"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 var errShutdown = errors.New("local shutdown")

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/bufferpool"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 const (

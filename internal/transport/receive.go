@@ -6,8 +6,8 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/bufferpool"
-	"github.com/baltra/dasnet/internal/wire"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/wire"
 )
 
 // incomingFrame is the frame being received at one priority.

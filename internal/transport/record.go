@@ -7,8 +7,8 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/bufferpool"
-	"github.com/baltra/dasnet/internal/noisecipher"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/crypto/noisecipher"
 )
 
 // A record is a 2-byte length followed by one Noise message.

@@ -3,8 +3,8 @@ package transport
 import (
 	"time"
 
-	"github.com/baltra/dasnet/internal/bufferpool"
-	"github.com/baltra/dasnet/internal/timing"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 // maxBatchSize bounds one write, and with it the PriorityLow bytes that are

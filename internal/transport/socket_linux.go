@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/baltra/dasnet/internal/rawsocket"
+	"github.com/baltra/dasnet/internal/base/rawsocket"
 )
 
 // configureSocket sets the options of a link's TCP socket, and returns the

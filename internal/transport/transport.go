@@ -9,7 +9,7 @@ import (
 	"errors"
 	"net"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // MaxFrameSize is the largest payload of a message, request or reply, in bytes.

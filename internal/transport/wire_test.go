@@ -14,9 +14,9 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/noisecipher"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/crypto/noisecipher"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
 
 // writeCounter is a connection that counts and discards writes.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/relay/relaytest"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/light"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/runner"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
 )
 
 // finishAttack is waitForReport, and requires that every honest block is available everywhere.

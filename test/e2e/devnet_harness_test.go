@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/runner"
-	"github.com/baltra/dasnet/internal/report"
 )
 
 const maxLoggedLineCount = 5

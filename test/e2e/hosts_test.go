@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/runner"
-	"github.com/baltra/dasnet/internal/report"
 )
 
 const hostsFileFormat = `

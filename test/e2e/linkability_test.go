@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/devnet/report"
 )
 
 // The scenario requires check P5, which bounds a single relay's success and needs the control to succeed.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/report"
+	"github.com/baltra/dasnet/internal/devnet/report"
 )
 
 func TestServerFaultsLoseNoBlockAndNoVerdict(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/light"
 )
 

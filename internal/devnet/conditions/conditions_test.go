@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/netem"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/transport/netem"
 )
 
 const eventsScenario = `

@@ -11,10 +11,10 @@ import (
 	"net/url"
 	"path"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // The flags of a cell, mirrored in static/square.js.

@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // MaxSwarmSize is the largest number of light nodes in one process. It leaves

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/tomlfile"
 )
 
 const (

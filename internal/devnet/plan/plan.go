@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
 )
 
 const (

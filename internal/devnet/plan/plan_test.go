@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const exampleHosts = `host = [

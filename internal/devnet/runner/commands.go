@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/baltra/dasnet/internal/atomicfile"
+	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/devnet/conditions"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
 )
 
 // NodesFileName is the file, in the data directory, that lists the processes of a ready devnet.

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/swarm"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (

@@ -3,11 +3,11 @@ package runner
 import (
 	"net/http"
 
-	"github.com/baltra/dasnet/internal/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/dashboard"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/header"
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/sampler"
 	"github.com/baltra/dasnet/internal/square"
 )

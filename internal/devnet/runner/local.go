@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/baltra/dasnet/internal/checker"
+	"github.com/baltra/dasnet/internal/devnet/checker"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // LocalConfig describes a devnet on this machine.

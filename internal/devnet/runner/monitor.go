@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
-	"github.com/baltra/dasnet/internal/timing"
 )
 
 const (

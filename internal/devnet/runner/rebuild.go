@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
 )
 
 // slowRetryInterval limits the load that a block causes after its first rebuild has failed.

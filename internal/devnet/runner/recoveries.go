@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/recovery"
-	"github.com/baltra/dasnet/internal/timing"
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/server/recovery"
 )
 
 const recoveryPollInterval = 2 * time.Second

@@ -9,11 +9,11 @@ import (
 	"os"
 	"regexp"
 
-	"github.com/baltra/dasnet/internal/adversary"
-	"github.com/baltra/dasnet/internal/checker"
+	"github.com/baltra/dasnet/internal/devnet/adversary"
+	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/scenarios"
 )
 

@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/process"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // Config selects one host of a plan.

@@ -11,11 +11,11 @@ import (
 	"os"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/timing"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // The read-only routes of a host's status port.

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/report"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 // ConnectionsFilePattern matches the files, beside the history, that hold one Connection per line.

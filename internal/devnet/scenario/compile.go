@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 const (

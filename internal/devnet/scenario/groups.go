@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/custody"
+	"github.com/baltra/dasnet/internal/protocol/custody"
 )
 
 // predefinedGroups are the group names that need no [[group]] table.

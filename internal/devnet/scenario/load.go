@@ -9,7 +9,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 var expectations = []history.Expectation{

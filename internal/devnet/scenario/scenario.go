@@ -11,8 +11,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/tomlfile"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 // FormatVersion is the version of the scenario file format.

@@ -1,6 +1,6 @@
 package scenario
 
-import "github.com/baltra/dasnet/internal/history"
+import "github.com/baltra/dasnet/internal/devnet/history"
 
 // NodeState is what the events so far have done to one node.
 type NodeState struct {

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/history"
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 // Role is the role of a node in a scenario.

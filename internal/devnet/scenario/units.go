@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/baltra/dasnet/internal/tomlfile"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 )
 
 // Duration is a duration written as a string such as "1.5s".

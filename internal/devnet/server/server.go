@@ -8,14 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/baltra/dasnet/internal/adversary"
+	"github.com/baltra/dasnet/internal/devnet/adversary"
 	"github.com/baltra/dasnet/internal/devnet/conditions"
 	"github.com/baltra/dasnet/internal/devnet/plan"
-	"github.com/baltra/dasnet/internal/producer"
-	"github.com/baltra/dasnet/internal/relay"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
-	"github.com/baltra/dasnet/internal/storage"
+	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/node/storage"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // Config holds the parameters of one server. Its key determines its role.

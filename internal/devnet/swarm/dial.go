@@ -12,11 +12,11 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/adversary/linkability"
-	"github.com/baltra/dasnet/internal/devnet/netem"
+	"github.com/baltra/dasnet/internal/base/rawsocket"
+	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/rawsocket"
+	"github.com/baltra/dasnet/internal/transport/netem"
 )
 
 // newDialFunc returns the Dial of the member's current generation.

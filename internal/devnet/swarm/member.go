@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/adversary"
+	"github.com/baltra/dasnet/internal/devnet/adversary"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
 	"github.com/baltra/dasnet/light"
 )
 

@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/devnet/conditions"
-	"github.com/baltra/dasnet/internal/devnet/netem"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/service"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport/netem"
 )
 
 // The metrics of a swarm. They total its honest light nodes.

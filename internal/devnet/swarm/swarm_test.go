@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/history"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
 
 // The partition keeps the nodes from dialing.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/custody"
-	"github.com/baltra/dasnet/internal/header"
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/hugepage"
+	"github.com/baltra/dasnet/internal/base/hugepage"
 )
 
 const (

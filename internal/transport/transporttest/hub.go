@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/devnet/netem"
-	"github.com/baltra/dasnet/internal/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/netem"
 )
 
 const convergenceTimeout = 30 * time.Second

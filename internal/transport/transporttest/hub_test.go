@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/roster"
-	"github.com/baltra/dasnet/internal/roster/rostertest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
 
 func TestHubAppliesTopologyChangesSynchronously(t *testing.T) {

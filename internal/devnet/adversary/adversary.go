@@ -1,0 +1,94 @@
+// Package adversary implements the malicious nodes of the devnet. They speak
+// the real protocol: a colluding server runs the honest implementation behind a
+// wrapper that filters and adds messages. docs/adversary.md lists the behaviors.
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+)
+
+// Config is all that a malicious server knows besides its own key.
+type Config struct {
+	Timeline *scenario.Timeline
+	// StartPath is the file in which the devnet publishes the start time.
+	StartPath string
+	// History receives the producer's submissions and releases.
+	History *history.Writer
+	// LogDirectory receives the observations of a recording relay.
+	LogDirectory string
+}
+
+// Validate checks the behaviors and options of every block and group.
+func Validate(timeline *scenario.Timeline) error {
+	for blockIndex := range timeline.Blocks {
+		if _, err := attack.New(timeline, blockIndex); err != nil {
+			return fmt.Errorf("block %d: %w", blockIndex+1, err)
+		}
+	}
+	accepted := map[scenario.Role][]string{
+		scenario.RoleRelay: {linkability.Behavior},
+		scenario.RoleLight: slices.Sorted(maps.Keys(clientBehaviors)),
+	}
+	for _, group := range timeline.Groups {
+		for role := range group.Nodes {
+			needsBehavior := role == scenario.RoleLight && group.Collude
+			if (group.Behavior != "" || needsBehavior) && !slices.Contains(accepted[role], group.Behavior) {
+				return fmt.Errorf("group %q: unknown behavior %q for role %s, expected one of %v", group.Name, group.Behavior, role, accepted[role])
+			}
+		}
+	}
+	return nil
+}
+
+// RunServer runs the malicious version of runtime's role until ctx ends.
+func RunServer(ctx context.Context, runtime *service.Runtime, config Config) error {
+	switch {
+	case runtime.Self.Role == roster.RoleProducer:
+		return runProducer(ctx, runtime, config)
+	case runtime.Self.Role == roster.RoleStorage:
+		return runStorage(ctx, runtime)
+	case findBehavior(config.Timeline, convertNodeID(runtime.Self)) == linkability.Behavior:
+		return linkability.RunRelay(ctx, runtime, relay.Options{}, config.LogDirectory)
+	default:
+		return runRelay(ctx, runtime, config.Timeline)
+	}
+}
+
+func convertNodeID(id roster.NodeID) scenario.Node {
+	return scenario.Node{Role: scenario.Role(id.Role.String()), Index: id.Index}
+}
+
+// findBehavior returns the behavior of the first of node's groups that has one.
+func findBehavior(timeline *scenario.Timeline, node scenario.Node) string {
+	for _, group := range timeline.ListGroups(node) {
+		if group.Behavior != "" {
+			return group.Behavior
+		}
+	}
+	return ""
+}
+
+// serverSet divides the servers of one role. Both lists are in roster order.
+type serverSet struct{ honest, colluding []roster.NodeID }
+
+func newServerSet(network *roster.Network, timeline *scenario.Timeline, role roster.Role) (set serverSet) {
+	for _, id := range network.ListNodes(role) {
+		if timeline.IsMalicious(convertNodeID(id)) {
+			set.colluding = append(set.colluding, id)
+		} else {
+			set.honest = append(set.honest, id)
+		}
+	}
+	return set
+}

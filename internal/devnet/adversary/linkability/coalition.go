@@ -1,0 +1,146 @@
+package linkability
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// unknownRelay is the index of a relay that a coalition cannot identify.
+const unknownRelay = -1
+
+// coalition is everything that the guesser knows. It is safe for concurrent use.
+type coalition struct {
+	// views is indexed by relay, and nil for honest relays. members lists the others.
+	views, members []*view
+	timing         *timingModel
+	*connectionIndex
+	// sessions holds each node's connections to members.
+	sessions map[nodeID][]*session
+	// sendersByRoute caches listSendersToExit.
+	sendersByRoute sync.Map
+}
+
+// challenge is a cell that the scorer asks about.
+type challenge struct {
+	cell
+	shardIndex int
+	// arrivals holds the cell's uploads in time order, if storage nodes received it during a recovery.
+	arrivals []*arrival
+}
+
+// newCoalition pools the views of the relays with memberIndices.
+func newCoalition(allViews []*view, memberIndices []int, timing *timingModel) *coalition {
+	c := &coalition{views: make([]*view, len(allViews)), timing: timing, sessions: map[nodeID][]*session{}}
+	for _, index := range memberIndices {
+		c.views[index], c.members = allViews[index], append(c.members, allViews[index])
+		for _, client := range allViews[index].sessions {
+			c.sessions[client.node] = append(c.sessions[client.node], client)
+		}
+	}
+	c.connectionIndex = indexConnections(c.members)
+	return c
+}
+
+// connectionIndex holds when light nodes came and went.
+type connectionIndex struct {
+	connections, disconnections timeline
+	// departures lists nodes by the first height that they missed after a disconnection.
+	departures map[uint64][]nodeID
+}
+
+func indexConnections(views []*view) *connectionIndex {
+	sessions := slices.Concat(mapSlice(views, func(entry *view) []*session { return entry.sessions })...)
+	index := &connectionIndex{
+		connections:    newTimeline(sessions, func(s *session) history.Time { return s.start }),
+		disconnections: newTimeline(sessions, func(s *session) history.Time { return s.end }),
+		departures:     map[uint64][]nodeID{},
+	}
+	for _, ended := range sessions {
+		index.departures[ended.endHead+1] = append(index.departures[ended.endHead+1], ended.node)
+	}
+	return index
+}
+
+func newTimeline(sessions []*session, getTime func(*session) history.Time) (events timeline) {
+	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(getTime(a), getTime(b)) })
+	for _, sorted := range sessions {
+		events.add(getTime(sorted), sorted.node)
+	}
+	return events
+}
+
+// listCircuits returns the circuits that brought seed to a member. A retry repeats the seed.
+func (c *coalition) listCircuits(seed onion.Seed) (circuits []*exitCircuit) {
+	for _, member := range c.members {
+		circuits = append(circuits, member.exitCircuits[seed]...)
+	}
+	return circuits
+}
+
+// traceCircuit follows a circuit's ciphertexts back from its exit, up to the first honest relay.
+func (c *coalition) traceCircuit(circuit *exitCircuit) (entryIndex int, origin *entryCircuit) {
+	middle := c.views[circuit.middleIndex]
+	if middle == nil {
+		return unknownRelay, nil
+	}
+	hop, found := middle.forwards[circuit.tag]
+	if !found {
+		return unknownRelay, nil
+	}
+	if entry := c.views[hop.entryIndex]; entry != nil {
+		origin = entry.entryCircuits[hop.entryTag]
+	}
+	return hop.entryIndex, origin
+}
+
+// minStrangerRatio keeps the baseline from resting on a few nodes: with fewer
+// than one in this many that a coalition has not seen, it adds its former clients.
+const minStrangerRatio = 10
+
+// baseline defines chance: the guesser that knows only the protocol's rules and
+// its own clients. A node avoids the relays that it connected to as
+// exits, so a relay suspects nodes that it has not seen of a cell that it served,
+// and its clients of any other cell. Both lists are sorted.
+type baseline struct{ clients, others []nodeID }
+
+// anonymitySet is the sorted nodes that may own a cell of one block.
+type anonymitySet struct {
+	nodes []nodeID
+	// isCurrent reports whether a session may have carried the cell.
+	isCurrent func(*session) bool
+}
+
+// newBaseline splits the candidates for the cells of height.
+func (c *coalition) newBaseline(candidates anonymitySet, height uint64) (split baseline) {
+	askers := candidates.nodes
+	var formerClients []nodeID
+	for _, node := range askers {
+		sessions := c.sessions[node]
+		switch {
+		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits() && candidates.isCurrent(s) }):
+			split.clients = append(split.clients, node)
+		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
+			split.others = append(split.others, node)
+		default:
+			formerClients = append(formerClients, node)
+		}
+	}
+	if len(split.others) < len(askers)/minStrangerRatio {
+		split.others = slices.Sorted(slices.Values(append(split.others, formerClients...)))
+	}
+	if len(split.clients) == 0 || len(split.others) == 0 {
+		return baseline{askers, askers}
+	}
+	return split
+}
+
+func (b baseline) listSuspects(isServed bool) []nodeID {
+	if isServed {
+		return b.others
+	}
+	return b.clients
+}

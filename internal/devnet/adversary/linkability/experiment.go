@@ -1,0 +1,209 @@
+package linkability
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+)
+
+const (
+	// chanceSuccessCount is how many askers a single relay is expected to guess by chance, if the run
+	// has enough cells. A guesser without advantage then fails to exclude 1.25 x chance with probability 1e-9.
+	chanceSuccessCount = 1000
+	// claimedPairCount bounds the success rate on pairs within 0.6 percentage points, which excludes 52%.
+	// The rate is also published for defaultTrialCount pairs, which resolves the inevitable excess of about 1/(2 x relays^2).
+	claimedPairCount = 20_000
+	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
+	defaultTrialCount = 400_000
+	// maxMeasuredTrialCount bounds the time spent on an asker figure that the check does not enforce.
+	maxMeasuredTrialCount = 8_000_000
+	// minHolderCount is the fewest holders of a block for which the figures on uploaded cells are bounded.
+	// With fewer, an entry has so few clients that one late node changes them.
+	minHolderCount = 500
+)
+
+var colludingPercentages = []int{10, 20, 33}
+
+// experiment is one adversary, simulated by several coalitions of equal size in turn.
+type experiment struct {
+	name       string
+	coalitions []*coalition
+	// An empty askerClaim omits that question.
+	askerClaim, pairClaim history.Claim
+	// selectCells, if set, returns the cells that each coalition is asked about.
+	selectCells func(samples []sample, coalitionCount int) [][]sample
+	// isItemized adds the asker results of each exposure.
+	isItemized bool
+	// pairCount replaces defaultTrialCount.
+	pairCount int
+	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the block's holders.
+	isAboutUploads bool
+
+	// runners holds the trials of each coalition.
+	runners []*trialRunner
+}
+
+// listExperiments returns the adversaries. Each includes the producer and all storage nodes.
+func listExperiments(known *truth) []*experiment {
+	const unlinkable, measured, control = history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl
+	views, uploadClaim := known.views, history.ClaimBounded
+	for _, recovered := range known.recoveries {
+		if len(recovered.holders.nodes) < minHolderCount {
+			uploadClaim = measured
+		}
+	}
+	timing, relayCount := trainTimingModel(views), len(views)
+	singles := listCoalitions(views, 1, timing, false)
+	experiments := []*experiment{
+		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: unlinkable, pairCount: claimedPairCount, isItemized: true},
+		{name: "one relay, high precision", coalitions: singles, pairClaim: measured},
+		{name: "one relay, cells that it served", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: groupByExit},
+		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true},
+		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, timing, true), askerClaim: measured, pairClaim: measured},
+	}
+	sizes := mapSlice(colludingPercentages, func(percentage int) int { return int(math.Round(float64(percentage*relayCount) / 100)) })
+	for _, size := range slices.Compact(sizes) {
+		if size > 1 {
+			experiments = append(experiments, &experiment{
+				name:       fmt.Sprintf("%d of %d relays (%.0f%%)", size, relayCount, 100*float64(size)/float64(relayCount)),
+				coalitions: listCoalitions(views, size, timing, false), askerClaim: measured, pairClaim: measured, isItemized: true,
+			})
+		}
+	}
+	return append(experiments, &experiment{name: "all relays", coalitions: listCoalitions(views, relayCount, timing, false), askerClaim: control, pairClaim: control})
+}
+
+// listCoalitions returns every distinct run of size consecutive relays, so that
+// all relays collude equally often. Coalition i starts at relay i.
+func listCoalitions(views []*view, size int, timing *timingModel, seesAllConnections bool) []*coalition {
+	coalitions := make([]*coalition, len(views))
+	if size == len(views) {
+		coalitions = coalitions[:1]
+	}
+	var allConnections *connectionIndex
+	if seesAllConnections {
+		allConnections = indexConnections(views)
+	}
+	for first := range coalitions {
+		memberIndices := make([]int, size)
+		for offset := range memberIndices {
+			memberIndices[offset] = (first + offset) % len(views)
+		}
+		pooled := newCoalition(views, memberIndices, timing)
+		pooled.connectionIndex = cmp.Or(allConnections, pooled.connectionIndex)
+		coalitions[first] = pooled
+	}
+	return coalitions
+}
+
+// runExperiments runs every experiment on every block.
+func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
+	experiments := listExperiments(known)
+	for index, current := range experiments {
+		for first, guesser := range current.coalitions {
+			random := rand.New(rand.NewPCG(seed, uint64(index*len(known.views)+first)))
+			current.runners = append(current.runners, &trialRunner{guesser: guesser, random: random, askers: askerTally{}, pairs: pairTally{}})
+		}
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for height := uint64(1); height <= known.head; height++ {
+		samples, askers := known.listSamples(height)
+		for _, current := range experiments {
+			if recovered, found := known.recoveries[height]; !current.isAboutUploads {
+				current.startBlockTrials(&workers, samples, askers, int(known.head))
+			} else if found {
+				current.startBlockTrials(&workers, selectUploaded(samples), recovered.holders, len(known.recoveries))
+			}
+		}
+		_ = workers.Wait() // No function of the group fails.
+	}
+	for _, current := range experiments {
+		results = append(results, current.listResults()...)
+	}
+	return results
+}
+
+// startBlockTrials starts one block's share of the trials. Each trial draws its cells independently.
+// Only the few uploaded cells get more trials than there are cells.
+func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample, askers anonymitySet, blockCount int) {
+	askerTrialCount, shareCount := defaultTrialCount, blockCount*len(e.coalitions)
+	if len(e.coalitions[0].members) == 1 {
+		askerTrialCount = chanceSuccessCount * len(askers.nodes)
+	}
+	if e.askerClaim == history.ClaimMeasured {
+		askerTrialCount = min(askerTrialCount, maxMeasuredTrialCount)
+	}
+	populations := slices.Repeat([][]sample{samples}, len(e.coalitions))
+	if e.selectCells != nil {
+		populations = e.selectCells(samples, len(e.coalitions))
+	}
+	for index, population := range populations {
+		if len(population) == 0 {
+			continue
+		}
+		maxTrialCount := min(len(samples)/len(e.coalitions), len(population))
+		if e.isAboutUploads {
+			maxTrialCount = math.MaxInt
+		}
+		workers.Go(func() error {
+			runner := e.runners[index]
+			if e.askerClaim != "" {
+				runner.runAskerTrials(population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
+			}
+			runner.runPairTrials(population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount), e.isAboutUploads)
+			return nil
+		})
+	}
+}
+
+func selectUploaded(samples []sample) []sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(requested sample) bool { return len(requested.arrivals) == 0 })
+}
+
+func groupByExit(samples []sample, relayCount int) [][]sample {
+	groups := make([][]sample, relayCount)
+	for _, requested := range samples {
+		for _, circuit := range requested.circuits {
+			if group := groups[circuit.exitIndex]; len(group) == 0 || group[len(group)-1].seed != requested.seed {
+				groups[circuit.exitIndex] = append(group, requested)
+			}
+		}
+	}
+	return groups
+}
+
+func (e *experiment) listResults() (results []history.Linkability) {
+	addResult := func(name string, question history.Question, claim history.Claim, outcome score) {
+		if outcome.chanceSum > 0 {
+			results = append(results, history.Linkability{
+				Coalition: name, Question: question, Claim: claim,
+				Trials: outcome.trialCount, Successes: outcome.successCount, Chance: outcome.chanceSum / float64(outcome.trialCount),
+			})
+		}
+	}
+	askers, pairs, ruleGain := askerTally{}, pairTally{}, minRuleGain
+	for _, runner := range e.runners {
+		askers.addTally(runner.askers)
+		pairs.addTally(runner.pairs)
+	}
+	if e.isAboutUploads {
+		ruleGain = 1 // These trials resolve gains below the bound, which the figure must show.
+	}
+	total, byExposure := askers.computeScores(ruleGain)
+	addResult(e.name, history.QuestionPair, e.pairClaim, pairs.computeScore())
+	addResult(e.name, history.QuestionAsker, e.askerClaim, total)
+	if e.isItemized {
+		for index, part := range byExposure {
+			addResult(e.name+": "+exposureNames[index], history.QuestionAsker, history.ClaimMeasured, part)
+		}
+	}
+	return results
+}

@@ -1,0 +1,115 @@
+package linkability
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+)
+
+// retentionGroupSize is the number of adjacent shards from which a light node retains cells.
+const retentionGroupSize = 8
+
+// comparison is the relation between one attribute of two cells.
+type comparison uint8
+
+const (
+	bothUnknown comparison = iota
+	oneUnknown
+	different
+	equal
+)
+
+// pairEvidence is what a coalition knows about two cells of a block. The guesser
+// answers whichever of "same asker" and "different askers" is more frequent for it.
+type pairEvidence struct {
+	tracedNode, suspect, entry, laterEntry, exit, purpose, firstHeight comparison
+	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
+	retentionGroup comparison
+	// Storage nodes see the exit of an upload, and whether the cell missed that exit's first release.
+	uploadExit, isLate comparison
+	// The gaps are the base-4 logarithms of the shortest time between the cells' events, or 0 if unknown.
+	requestGap, uploadGap, releaseGap uint8
+}
+
+// cellAttributes lists the values that a coalition knows of each attribute of a cell.
+type cellAttributes struct {
+	tracedNodes, suspects     []nodeID
+	entries, laterEntries     []int
+	retentionGroups           []int
+	exits                     []int32
+	purposes                  []purpose
+	firstHeights              []uint64
+	uploadExits               []int
+	isLate                    []bool
+	requestTimes, uploadTimes []history.Time
+	releaseTimes              []history.Time
+}
+
+func (c *coalition) comparePair(first, second challenge) pairEvidence {
+	a, b := c.describeCell(first), c.describeCell(second)
+	if traced := compareValues(a.tracedNodes, b.tracedNodes); traced >= different {
+		return pairEvidence{tracedNode: traced}
+	}
+	return pairEvidence{
+		tracedNode: compareValues(a.tracedNodes, b.tracedNodes), suspect: compareValues(a.suspects, b.suspects),
+		entry: compareValues(a.entries, b.entries), laterEntry: compareValues(a.laterEntries, b.laterEntries), exit: compareValues(a.exits, b.exits),
+		purpose: compareValues(a.purposes, b.purposes), firstHeight: compareValues(a.firstHeights, b.firstHeights),
+		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
+		uploadExit:     compareValues(a.uploadExits, b.uploadExits), isLate: compareValues(a.isLate, b.isLate),
+		requestGap: measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
+		releaseGap: measureGap(a.releaseTimes, b.releaseTimes),
+	}
+}
+
+func (c *coalition) describeCell(asked challenge) cellAttributes {
+	guess := c.guessAsker(asked)
+	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming])}
+	for _, circuit := range guess.circuits {
+		known.exits = append(known.exits, circuit.exitIndex)
+		if entryIndex, _ := c.traceCircuit(circuit); entryIndex != unknownRelay {
+			laterEntries, _ := c.traceMoves(circuit)
+			known.entries = append(known.entries, entryIndex)
+			known.laterEntries = append(known.laterEntries, laterEntries...)
+		}
+	}
+	for _, arrived := range asked.arrivals {
+		known.retentionGroups, known.uploadExits = []int{asked.shardIndex / retentionGroupSize}, append(known.uploadExits, arrived.exitIndex)
+		isLate := arrived.release.previousTime != 0
+		if known.isLate = append(known.isLate, isLate); isLate {
+			known.releaseTimes = append(known.releaseTimes, arrived.release.time)
+		}
+		if c.views[arrived.exitIndex] != nil {
+			known.uploadTimes = append(known.uploadTimes, arrived.time)
+		}
+	}
+	if len(guess.circuits) > 0 {
+		latest := findLatest(guess.circuits)
+		known.purposes, known.firstHeights = []purpose{latest.purpose}, []uint64{latest.heights.First}
+		known.requestTimes = []history.Time{latest.times[eventRequest]}
+	}
+	return known
+}
+
+func compareValues[Value comparable](first, second []Value) comparison {
+	switch {
+	case len(first) == 0 && len(second) == 0:
+		return bothUnknown
+	case len(first) == 0 || len(second) == 0:
+		return oneUnknown
+	case slices.ContainsFunc(first, func(value Value) bool { return slices.Contains(second, value) }):
+		return equal
+	}
+	return different
+}
+
+func measureGap(first, second []history.Time) (shortest uint8) {
+	for _, a := range first {
+		for _, b := range second {
+			if gap := uint8(1 + bits.Len64(uint64(a.Sub(b).Abs().Milliseconds()/8))/2); shortest == 0 || gap < shortest {
+				shortest = gap
+			}
+		}
+	}
+	return shortest
+}

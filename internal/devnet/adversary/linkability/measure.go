@@ -1,0 +1,117 @@
+package linkability
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// IsRecorded reports whether timeline has recording relays, and so needs Measure.
+func IsRecorded(timeline *scenario.Timeline) bool {
+	return slices.ContainsFunc(timeline.Groups, func(group scenario.Group) bool { return group.Behavior == Behavior })
+}
+
+// Measure downloads the log of every relay, all of which must be running and
+// recording, and returns the guessers' results. connections must cover all hosts.
+// It calls onDownloaded once it no longer needs the relays.
+func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connection, onDownloaded func()) ([]history.Linkability, error) {
+	network, err := roster.LoadNetwork(run.GetNetworkPath())
+	if err != nil {
+		return nil, err
+	}
+	reader := transport.NewReader(network, nil)
+	defer reader.Close()
+	recording := Recording{
+		RelayCount: len(network.Relays), SpanLength: onion.SpanLength, Connections: connections, TrialSeed: run.Timeline.Seed,
+		ReadLog: func(relayIndex int, visit func(Observation)) error {
+			return downloadLog(ctx, reader, relayIndex, visit)
+		},
+		DeriveSeed: func(node history.LightID, shardIndex int, height uint64) onion.Seed {
+			secret := sampler.Secret(run.DeriveLightSecret(node))
+			return secret.DeriveSeed(shardIndex, height)
+		},
+	}
+	views, err := buildViews(recording)
+	if err != nil {
+		return nil, err
+	}
+	onDownloaded()
+	return analyzeViews(views, recording)
+}
+
+// Recording is the logs of a finished run, and its ground truth.
+type Recording struct {
+	RelayCount int
+	// SpanLength is the number of heights of a renewed circuit.
+	SpanLength int
+	// ReadLog calls visit for each observation of a relay, in time order. It is called concurrently.
+	ReadLog     func(relayIndex int, visit func(Observation)) error
+	Connections []scenario.Connection
+	// DeriveSeed returns the seed with which a light node asks for a shard of height. Only the scorer calls it.
+	DeriveSeed func(node history.LightID, shardIndex int, height uint64) onion.Seed
+	// TrialSeed determines which cells the guesser is asked about.
+	TrialSeed uint64
+}
+
+// Analyze runs the guesser of each coalition against recording.
+func Analyze(recording Recording) ([]history.Linkability, error) {
+	views, err := buildViews(recording)
+	if err != nil {
+		return nil, err
+	}
+	return analyzeViews(views, recording)
+}
+
+func buildViews(recording Recording) ([]*view, error) {
+	views, identify := make([]*view, recording.RelayCount), newAddressIndex(recording.Connections).identifyNode
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for relayIndex := range views {
+		group.Go(func() error {
+			builder := newViewBuilder(relayIndex, recording.SpanLength, identify)
+			views[relayIndex] = builder.view
+			return recording.ReadLog(relayIndex, builder.addObservation)
+		})
+	}
+	return views, group.Wait()
+}
+
+func analyzeViews(views []*view, recording Recording) ([]history.Linkability, error) {
+	known, err := newTruth(views, recording)
+	if err != nil {
+		return nil, err
+	}
+	return runExperiments(known, recording.TrialSeed), nil
+}
+
+// addressIndex lists the connections from each socket address.
+type addressIndex map[string][]scenario.Connection
+
+func newAddressIndex(connections []scenario.Connection) addressIndex {
+	index := addressIndex{}
+	for _, connection := range connections {
+		index[connection.LocalAddress] = append(index[connection.LocalAddress], connection)
+	}
+	return index
+}
+
+// identifyNode selects the connection that is nearest in time, because nodes on one host reuse ports.
+func (index addressIndex) identifyNode(address string, time history.Time) (nodeID, bool) {
+	if len(index[address]) == 0 {
+		return 0, false
+	}
+	return slices.MinFunc(index[address], func(a, b scenario.Connection) int {
+		return cmp.Compare(a.Time.Sub(time).Abs(), b.Time.Sub(time).Abs())
+	}).Light, true
+}

@@ -1,0 +1,199 @@
+package linkability
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/retained"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	testRelayCount, testNodeCount, testHead = 12, 120, 8
+	// tracedRate and endsRate are the fractions of paths whose three relays, and whose two ends, are among 4 given relays.
+	tracedRate, endsRate = 4.0 * 3 * 2 / (12 * 11 * 10), 4.0 * 3 / (12 * 11)
+)
+
+// leaks selects the faults of a synthetic protocol. Without any, all nodes act at the same instant.
+type leaks struct {
+	// requestTiming sends each node's requests at a time of its own.
+	requestTiming bool
+	// formerEntry makes each node leave all other relays just before its requests.
+	formerEntry bool
+	// releaseTiming makes exits release each upload on arrival.
+	releaseTiming bool
+	// distinctUploadExits gives each of a node's uploads another exit.
+	distinctUploadExits bool
+	// secondEntry makes each node change to the next relay, as the mode describes.
+	secondEntry changeMode
+}
+
+type syntheticRun struct {
+	leaks
+	logs        [][]Observation
+	connections []scenario.Connection
+	circuitID   uint64
+}
+
+func deriveTestSeed(node history.LightID, shardIndex int, _ uint64) onion.Seed {
+	digest := sha256.Sum256(fmt.Append(nil, node, shardIndex))
+	return onion.Seed(digest[:])
+}
+
+func (r *syntheticRun) addObservation(relayIndex int, observed Observation, items ...Item) {
+	observed.Items = items
+	r.logs[relayIndex] = append(r.logs[relayIndex], observed)
+}
+
+func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
+	entryIndex, start := int(node)%len(r.logs), history.Time(0).Add(time.Minute)
+	if r.requestTiming {
+		start = start.Add(time.Duration(node) * 10 * time.Second)
+	}
+	connection := scenario.Connection{Time: start, Light: node, LocalAddress: fmt.Sprint(node)}
+	r.connections = append(r.connections, connection)
+	for relayIndex := range len(r.logs) {
+		if relayIndex == entryIndex || r.formerEntry {
+			r.addObservation(relayIndex, Observation{Kind: EntryConnected, Time: 1, Address: connection.LocalAddress})
+		}
+		if relayIndex != entryIndex {
+			r.addObservation(relayIndex, Observation{Kind: EntryDisconnected, Time: start, Address: connection.LocalAddress})
+		}
+	}
+	drawPath := func() onion.Path {
+		others := slices.DeleteFunc(random.Perm(len(r.logs)), func(index int) bool { return index == entryIndex })
+		return onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]}
+	}
+	for shardIndex := range square.ShardCount {
+		path := drawPath()
+		for r.secondEntry.isExcluded(path, len(r.logs)) {
+			path = drawPath()
+		}
+		r.addCircuit(connection, shardIndex, path)
+		r.addChangeOfEntry(connection, shardIndex, path)
+	}
+	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
+	for exits := []int{}; len(exits) < retained.MaxCellCount; {
+		if path := drawPath(); !r.distinctUploadExits || !slices.Contains(exits, path.Exit) {
+			r.addUpload(connection, firstShard+len(exits), path)
+			exits = append(exits, path.Exit)
+		}
+	}
+}
+
+// addUpload makes each node upload at a time of its own.
+func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, path onion.Path) {
+	r.circuitID++
+	outerTag, innerTag := Tag(2*r.circuitID), Tag(2*r.circuitID+1)
+	sent := history.Time(0).Add(time.Hour + time.Duration(client.Light)*time.Second)
+	r.addObservation(path.Entry, Observation{Kind: EntryReceivedUploads, Time: sent, Address: client.LocalAddress}, Item{Tag: outerTag})
+	r.addObservation(path.Entry, Observation{Kind: EntrySentUploads, Time: sent, PeerIndex: path.Middle}, Item{Tag: outerTag})
+	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedUploads, Time: sent, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag, ExitIndex: path.Exit})
+	cell := Item{Tag: Tag(r.circuitID), ShardIndex: shardIndex, CellIndex: int(r.circuitID)}
+	r.addObservation(path.Exit, Observation{Kind: ExitReceivedUploads, Time: sent.Add(250 * time.Millisecond), PeerIndex: path.Middle}, Item{Tag: innerTag, InnerTag: cell.Tag})
+	released := Observation{Kind: ExitReleasedCells, Time: history.Time(0).Add(24 * time.Hour), Height: 1}
+	if r.releaseTiming {
+		released.Time, cell.CellIndex = sent.Add(300*time.Millisecond), 0
+	}
+	r.addObservation(path.Exit, released, cell)
+}
+
+func (r *syntheticRun) addCircuit(client scenario.Connection, shardIndex int, path onion.Path) {
+	r.circuitID++
+	id, outerTag, innerTag := r.circuitID, Tag(2*r.circuitID), Tag(2*r.circuitID+1)
+	seed, heights := deriveTestSeed(client.Light, shardIndex, 1), onion.HeightRange{First: 1, Last: testHead + uint64(shardIndex)}
+	r.addObservation(path.Entry, Observation{Kind: EntryReceivedRequests, Time: client.Time, Address: client.LocalAddress}, Item{Tag: outerTag, Heights: heights})
+	r.addObservation(path.Entry, Observation{Kind: EntrySentRequests, Time: client.Time, PeerIndex: path.Middle}, Item{CircuitID: id, Tag: outerTag})
+	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
+	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
+		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seed: seed[:]})
+}
+
+func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) Recording {
+	run, random := &syntheticRun{leaks: faults, logs: make([][]Observation, relayCount)}, rand.New(rand.NewPCG(1, 2))
+	for node := range nodeCount {
+		run.addNode(node, random)
+	}
+	for relayIndex := range relayCount {
+		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: 2, Height: 1})
+		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: history.Time(0).Add(time.Hour), Height: testHead})
+		slices.SortStableFunc(run.logs[relayIndex], func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
+	}
+	return Recording{
+		RelayCount: relayCount, SpanLength: onion.SpanLength, Connections: run.connections, DeriveSeed: deriveTestSeed,
+		ReadLog: func(relayIndex int, visit func(Observation)) error {
+			for _, observed := range run.logs[relayIndex] {
+				visit(observed)
+			}
+			return nil
+		},
+	}
+}
+
+func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
+	const asker, pair, chance = history.QuestionAsker, history.QuestionPair, 1.0 / (testNodeCount - testNodeCount/testRelayCount)
+	const served, uploaded, third = "one relay, cells that it served", "one relay, uploaded cells", "4 of 12 relays (33%)"
+	type expectation struct {
+		coalition        string
+		question         history.Question
+		minRate, maxRate float64
+	}
+	for faults, expectations := range map[leaks][]expectation{
+		{}: {
+			{"one relay", asker, 0.8 * chance, 1.2 * chance}, {served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.485, 0.515},
+			{third, asker, tracedRate, 0.6 * endsRate}, {"all relays", asker, 1, 1}, {"all relays", pair, 1, 1},
+			{uploaded, asker, 0.8 * chance, 1.2 * chance}, {uploaded, pair, 0.485, 0.515}, {third + ": recovery uploads", asker, 0.9 * endsRate, 1},
+		},
+		{requestTiming: true}:                    {{served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.95, 1}, {third, asker, 0.9 * endsRate, 1.3 * endsRate}},
+		{requestTiming: true, formerEntry: true}: {{served, asker, 0.95, 1}},
+		{releaseTiming: true}:                    {{uploaded, asker, 4 * chance, 1}, {uploaded, pair, 0.9, 1}},
+		{secondEntry: changeByMoves}:             {{served, asker, 0.8 * chance, 1.2 * chance}},
+		{secondEntry: changeByPartialRebuild}:    {{served, asker, 4 * chance, 1}},
+		{secondEntry: changeByFullRebuild}:       {{served, asker, 0.8 * chance, 1.2 * chance}},
+		{distinctUploadExits: true}:              {{uploaded, pair, 0.53, 0.56}},
+	} {
+		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
+			results, err := Analyze(generateRecording(faults, testRelayCount, testNodeCount))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, expected := range expectations {
+				result := results[slices.IndexFunc(results, func(r history.Linkability) bool {
+					return r.Coalition == expected.coalition && r.Question == expected.question
+				})]
+				if rate := float64(result.Successes) / float64(result.Trials); rate < expected.minRate || rate > expected.maxRate {
+					t.Errorf("success rate %.4f, expected %+v", rate, expected)
+				}
+				if faults.secondEntry == changeNever && result.Coalition == served && result.Question == asker && (result.Chance < 0.999*chance || result.Chance > 1.001*chance) {
+					t.Errorf("chance is %.5f, expected %.5f", result.Chance, chance)
+				}
+			}
+		})
+	}
+}
+
+func TestAnalyzeRefusesSeedsWithoutOwner(t *testing.T) {
+	recording := generateRecording(leaks{}, testRelayCount, testNodeCount)
+	recording.Connections = recording.Connections[1:]
+	if _, err := Analyze(recording); err == nil || !strings.Contains(err.Error(), "do not explain 32 seeds") {
+		t.Fatalf("error %v, expected 32 unexplained seeds", err)
+	}
+}
+
+func BenchmarkAnalyzeReferenceLoad(b *testing.B) {
+	recording := generateRecording(leaks{}, 64, 50_000)
+	for b.Loop() {
+		if _, err := Analyze(recording); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package linkability measures promise P5 on a running devnet.
+//
+// Every relay follows the protocol and logs what it can observe (RunRelay).
+// After the run, Measure downloads the logs. A guesser, which gets only the logs
+// of one coalition, names the asker of a cell and compares pairs of cells. The
+// scorer alone knows the light nodes' secrets. docs/anonymity.md has the method.
+package linkability
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// ObservationKind names an event and the role in which a relay saw it.
+type ObservationKind uint8
+
+const (
+	RelayStarted ObservationKind = iota + 1
+	EntryConnected
+	EntryDisconnected
+	// EntryReceivedMoves precedes the EntryReceivedRequests of the same message.
+	EntryReceivedMoves
+	EntryReceivedRequests
+	EntrySentRequests
+	EntryReceivedStatuses
+	EntryReceivedReplies
+	EntryReceivedUploads
+	EntrySentUploads
+	MiddleReceivedRequests
+	MiddleReceivedMoves
+	MiddleReceivedUploads
+	ExitReceivedRequests
+	ExitSentStatuses
+	ExitSentReplies
+	ExitReceivedUploads
+	// ExitReleasedCells is a reply to a recovery call. Storage nodes see it too.
+	ExitReleasedCells
+)
+
+// Observation is one frame, or one event of a connection, in a relay's log.
+type Observation struct {
+	Kind ObservationKind
+	Time history.Time
+	// PeerIndex is the relay at the other end of a server link.
+	PeerIndex int
+	// Address is the socket address of a light node.
+	Address string
+	// Height is the block of replies or of released cells.
+	Height uint64
+	// Items are in wire order. Only the first reply of each circuit is listed.
+	Items []Item
+}
+
+// Item is one request, status, reply, upload or cell. Fields that do not apply are zero.
+type Item struct {
+	CircuitID uint64
+	Heights   onion.HeightRange
+	// Tag identifies a ciphertext on the link, or a cell. A move has the Tag of its circuit's request.
+	Tag Tag
+	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
+	InnerTag Tag
+	// Seed is what an exit decrypted from the request.
+	Seed []byte
+	// Block identifies the header of an upload or a released cell.
+	Block Tag
+	// MiddleIndex is the destination of a move.
+	MiddleIndex int
+	// ExitIndex is what a middle decrypted from an upload.
+	ExitIndex int
+	// ShardIndex and CellIndex, which is row-major, locate a released cell.
+	ShardIndex, CellIndex int
+}
+
+// Tag is a short digest by which two relays recognize the same bytes.
+type Tag uint64
+
+// ComputeTag returns the Tag of the concatenation of parts.
+func ComputeTag(parts ...[]byte) Tag {
+	digest := sha256.Sum256(slices.Concat(parts...))
+	return Tag(binary.BigEndian.Uint64(digest[:]))
+}
+
+// computeCircuitTag returns the same Tag for a request's layer and for the tickets that move its circuit.
+func computeCircuitTag(layer []byte) Tag { return ComputeTag(layer[:len(onion.ReplayTag{})]) }

@@ -1,0 +1,71 @@
+package linkability
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+// Behavior is the behavior of a scenario group whose relays call RunRelay.
+const Behavior = "record"
+
+// RunRelay runs the honest relay behind recording wrappers until ctx ends. The
+// log goes to logDirectory, which is this relay's own, and anyone may download it.
+func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, logDirectory string) error {
+	log, err := openLog(logDirectory)
+	if err != nil {
+		return fmt.Errorf("open observation log: %w", err)
+	}
+	log.add(Observation{Kind: RelayStarted}, nil)
+	runtime.Mesh.HandleRequest(kindReadLog, transport.RequestOptions{MaxSize: readRequestSize, Public: true}, log.handleRead)
+	runtime.Mesh = newRecordingMesh(runtime, log)
+	honest, err := relay.New(runtime)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return log.run(ctx) })
+	group.Go(func() error {
+		return honest.Serve(ctx, options, func(conn lightlink.Conn) {
+			log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
+			honest.ServeClient(recordingConn{conn, log})
+			log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
+		})
+	})
+	return group.Wait()
+}
+
+// recordingConn logs the circuit requests, the moves and the uploads of one light node.
+type recordingConn struct {
+	lightlink.Conn
+	log *observationLog
+}
+
+func (c recordingConn) Read() ([]byte, error) {
+	data, err := c.Conn.Read()
+	items := map[ObservationKind][]Item{}
+	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
+		switch typed := message.(type) {
+		case *lightproto.Open:
+			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: computeCircuitTag(typed.Layer[:]), Heights: typed.Heights})
+		case *lightproto.Move:
+			items[EntryReceivedMoves] = append(items[EntryReceivedMoves], Item{Tag: computeCircuitTag(typed.Ticket[:]), Heights: typed.Heights, MiddleIndex: typed.MiddleIndex})
+		case *lightproto.Upload:
+			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
+		}
+		return nil
+	})
+	for _, kind := range slices.Sorted(maps.Keys(items)) {
+		c.log.add(Observation{Kind: kind, Address: c.RemoteAddress(), Items: items[kind]}, nil)
+	}
+	return data, err
+}

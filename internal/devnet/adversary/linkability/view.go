@@ -1,0 +1,108 @@
+package linkability
+
+import (
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// nodeID is the pseudonym that replaces a light node's addresses. The guesser
+// thus recognizes a node across address changes and behind a shared address.
+type nodeID = history.LightID
+
+// The events of a circuit whose first occurrence both its entry and its exit observe.
+const (
+	eventRequest = iota
+	eventStatus
+	eventReply
+	eventCount
+)
+
+// eventTimes is zero for an event that did not occur.
+type eventTimes [eventCount]history.Time
+
+// purpose is why a circuit was built, as its exit infers from its heights.
+// A larger value tends to have a smaller anonymity set.
+type purpose uint8
+
+const (
+	purposeRenewal purpose = iota
+	purposeStartUp
+	purposeJoin
+	purposeCatchUp
+	purposeCount
+)
+
+func inferPurpose(heights onion.HeightRange, head uint64, spanLength int) purpose {
+	switch {
+	case head == 0:
+		return purposeStartUp
+	case heights.Last < head:
+		return purposeCatchUp
+	case heights.First > head && heights.Len() == spanLength:
+		return purposeRenewal
+	}
+	return purposeJoin
+}
+
+// view is one relay's indexed log.
+type view struct {
+	// head is the newest height that the relay has served.
+	head uint64
+	// As an entry.
+	sessions      []*session // In order of connection.
+	entryCircuits map[Tag]*entryCircuit
+	cohorts       map[cohort][]*entryCircuit
+	// As a middle, by the tag of the exit's layer.
+	forwards map[Tag]forward
+	// As an entry and as a middle.
+	moveView
+	// As an exit.
+	exitCircuits map[onion.Seed][]*exitCircuit
+	// In all three roles, by block.
+	recoveries map[Tag]*recoveryView
+}
+
+// session is one connection of a light node.
+type session struct {
+	node       nodeID
+	start, end history.Time
+	// startHead and endHead are the newest heights at start and at end.
+	startHead, endHead uint64
+	// adoptedAt is the time of the first request or move.
+	adoptedAt history.Time
+	hasMoves  bool
+}
+
+func (s *session) hasCircuits() bool { return s.adoptedAt != 0 }
+
+// cohort holds the fields of a circuit that are equal at its entry and its exit.
+type cohort struct {
+	middleIndex int
+	heights     onion.HeightRange
+}
+
+type entryCircuit struct {
+	node    nodeID
+	heights onion.HeightRange
+	times   eventTimes
+}
+
+type forward struct {
+	entryIndex int
+	entryTag   Tag
+}
+
+type exitCircuit struct {
+	cohort
+	seed      onion.Seed
+	tag       Tag
+	times     eventTimes
+	exitIndex int32
+	purpose   purpose
+}
+
+// cell is one light node's sample of one block. The seed means nothing to a relay that has not seen it.
+type cell struct {
+	seed   onion.Seed
+	height uint64
+}

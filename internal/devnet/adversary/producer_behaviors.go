@@ -1,0 +1,162 @@
+package adversary
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+const (
+	dispersalRetryInterval = 2 * time.Second
+	// equivocationStepDelay lets one step of an equivocation reach every server before the next.
+	equivocationStepDelay = 400 * time.Millisecond
+
+	floodHeaderCount = 2000
+	// floodSiblingCount headers of a flood share its height, and have a row and a certificate.
+	floodSiblingCount = 32
+	// floodHeightCount is the number of later heights that the other headers cover.
+	floodHeightCount = 4 * header.HeightWindow
+)
+
+func (p *publication) publishBlock(ctx context.Context) error {
+	switch p.Block.Behavior {
+	case attack.Withhold:
+		return p.withholdBlock(ctx)
+	case attack.WithholdAllCollude, attack.SelectiveDisclosure:
+		_, err := p.announceBlock(ctx, 0) // Only colluding exits serve cells.
+		return err
+	case attack.BadEncoding, attack.HugeHeight:
+		return p.discloseBlock(ctx)
+	case attack.Equivocate:
+		return p.publishTwoBlocks(ctx)
+	case attack.HeaderFlood:
+		return p.floodHeaders(ctx)
+	default:
+		return p.disperseBlock(ctx)
+	}
+}
+
+// disperseBlock follows the protocol. Colluding relays carry out any attack.
+func (p *publication) disperseBlock(ctx context.Context) error {
+	block, err := p.signBlock(0)
+	if err != nil {
+		return err
+	}
+	defer block.Square.Release()
+	if p.Block.Behavior != scenario.BehaviorHonest {
+		if _, err := p.notifyServers(ctx, p.relays.colluding, block.Record); err != nil {
+			return err
+		}
+	}
+	for attempt, isPending := 0, true; isPending && ctx.Err() == nil; attempt++ {
+		p.sender.Disperse(block.Header, block.Square, attempt)
+		timing.Sleep(ctx, dispersalRetryInterval)
+		_, isPending = p.uncertified.Load(block.Header.Hash())
+	}
+	return nil
+}
+
+func (p *publication) withholdBlock(ctx context.Context) error {
+	block, err := p.announceBlock(ctx, 0)
+	if err != nil {
+		return err
+	}
+	geometry := block.Square.Geometry()
+	withheld := p.SelectWithheldCells(geometry)
+	p.sendMessage(ctx, p.recipients, dispersal.KindRootList, dispersal.EncodeRootList(block.Header, block.Roots))
+	p.discloseRows(ctx, block.Header, block.ListRows(withheld))
+	for cells := range slices.Chunk(block.ListCells(withheld), dispersal.MaxBodySize/geometry.ProvenCellSize()) {
+		p.sendMessage(ctx, p.recipients, dispersal.KindCells, dispersal.EncodeCells(block.Header, cells...))
+	}
+	if p.Release == "" || !timing.Sleep(ctx, time.Duration(p.Duration)) {
+		return nil
+	}
+	p.History.Record(history.Release{Header: history.Hash(block.Header.Hash())})
+	if p.Release == attack.ReleaseCell {
+		p.sendMessage(ctx, p.recipients, dispersal.KindCells, dispersal.EncodeCells(block.Header, block.Square.ProveCell(withheld.FindFirst())))
+	} else {
+		p.discloseRows(ctx, block.Header, block.ListRows(attack.CellSet{}))
+	}
+	return nil
+}
+
+// discloseBlock sends every row, whether or not the encoding is correct.
+func (p *publication) discloseBlock(ctx context.Context) error {
+	block, err := p.announceBlock(ctx, 0)
+	if err != nil {
+		return err
+	}
+	rows := block.ListRows(attack.CellSet{})
+	if p.HideRoots {
+		rows = rows[:len(rows)/2+1] // The proofs of further rows would open their roots.
+	} else {
+		p.sendMessage(ctx, p.recipients, dispersal.KindRootList, dispersal.EncodeRootList(block.Header, block.Roots))
+	}
+	p.discloseRows(ctx, block.Header, rows)
+	return nil
+}
+
+// publishTwoBlocks gives every server all but one row of two blocks of one
+// height. It completes the first block at a share of the servers and the second
+// at the others, and then both everywhere, so each is able to sign twice.
+func (p *publication) publishTwoBlocks(ctx context.Context) error {
+	var lastRows [2][]byte
+	for variant := range lastRows {
+		block, err := p.announceBlock(ctx, byte(variant))
+		if err != nil {
+			return err
+		}
+		rows, k := block.ListRows(attack.CellSet{}), block.Square.Geometry().K
+		p.discloseRows(ctx, block.Header, rows[:k-1])
+		lastRows[variant] = dispersal.EncodeRows(block.Header, 0, rows[k-1])
+	}
+	for step := range lastRows {
+		timing.Sleep(ctx, equivocationStepDelay)
+		for _, servers := range []serverSet{p.storage, p.relays} {
+			boundary := int(min(max(float64(p.Split), 0), 1) * float64(len(servers.honest)))
+			p.sendMessage(ctx, servers.honest[:boundary], dispersal.KindRows, lastRows[step])
+			p.sendMessage(ctx, servers.honest[boundary:], dispersal.KindRows, lastRows[1-step])
+		}
+	}
+	return nil
+}
+
+// floodHeaders signs headers that differ only in height and column root, so
+// the shard roots and rows of one square verify under all of them.
+func (p *publication) floodHeaders(ctx context.Context) error {
+	block, err := p.signBlock(0)
+	if err != nil {
+		return err
+	}
+	records := slices.Repeat([]ledger.Record{block.Record}, floodHeaderCount)
+	for index := 1; index < len(records); index++ {
+		height, commitment := p.Height, block.Header.Commitment
+		if index >= floodSiblingCount {
+			height += uint64(index % floodHeightCount)
+		}
+		binary.BigEndian.PutUint32(commitment.ColumnRoot[:], uint32(index))
+		records[index].Header = header.Sign(p.runtime.Network, p.runtime.Key, height, commitment)
+	}
+	servers := p.listServers()
+	for index := range records {
+		if index < floodSiblingCount {
+			if err := p.certifyRecord(ctx, &records[index]); err != nil {
+				return err
+			}
+			p.sendRows(ctx, servers, records[index].Header, 0, []square.HalfRow{block.Square.HalfRow(0)})
+		}
+		p.sendMessage(ctx, servers, dispersal.KindRecord, dispersal.EncodeRecord(records[index]))
+	}
+	_, err = p.notifyServers(ctx, p.relays.colluding, records...)
+	return err
+}

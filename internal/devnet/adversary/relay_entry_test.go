@@ -1,0 +1,113 @@
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+var attackedHeader = header.Header{Height: 7, Commitment: square.Commitment{BlockLength: 1}, Signature: [64]byte{1, 2, 3, 63: 4}}
+
+// recordingConn records the initial of the type of each written message.
+type recordingConn struct {
+	lightlink.Conn
+	initials string
+}
+
+func (c *recordingConn) Write(data []byte) error {
+	return lightproto.Decode(data, func(message lightproto.Message) error {
+		c.initials += strings.TrimPrefix(fmt.Sprintf("%T", message), "*lightproto.")[:1]
+		return nil
+	})
+}
+
+// connectClients must run in a synctest bubble.
+func connectClients(t *testing.T, entry *colludingEntry, count int) {
+	for range count {
+		go entry.serveClient(&recordingConn{}, func(lightlink.Conn) { <-t.Context().Done() })
+		synctest.Wait()
+	}
+}
+
+// broadcastBlock writes an Announcement, Replies and Beacons as the honest entry would.
+func broadcastBlock(t *testing.T, entry *colludingEntry) {
+	for _, conn := range entry.listConns() {
+		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Beacons{})
+		if err := conn.Write(data); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func checkReceived(t *testing.T, entry *colludingEntry, expected ...string) {
+	t.Helper()
+	synctest.Wait()
+	var received []string
+	for _, conn := range entry.listConns() {
+		received = append(received, conn.Conn.(*recordingConn).initials)
+	}
+	if !slices.Equal(received, expected) {
+		t.Errorf("clients received %q, expected %q", received, expected)
+	}
+}
+
+func TestEntryDisclosesOnlyToAudience(t *testing.T) {
+	for _, test := range []struct {
+		audience      string
+		isTargetEntry bool
+		expected      []string // The last client connects after the block.
+	}{
+		{attack.AudienceOneEntry, true, []string{"ARB", "ARB", "ARB", "ARB", "ARB"}},
+		{attack.AudienceOneEntry, false, []string{"AB", "AB", "AB", "AB", "AB"}},
+		{attack.AudienceVictim, true, []string{"ARB", "AB", "AB", "AB", "AB"}},
+		{attack.AudienceLateJoiners, false, []string{"AB", "AB", "AB", "AB", "ARB"}},
+		{attack.AudienceHeaderToFew, false, []string{"ARB", "ARB", "ARB", "B", "B"}},
+	} {
+		t.Run(test.audience, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				entry := &colludingEntry{isTargetEntry: test.isTargetEntry}
+				connectClients(t, entry, 4)
+				entry.restrictAudience(t.Context(), attackedHeader.Hash(), test.audience)
+				connectClients(t, entry, 1)
+				broadcastBlock(t, entry)
+				checkReceived(t, entry, test.expected...)
+			})
+		})
+	}
+}
+
+func TestEntryConcealsBlockUntilAttackEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 3)
+		ctx, cancel := context.WithCancel(t.Context())
+		entry.concealBlock(ctx, attackedHeader.Hash())
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARB", "B", "")
+		cancel()
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARBARB", "BARB", "ARB")
+	})
+}
+
+func TestEntryDeliversDelayedBlockWhenAttackEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		entry.delayBlock(ctx, attackedHeader.Hash())
+		broadcastBlock(t, entry)
+		checkReceived(t, entry, "ARB", "B")
+		cancel()
+		checkReceived(t, entry, "ARB", "BAR")
+	})
+}

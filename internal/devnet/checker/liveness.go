@@ -1,0 +1,96 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
+)
+
+// requiresVerdict reports whether light, which started before block was scheduled,
+// had time to reach a verdict on it: a session that lasted for
+// report.CatchUpWindow, or to the end of the run, while the block was
+// obtainable.
+func (in *input) requiresVerdict(light *report.Light, block block) bool {
+	if len(light.Sessions) == 0 || light.Sessions[0].Start > block.Scheduled {
+		return false
+	}
+	obtainable := max(block.Scheduled, block.Released)
+	if block.Delayed {
+		obtainable = max(obtainable, block.Certified, block.FirstAvailable)
+	}
+	return slices.ContainsFunc(light.Sessions, func(session report.Session) bool {
+		start := max(session.Start, obtainable)
+		return session.Covers(start, report.CatchUpWindow) && block.IsRetained(start, in.run.Retention)
+	})
+}
+
+// isRefused reports whether the producer refused a block that the scenario
+// submitted during an overload or outage, so that it has no header.
+func (b block) isRefused() bool { return b.Delayed && b.Header.IsZero() && b.Error != "" }
+
+// checkNoBlockMissed validates that every light node ends with the expected
+// verdict on every block since its first start, its backlog included.
+func checkNoBlockMissed(in *input, found *finding) {
+	verdictCount := 0
+	for _, block := range in.blocks {
+		expected := block.GetExpectedStatus()
+		if expected == history.StatusUnknown || block.summary.InFlight || block.isRefused() || in.destructions[block.Header].Unrecoverable {
+			continue
+		}
+		var missing []history.LightID
+		for _, light := range in.lights {
+			if !in.requiresVerdict(light, block) {
+				continue
+			}
+			if verdictCount++; block.GetVerdict(light).GetFinalStatus() != expected {
+				missing = append(missing, light.ID)
+			}
+		}
+		if len(missing) > 0 {
+			found.addViolation("%d light nodes, such as node %d, lack the expected verdict on %s", len(missing), missing[0], block)
+		}
+	}
+	found.setEvidence(verdictCount > 0, "no light node owed a verdict", "%d verdicts were owed", verdictCount)
+}
+
+// checkLatency validates the declared p99 on each honest block, which is
+// stricter than on all of them together.
+func checkLatency(in *input, found *finding) {
+	limit := in.run.Limits.VerdictP99
+	blockCount, exemptCount := 0, 0
+	var worst report.Milliseconds
+	for _, block := range in.blocks {
+		switch summary := block.summary; {
+		case limit == 0 || !block.IsHonest() || summary.InFlight || summary.LightNodes == 0:
+		case block.Delayed:
+			exemptCount++
+		default:
+			blockCount, worst = blockCount+1, max(worst, summary.VerdictP99)
+			if in.exceedsLimit(summary.VerdictP99, limit) {
+				found.addViolation("p99 of %s is %s with clock error %s, limit %s", block, summary.VerdictP99, in.report.ClockError, limit)
+			}
+		}
+	}
+	found.setEvidence(blockCount > 0, "no honest block is under a latency limit",
+		"worst p99 of %d blocks %s, limit %s; %d blocks exempt", blockCount, worst, limit, exemptCount)
+}
+
+// checkCatchUp validates the declared bounds on the slowest returning node.
+func checkCatchUp(in *input, found *finding) {
+	catchUp, limits := in.report.CatchUp, in.run.Limits
+	exercised := limits.CatchUpNewest > 0 || limits.CatchUpAll > 0
+	checkBound := func(subject string, times report.Distribution, limit time.Duration) {
+		if limit == 0 {
+			return
+		}
+		if exercised = exercised && times.Count > 0; in.exceedsLimit(times.Max, limit) {
+			found.addViolation("the slowest catch-up on %s is %s, limit %s", subject, times.Max, limit)
+		}
+	}
+	checkBound("the newest block", catchUp.Newest, limits.CatchUpNewest)
+	checkBound("the whole backlog", catchUp.All, limits.CatchUpAll)
+	found.setEvidence(exercised, "no limit, or no light node returned to a backlog",
+		"%d returns to up to %d blocks; slowest: newest block %s, all %s", catchUp.Newest.Count, catchUp.MaxBacklogBlocks, catchUp.Newest.Max, catchUp.All.Max)
+}

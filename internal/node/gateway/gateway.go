@@ -1,0 +1,124 @@
+// Package gateway serves the read side of the OP Stack Alt-DA protocol over
+// HTTP. It verifies every block, because the OP Stack's client does not.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// Route is the http.ServeMux pattern for the result of NewHandler.
+const Route = "GET /get/{commitment}"
+
+const (
+	maxRequestCount = 256
+	// maxDecodingBytes bounds the total length of the blocks being rebuilt.
+	// Rebuilding takes about six times a block's length in memory.
+	maxDecodingBytes = square.MaxBlockLength
+	// maxBufferedBytes also covers rebuilt blocks that are being sent.
+	maxBufferedBytes = 8 * square.MaxBlockLength
+	readTimeout      = 30 * time.Second
+	writeTimeout     = time.Minute
+)
+
+// errAbsent is the only error answered with 404, which is fatal to an OP node
+// if it lasts.
+var errAbsent = errors.New("commitment refers to no retained block")
+
+type handler struct {
+	fetcher                                *retrieval.Fetcher
+	requests, decodingBytes, bufferedBytes *semaphore.Weighted
+}
+
+// NewHandler returns the handler of Route, which reads through fetcher.
+func NewHandler(fetcher *retrieval.Fetcher, metrics prometheus.Registerer) http.Handler {
+	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
+	}, []string{"code"})
+	metrics.MustRegister(durations)
+	return promhttp.InstrumentHandlerDuration(durations, &handler{
+		fetcher:       fetcher,
+		requests:      semaphore.NewWeighted(maxRequestCount),
+		decodingBytes: semaphore.NewWeighted(maxDecodingBytes),
+		bufferedBytes: semaphore.NewWeighted(maxBufferedBytes),
+	})
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	commitment, err := parseCommitment(request.PathValue("commitment"))
+	if err != nil {
+		http.Error(writer, "invalid commitment: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch err := h.sendBlock(request.Context(), writer, commitment); {
+	case errors.Is(err, errAbsent):
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	case err != nil:
+		writer.Header().Set("Retry-After", "1")
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// sendBlock writes nothing if it returns an error.
+func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, commitment Commitment) error {
+	if !h.requests.TryAcquire(1) {
+		return fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
+	}
+	defer h.requests.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	certified, err := h.findHeader(ctx, commitment)
+	if err != nil {
+		return err
+	}
+	length := int64(certified.Commitment.BlockLength)
+	if err := h.bufferedBytes.Acquire(ctx, length); err != nil {
+		return fmt.Errorf("overloaded: wait for buffer memory: %w", err)
+	}
+	defer h.bufferedBytes.Release(length)
+	if err := h.decodingBytes.Acquire(ctx, length); err != nil {
+		return fmt.Errorf("overloaded: wait for decoding memory: %w", err)
+	}
+	block, err := h.fetcher.FetchBlock(ctx, certified)
+	h.decodingBytes.Release(length)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(block)))
+	// The client detects a failed write from Content-Length.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, _ = writer.Write(block)
+	return nil
+}
+
+// findHeader returns errAbsent only if the height is pruned or certified for
+// another header. An unknown height may be one that storage nodes are recovering.
+func (h *handler) findHeader(ctx context.Context, commitment Commitment) (header.Header, error) {
+	entry, err := h.fetcher.FindByHash(ctx, commitment.HeaderHash)
+	if errors.Is(err, retrieval.ErrNotFound) {
+		entry, err = h.fetcher.FindByHeight(ctx, commitment.Height)
+	}
+	switch {
+	case errors.Is(err, retrieval.ErrPruned):
+		err = fmt.Errorf("%w: %w", errAbsent, err)
+	case errors.Is(err, retrieval.ErrNotFound):
+		err = fmt.Errorf("storage nodes currently know no header at height %d", commitment.Height)
+	case err == nil && (Commitment{entry.Header.Height, entry.Header.Hash()}) != commitment:
+		err = fmt.Errorf("%w: height %d has header %s", errAbsent, entry.Header.Height, entry.Header.Hash())
+	}
+	return entry.Header, err
+}

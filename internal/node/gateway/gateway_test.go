@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+)
+
+type getFunc func(path string) *httptest.ResponseRecorder
+
+func newGateway(cluster *retrievaltest.Cluster) getFunc {
+	mux := http.NewServeMux()
+	mux.Handle(Route, NewHandler(cluster.NewFetcher(), prometheus.NewRegistry()))
+	return func(path string) *httptest.ResponseRecorder {
+		recorder := httptest.NewRecorder()
+		mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+		return recorder
+	}
+}
+
+func formatPath(height uint64, hash header.Hash) string {
+	return fmt.Sprintf("/get/0x%x", Commitment{height, hash}.Encode())
+}
+
+func TestStatusIs404OnlyIfBlockCannotExist(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	data := retrievaltest.GenerateData(1, 70_001)
+	pruned := cluster.AddBlock(1, []byte("pruned"))
+	certified := cluster.AddBlock(3, data)
+	uncertified := cluster.AddUncertifiedSquare(4, cluster.ExtendData([]byte("uncertified")))
+	cluster.PruneThrough(1)
+	get, validPath := newGateway(cluster), formatPath(3, certified.Hash())
+	for name, test := range map[string]struct {
+		path     string
+		expected int
+	}{
+		"certified block":            {validPath, http.StatusOK},
+		"unknown query parameters":   {validPath + "?l1_inclusion_block_number=5&x", http.StatusOK},
+		"pruned block":               {formatPath(1, pruned.Hash()), http.StatusNotFound},
+		"other hash at the height":   {formatPath(3, header.Hash{1}), http.StatusNotFound},
+		"other height for the hash":  {formatPath(2, certified.Hash()), http.StatusNotFound},
+		"lost height below the head": {formatPath(2, header.Hash{1}), http.StatusServiceUnavailable},
+		"uncertified block":          {formatPath(4, uncertified.Hash()), http.StatusServiceUnavailable},
+		"future height":              {formatPath(9, header.Hash{1}), http.StatusServiceUnavailable},
+		"not hexadecimal":            {"/get/0xzz", http.StatusBadRequest},
+		"truncated":                  {validPath[:len(validPath)-2], http.StatusBadRequest},
+		"Keccak commitment":          {"/get/0x" + strings.Repeat("00", 33), http.StatusBadRequest},
+	} {
+		reply := get(test.path)
+		if reply.Code != test.expected || reply.Code == http.StatusOK && !bytes.Equal(reply.Body.Bytes(), data) {
+			t.Errorf("%s: reply is %d %.200q, expected status %d", name, reply.Code, reply.Body, test.expected)
+		}
+	}
+}
+
+func TestFailureOfEveryServerIs503(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		get, path := newGateway(cluster), formatPath(1, cluster.AddBlock(1, []byte("block")).Hash())
+		for _, fault := range []retrievaltest.Fault{retrievaltest.FaultCrashed, retrievaltest.FaultStalled, retrievaltest.FaultCorrupt, retrievaltest.FaultEmptyDisk} {
+			cluster.SetFault(fault, cluster.Servers...)
+			if reply := get(path); reply.Code != http.StatusServiceUnavailable {
+				t.Errorf("%s servers: reply is %d %q, expected status 503", fault, reply.Code, reply.Body)
+			}
+		}
+	})
+}
+
+func TestOverloadIsRefusedAndEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		get, path := newGateway(cluster), formatPath(1, cluster.AddBlock(1, []byte("block")).Hash())
+		cluster.SetFault(retrievaltest.FaultPaused, cluster.Servers...)
+		var requests sync.WaitGroup
+		for range maxRequestCount {
+			requests.Go(func() { get(path) })
+		}
+		synctest.Wait()
+		if reply := get(path); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "overloaded") {
+			t.Errorf("reply is %d %q, expected an overload refusal", reply.Code, reply.Body)
+		}
+		requests.Wait()
+		cluster.SetFault(retrievaltest.FaultNone, cluster.Servers...)
+		if reply := get(path); reply.Body.String() != "block" {
+			t.Errorf("reply after the overload is %d %q", reply.Code, reply.Body)
+		}
+	})
+}
+
+func TestCommitmentEncoding(t *testing.T) {
+	expected := "0164010000000000000007ab" + strings.Repeat("00", 31)
+	if actual := hex.EncodeToString(Commitment{7, header.Hash{0xab}}.Encode()); actual != expected {
+		t.Errorf("commitment is %s, expected %s", actual, expected)
+	}
+}
+
+func FuzzParseCommitment(f *testing.F) {
+	f.Add(fmt.Sprintf("0x%x", Commitment{7, header.Hash{0xab}}.Encode()))
+	f.Fuzz(func(t *testing.T, text string) {
+		commitment, err := parseCommitment(text)
+		if actual := hex.EncodeToString(commitment.Encode()); err == nil && !strings.EqualFold(actual, strings.TrimPrefix(text, "0x")) {
+			t.Fatalf("%q encodes to %s", text, actual)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package lightapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/light"
+)
+
+func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		mux := http.NewServeMux()
+		registerRoutes(mux, c.StartLightNode(light.Config{}))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var streaming sync.WaitGroup
+		stream := httptest.NewRecorder()
+		streaming.Go(func() {
+			mux.ServeHTTP(stream, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/verdicts", nil))
+		})
+		time.Sleep(time.Millisecond)
+		hash := c.CertifyBlock(1).Hash.String()
+		streaming.Wait()
+
+		available := fmt.Sprintf(`{"height":1,"header_hash":%q,"status":"available","reason":"`, hash)
+		if !strings.Contains(stream.Body.String(), "\n\ndata: "+available) || stream.Header().Get("Content-Type") != "text/event-stream" {
+			t.Errorf("event stream = %q with headers %v", stream.Body, stream.Header())
+		}
+		for _, test := range []struct {
+			path       string
+			statusCode int
+			expected   string
+		}{
+			{"/v1/verdicts/1", 200, available},
+			{"/v1/verdicts/1?header_hash=0x" + hash, 200, available},
+			{"/v1/verdicts/2?header_hash=" + hash, 200, `"status":"unknown","reason":"the header is at height 1"`},
+			{"/v1/verdicts/1?header_hash=" + strings.Repeat("ab", 32), 200, `"status":"unknown","reason":"the header has not`},
+			{"/v1/verdicts/99", 200, `{"height":99,"header_hash":"","status":"unknown","reason":"the header has not`},
+			{"/v1/verdicts/0", 200, `"status":"unknown"`},
+			{"/v1/verdicts/-1", 400, `height \"-1\"`},
+			{"/v1/verdicts/1?header_hash=xyz", 400, "header_hash"},
+			{"/v1/status", 200, `{"head":1,"first_height":1,"available_through":1,`},
+		} {
+			recorder := httptest.NewRecorder()
+			mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+			if recorder.Code != test.statusCode || !strings.Contains(recorder.Body.String(), test.expected) {
+				t.Errorf("GET %s = %d %s, expected %d with %s", test.path, recorder.Code, recorder.Body, test.statusCode, test.expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,171 @@
+package producer
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/gateway"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/service"
+)
+
+// uploadTimeout bounds how long an unfinished upload holds its reservation.
+const uploadTimeout = time.Minute
+
+// apiError is a class of refusal, with its HTTP status and its metric label.
+type apiError struct {
+	status          int
+	reason, message string
+}
+
+func (e *apiError) Error() string { return e.message }
+
+var (
+	errEmpty        = &apiError{http.StatusBadRequest, "empty", "block is empty"}
+	errBody         = &apiError{http.StatusBadRequest, "body", "request body ended"}
+	errInvalid      = &apiError{http.StatusBadRequest, "invalid", "invalid request"}
+	errUnauthorized = &apiError{http.StatusUnauthorized, "unauthorized", "bearer token is missing or wrong"}
+	errForbidden    = &apiError{http.StatusForbidden, "forbidden", "request refused"}
+	errNotFound     = &apiError{http.StatusNotFound, "not_found", "not found"}
+	errTooLarge     = &apiError{http.StatusRequestEntityTooLarge, "too_large", "block is too large"}
+	errOverloaded   = &apiError{http.StatusServiceUnavailable, "overloaded", "producer is overloaded"}
+	errTimeout      = &apiError{http.StatusServiceUnavailable, "timeout", "block was not certified in time"}
+	errDisk         = &apiError{http.StatusServiceUnavailable, "disk", "cannot persist the block"}
+	errAbandoned    = &apiError{http.StatusServiceUnavailable, "abandoned", "block was abandoned and must be submitted again"}
+	errUnavailable  = &apiError{http.StatusServiceUnavailable, "unavailable", "unavailable"}
+
+	errQueued = fmt.Errorf("%w: no height was assigned, because earlier submissions are queued or the producer has not reached a quorum since it started", errTimeout)
+)
+
+// apiHandler writes a successful reply itself. With an error it writes nothing,
+// and returns the block that the error is about, if any.
+type apiHandler func(http.ResponseWriter, *http.Request) (blockID, error)
+
+func (p *producer) registerRoutes() {
+	reads := gateway.NewHandler(p.fetcher, p.runtime.Metrics)
+	for pattern, handler := range map[string]apiHandler{
+		"POST /v1/blocks":         p.handleSubmit,
+		"GET /v1/blocks/{height}": p.handleStatus,
+		"POST /put":               p.handlePut,
+		"POST /put/{$}":           p.handlePut,
+		"POST /put/{commitment}": func(http.ResponseWriter, *http.Request) (blockID, error) {
+			return blockID{}, fmt.Errorf("%w: precomputed commitments are not supported; use generic commitments (--altda.da-service)", errInvalid)
+		},
+		gateway.Route: func(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+			reads.ServeHTTP(writer, request)
+			return blockID{}, nil
+		},
+	} {
+		p.runtime.Mux.Handle(pattern, p.wrapHandler(handler))
+	}
+}
+
+func (p *producer) wrapHandler(handler apiHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := authorizeRequest(request, p.options.Token); err != nil {
+			p.writeError(writer, blockID{}, err)
+			return
+		}
+		if id, err := handler(writer, request); err != nil {
+			p.writeError(writer, id, err)
+		}
+	}
+}
+
+func (p *producer) handleSubmit(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+	id, err := p.submitRequest(writer, request)
+	if err == nil {
+		service.WriteJSON(writer, http.StatusOK, id)
+	}
+	return id, err
+}
+
+func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+	id, err := p.submitRequest(writer, request)
+	if err == nil {
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = writer.Write(gateway.Commitment{Height: id.Height, HeaderHash: id.Hash}.Encode())
+	}
+	return id, err
+}
+
+func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+	body := timedBody{request.Body, http.NewResponseController(writer)}
+	_ = body.controller.SetReadDeadline(time.Now().Add(uploadTimeout))
+	signed, err := p.submitBlock(request.Context(), body, request.ContentLength)
+	if errors.Is(err, errTimeout) {
+		network := p.runtime.Network
+		err = fmt.Errorf("%w (%d of %d storage nodes are connected, quorum is %d)", err, p.countConnectedStorage(), len(network.Storage), network.Quorum())
+	}
+	if signed.Height == 0 || errors.Is(err, errAbandoned) {
+		return blockID{}, err
+	}
+	writer.Header().Set("Dasnet-Header", hex.EncodeToString(signed.Append(nil)))
+	return blockID{signed.Height, signed.Hash()}, err
+}
+
+// timedBody clears the connection's read deadline at the end of the body.
+// Otherwise its expiry would cancel a request that waits for a certificate.
+type timedBody struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (b timedBody) Read(buffer []byte) (int, error) {
+	count, err := b.body.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		_ = b.controller.SetReadDeadline(time.Time{})
+	}
+	return count, err
+}
+
+func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+	height, err := strconv.ParseUint(request.PathValue("height"), 10, 64)
+	if err != nil || height == 0 {
+		return blockID{}, fmt.Errorf("%w: height %.40q is not a positive integer", errInvalid, request.PathValue("height"))
+	}
+	type status struct {
+		blockID
+		Certified bool `json:"certified"`
+	}
+	for _, block := range p.pending.listBlocks() {
+		if block.id.Height == height {
+			service.WriteJSON(writer, http.StatusOK, status{block.id, false})
+			return block.id, nil
+		}
+	}
+	entry, err := p.fetcher.FindByHeight(request.Context(), height)
+	if errors.Is(err, retrieval.ErrNotFound) {
+		err = fmt.Errorf("%w: %w", errNotFound, err)
+	}
+	if err == nil {
+		service.WriteJSON(writer, http.StatusOK, status{blockID{height, entry.Header.Hash()}, true})
+	}
+	return blockID{}, err
+}
+
+func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error) {
+	class, found := errors.AsType[*apiError](err)
+	if !found {
+		class = errUnavailable
+	}
+	p.runtime.CountDrop("api_" + class.reason)
+	if class == errDisk {
+		p.runtime.Logger.Error("refused a submission", "error", err)
+	}
+	switch class.status {
+	case http.StatusServiceUnavailable:
+		writer.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	service.WriteJSON(writer, class.status, struct {
+		blockID
+		Error string `json:"error"`
+	}{id, err.Error()})
+}

@@ -1,0 +1,184 @@
+package producer
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
+)
+
+const testMaxBlockSize = 3*uploadChunkSize + 1
+
+// fixture runs a producer in simulated time against in-memory storage nodes. On
+// every dispersal it checks that the block is on disk, that its height has no
+// other header, and that storage nodes would accept the height.
+type fixture struct {
+	*retrievaltest.Cluster
+	t        *testing.T
+	producer *producer
+	// stopProducer returns the error with which the producer's tasks ended.
+	stopProducer func() error
+	// dropsBlocks makes dispersals reach no node that answers lookups.
+	dropsBlocks atomic.Bool
+
+	mutex           sync.Mutex
+	headers         map[uint64]header.Header
+	certifiedHeight uint64
+}
+
+func runProducerTest(t *testing.T, options Options, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Cluster: retrievaltest.NewCluster(t, 6), t: t, headers: map[uint64]header.Header{}}
+		f.Network.MaxBlockSize = testMaxBlockSize
+		f.requireNoError(f.startProducer(t.TempDir(), options))
+		test(t, f)
+	})
+}
+
+type clusterMesh struct {
+	transport.Mesh
+	cluster *retrievaltest.Cluster
+}
+
+func (m clusterMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	return m.cluster.Request(ctx, to, kind, payload, maxReplySize)
+}
+
+func (m clusterMesh) IsConnected(peer roster.NodeID) bool {
+	return m.cluster.GetFault(peer) != retrievaltest.FaultCrashed
+}
+
+func newClusterRuntime(t testing.TB, cluster *retrievaltest.Cluster, dataDirectory string) *service.Runtime {
+	key := cluster.Keys[roster.NodeID{Role: roster.RoleProducer}]
+	runtime := servicetest.NewRuntime(t, transporttest.NewHub(cluster.Network), cluster.Network, key, dataDirectory)
+	runtime.Mesh = clusterMesh{runtime.Mesh, cluster}
+	return runtime
+}
+
+func (f *fixture) startProducer(dataDirectory string, options Options) (err error) {
+	if f.producer, err = newProducer(newClusterRuntime(f.t, f.Cluster, dataDirectory), options); err != nil {
+		return err
+	}
+	f.producer.sender = f
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var tasks errgroup.Group
+	for _, task := range f.producer.listTasks() {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	f.stopProducer = func() error {
+		cancel()
+		return tasks.Wait()
+	}
+	f.t.Cleanup(func() { _ = tasks.Wait() })
+	synctest.Wait()
+	return nil
+}
+
+// copyDisk returns the data directory as a crash at this moment would leave it.
+func (f *fixture) copyDisk() string {
+	synctest.Wait()
+	directory := f.t.TempDir()
+	f.requireNoError(os.CopyFS(directory, os.DirFS(f.producer.runtime.DataDirectory)))
+	return directory
+}
+
+func (f *fixture) restartProducer(dataDirectory string) {
+	f.requireNoError(f.stopProducer())
+	f.requireNoError(f.startProducer(dataDirectory, f.producer.options))
+}
+
+func (f *fixture) SetLatestCertificate(header.Header, header.Certificate) {}
+
+func (f *fixture) Disperse(signed header.Header, extended *square.Square, _ int) {
+	data, err := os.ReadFile(f.producer.store.getBlockPath(blockID{signed.Height, signed.Hash()}))
+	if string(data) != string(extended.AppendBlock(nil)) {
+		f.t.Errorf("height %d was dispersed without its block on disk: %v", signed.Height, err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if previous, found := f.headers[signed.Height]; found && previous != signed {
+		f.t.Errorf("two headers were signed for height %d", signed.Height)
+	}
+	if signed.Height > f.certifiedHeight+header.HeightWindow {
+		f.t.Errorf("height %d is outside the window above certified height %d", signed.Height, f.certifiedHeight)
+	}
+	f.headers[signed.Height] = signed
+	if !f.dropsBlocks.Load() {
+		f.AddBlock(signed.Height, data)
+		f.certifiedHeight = max(f.certifiedHeight, signed.Height)
+		f.producer.handleCertificate(signed, nil)
+	}
+}
+
+// reply is an HTTP response with its decoded JSON body, if it has one.
+type reply struct {
+	blockID
+	Error     string `json:"error"`
+	Certified bool   `json:"certified"`
+	recorder  *httptest.ResponseRecorder
+}
+
+func newRequest(method, path string, body io.Reader) *http.Request {
+	return httptest.NewRequest(method, "http://127.0.0.1"+path, body)
+}
+
+func newSubmission(data string) *http.Request {
+	return newRequest(http.MethodPost, "/v1/blocks", strings.NewReader(data))
+}
+
+func (f *fixture) sendRequest(request *http.Request, expectedStatus int) reply {
+	f.t.Helper()
+	result := reply{recorder: httptest.NewRecorder()}
+	f.producer.runtime.Mux.ServeHTTP(result.recorder, request)
+	_ = json.Unmarshal(result.recorder.Body.Bytes(), &result)
+	if result.recorder.Code != expectedStatus {
+		f.t.Errorf("%s %s with headers %v: reply is %d %.300q, expected status %d",
+			request.Method, request.URL, request.Header, result.recorder.Code, result.recorder.Body, expectedStatus)
+	}
+	return result
+}
+
+func (f *fixture) submitData(data string, expectedStatus int, expectedHeight uint64) reply {
+	f.t.Helper()
+	result := f.sendRequest(newSubmission(data), expectedStatus)
+	if result.Height != expectedHeight {
+		f.t.Errorf("block %.20q has height %d, expected %d", data, result.Height, expectedHeight)
+	}
+	return result
+}
+
+// requireIdle fails if a reservation or a block file remains after a shutdown.
+func (f *fixture) requireIdle() {
+	f.t.Helper()
+	f.requireNoError(f.stopProducer())
+	files, err := os.ReadDir(f.producer.store.pendingDirectory)
+	if status := f.producer.pending.getStatus(); err != nil || len(files) > 0 || status.reservedBytes != 0 {
+		f.t.Errorf("files %v (error %v) and %d reserved bytes remain", files, err, status.reservedBytes)
+	}
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}

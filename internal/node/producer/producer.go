@@ -1,0 +1,165 @@
+// Package producer accepts blocks over HTTP, assigns their heights, signs their
+// headers and disperses them until storage nodes certify them.
+//
+// It never signs two headers for a height: a block is durably bound to its
+// height before it is signed, and nothing is signed after a start until a
+// quorum of storage nodes has reported the highest header.
+package producer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// Defaults of Options.
+const (
+	DefaultCertifyTimeout  = 30 * time.Second
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// maxExtendingBytes bounds the total length of the submissions that hold an
+// extended square, which takes four times a block's length.
+const maxExtendingBytes = 2 * square.MaxBlockLength
+
+// Options configures the producer. The zero value is valid on loopback.
+type Options struct {
+	// Token, if not empty, is required as a bearer token on every API route.
+	// It is mandatory if the HTTP address is not a loopback address.
+	Token string
+	// CertifyTimeout is the time from the end of an upload to the 503 reply.
+	CertifyTimeout time.Duration
+	// MaxPendingBytes bounds the total length of the blocks that are being
+	// received or await a certificate. Further submissions get 503.
+	MaxPendingBytes int
+}
+
+// disperser is implemented by dispersal.Sender. It does not retain the square.
+type disperser interface {
+	Disperse(h header.Header, extended *square.Square, attempt int)
+	SetLatestCertificate(h header.Header, certificate header.Certificate)
+}
+
+type producer struct {
+	runtime *service.Runtime
+	options Options
+	store   *store
+	fetcher *retrieval.Fetcher
+	sender  disperser
+	pending *pendingSet
+
+	extendingBytes *semaphore.Weighted
+	// storeFailures carries an error after which it is unknown whether a
+	// height is bound on disk. The producer then stops.
+	storeFailures chan error
+
+	// blockRate keeps to the rate that other nodes enforce, and permits a burst.
+	blockRate *rate.Limiter
+
+	// sequencer is a cancellable lock for nextHeight. It is held from
+	// construction until synchronizeHeight has finished.
+	sequencer  *semaphore.Weighted
+	nextHeight uint64
+}
+
+// Run serves the producer's API on runtime until ctx ends.
+func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
+	p, err := newProducer(runtime, options)
+	if err != nil {
+		return err
+	}
+	p.sender = dispersal.NewSender(runtime, p.handleCertificate)
+	return runtime.Run(ctx, p.listTasks()...)
+}
+
+func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
+	options.CertifyTimeout = cmp.Or(options.CertifyTimeout, DefaultCertifyTimeout)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	if options.CertifyTimeout < 0 {
+		return nil, fmt.Errorf("certify timeout %s is negative", options.CertifyTimeout)
+	}
+	if minimum := getReservationSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
+		return nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
+	}
+	if err := checkListenAddress(runtime.HTTPAddress, options.Token); err != nil {
+		return nil, err
+	}
+	blocks, ids, err := openStore(runtime.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	p := &producer{
+		runtime:        runtime,
+		options:        options,
+		store:          blocks,
+		fetcher:        retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
+		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/4),
+		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
+		storeFailures:  make(chan error, 1),
+		blockRate:      rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), pipelineDepth),
+		sequencer:      semaphore.NewWeighted(1),
+	}
+	p.sequencer.TryAcquire(1)
+	p.restorePending(ids)
+	p.registerMetrics()
+	p.registerRoutes()
+	return p, nil
+}
+
+func (p *producer) listTasks() []func(context.Context) error {
+	stopOnStoreFailure := func(ctx context.Context) error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-p.storeFailures:
+			return err
+		}
+	}
+	synchronizeAndRetry := func(ctx context.Context) error {
+		if err := p.synchronizeHeight(ctx); err != nil {
+			return err
+		}
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		poller.Go(func() { p.pollNetworkHeight(ctx) })
+		p.runRetries(ctx)
+		return nil
+	}
+	return []func(context.Context) error{stopOnStoreFailure, synchronizeAndRetry, p.runPruner}
+}
+
+// handleCertificate takes a verified certificate. It does not block.
+func (p *producer) handleCertificate(h header.Header, _ header.Certificate) {
+	if block := p.pending.finishBlock(h.Hash(), nil); block != nil {
+		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.id.Hash,
+			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())
+	}
+}
+
+// runPruner deletes the files of finished blocks, off the critical path.
+func (p *producer) runPruner(ctx context.Context) error {
+	const pruneInterval = 500 * time.Millisecond
+	for isRunning := true; isRunning; {
+		isRunning = timing.Sleep(ctx, pruneInterval)
+		for _, id := range p.pending.listFinished() {
+			if err := p.store.removeBlock(id); err != nil {
+				p.runtime.Logger.Warn("cannot delete a finished block", "height", id.Height, "error", err)
+				break
+			}
+			p.pending.removeFinished(id)
+		}
+	}
+	return nil
+}

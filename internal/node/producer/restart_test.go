@@ -1,0 +1,166 @@
+package producer
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+)
+
+func TestCrashKeepsPendingBlockAtItsHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitData("certified", http.StatusOK, 1)
+		f.dropsBlocks.Store(true)
+		f.submitData("pending", http.StatusServiceUnavailable, 2)
+		interrupted, err := f.producer.store.createUploadFile()
+		f.requireNoError(err)
+		f.requireNoError(interrupted.Close())
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[:2]...)
+		f.restartProducer(f.copyDisk())
+		f.dropsBlocks.Store(false)
+		f.submitData("new", http.StatusOK, 3)
+		f.submitData("pending", http.StatusOK, 2)
+		f.requireIdle()
+	})
+}
+
+func TestCorruptPendingBlockLeavesItsHeightUnused(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.dropsBlocks.Store(true)
+		pending := f.submitData("pending", http.StatusServiceUnavailable, 1)
+		f.requireNoError(os.WriteFile(f.producer.store.getBlockPath(pending.blockID), []byte("corrupt"), 0o600))
+		f.restartProducer(f.copyDisk())
+		f.requireIdle()
+		f.restartProducer(f.copyDisk())
+		f.dropsBlocks.Store(false)
+		f.submitData("pending", http.StatusOK, 2)
+	})
+}
+
+func TestOldOrEmptyDiskContinuesAfterNetworkHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		oldDisk := f.copyDisk()
+		f.submitData("second", http.StatusOK, 2)
+		f.restartProducer(oldDisk)
+		f.submitData("third", http.StatusOK, 3)
+		f.AddUncertifiedSquare(4, f.ExtendData([]byte("uncertified")))
+		f.restartProducer(t.TempDir())
+		f.submitData("fifth", http.StatusOK, 5)
+	})
+}
+
+func TestOldDiskAbandonsBlockWhoseHeightIsDecided(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.dropsBlocks.Store(true)
+		f.submitData("pruned", http.StatusServiceUnavailable, 1)
+		f.submitData("superseded", http.StatusServiceUnavailable, 2)
+		f.AddBlock(2, []byte("other"))
+		f.PruneThrough(1)
+		f.restartProducer(f.copyDisk())
+		time.Sleep(maxRetryDelay)
+		f.dropsBlocks.Store(false)
+		f.submitData("superseded", http.StatusOK, 3)
+		f.requireIdle()
+	})
+}
+
+func TestEmptyDiskSkipsHeightsThatUnreachableNodeMayKnow(t *testing.T) {
+	for _, knownCount := range []uint64{0, pipelineDepth} {
+		t.Run(fmt.Sprint("KnownHeaders", knownCount), func(t *testing.T) {
+			runProducerTest(t, Options{CertifyTimeout: time.Second}, func(t *testing.T, f *fixture) {
+				f.submitData("certified", http.StatusOK, 1)
+				f.dropsBlocks.Store(true)
+				for index := range uint64(pipelineDepth) {
+					data := fmt.Sprint("pending ", index)
+					f.submitData(data, http.StatusServiceUnavailable, index+2)
+					if index < knownCount {
+						f.AddUncertifiedSquare(index+2, f.ExtendData([]byte(data)))
+					}
+				}
+				f.submitData("beyond the pipeline", http.StatusServiceUnavailable, 0)
+				f.SetFault(retrievaltest.FaultCrashed, f.Storage[0])
+				f.restartProducer(t.TempDir())
+				time.Sleep(5 * time.Second)
+				f.dropsBlocks.Store(false)
+				f.submitData("after the disk loss", http.StatusOK, 2+knownCount+pipelineDepth)
+			})
+		})
+	}
+}
+
+func TestHeadersRecoveredAfterStartAreNotSignedAgain(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.AddUncertifiedSquare(3, f.ExtendData([]byte("offered by a light node")))
+		time.Sleep(2 * heightPollInterval)
+		synctest.Wait() // The poll at this instant would otherwise race with AddBlock.
+		f.submitData("first", http.StatusOK, 4)
+
+		f.AddBlock(5, []byte("recovered after the first certificate"))
+		f.AddBlock(9, []byte("recovered head"))
+		f.dropsBlocks.Store(true)
+		f.submitData("second", http.StatusServiceUnavailable, 0)
+		f.dropsBlocks.Store(false)
+		f.submitData("second", http.StatusOK, 10)
+	})
+}
+
+func TestNothingIsSignedBeforeQuorumAnswers(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		f.SetFault(retrievaltest.FaultEmptyDisk, f.Storage[:3]...)
+		f.restartProducer(t.TempDir())
+		f.submitData("second", http.StatusServiceUnavailable, 0)
+		f.sendRequest(newRequest(http.MethodGet, "/readyz", nil), http.StatusServiceUnavailable)
+		f.SetFault(retrievaltest.FaultNone, f.Storage...)
+		f.submitData("second", http.StatusOK, 2)
+		f.sendRequest(newRequest(http.MethodGet, "/readyz", nil), http.StatusOK)
+	})
+}
+
+func TestStartNamesInvalidConfiguration(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		corruptDisk := f.copyDisk()
+		f.requireNoError(os.WriteFile(filepath.Join(corruptDisk, lastHeightName), encodeLastHeight(7)[:5], 0o600))
+		f.requireNoError(f.stopProducer())
+		for expected, err := range map[string]error{
+			lastHeightName:    f.startProducer(corruptDisk, Options{}),
+			"certify timeout": f.startProducer(t.TempDir(), Options{CertifyTimeout: -1}),
+			"pending limit":   f.startProducer(t.TempDir(), Options{MaxPendingBytes: testMaxBlockSize - 1}),
+		} {
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("error is %v, expected it to name %q", err, expected)
+			}
+		}
+	})
+}
+
+func FuzzDecodeLastHeight(f *testing.F) {
+	f.Add(encodeLastHeight(7))
+	f.Add(append(encodeLastHeight(7)[:9], 0, 0, 0, 0))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if height, err := decodeLastHeight(content); err == nil && !bytes.Equal(encodeLastHeight(height), content) {
+			t.Fatalf("%x was accepted as height %d", content, height)
+		}
+	})
+}
+
+func FuzzParseBlockName(f *testing.F) {
+	var blocks store
+	f.Add(blocks.getBlockPath(blockID{7, header.Hash{1}}))
+	f.Fuzz(func(t *testing.T, name string) {
+		if id, isBlock := parseBlockName(name); isBlock {
+			if repeated, isBlock := parseBlockName(blocks.getBlockPath(id)); !isBlock || repeated != id {
+				t.Fatalf("name of %v parses as %v", id, repeated)
+			}
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package producer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	retryPollInterval = 100 * time.Millisecond
+	retryDelayStep    = 2 * time.Second
+	maxRetryDelay     = 8 * time.Second
+	// retryLookupTimeout bounds how long a lookup delays a retry.
+	retryLookupTimeout = 2 * time.Second
+)
+
+// getRetryDelay returns the time to wait after attemptCount dispersals.
+func getRetryDelay(attemptCount int) time.Duration {
+	return min(time.Duration(attemptCount)*retryDelayStep, maxRetryDelay)
+}
+
+// runRetries disperses pending blocks again until they are certified. It reads
+// them from disk, so waiting blocks hold no memory. It pauses while fewer than
+// a quorum of storage nodes are connected.
+func (p *producer) runRetries(ctx context.Context) {
+	for timing.Sleep(ctx, retryPollInterval) {
+		var due []*pendingBlock
+		for _, block := range p.pending.listBlocks() {
+			if time.Now().After(block.retryAt) {
+				due = append(due, block)
+			}
+		}
+		if len(due) == 0 || p.countConnectedStorage() < p.runtime.Network.Quorum() {
+			continue
+		}
+		var lookups sync.WaitGroup
+		for _, block := range due {
+			lookups.Go(func() { p.resolveFromNetwork(ctx, block) })
+		}
+		lookups.Wait()
+		for _, block := range due {
+			select {
+			case <-ctx.Done():
+			case <-block.done:
+			default:
+				p.retryBlock(block)
+			}
+		}
+	}
+}
+
+func (p *producer) countConnectedStorage() (count int) {
+	for _, node := range p.runtime.Network.ListNodes(roster.RoleStorage) {
+		if p.runtime.Mesh.IsConnected(node) {
+			count++
+		}
+	}
+	return count
+}
+
+// resolveFromNetwork finishes a block whose outcome the network already knows:
+// the producer may have missed the certificate, or run from an old disk.
+func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) {
+	ctx, cancel := context.WithTimeout(ctx, retryLookupTimeout)
+	defer cancel()
+	entry, err := p.fetcher.FindByHeight(ctx, block.id.Height)
+	switch {
+	case err == nil && entry.Header.Hash() == block.id.Hash:
+		p.sender.SetLatestCertificate(entry.Header, entry.Certificate)
+		p.handleCertificate(entry.Header, entry.Certificate)
+	case err == nil:
+		p.abandonBlock(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
+	case errors.Is(err, retrieval.ErrPruned):
+		p.abandonBlock(block, err)
+	}
+}
+
+func (p *producer) retryBlock(block *pendingBlock) {
+	if extended := p.loadSquare(block); extended != nil {
+		p.runtime.Logger.Warn("dispersing an uncertified block again", "height", block.id.Height, "attempt", block.attemptCount)
+		p.sender.Disperse(block.header, extended, block.attemptCount)
+		extended.Release()
+	}
+	block.attemptCount++
+	block.retryAt = time.Now().Add(getRetryDelay(block.attemptCount))
+}
+
+// loadSquare extends the block's file and signs its header. It returns nil
+// after a read error, and abandons a block whose file is missing or corrupt,
+// because other bytes must never be signed at its height.
+func (p *producer) loadSquare(block *pendingBlock) *square.Square {
+	data, err := os.ReadFile(p.store.getBlockPath(block.id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.runtime.Logger.Error("cannot read a pending block", "height", block.id.Height, "error", err)
+		return nil
+	}
+	if extended, err := square.Extend(data); err == nil {
+		if p.computeBlockID(block.id.Height, extended.Commitment()) == block.id {
+			p.pending.setHeader(block, header.Sign(p.runtime.Network, p.runtime.Key, block.id.Height, extended.Commitment()))
+			return extended
+		}
+		extended.Release()
+	}
+	p.abandonBlock(block, errors.New("its file is missing or does not match its header hash"))
+	return nil
+}
+
+func (p *producer) abandonBlock(block *pendingBlock, cause error) {
+	if p.pending.finishBlock(block.id.Hash, fmt.Errorf("%w: %w", errAbandoned, cause)) != nil {
+		p.runtime.CountDrop("block_abandoned")
+		p.runtime.Logger.Error("abandoned a pending block", "height", block.id.Height, "header_hash", block.id.Hash, "error", cause)
+	}
+}

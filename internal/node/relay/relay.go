@@ -1,0 +1,168 @@
+// Package relay implements the relay role. Every relay is the entry of the light
+// nodes that connect to it, and a middle and an exit of other nodes' circuits.
+// The three parts share no circuit state.
+package relay
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/recovery"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+const shardCacheRetention = 24 * time.Hour
+
+// Options holds the settings particular to a relay.
+type Options struct {
+	// LightListenAddress is where light nodes connect. The default is the host and port of the roster's light URL.
+	LightListenAddress string
+	// TLSCertificateFile and TLSKeyFile, both PEM, make the relay serve wss://.
+	TLSCertificateFile, TLSKeyFile string
+	// MaxClientCount bounds the light node connections. The default is DefaultMaxClientCount.
+	MaxClientCount int
+}
+
+// Relay is one relay node.
+type Relay struct {
+	runtime *service.Runtime
+	shards  *shardstore.Store
+	replica *dispersal.Replica
+	pool    *recovery.Pool
+	monitor *monitor
+	entry   *entry
+	middle  *middle
+	exit    *exit
+	uploads *uploadRouter
+
+	becameReady signal
+}
+
+// Run runs a relay until ctx ends.
+func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
+	relay, err := New(runtime)
+	if err != nil {
+		return err
+	}
+	// A refused connection costs less than a handshake, and after an outage every light node is dialing.
+	return relay.serveAfter(ctx, relay.becameReady, options, relay.ServeClient)
+}
+
+// New opens the relay's data and registers its handlers on runtime.Mesh.
+func New(runtime *service.Runtime) (*Relay, error) {
+	shards, err := shardstore.Open(filepath.Join(runtime.DataDirectory, "shards"), shardstore.Options{
+		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open shard cache: %w", err)
+	}
+	r := &Relay{runtime: runtime, shards: shards, becameReady: newSignal()}
+	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
+		OnHeader:      func(record ledger.Record) { r.entry.clients.scheduleAnnouncement(record) },
+		OnCertificate: r.handleCertificate,
+		OnBlock:       r.handleBlock,
+		OnFraud:       r.handleFraud,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.clients.callForCells(called.Hash()) })
+	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
+	r.monitor = newMonitor(links)
+	r.uploads = newUploadRouter(links, r.pool)
+	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
+	r.middle = newMiddle(links, r.monitor)
+	r.exit = newExit(links, newArchive(links, r.replica, shards, r.monitor.isCongested))
+	return r, nil
+}
+
+// Serve runs the relay until ctx ends, and calls serveClient for each light node's connection, also before the relay is ready.
+func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lightlink.Conn)) error {
+	start := newSignal()
+	start.notify()
+	return r.serveAfter(ctx, start, options, serveClient)
+}
+
+func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, serveClient func(lightlink.Conn)) error {
+	listen, err := prepareListener(r.runtime, options)
+	if err != nil {
+		return err
+	}
+	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
+		if !start.wait(ctx) {
+			return nil
+		}
+		listener, err := listen()
+		if err != nil {
+			return err
+		}
+		return r.acceptClients(ctx, listener, serveClient)
+	})...)
+}
+
+func (r *Relay) acceptClients(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	defer listener.Close()
+	defer r.entry.clients.shutDown()
+	return serveClients(ctx, r.runtime, yieldingListener{listener, r.entry.semaphore}, serveClient)
+}
+
+// ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.
+func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
+	return r.listTasks(func(ctx context.Context) error { return r.acceptClients(ctx, listener, r.ServeClient) })
+}
+
+func (r *Relay) listTasks(acceptClients task) []task {
+	return slices.Concat(
+		[]task{r.shards.Run, r.replica.Run, r.pool.Run, r.monitor.sendBeacons, repeatTask(monitorInterval, r.updateHealth), acceptClients},
+		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
+}
+
+// ServeClient acts as the entry of one light node until its connection ends.
+func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
+
+func (r *Relay) handleCertificate(record ledger.Record) {
+	r.entry.clients.announce(record)
+	r.monitor.beacons.observeRecord(record.Header.Hash())
+}
+
+func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
+	r.exit.pushBlock(record.Header, verified)
+	r.monitor.beacons.observeRecord(record.Header.Hash())
+}
+
+func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
+	r.entry.discardBundles(record.Header.Hash())
+	r.entry.clients.announceFraud(record.Header, proof)
+	r.monitor.beacons.observeFraud(record.Header)
+}
+
+// updateHealth admits light nodes only while this relay can serve them well.
+func (r *Relay) updateHealth() {
+	health := r.monitor.update(time.Now())
+	isReady := false
+	select {
+	case <-r.replica.Ready():
+		isReady = health.hasPeers && !health.isSlow
+	default:
+	}
+	r.runtime.SetReady(isReady)
+	if r.entry.clients.setAccepting(isReady); isReady {
+		r.becameReady.notify()
+	}
+	if !r.entry.clients.hasHints(r.monitor.getHints()) {
+		r.entry.hasNotices.notify()
+	}
+	if health.isSlow {
+		r.entry.clients.disconnectClients(1) // Gradually, because each client then opens 32 circuits elsewhere.
+	}
+}

@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/voting"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+)
+
+// fetchTimeout bounds one download of a block or of its custody shards.
+const fetchTimeout = 20 * time.Second
+
+// deferredVote is a block that this node verified but has not voted for in this
+// run: it was catching up, its disk failed, or it restarted.
+type deferredVote struct {
+	header header.Header
+	// fetchBackoff is used only by the goroutine of voter.run.
+	fetchBackoff backoff
+}
+
+func compareDeferredVotes(left, right *deferredVote) int {
+	return cmp.Compare(left.header.Height, right.header.Height)
+}
+
+func (v *voter) deferVote(blockHeader header.Header) {
+	v.deferredLock.Lock()
+	defer v.deferredLock.Unlock()
+	if hash := blockHeader.Hash(); v.deferred[hash] == nil {
+		v.deferred[hash] = &deferredVote{header: blockHeader}
+	}
+	if len(v.deferred) > slotCount {
+		delete(v.deferred, slices.MinFunc(slices.Collect(maps.Values(v.deferred)), compareDeferredVotes).header.Hash())
+		v.runtime.CountDrop("deferred_vote_evicted")
+	}
+}
+
+func (v *voter) removeDeferredVote(hash header.Hash) {
+	v.deferredLock.Lock()
+	defer v.deferredLock.Unlock()
+	delete(v.deferred, hash)
+}
+
+// countPendingWork counts the deferred votes, and catch-up until its margin has passed.
+func (v *voter) countPendingWork() int {
+	v.deferredLock.Lock()
+	defer v.deferredLock.Unlock()
+	if v.catchUp.Load().priorHeaders == nil {
+		return len(v.deferred) + 1
+	}
+	return len(v.deferred)
+}
+
+// restoreVotes defers a vote for each block that an earlier run signed or
+// verified and whose certificate is not in the ledger. The ledger is written
+// behind, so after a power loss everywhere a certified header may survive only
+// in its signers' shard files, and their new votes recreate the certificate.
+func (v *voter) restoreVotes() {
+	headers := v.replica.Ledger()
+	for _, key := range v.record.listClaims() {
+		if !v.needsVote(key) {
+			continue
+		}
+		if record, found := headers.Get(key.Hash); found {
+			v.deferVote(record.Header)
+		} else if blockHeader, err := v.shards.ReadHeader(key); err == nil {
+			v.deferVote(blockHeader)
+		}
+	}
+	for hash := range v.listUndecidedHeaders(v.findLowestHeight()) {
+		if record, _ := headers.Get(hash); record.Verified {
+			v.deferVote(record.Header)
+		}
+	}
+}
+
+func (v *voter) needsVote(key shardstore.Key) bool {
+	record, _ := v.replica.Ledger().Get(key.Hash)
+	return !record.Rejected && len(record.Certificate) == 0 && !v.replica.Ledger().IsPruned(key.Height, key.Hash)
+}
+
+// retryDeferredVotes goes up from the lowest height, because the ledger admits
+// headers only a bounded distance above the certified head. Downloads come last.
+func (v *voter) retryDeferredVotes(ctx context.Context) {
+	v.deferredLock.Lock()
+	entries := slices.SortedFunc(maps.Values(v.deferred), compareDeferredVotes)
+	v.deferredLock.Unlock()
+
+	var downloads []*deferredVote
+	for _, entry := range entries[:min(len(entries), voting.MaxHeaderCount)] {
+		switch key := shardstore.NewKey(entry.header); {
+		case !v.needsVote(key):
+			v.removeDeferredVote(key.Hash)
+		case ctx.Err() != nil || !v.health.isDiskHealthy():
+			return
+		case entry.fetchBackoff.isDue(time.Now()) && v.admitHeader(entry.header) && !v.commitLocalBlock(entry.header):
+			downloads = append(downloads, entry)
+		}
+	}
+	for _, entry := range downloads {
+		fetchContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+		if err := v.replica.FetchBlock(fetchContext, entry.header); err != nil { // success calls commitBlock
+			entry.fetchBackoff.recordFailure()
+		}
+		cancel()
+	}
+}
+
+// commitLocalBlock reports whether the block or its custody shards were found
+// locally. Shards on disk are verified and written again, because the earlier
+// run may have been killed before its fsync.
+func (v *voter) commitLocalBlock(blockHeader header.Header) bool {
+	if v.replica.UseSquare(blockHeader.Hash(), func(extended *square.Square) {
+		v.handleBlock(ledger.Record{Header: blockHeader}, extended)
+	}) {
+		return true
+	}
+	roots, shards, err := loadShards(v.custodyShards, func(shardIndex int) (*square.RootList, []byte, error) {
+		return v.shards.ReadShard(blockHeader, shardIndex)
+	})
+	if err == nil {
+		v.commitBlock(blockHeader, func() error { return v.shards.PutShards(blockHeader, roots, shards) })
+	}
+	return err == nil
+}
+
+// loadShards calls loadShard for each index and stops at the first error.
+func loadShards(shardIndices []int, loadShard func(int) (*square.RootList, []byte, error)) (roots *square.RootList, shards map[int][]byte, err error) {
+	shards = make(map[int][]byte, len(shardIndices))
+	for _, shardIndex := range shardIndices {
+		if roots, shards[shardIndex], err = loadShard(shardIndex); err != nil {
+			return nil, nil, err
+		}
+	}
+	return roots, shards, nil
+}

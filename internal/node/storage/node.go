@@ -1,0 +1,185 @@
+// Package storage implements the storage node. It stores the custody shards of
+// each verified block durably, votes for at most one header per height, repairs
+// lost shards from peers, and starts recovery when no server has a block.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/recovery"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/voting"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+)
+
+// Names within the data directory.
+const (
+	ShardDirectoryName    = "shards"
+	SigningRecordFileName = "signing-record"
+)
+
+// Defaults of Options, in bytes per second. At the reference load they restore
+// a lost disk in 80 minutes and verify every stored byte within 2 days.
+const (
+	DefaultRepairRate        = 32 << 20
+	defaultScrubRatePerShard = 512 << 10
+)
+
+// Options configures a storage node. Zero values select the defaults.
+type Options struct {
+	// RepairRate limits the shard bytes fetched per second for custody repair.
+	RepairRate int
+	// ScrubRate limits the bytes read per second to detect corrupt files.
+	ScrubRate int
+}
+
+// node wires the parts of a storage node together.
+type node struct {
+	runtime       *service.Runtime
+	custodyShards []int
+	metrics       metrics
+
+	shards    *shardstore.Store
+	replica   *dispersal.Replica
+	certifier *voting.Certifier
+	recoverer *recovery.Recoverer
+	health    *health
+	voter     *voter
+	repairs   *repairQueue
+	writes    writeLimiter
+}
+
+// Run runs a storage node until ctx is cancelled. The caller closes runtime.
+func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
+	tasks, err := NewTasks(runtime, options)
+	if err != nil {
+		return err
+	}
+	return runtime.Run(ctx, tasks...)
+}
+
+// NewTasks opens the node's files and registers its handlers, for a caller that
+// starts the mesh itself. The caller must run every task, which also closes the files.
+func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context) error, error) {
+	if options.RepairRate < 0 || options.ScrubRate < 0 {
+		return nil, fmt.Errorf("repair rate %d and scrub rate %d must not be negative", options.RepairRate, options.ScrubRate)
+	}
+	n, err := newNode(runtime)
+	if err != nil {
+		return nil, err
+	}
+	return []func(context.Context) error{
+		n.replica.Run, n.shards.Run, n.certifier.Run, n.recoverer.Run, n.health.run, n.voter.run,
+		newScanner(n).run,
+		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
+		newScrubber(n, cmp.Or(options.ScrubRate, defaultScrubRatePerShard*len(n.custodyShards))).run,
+	}, nil
+}
+
+func newNode(runtime *service.Runtime) (*node, error) {
+	n := &node{
+		runtime:       runtime,
+		custodyShards: custody.GetStorageShards(len(runtime.Network.Storage), runtime.Self.Index),
+		repairs:       newRepairQueue(),
+	}
+	record, err := openSigningRecord(filepath.Join(runtime.DataDirectory, SigningRecordFileName), runtime.Logger)
+	if err != nil {
+		return nil, err
+	}
+	n.shards, err = shardstore.Open(filepath.Join(runtime.DataDirectory, ShardDirectoryName), shardstore.Options{
+		Sync: true, Retention: runtime.Network.Retention, Now: runtime.Now, OnCorrupt: n.handleCorruption,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.replica, err = dispersal.NewReplica(runtime, n.shards, dispersal.Events{
+		OnBlock:       n.handleBlock,
+		OnCertificate: n.handleCertificate,
+		OnFraud:       n.handleFraud,
+		OnUnavailable: func(record ledger.Record) { n.recoverer.StartRecovery(record) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publishCertificate})
+	n.recoverer = recovery.NewRecoverer(runtime, n.replica)
+	n.health = newHealth(runtime, n.shards, record)
+	n.voter = newVoter(n, record)
+	n.metrics = registerMetrics(n)
+	return n, nil
+}
+
+// getCustodySize returns the bytes of this node's shards of one block.
+func (n *node) getCustodySize(blockHeader header.Header) int {
+	return len(n.custodyShards) * blockHeader.Commitment.Geometry().ShardSize()
+}
+
+// writeDurably calls write, which stores the custody shards of one block, and
+// marks the disk as failed if it fails or if too many writes are in progress.
+func (n *node) writeDurably(blockHeader header.Header, write func() error) error {
+	startTime := time.Now()
+	if err := n.writes.runWrite(blockHeader.Commitment.BlockLength, write); err != nil {
+		n.health.reportWriteFailure(n.getCustodySize(blockHeader), err)
+		return err
+	}
+	n.runtime.ObserveStage("fsync", time.Since(startTime))
+	return nil
+}
+
+// listHeight returns every header of height in the ledger, which bounds their number.
+func (n *node) listHeight(height uint64) []ledger.Summary {
+	return n.replica.Ledger().ListSummaries(height, height, math.MaxInt)
+}
+
+func (n *node) handleBlock(record ledger.Record, extended *square.Square) {
+	n.recoverer.FinishRecovery(record.Header.Hash(), recovery.StateAvailable)
+	n.voter.commitBlock(record.Header, func() error {
+		return n.shards.PutSquare(record.Header, extended, n.custodyShards)
+	})
+}
+
+func (n *node) handleCertificate(record ledger.Record) {
+	n.certifier.RecordCertificate(record.Header.Height, record.Certificate)
+	if elapsed, wasPending := n.certifier.CancelHeader(record.Header.Hash()); wasPending {
+		n.runtime.ObserveStage("certify", elapsed)
+	}
+	for _, summary := range n.listHeight(record.Header.Height) {
+		n.certifier.CancelHeader(summary.Hash) // no other header of this height can reach a quorum
+	}
+	n.repairs.markUnscanned(heightRange{record.Header.Height, record.Header.Height})
+}
+
+func (n *node) handleFraud(record ledger.Record, _ []byte) {
+	n.certifier.CancelHeader(record.Header.Hash())
+	n.recoverer.FinishRecovery(record.Header.Hash(), recovery.StateRejected)
+}
+
+func (n *node) handleCorruption(key shardstore.Key, err error) {
+	n.runtime.Logger.Warn("discarded corrupt shard data", "height", key.Height, "header_hash", key.Hash, "error", err)
+	n.metrics.corruptFiles.Inc()
+	n.repairs.markUnscanned(heightRange{key.Height, key.Height})
+}
+
+// admitHeader reports whether votes for blockHeader are still useful. An
+// unknown header must first pass the ledger's signature and flood checks.
+func (n *node) admitHeader(blockHeader header.Header) bool {
+	record, found := n.replica.Ledger().Get(blockHeader.Hash())
+	if record.Rejected || len(record.Certificate) > 0 {
+		return false
+	}
+	return found || n.replica.OfferHeader(blockHeader) == nil
+}
+
+func (n *node) publishCertificate(blockHeader header.Header, certificate header.Certificate) {
+	n.replica.PublishCertificate(blockHeader.Hash(), certificate)
+}

@@ -1,0 +1,171 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+)
+
+// catchUpMargin extends catch-up to the headers of peers that connect just after it.
+const catchUpMargin = 2 * time.Second
+
+// abstention is the reason for not signing a verified block, and a metric label.
+type abstention string
+
+const (
+	noAbstention          abstention = ""
+	abstainSignedOther    abstention = "signed_other_header"
+	abstainCertifiedOther abstention = "other_header_certified"
+	abstainUnknownHistory abstention = "may_have_signed_other_header"
+)
+
+// voter stores verified blocks and decides which of them this node signs.
+type voter struct {
+	*node
+	record *signingRecord
+	// catchUp is nil until the ledger has caught up with peers.
+	catchUp atomic.Pointer[catchUpState]
+
+	deferredLock sync.Mutex
+	deferred     map[header.Hash]*deferredVote
+}
+
+// catchUpState bounds what earlier runs of this node may have signed. A node
+// cannot tell whether its disk is current, so it assumes at every start that
+// the signing record is incomplete.
+type catchUpState struct {
+	// priorHeaders holds the undecided headers that may predate this run. It is
+	// nil until catchUpMargin has passed, which means that every header may.
+	priorHeaders map[header.Hash]bool
+	// lowestHeight: peers no longer know the headers of lower heights.
+	lowestHeight uint64
+}
+
+func (s *catchUpState) mayPredateRun(hash header.Hash) bool {
+	return s.priorHeaders == nil || s.priorHeaders[hash]
+}
+
+func newVoter(n *node, record *signingRecord) *voter {
+	return &voter{node: n, record: record, deferred: make(map[header.Hash]*deferredVote)}
+}
+
+func (v *voter) run(ctx context.Context) error {
+	// This detects an unwritable disk, and keeps the full write off the first vote's path.
+	if err := v.record.persistAll(); err != nil {
+		v.health.reportWriteFailure(slotCount*slotSize, err)
+	}
+	v.restoreVotes()
+	if !timing.WaitForSignal(ctx, v.replica.Ready()) {
+		return nil
+	}
+	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
+	v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight})
+	v.health.markCaughtUp()
+	pollBacklog(ctx, v.countPendingWork, func() {
+		select {
+		case <-marginEnd:
+			v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight, priorHeaders: v.listUndecidedHeaders(lowestHeight)})
+		default:
+		}
+		v.retryDeferredVotes(ctx)
+	})
+	return nil
+}
+
+// findLowestHeight returns the lowest height that may still need this node's vote.
+func (v *voter) findLowestHeight() uint64 {
+	head := v.replica.Ledger().Head()
+	return max(head-min(head, slotCount), v.replica.Ledger().PrunedHeight(), v.replica.GetPeerPrunedHeight()) + 1
+}
+
+// listUndecidedHeaders returns the headers from firstHeight on that are neither certified nor rejected.
+func (v *voter) listUndecidedHeaders(firstHeight uint64) map[header.Hash]bool {
+	headers := make(map[header.Hash]bool)
+	for _, summary := range v.replica.Ledger().ListSummaries(firstHeight, math.MaxUint64, math.MaxInt) {
+		if !summary.Flags.Has(ledger.FlagCertified | ledger.FlagRejected) {
+			headers[summary.Hash] = true
+		}
+	}
+	return headers
+}
+
+// commitBlock stores a block that this node verified whole, by calling
+// storeShards, and then votes for it if it needs and may have a vote.
+func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error) {
+	key := shardstore.NewKey(blockHeader)
+	record, _ := v.replica.Ledger().Get(key.Hash)
+	isComplete := true
+	switch catchUp := v.catchUp.Load(); {
+	case len(record.Certificate) > 0:
+		if len(v.shards.FindMissingShards(key, v.custodyShards)) > 0 {
+			_ = v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
+		}
+	case catchUp == nil:
+		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
+		isComplete = false
+	default:
+		reason := v.claimHeader(key, catchUp)
+		if reason == noAbstention {
+			isComplete = v.storeAndVote(blockHeader, storeShards)
+			break
+		}
+		v.metrics.abstentions.WithLabelValues(string(reason)).Inc()
+		v.runtime.Logger.Warn("not signing block", "height", key.Height, "header_hash", key.Hash, "reason", reason)
+		if reason == abstainUnknownHistory {
+			_ = v.writeDurably(blockHeader, storeShards) // it may be a recovered block whose certificate was lost
+		}
+	}
+	if isComplete {
+		v.removeDeferredVote(key.Hash)
+	} else {
+		v.deferVote(blockHeader)
+	}
+}
+
+// claimHeader reserves key's height for key's header unless a rule forbids signing it.
+func (v *voter) claimHeader(key shardstore.Key, catchUp *catchUpState) abstention {
+	mayHaveSignedOther := key.Height < catchUp.lowestHeight
+	for _, other := range v.listHeight(key.Height) {
+		if other.Hash == key.Hash {
+			continue
+		}
+		if other.Flags.Has(ledger.FlagCertified) {
+			return abstainCertifiedOther
+		}
+		if !other.Flags.Has(ledger.FlagRejected) && catchUp.mayPredateRun(other.Hash) {
+			mayHaveSignedOther = true
+		}
+	}
+	if mayHaveSignedOther && !v.record.hasClaim(key) {
+		return abstainUnknownHistory
+	}
+	if !v.record.claimHeight(key) {
+		return abstainSignedOther
+	}
+	return noAbstention
+}
+
+// storeAndVote makes the shards and the claim durable concurrently, since either
+// is harmless without the other, and signs only if both succeed.
+func (v *voter) storeAndVote(blockHeader header.Header, storeShards func() error) (hasVoted bool) {
+	err := v.writeDurably(blockHeader, func() error {
+		var claimWrite errgroup.Group
+		claimWrite.Go(func() error { return v.record.persistClaim(blockHeader.Height) })
+		return errors.Join(storeShards(), claimWrite.Wait())
+	})
+	if err == nil {
+		v.metrics.votes.Inc()
+		v.certifier.SubmitVote(blockHeader, header.SignVote(v.runtime.Key, blockHeader.Hash()))
+	}
+	return err == nil
+}

@@ -1,0 +1,92 @@
+// Package lightproto defines the messages between a light node and its entry
+// relay. One lightlink message carries any number of them. The link's Noise
+// prologue holds the version. docs/formats/light-messages.md is the specification.
+package lightproto
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+)
+
+type messageType uint8
+
+const (
+	typeHello messageType = iota + 1
+	typeAnnouncement
+	typeCertificate
+	typeFraud
+	typeReplies
+	typeCircuitStatus
+	typeHints
+	typeBeacons
+	typeRecoveryCall
+)
+
+const (
+	typeOpen messageType = iota + 32
+	typeClose
+	typeGetHeaders
+	typeAudit
+	typeOffer
+	typeUpload
+	typeMove
+)
+
+// Message is a pointer to one of this package's message types.
+type Message interface {
+	getType() messageType
+	appendBody(dst []byte) []byte
+	readBody(reader *wire.Reader)
+}
+
+var constructors = map[messageType]func() Message{
+	typeHello:         func() Message { return new(Hello) },
+	typeAnnouncement:  func() Message { return new(Announcement) },
+	typeCertificate:   func() Message { return new(Certificate) },
+	typeFraud:         func() Message { return new(Fraud) },
+	typeReplies:       func() Message { return new(Replies) },
+	typeCircuitStatus: func() Message { return new(CircuitStatus) },
+	typeHints:         func() Message { return new(Hints) },
+	typeBeacons:       func() Message { return new(Beacons) },
+	typeRecoveryCall:  func() Message { return new(RecoveryCall) },
+	typeOpen:          func() Message { return new(Open) },
+	typeClose:         func() Message { return new(Close) },
+	typeGetHeaders:    func() Message { return new(GetHeaders) },
+	typeAudit:         func() Message { return new(Audit) },
+	typeOffer:         func() Message { return new(Offer) },
+	typeUpload:        func() Message { return new(Upload) },
+	typeMove:          func() Message { return new(Move) },
+}
+
+// Append appends the type, body length and body of message to dst.
+func Append(dst []byte, message Message) []byte {
+	dst = append(dst, byte(message.getType()), 0, 0, 0, 0)
+	bodyOffset := len(dst)
+	dst = message.appendBody(dst)
+	binary.BigEndian.PutUint32(dst[bodyOffset-4:], uint32(len(dst)-bodyOffset))
+	return dst
+}
+
+// Decode calls visit for each message in data, until the first error. Byte slices in a message alias data.
+func Decode(data []byte, visit func(Message) error) error {
+	for reader := wire.NewReader(data); reader.Len() > 0; {
+		typeCode := messageType(reader.ReadUint8())
+		body := wire.NewReader(reader.ReadBytes(reader.ReadCount(1)))
+		body.Fail(reader.Err())
+		construct, known := constructors[typeCode]
+		if !known {
+			return fmt.Errorf("unknown message type %d", typeCode)
+		}
+		message := construct()
+		message.readBody(body)
+		if err := body.Finish(); err != nil {
+			return fmt.Errorf("message of type %d: %w", typeCode, err)
+		}
+		if err := visit(message); err != nil {
+			return err
+		}
+	}
+	return nil
+}

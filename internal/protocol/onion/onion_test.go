@@ -1,0 +1,110 @@
+package onion
+
+import (
+	"bytes"
+	"encoding/hex"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/baltra/dasnet/internal/base/wire/wiretest"
+	"github.com/baltra/dasnet/internal/crypto/keyagreement"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+var testRequest = Request{
+	Path: Path{Entry: 0, Middle: 1, Exit: 2}, Subscription: Subscription{ShardIndex: 7, Seed: Seed{1, 2, 3}},
+	Heights: HeightRange{First: 8, Last: 39}, IssueHeight: 4,
+}
+
+type fixture struct {
+	network     *roster.Network
+	privateKeys []*keyagreement.PrivateKey
+	layer       MiddleLayer
+	keys        Keys
+}
+
+// newFixture seals testRequest. The private scalar of relay i is 32 bytes of value i+1.
+func newFixture(t testing.TB) fixture {
+	f := fixture{network: &roster.Network{ID: [32]byte{0xda}}}
+	for relayIndex := range byte(3) {
+		key := keyagreement.NewPrivateKey([32]byte(bytes.Repeat([]byte{relayIndex + 1}, 32)))
+		f.privateKeys, f.network.Relays = append(f.privateKeys, key), append(f.network.Relays, roster.Member{OnionKey: key.PublicKey()})
+	}
+	sealed := SealRequests(f.network, []Request{testRequest})[0]
+	f.layer, f.keys = sealed.Layer, sealed.Keys
+	return f
+}
+
+func (f fixture) openMiddle(layer MiddleLayer) (Forward, MiddleKey, error) {
+	return layer.Open(f.network, f.privateKeys[1], 0, testRequest.Heights)
+}
+
+func TestEachRelayOpensOnlyItsLayerInItsContext(t *testing.T) {
+	f := newFixture(t)
+	forward, middleKey, err := f.openMiddle(f.layer)
+	if err != nil || forward.ExitIndex != 2 || forward.IssueHeight != 4 || middleKey != f.keys.Middle {
+		t.Fatalf("middle opened %+v, %v", forward, err)
+	}
+	if subscription, exitKey, err := forward.Layer.Open(f.network, f.privateKeys[2], 1, testRequest.Heights); err != nil || subscription != testRequest.Subscription || exitKey != f.keys.Exit {
+		t.Fatalf("exit opened %+v, %v", subscription, err)
+	}
+	_, _, keyError := forward.Layer.Open(f.network, f.privateKeys[1], 1, testRequest.Heights)
+	_, _, hopError := forward.Layer.Open(f.network, f.privateKeys[2], 0, testRequest.Heights)
+	_, _, heightsError := f.layer.Open(f.network, f.privateKeys[1], 0, HeightRange{First: 9, Last: 39})
+	if keyError == nil || hopError == nil || heightsError == nil {
+		t.Errorf("errors for another key, previous hop and heights: %v; %v; %v", keyError, hopError, heightsError)
+	}
+	for index := range f.layer {
+		altered := f.layer
+		altered[index] ^= 1
+		if _, _, err := f.openMiddle(altered); err == nil {
+			t.Errorf("layer with byte %d altered was opened", index)
+		}
+	}
+}
+
+func TestReplyOpensOnlyIntactAndForItsHeader(t *testing.T) {
+	keys, hash := newFixture(t).keys, header.Hash{1}
+	sealed := keys.Exit.SealReply(nil, &hash, []byte("sample"))
+	wrapped := keys.Middle.WrapReply(nil, 3, sealed)
+	if sample, err := keys.OpenReply([]byte("prefix "), &hash, wrapped); err != nil || string(sample) != "prefix sample" {
+		t.Errorf("OpenReply = %q, %v", sample, err)
+	}
+	if bytes.Equal(wrapped[counterSize:], keys.Middle.WrapReply(nil, 4, sealed)[counterSize:]) {
+		t.Error("a repeated reply has the same ciphertext after the middle")
+	}
+	if _, err := keys.OpenReply(nil, &header.Hash{1, 31: 1}, wrapped); err == nil {
+		t.Error("reply opened for another header")
+	}
+	for name, invalid := range map[string][]byte{"dummy": keys.Middle.WrapReply(nil, 3, make([]byte, len(sealed))), "truncated": wrapped[:5], "unwrapped": sealed} {
+		if _, err := keys.OpenReply(nil, &hash, invalid); err == nil {
+			t.Errorf("%s reply was opened", name)
+		}
+	}
+}
+
+func TestVectors(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	f, hash := newFixture(t), header.Hash{0xbb}
+	exitReply := f.keys.Exit.SealReply(nil, &hash, []byte("sample"))
+	wiretest.CheckVectors(t, map[string]any{
+		"inputs": "network ID da00..00; the private scalar of relay i is 32 bytes of value i+1; path 0, 1, 2; shard 7; seed 010203 00..00; " +
+			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload \"cell\"",
+		"middle_layer": hex.EncodeToString(f.layer[:]),
+		"middle_key":   hex.EncodeToString(f.keys.Middle[:]), "exit_key": hex.EncodeToString(f.keys.Exit[:]),
+		"exit_reply": hex.EncodeToString(exitReply), "middle_reply": hex.EncodeToString(f.keys.Middle.WrapReply(nil, 3, exitReply)),
+		"upload":             hex.EncodeToString(f.sealUpload(hash).Layer),
+		"cell_index_of_8MiB": testRequest.Seed.DeriveCellIndex(hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
+	})
+}
+
+func BenchmarkReplyThroughAllLayers(b *testing.B) {
+	var keys Keys
+	var hash header.Hash
+	sample, sealed, wrapped := make([]byte, 544, 1024), make([]byte, 0, 1024), make([]byte, 0, 1024)
+	for b.Loop() {
+		sample, _ = keys.OpenReply(sample[:0], &hash, keys.Middle.WrapReply(wrapped, 0, keys.Exit.SealReply(sealed, &hash, sample)))
+	}
+}

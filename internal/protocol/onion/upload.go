@@ -1,0 +1,119 @@
+package onion
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	// UploadOverhead is what both layers add to an uploaded cell.
+	UploadOverhead = 2*layerOverhead + 2
+	// MinUploadSize and MaxUploadSize bound an encoded Upload on every hop.
+	MinUploadSize = len(header.Hash{}) + 4
+	MaxUploadSize = MinUploadSize + UploadOverhead + square.MaxProvenCellSize
+
+	middleUploadLabel = "dasnet/1 middle upload"
+	exitUploadLabel   = "dasnet/1 exit upload"
+)
+
+// Upload is one retained cell in a one-shot onion, which needs no circuit.
+type Upload struct {
+	HeaderHash header.Hash
+	// Layer is sealed to the next relay that removes a layer.
+	Layer []byte
+}
+
+// Append appends the encoding of u to dst.
+func (u Upload) Append(dst []byte) []byte {
+	return wire.AppendVariable(append(dst, u.HeaderHash[:]...), u.Layer)
+}
+
+// ReadUpload reads the output of Append. Layer aliases the input.
+func ReadUpload(reader *wire.Reader) Upload {
+	return Upload{HeaderHash: reader.ReadHash(), Layer: reader.ReadVariable(MaxUploadSize - MinUploadSize)}
+}
+
+// RoutedCell is an encoded proven cell and the path of its upload.
+type RoutedCell struct {
+	Path
+	Cell []byte
+}
+
+// SealUploads encrypts each of a block's cells for its exit and its middle, with fresh keys.
+func SealUploads(network *roster.Network, headerHash header.Hash, cells []RoutedCell) []Upload {
+	layers := make([]layer, 0, 2*len(cells))
+	for _, routed := range cells {
+		layers = append(layers, layer{
+			recipient: network.Relays[routed.Exit].OnionKey, plaintext: routed.Cell,
+			info: encodeUploadInfo(exitUploadLabel, routed.Middle, headerHash),
+		}, layer{
+			recipient: network.Relays[routed.Middle].OnionKey, info: encodeUploadInfo(middleUploadLabel, routed.Entry, headerHash),
+			plaintext: binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), enclosesPrevious: true,
+		})
+	}
+	sealLayers(layers)
+	uploads := make([]Upload, len(cells))
+	for index := range uploads {
+		uploads[index] = Upload{HeaderHash: headerHash, Layer: layers[2*index+1].sealed}
+	}
+	return uploads
+}
+
+// ReceivedUpload is an upload and the index of the relay that sent it.
+type ReceivedUpload struct {
+	Upload
+	PreviousHop int
+}
+
+// OpenedUpload is what a relay learns from its layer, unless Err is set.
+type OpenedUpload struct {
+	// ExitIndex is set at the middle only.
+	ExitIndex int
+	// Content is the exit's layer at the middle, and the unverified cell at the exit.
+	Content []byte
+	Err     error
+}
+
+// OpenMiddleUploads removes the middle's layer of each upload.
+func OpenMiddleUploads(network *roster.Network, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	results := openUploads(middleUploadLabel, key, uploads)
+	for index, opened := range results {
+		reader := wire.NewReader(opened.Content)
+		reader.Fail(opened.Err)
+		exitIndex := int(reader.ReadUint16())
+		if exitIndex >= len(network.Relays) {
+			reader.Fail(fmt.Errorf("exitIndex %d out of range [0, %d)", exitIndex, len(network.Relays)))
+		}
+		results[index] = OpenedUpload{ExitIndex: exitIndex, Content: reader.ReadRemaining(), Err: reader.Err()}
+	}
+	return results
+}
+
+// OpenExitUploads removes the exit's layer of each upload.
+func OpenExitUploads(key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	return openUploads(exitUploadLabel, key, uploads)
+}
+
+func openUploads(label string, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
+	layers := make([]layer, len(uploads))
+	for index, upload := range uploads {
+		layers[index] = layer{info: encodeUploadInfo(label, upload.PreviousHop, upload.HeaderHash), sealed: upload.Layer}
+	}
+	openLayers(key.Onion, layers)
+	results := make([]OpenedUpload, len(uploads))
+	for index := range results {
+		results[index] = OpenedUpload{Content: layers[index].plaintext, Err: layers[index].err}
+	}
+	return results
+}
+
+// encodeUploadInfo binds a layer to its link and its block. The header hash covers the network ID.
+func encodeUploadInfo(label string, previousHop int, headerHash header.Hash) []byte {
+	return binary.BigEndian.AppendUint16(slices.Concat([]byte(label), headerHash[:]), uint16(previousHop))
+}

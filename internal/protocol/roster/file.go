@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+)
+
+const (
+	// publicFileVersion is the format version of network and member files.
+	publicFileVersion = 3
+	keyFileVersion    = 2
+	// maxFileSize is several times the largest roster encoded as UTF-16.
+	maxFileSize = 8 << 20
+)
+
+// hexString holds raw bytes whose text form is hexadecimal. It is a struct
+// because the TOML decoder assigns to string kinds without calling UnmarshalText.
+type hexString struct{ raw string }
+
+func newHexString(value []byte) hexString { return hexString{string(value)} }
+
+func (h hexString) Bytes() []byte { return []byte(h.raw) }
+
+func (h hexString) IsZero() bool { return h.raw == "" }
+
+func (h hexString) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h.Bytes()), nil }
+
+func (h *hexString) UnmarshalText(text []byte) error {
+	value, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return errors.New("expected an even number of hexadecimal digits")
+	}
+	*h = newHexString(value)
+	return nil
+}
+
+// loadFile parses the file at path; description names its kind in errors.
+func loadFile[T any](description, path string, parse func([]byte) (T, error)) (value T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return value, fmt.Errorf("%s: %w", description, err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err != nil {
+		return value, fmt.Errorf("%s: %w", description, err)
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s %s: %w", description, path, err)
+	}
+	return value, nil
+}
+
+// decodeFile decodes data into target, whose version field is *version. A newer
+// version is reported in preference to the unknown keys that it introduces.
+func decodeFile(data []byte, target any, version *int, expectedVersion int) error {
+	if len(data) > maxFileSize {
+		return fmt.Errorf("size exceeds the limit of %s", tomlfile.Size(maxFileSize))
+	}
+	err := tomlfile.Decode(data, target)
+	switch {
+	case *version > expectedVersion, *version != 0 && *version < expectedVersion && err == nil:
+		return fmt.Errorf("unsupported version %d, expected %d", *version, expectedVersion)
+	case *version == 0 && err == nil:
+		return fmt.Errorf("missing \"version = %d\"", expectedVersion)
+	}
+	return err
+}
+
+func encodeFile(comment string, content any) ([]byte, error) {
+	data, err := toml.Marshal(content)
+	if err != nil {
+		return nil, fmt.Errorf("encode TOML: %w", err)
+	}
+	return append([]byte("# "+comment+"\n"), data...), nil
+}

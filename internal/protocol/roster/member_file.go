@@ -1,0 +1,148 @@
+package roster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/baltra/dasnet/internal/crypto/bls"
+	"github.com/baltra/dasnet/internal/crypto/keyagreement"
+	"github.com/baltra/dasnet/internal/crypto/schnorr"
+)
+
+// memberTable is the TOML form of a Member without its role.
+type memberTable struct {
+	Address      string    `toml:"address"`
+	LightURL     string    `toml:"light_url,omitempty"`
+	IdentityKey  hexString `toml:"identity_key"`
+	OnionKey     hexString `toml:"onion_key,omitzero"`
+	LinkKey      hexString `toml:"link_key,omitzero"`
+	BLSKey       hexString `toml:"bls_key,omitzero"`
+	BLSProof     hexString `toml:"bls_proof,omitzero"`
+	SchnorrKey   hexString `toml:"schnorr_key,omitzero"`
+	SchnorrProof hexString `toml:"schnorr_proof,omitzero"`
+}
+
+// memberFile is the public file that an operator sends to whoever assembles the network.
+type memberFile struct {
+	Version int    `toml:"version"`
+	Role    string `toml:"role"`
+	memberTable
+}
+
+func newMemberTable(member Member) memberTable {
+	table := memberTable{Address: member.Address, LightURL: member.LightURL, IdentityKey: newHexString(member.IdentityKey)}
+	if member.OnionKey != nil {
+		table.OnionKey, table.LinkKey = newHexString(member.OnionKey.Bytes()), newHexString(member.LinkKey[:])
+	}
+	if member.BLSKey != nil {
+		table.BLSKey, table.BLSProof = newHexString(member.BLSKey.Bytes()), newHexString(member.BLSKey.ProofBytes())
+	}
+	if member.SchnorrKey != nil {
+		table.SchnorrKey, table.SchnorrProof = newHexString(member.SchnorrKey.Bytes()), newHexString(member.SchnorrKey.ProofBytes())
+	}
+	return table
+}
+
+// keyDecoders decode the keys that have a proof of possession.
+type keyDecoders struct {
+	decodeBLSKey     func(key, proof []byte) (*bls.PublicKey, error)
+	decodeSchnorrKey func(key, proof []byte) (*schnorr.PublicKey, error)
+}
+
+var (
+	untrustedKeyDecoders = keyDecoders{bls.DecodePublicKey, schnorr.DecodePublicKey}
+	verifiedKeyDecoders  = keyDecoders{bls.DecodeVerifiedPublicKey, schnorr.DecodeVerifiedPublicKey}
+)
+
+// decodeMember decodes the keys that are present; Member.Validate decides which are required.
+func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Member, err error) {
+	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
+	if !t.OnionKey.IsZero() {
+		if member.OnionKey, err = keyagreement.NewPublicKey(t.OnionKey.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("onion_key: %w", err)
+		}
+	}
+	if !t.LinkKey.IsZero() {
+		if err := checkLength("link_key", t.LinkKey.Bytes(), len(member.LinkKey)); err != nil {
+			return Member{}, err
+		}
+		member.LinkKey = [32]byte(t.LinkKey.Bytes())
+	}
+	if !t.BLSKey.IsZero() || !t.BLSProof.IsZero() {
+		if member.BLSKey, err = decoders.decodeBLSKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
+		}
+	}
+	if !t.SchnorrKey.IsZero() || !t.SchnorrProof.IsZero() {
+		if member.SchnorrKey, err = decoders.decodeSchnorrKey(t.SchnorrKey.Bytes(), t.SchnorrProof.Bytes()); err != nil {
+			return Member{}, fmt.Errorf("schnorr_key, schnorr_proof: %w", err)
+		}
+	}
+	return member, nil
+}
+
+// Encode returns m as a member file.
+func (m Member) Encode() ([]byte, error) {
+	return encodeFile("dasnet member file: public keys and addresses, the input of `dasnet network create`.",
+		memberFile{Version: publicFileVersion, Role: m.Role.String(), memberTable: newMemberTable(m)})
+}
+
+// LoadMember reads and validates the member file at path.
+func LoadMember(path string) (Member, error) { return loadFile("member file", path, parseMember) }
+
+func parseMember(data []byte) (Member, error) {
+	var file memberFile
+	if err := decodeFile(data, &file, &file.Version, publicFileVersion); err != nil {
+		return Member{}, err
+	}
+	role, err := ParseRole(file.Role)
+	if err != nil {
+		return Member{}, err
+	}
+	member, err := file.decodeMember(role, untrustedKeyDecoders)
+	if err != nil {
+		return Member{}, err
+	}
+	return member, member.Validate()
+}
+
+// LoadMembers loads the member file at each of paths. A directory stands for
+// its files named *.pub, in name order.
+func LoadMembers(paths []string) ([]Member, error) {
+	var members []Member
+	for _, path := range paths {
+		filePaths, err := listMemberFiles(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, filePath := range filePaths {
+			member, err := LoadMember(filePath)
+			if err != nil {
+				return nil, err
+			}
+			members = append(members, member)
+		}
+	}
+	return members, nil
+}
+
+func listMemberFiles(path string) ([]string, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return []string{path}, err
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	var filePaths []string
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".pub" {
+			filePaths = append(filePaths, filepath.Join(path, entry.Name()))
+		}
+	}
+	if len(filePaths) == 0 {
+		return nil, fmt.Errorf("directory %s contains no *.pub files", path)
+	}
+	return filePaths, nil
+}

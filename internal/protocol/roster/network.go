@@ -1,0 +1,237 @@
+// Package roster describes a network: its parameters, the public keys and
+// addresses of its servers, and the files that hold them and the private keys.
+package roster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/crypto/bls"
+	"github.com/baltra/dasnet/internal/crypto/schnorr"
+)
+
+// Supported roster sizes.
+const (
+	MinStorageCount = 6
+	MaxStorageCount = 1000
+	MinRelayCount   = 6
+	MaxRelayCount   = 1000
+)
+
+// Parameter defaults. DefaultMaxBlockSize is also the largest supported value.
+const (
+	DefaultMaxBlockSize     = 32 << 20
+	DefaultRetention        = 7 * 24 * time.Hour
+	DefaultMinBlockInterval = 250 * time.Millisecond
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ._-]{0,63}$`)
+
+// Network is a validated roster with its parameters. Only NewNetwork,
+// ParseNetwork and LoadNetwork return a usable one. It is immutable and may be
+// shared between goroutines and nodes.
+type Network struct {
+	Name             string
+	ID               [32]byte      // binds headers and links to this network
+	Epoch            uint32        // version of the roster
+	MaxBlockSize     int           // bytes
+	Retention        time.Duration // how long storage nodes keep a block
+	MinBlockInterval time.Duration // bounds the sustained block rate
+	Producer         Member
+	Storage, Relays  []Member
+
+	nodesByIdentity map[string]NodeID
+	blsKeys         *bls.KeySet
+	schnorrKeys     *schnorr.KeySet
+}
+
+// Parameters are the inputs of NewNetwork besides the members; see Network.
+// Name is required. Any other zero field selects its default: Epoch 1, and an
+// ID derived from Name and the producer's key.
+type Parameters struct {
+	Name                        string
+	ID                          [32]byte
+	Epoch                       uint32
+	MaxBlockSize                int
+	Retention, MinBlockInterval time.Duration
+}
+
+// NewNetwork validates and assembles a network. Members of one role receive
+// their indices in the order given.
+func NewNetwork(parameters Parameters, members []Member) (*Network, error) {
+	network := &Network{
+		Name:             parameters.Name,
+		ID:               parameters.ID,
+		Epoch:            cmp.Or(parameters.Epoch, 1),
+		MaxBlockSize:     cmp.Or(parameters.MaxBlockSize, DefaultMaxBlockSize),
+		Retention:        cmp.Or(parameters.Retention, DefaultRetention),
+		MinBlockInterval: cmp.Or(parameters.MinBlockInterval, DefaultMinBlockInterval),
+	}
+	if err := network.initialize(members); err != nil {
+		return nil, err
+	}
+	if network.ID == [32]byte{} {
+		network.ID = sha256.Sum256(slices.Concat(
+			[]byte("dasnet/network/v1"), []byte(network.Producer.IdentityKey), []byte(network.Name)))
+	}
+	return network, nil
+}
+
+// initialize validates the parameters already set in n and adds members.
+func (n *Network) initialize(members []Member) error {
+	if err := cmp.Or(n.validateParameters(), n.assignMembers(members)); err != nil {
+		return err
+	}
+	if err := n.indexMembers(); err != nil {
+		return err
+	}
+	return n.buildStorageKeys()
+}
+
+func (n *Network) validateParameters() error {
+	switch {
+	case !namePattern.MatchString(n.Name):
+		return fmt.Errorf("invalid name %q: expected a letter or digit, then up to 63 letters, digits, spaces or \"._-\"", n.Name)
+	case n.MaxBlockSize < 1 || n.MaxBlockSize > DefaultMaxBlockSize:
+		return fmt.Errorf("max_block_size %s out of range [1B, %s]",
+			tomlfile.Size(n.MaxBlockSize), tomlfile.Size(DefaultMaxBlockSize))
+	case n.Retention < time.Second:
+		return fmt.Errorf("retention %s is below the minimum of 1s", n.Retention)
+	case n.MinBlockInterval < time.Millisecond:
+		return fmt.Errorf("min_block_interval %s is below the minimum of 1ms", n.MinBlockInterval)
+	}
+	return nil
+}
+
+func (n *Network) assignMembers(members []Member) error {
+	producerCount := 0
+	for index, member := range members {
+		switch member.Role {
+		case RoleProducer:
+			n.Producer = member
+			producerCount++
+		case RoleStorage:
+			n.Storage = append(n.Storage, member)
+		case RoleRelay:
+			n.Relays = append(n.Relays, member)
+		default:
+			return fmt.Errorf("member %d has role %s, expected producer, storage or relay", index, member.Role)
+		}
+	}
+	switch {
+	case producerCount != 1:
+		return fmt.Errorf("%d producers, expected exactly 1", producerCount)
+	case len(n.Storage) < MinStorageCount || len(n.Storage) > MaxStorageCount:
+		return fmt.Errorf("%d storage nodes, expected %d to %d", len(n.Storage), MinStorageCount, MaxStorageCount)
+	case len(n.Relays) < MinRelayCount || len(n.Relays) > MaxRelayCount:
+		return fmt.Errorf("%d relays, expected %d to %d", len(n.Relays), MinRelayCount, MaxRelayCount)
+	}
+	return nil
+}
+
+// indexMembers validates each member and refuses duplicate keys and addresses.
+func (n *Network) indexMembers() error {
+	n.nodesByIdentity = make(map[string]NodeID)
+	owners := make(map[string]string)
+	for _, id := range n.ListNodes(RoleProducer, RoleStorage, RoleRelay) {
+		member, _ := n.GetMember(id)
+		fields, err := member.listUniqueFields()
+		if err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+		for _, field := range fields {
+			if owner, exists := owners[field.value]; exists {
+				return fmt.Errorf("%s (%s): %s duplicates the %s", id, member.Address, field.name, owner)
+			}
+			owners[field.value] = field.name + " of " + id.String()
+		}
+		n.nodesByIdentity[string(member.IdentityKey)] = id
+	}
+	return nil
+}
+
+func (n *Network) buildStorageKeys() (err error) {
+	blsKeys, schnorrKeys := make([]*bls.PublicKey, len(n.Storage)), make([]*schnorr.PublicKey, len(n.Storage))
+	for index, member := range n.Storage {
+		blsKeys[index], schnorrKeys[index] = member.BLSKey, member.SchnorrKey
+	}
+	n.schnorrKeys = schnorr.NewKeySet(schnorrKeys)
+	n.blsKeys, err = bls.NewKeySet(blsKeys)
+	if invalid, ok := errors.AsType[*bls.PossessionError](err); ok {
+		return fmt.Errorf("%s (%s): bls_proof: %w", NodeID{RoleStorage, invalid.Index}, n.Storage[invalid.Index].Address, err)
+	}
+	return err
+}
+
+func (n *Network) listMembers(role Role) []Member {
+	switch role {
+	case RoleProducer:
+		return []Member{n.Producer}
+	case RoleStorage:
+		return n.Storage
+	case RoleRelay:
+		return n.Relays
+	}
+	return nil
+}
+
+// GetMember returns the member identified by id, or false if there is none.
+func (n *Network) GetMember(id NodeID) (Member, bool) {
+	members := n.listMembers(id.Role)
+	if id.Index < 0 || id.Index >= len(members) {
+		return Member{}, false
+	}
+	return members[id.Index], true
+}
+
+// ListNodes returns the nodes of each of roles, in index order within a role.
+func (n *Network) ListNodes(roles ...Role) []NodeID {
+	var ids []NodeID
+	for _, role := range roles {
+		for index := range n.listMembers(role) {
+			ids = append(ids, NodeID{role, index})
+		}
+	}
+	return ids
+}
+
+// FindNode returns the node that owns identityKey, or false if there is none.
+func (n *Network) FindNode(identityKey ed25519.PublicKey) (NodeID, bool) {
+	id, found := n.nodesByIdentity[string(identityKey)]
+	return id, found
+}
+
+// IdentifyKey returns the node that owns key. It fails unless the role and every
+// public key listed for that node match key.
+func (n *Network) IdentifyKey(key *PrivateKey) (NodeID, error) {
+	identityKey := key.IdentityKey()
+	id, found := n.FindNode(identityKey)
+	if !found {
+		return NodeID{}, fmt.Errorf("%s key with identity_key %x is not in network %q", key.Role, identityKey, n.Name)
+	}
+	member, _ := n.GetMember(id)
+	if key.Role != id.Role || newMemberTable(member) != newMemberTable(key.NewMember(member.Address, member.LightURL)) {
+		return NodeID{}, fmt.Errorf("%s key does not match the public keys of %s in network %q", key.Role, id, n.Name)
+	}
+	return id, nil
+}
+
+// BLSKeys returns the BLS keys of the storage nodes, in index order.
+func (n *Network) BLSKeys() *bls.KeySet { return n.blsKeys }
+
+// SchnorrKeys returns the Schnorr keys of the storage nodes, in index order.
+func (n *Network) SchnorrKeys() *schnorr.KeySet { return n.schnorrKeys }
+
+// Quorum returns the number of votes in a certificate: n - ceil(n/3) of n storage nodes.
+func (n *Network) Quorum() int { return len(n.Storage) - (len(n.Storage)+2)/3 }
+
+// RequiredExitCount returns the number of distinct exits that must serve a light
+// node's samples of a recent block: min(32, ceil(relays/2)).
+func (n *Network) RequiredExitCount() int { return min(32, (len(n.Relays)+1)/2) }

@@ -1,0 +1,160 @@
+package roster_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+)
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected it to contain %q", err, expected)
+	}
+}
+
+func encodeNetwork(t testing.TB, network *roster.Network) []byte {
+	t.Helper()
+	encoded, err := network.Encode()
+	requireSuccess(t, err)
+	return encoded
+}
+
+func TestNetworkFileRoundTripsWhenSavedOnWindows(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 7, 6)
+	encoded := encodeNetwork(t, network)
+	parsed, err := roster.ParseNetwork([]byte("\uFEFF" + strings.ReplaceAll(string(encoded), "\n", "\r\n")))
+	requireSuccess(t, err)
+	if !bytes.Equal(encodeNetwork(t, parsed), encoded) {
+		t.Error("the parsed network encodes differently")
+	}
+	if parsed.Quorum() != 4 || parsed.RequiredExitCount() != 3 {
+		t.Errorf("Quorum is %d and RequiredExitCount %d, expected 4 and 3", parsed.Quorum(), parsed.RequiredExitCount())
+	}
+}
+
+func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	encoded, first, second := string(encodeNetwork(t, network)), network.Storage[0], network.Storage[1]
+	for _, edit := range []struct{ old, replacement, expected string }{
+		{"version = 3", "", `missing "version = 3"`},
+		{"version = 3", "version = 4\nnew_key = 1", "unsupported version 4"},
+		{"version = 3", "version = 1", "unsupported version 1, expected 3"},
+		{"version = 3", strings.Repeat(" ", 8<<20), "exceeds the limit"},
+		{"retention =", "retension =", `unknown key "retension"`},
+		{"'7d'", "'0s'", "retention 0s is below"},
+		{"'7d'", "7", "retention 7ns is below"},
+		{"'32MiB'", "-1", "max_block_size -1B out of range"},
+		{"'32MiB'", "'33MiB'", "max_block_size 33MiB out of range"},
+		{"'test'", "'<b>'", "invalid name"},
+		{"id = '", "id = '00", "id has 33 bytes"},
+		{"id = '", "id = 'x", "hexadecimal"},
+		{"[[storage]]", "[[relay]]", "5 storage nodes"},
+		{"[producer]", "[[relay]]", "0 producers"},
+		{first.Address, "host", "expected host:port"},
+		{first.Address, "0.0.0.0:1", "listen address"},
+		{first.Address, "host:65536", `port "65536" out of range`},
+		{first.Address, "1.2.3:1", "neither an IP address nor a DNS name"},
+		{second.Address, "[::ffff:" + strings.Replace(first.Address, ":", "]:", 1), "address duplicates the address of storage-0"},
+		{"ws://", "http://", "relay-0: invalid light_url"},
+		{"link_key", "# link_key", "link_key is required"},
+		{hex.EncodeToString(second.IdentityKey), hex.EncodeToString(first.IdentityKey), "identity_key duplicates"},
+		{hex.EncodeToString(second.BLSKey.ProofBytes()), hex.EncodeToString(first.BLSKey.ProofBytes()), "invalid proof of possession for key 1"},
+		{hex.EncodeToString(second.SchnorrKey.ProofBytes()), hex.EncodeToString(first.SchnorrKey.ProofBytes()), "storage-1: schnorr_key, schnorr_proof: invalid proof"},
+		{"schnorr_proof", "# schnorr_proof", "32 and 0 bytes, expected 32 and 64"},
+	} {
+		_, err := roster.ParseNetwork([]byte(strings.Replace(encoded, edit.old, edit.replacement, 1)))
+		expectErrorText(t, err, edit.expected)
+	}
+}
+
+func TestKeyFileIdentifiesItsNodeAndStaysPrivate(t *testing.T) {
+	network, keys := rostertest.NewNetwork(t, 6, 6)
+	for _, id := range []roster.NodeID{{Role: roster.RoleProducer}, {Role: roster.RoleStorage, Index: 3}, {Role: roster.RoleRelay, Index: 5}} {
+		path := filepath.Join(t.TempDir(), "node.key")
+		requireSuccess(t, keys[id].Save(path))
+		foreign, err := roster.GenerateKey(id.Role)
+		requireSuccess(t, err)
+		if err := foreign.Save(path); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("second Save returned %v, expected %v", err, fs.ErrExist)
+		}
+		loaded, err := roster.LoadKey(path)
+		requireSuccess(t, err)
+		if identified, err := network.IdentifyKey(loaded); err != nil || identified != id {
+			t.Errorf("key belongs to %s (error %v), expected %s", identified, err, id)
+		}
+		_, err = roster.LoadMember(path)
+		expectErrorText(t, err, `unknown key "identity_secret"`)
+		requireSuccess(t, os.Chmod(path, 0o640))
+		_, err = roster.LoadKey(path)
+		expectErrorText(t, err, "chmod 600")
+	}
+}
+
+func TestIdentifyKeyRefusesWrongKey(t *testing.T) {
+	network, keys := rostertest.NewNetwork(t, 6, 6)
+	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+		key, err := roster.GenerateKey(role)
+		requireSuccess(t, err)
+		_, err = network.IdentifyKey(key)
+		expectErrorText(t, err, "is not in network")
+		key.Identity = keys[roster.NodeID{Role: role}].Identity
+		_, err = network.IdentifyKey(key)
+		expectErrorText(t, err, "does not match the public keys")
+	}
+}
+
+func TestMemberFilesAssembleTheSameNetwork(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	directory := t.TempDir()
+	_, err := roster.LoadMembers([]string{directory})
+	expectErrorText(t, err, "contains no *.pub files")
+	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
+		member, _ := network.GetMember(id)
+		encoded, err := member.Encode()
+		requireSuccess(t, errors.Join(err, os.WriteFile(filepath.Join(directory, id.String()+".pub"), encoded, 0o644)))
+	}
+	members, err := roster.LoadMembers([]string{directory})
+	requireSuccess(t, err)
+	assembled, err := roster.NewNetwork(roster.Parameters{Name: network.Name}, members)
+	requireSuccess(t, err)
+	if !bytes.Equal(encodeNetwork(t, assembled), encodeNetwork(t, network)) {
+		t.Error("the assembled network differs from the original")
+	}
+}
+
+func FuzzParsedNetworkEncodesToValidFile(f *testing.F) {
+	network, _ := rostertest.NewNetwork(f, 6, 6)
+	f.Add(encodeNetwork(f, network))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if parsed, err := roster.ParseNetwork(data); err == nil {
+			_, err := roster.ParseNetwork(encodeNetwork(t, parsed))
+			requireSuccess(t, err)
+		}
+	})
+}
+
+func BenchmarkParseNetwork(b *testing.B) {
+	network, _ := rostertest.NewNetwork(b, 200, 64)
+	encoded := encodeNetwork(b, network)
+	b.ResetTimer()
+	for range b.N {
+		_, err := roster.ParseNetwork(encoded)
+		requireSuccess(b, err)
+	}
+}

@@ -1,0 +1,102 @@
+package dispersal
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		first := c.commitBlock(1, smallBlockLength)
+		for height := uint64(2); height < 2*header.HeightWindow; height++ {
+			for variant, n := range c.nodes {
+				c.sendFromProducer(n, KindRecord, EncodeRecord(ledger.Record{Header: c.signHeader(height, variant)}))
+			}
+		}
+		time.Sleep(3 * time.Second)
+		c.waitForNodes("bounded state", 0, func(n *testNode) bool {
+			return n.countRecords() <= 1+header.HeightWindow*maxHeadersPerHeight && len(n.downloads.reserved) == 0 && first.isCertifiedAt(n)
+		})
+		block := c.newBlock(2, smallBlockLength)
+		c.sender.Disperse(block.header, block.extended, 0)
+		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)
+	})
+}
+
+func TestHugeHeightIsRefusedEvenWithACertificate(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.commitBlock(1, smallBlockLength)
+		for _, height := range []uint64{1000, header.MaxHeight} {
+			record := c.certifyHeader(c.signHeader(height, 0))
+			for _, n := range c.nodes {
+				c.sendFromProducer(n, KindRecord, EncodeRecord(record))
+			}
+			if err := c.nodes[6].OfferHeader(record.Header); !errors.As(err, new(*RefusalError)) {
+				t.Errorf("OfferHeader at height %d returned %v, expected a refusal", height, err)
+			}
+		}
+		c.waitForNodes("one record", 0, func(n *testNode) bool { return n.countRecords() == 1 && n.ledger.Head() == 1 })
+		offered := c.newBlock(2, smallBlockLength)
+		requireNoError(t, c.nodes[6].OfferHeader(offered.header))
+		c.waitForNodes("unavailable", 10*time.Second, offered.isUnavailableAt)
+	})
+}
+
+func TestInvalidFactsAreNotStored(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		valid, n := c.signHeader(1, 0), c.nodes[0]
+		altered := valid
+		altered.Height++
+		for name, record := range map[string]ledger.Record{
+			"signature":   {Header: altered},
+			"shard roots": {Header: valid, ShardRoots: new(square.ShardRoots)},
+			"certificate": {Header: valid, Certificate: c.certifyHeader(altered).Certificate},
+			"form":        {Header: valid, Certificate: headertest.CertifySchnorr(t, c.network, c.keys, valid.Hash(), 6)},
+		} {
+			if err := n.handleRecord(producerID, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
+				t.Errorf("record with invalid %s: error %v, %d records stored", name, err, n.countRecords())
+			}
+		}
+		claimed := ledger.Record{Header: valid, Rejected: true, Verified: true}
+		requireNoError(t, n.handleRecord(producerID, claimed.Append([]byte{protocolVersion})))
+		if record, _ := n.ledger.Get(valid.Hash()); record.Flags() != ledger.FlagHeader {
+			t.Errorf("unproven flags were stored: %#x", record.Flags())
+		}
+	})
+}
+
+func TestInvalidRowsAreNeitherForwardedNorCounted(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		block, forged := c.newBlock(1, smallBlockLength), c.newBlock(2, smallBlockLength)
+		forged.header = block.header
+		c.sendFromProducer(c.nodes[0], KindRows, forged.encodeRows(RowsAssigned, 0, 16))
+		synctest.Wait()
+		if d := c.nodes[0].downloads.getDownload(block.hash); d.rowCount != 0 || d.forwardCount != 0 {
+			t.Fatalf("%d invalid rows counted, %d forwarded", d.rowCount, d.forwardCount)
+		}
+		c.sender.Disperse(block.header, block.extended, 0)
+		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)
+	})
+}
+
+func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		target := c.nodes[0]
+		for height := range uint64(8) {
+			largest := c.signHeader(height+2, 0)
+			invalidCell := make([]byte, largest.Commitment.Geometry().ProvenCellSize())
+			c.sendFromProducer(target, KindCells, append(EncodeCells(largest), invalidCell...))
+		}
+		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool { return len(n.downloads.reserved) <= 2 })
+		block := c.newBlock(1, smallBlockLength)
+		c.sender.Disperse(block.header, block.extended, 0)
+		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)
+	})
+}

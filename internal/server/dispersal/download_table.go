@@ -1,0 +1,204 @@
+package dispersal
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	maxDownloadCount = 256
+	// maxDecoderBytes holds the extended squares of two of the largest blocks.
+	maxDecoderBytes = 2 * 4 * square.MaxBlockLength
+	// decoderIdleLifetime is how long the cells of an undecodable block are kept
+	// after the last one arrived.
+	decoderIdleLifetime = 2 * time.Minute
+
+	maxConcurrentDecodes = 2
+
+	// Pull rounds that are unlikely to succeed share this rate, per second.
+	backgroundRoundRate  = 1
+	backgroundRoundBurst = 24
+)
+
+var errNoDecoder = errors.New("no decoder is available")
+
+// downloadTable holds the blocks in progress and the budgets that they share.
+type downloadTable struct {
+	stall            *stallEstimator
+	backgroundRounds *rate.Limiter
+	// Decoding from loose cells may fail, so it has its own slot and cannot delay
+	// a block that has K rows.
+	decodeSlots, speculativeSlots *semaphore.Weighted
+
+	mutex     sync.RWMutex // taken after download.decoderMutex and before download.mutex
+	downloads map[header.Hash]*download
+	reserved  []*download // those with a decoder, oldest first
+}
+
+func newDownloadTable() *downloadTable {
+	return &downloadTable{
+		stall:            newStallEstimator(),
+		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
+		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
+		speculativeSlots: semaphore.NewWeighted(1),
+		downloads:        make(map[header.Hash]*download),
+	}
+}
+
+// getDownload returns nil if the block is not in progress.
+func (t *downloadTable) getDownload(hash header.Hash) *download {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.downloads[hash]
+}
+
+func (t *downloadTable) countDownloads() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.downloads)
+}
+
+// addDownload returns the block's download, and whether it is new. It returns
+// nil if isFinished, which it calls under the table's mutex so that a download
+// that has just ended is not started again. A full table cancels the download
+// that has been without data for longest.
+func (t *downloadTable) addDownload(ctx context.Context, blockHeader header.Header, isFinished func() bool) (d *download, isNew bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if d = t.downloads[blockHeader.Hash()]; d != nil || isFinished() {
+		return d, false
+	}
+	if len(t.downloads) == maxDownloadCount {
+		victim := slices.MinFunc(slices.Collect(maps.Values(t.downloads)), compareLastData)
+		victim.cancel()
+		delete(t.downloads, victim.hash)
+	}
+	d = newDownload(ctx, blockHeader)
+	t.downloads[d.hash] = d
+	return d, true
+}
+
+func compareLastData(left, right *download) int {
+	return left.getProgress().lastData.Compare(right.getProgress().lastData)
+}
+
+func (t *downloadTable) removeDownload(d *download) {
+	d.cancel()
+	t.releaseDecoder(d)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.downloads[d.hash] == d {
+		delete(t.downloads, d.hash)
+	}
+}
+
+func (t *downloadTable) cancelDownload(hash header.Hash) {
+	if d := t.getDownload(hash); d != nil {
+		d.cancel()
+	}
+}
+
+// reportLinkFailure shortens the stall timeout of the blocks in progress.
+func (t *downloadTable) reportLinkFailure() {
+	t.stall.recordLinkFailure(time.Now())
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, d := range t.reserved {
+		sendSignal(d.wake)
+	}
+}
+
+// useDecoder calls use with d's decoder, which it creates if necessary.
+func (t *downloadTable) useDecoder(d *download, use func(*square.Decoder) error) error {
+	d.decoderMutex.RLock()
+	if d.decoder == nil {
+		d.decoderMutex.RUnlock()
+		if err := t.createDecoder(d); err != nil {
+			return err
+		}
+		d.decoderMutex.RLock()
+	}
+	defer d.decoderMutex.RUnlock()
+	if d.decoder == nil {
+		return errNoDecoder
+	}
+	return use(d.decoder)
+}
+
+func (t *downloadTable) createDecoder(d *download) error {
+	for {
+		victim, err := t.tryCreateDecoder(d)
+		if victim == nil {
+			return err
+		}
+		t.releaseDecoder(victim)
+	}
+}
+
+// tryCreateDecoder returns a download to evict if the budget is exhausted.
+func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err error) {
+	d.decoderMutex.Lock()
+	defer d.decoderMutex.Unlock()
+	if d.decoder != nil || d.ctx.Err() != nil {
+		return nil, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	totalBytes := d.getDecoderSize()
+	for _, other := range t.reserved {
+		totalBytes += other.getDecoderSize()
+		if other.getProgress().isEvictable() && (victim == nil || other.start.Before(victim.start)) {
+			victim = other
+		}
+	}
+	if totalBytes > maxDecoderBytes {
+		return victim, errNoDecoder
+	}
+	if d.decoder, err = square.NewDecoder(d.header.Commitment); err == nil {
+		t.reserved = append(t.reserved, d)
+	}
+	return nil, err
+}
+
+// releaseDecoder discards the cells that d has collected.
+func (t *downloadTable) releaseDecoder(d *download) {
+	d.decoderMutex.Lock()
+	defer d.decoderMutex.Unlock()
+	t.releaseDecoderLocked(d)
+}
+
+// releaseDecoderLocked requires d.decoderMutex.
+func (t *downloadTable) releaseDecoderLocked(d *download) {
+	if d.decoder == nil {
+		return
+	}
+	d.decoder.Release()
+	d.decoder = nil
+	d.updateState(func() {
+		d.heldRows, d.rowCount, d.systematicCount, d.cellCount, d.wasEvicted = RowSet{}, 0, 0, 0, true
+	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.reserved = slices.DeleteFunc(t.reserved, func(other *download) bool { return other == d })
+}
+
+func (t *downloadTable) expireDecoders(now time.Time) {
+	t.mutex.RLock()
+	reserved := slices.Clone(t.reserved)
+	t.mutex.RUnlock()
+	for _, d := range reserved {
+		if now.Sub(d.getProgress().lastData) > decoderIdleLifetime {
+			t.releaseDecoder(d)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package dispersal
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// gossipFanout is the number of storage nodes, and of relays, to which a node
+// forwards a new fact. The fact's originator sends it to every server.
+const gossipFanout = 3
+
+// storeCandidate admits c, forwards its new facts and reports them to Events.
+func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
+	record, added, err := r.admission.admitCandidate(c)
+	if refusal, refused := errors.AsType[*RefusalError](err); refused {
+		r.runtime.CountDrop(refusal.Reason)
+	} else if err != nil {
+		r.runtime.CountDrop("invalid_record")
+	}
+	if added == 0 {
+		return record, 0, err
+	}
+	r.forwardFacts(record, added, c.origin)
+	if added.Has(ledger.FlagRejected) {
+		r.downloads.cancelDownload(record.Header.Hash())
+	}
+	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && r.events.OnHeader != nil {
+		r.events.OnHeader(record)
+	}
+	if added.Has(ledger.FlagCertified) && r.events.OnCertificate != nil {
+		r.events.OnCertificate(record)
+	}
+	if added.Has(ledger.FlagRejected) && r.events.OnFraud != nil {
+		r.events.OnFraud(record, bytes.Clone(c.fraudProof))
+	}
+	return record, added, nil
+}
+
+func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source origin) {
+	if added.Has(ledger.FlagRejected) {
+		r.announceFraud(record.Header.Hash(), source)
+		return
+	}
+	if source == originSync {
+		return
+	}
+	if !added.Has(ledger.FlagShardRoots) && source != originLocal {
+		record.ShardRoots = nil
+	}
+	var recipients []roster.NodeID
+	switch {
+	case source == originLocal && added.Has(ledger.FlagCertified):
+		recipients = append([]roster.NodeID{producerID}, r.peers.relays...)
+		recipients = append(recipients, r.peers.storage...)
+	case source == originLocal && added.Has(ledger.FlagHeader):
+		recipients = r.peers.listConnected()
+	case added.Has(ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified):
+		recipients = r.peers.sampleEachRole(gossipFanout)
+	}
+	r.peers.sendControl(recipients, KindRecord, EncodeRecord(record))
+}
+
+// ignoreRefusal keeps a link open when its peer sent a header over a local limit.
+func ignoreRefusal(err error) error {
+	if errors.As(err, new(*RefusalError)) {
+		return nil
+	}
+	return err
+}
+
+func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
+	announced, err := DecodeRecord(payload)
+	if err != nil {
+		return err
+	}
+	record, added, err := r.storeCandidate(candidate{record: announced, origin: originGossip, fromProducer: from == producerID})
+	if err != nil {
+		return ignoreRefusal(err)
+	}
+	isAttempt := from == producerID && announced.Certificate == nil
+	switch {
+	case isAttempt && record.Certificate != nil: // The producer missed the certificate.
+		r.runtime.Mesh.Send(from, KindRecord, transport.PriorityHigh, EncodeRecord(record))
+	case isAttempt || added.Has(ledger.FlagHeader|ledger.FlagCertified) && !record.Verified:
+		if d := r.startDownload(record); d != nil {
+			d.resetBackoff()
+		}
+	}
+	return nil
+}
+
+// OfferHeader admits a header from outside the mesh, such as a light node's. If
+// it is new, every server learns it and tries to get the block. The error is a
+// *RefusalError if the header exceeds a limit.
+func (r *Replica) OfferHeader(blockHeader header.Header) error {
+	record, added, err := r.storeCandidate(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal})
+	if added != 0 {
+		r.startDownload(record)
+	}
+	return err
+}
+
+// PublishCertificate stores a known header's certificate, which the caller has
+// verified, and sends it to the producer and every server. It does nothing if
+// the header is already certified.
+func (r *Replica) PublishCertificate(hash header.Hash, certificate header.Certificate) {
+	record, found := r.ledger.Get(hash)
+	if !found {
+		r.runtime.CountDrop("certificate_without_header")
+		return
+	}
+	r.publishCandidate(candidate{record: ledger.Record{Header: record.Header, Certificate: bytes.Clone(certificate)}})
+}
+
+func (r *Replica) publishCandidate(c candidate) {
+	c.origin = originLocal
+	if _, _, err := r.storeCandidate(c); err != nil {
+		r.runtime.Logger.Warn("record not published", "error", err)
+	}
+}

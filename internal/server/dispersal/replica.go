@@ -1,0 +1,216 @@
+// Package dispersal delivers each block, and the facts about it, to every
+// storage node and relay.
+//
+// The producer's Sender assigns half-rows to storage nodes, which forward them
+// to all servers. Each server's Replica decodes and verifies the block, and
+// pulls missing rows when the broadcast stalls. Headers, certificates and fraud
+// proofs spread by gossip, and anti-entropy repairs what gossip misses.
+// docs/formats/dispersal.md specifies the protocol and its limits.
+package dispersal
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// Events are a Replica's callbacks. Each is optional, and is called after the
+// ledger is updated, concurrently and without the Replica's locks. OnHeader,
+// OnCertificate and OnFraud may run on a link's reader goroutine, so they must
+// not block. They are also called for old records during catch-up.
+type Events struct {
+	// OnHeader reports a new header, and again its shard roots if they arrive later.
+	OnHeader func(ledger.Record)
+	// OnCertificate reports a header's first certificate.
+	OnCertificate func(ledger.Record)
+	// OnFraud reports a header's first fraud proof, which the callee may retain.
+	OnFraud func(record ledger.Record, proof []byte)
+	// OnBlock reports each verification of a whole block. It may block. The
+	// square is valid during the call.
+	OnBlock func(ledger.Record, *square.Square)
+	// OnUnavailable reports that no server supplied a known header's block. It
+	// repeats with backoff.
+	OnUnavailable func(ledger.Record)
+}
+
+// Replica is the part of dispersal that storage nodes and relays share.
+type Replica struct {
+	runtime *service.Runtime
+	events  Events
+	ledger  *ledger.Ledger
+	peers   peerSet
+	source  readSource
+	metrics metrics
+
+	admission  *admission
+	cache      *blockCache
+	downloads  *downloadTable
+	fetches    *fetchTable
+	fraudPulls *fraudPullTable
+	syncState  *syncState
+
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+
+	taskMutex sync.Mutex // orders tasks.Go before tasks.Wait
+	tasks     sync.WaitGroup
+}
+
+// NewReplica opens the ledger and registers the handlers of dispersal and of
+// public reads on runtime.Mesh. The caller must call Run or Close.
+func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Events) (*Replica, error) {
+	records, err := ledger.Open(filepath.Join(runtime.DataDirectory, "ledger"),
+		ledger.Options{Retention: runtime.Network.Retention, Now: runtime.Now, Logger: runtime.Logger})
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		runtime:    runtime,
+		events:     events,
+		ledger:     records,
+		peers:      newPeerSet(runtime.Mesh, runtime.Network),
+		admission:  newAdmission(runtime.Network, records),
+		cache:      newBlockCache(runtime.Self.Role, records, runtime.Network.Retention),
+		downloads:  newDownloadTable(),
+		fetches:    newFetchTable(runtime),
+		fraudPulls: newFraudPullTable(),
+		syncState:  newSyncState(records.Head()),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.source = readSource{ledger: records, cache: r.cache, shards: shards, ready: r.Ready()}
+	r.registerMetrics()
+	r.registerHandlers(runtime.Mesh)
+	return r, nil
+}
+
+func (r *Replica) registerHandlers(mesh transport.Mesh) {
+	mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, r.handleRecord)
+	mesh.Handle(KindRows, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedRows))
+	mesh.Handle(KindCells, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedCells))
+	mesh.Handle(KindRootList, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedRootList))
+	mesh.Handle(KindBlockNotice, hashMessageSize, newHashHandler(r.handleBlockNotice))
+	mesh.Handle(KindFraudNotice, hashMessageSize, newHashHandler(r.handleFraudNotice))
+	mesh.Handle(KindFraudRequest, hashMessageSize, newHashHandler(r.handleFraudRequest))
+	mesh.Handle(KindFraudProof, blockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
+	mesh.HandleRequest(KindGetHoldings, transport.RequestOptions{MaxSize: hashMessageSize}, r.serveHoldings)
+	mesh.HandleRequest(KindGetRows, transport.RequestOptions{MaxSize: hashMessageSize + len(RowSet{})}, r.serveRows)
+	mesh.HandleRequest(KindGetInventory, transport.RequestOptions{MaxSize: heightRangeSize}, r.serveInventory)
+	mesh.HandleRequest(KindGetRecords, transport.RequestOptions{MaxSize: maxHashListSize}, r.serveRecords)
+	mesh.OnLinkChange(r.handleLinkChange)
+	retrieval.Serve(mesh, r.source)
+}
+
+func newHashHandler(handle func(from roster.NodeID, hash header.Hash)) transport.MessageHandler {
+	return func(from roster.NodeID, payload []byte) error {
+		hash, err := DecodeHash(payload)
+		if err == nil {
+			handle(from, hash)
+		}
+		return err
+	}
+}
+
+func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
+	if connected {
+		sendSignal(r.syncState.linkUp)
+	} else if peer.Role == roster.RoleStorage {
+		r.downloads.reportLinkFailure()
+	}
+}
+
+// Run synchronizes with peers until ctx ends, and then closes the Replica.
+func (r *Replica) Run(ctx context.Context) error {
+	r.startTask(r.runSync)
+	r.startTask(r.runMaintenance)
+	<-ctx.Done()
+	return r.Close()
+}
+
+// runMaintenance compares tips with two peers and manages the memory of blocks.
+func (r *Replica) runMaintenance() {
+	r.cache.reserveFirstBuffers(r.runtime.Network.MaxBlockSize)
+	for timing.WaitForTick(r.ctx, tipInterval) {
+		for _, peer := range r.peers.sampleEachRole(1) {
+			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
+		}
+		r.cache.expireBlocks(time.Now())
+		r.downloads.expireDecoders(time.Now())
+		if r.downloads.countDownloads() == 0 {
+			service.CollectGarbageIfDue()
+			r.cache.reserveBuffers(time.Now())
+		}
+	}
+}
+
+// Close waits for the Replica's goroutines and closes the ledger. It may be
+// called more than once, but not from a callback.
+func (r *Replica) Close() error {
+	r.taskMutex.Lock()
+	r.cancel()
+	r.taskMutex.Unlock()
+	r.tasks.Wait()
+	return r.ledger.Close()
+}
+
+// Ledger returns the node's records. Only the Replica may update them.
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Ready is closed once the ledger has caught up with the peers.
+func (r *Replica) Ready() <-chan struct{} { return r.syncState.ready }
+
+// startTask runs task on a goroutine that Close waits for. After Close it does nothing.
+func (r *Replica) startTask(task func()) {
+	r.taskMutex.Lock()
+	defer r.taskMutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.tasks.Go(task)
+	}
+}
+
+// sendSignal wakes the receiver of a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForSignal waits for signal or timeout, and returns false if ctx has ended.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	if timeout <= 0 { // Expired timers crash the race detector under testing/synctest.
+		return ctx.Err() == nil
+	}
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
+}
+
+// sendRequest is Mesh.Request with a timeout.
+func (r *Replica) sendRequest(ctx context.Context, timeout time.Duration, peer roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return r.runtime.Mesh.Request(ctx, peer, kind, payload, maxReplySize)
+}

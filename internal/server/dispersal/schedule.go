@@ -1,0 +1,283 @@
+package dispersal
+
+import (
+	"errors"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+const (
+	// systematicWaitPerMiB is how long a node with K rows waits for the next
+	// systematic row. With all of them it skips erasure decoding.
+	systematicWaitPerMiB = 2 * time.Millisecond
+	// A slow broadcast has longer gaps between rows, so the wait is at least the
+	// time that K rows took, divided by systematicWaitDivisor.
+	systematicWaitDivisor = 4
+	// maxTimeoutExtensions bounds how often arriving rows extend a timeout, so a
+	// peer cannot delay a block by sending rows slowly.
+	maxTimeoutExtensions = 4
+	// repairHopCount counts the stall report, the assignment and the forwarding.
+	// The stall timeout is at least the duration of one hop.
+	repairHopCount = 3
+	// maxRepairWait bounds how long pulls defer to the producer's repair.
+	maxRepairWait = time.Second
+
+	// A failed decode is repeated after decodeBackoffFactor times its duration.
+	decodeBackoffFactor = 8
+	minDecodeBackoff    = 50 * time.Millisecond
+
+	// A block is unavailable after this many pull rounds, and this long, without data.
+	unavailableRoundCount = 3
+	unavailableDelay      = 1500 * time.Millisecond
+
+	// The interval between pull rounds doubles up to a ceiling, which is an
+	// eighth of the time without data, within these limits.
+	minPullCeiling = 2 * time.Second
+	maxPullCeiling = 5 * time.Minute
+)
+
+// scheduler is the state of one download's goroutine.
+type scheduler struct {
+	replica  *Replica
+	download *download
+
+	decodedVersion   int       // progress.version at the last failed decode
+	decodeBackoff    time.Time // no decode starts earlier
+	hasFallbackProof bool      // its publication is scheduled
+
+	lastReport     time.Time // zero before the first stall report
+	lastRound      time.Time // zero before the first pull round
+	idleRoundCount int       // pull rounds since the last data or attempt
+	roundProgress  progress  // at lastRound
+	pullBackoff    time.Time // no pull round starts earlier
+}
+
+// startDownload returns the download of record's block, or nil if the block is
+// cached or rejected.
+func (r *Replica) startDownload(record ledger.Record) *download {
+	d, isNew := r.downloads.addDownload(r.ctx, record.Header, func() bool {
+		hash := record.Header.Hash()
+		return r.cache.getBlock(hash) != nil || r.isRejected(hash)
+	})
+	if isNew {
+		r.cache.reclaimBuffers(record.Header.Height)
+		d.updateState(func() { d.isRepeated = record.Verified })
+		r.startTask((&scheduler{replica: r, download: d}).runDownload)
+	}
+	return d
+}
+
+func (s *scheduler) runDownload() {
+	d := s.download
+	defer close(d.done)
+	defer s.replica.downloads.removeDownload(d)
+	for d.ctx.Err() == nil {
+		state, now := d.getProgress(), time.Now()
+		if state.isStalled {
+			s.replica.startPulls(d, d.takeNewHolders())
+		}
+		decodeTime, canDecode := s.getDecodeTime(state)
+		pullTime := s.getPullTime(state)
+		switch {
+		case canDecode && !decodeTime.After(now):
+			s.decodeBlock(state)
+		case canDecode && (state.rowCount >= d.geometry.K || decodeTime.Before(pullTime)):
+			waitForSignal(d.ctx, d.wake, decodeTime.Sub(now))
+		case !pullTime.After(now):
+			s.runPullRound(state)
+		default:
+			s.waitForStall(pullTime)
+		}
+	}
+}
+
+// waitForStall postpones the first pull round once if the timer fired late: the
+// process was not running, so its sockets may hold unread rows.
+func (s *scheduler) waitForStall(pullTime time.Time) {
+	waitForSignal(s.download.ctx, s.download.wake, time.Until(pullTime))
+	if lateness := time.Since(pullTime); lateness > 0 && s.pullBackoff.IsZero() {
+		s.pullBackoff = time.Now().Add(min(lateness, s.getStallTimeout()))
+	}
+}
+
+func (s *scheduler) getStallTimeout() time.Duration {
+	return s.replica.downloads.stall.getTimeout(s.download.geometry.BlockLength)
+}
+
+// getIdleDeadline returns timeout after lastData, but at most
+// maxTimeoutExtensions timeouts after start.
+func getIdleDeadline(start, lastData time.Time, timeout time.Duration) time.Time {
+	return start.Add(min(lastData.Sub(start)+timeout, maxTimeoutExtensions*timeout))
+}
+
+func selectLaterTime(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}
+
+func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDecode bool) {
+	geometry := s.download.geometry
+	if state.version == s.decodedVersion || state.rowCount*geometry.Width()+state.cellCount < geometry.K*geometry.K ||
+		state.rowCount < geometry.K && state.cellCount == 0 {
+		return time.Time{}, false
+	}
+	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled && !state.hasInvalidRow {
+		timeout := max(scaleByMiB(systematicWaitPerMiB, geometry.BlockLength), state.decodableTime.Sub(s.download.start)/systematicWaitDivisor)
+		decodeTime = getIdleDeadline(state.decodableTime, state.lastData, timeout)
+	}
+	return selectLaterTime(decodeTime, s.decodeBackoff), true
+}
+
+func (s *scheduler) getPullTime(state progress) time.Time {
+	d, timeout := s.download, s.getStallTimeout()
+	var pullTime time.Time
+	switch {
+	case !s.lastRound.IsZero():
+		if state.version != s.roundProgress.version || state.attemptCount != s.roundProgress.attemptCount {
+			s.idleRoundCount = 0
+		}
+		ceiling := min(max(s.lastRound.Sub(state.lastData)/8, minPullCeiling), maxPullCeiling)
+		pullTime = s.lastRound.Add(min(timeout<<min(max(s.idleRoundCount-1, 0), 16), ceiling))
+	case state.isStalled: // Anti-entropy found a broadcast that this node missed.
+	case !state.hasData(): // The rows need one more hop than the header.
+		pullTime = d.start.Add(2 * timeout)
+	case s.replica.downloads.stall.hasLinkFailedSince(d.start.Add(-timeout)):
+		pullTime = getIdleDeadline(d.start, selectLaterTime(d.start, state.lastData.Add(timeout/shortTimeoutDivisor-timeout)), timeout)
+	default:
+		pullTime = getIdleDeadline(d.start, state.lastData, timeout)
+	}
+	return selectLaterTime(pullTime, s.pullBackoff)
+}
+
+// runPullRound reports the stall to the producer and probes a sample of peers.
+// It does not wait for them, so each round hedges the earlier ones.
+func (s *scheduler) runPullRound(state progress) {
+	r, d := s.replica, s.download
+	record, found := r.ledger.Get(d.hash)
+	if !found || record.Rejected {
+		d.cancel()
+		return
+	}
+	if s.lastRound.IsZero() {
+		repairDeadline := time.Now().Add(min(repairHopCount*s.getStallTimeout(), maxRepairWait))
+		d.updateState(func() { d.isStalled, d.repairDeadline = true, repairDeadline })
+	}
+	isBackground := s.idleRoundCount >= unavailableRoundCount || !state.hasData() && record.Certificate == nil && !d.hasHolders()
+	if r.runtime.Self.Role == roster.RoleStorage && record.Certificate == nil {
+		s.reportStall(state)
+	}
+	isUnavailable := s.idleRoundCount >= unavailableRoundCount && time.Since(state.lastData) >= unavailableDelay
+	probeCount := probesPerRole
+	if isUnavailable { // Anti-entropy also finds a peer that obtains the block.
+		probeCount = 1
+	}
+	s.lastRound, s.roundProgress = time.Now(), state
+	s.idleRoundCount++
+	if isBackground && !r.downloads.backgroundRounds.Allow() {
+		r.runtime.CountDrop("pull_rate_limit")
+	} else if state.rowCount < d.geometry.K {
+		r.metrics.pullRounds.Inc()
+		r.startPulls(d, r.peers.sampleEachRole(probeCount))
+	}
+	if isUnavailable {
+		s.handleUnavailable(record, state)
+	}
+}
+
+// reportStall asks the producer for repair, unless the broadcast is still
+// delivering or the rows of the previous report may be in transit.
+func (s *scheduler) reportStall(state progress) {
+	timeout := s.getStallTimeout()
+	isDelivering := !s.lastRound.IsZero() && time.Since(state.lastBroadcast) < timeout
+	if isDelivering || time.Since(s.lastReport) < repairHopCount*timeout || s.idleRoundCount > unavailableRoundCount {
+		return
+	}
+	s.lastReport = time.Now()
+	s.replica.runtime.Mesh.Send(producerID, KindStallReport, transport.PriorityHigh, EncodeRowSelection(s.download.hash, new(s.download.getHeldRows())))
+}
+
+// handleUnavailable tries the shards on the peers' disks before it reports that
+// the block is unavailable.
+func (s *scheduler) handleUnavailable(record ledger.Record, state progress) {
+	r, d := s.replica, s.download
+	if !isClosed(d.unavailable) {
+		close(d.unavailable)
+	}
+	if !state.hasStoredShards {
+		r.reportUnavailable(record)
+		return
+	}
+	d.updateState(func() { d.hasStoredShards = false })
+	call := r.startBlockFetch(d.header)
+	r.startTask(func() {
+		if r.waitForFetch(d.ctx, call) != nil && d.ctx.Err() == nil {
+			r.reportUnavailable(record)
+		}
+	})
+}
+
+// decodeBlock ends the download unless the cells do not suffice.
+func (s *scheduler) decodeBlock(state progress) {
+	r, d := s.replica, s.download
+	hasEnoughRows, slots := state.rowCount >= d.geometry.K, r.downloads.speculativeSlots
+	if hasEnoughRows {
+		slots = r.downloads.decodeSlots
+	}
+	if slots.Acquire(d.ctx, 1) != nil {
+		return
+	}
+	start := time.Now()
+	block, err := s.runDecoder(hasEnoughRows)
+	slots.Release(1)
+	if fraud, isFraud := errors.AsType[*square.FraudError](err); isFraud {
+		s.publishFraud(fraud)
+	}
+	if err != nil {
+		s.decodeBackoff = time.Now().Add(max(minDecodeBackoff, decodeBackoffFactor*time.Since(start)))
+		return
+	}
+	r.runtime.ObserveStage("disperse", start.Sub(d.start))
+	r.runtime.ObserveStage("verify", time.Since(start))
+	if !state.lastBroadcast.IsZero() {
+		r.downloads.stall.recordBroadcast(state.lastBroadcast.Sub(d.start))
+	}
+	d.isAccepted = r.announceBlock(block) == nil
+}
+
+// runDecoder caches the block before it unlocks the decoder, so a peer that
+// pulls rows always finds one of the two.
+func (s *scheduler) runDecoder(hasEnoughRows bool) (*cachedBlock, error) {
+	r, d := s.replica, s.download
+	var roots *square.RootList
+	d.updateState(func() { d.isSealed, roots, s.decodedVersion = hasEnoughRows, d.roots, d.version })
+	d.decoderMutex.Lock()
+	defer d.decoderMutex.Unlock()
+	extended, err := decodeSquare(d.decoder, roots)
+	if err != nil {
+		d.updateState(func() { d.isSealed = false })
+		return nil, err
+	}
+	block := newCachedBlock(d.header, extended, false)
+	r.cache.addBlock(block)
+	d.cancel()
+	r.downloads.releaseDecoderLocked(d)
+	return block, nil
+}
+
+func decodeSquare(decoder *square.Decoder, roots *square.RootList) (*square.Square, error) {
+	if decoder == nil {
+		return nil, errNoDecoder
+	}
+	if roots != nil {
+		if err := decoder.SetRootList(roots); err != nil {
+			return nil, err
+		}
+	}
+	return decoder.Decode()
+}

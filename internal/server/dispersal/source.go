@@ -1,0 +1,84 @@
+package dispersal
+
+import (
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+)
+
+// readSource implements retrieval.Source. It offers only the systematic shards
+// of a cached block: they rebuild it, and a reader cannot force an extension.
+type readSource struct {
+	ledger *ledger.Ledger
+	cache  *blockCache
+	shards *shardstore.Store
+	ready  <-chan struct{}
+}
+
+func (s readSource) GetBounds() (retrieval.Bounds, error) {
+	if !isClosed(s.ready) {
+		return retrieval.Bounds{}, retrieval.ErrNotReady
+	}
+	return retrieval.Bounds{PrunedHeight: s.ledger.PrunedHeight(), Head: s.ledger.Head()}, nil
+}
+
+func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []retrieval.Entry {
+	var entries []retrieval.Entry
+	for _, record := range s.ledger.List(firstHeight, lastHeight, limit) {
+		entries = append(entries, retrieval.Entry{Header: record.Header, Certificate: record.Certificate})
+	}
+	return entries
+}
+
+func (s readSource) GetEntry(hash header.Hash) (retrieval.Entry, bool) {
+	record, found := s.ledger.Get(hash)
+	return retrieval.Entry{Header: record.Header, Certificate: record.Certificate}, found
+}
+
+func (s readSource) GetHeldShards(blockHeader header.Header) uint32 {
+	shardIndices := make([]int, square.ShardCount)
+	for index := range shardIndices {
+		shardIndices[index] = index
+	}
+	held := ^uint32(0)
+	for _, shardIndex := range s.shards.FindMissingShards(shardstore.NewKey(blockHeader), shardIndices) {
+		held &^= 1 << shardIndex
+	}
+	if s.cache.getBlock(blockHeader.Hash()) != nil {
+		held |= 1<<square.RequiredShardCount - 1
+	}
+	return held
+}
+
+func (s readSource) ReadRootList(blockHeader header.Header) (*square.RootList, error) {
+	if block := s.cache.getBlock(blockHeader.Hash()); block != nil {
+		return block.roots, nil
+	}
+	roots, err := s.shards.ReadRootList(blockHeader)
+	if err != nil {
+		return nil, newNotHeldError(blockHeader)
+	}
+	return roots, nil
+}
+
+func (s readSource) AppendHalfRows(dst []byte, blockHeader header.Header, shardIndex, firstRow, rowCount int) ([]byte, error) {
+	geometry := blockHeader.Commitment.Geometry()
+	if block := s.cache.getBlock(blockHeader.Hash()); block != nil && shardIndex < square.RequiredShardCount {
+		return block.appendSystematicRows(dst, shardIndex*geometry.RowsPerShard()+firstRow, rowCount)
+	}
+	_, shard, err := s.shards.ReadShard(blockHeader, shardIndex)
+	if err != nil {
+		return nil, newNotHeldError(blockHeader)
+	}
+	return append(dst, shard[firstRow*geometry.HalfRowSize():][:rowCount*geometry.HalfRowSize()]...), nil
+}
+
+// newNotHeldError replaces the shard store's error, whose text may contain a
+// local path and would reach anonymous readers.
+func newNotHeldError(blockHeader header.Header) error {
+	return fmt.Errorf("height %d: %w", blockHeader.Height, retrieval.ErrNotHeld)
+}

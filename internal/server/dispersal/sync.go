@@ -1,0 +1,309 @@
+package dispersal
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+const (
+	// tipInterval separates the comparisons with one storage node and one relay.
+	tipInterval = time.Second
+	// pageInterval separates the pages of the continuous comparison of history.
+	pageInterval = 4 * time.Second
+	// syncRetryInterval follows a failed request that catch-up depends on.
+	syncRetryInterval = 250 * time.Millisecond
+	syncTimeout       = 3 * time.Second
+	// syncHedgeDelay is how long one peer may delay asking the next.
+	syncHedgeDelay = 300 * time.Millisecond
+	// pagePeersPerRole storage nodes, and as many relays, are asked for a page
+	// before its missing heights are taken as skipped.
+	pagePeersPerRole = 3
+
+	// downloadedHeightCount is the number of newest certified heights whose
+	// blocks are downloaded when anti-entropy finds them.
+	downloadedHeightCount = 2
+
+	transferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified
+)
+
+// syncState is shared by the goroutines of catch-up and anti-entropy.
+type syncState struct {
+	initialHead uint64 // the head on disk at start
+	ready       chan struct{}
+	linkUp      chan struct{}
+	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
+
+	mutex         sync.Mutex
+	prunedHeights map[roster.NodeID]uint64 // last reported by each peer of this node's role
+}
+
+func newSyncState(initialHead uint64) *syncState {
+	return &syncState{
+		initialHead: initialHead, ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1),
+		prunedHeights: make(map[roster.NodeID]uint64),
+	}
+}
+
+func (r *Replica) recordPeerHeights(peer roster.NodeID, inventory Inventory) {
+	r.admission.setPeerHead(peer, inventory.Head)
+	if peer.Role == r.runtime.Self.Role {
+		r.syncState.mutex.Lock()
+		defer r.syncState.mutex.Unlock()
+		r.syncState.prunedHeights[peer] = inventory.PrunedHeight
+	}
+}
+
+// GetPeerPrunedHeight returns the median of the pruned heights that peers of
+// this node's role have reported, and at most the local head. The reports are
+// unverified: use the result to skip work, never to delete data.
+func (r *Replica) GetPeerPrunedHeight() uint64 {
+	r.syncState.mutex.Lock()
+	heights := slices.Sorted(maps.Values(r.syncState.prunedHeights))
+	r.syncState.mutex.Unlock()
+	if len(heights) == 0 {
+		return 0
+	}
+	return min(heights[(len(heights)-1)/2], r.ledger.Head())
+}
+
+// getSyncFloor returns the highest height that anti-entropy skips. A fetched
+// record starts a new retention window, so without the peers' pruned height
+// nodes with empty disks would pass expired records on indefinitely.
+func (r *Replica) getSyncFloor() uint64 { return max(r.ledger.PrunedHeight(), r.GetPeerPrunedHeight()) }
+
+// runSync catches up, closes Ready, and then compares history with peers forever.
+func (r *Replica) runSync() {
+	if !r.collectTips() {
+		return
+	}
+	syncedHead := r.fillGaps(r.syncState.initialHead)
+	if r.ctx.Err() != nil {
+		return
+	}
+	close(r.syncState.ready)
+	var cursor uint64
+	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
+		if head := r.ledger.Head(); head > syncedHead+tipHeightCount/2 {
+			syncedHead = r.fillGaps(syncedHead)
+		} else {
+			syncedHead = head
+		}
+		if time.Since(pageTime) >= pageInterval {
+			if cursor <= r.getSyncFloor() {
+				cursor = syncedHead - min(syncedHead, tipHeightCount)
+			}
+			pageTime, cursor = time.Now(), r.syncPage(cursor)
+		}
+	}
+}
+
+// collectTips merges the tip of each peer as it connects, until enough have
+// answered. It returns false if the Replica closes first.
+func (r *Replica) collectTips() bool {
+	var storageCount, relayCount atomic.Int64
+	isEnough := func() bool { return r.hasEnoughTips(int(storageCount.Load()), int(relayCount.Load())) }
+	asked := make(map[roster.NodeID]bool)
+	for !isEnough() {
+		for _, peer := range r.peers.listConnected() {
+			if asked[peer] {
+				continue
+			}
+			asked[peer] = true
+			answerCount := &storageCount
+			if peer.Role == roster.RoleRelay {
+				answerCount = &relayCount
+			}
+			r.startTask(func() { r.collectTip(peer, answerCount, isEnough) })
+		}
+		if !waitForSignal(r.ctx, r.syncState.linkUp, tipInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEnough func() bool) {
+	for !isEnough() {
+		// A tip whose head exceeds this node's height limit does not count yet.
+		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{})
+		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
+			answerCount.Add(1)
+			sendSignal(r.syncState.linkUp)
+			return
+		}
+		if !timing.Sleep(r.ctx, syncRetryInterval) {
+			return
+		}
+	}
+}
+
+// hasEnoughTips requires one more storage node than may lack any certified
+// header, but no more than remain when a third is down. A relay also accepts a
+// majority of the relays, so that storage nodes cannot keep it from starting.
+func (r *Replica) hasEnoughTips(storageCount, relayCount int) bool {
+	network := r.runtime.Network
+	faultCount := len(network.Storage) - network.Quorum()
+	return storageCount >= min(faultCount+1, len(r.peers.storage)-faultCount) ||
+		r.runtime.Self.Role == roster.RoleRelay && relayCount > len(network.Relays)/2
+}
+
+// fillGaps fetches, newest first, each page that has a height without a record
+// or that may have changed since the head was syncedHead. It returns the head
+// at which it began.
+func (r *Replica) fillGaps(syncedHead uint64) uint64 {
+	head := r.ledger.Head()
+	for cursor := head; cursor > r.getSyncFloor() && r.ctx.Err() == nil; {
+		if page := r.getPage(cursor); cursor+header.HeightWindow < syncedHead && r.hasEveryHeight(page) {
+			cursor = page.First - 1
+		} else {
+			cursor = r.syncPage(cursor)
+		}
+	}
+	return head
+}
+
+func (r *Replica) getPage(lastHeight uint64) HeightRange {
+	return HeightRange{First: max(r.getSyncFloor(), lastHeight-min(lastHeight, pageHeightCount)) + 1, Last: lastHeight}
+}
+
+func (r *Replica) hasEveryHeight(page HeightRange) bool {
+	summaries := r.ledger.ListSummaries(page.First, page.Last, maxInventoryCount)
+	heights := slices.CompactFunc(summaries, func(left, right ledger.Summary) bool { return left.Height == right.Height })
+	return page.First+uint64(len(heights)) > page.Last
+}
+
+// syncPage merges the page that ends at lastHeight from one peer after another,
+// until two have answered and no height is missing. It returns the highest
+// height below the page at which one of them has a record, or 0. If nobody
+// answers, it returns lastHeight after a delay.
+func (r *Replica) syncPage(lastHeight uint64) uint64 {
+	page := r.getPage(lastHeight)
+	if page.First > page.Last {
+		return 0
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	previousHeight, answerCount, finished := r.ledger.FindHeightBelow(page.First), 0, make(chan struct{}, 1)
+	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
+		requests.Go(func() {
+			defer sendSignal(finished)
+			inventory, isMerged := r.syncWithPeer(ctx, peer, page)
+			if !isMerged {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			previousHeight = max(previousHeight, min(inventory.PreviousHeight, page.First-1))
+			if answerCount++; answerCount >= 2 && r.hasEveryHeight(page) {
+				cancel()
+			}
+		})
+		if !waitForSignal(ctx, finished, syncHedgeDelay) {
+			break
+		}
+	}
+	requests.Wait()
+	if answerCount == 0 {
+		timing.Sleep(r.ctx, syncRetryInterval)
+		return lastHeight
+	}
+	return previousHeight
+}
+
+// syncWithPeer fetches the facts in heights that peer has and this node lacks.
+func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights HeightRange) (_ Inventory, isMerged bool) {
+	reply, err := r.sendRequest(ctx, syncTimeout, peer, KindGetInventory, heights.Encode(), maxInventorySize)
+	if err != nil {
+		return Inventory{}, false
+	}
+	inventory, err := decodeInventory(reply)
+	if err != nil {
+		r.runtime.CountDrop("invalid_reply")
+		return Inventory{}, false
+	}
+	r.recordPeerHeights(peer, inventory)
+	for batch := range slices.Chunk(inventory.Summaries, maxRecordsPerRequest) {
+		if !r.fetchRecords(ctx, peer, batch) {
+			return Inventory{}, false
+		}
+	}
+	for _, summary := range slices.Backward(inventory.Summaries) {
+		r.reconcileSummary(peer, summary, max(inventory.Head, r.ledger.Head()))
+	}
+	return inventory, true
+}
+
+func (r *Replica) listIncompleteRecords(summaries []ledger.Summary) (hashes []header.Hash) {
+	floor := r.getSyncFloor()
+	for _, summary := range summaries {
+		_, missing := r.admission.findMissingFacts(summary.Hash, summary.Flags&transferableFlags)
+		if missing != 0 && summary.Height > floor && !r.ledger.IsPruned(summary.Height, summary.Hash) {
+			hashes = append(hashes, summary.Hash)
+		}
+	}
+	return hashes
+}
+
+// fetchRecords reports whether peer supplied valid records for the summaries.
+func (r *Replica) fetchRecords(ctx context.Context, peer roster.NodeID, summaries []ledger.Summary) bool {
+	if len(r.listIncompleteRecords(summaries)) == 0 {
+		return true
+	}
+	select {
+	case r.syncState.mergeSlot <- struct{}{}:
+		defer func() { <-r.syncState.mergeSlot }()
+	case <-time.After(syncHedgeDelay):
+	}
+	hashes := r.listIncompleteRecords(summaries)
+	if len(hashes) == 0 {
+		return true
+	}
+	reply, err := r.sendRequest(ctx, syncTimeout, peer, KindGetRecords, encodeHashList(hashes), maxRecordListSize)
+	if err != nil {
+		return false
+	}
+	records, err := decodeRecordList(reply)
+	if err != nil {
+		r.runtime.CountDrop("invalid_reply")
+		return false
+	}
+	for _, record := range records {
+		if _, _, err := r.storeCandidate(candidate{record: record, origin: originSync}); ignoreRefusal(err) != nil {
+			return false
+		}
+	}
+	return len(records) > 0
+}
+
+// reconcileSummary fetches a missing fraud proof, and downloads a block that is
+// among the newest or still needs a certificate.
+func (r *Replica) reconcileSummary(peer roster.NodeID, summary ledger.Summary, head uint64) {
+	record, found := r.ledger.Get(summary.Hash)
+	if summary.Flags.Has(ledger.FlagRejected) && !r.ledger.IsPruned(summary.Height, summary.Hash) {
+		r.handleFraudNotice(peer, summary.Hash)
+		return
+	}
+	if !found || record.Verified {
+		return
+	}
+	d, isMissed := r.downloads.getDownload(summary.Hash), false
+	isNewest := record.Certificate != nil && record.Header.Height+downloadedHeightCount > head
+	if d == nil && (isNewest || record.Certificate == nil && r.downloads.countDownloads() < maxDownloadCount/2) {
+		d, isMissed = r.startDownload(record), true
+	}
+	if d != nil && summary.Flags.Has(ledger.FlagVerified) {
+		d.addHolder(peer)
+		d.updateState(func() { d.isStalled = d.isStalled || isMissed })
+	}
+}

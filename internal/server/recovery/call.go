@@ -1,0 +1,216 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+const (
+	// checkTimeout bounds a relay's own attempt to get the block.
+	checkTimeout = 3 * time.Second
+	// minCheckDuration lets the call reach every exit before an entry passes it on.
+	minCheckDuration = 300 * time.Millisecond
+	// tickInterval is the period at which an open call reaches newly connected light nodes and may release cells.
+	tickInterval = 500 * time.Millisecond
+	// leaseDuration is how long after a caller's last request light nodes are still asked.
+	leaseDuration = 3 * time.Second
+	// callLifetime is how long after that request the cells are kept for the next collector.
+	callLifetime = 20 * time.Second
+	// evictionAge is how long a call without a new cell keeps its slot against a new call.
+	evictionAge = emptyTimeout
+
+	// A storage node's new calls are rate limited. A call for a block that servers
+	// hold costs the relay a download, and the caller falseCallPenalty more calls.
+	callsPerSecond   = 4
+	callBurst        = 64
+	falseCallPenalty = 16
+)
+
+// maxCallCounts is the number of calls that a relay holds, by header class.
+var maxCallCounts = [classCount]int{classCertified: 12, classOffered: 12, classUncertified: 4}
+
+// call is a relay's state for one header. Pool.lock guards the fields from status on.
+type call struct {
+	header      header.Header
+	class       headerClass
+	callerIndex int // the storage node that created the call
+
+	status       CallStatus
+	cells        *cellPool // nil once closed or evicted
+	requestTime  time.Time // of the last request from any storage node
+	progressTime time.Time // of the last status change or new cell
+}
+
+func (c *call) isLeased() bool { return time.Since(c.requestTime) < leaseDuration }
+
+func (c *call) isEvictable() bool {
+	return c.status == CallClosed || c.status == CallOpen && time.Since(c.progressTime) >= evictionAge
+}
+
+func (c *call) close() { c.status, c.cells = CallClosed, nil }
+
+func (p *Pool) handleCall(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+	if from.Role != roster.RoleStorage {
+		return nil, fmt.Errorf("recovery call from %s, which is not a storage node", from)
+	}
+	request, err := DecodeCallRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	record, err := p.findRecord(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	return p.renewCall(from.Index, record, request.Cursor).Encode(), nil
+}
+
+// findRecord subjects an unknown header to the ledger's signature and flood checks.
+func (p *Pool) findRecord(blockHeader header.Header) (ledger.Record, error) {
+	if record, found := p.replica.Ledger().Get(blockHeader.Hash()); found {
+		return record, nil
+	}
+	return ledger.Record{Header: blockHeader}, p.replica.OfferHeader(blockHeader)
+}
+
+func (p *Pool) renewCall(callerIndex int, record ledger.Record, cursor Cursor) CallReply {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	entry := p.calls[record.Header.Hash()]
+	if entry == nil {
+		if entry = p.admitCall(callerIndex, record); entry == nil {
+			p.runtime.CountDrop("recovery_call_refused")
+			return CallReply{Status: CallBusy, Next: cursor}
+		}
+	}
+	entry.requestTime = time.Now()
+	reply := CallReply{Status: entry.status, Next: cursor}
+	if entry.status == CallOpen {
+		reply.Cells, reply.Next = entry.cells.readBatch(cursor)
+		if entry.cells.isGathering() {
+			reply.Status = CallGathering
+		}
+	}
+	return reply
+}
+
+// admitCall creates a call, or returns nil if a limit forbids it. It requires p.lock.
+func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
+	class := classifyHeader(record)
+	evicted, hasSlot := p.findSlot(class)
+	if !hasSlot || len(p.newCalls) == cap(p.newCalls) || !p.callerLimits[callerIndex].Allow() {
+		return nil
+	}
+	if evicted != nil {
+		p.removeCall(evicted)
+	}
+	entry := &call{
+		header:      record.Header,
+		class:       class,
+		callerIndex: callerIndex,
+		status:      CallChecking,
+		cells:       newCellPool(record.Header.Commitment.Geometry(), len(p.runtime.Network.Relays)),
+	}
+	p.calls[record.Header.Hash()] = entry
+	p.newCalls <- entry
+	return entry
+}
+
+// findSlot reports whether class can take a call, and which call, if any, must be evicted for it.
+func (p *Pool) findSlot(class headerClass) (evicted *call, hasSlot bool) {
+	callCount := 0
+	for _, entry := range p.calls {
+		if entry.class != class {
+			continue
+		}
+		callCount++
+		if entry.isEvictable() && (evicted == nil || entry.status == CallClosed) {
+			evicted = entry
+		}
+	}
+	if callCount < maxCallCounts[class] {
+		return nil, true
+	}
+	return evicted, evicted != nil
+}
+
+// removeCall requires p.lock. The call's goroutine ends at its next step.
+func (p *Pool) removeCall(entry *call) {
+	entry.close()
+	if hash := entry.header.Hash(); p.calls[hash] == entry {
+		delete(p.calls, hash)
+	}
+}
+
+// runCall drives one call from its check to its removal.
+func (p *Pool) runCall(ctx context.Context, entry *call) {
+	p.checkCall(ctx, entry)
+	for ctx.Err() == nil {
+		shouldAnnounce, isRemoved := p.advanceCall(entry)
+		if isRemoved {
+			return
+		}
+		if shouldAnnounce {
+			p.onCall(entry.header)
+		}
+		timing.Sleep(ctx, tickInterval)
+	}
+}
+
+// checkCall opens the call only if this relay cannot get the block, so that a
+// malicious storage node cannot make light nodes reveal cells of available blocks.
+func (p *Pool) checkCall(ctx context.Context, entry *call) {
+	earliestOpenTime := time.Now().Add(minCheckDuration)
+	fetchContext, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	p.replica.ResetFetchBackoff(entry.header.Hash())
+	err := p.replica.FetchBlock(fetchContext, entry.header)
+	if err == nil {
+		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
+	}
+	timing.Sleep(ctx, time.Until(earliestOpenTime))
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	entry.status, entry.progressTime = CallOpen, time.Now()
+	if !errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded) {
+		entry.close()
+	}
+}
+
+// advanceCall releases pending cells, closes the call once its block or fraud
+// proof has arrived, and removes it when it has expired. A closed call expires
+// even while requests continue, so that the next request checks again.
+func (p *Pool) advanceCall(entry *call) (shouldAnnounce, isRemoved bool) {
+	hash := entry.header.Hash()
+	p.lock.Lock()
+	isOpen := entry.status == CallOpen
+	p.lock.Unlock()
+	isSettled := isOpen && p.isSettled(hash)
+
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	if isSettled {
+		entry.close()
+		entry.progressTime = time.Now()
+	}
+	if entry.status == CallOpen && time.Since(entry.requestTime) < callLifetime {
+		entry.cells.releasePending()
+		return entry.isLeased(), false
+	}
+	if entry.status == CallOpen || time.Since(entry.progressTime) >= leaseDuration {
+		p.removeCall(entry)
+	}
+	return false, p.calls[hash] != entry
+}
+
+func (p *Pool) isSettled(hash header.Hash) bool {
+	return !NeedsBlock(p.runtime, p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
+}

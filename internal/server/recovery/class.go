@@ -1,0 +1,28 @@
+package recovery
+
+import "github.com/baltra/dasnet/internal/store/ledger"
+
+// headerClass partitions recovery capacity, so that headers that a producer can
+// create at will cannot starve blocks that light nodes reported as available.
+type headerClass int
+
+const (
+	// classCertified headers have a certificate.
+	classCertified headerClass = iota
+	// classOffered headers are known only from light nodes, as after the loss of every ledger.
+	classOffered
+	// classUncertified headers came from the producer and were never certified.
+	classUncertified
+	classCount
+)
+
+func classifyHeader(record ledger.Record) headerClass {
+	switch {
+	case len(record.Certificate) > 0:
+		return classCertified
+	case record.ShardRoots == nil:
+		return classOffered
+	default:
+		return classUncertified
+	}
+}

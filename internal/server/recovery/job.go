@@ -1,0 +1,89 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	// A round starts with initialCollectorCount collectors and doubles them every
+	// takeoverInterval. No message can delay a takeover within a round.
+	initialCollectorCount = 2
+	takeoverInterval      = 7 * time.Second
+	roundDuration         = 3 * takeoverInterval
+
+	// The retry delay triples after each failed round.
+	initialRetryDelay = 5 * time.Second
+	maxRetryDelay     = time.Hour
+)
+
+// job is the recovery of one block. Recoverer.lock guards the fields from class on.
+type job struct {
+	header    header.Header
+	hash      header.Hash
+	startTime time.Time
+
+	class        headerClass
+	state        State
+	failureCount int
+	dueTime      time.Time // earliest start of the next round
+	cellCount    int       // distinct cells in the last failed attempt
+
+	// Valid in StateStandby and StateCollecting.
+	roundStartTime time.Time
+	rankedNodes    []roster.NodeID // reachable at the start of the round
+	failedNodes    []roster.NodeID // collectors that reported too few cells
+	cancelAttempt  context.CancelFunc
+
+	// fetchTime, if set, is when to pull the block because a peer claimed to have it.
+	// Claims are unverified, so hasFetched limits them to one pull per round.
+	fetchTime  time.Time
+	hasFetched bool
+}
+
+func (j *job) isInRound() bool { return j.state == StateStandby || j.state == StateCollecting }
+
+// listCollectors returns the nodes that have taken part in the round by now.
+func (j *job) listCollectors(now time.Time) []roster.NodeID {
+	collectorCount := initialCollectorCount << (min(now.Sub(j.roundStartTime), roundDuration) / takeoverInterval)
+	return j.rankedNodes[:min(collectorCount, len(j.rankedNodes))]
+}
+
+// addFailureReport reports whether enough of the round's collectors have failed to end it early.
+func (j *job) addFailureReport(from roster.NodeID, cellCount int, now time.Time) bool {
+	if !j.isInRound() || !slices.Contains(j.listCollectors(now), from) || slices.Contains(j.failedNodes, from) {
+		return false
+	}
+	j.failedNodes, j.cellCount = append(j.failedNodes, from), cellCount
+	return len(j.failedNodes) >= initialCollectorCount
+}
+
+func (j *job) scheduleRetry(state State) {
+	delay := initialRetryDelay
+	for range j.failureCount {
+		delay = min(3*delay, maxRetryDelay)
+	}
+	j.failureCount++
+	j.state, j.dueTime, j.hasFetched = state, time.Now().Add(delay), false
+}
+
+func (j *job) requestFetch(fetchTime time.Time) {
+	if !j.hasFetched {
+		j.fetchTime, j.hasFetched = fetchTime, true
+	}
+}
+
+// compareImportance orders jobs by class and then newest first.
+func compareImportance(left, right *job) int {
+	return cmp.Or(
+		cmp.Compare(left.class, right.class),
+		cmp.Compare(right.header.Height, left.header.Height),
+		bytes.Compare(left.hash[:], right.hash[:]),
+	)
+}

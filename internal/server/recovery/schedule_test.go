@@ -1,0 +1,42 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/ranking"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
+	jobs := make(map[header.Hash]*job)
+	for height := uint64(1); height <= 500; height++ {
+		entry := &job{header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 8 << 20}}}
+		if height > 10 {
+			entry.class = classUncertified
+		} else if height > 8 {
+			entry.failureCount = 1
+		}
+		jobs[entry.header.Hash()] = entry
+	}
+	selected, _ := selectJobs(jobs, time.Now())
+	var heights []uint64
+	for _, entry := range selected {
+		heights = append(heights, entry.header.Height)
+	}
+	if expected := []uint64{8, 7, 6, 500}; !slices.Equal(heights, expected) {
+		t.Errorf("selected heights %v, expected %v", heights, expected)
+	}
+}
+
+func TestOnlyDistinctCollectorsOfTheRoundCanEndIt(t *testing.T) {
+	now, nodes := time.Now(), ranking.RankStorageNodes(12, header.Hash{}, 0)
+	entry := &job{state: StateStandby, roundStartTime: now, rankedNodes: nodes}
+	for _, rank := range []int{2, 3, 11, 0, 0, 1} {
+		if isEnded := entry.addFailureReport(nodes[rank], 0, now); isEnded != (rank == 1) {
+			t.Errorf("report of rank %d ended the round: %t", rank, isEnded)
+		}
+	}
+}

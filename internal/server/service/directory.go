@@ -1,0 +1,89 @@
+package service
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	lockFileName     = "LOCK"
+	markerFileName   = "dasnet.json"
+	directoryVersion = 1
+)
+
+// DirectoryLock is one process's exclusive use of a data directory. The
+// operating system releases it if the process dies.
+type DirectoryLock struct {
+	path string
+	file *flock.Flock
+}
+
+// LockDirectory creates the directory path if needed and locks it.
+func LockDirectory(path string) (*DirectoryLock, error) {
+	if path == "" {
+		return nil, errors.New("data directory path is empty")
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	file := flock.New(filepath.Join(path, lockFileName))
+	locked, err := file.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("data directory %s is already in use by another process", path)
+	}
+	return &DirectoryLock{path: path, file: file}, nil
+}
+
+// Close releases the lock. It is idempotent.
+func (l *DirectoryLock) Close() error { return l.file.Close() }
+
+// directoryMarker records whose data a directory holds.
+type directoryMarker struct {
+	Version     int    `json:"version"`
+	NetworkName string `json:"network_name"`
+	NetworkID   string `json:"network_id"`
+	Owner       string `json:"owner"`
+}
+
+// Claim marks an unmarked directory as the data of owner, such as "storage-7"
+// or "light", in network. It fails if the directory is marked otherwise.
+func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
+	expected := directoryMarker{Version: directoryVersion, NetworkName: network.Name, NetworkID: hex.EncodeToString(network.ID[:]), Owner: owner}
+	markerPath := filepath.Join(l.path, markerFileName)
+	data, err := os.ReadFile(markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err = json.Marshal(expected); err != nil {
+			return err
+		}
+		return atomicfile.Write(markerPath, append(data, '\n'), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	var actual directoryMarker
+	switch err := json.Unmarshal(data, &actual); {
+	case err != nil:
+		return fmt.Errorf("data directory marker %s is malformed: %w", markerPath, err)
+	case actual.Version != expected.Version:
+		return fmt.Errorf("data directory %s has format version %d, expected %d", l.path, actual.Version, expected.Version)
+	case actual.NetworkID != expected.NetworkID:
+		return fmt.Errorf("data directory %s belongs to network %q (ID %.16s), not to network %q (ID %.16s)",
+			l.path, actual.NetworkName, actual.NetworkID, expected.NetworkName, expected.NetworkID)
+	case actual.Owner != expected.Owner:
+		return fmt.Errorf("data directory %s belongs to node %s, not to node %s", l.path, actual.Owner, expected.Owner)
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+// Package voting turns storage nodes' votes into certificates. A voter sends
+// its vote to a few aggregators chosen by header hash, and to more after each
+// timeout. Every node aggregates what it receives. The votes yield the BLS form
+// of the certificate, and a second round among a quorum of the voters yields the
+// Schnorr form. The package does not decide which headers to vote for.
+package voting
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// MaxHeaderCount bounds the headers with a pending vote, and separately those
+// being aggregated. Beyond it, the header with the lowest height is evicted.
+const MaxHeaderCount = 256
+
+// Hooks connects a Certifier to its node. Both functions are required, are
+// called without the Certifier's locks, and must not block.
+type Hooks struct {
+	// AdmitHeader reports whether the header is authentic and still needs a
+	// certificate. Votes for other headers are neither collected nor sent again.
+	AdmitHeader func(header.Header) bool
+	// OnCertificate receives each verified certificate that this node aggregated.
+	OnCertificate func(header.Header, header.Certificate)
+}
+
+// Certifier sends this node's votes and aggregates received ones. It is safe
+// for concurrent use.
+type Certifier struct {
+	admitHeader func(header.Header) bool
+	sender      *sender
+	collector   *collector
+	coordinator *coordinator
+	// aggregations is unbuffered, and passes work to Run while that is idle.
+	aggregations chan func()
+}
+
+// NewCertifier registers the handlers of votes, challenges and shares on the runtime's mesh.
+func NewCertifier(runtime *service.Runtime, hooks Hooks) *Certifier {
+	messages := &router{runtime.Mesh, make(map[transport.Kind]messageHandler)}
+	c := &Certifier{
+		admitHeader: hooks.AdmitHeader, aggregations: make(chan func()),
+		collector: newCollector(runtime, hooks.OnCertificate), coordinator: newCoordinator(runtime, messages),
+	}
+	c.sender = newSender(runtime, newCosigner(runtime, messages), hooks.AdmitHeader, func(message VoteMessage) {
+		c.addVote(runtime.Self.Index, message)
+	})
+	messages.registerHandler(KindVote, c.handleVote)
+	runtime.Mesh.OnLinkChange(c.sender.handleLinkChange)
+	return c
+}
+
+// SubmitVote sends vote, and keeps sending it until CancelHeader is called or
+// AdmitHeader refuses the header.
+func (c *Certifier) SubmitVote(blockHeader header.Header, vote header.Vote) {
+	c.sender.addVote(blockHeader, vote)
+}
+
+// CancelHeader releases all state of a header that was certified or rejected.
+// If this node's vote was pending, it returns the time since SubmitVote.
+func (c *Certifier) CancelHeader(hash header.Hash) (elapsed time.Duration, wasPending bool) {
+	c.collector.removeCollection(hash)
+	return c.sender.removeVote(hash)
+}
+
+// RecordCertificate takes the signers of the highest certificate as evidence of
+// which aggregators are running. certificate must be verified and stay unmodified.
+func (c *Certifier) RecordCertificate(height uint64, certificate header.Certificate) {
+	c.sender.recordCertificate(height, certificate)
+}
+
+// CountPendingVotes returns the number of this node's votes that await a certificate.
+func (c *Certifier) CountPendingVotes() int { return c.sender.countVotes() }
+
+// Run resends votes and computes BLS certificates until ctx is cancelled, and then returns nil.
+func (c *Certifier) Run(ctx context.Context) error {
+	var resends sync.WaitGroup
+	defer resends.Wait()
+	resends.Go(func() { c.sender.run(ctx) })
+	for {
+		select {
+		case aggregate := <-c.aggregations:
+			aggregate()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (c *Certifier) handleVote(storageIndex int, payload []byte) error {
+	message, err := DecodeVote(payload)
+	if err == nil {
+		c.addVote(storageIndex, message)
+	}
+	return err
+}
+
+func (c *Certifier) addVote(storageIndex int, message VoteMessage) {
+	hash, isAdmitted := message.Header.Hash(), c.admitHeader(message.Header)
+	if isAdmitted && message.Nonce != nil {
+		c.coordinator.startAttempt(hash)
+	}
+	isChallenged := message.Nonce != nil && c.coordinator.addNonce(hash, storageIndex, message.Nonce)
+	if !isAdmitted {
+		return
+	}
+	aggregate := func() { c.collector.addVote(storageIndex, message.Header, message.Vote) }
+	if isChallenged {
+		// This vote triggers the pairing, which must not block the link that carries the voter's share.
+		select {
+		case c.aggregations <- aggregate:
+			return
+		default:
+		}
+	}
+	aggregate()
+}
+
+// evictLowestHeight makes room in a full table and reports whether it did.
+func evictLowestHeight[Entry any](table map[header.Hash]Entry, getHeight func(Entry) uint64) bool {
+	if len(table) < MaxHeaderCount {
+		return false
+	}
+	lowestHash, lowestHeight := header.Hash{}, ^uint64(0)
+	for hash, entry := range table {
+		if height := getHeight(entry); height <= lowestHeight {
+			lowestHash, lowestHeight = hash, height
+		}
+	}
+	delete(table, lowestHash)
+	return true
+}

@@ -1,0 +1,210 @@
+package voting
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/ranking"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+const (
+	// initialAggregatorCount leaves a 1 in 81 chance of a first timeout when a
+	// third of the nodes are malicious, or have paused since the last certificate.
+	initialAggregatorCount = 4
+	// Each timeout doubles both the next timeout and the aggregator count.
+	initialTimeout = 200 * time.Millisecond
+	// maxTimeout can be long, because a returning link triggers a resend at once.
+	maxTimeout = time.Minute
+)
+
+// sender delivers this node's votes to aggregators.
+type sender struct {
+	runtime      *service.Runtime
+	cosigner     *cosigner
+	admitHeader  func(header.Header) bool
+	addLocalVote func(VoteMessage)
+	messageCount prometheus.Counter
+	wakeup       chan struct{}
+
+	lock    sync.Mutex
+	pending map[header.Hash]*pendingVote
+	// headCertificate belongs to headHeight. Its signers were running recently.
+	headCertificate header.Certificate
+	headHeight      uint64
+}
+
+type pendingVote struct {
+	header      header.Header
+	vote        header.Vote
+	rankedNodes []roster.NodeID
+	submitTime  time.Time
+
+	// The remaining fields are guarded by sender.lock.
+	aggregatorCount int
+	timeout         time.Duration
+	deadline        time.Time
+}
+
+func newSender(runtime *service.Runtime, cosigner *cosigner, admitHeader func(header.Header) bool, addLocalVote func(VoteMessage)) *sender {
+	return &sender{
+		runtime:      runtime,
+		cosigner:     cosigner,
+		admitHeader:  admitHeader,
+		addLocalVote: addLocalVote,
+		messageCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_vote_messages_total", Help: "Vote messages sent to aggregators, including resends.",
+		}),
+		wakeup:  make(chan struct{}, 1),
+		pending: make(map[header.Hash]*pendingVote),
+	}
+}
+
+func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
+	hash, now := blockHeader.Hash(), time.Now()
+	entry := &pendingVote{
+		header:          blockHeader,
+		vote:            vote,
+		rankedNodes:     ranking.RankStorageNodes(len(s.runtime.Network.Storage), hash, 0),
+		submitTime:      now,
+		aggregatorCount: initialAggregatorCount,
+		timeout:         initialTimeout,
+		deadline:        now.Add(initialTimeout),
+	}
+	s.lock.Lock()
+	if s.pending[hash] == nil {
+		if evictLowestHeight(s.pending, func(entry *pendingVote) uint64 { return entry.header.Height }) {
+			s.runtime.CountDrop("pending_vote_evicted")
+		}
+		s.pending[hash] = entry
+	}
+	s.lock.Unlock()
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+	s.sendToAggregators(entry, initialAggregatorCount, true)
+}
+
+func (s *sender) removeVote(hash header.Hash) (elapsed time.Duration, wasPending bool) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	entry := s.pending[hash]
+	if entry == nil {
+		return 0, false
+	}
+	delete(s.pending, hash)
+	return time.Since(entry.submitTime), true
+}
+
+func (s *sender) countVotes() int {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	return len(s.pending)
+}
+
+func (s *sender) recordCertificate(height uint64, certificate header.Certificate) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if height > s.headHeight {
+		s.headHeight, s.headCertificate = height, certificate
+	}
+}
+
+// sendToAggregators sends the vote to the first aggregatorCount reachable nodes,
+// and to further ones until a recipient signed headCertificate, because a paused
+// node keeps its links. The local copy comes last, because it may trigger a pairing.
+func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int, includeNonces bool) {
+	s.lock.Lock()
+	certificate := s.headCertificate
+	s.lock.Unlock()
+	includesSelf, includesSigner := false, certificate == nil
+	for _, node := range entry.rankedNodes {
+		if aggregatorCount <= 0 && includesSigner {
+			break
+		}
+		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry, includeNonces) {
+			includesSelf = includesSelf || isSelf
+			includesSigner = includesSigner || certificate.HasSigner(node.Index)
+			aggregatorCount--
+		}
+	}
+	if includesSelf {
+		s.addLocalVote(s.newMessage(s.runtime.Self, entry, includeNonces))
+	}
+}
+
+func (s *sender) newMessage(to roster.NodeID, entry *pendingVote, includeNonce bool) VoteMessage {
+	message := VoteMessage{Header: entry.header, Vote: entry.vote}
+	if includeNonce {
+		message.Nonce = s.cosigner.issueNonce(entry.header, to.Index)
+	}
+	return message
+}
+
+func (s *sender) sendVote(to roster.NodeID, entry *pendingVote, includeNonce bool) bool {
+	mesh := s.runtime.Mesh
+	isQueued := mesh.IsConnected(to) && mesh.Send(to, KindVote, transport.PriorityHigh, s.newMessage(to, entry, includeNonce).Encode())
+	if isQueued {
+		s.messageCount.Inc()
+	}
+	return isQueued
+}
+
+// handleLinkChange sends every pending vote to a storage node that connects,
+// since it may have restarted and may be the aggregator of voters that return.
+func (s *sender) handleLinkChange(peer roster.NodeID, connected bool) {
+	if !connected || peer.Role != roster.RoleStorage {
+		return
+	}
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	for _, entry := range s.pending {
+		s.sendVote(peer, entry, false)
+	}
+}
+
+func (s *sender) run(ctx context.Context) {
+	for {
+		aggregatorCounts, nextDeadline := s.advanceExpiredVotes(time.Now())
+		for entry, aggregatorCount := range aggregatorCounts {
+			if s.admitHeader(entry.header) {
+				s.sendToAggregators(entry, aggregatorCount, false)
+			} else {
+				s.removeVote(entry.header.Hash())
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wakeup:
+		case <-time.After(time.Until(nextDeadline)):
+		}
+	}
+}
+
+// advanceExpiredVotes widens the votes that timed out and returns their new aggregator counts.
+func (s *sender) advanceExpiredVotes(now time.Time) (aggregatorCounts map[*pendingVote]int, nextDeadline time.Time) {
+	aggregatorCounts, nextDeadline = make(map[*pendingVote]int), now.Add(maxTimeout)
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	for _, entry := range s.pending {
+		if !entry.deadline.After(now) {
+			entry.aggregatorCount = min(2*entry.aggregatorCount, len(entry.rankedNodes))
+			entry.timeout = min(2*entry.timeout, maxTimeout)
+			entry.deadline = now.Add(entry.timeout)
+			aggregatorCounts[entry] = entry.aggregatorCount
+		}
+		if entry.deadline.Before(nextDeadline) {
+			nextDeadline = entry.deadline
+		}
+	}
+	return aggregatorCounts, nextDeadline
+}

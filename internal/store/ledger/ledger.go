@@ -1,0 +1,301 @@
+// Package ledger is a server's index of headers, certificates and fraud proofs,
+// by header hash and by height.
+//
+// An update changes memory and returns. A background goroutine appends it to a
+// log at once, and periodically moves the log's contents into a bbolt database,
+// so callers never wait for the disk and memory does not grow with the number
+// of heights. Peers hold the same facts: a corrupt file is renamed, and its
+// contents are fetched again by package dispersal.
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+const (
+	databaseFileName = "ledger.db"
+	logFileName      = "ledger.log"
+	corruptSuffix    = ".corrupt"
+)
+
+// ErrPruned reports a header that has left the retention window.
+var ErrPruned = errors.New("header is past the retention window")
+
+var errCorrupt = errors.New("corrupt ledger data")
+
+// Options configures a Ledger.
+type Options struct {
+	// Retention is how long a record is kept after FirstSeen. It must be positive.
+	Retention time.Duration
+	// Now is the node's wall clock. The default is time.Now.
+	Now func() time.Time
+	// Logger receives disk failures. The default discards them.
+	Logger *slog.Logger
+}
+
+// bounds outlives the records that it describes.
+type bounds struct {
+	head     uint64    // highest certified height
+	headTime time.Time // FirstSeen of the record that set head
+	floor    uint64    // highest certified height that was pruned
+}
+
+// entry is a record in memory. It takes precedence over the database.
+type entry struct {
+	record   Record
+	proof    []byte // nil once the database holds it
+	sequence uint64 // Ledger.sequence at the last update
+}
+
+// Ledger is safe for concurrent use. It stores what it is given: callers verify
+// signatures, certificates and proofs first.
+type Ledger struct {
+	options  Options
+	clock    *timing.RetentionClock
+	database *database
+	log      *writeLog // used by the writer goroutine only
+
+	mutex      sync.RWMutex
+	bounds     bounds
+	entries    map[header.Hash]entry
+	sequence   uint64        // number of updates since Open
+	unlogged   [][]byte      // log entries that the writer has not taken yet
+	tombstones []header.Hash // pruned headers above bounds.floor, oldest first
+
+	wake      chan struct{}
+	stop      chan struct{}
+	writer    sync.WaitGroup
+	closeOnce func() error
+}
+
+// Open opens or creates the ledger in directory.
+func Open(directory string, options Options) (*Ledger, error) {
+	if options.Retention <= 0 {
+		return nil, fmt.Errorf("ledger retention %v is not positive", options.Retention)
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create ledger directory: %w", err)
+	}
+	l := &Ledger{
+		options: options,
+		clock:   timing.NewRetentionClock(options.Now, options.Retention),
+		entries: make(map[header.Hash]entry),
+		wake:    make(chan struct{}, 1),
+		stop:    make(chan struct{}),
+	}
+	var err error
+	if l.database, l.bounds, err = openDatabase(filepath.Join(directory, databaseFileName), options.Logger); err != nil {
+		return nil, err
+	}
+	if l.log, err = openWriteLog(filepath.Join(directory, logFileName), options.Logger, l.replayEntry); err != nil {
+		return nil, errors.Join(err, l.database.close())
+	}
+	l.closeOnce = sync.OnceValue(l.shutDown)
+	l.writer.Go(l.runWriter)
+	return l, nil
+}
+
+// Close makes every update durable and stops the writer goroutine.
+func (l *Ledger) Close() error { return l.closeOnce() }
+
+func (l *Ledger) shutDown() error {
+	close(l.stop)
+	l.writer.Wait()
+	return errors.Join(l.flushLog(), l.log.close(), l.database.close())
+}
+
+func (l *Ledger) replayEntry(value []byte) error {
+	record, proof, err := decodeStoredRecord(value)
+	if err == nil {
+		l.mergeLocked(record.Header.Hash(), record, proof)
+	}
+	return err
+}
+
+// Merge adds the facts of update to the record of its header, and returns the
+// result and the facts that were new. A non-empty fraudProof marks the record
+// rejected, and is copied. update.Rejected and update.FirstSeen are ignored.
+// The only error is ErrPruned.
+func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) {
+	hash := update.Header.Hash()
+	update.FirstSeen = l.clock.GetTimestamp()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isPrunedLocked(update.Header.Height, hash) {
+		return Record{}, 0, fmt.Errorf("height %d: %w", update.Header.Height, ErrPruned)
+	}
+	record, added := l.mergeLocked(hash, update, fraudProof)
+	if added != 0 && len(l.unlogged) < maxEntryCount {
+		l.unlogged = append(l.unlogged, encodeStoredRecord(record, fraudProof))
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+	return record, added, nil
+}
+
+func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte) (Record, Flags) {
+	update.Rejected = len(fraudProof) > 0
+	added := update.Flags()
+	current, found := l.findLocked(hash)
+	if found {
+		added &^= current.record.Flags()
+	} else {
+		current.record = Record{Header: update.Header, FirstSeen: update.FirstSeen}
+	}
+	if added == 0 {
+		return current.record, 0
+	}
+	if added.Has(FlagShardRoots) {
+		current.record.ShardRoots = update.ShardRoots
+	}
+	if added.Has(FlagCertified) {
+		current.record.Certificate = update.Certificate
+		if update.Header.Height > l.bounds.head {
+			l.bounds.head, l.bounds.headTime = update.Header.Height, current.record.FirstSeen
+		}
+	}
+	if added.Has(FlagRejected) {
+		current.record.Rejected, current.proof = true, bytes.Clone(fraudProof)
+	}
+	current.record.Verified = current.record.Verified || update.Verified
+	l.sequence++
+	current.sequence = l.sequence
+	l.entries[hash] = current
+	return current.record, added
+}
+
+func (l *Ledger) findLocked(hash header.Hash) (entry, bool) {
+	if current, found := l.entries[hash]; found {
+		return current, true
+	}
+	record, found := l.database.getRecord(hash)
+	return entry{record: record}, found
+}
+
+// IsPruned reports whether Merge refuses the header with this height and hash:
+// it is absent, and it or a certified header at least as high was pruned.
+func (l *Ledger) IsPruned(height uint64, hash header.Hash) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.isPrunedLocked(height, hash)
+}
+
+func (l *Ledger) isPrunedLocked(height uint64, hash header.Hash) bool {
+	if height > l.bounds.floor && !slices.Contains(l.tombstones, hash) {
+		return false
+	}
+	_, found := l.findLocked(hash)
+	return !found
+}
+
+// Get returns the record of the header with this hash.
+func (l *Ledger) Get(hash header.Hash) (Record, bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	current, found := l.findLocked(hash)
+	return current.record, found
+}
+
+// GetFraudProof returns the proof that rejected the header with this hash. The
+// caller must not modify it.
+func (l *Ledger) GetFraudProof(hash header.Hash) ([]byte, bool) {
+	l.mutex.RLock()
+	proof := l.entries[hash].proof
+	l.mutex.RUnlock()
+	if proof != nil {
+		return proof, true
+	}
+	return l.database.getProof(hash)
+}
+
+// List returns at most limit records with heights in [firstHeight, lastHeight],
+// ordered by height and then by hash.
+func (l *Ledger) List(firstHeight, lastHeight uint64, limit int) []Record {
+	summaries := l.ListSummaries(firstHeight, lastHeight, limit)
+	records := make([]Record, 0, len(summaries))
+	for _, summary := range summaries {
+		if record, found := l.Get(summary.Hash); found {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// ListSummaries is List without the cost of reading the records.
+func (l *Ledger) ListSummaries(firstHeight, lastHeight uint64, limit int) []Summary {
+	// Records move from memory to the database, so memory is read first.
+	var summaries []Summary
+	l.mutex.RLock()
+	for hash, current := range l.entries {
+		if height := current.record.Header.Height; firstHeight <= height && height <= lastHeight {
+			summaries = append(summaries, Summary{Height: height, Hash: hash, Flags: current.record.Flags()})
+		}
+	}
+	l.mutex.RUnlock()
+	summaries = append(summaries, l.database.listSummaries(firstHeight, lastHeight, limit)...)
+	slices.SortStableFunc(summaries, compareSummaries)
+	summaries = slices.CompactFunc(summaries, func(left, right Summary) bool { return left.Hash == right.Hash })
+	return summaries[:min(len(summaries), max(limit, 0))]
+}
+
+// FindHeightBelow returns the highest height below limit that has a record, or 0.
+func (l *Ledger) FindHeightBelow(limit uint64) uint64 {
+	var highest uint64
+	l.mutex.RLock()
+	for _, current := range l.entries {
+		if height := current.record.Header.Height; height < limit {
+			highest = max(highest, height)
+		}
+	}
+	l.mutex.RUnlock()
+	return max(highest, l.database.findHeightBelow(limit))
+}
+
+func (l *Ledger) getBounds() bounds {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.bounds
+}
+
+// Head returns the highest certified height, or 0. Pruning does not lower it.
+func (l *Ledger) Head() uint64 { return l.getBounds().head }
+
+// HeadAge returns the time since the header at Head was first seen. It is
+// meaningful only if Head is not 0.
+func (l *Ledger) HeadAge() time.Duration {
+	return max(0, l.options.Now().Sub(l.getBounds().headTime))
+}
+
+// PrunedHeight returns the highest certified height that was pruned, or 0.
+func (l *Ledger) PrunedHeight() uint64 { return l.getBounds().floor }
+
+// Oldest returns the lowest height that has a record. Without records it
+// returns the height after PrunedHeight, or 0 if nothing was pruned.
+func (l *Ledger) Oldest() uint64 {
+	if summaries := l.ListSummaries(0, ^uint64(0), 1); len(summaries) > 0 {
+		return summaries[0].Height
+	}
+	if floor := l.PrunedHeight(); floor > 0 {
+		return floor + 1
+	}
+	return 0
+}

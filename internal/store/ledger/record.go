@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+const (
+	formatVersion = 1
+	checksumSize  = 4
+
+	// MaxRecordSize is the largest number of bytes that Record.Append adds.
+	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize
+)
+
+// Flags is the set of facts that a node knows about one header. Facts are only
+// ever added.
+type Flags uint8
+
+// The facts of a record. FlagHeader is set for every stored record.
+const (
+	FlagHeader Flags = 1 << iota
+	FlagShardRoots
+	FlagCertified
+	FlagRejected
+	FlagVerified
+)
+
+// Has reports whether f contains at least one flag of mask.
+func (f Flags) Has(mask Flags) bool { return f&mask != 0 }
+
+// Record is what a node knows about one header. ShardRoots and Certificate are
+// shared between copies and must not be modified.
+type Record struct {
+	Header header.Header
+	// ShardRoots is nil if the header was only offered by a light node.
+	ShardRoots *square.ShardRoots
+	// Certificate is nil until the header is certified.
+	Certificate header.Certificate
+	// Rejected means that a fraud proof is stored.
+	Rejected bool
+	// Verified means that this node verified the whole block.
+	Verified bool
+	// FirstSeen is read from this node's clock and starts the retention window.
+	FirstSeen time.Time
+}
+
+// Summary identifies a record and lists its facts.
+type Summary struct {
+	Height uint64
+	Hash   header.Hash
+	Flags  Flags
+}
+
+func compareSummaries(left, right Summary) int {
+	return cmp.Or(cmp.Compare(left.Height, right.Height), bytes.Compare(left.Hash[:], right.Hash[:]))
+}
+
+// Flags returns the facts that r holds.
+func (r Record) Flags() Flags {
+	flags := FlagHeader
+	if r.ShardRoots != nil {
+		flags |= FlagShardRoots
+	}
+	if len(r.Certificate) > 0 {
+		flags |= FlagCertified
+	}
+	if r.Rejected {
+		flags |= FlagRejected
+	}
+	if r.Verified {
+		flags |= FlagVerified
+	}
+	return flags
+}
+
+// Append appends every field except FirstSeen to dst. The disk format and the
+// gossip protocol share this encoding.
+func (r Record) Append(dst []byte) []byte {
+	dst = append(r.Header.Append(dst), byte(r.Flags()))
+	if r.ShardRoots != nil {
+		for _, root := range r.ShardRoots {
+			dst = append(dst, root[:]...)
+		}
+	}
+	if len(r.Certificate) > 0 {
+		dst = binary.BigEndian.AppendUint16(dst, uint16(len(r.Certificate)))
+		dst = append(dst, r.Certificate...)
+	}
+	return dst
+}
+
+// ReadRecord consumes the output of Record.Append and reports failures through
+// reader. It verifies nothing. The result does not alias the input.
+func ReadRecord(reader *wire.Reader) Record {
+	decoded, flags := header.Read(reader), Flags(reader.ReadUint8())
+	record := Record{Header: decoded, Rejected: flags.Has(FlagRejected), Verified: flags.Has(FlagVerified)}
+	if flags.Has(FlagShardRoots) {
+		record.ShardRoots = new(square.ShardRoots)
+		for index := range record.ShardRoots {
+			record.ShardRoots[index] = reader.ReadHash()
+		}
+	}
+	if flags.Has(FlagCertified) {
+		size := int(reader.ReadUint16())
+		if size > header.MaxCertificateSize {
+			reader.Fail(fmt.Errorf("certificate size %d exceeds %d", size, header.MaxCertificateSize))
+		}
+		record.Certificate = bytes.Clone(reader.ReadBytes(size))
+	}
+	if record.Flags() != flags {
+		reader.Fail(fmt.Errorf("record flags %#x do not match its fields %#x", flags, record.Flags()))
+	}
+	return record
+}
+
+// encodeStoredRecord returns a database value or, with proof, a log entry.
+func encodeStoredRecord(record Record, proof []byte) []byte {
+	body := binary.BigEndian.AppendUint64(nil, uint64(record.FirstSeen.UnixNano()))
+	return encodeEnvelope(append(record.Append(body), proof...))
+}
+
+func decodeStoredRecord(value []byte) (record Record, proof []byte, err error) {
+	body, err := decodeEnvelope(value)
+	if err != nil {
+		return Record{}, nil, err
+	}
+	reader := wire.NewReader(body)
+	firstSeen := time.Unix(0, int64(reader.ReadUint64()))
+	record = ReadRecord(reader)
+	record.FirstSeen = firstSeen
+	if reader.Len() > 0 {
+		proof = bytes.Clone(reader.ReadRemaining())
+	}
+	if err := reader.Err(); err != nil {
+		return Record{}, nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return record, proof, nil
+}
+
+// encodeEnvelope returns the version byte, body, and the CRC-32 of both.
+func encodeEnvelope(body []byte) []byte {
+	value := append(make([]byte, 0, 1+len(body)+checksumSize), formatVersion)
+	value = append(value, body...)
+	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
+}
+
+// decodeEnvelope returns the body, which aliases value.
+func decodeEnvelope(value []byte) ([]byte, error) {
+	reader := wire.NewReader(value)
+	reader.ExpectVersion(formatVersion)
+	body := reader.ReadBytes(reader.Len() - checksumSize)
+	stored := reader.ReadUint32()
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	if computed := crc32.ChecksumIEEE(value[:len(value)-checksumSize]); computed != stored {
+		return nil, fmt.Errorf("%w: checksum %08x, expected %08x", errCorrupt, computed, stored)
+	}
+	return body, nil
+}

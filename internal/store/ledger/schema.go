@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+// maxPrunedPerCommit bounds the memory of one transaction after a long downtime.
+const maxPrunedPerCommit = 4096
+
+// Buckets, with their keys and values. See docs/formats/dispersal.md.
+var (
+	metadataBucket = []byte("metadata") // boundsKey -> bounds
+	recordBucket   = []byte("records")  // hash -> record
+	proofBucket    = []byte("proofs")   // hash -> fraud proof
+	heightBucket   = []byte("heights")  // height, hash -> flags
+	expiryBucket   = []byte("expiry")   // FirstSeen, height, hash -> nothing
+
+	boundsKey = []byte("bounds")
+)
+
+func encodeHeight(height uint64) []byte { return binary.BigEndian.AppendUint64(nil, height) }
+
+func encodeTime(instant time.Time) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(max(0, instant.UnixMilli())))
+}
+
+func decodeSummary(key, value []byte) (Summary, error) {
+	reader := wire.NewReader(key)
+	summary := Summary{Height: reader.ReadUint64(), Hash: reader.ReadHash()}
+	if reader.Finish() != nil || len(value) != 1 {
+		return Summary{}, fmt.Errorf("%w: height index has key length %d and value length %d", errCorrupt, len(key), len(value))
+	}
+	summary.Flags = Flags(value[0])
+	return summary, nil
+}
+
+func encodeBounds(current bounds) []byte {
+	return encodeEnvelope(bytes.Join([][]byte{encodeHeight(current.head), encodeTime(current.headTime), encodeHeight(current.floor)}, nil))
+}
+
+// loadBounds opens the file and reads its bounds.
+func (d *database) loadBounds() (stored bounds, err error) {
+	if err := d.reopen(); err != nil {
+		return bounds{}, err
+	}
+	_, err = d.readValue(metadataBucket, boundsKey, func(value []byte) error {
+		body, err := decodeEnvelope(value)
+		reader := wire.NewReader(body)
+		reader.Fail(err)
+		stored = bounds{head: reader.ReadUint64(), headTime: time.UnixMilli(int64(reader.ReadUint64())), floor: reader.ReadUint64()}
+		return reader.Finish()
+	})
+	return stored, err
+}
+
+// The read methods drop errors: detectCorruption has logged them, and the
+// caller treats the record as missing and fetches it again.
+
+func (d *database) getRecord(hash header.Hash) (record Record, found bool) {
+	found, _ = d.readValue(recordBucket, hash[:], func(value []byte) (err error) {
+		record, _, err = decodeStoredRecord(value)
+		return err
+	})
+	return record, found
+}
+
+func (d *database) getProof(hash header.Hash) (proof []byte, found bool) {
+	found, _ = d.readValue(proofBucket, hash[:], func(value []byte) error {
+		body, err := decodeEnvelope(value)
+		proof = bytes.Clone(body)
+		return err
+	})
+	return proof, found
+}
+
+func (d *database) listSummaries(firstHeight, lastHeight uint64, limit int) (summaries []Summary) {
+	_ = d.readBucket(heightBucket, func(bucket *bolt.Bucket) error {
+		cursor := bucket.Cursor()
+		for key, value := cursor.Seek(encodeHeight(firstHeight)); key != nil && len(summaries) < limit; key, value = cursor.Next() {
+			summary, err := decodeSummary(key, value)
+			if err != nil || summary.Height > lastHeight {
+				return err
+			}
+			summaries = append(summaries, summary)
+		}
+		return nil
+	})
+	return summaries
+}
+
+func (d *database) findHeightBelow(limit uint64) (height uint64) {
+	_ = d.readBucket(heightBucket, func(bucket *bolt.Bucket) error {
+		cursor := bucket.Cursor()
+		moveBack := cursor.Prev
+		if key, _ := cursor.Seek(encodeHeight(limit)); key == nil {
+			moveBack = cursor.Last
+		}
+		key, value := moveBack()
+		if key == nil {
+			return nil
+		}
+		summary, err := decodeSummary(key, value)
+		height = summary.Height
+		return err
+	})
+	return height
+}
+
+func (d *database) hasExpiredRecords(cutoff time.Time) (expired bool) {
+	_ = d.readBucket(expiryBucket, func(bucket *bolt.Bucket) error {
+		expired = len(listExpiredKeys(bucket, cutoff, 1)) > 0
+		return nil
+	})
+	return expired
+}
+
+func listExpiredKeys(bucket *bolt.Bucket, cutoff time.Time, limit int) (keys [][]byte) {
+	cursor, end := bucket.Cursor(), encodeTime(cutoff)
+	for key, _ := cursor.First(); key != nil && len(keys) < limit && bytes.Compare(key, end) < 0; key, _ = cursor.Next() {
+		keys = append(keys, bytes.Clone(key))
+	}
+	return keys
+}
+
+// commit stores modified and current, and deletes the records first seen before
+// cutoff, in one durable transaction. It returns the deleted records.
+func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) (pruned []Summary, err error) {
+	if err := d.reopen(); err != nil {
+		return nil, err
+	}
+	if len(modified) == 0 && !d.hasExpiredRecords(cutoff) {
+		return nil, nil
+	}
+	err = d.runTransaction((*bolt.DB).Update, func(tx *bolt.Tx) (err error) {
+		for _, name := range [][]byte{metadataBucket, recordBucket, proofBucket, heightBucket, expiryBucket} {
+			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+				return err
+			}
+		}
+		for hash, modifiedEntry := range modified {
+			if err := putEntry(tx, hash, modifiedEntry); err != nil {
+				return err
+			}
+		}
+		if pruned, err = deleteExpiredRecords(tx, cutoff); err != nil {
+			return err
+		}
+		current.floor = raiseFloor(current.floor, pruned)
+		return tx.Bucket(metadataBucket).Put(boundsKey, encodeBounds(current))
+	})
+	return pruned, err
+}
+
+func putEntry(tx *bolt.Tx, hash header.Hash, current entry) error {
+	heightKey := append(encodeHeight(current.record.Header.Height), hash[:]...)
+	err := errors.Join(
+		tx.Bucket(recordBucket).Put(hash[:], encodeStoredRecord(current.record, nil)),
+		tx.Bucket(heightBucket).Put(heightKey, []byte{byte(current.record.Flags())}),
+		tx.Bucket(expiryBucket).Put(append(encodeTime(current.record.FirstSeen), heightKey...), []byte{}),
+	)
+	if err != nil || current.proof == nil {
+		return err
+	}
+	return tx.Bucket(proofBucket).Put(hash[:], encodeEnvelope(current.proof))
+}
+
+func deleteExpiredRecords(tx *bolt.Tx, cutoff time.Time) (pruned []Summary, err error) {
+	const timeSize = 8
+	for _, expiryKey := range listExpiredKeys(tx.Bucket(expiryBucket), cutoff, maxPrunedPerCommit) {
+		heightKey := expiryKey[min(timeSize, len(expiryKey)):]
+		summary, err := decodeSummary(heightKey, tx.Bucket(heightBucket).Get(heightKey))
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(
+			tx.Bucket(expiryBucket).Delete(expiryKey),
+			tx.Bucket(heightBucket).Delete(heightKey),
+			tx.Bucket(recordBucket).Delete(summary.Hash[:]),
+			tx.Bucket(proofBucket).Delete(summary.Hash[:]),
+		); err != nil {
+			return nil, err
+		}
+		pruned = append(pruned, summary)
+	}
+	return pruned, nil
+}

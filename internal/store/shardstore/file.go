@@ -1,0 +1,96 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// acquireBuffer returns size bytes of scratch space that are valid until release is called.
+func acquireBuffer(size int) (scratch []byte, release func()) {
+	buffer := bufferpool.Get(size)
+	return buffer.Bytes[:size], buffer.Release
+}
+
+// blockFile is an open block file with valid metadata.
+type blockFile struct {
+	*os.File
+	*metadata
+}
+
+// openFile opens the existing file of key. The caller holds its file lock.
+func (s *Store) openFile(key Key, flag int) (blockFile, error) {
+	handle, err := os.OpenFile(s.getFilePath(key), flag, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return blockFile{}, ErrNotFound
+	} else if err != nil {
+		return blockFile{}, err
+	}
+	file := blockFile{File: handle}
+	var sector [metadataSize]byte
+	if err = file.readRange(sector[:], 0); err == nil {
+		file.metadata, err = decodeMetadata(&sector)
+	}
+	if err == nil && NewKey(file.header) != key {
+		err = fmt.Errorf("%w: file holds header %s", ErrCorrupt, file.header.Hash())
+	}
+	if err != nil {
+		handle.Close()
+		return blockFile{}, err
+	}
+	return file, nil
+}
+
+// readRange fills destination. A truncated file and an unreadable sector both
+// count as corruption, because rewriting the data repairs either.
+func (f blockFile) readRange(destination []byte, offset int64) error {
+	if _, err := f.ReadAt(destination, offset); err != nil {
+		return fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrCorrupt, len(destination), offset, err)
+	}
+	return nil
+}
+
+func (f blockFile) readRootList() (*square.RootList, error) {
+	geometry := f.header.Commitment.Geometry()
+	buffer, release := acquireBuffer(geometry.RootListSize())
+	defer release()
+	if err := f.readRange(buffer, metadataSize); err != nil {
+		return nil, err
+	}
+	if err := verifyChecksum("root list", buffer, f.rootListChecksum); err != nil {
+		return nil, err
+	}
+	return square.DecodeRootList(geometry, buffer)
+}
+
+// readShard fills destination, which has the geometry's ShardSize.
+func (f blockFile) readShard(destination []byte, shardIndex int) error {
+	if err := f.readRange(destination, f.getShardOffset(shardIndex)); err != nil {
+		return err
+	}
+	return verifyChecksum(fmt.Sprintf("shard %d", shardIndex), destination, f.shards[shardIndex].checksum)
+}
+
+// findCorruptShards reads every stored shard. The error joins the failures.
+func (f blockFile) findCorruptShards() (shardIndices []int, err error) {
+	buffer, release := acquireBuffer(f.header.Commitment.Geometry().ShardSize())
+	defer release()
+	for shardIndex := range f.shards {
+		if !f.hasShard(shardIndex) {
+			continue
+		}
+		if readErr := f.readShard(buffer, shardIndex); readErr != nil {
+			shardIndices, err = append(shardIndices, shardIndex), errors.Join(err, readErr)
+		}
+	}
+	return shardIndices, err
+}
+
+func (f blockFile) writeMetadata() error {
+	_, err := f.WriteAt(f.encode(), 0)
+	return err
+}

@@ -1,0 +1,92 @@
+// Package shardstore keeps the header, root list and some shards of each block
+// in one checksummed file per block. A file's path follows from its header, so
+// the store needs no per-block memory. docs/formats/storage.md has the layout.
+//
+// The store does not check data against the header's commitment: callers pass
+// only data that they have verified.
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+var (
+	// ErrNotFound means that the store does not hold the requested data.
+	ErrNotFound = errors.New("shard not stored")
+	// ErrCorrupt means that stored data was torn, altered or unreadable. The
+	// store discards such data, so later reads return ErrNotFound.
+	ErrCorrupt = errors.New("stored shard is corrupt")
+)
+
+// Options configures a Store.
+type Options struct {
+	// Sync makes every Put durable before it returns.
+	Sync bool
+	// Retention is how long a file is kept after its first write. Zero disables pruning.
+	Retention time.Duration
+	// Now is the clock for Retention. The default is time.Now.
+	Now func() time.Time
+	// OnCorrupt, if set, is called without store locks after corrupt data was discarded.
+	OnCorrupt func(Key, error)
+}
+
+// Key identifies the file of one block.
+type Key struct {
+	Height uint64
+	Hash   header.Hash
+}
+
+// NewKey returns the key of blockHeader's file.
+func NewKey(blockHeader header.Header) Key {
+	return Key{Height: blockHeader.Height, Hash: blockHeader.Hash()}
+}
+
+// Store is a directory of block files. It is safe for concurrent use.
+type Store struct {
+	directory string
+	options   Options
+	clock     *timing.RetentionClock
+
+	// fileLocks are striped by header hash. They are not held during fsync.
+	fileLocks [64]sync.RWMutex
+
+	// directoryLock is held shared while a file is created and exclusively
+	// while an empty bucket directory is removed.
+	directoryLock sync.RWMutex
+
+	bucketLock sync.Mutex
+	// durableBuckets holds the buckets whose directory entry has been fsynced.
+	durableBuckets map[uint64]bool
+	// earliestWrites is, per scanned bucket, a lower bound on its files' write times.
+	earliestWrites map[uint64]time.Time
+}
+
+// Open creates directory if needed and returns its Store. It reads no block
+// file, and the Store holds no descriptors between calls.
+func Open(directory string, options Options) (*Store, error) {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create shard directory: %w", err)
+	}
+	return &Store{
+		directory:      filepath.Clean(directory),
+		options:        options,
+		clock:          timing.NewRetentionClock(options.Now, options.Retention),
+		durableBuckets: make(map[uint64]bool),
+		earliestWrites: make(map[uint64]time.Time),
+	}, nil
+}
+
+func (s *Store) getFileLock(key Key) *sync.RWMutex {
+	return &s.fileLocks[int(key.Hash[0])%len(s.fileLocks)]
+}

@@ -1,0 +1,149 @@
+// Package lightlink is the connection between a light node and its entry relay:
+// Noise NK inside a WebSocket. The relay is authenticated against the roster
+// and the light node stays anonymous. docs/formats/light-link.md specifies it.
+package lightlink
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/crypto/noisecipher"
+)
+
+const (
+	// MaxUplinkSize is the largest message from a light node, in bytes.
+	MaxUplinkSize = 64 << 10
+	// MaxDownlinkSize is the largest message from a relay, in bytes.
+	MaxDownlinkSize = 2 << 20
+
+	handshakeTimeout = 10 * time.Second
+
+	// chunkSize is the plaintext size of every chunk but a message's last, which
+	// is shorter and may be empty.
+	chunkSize = noisecipher.MaxPlaintextSize
+)
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Conn carries messages in order. One goroutine may read while another writes.
+// Its errors never contain a socket address.
+type Conn interface {
+	// Read returns the next message, which is valid and writable until the next
+	// Read. It has no timeout. A failure closes the connection.
+	Read() ([]byte, error)
+	// Write sends message without retaining it. It fails if the peer accepts no
+	// data for 10 s. A failure other than an oversized message closes the
+	// connection.
+	Write(message []byte) error
+	// RemoteAddress returns a light node's host:port, which must never be
+	// logged, or a relay's URL.
+	RemoteAddress() string
+	// Close unblocks Read and Write without waiting for the peer. It is
+	// idempotent and safe for concurrent use.
+	Close() error
+}
+
+// socket carries binary WebSocket messages.
+type socket interface {
+	// readMessage appends the next message to buffer. It fails if that exceeds
+	// maxSize bytes.
+	readMessage(buffer *messageBuffer, maxSize int) error
+	writeMessage(message []byte) error
+	close()
+}
+
+// messageBuffer is a growable slice backed by the buffer pool.
+type messageBuffer struct {
+	data     []byte
+	borrowed *bufferpool.Buffer
+}
+
+// reserve makes room for size more bytes.
+func (b *messageBuffer) reserve(size int) {
+	if cap(b.data)-len(b.data) < size {
+		larger := bufferpool.Get(len(b.data) + size)
+		b.data = append(larger.Bytes[:0], b.data...)
+		b.borrowed.Release()
+		b.borrowed = larger
+	}
+}
+
+func (b *messageBuffer) release() {
+	b.borrowed.Release()
+	*b = messageBuffer{}
+}
+
+type encryptedConn struct {
+	socket                    socket
+	remoteAddress             string
+	sendCipher, receiveCipher *noise.CipherState
+	maxReadSize, maxWriteSize int
+	// received holds the message last returned by Read. It is empty while Read waits.
+	received messageBuffer
+}
+
+func (c *encryptedConn) Read() ([]byte, error) {
+	c.received.release()
+	for {
+		size, err := c.readChunk()
+		if err != nil {
+			c.socket.close()
+			c.received.release()
+			return nil, err
+		}
+		if size < chunkSize {
+			return c.received.data, nil
+		}
+	}
+}
+
+// readChunk appends one chunk's plaintext to c.received and returns its size.
+func (c *encryptedConn) readChunk() (int, error) {
+	offset := len(c.received.data)
+	if err := c.socket.readMessage(&c.received, min(c.maxReadSize-offset, chunkSize)+noisecipher.TagSize); err != nil {
+		return 0, err
+	}
+	ciphertext := c.received.data[offset:]
+	plaintext, err := c.receiveCipher.Decrypt(ciphertext[:0], nil, ciphertext)
+	if err != nil {
+		return 0, fmt.Errorf("decrypt chunk of %d bytes: %w", len(ciphertext), err)
+	}
+	c.received.data = c.received.data[:offset+len(plaintext)]
+	return len(plaintext), nil
+}
+
+func (c *encryptedConn) Write(message []byte) error {
+	if len(message) > c.maxWriteSize {
+		return fmt.Errorf("message of %d bytes exceeds the limit of %d", len(message), c.maxWriteSize)
+	}
+	buffer := bufferpool.Get(min(len(message), chunkSize) + noisecipher.TagSize)
+	defer buffer.Release()
+	for offset := 0; offset <= len(message); offset += chunkSize {
+		ciphertext, err := c.sendCipher.Encrypt(buffer.Bytes[:0], nil, message[offset:min(offset+chunkSize, len(message))])
+		if err == nil {
+			err = c.socket.writeMessage(ciphertext)
+		}
+		if err != nil {
+			c.socket.close()
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *encryptedConn) RemoteAddress() string { return c.remoteAddress }
+
+func (c *encryptedConn) Close() error {
+	c.socket.close()
+	return nil
+}
+
+func newOversizeError(maxSize int) error {
+	return fmt.Errorf("WebSocket message exceeds the limit of %d bytes", maxSize)
+}

@@ -1,0 +1,280 @@
+//go:build !js
+
+package lightlink
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+	"go.uber.org/goleak"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testRelay is relay 0 of network. It passes its connections to the test.
+type testRelay struct {
+	net.Listener
+	network    *roster.Network
+	dial       DialFunc
+	accepted   chan Conn
+	writeCount atomic.Int64
+}
+
+type writeCountingConn struct {
+	net.Conn
+	writeCount *atomic.Int64
+}
+
+func (c writeCountingConn) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(data)
+}
+
+func (r *testRelay) Accept() (net.Conn, error) {
+	conn, err := r.Listener.Accept()
+	return writeCountingConn{Conn: conn, writeCount: &r.writeCount}, err
+}
+
+func startRelay(t testing.TB, listener net.Listener, dial DialFunc) *testRelay {
+	network, keys := rostertest.NewNetwork(t, 6, 6)
+	network.Relays[0].LightURL = "ws://" + listener.Addr().String()
+	relay := &testRelay{Listener: listener, network: network, dial: dial, accepted: make(chan Conn, 1)}
+	ctx := t.Context()
+	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], func(conn Conn) {
+		relay.accepted <- conn
+		<-ctx.Done()
+	})}
+	go func() { _ = server.Serve(relay) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return relay
+}
+
+func startTCPRelay(t testing.TB) *testRelay {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireError(t, err, nil)
+	return startRelay(t, listener, nil)
+}
+
+func (r *testRelay) connect(t testing.TB) (client, server Conn) {
+	// The connection must outlive the context of Dial.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	client, err := Dial(ctx, r.network, 0, r.dial)
+	requireError(t, err, nil)
+	t.Cleanup(func() { _ = client.Close() })
+	return client, <-r.accepted
+}
+
+func requireError(t testing.TB, err, expected error) {
+	if !errors.Is(err, expected) {
+		t.Helper()
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected it to contain %q", err, expected)
+	}
+}
+
+func requireTransfer(t *testing.T, writer, reader Conn, size int) {
+	t.Helper()
+	sent, writeResult := make([]byte, size), make(chan error)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(sent)
+	go func() { writeResult <- writer.Write(sent) }()
+	received, err := reader.Read()
+	requireError(t, errors.Join(err, <-writeResult), nil)
+	if !bytes.Equal(received, sent) {
+		t.Fatalf("received %d bytes that differ from the %d sent", len(received), size)
+	}
+}
+
+func TestMessagesOfEverySizeArriveWithBothCiphers(t *testing.T) {
+	relay := startTCPRelay(t)
+	for _, cipherID := range []byte{cipherAESGCM, cipherChaChaPoly} {
+		config, err := newNoiseConfig(relay.network.ID, cipherID)
+		requireError(t, err, nil)
+		client, err := dialRelay(t.Context(), &relay.network.Relays[0], config, nil)
+		requireError(t, err, nil)
+		server := <-relay.accepted
+		requireErrorText(t, client.Write(make([]byte, MaxUplinkSize+1)), "exceeds the limit")
+		requireErrorText(t, server.Write(make([]byte, MaxDownlinkSize+1)), "exceeds the limit")
+		for _, size := range []int{0, 1, 18_000, initialReadSize - 16, chunkSize - 1, chunkSize, chunkSize + 1, MaxUplinkSize} {
+			requireTransfer(t, client, server, size)
+			requireTransfer(t, server, client, size)
+		}
+		requireTransfer(t, server, client, 2*chunkSize)
+		requireTransfer(t, server, client, MaxDownlinkSize)
+		requireError(t, client.Close(), nil)
+	}
+}
+
+func TestHandshakeAndDownlinkMessageTakeOneWriteEach(t *testing.T) {
+	relay := startTCPRelay(t)
+	client, server := relay.connect(t)
+	requireTransfer(t, server, client, 18_000)
+	if writeCount := relay.writeCount.Load(); writeCount != 2 {
+		t.Errorf("%d writes, expected 2", writeCount)
+	}
+}
+
+func TestDialRefusesWrongKeyNetworkOrIndex(t *testing.T) {
+	relay := startTCPRelay(t)
+	for _, field := range []*byte{&relay.network.ID[0], &relay.network.Relays[0].LinkKey[0]} {
+		*field ^= 1
+		_, err := Dial(t.Context(), relay.network, 0, nil)
+		requireErrorText(t, err, "another key, network ID or protocol version")
+		*field ^= 1
+	}
+	_, err := Dial(t.Context(), relay.network, 6, nil)
+	requireErrorText(t, err, "relayIndex 6 out of range")
+	if len(relay.accepted) != 0 {
+		t.Error("serve was called after a failed handshake")
+	}
+}
+
+func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
+	relay := startTCPRelay(t)
+	otherClient, otherServer := relay.connect(t)
+	for expected, send := range map[string]func(*encryptedConn) error{
+		"exceeds the limit": func(c *encryptedConn) error {
+			c.maxWriteSize++
+			return c.Write(make([]byte, MaxUplinkSize+1))
+		},
+		"decrypt chunk": func(c *encryptedConn) error { return c.socket.writeMessage([]byte("short")) },
+		"expected binary": func(c *encryptedConn) error {
+			return c.socket.(*nativeSocket).webSocket.Write(t.Context(), websocket.MessageText, nil)
+		},
+	} {
+		client, server := relay.connect(t)
+		go func() { _ = send(client.(*encryptedConn)) }()
+		_, err := server.Read()
+		requireErrorText(t, err, expected)
+		if _, err := client.Read(); err == nil {
+			t.Errorf("%s: the connection stayed open", expected)
+		}
+	}
+	requireTransfer(t, otherClient, otherServer, 10)
+}
+
+func TestErrorsOmitTheClientAddress(t *testing.T) {
+	client, server := startTCPRelay(t).connect(t)
+	tcpConn := client.(*encryptedConn).socket.(*nativeSocket).stream.Conn.(*net.TCPConn)
+	if server.RemoteAddress() != tcpConn.LocalAddr().String() {
+		t.Errorf("RemoteAddress is %s, expected %s", server.RemoteAddress(), tcpConn.LocalAddr())
+	}
+	// A reset yields a net.OpError, which names both addresses.
+	requireError(t, errors.Join(tcpConn.SetLinger(0), tcpConn.Close()), nil)
+	if _, err := server.Read(); err == nil || strings.Contains(err.Error(), "127.0.0.1") {
+		t.Errorf("read error is %v", err)
+	}
+}
+
+func TestAnyOriginMayConnect(t *testing.T) {
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://wallet.example"}}}
+	webSocket, _, err := websocket.Dial(t.Context(), startTCPRelay(t).network.Relays[0].LightURL, options) //nolint:bodyclose // The library owns the body.
+	requireError(t, err, nil)
+	requireError(t, webSocket.CloseNow(), nil)
+}
+
+// runWithPipeRelay runs test on a simulated clock, and checks how long it takes.
+func runWithPipeRelay(t *testing.T, expected time.Duration, test func(*testing.T, *testRelay)) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, start := transporttest.NewListener(), time.Now()
+		test(t, startRelay(t, listener, listener.Dial))
+		if elapsed := time.Since(start); elapsed != expected {
+			t.Errorf("%v of simulated time elapsed, expected %v", elapsed, expected)
+		}
+	})
+}
+
+func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
+	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
+		for _, query := range []string{"", "?hello=xyz", "?hello=0201"} {
+			socket, err := dialSocket(t.Context(), relay.network.Relays[0].LightURL+query, relay.dial)
+			requireError(t, err, nil)
+			requireError(t, socket.readMessage(new(messageBuffer), 0), nil)
+			requireErrorText(t, socket.readMessage(new(messageBuffer), 0), "EOF")
+			socket.close()
+		}
+	})
+}
+
+func TestDialTimesOutOnSilentRelay(t *testing.T) {
+	runWithPipeRelay(t, handshakeTimeout, func(t *testing.T, relay *testRelay) {
+		// The relay reads the request, so writeTimeout cannot end the dial in place of handshakeTimeout.
+		client, server := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, server) }()
+		_, err := Dial(t.Context(), relay.network, 0, func(context.Context, string, string) (net.Conn, error) { return client, nil })
+		requireError(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestWriteTimesOutWhenClientStopsReading(t *testing.T) {
+	runWithPipeRelay(t, writeTimeout, func(t *testing.T, relay *testRelay) {
+		_, server := relay.connect(t)
+		requireError(t, server.Write(make([]byte, 100)), os.ErrDeadlineExceeded)
+	})
+}
+
+func TestCloseUnblocksReadAndWrite(t *testing.T) {
+	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
+		client, _ := relay.connect(t)
+		results := make(chan error)
+		go func() { results <- client.Write(nil) }()
+		go func() {
+			_, err := client.Read()
+			results <- err
+		}()
+		synctest.Wait()
+		requireError(t, client.Close(), nil)
+		for range 2 {
+			if <-results == nil {
+				t.Error("a blocked call succeeded after Close")
+			}
+		}
+	})
+}
+
+func BenchmarkDownlinkMessage(b *testing.B) {
+	client, server := startTCPRelay(b).connect(b)
+	for name, size := range map[string]int{"samples": 18_000, "fraud-proof": 108_000} {
+		b.Run(name, func(b *testing.B) {
+			message := make([]byte, size)
+			b.ReportAllocs()
+			for b.Loop() {
+				requireError(b, server.Write(message), nil)
+				_, err := client.Read()
+				requireError(b, err, nil)
+			}
+		})
+	}
+}
+
+// BenchmarkDial times both ends of a new connection.
+func BenchmarkDial(b *testing.B) {
+	relay := startTCPRelay(b)
+	b.ReportAllocs()
+	for b.Loop() {
+		client, server := relay.connect(b)
+		requireError(b, errors.Join(client.Close(), server.Close()), nil)
+	}
+}
