@@ -1,6 +1,8 @@
 package sampler
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
@@ -36,7 +38,10 @@ func (s span) encode() []byte {
 
 func (s Secret) deriveKey(label string, input []byte) [32]byte {
 	prefix := append(append(make([]byte, 0, 64), "dasnet/1 "...), label...)
-	return onion.ComputeHMAC((*[32]byte)(&s), append(append(prefix, 0), input...))
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write(append(prefix, 0))
+	mac.Write(input)
+	return [sha256.Size]byte(mac.Sum(nil))
 }
 
 // generatorPool holds zeroed generators.

@@ -1,15 +1,15 @@
-// Package noisecipher provides the Noise cipher suites of both link types. They
-// are wire compatible with those of flynn/noise, whose ciphers allocate a nonce
-// per message.
+// Package noisecipher names the Noise cipher suites of both link types.
 package noisecipher
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
 
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated only for not being post-quantum.
 	"github.com/flynn/noise"
-	"golang.org/x/crypto/chacha20poly1305"
 )
 
 const (
@@ -21,55 +21,35 @@ const (
 
 var (
 	// AESGCM is 25519_AESGCM_SHA256.
-	AESGCM = newSuite(cipherFunction{name: "AESGCM", newAEAD: newGCM, nonceOrder: binary.BigEndian})
+	AESGCM = noise.NewCipherSuite(keyExchange{}, noise.CipherAESGCM, noise.HashSHA256)
 	// ChaChaPoly is 25519_ChaChaPoly_SHA256, for platforms without AES instructions.
-	ChaChaPoly = newSuite(cipherFunction{name: "ChaChaPoly", newAEAD: chacha20poly1305.New, nonceOrder: binary.LittleEndian})
+	ChaChaPoly = noise.NewCipherSuite(keyExchange{}, noise.CipherChaChaPoly, noise.HashSHA256)
 )
 
-func newSuite(function cipherFunction) noise.CipherSuite {
-	return noise.NewCipherSuite(keyExchange{}, function, noise.HashSHA256)
-}
+// keyExchange adapts circl's X25519 to noise.DHFunc. It is equivalent to noise.DH25519,
+// whose DH method spends a second scalar multiplication on a public key that it discards.
+type keyExchange struct{}
 
-func newGCM(key []byte) (cipher.AEAD, error) {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
+func (keyExchange) DHName() string { return noise.DH25519.DHName() }
+
+func (keyExchange) DHLen() int { return x25519.Size }
+
+func (keyExchange) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
+	var privateKey, publicKey x25519.Key
+	if _, err := io.ReadFull(cmp.Or(random, rand.Reader), privateKey[:]); err != nil {
+		return noise.DHKey{}, err
 	}
-	return cipher.NewGCM(block)
+	x25519.KeyGen(&publicKey, &privateKey)
+	return noise.DHKey{Private: privateKey[:], Public: publicKey[:]}, nil
 }
 
-type cipherFunction struct {
-	name       string
-	newAEAD    func(key []byte) (cipher.AEAD, error)
-	nonceOrder binary.ByteOrder
-}
-
-func (f cipherFunction) CipherName() string { return f.name }
-
-func (f cipherFunction) Cipher(key [32]byte) noise.Cipher {
-	aead, err := f.newAEAD(key[:])
-	if err != nil {
-		panic("noisecipher: " + f.name + " refused a 32-byte key: " + err.Error())
+func (keyExchange) DH(privateKey, publicKey []byte) ([]byte, error) {
+	if len(publicKey) != x25519.Size {
+		return nil, fmt.Errorf("X25519 public key has %d bytes, expected %d", len(publicKey), x25519.Size)
 	}
-	return &keyedCipher{aead: aead, nonceOrder: f.nonceOrder}
-}
-
-// keyedCipher is not safe for concurrent use, like its noise.CipherState.
-type keyedCipher struct {
-	aead       cipher.AEAD
-	nonceOrder binary.ByteOrder
-	nonce      [12]byte
-}
-
-func (c *keyedCipher) encodeNonce(counter uint64) []byte {
-	c.nonceOrder.PutUint64(c.nonce[4:], counter)
-	return c.nonce[:]
-}
-
-func (c *keyedCipher) Encrypt(dst []byte, counter uint64, associatedData, plaintext []byte) []byte {
-	return c.aead.Seal(dst, c.encodeNonce(counter), plaintext, associatedData)
-}
-
-func (c *keyedCipher) Decrypt(dst []byte, counter uint64, associatedData, ciphertext []byte) ([]byte, error) {
-	return c.aead.Open(dst, c.encodeNonce(counter), ciphertext, associatedData)
+	var secret x25519.Key
+	if !x25519.Shared(&secret, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey)) {
+		return nil, errors.New("X25519 public key is a point of low order")
+	}
+	return secret[:], nil
 }

@@ -2,47 +2,48 @@ package noisecipher
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"github.com/flynn/noise"
 )
 
-var referenceCiphers = []struct {
-	suite     noise.CipherSuite
-	reference noise.CipherFunc
-}{{AESGCM, noise.CipherAESGCM}, {ChaChaPoly, noise.CipherChaChaPoly}}
+func generateKey(t testing.TB, function noise.DHFunc) noise.DHKey {
+	t.Helper()
+	key, err := function.GenerateKeypair(rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
 
-func TestSuitesMatchTheLibraryCiphers(t *testing.T) {
-	const counter = 0x0102030405060708
-	key, associatedData, plaintext := [32]byte{1, 2, 3}, []byte("associated"), []byte("plaintext")
-	for _, test := range referenceCiphers {
-		if expected := noise.NewCipherSuite(noise.DH25519, test.reference, noise.HashSHA256).Name(); !bytes.Equal(test.suite.Name(), expected) {
-			t.Errorf("suite name is %s, expected %s", test.suite.Name(), expected)
-		}
-		cipher := test.suite.Cipher(key)
-		expected := test.reference.Cipher(key).Encrypt(nil, counter, associatedData, plaintext)
-		if actual := cipher.Encrypt(nil, counter, associatedData, plaintext); !bytes.Equal(actual, expected) {
-			t.Errorf("%s: ciphertext is %x, expected %x", test.suite.Name(), actual, expected)
-		}
-		if actual, err := cipher.Decrypt(nil, counter, associatedData, expected); err != nil || !bytes.Equal(actual, plaintext) {
-			t.Errorf("%s: plaintext is %q, error %v", test.suite.Name(), actual, err)
+func TestKeyExchangeAgreesWithReference(t *testing.T) {
+	local, remote := generateKey(t, keyExchange{}), generateKey(t, noise.DH25519)
+	actual, err := keyExchange{}.DH(local.Private, remote.Public)
+	expected, _ := noise.DH25519.DH(remote.Private, local.Public)
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("shared secret is %x with error %v, expected %x", actual, err, expected)
+	}
+}
+
+func TestKeyExchangeRefusesInvalidPublicKeys(t *testing.T) {
+	key := generateKey(t, keyExchange{})
+	for _, publicKey := range [][]byte{nil, key.Public[1:], {31: 0}, {0: 1, 31: 0}} {
+		if _, err := (keyExchange{}).DH(key.Private, publicKey); err == nil {
+			t.Errorf("public key %x was accepted", publicKey)
 		}
 	}
 }
 
-func BenchmarkDecrypt18KB(b *testing.B) {
-	for _, test := range referenceCiphers {
-		for variant, function := range map[string]noise.CipherFunc{"own": test.suite, "library": test.reference} {
-			b.Run(function.CipherName()+"/"+variant, func(b *testing.B) {
-				cipher, plaintext := function.Cipher([32]byte{}), make([]byte, 18_000)
-				ciphertext := cipher.Encrypt(nil, 0, nil, plaintext)
-				b.ReportAllocs()
-				for b.Loop() {
-					if _, err := cipher.Decrypt(plaintext[:0], 0, nil, ciphertext); err != nil {
-						b.Fatal(err)
-					}
+func BenchmarkKeyExchange(b *testing.B) {
+	for name, function := range map[string]noise.DHFunc{"reference": noise.DH25519, "selected": keyExchange{}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				key := generateKey(b, function)
+				if _, err := function.DH(key.Private, key.Public); err != nil {
+					b.Fatal(err)
 				}
-			})
-		}
+			}
+		})
 	}
 }

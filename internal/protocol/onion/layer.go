@@ -1,18 +1,21 @@
 package onion
 
 import (
+	"crypto/ecdh"
+	"crypto/hpke"
 	"fmt"
 	"slices"
-
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 )
 
-// layerOverhead covers the encapsulated key and the authentication tag.
-const layerOverhead = keyagreement.Size + tagSize
+const (
+	encapsulatedKeySize = 32
+	// layerOverhead covers the encapsulated key and the authentication tag.
+	layerOverhead = encapsulatedKeySize + tagSize
+)
 
-// layer is one HPKE message.
+// layer is one HPKE message: base mode, DHKEM(X25519), HKDF-SHA256 and ChaCha20-Poly1305.
 type layer struct {
-	recipient *keyagreement.PublicKey
+	recipient *ecdh.PublicKey
 	info      []byte
 	plaintext []byte
 	// enclosesPrevious makes sealLayers append the preceding layer of the batch to plaintext.
@@ -25,36 +28,63 @@ type layer struct {
 
 // sealLayers sets sealed and circuitKey of each layer from its recipient, info and plaintext.
 func sealLayers(layers []layer) {
-	recipients := make([]*keyagreement.PublicKey, len(layers))
 	for index := range layers {
-		recipients[index] = layers[index].recipient
-	}
-	for index, agreement := range keyagreement.InitiateAgreements(recipients) {
 		l := &layers[index]
 		if l.enclosesPrevious {
 			l.plaintext = slices.Concat(l.plaintext, layers[index-1].sealed)
 		}
-		keys := deriveLayerKeys(&agreement, l.recipient, l.info)
-		l.sealed = append(make([]byte, 0, layerOverhead+len(l.plaintext)), agreement.EphemeralKey[:]...)
-		l.sealed, l.circuitKey = newChaChaPoly(&keys.key).Seal(l.sealed, keys.nonce[:], l.plaintext, nil), keys.circuitKey
+		if err := l.seal(); err != nil {
+			// Only a recipient key of low order causes an error, and package roster refuses such keys.
+			panic("onion: seal layer: " + err.Error())
+		}
 	}
 }
 
+func (l *layer) seal() error {
+	recipient, err := hpke.NewDHKEMPublicKey(l.recipient)
+	if err != nil {
+		return err
+	}
+	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), l.info)
+	if err != nil {
+		return err
+	}
+	ciphertext, err := sender.Seal(nil, l.plaintext)
+	if err != nil {
+		return err
+	}
+	l.sealed = slices.Concat(encapsulatedKey, ciphertext)
+	circuitKey, err := sender.Export(exporterContext, keySize)
+	copy(l.circuitKey[:], circuitKey)
+	return err
+}
+
 // openLayers sets plaintext and circuitKey, or err, of each layer from its info and sealed.
-func openLayers(key *keyagreement.PrivateKey, layers []layer) {
-	agreements := make([]keyagreement.Agreement, len(layers))
+func openLayers(key *ecdh.PrivateKey, layers []layer) {
 	for index := range layers {
-		copy(agreements[index].EphemeralKey[:], layers[index].sealed)
+		layers[index].err = layers[index].open(key)
 	}
-	for index, err := range key.CompleteAgreements(agreements) {
-		l := &layers[index]
-		if len(l.sealed) < layerOverhead {
-			err = fmt.Errorf("layer of %d bytes is shorter than its overhead", len(l.sealed))
-		}
-		if l.err = err; err == nil {
-			keys := deriveLayerKeys(&agreements[index], key.PublicKey(), l.info)
-			l.circuitKey = keys.circuitKey
-			l.plaintext, l.err = newChaChaPoly(&keys.key).Open(nil, keys.nonce[:], l.sealed[keyagreement.Size:], nil)
-		}
+}
+
+func (l *layer) open(key *ecdh.PrivateKey) error {
+	if len(l.sealed) < layerOverhead {
+		return fmt.Errorf("layer of %d bytes is shorter than its overhead", len(l.sealed))
 	}
+	privateKey, err := hpke.NewDHKEMPrivateKey(key)
+	if err != nil {
+		return err
+	}
+	// NewRecipient appends to its first argument, which would overwrite the ciphertext without Clip.
+	encapsulatedKey := slices.Clip(l.sealed[:encapsulatedKeySize])
+	recipient, err := hpke.NewRecipient(encapsulatedKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), l.info)
+	if err != nil {
+		return err
+	}
+	l.plaintext, err = recipient.Open(nil, l.sealed[encapsulatedKeySize:])
+	if err != nil {
+		return err
+	}
+	circuitKey, err := recipient.Export(exporterContext, keySize)
+	copy(l.circuitKey[:], circuitKey)
+	return err
 }

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/hpke"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -20,7 +20,7 @@ func requireValue[T any](value T, err error) T {
 }
 
 func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
-	key, kdf, aead := keyagreement.GenerateKey(), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305()
+	key, kdf, aead := requireValue(ecdh.X25519().GenerateKey(rand.Reader)), hpke.HKDFSHA256(), hpke.ChaCha20Poly1305()
 	standardKey := requireValue(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(key.Bytes()))
 	var sent, received []layer
 	var senders []*hpke.Sender
@@ -29,8 +29,8 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 	}
 	sealLayers(sent)
 	for index, l := range sent {
-		recipient := requireValue(hpke.NewRecipient(slices.Clone(l.sealed[:keyagreement.Size]), standardKey, kdf, aead, l.info))
-		if !bytes.Equal(requireValue(recipient.Open(nil, l.sealed[keyagreement.Size:])), l.plaintext) ||
+		recipient := requireValue(hpke.NewRecipient(slices.Clone(l.sealed[:encapsulatedKeySize]), standardKey, kdf, aead, l.info))
+		if !bytes.Equal(requireValue(recipient.Open(nil, l.sealed[encapsulatedKeySize:])), l.plaintext) ||
 			!bytes.Equal(requireValue(recipient.Export(exporterContext, keySize)), l.circuitKey[:]) {
 			t.Errorf("crypto/hpke derives another plaintext or circuit key from layer %d", index)
 		}
@@ -52,7 +52,7 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 // X25519 ignores bit 255, so only the key schedule can tell these two ephemeral keys apart.
 func TestEquivalentEphemeralKeyIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.layer[keyagreement.Size-1] ^= 0x80
+	f.layer[encapsulatedKeySize-1] ^= 0x80
 	if _, _, err := f.openMiddle(f.layer); err == nil {
 		t.Error("layer with bit 255 of its ephemeral key set was opened")
 	}
@@ -69,7 +69,7 @@ func TestBatchElementsSucceedAndFailIndependently(t *testing.T) {
 	for index, request := range requests {
 		received[index] = ReceivedLayer{request.Entry, request.Heights, sealed[index].Layer[:]}
 	}
-	clear(received[lowOrderIndex].Layer[:keyagreement.Size])
+	clear(received[lowOrderIndex].Layer[:encapsulatedKeySize])
 	received[truncatedIndex].Layer = received[truncatedIndex].Layer[:20]
 	received[wrongHopIndex].PreviousHop++
 	middles := OpenMiddleLayers(f.network, f.privateKeys[1], received)

@@ -2,12 +2,12 @@ package onion
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"encoding/hex"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/baltra/dasnet/internal/base/wire/wiretest"
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -20,7 +20,7 @@ var testRequest = Request{
 
 type fixture struct {
 	network     *roster.Network
-	privateKeys []*keyagreement.PrivateKey
+	privateKeys []*ecdh.PrivateKey
 	layer       MiddleLayer
 	keys        Keys
 }
@@ -29,7 +29,7 @@ type fixture struct {
 func newFixture(t testing.TB) fixture {
 	f := fixture{network: &roster.Network{ID: [32]byte{0xda}}}
 	for relayIndex := range byte(3) {
-		key := keyagreement.NewPrivateKey([32]byte(bytes.Repeat([]byte{relayIndex + 1}, 32)))
+		key := requireValue(ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{relayIndex + 1}, 32)))
 		f.privateKeys, f.network.Relays = append(f.privateKeys, key), append(f.network.Relays, roster.Member{OnionKey: key.PublicKey()})
 	}
 	sealed := SealRequests(f.network, []Request{testRequest})[0]

@@ -4,11 +4,11 @@
 package onion
 
 import (
+	"crypto/ecdh"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -112,7 +112,7 @@ func SealRequests(network *roster.Network, requests []Request) []SealedRequest {
 }
 
 // OpenMiddleLayers removes the middle's layer from each element of received.
-func OpenMiddleLayers(network *roster.Network, key *keyagreement.PrivateKey, received []ReceivedLayer) []OpenedMiddleLayer {
+func OpenMiddleLayers(network *roster.Network, key *ecdh.PrivateKey, received []ReceivedLayer) []OpenedMiddleLayer {
 	opened := make([]OpenedMiddleLayer, len(received))
 	for index, l := range openReceivedLayers(network, key, middleLabel, MiddleLayerSize, received) {
 		result := &opened[index]
@@ -130,7 +130,7 @@ func OpenMiddleLayers(network *roster.Network, key *keyagreement.PrivateKey, rec
 }
 
 // OpenExitLayers removes the exit's layer from each element of received.
-func OpenExitLayers(network *roster.Network, key *keyagreement.PrivateKey, received []ReceivedLayer) []OpenedExitLayer {
+func OpenExitLayers(network *roster.Network, key *ecdh.PrivateKey, received []ReceivedLayer) []OpenedExitLayer {
 	opened := make([]OpenedExitLayer, len(received))
 	for index, l := range openReceivedLayers(network, key, exitLabel, ExitLayerSize, received) {
 		switch {
@@ -145,7 +145,7 @@ func OpenExitLayers(network *roster.Network, key *keyagreement.PrivateKey, recei
 	return opened
 }
 
-func openReceivedLayers(network *roster.Network, key *keyagreement.PrivateKey, label string, layerSize int, received []ReceivedLayer) []layer {
+func openReceivedLayers(network *roster.Network, key *ecdh.PrivateKey, label string, layerSize int, received []ReceivedLayer) []layer {
 	layers := make([]layer, len(received))
 	for index, r := range received {
 		layers[index] = layer{info: encodeInfo(label, network, r.PreviousHop, r.Heights), sealed: r.Layer}
@@ -164,13 +164,13 @@ func openReceivedLayers(network *roster.Network, key *keyagreement.PrivateKey, l
 }
 
 // Open is OpenMiddleLayers for one layer.
-func (l *MiddleLayer) Open(network *roster.Network, key *keyagreement.PrivateKey, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
+func (l *MiddleLayer) Open(network *roster.Network, key *ecdh.PrivateKey, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
 	opened := OpenMiddleLayers(network, key, []ReceivedLayer{{entryIndex, heights, l[:]}})[0]
 	return opened.Forward, opened.Key, opened.Err
 }
 
 // Open is OpenExitLayers for one layer.
-func (l *ExitLayer) Open(network *roster.Network, key *keyagreement.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
+func (l *ExitLayer) Open(network *roster.Network, key *ecdh.PrivateKey, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
 	opened := OpenExitLayers(network, key, []ReceivedLayer{{middleIndex, heights, l[:]}})[0]
 	return opened.Subscription, opened.Key, opened.Err
 }

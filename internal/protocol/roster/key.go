@@ -11,7 +11,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
@@ -19,10 +18,10 @@ import (
 type PrivateKey struct {
 	Role     Role
 	Identity ed25519.PrivateKey
-	Onion    *keyagreement.PrivateKey // relays only
-	Link     *ecdh.PrivateKey         // relays only
-	BLS      *bls.PrivateKey          // storage nodes only
-	Schnorr  *schnorr.PrivateKey      // storage nodes only
+	Onion    *ecdh.PrivateKey    // relays only
+	Link     *ecdh.PrivateKey    // relays only
+	BLS      *bls.PrivateKey     // storage nodes only
+	Schnorr  *schnorr.PrivateKey // storage nodes only
 }
 
 // keyFile is the TOML form of a PrivateKey. Its key names differ from those of
@@ -40,19 +39,19 @@ type keyFile struct {
 // GenerateKey returns new random secrets for a server role.
 func GenerateKey(role Role) (*PrivateKey, error) {
 	key := &PrivateKey{Role: role}
-	var identityErr, linkErr error
+	var identityErr, onionErr, linkErr error
 	_, key.Identity, identityErr = ed25519.GenerateKey(rand.Reader)
 	switch role {
 	case RoleProducer:
 	case RoleStorage:
 		key.BLS, key.Schnorr = bls.GenerateKey(), schnorr.GenerateKey()
 	case RoleRelay:
-		key.Onion = keyagreement.GenerateKey()
+		key.Onion, onionErr = ecdh.X25519().GenerateKey(rand.Reader)
 		key.Link, linkErr = ecdh.X25519().GenerateKey(rand.Reader)
 	default:
 		return nil, fmt.Errorf("role %s has no key", role)
 	}
-	if err := cmp.Or(identityErr, linkErr); err != nil {
+	if err := cmp.Or(identityErr, onionErr, linkErr); err != nil {
 		return nil, fmt.Errorf("generate %s key: %w", role, err)
 	}
 	return key, nil
@@ -133,10 +132,9 @@ func parseKey(data []byte) (*PrivateKey, error) {
 		}
 		key.Schnorr = schnorr.NewPrivateKey([schnorr.PrivateKeySize]byte(file.Schnorr.Bytes()))
 	case RoleRelay:
-		if err := checkLength("onion_secret", file.Onion.Bytes(), keyagreement.Size); err != nil {
-			return nil, err
+		if key.Onion, err = ecdh.X25519().NewPrivateKey(file.Onion.Bytes()); err != nil {
+			return nil, fmt.Errorf("onion_secret: %w", err)
 		}
-		key.Onion = keyagreement.NewPrivateKey([keyagreement.Size]byte(file.Onion.Bytes()))
 		if key.Link, err = ecdh.X25519().NewPrivateKey(file.Link.Bytes()); err != nil {
 			return nil, fmt.Errorf("link_secret: %w", err)
 		}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -13,20 +14,19 @@ import (
 	"strings"
 
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
 // Member is the public description of one server.
 type Member struct {
 	Role        Role
-	Address     string                  // advertised host:port of server links
-	LightURL    string                  // relays only: ws:// or wss:// URL for light nodes
-	IdentityKey ed25519.PublicKey       // authenticates server links; the producer's also signs headers
-	OnionKey    *keyagreement.PublicKey // relays only: X25519, encrypts circuit layers
-	LinkKey     [32]byte                // relays only: X25519, authenticates light node links
-	BLSKey      *bls.PublicKey          // storage nodes only: verifies votes
-	SchnorrKey  *schnorr.PublicKey      // storage nodes only: verifies the Schnorr form of certificates
+	Address     string             // advertised host:port of server links
+	LightURL    string             // relays only: ws:// or wss:// URL for light nodes
+	IdentityKey ed25519.PublicKey  // authenticates server links; the producer's also signs headers
+	OnionKey    *ecdh.PublicKey    // relays only: X25519, encrypts circuit layers
+	LinkKey     [32]byte           // relays only: X25519, authenticates light node links
+	BLSKey      *bls.PublicKey     // storage nodes only: verifies votes
+	SchnorrKey  *schnorr.PublicKey // storage nodes only: verifies the Schnorr form of certificates
 }
 
 var (

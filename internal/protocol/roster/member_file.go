@@ -1,12 +1,13 @@
 package roster
 
 import (
+	"crypto/ecdh"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/keyagreement"
 	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
@@ -59,7 +60,7 @@ var (
 func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
 	if !t.OnionKey.IsZero() {
-		if member.OnionKey, err = keyagreement.NewPublicKey(t.OnionKey.Bytes()); err != nil {
+		if member.OnionKey, err = decodeOnionKey(t.OnionKey.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("onion_key: %w", err)
 		}
 	}
@@ -80,6 +81,24 @@ func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Membe
 		}
 	}
 	return member, nil
+}
+
+// lowOrderProbe is an arbitrary scalar. X25519 fails for a point of low order whatever the scalar is.
+var lowOrderProbe = sync.OnceValue(func() *ecdh.PrivateKey {
+	key, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32)) // Every 32-byte value is a valid key.
+	return key
+})
+
+// decodeOnionKey refuses a point of low order, to which no layer can be sealed.
+func decodeOnionKey(encoded []byte) (*ecdh.PublicKey, error) {
+	key, err := ecdh.X25519().NewPublicKey(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("X25519 public key has %d bytes, expected 32", len(encoded))
+	}
+	if _, err := lowOrderProbe().ECDH(key); err != nil {
+		return nil, err
+	}
+	return key, nil
 }
 
 // Encode returns m as a member file.
