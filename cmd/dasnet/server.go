@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -48,13 +51,18 @@ func newServerCommand(role roster.Role, summary string, run func(context.Context
 }
 
 func (f *nodeFlags) register(command *cobra.Command) {
+	f.registerWithoutDataDirectory(command)
+	command.Flags().StringVar(&f.dataDirectory, "data-dir", "", "data `DIR`, created if absent (required)")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+}
+
+func (f *nodeFlags) registerWithoutDataDirectory(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.networkFile, "network", "", "network `FILE` with the parameters and the roster (required)")
-	flags.StringVar(&f.dataDirectory, "data-dir", "", "data `DIR`, created if absent (required)")
-	flags.StringVar(&f.httpAddress, "http", service.DefaultHTTPAddress, "`HOST:PORT` of the HTTP API; an empty host means loopback, port 0 a free port")
+	flags.StringVar(&f.httpAddress, "http", service.DefaultHTTPAddress,
+		"`HOST:PORT` of the HTTP API; an empty host means loopback, port 0 a free port, which is logged")
 	flags.StringVar(&f.logLevel, "log-level", "info", "lowest `LEVEL` logged: debug, info, warn or error")
 	cobra.CheckErr(command.MarkFlagRequired("network"))
-	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 }
 
 func (f *serverFlags) register(command *cobra.Command) {
@@ -66,14 +74,28 @@ func (f *serverFlags) register(command *cobra.Command) {
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 }
 
-// loadConfig reads the network file.
+// loadConfig reads the network file, and keeps SIGHUP from ending the process.
 func (f *nodeFlags) loadConfig() (config service.Config, err error) {
 	config = service.Config{DataDirectory: f.dataDirectory, HTTPAddress: f.httpAddress}
 	if config.Logger, err = service.NewLogger(os.Stderr, f.logLevel); err != nil {
 		return config, err
 	}
+	config.Reloader = reloadOnHangup(config.Logger)
 	config.Network, err = roster.LoadNetwork(f.networkFile)
 	return config, err
+}
+
+// reloadOnHangup returns a Reloader that runs on each SIGHUP until the process exits.
+func reloadOnHangup(logger *slog.Logger) *service.Reloader {
+	reloader := new(service.Reloader)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		for range signals {
+			reloader.Reload(logger)
+		}
+	}()
+	return reloader
 }
 
 // loadConfig reads the network and key files.

@@ -6,23 +6,18 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
-	"time"
+	"sync/atomic"
 
-	"golang.org/x/net/netutil"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/baltra/dasnet/internal/base/rawsocket"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-const (
-	// DefaultMaxClientCount is the default of Options.MaxClientCount.
-	DefaultMaxClientCount = 16000
-
-	upgradeTimeout = 10 * time.Second
-)
+// DefaultMaxClientCount is the default of Options.MaxClientCount.
+const DefaultMaxClientCount = 16000
 
 // prepareListener checks options and that their address is free, and returns the function that listens on it.
 func prepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
@@ -35,19 +30,17 @@ func prepareListener(runtime *service.Runtime, options Options) (func() (net.Lis
 	}
 	var tlsConfig *tls.Config
 	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
+		tlsConfig, err = loadTLSConfig(runtime, options.TLSCertificateFile, options.TLSKeyFile)
 		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+			return nil, err
 		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
+	maxConnectionCount := cmp.Or(options.MaxClientCount, DefaultMaxClientCount)
 	listen := func() (net.Listener, error) {
-		// Heartbeats detect dead peers, so TCP's keepalive would only cost system calls.
-		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+		listener, err := service.Listen(address, maxConnectionCount, runtime.CountDrop)
 		if err != nil {
 			return nil, fmt.Errorf("listen for light nodes: %w", err)
 		}
-		listener = netutil.LimitListener(rawsocket.Listener{Listener: listener}, cmp.Or(options.MaxClientCount, DefaultMaxClientCount))
 		if tlsConfig != nil {
 			listener = tls.NewListener(listener, tlsConfig)
 		}
@@ -58,6 +51,32 @@ func prepareListener(runtime *service.Runtime, options Options) (func() (net.Lis
 		return nil, err
 	}
 	return listen, probe.Close()
+}
+
+// loadTLSConfig returns a configuration whose certificate is read again on each reload of runtime.
+func loadTLSConfig(runtime *service.Runtime, certificateFile, keyFile string) (*tls.Config, error) {
+	expiry := promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "dasnet_relay_tls_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the TLS certificate in use expires.",
+	})
+	var current atomic.Pointer[tls.Certificate]
+	loadCertificate := func() error {
+		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		if err != nil {
+			return fmt.Errorf("load TLS certificate %q and key %q: %w", certificateFile, keyFile, err)
+		}
+		current.Store(&certificate)
+		expiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
+		return nil
+	}
+	if err := loadCertificate(); err != nil {
+		return nil, err
+	}
+	runtime.Reloader.Register("TLS certificate", loadCertificate)
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
+	}, nil
 }
 
 func getListenAddress(lightURL string, options Options) (string, error) {
@@ -79,11 +98,6 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 }
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	server := &http.Server{
-		Handler:           lightlink.NewHandler(runtime.Network, runtime.Key, serveClient),
-		ReadHeaderTimeout: upgradeTimeout,
-		IdleTimeout:       upgradeTimeout,
-		ErrorLog:          service.NewHTTPErrorLog(runtime.Logger),
-	}
-	return service.RunHTTPServer(ctx, server, listener)
+	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient)
+	return service.RunHTTPServer(ctx, service.NewServer(handler, runtime.Logger), listener)
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 
 	"github.com/gofrs/flock"
 
@@ -61,22 +64,25 @@ type directoryMarker struct {
 // Claim marks an unmarked directory as the data of owner, such as "storage-7"
 // or "light", in network. It fails if the directory is marked otherwise.
 func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
-	expected := directoryMarker{Version: directoryVersion, NetworkName: network.Name, NetworkID: hex.EncodeToString(network.ID[:]), Owner: owner}
-	markerPath := filepath.Join(l.path, markerFileName)
-	data, err := os.ReadFile(markerPath)
+	expected := directoryMarker{
+		Version:     directoryVersion,
+		NetworkName: network.Name,
+		NetworkID:   hex.EncodeToString(network.ID[:]),
+		Owner:       owner,
+	}
+	data, err := os.ReadFile(l.getMarkerPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		if data, err = json.Marshal(expected); err != nil {
-			return err
-		}
-		return atomicfile.Write(markerPath, append(data, '\n'), 0o600)
+		return l.writeMarker(expected)
 	}
 	if err != nil {
 		return err
 	}
 	var actual directoryMarker
-	switch err := json.Unmarshal(data, &actual); {
-	case err != nil:
-		return fmt.Errorf("data directory marker %s is malformed: %w", markerPath, err)
+	err = json.Unmarshal(data, &actual)
+	isIncomplete := len(actual.NetworkID) != len(expected.NetworkID) || actual.Owner == ""
+	switch {
+	case err != nil, actual.Version == 0, actual.Version == expected.Version && isIncomplete:
+		return l.repairMarker(data, expected)
 	case actual.Version != expected.Version:
 		return fmt.Errorf("data directory %s has format version %d, expected %d", l.path, actual.Version, expected.Version)
 	case actual.NetworkID != expected.NetworkID:
@@ -86,4 +92,34 @@ func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
 		return fmt.Errorf("data directory %s belongs to node %s, not to node %s", l.path, actual.Owner, expected.Owner)
 	}
 	return nil
+}
+
+func (l *DirectoryLock) getMarkerPath() string { return filepath.Join(l.path, markerFileName) }
+
+func (l *DirectoryLock) writeMarker(marker directoryMarker) error {
+	data, err := json.Marshal(marker)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(l.getMarkerPath(), append(data, '\n'), 0o600)
+}
+
+// repairMarker replaces a corrupt marker if that cannot adopt another node's data: corruptData
+// still names the expected network and owner, or the directory holds no data.
+func (l *DirectoryLock) repairMarker(corruptData []byte, expected directoryMarker) error {
+	files, err := os.ReadDir(l.path)
+	if err != nil {
+		return err
+	}
+	hasData := slices.ContainsFunc(files, func(file fs.DirEntry) bool {
+		return file.Name() != lockFileName && file.Name() != markerFileName
+	})
+	namesNetwork := bytes.Contains(corruptData, []byte(expected.NetworkID))
+	namesOwner := bytes.Contains(corruptData, []byte(strconv.Quote(expected.Owner)))
+	if !hasData || namesNetwork && namesOwner {
+		return l.writeMarker(expected)
+	}
+	return fmt.Errorf("data directory marker %s is malformed: if the directory belongs to node %s of network %q, "+
+		"delete that file and start again; otherwise use another --data-dir",
+		l.getMarkerPath(), expected.Owner, expected.NetworkName)
 }

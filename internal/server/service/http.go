@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,10 +21,8 @@ const (
 	// DefaultHTTPAddress selects a free loopback port.
 	DefaultHTTPAddress = "127.0.0.1:0"
 
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	shutdownTimeout   = time.Second
-	maxHeaderBytes    = 32 << 10
+	maxAPIConnectionCount = 2048
+	metricsWriteTimeout   = 30 * time.Second
 )
 
 // HTTPServer serves /metrics, /healthz, /readyz and the routes added to Mux.
@@ -36,6 +33,7 @@ type HTTPServer struct {
 
 	listener net.Listener
 	server   *http.Server
+	drops    *prometheus.CounterVec
 	ready    atomic.Bool
 }
 
@@ -47,19 +45,23 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 		return nil, fmt.Errorf("HTTP address %q is not host:port: %w", address, err)
 	}
 	address = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
-	listener, err := net.Listen("tcp", address)
+	s := &HTTPServer{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry()}
+	s.drops = registerDropCounter(s.Metrics)
+	s.listener, err = Listen(address, maxAPIConnectionCount, s.CountDrop)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", address, err)
 	}
-	s := &HTTPServer{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry(), listener: listener}
-	s.server = &http.Server{Handler: s.Mux, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes}
-	s.SetLogger(slog.Default())
+	s.server = NewServer(s.Mux, slog.Default())
 	s.Metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ready", Help: "1 if /readyz answers 200, otherwise 0."}, s.getReadyMetric),
 	)
-	s.Mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	metrics := promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{DisableCompression: true})
+	s.Mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(metricsWriteTimeout))
+		metrics.ServeHTTP(writer, request)
+	})
 	s.Mux.HandleFunc("GET /healthz", serveHealth)
 	s.Mux.HandleFunc("GET /readyz", s.serveReadiness)
 	return s, nil
@@ -70,6 +72,9 @@ func (s *HTTPServer) Address() string { return s.listener.Addr().String() }
 
 // SetReady sets whether /readyz answers 200 or, as initially, 503.
 func (s *HTTPServer) SetReady(ready bool) { s.ready.Store(ready) }
+
+// CountDrop increments dasnet_dropped_total. reason must be a constant.
+func (s *HTTPServer) CountDrop(reason string) { s.drops.WithLabelValues(reason).Inc() }
 
 // SetLogger directs the server's errors to logger. Call it before Run.
 func (s *HTTPServer) SetLogger(logger *slog.Logger) { s.server.ErrorLog = NewHTTPErrorLog(logger) }
@@ -93,33 +98,16 @@ func (s *HTTPServer) Close() {
 	_ = s.listener.Close()
 }
 
-// RunHTTPServer serves on listener until ctx ends. It then cancels the contexts
-// of running requests and gives them one second to finish.
-func RunHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
-	result := make(chan error, 1)
-	go func() { result <- server.Serve(listener) }()
-	var err error
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-		defer cancel()
-		_ = server.Shutdown(shutdownContext)
-		err = <-result
-	}
-	_ = server.Close()
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
-}
-
 // WriteJSON sends a response with body encoded as JSON.
 func WriteJSON(writer http.ResponseWriter, statusCode int, body any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(body) // A failure means that the client has disconnected.
+}
+
+// WriteError sends a response with the body {"error": "..."}.
+func WriteError(writer http.ResponseWriter, statusCode int, err error) {
+	WriteJSON(writer, statusCode, map[string]string{"error": err.Error()})
 }
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) {

@@ -37,6 +37,8 @@ type Config struct {
 	Dial transport.DialFunc
 	// WrapListener, if set, decorates the listener of server links.
 	WrapListener func(net.Listener) net.Listener
+	// Reloader collects what the role reloads on SIGHUP. The caller delivers the signal.
+	Reloader *Reloader
 	// Now is the wall clock for retention. It defaults to time.Now.
 	Now func() time.Time
 }
@@ -62,7 +64,6 @@ type Runtime struct {
 	lock        *DirectoryLock
 	httpServer  *HTTPServer
 	managedMesh ManagedMesh
-	drops       *prometheus.CounterVec
 	stages      *prometheus.HistogramVec
 }
 
@@ -84,6 +85,7 @@ func OpenWithMesh(config Config, role roster.Role, mesh ManagedMesh) (*Runtime, 
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("node", self.String())
+	config.Reloader = cmp.Or(config.Reloader, new(Reloader))
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -110,7 +112,7 @@ func (r *Runtime) acquireResources() (err error) {
 	}
 	r.HTTPAddress, r.Mux, r.Metrics = r.httpServer.Address(), r.httpServer.Mux, r.httpServer.Metrics
 	r.httpServer.SetLogger(r.Logger)
-	r.drops, r.stages = registerDropCounter(r.Metrics), registerStageHistogram(r.Metrics)
+	r.stages = registerStageHistogram(r.Metrics)
 	if r.managedMesh == nil {
 		if r.managedMesh, err = r.openTCPMesh(); err != nil {
 			return err
@@ -148,7 +150,7 @@ func (r *Runtime) openTCPMesh() (ManagedMesh, error) {
 func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
 
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
-func (r *Runtime) CountDrop(reason string) { r.drops.WithLabelValues(reason).Inc() }
+func (r *Runtime) CountDrop(reason string) { r.httpServer.CountDrop(reason) }
 
 // ObserveStage adds duration to dasnet_stage_seconds. stage must be a constant.
 func (r *Runtime) ObserveStage(stage string, duration time.Duration) {

@@ -83,9 +83,8 @@ func TestOpenExplainsEachConfigurationError(t *testing.T) {
 	useMarker := func(marker string) func(*Config) {
 		return func(c *Config) {
 			c.DataDirectory = t.TempDir()
-			if err := os.WriteFile(filepath.Join(c.DataDirectory, markerFileName), []byte(marker), 0o600); err != nil {
-				t.Fatal(err)
-			}
+			writeFile(t, filepath.Join(c.DataDirectory, markerFileName), marker)
+			writeFile(t, filepath.Join(c.DataDirectory, "ledger"), "data of an unknown node")
 		}
 	}
 	for _, test := range []struct {
@@ -102,6 +101,7 @@ func TestOpenExplainsEachConfigurationError(t *testing.T) {
 		{"belongs to node storage-0, not to node storage-1", func(c *Config) { c.Key = keys[roster.NodeID{Role: roster.RoleStorage, Index: 1}] }},
 		{"format version 2, expected 1", useMarker(`{"version": 2}`)},
 		{"is malformed", useMarker(`{`)},
+		{"delete that file and start again", useMarker(`{}`)},
 	} {
 		// This also shows that the previous failure released the directory.
 		openRuntime(t, valid).Close()
@@ -110,6 +110,37 @@ func TestOpenExplainsEachConfigurationError(t *testing.T) {
 		if _, err := Open(config, roster.RoleStorage); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, test.expected)
 		}
+	}
+}
+
+func writeFile(t *testing.T, path, content string) {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCorruptMarkerIsRepairedIfNoOtherOwnerIsPossible(t *testing.T) {
+	network, keys := rostertest.NewNetwork(t, 6, 6)
+	config := newTestConfig(t, network, keys[firstStorageID])
+	markerPath := filepath.Join(config.DataDirectory, markerFileName)
+	openAndReadMarker := func() string {
+		openRuntime(t, config).Close()
+		marker, err := os.ReadFile(markerPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(marker)
+	}
+	expected := openAndReadMarker()
+	writeFile(t, markerPath, "")
+	if actual := openAndReadMarker(); actual != expected {
+		t.Errorf("marker of a directory without data is %q, expected %q", actual, expected)
+	}
+	writeFile(t, filepath.Join(config.DataDirectory, "ledger"), "data")
+	writeFile(t, markerPath, expected[1:])
+	if actual := openAndReadMarker(); actual != expected {
+		t.Errorf("marker that named its owner is %q, expected %q", actual, expected)
 	}
 }
 

@@ -1,0 +1,25 @@
+// Package netsource groups remote addresses for per-address quotas.
+package netsource
+
+import (
+	"net"
+	"net/netip"
+)
+
+// Source is an IPv4 address or an IPv6 /64. All other addresses share the zero Source.
+type Source struct{ prefix netip.Prefix }
+
+// FromAddress returns the Source that contains address.
+func FromAddress(address net.Addr) Source {
+	addressPort, _ := netip.ParseAddrPort(address.String())
+	ip := addressPort.Addr().Unmap()
+	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
+	return Source{prefix}
+}
+
+// IsPublic is false for loopback, private and link-local addresses, from which
+// a reverse proxy connects on behalf of all its clients.
+func (s Source) IsPublic() bool {
+	address := s.prefix.Addr()
+	return address.IsGlobalUnicast() && !address.IsPrivate()
+}
