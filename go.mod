@@ -3,14 +3,12 @@ module github.com/baltra/dasnet
 go 1.26.0
 
 require (
-	filippo.io/edwards25519 v1.2.0
 	github.com/cloudflare/circl v1.7.0
 	github.com/coder/websocket v1.8.15
 	github.com/consensys/gnark-crypto v0.21.0
 	github.com/dustin/go-humanize v1.0.1
 	github.com/flynn/noise v1.1.0
 	github.com/gofrs/flock v0.13.0
-	github.com/hdevalence/ed25519consensus v0.2.0
 	github.com/klauspost/reedsolomon v1.15.0
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/prometheus/client_golang v1.24.1

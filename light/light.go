@@ -104,6 +104,9 @@ func Start(config Config) (*Node, error) {
 	if config.Network == nil {
 		return nil, errors.New("light.Config.Network is nil; use LoadNetwork or ParseNetwork")
 	}
+	if err := config.Network.RequireRelayKeys(); err != nil {
+		return nil, err
+	}
 	if config.Retention < 0 {
 		return nil, fmt.Errorf("retention %v is negative", config.Retention)
 	}

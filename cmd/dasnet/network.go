@@ -21,28 +21,38 @@ import (
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "network",
-		Short: "Assemble and inspect network files",
+		Short: "Assemble, upgrade and inspect network files",
 		Args:  cobra.NoArgs,
 		// Without RunE, cobra would answer an unknown subcommand with exit status 0.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newNetworkCreateCommand(), newNetworkShowCommand(), newNetworkVerifyCommand(), newNetworkMemberCommand())
+	command.AddCommand(newNetworkCreateCommand(), newNetworkUpgradeCommand(), newNetworkShowCommand(),
+		newNetworkVerifyCommand(), newNetworkMemberCommand())
 	return command
 }
 
+// networkOutputFlags name the network file that a command writes.
+type networkOutputFlags struct {
+	outputPath string
+	force      bool
+}
+
 type networkCreateFlags struct {
-	name, id, outputPath        string
-	epoch                       uint32
-	maxBlockSize                tomlfile.Size
-	retention, minBlockInterval tomlfile.Duration
-	force                       bool
+	networkOutputFlags
+	name, id                                   string
+	epoch                                      uint32
+	burstBlockCount                            int
+	maxBlockSize, maxBytesPerSecond, burstSize tomlfile.Size
+	retention, minBlockInterval                tomlfile.Duration
 }
 
 func newNetworkCreateCommand() *cobra.Command {
 	options := networkCreateFlags{
-		maxBlockSize:     roster.DefaultMaxBlockSize,
-		retention:        tomlfile.Duration(roster.DefaultRetention),
-		minBlockInterval: tomlfile.Duration(roster.DefaultMinBlockInterval),
+		maxBlockSize:      roster.DefaultMaxBlockSize,
+		maxBytesPerSecond: roster.DefaultMaxBytesPerSecond,
+		burstSize:         roster.DefaultBurstSize,
+		retention:         tomlfile.Duration(roster.DefaultRetention),
+		minBlockInterval:  tomlfile.Duration(roster.DefaultMinBlockInterval),
 	}
 	command := &cobra.Command{
 		Use:   "create --name NAME [--output FILE] MEMBER...",
@@ -58,22 +68,21 @@ order given; the same inputs always give the same file.`,
 			if err != nil {
 				return err
 			}
-			if err := options.saveNetwork(network); err != nil {
-				return err
-			}
-			fmt.Fprintln(command.OutOrStdout(), "wrote", options.outputPath)
-			return printNetworkSummary(command.OutOrStdout(), network)
+			return options.writeNetwork(command.OutOrStdout(), network)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.name, "name", "", "name of the network (required)")
-	flags.StringVarP(&options.outputPath, "output", "o", "network.toml", "network `file` to write")
 	flags.StringVar(&options.id, "id", "", "network ID in `hex` (default: derived from the name and the producer's key)")
 	flags.Uint32Var(&options.epoch, "epoch", 1, "roster version; nodes accept only headers of their own epoch")
 	flags.Var(&options.maxBlockSize, "max-block-size", "largest block")
 	flags.Var(&options.retention, "retention", "how long storage nodes keep a block")
 	flags.Var(&options.minBlockInterval, "min-block-interval", "shortest sustained interval between blocks")
-	flags.BoolVar(&options.force, "force", false, "replace the output file if it exists")
+	flags.Var(&options.maxBytesPerSecond, "max-bytes-per-second", "highest sustained rate of block data")
+	flags.IntVar(&options.burstBlockCount, "burst-block-count", roster.DefaultBurstBlockCount,
+		"most blocks admitted at once")
+	flags.Var(&options.burstSize, "burst-size", "most block data admitted at once; at least --max-block-size")
+	options.registerFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -83,12 +92,18 @@ func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Netw
 	if f.epoch == 0 || f.maxBlockSize == 0 || f.retention == 0 || f.minBlockInterval == 0 {
 		return nil, errors.New("--epoch, --max-block-size, --retention and --min-block-interval must be positive")
 	}
+	if f.maxBytesPerSecond == 0 || f.burstBlockCount == 0 || f.burstSize == 0 {
+		return nil, errors.New("--max-bytes-per-second, --burst-block-count and --burst-size must be positive")
+	}
 	parameters := roster.Parameters{
-		Name:             f.name,
-		Epoch:            f.epoch,
-		MaxBlockSize:     int(f.maxBlockSize),
-		Retention:        time.Duration(f.retention),
-		MinBlockInterval: time.Duration(f.minBlockInterval),
+		Name:              f.name,
+		Epoch:             f.epoch,
+		MaxBlockSize:      int(f.maxBlockSize),
+		Retention:         time.Duration(f.retention),
+		MinBlockInterval:  time.Duration(f.minBlockInterval),
+		MaxBytesPerSecond: int64(f.maxBytesPerSecond),
+		BurstBlockCount:   f.burstBlockCount,
+		BurstSize:         int64(f.burstSize),
 	}
 	if f.id != "" {
 		id, err := hex.DecodeString(f.id)
@@ -104,7 +119,52 @@ func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Netw
 	return roster.NewNetwork(parameters, members)
 }
 
-func (f *networkCreateFlags) saveNetwork(network *roster.Network) error {
+func newNetworkUpgradeCommand() *cobra.Command {
+	var options networkOutputFlags
+	command := &cobra.Command{
+		Use:   "upgrade [--output FILE] OLD_FILE MEMBER...",
+		Short: "Add the relays' BLS keys to a network file of version 3",
+		Long: `Convert a network file of version 3 to version 4. The network ID, the parameters
+and the node indices stay the same, so all data directories remain valid. Each
+relay's operator first regenerates its member file from the existing key with
+"dasnet network member". Each MEMBER is such a file, or a directory of *.pub files.`,
+		Example: "  dasnet network upgrade --output network-v4.toml network.toml relays/",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, paths []string) error {
+			network, err := roster.LoadNetwork(paths[0])
+			if err != nil {
+				return err
+			}
+			members, err := roster.LoadMembers(paths[1:])
+			if err != nil {
+				return err
+			}
+			upgraded, err := network.Upgrade(members)
+			if err != nil {
+				return err
+			}
+			return options.writeNetwork(command.OutOrStdout(), upgraded)
+		},
+	}
+	options.registerFlags(command)
+	return command
+}
+
+func (f *networkOutputFlags) registerFlags(command *cobra.Command) {
+	command.Flags().StringVarP(&f.outputPath, "output", "o", "network.toml", "network `file` to write")
+	command.Flags().BoolVar(&f.force, "force", false, "replace the output file if it exists")
+}
+
+// writeNetwork saves network and prints its summary to output.
+func (f *networkOutputFlags) writeNetwork(output io.Writer, network *roster.Network) error {
+	if err := f.saveNetwork(network); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "wrote", f.outputPath)
+	return printNetworkSummary(output, network)
+}
+
+func (f *networkOutputFlags) saveNetwork(network *roster.Network) error {
 	data, err := network.Encode()
 	if err != nil {
 		return err
@@ -204,9 +264,11 @@ func printNetworkSummary(output io.Writer, network *roster.Network) error {
 	fmt.Fprintf(table, "max block size\t%s\n", tomlfile.Size(network.MaxBlockSize))
 	fmt.Fprintf(table, "retention\t%s\n", tomlfile.Duration(network.Retention))
 	fmt.Fprintf(table, "min block interval\t%s\n", tomlfile.Duration(network.MinBlockInterval))
+	fmt.Fprintf(table, "max bytes per second\t%s\n", tomlfile.Size(network.MaxBytesPerSecond))
+	fmt.Fprintf(table, "burst\t%d blocks, %s\n", network.BurstBlockCount, tomlfile.Size(network.BurstSize))
 	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
 		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
-	fmt.Fprintf(table, "relays\t%d (%d distinct exits per verdict)\n", len(network.Relays), network.RequiredExitCount())
+	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
 	return table.Flush()
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
 
 func runOperatorCommand(commandLine string) (string, error) {
@@ -58,6 +59,26 @@ func TestOperatorsAssembleNetworkFromMemberFiles(t *testing.T) {
 	expectOperatorOutput(t, "network member --key keys/s0 --address s0.test:7400", string(memberFile))
 }
 
+func TestOperatorsUpgradeNetworkFileOfVersion3(t *testing.T) {
+	t.Chdir(rostertest.CopyVersion3Files(t))
+	released, err := roster.LoadNetwork("network.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, relay := range released.Relays {
+		keyPath := fmt.Sprintf("keys/relay-%d", index)
+		commandLine := fmt.Sprintf("network member --key %s --address %s --light-url %s",
+			keyPath, relay.Address, relay.LightURL)
+		memberFile := expectOperatorOutput(t, commandLine, "bls_proof")
+		if err := os.WriteFile(keyPath+".pub", []byte(memberFile), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectOperatorOutput(t, "network upgrade --force network.toml keys", fmt.Sprintf("%x", released.ID))
+	expectOperatorOutput(t, "network verify network.toml --key keys/relay-4", "relay-4")
+	expectOperatorOutput(t, "network verify network.toml --key keys/storage-2", "storage-2")
+}
+
 func TestOperatorCommandsRefuseInvalidInput(t *testing.T) {
 	generateMemberFiles(t)
 	expectOperatorOutput(t, "network create --name demo keys", "network.toml")
@@ -76,7 +97,9 @@ func TestOperatorCommandsRefuseInvalidInput(t *testing.T) {
 		"network create --name demo -o new --id 12 keys":      "invalid --id",
 		"network verify network.toml --key other.pub":         "is not in network",
 		"network show absent.toml":                            "absent.toml",
-		"network shw":                                         "unknown command",
+		"network create --name a --burst-size 1MiB keys":      "burst_size 1MiB out of range",
+		"network upgrade -o new network.toml keys":            "already has version 4",
+		"network shw": "unknown command",
 	} {
 		if _, err := runOperatorCommand(commandLine); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected one containing %q", commandLine, err, expected)

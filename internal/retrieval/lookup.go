@@ -114,7 +114,7 @@ func verifyEntry(network *roster.Network, r request, entry Entry) error {
 	if err := entry.Header.Verify(network); err != nil || !entry.IsCertified() {
 		return err
 	}
-	return entry.Certificate.VerifyBLS(network, hash)
+	return entry.Certificate.VerifyStorageOnly(network, hash)
 }
 
 // listCertified returns some of the lowest certified entries from firstHeight

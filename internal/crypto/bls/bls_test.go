@@ -3,7 +3,6 @@ package bls
 import (
 	"bytes"
 	"errors"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -44,10 +43,10 @@ func (f *fixture) signMessage(indices []int, message []byte) (wire.Bitmap, Signa
 	return wire.NewBitmap(len(f.privateKeys), indices), AggregateSignatures(signatures)
 }
 
-func (f *fixture) sumKeys(signers wire.Bitmap, present bool) (key curve.G2Affine) {
+func (f *fixture) sumKeys(signers wire.Bitmap) (key curve.G2Affine) {
 	var sum curve.G2Jac
 	for index, key := range f.publicKeys {
-		if signers.Has(index) == present {
+		if signers.Has(index) {
 			sum.AddMixed(&key.point)
 		}
 	}
@@ -59,16 +58,14 @@ func (f *fixture) verifyWithLibrary(signers wire.Bitmap, message []byte, signatu
 	hash, hashErr := curve.HashToG1(message, []byte(signatureDomain))
 	_, _, _, generator := curve.Generators()
 	valid, err := curve.PairingCheck([]curve.G1Affine{hash, signature.point},
-		[]curve.G2Affine{f.sumKeys(signers, true), *generator.Neg(&generator)})
+		[]curve.G2Affine{f.sumKeys(signers), *generator.Neg(&generator)})
 	return valid && hashErr == nil && err == nil
 }
 
 func (f *fixture) expectResult(t *testing.T, expected bool, signers wire.Bitmap, message []byte, signature Signature) {
 	t.Helper()
-	witness := f.set.ComputeWitness(signers, message, signature)
-	plain, witnessed := f.set.Verify(signers, message, signature), f.set.VerifyWitness(signers, message, &witness)
-	if plain != expected || witnessed != expected {
-		t.Errorf("signers %x: Verify = %t, VerifyWitness = %t, expected %t", signers, plain, witnessed, expected)
+	if isValid := f.set.SumKeys(signers).Verify(message, signature); isValid != expected {
+		t.Errorf("signers %x: Verify = %t, expected %t", signers, isValid, expected)
 	}
 }
 
@@ -92,38 +89,6 @@ func TestVerificationAgreesWithLibraryPairing(t *testing.T) {
 	}
 }
 
-// The soundness of a witness depends only on these two divisibility facts.
-func TestFinalExponentiationRemovesWitnessFactors(t *testing.T) {
-	computeGroupOrder := func(degree int64) *big.Int {
-		order := new(big.Int).Exp(fp.Modulus(), big.NewInt(degree), nil)
-		return order.Sub(order, big.NewInt(1))
-	}
-	m := new(big.Int).Add(fp.Modulus(), new(big.Int).SetUint64(loopCount))
-	if m.Mod(m, fr.Modulus()).Sign() != 0 {
-		t.Error("r does not divide p + loopCount")
-	}
-	finalExponent := new(big.Int).Div(computeGroupOrder(12), fr.Modulus())
-	if finalExponent.Mod(finalExponent, computeGroupOrder(6)).Sign() != 0 {
-		t.Error("p^6 - 1 does not divide the final exponent")
-	}
-}
-
-// The documented definition of a witness must not depend on this package's line scaling.
-func TestWitnessSatisfiesLibraryMillerLoop(t *testing.T) {
-	f := newFixture(t, 3)
-	signers, signature := f.signMessage([]int{0, 2}, nil)
-	witness := f.set.ComputeWitness(signers, nil, signature)
-	e, _ := f.set.buildEquation(signers, nil, &witness)
-	product, err := curve.MillerLoop([]curve.G1Affine{e.message, e.signature}, []curve.G2Affine{e.key, getNegatedGenerator()})
-	root := curve.GT{C0: witness.value}
-	root.C1.SetOne()
-	root.Exp(root, new(big.Int).Add(fp.Modulus(), new(big.Int).SetUint64(loopCount)))
-	// The library conjugates its result because x is negative.
-	if product.Conjugate(&product).Mul(&product, &root); err != nil || !product.C1.IsZero() {
-		t.Fatalf("f * c^m is not in Fp6 (error %v)", err)
-	}
-}
-
 func TestVerificationRefusesDegeneratePoints(t *testing.T) {
 	key, negatedKey := GenerateKey(), new(PrivateKey)
 	negatedKey.scalar.Neg(&key.scalar)
@@ -142,31 +107,8 @@ func TestVerificationRefusesDegeneratePoints(t *testing.T) {
 	if !f.verifyWithLibrary(signers, message, signature) {
 		t.Fatal("a point of order 3 changed the pairing")
 	}
-	if f.set.Verify(signers, message, signature) {
+	if f.set.SumKeys(signers).Verify(message, signature) {
 		t.Error("Verify accepted a signature outside G1")
-	}
-}
-
-func TestWitnessHoldsTheStandardSignature(t *testing.T) {
-	f := newFixture(t, 3)
-	signers, signature := f.signMessage([]int{0, 2}, nil)
-	if point := f.set.ComputeWitness(signers, nil, signature).signature; *point.ClearCofactor(&point) != signature.point {
-		t.Error("clearing the cofactor did not give the signature")
-	}
-}
-
-func TestOnlyTheLibraryMapIsVerified(t *testing.T) {
-	for seed := range byte(100) {
-		elements := hashToField([]byte{seed}, signatureDomain)
-		expected := curve.MapToCurve1(&elements[0])
-		if point, ok := verifyMappedPoint(elements[0], expected.Y); !ok || point != expected {
-			t.Errorf("seed %d: the library's point was not returned", seed)
-		}
-		for _, y := range []fp.Element{{}, *new(fp.Element).Neg(&expected.Y), curve.MapToCurve1(&elements[1]).Y} {
-			if _, ok := verifyMappedPoint(elements[0], y); ok {
-				t.Errorf("seed %d: y = %s was accepted", seed, &y)
-			}
-		}
 	}
 }
 
@@ -214,7 +156,7 @@ func TestDecodersRefuseInvalidKeys(t *testing.T) {
 func FuzzDecodersAreCanonical(f *testing.F) {
 	key := &PrivateKey{fr.NewElement(7)}
 	public, signature := key.DerivePublicKey(), key.Sign(nil).Bytes()
-	for _, seed := range [][]byte{key.Bytes(), public.Bytes(), signature[:], bytes.Repeat([]byte{0xff}, WitnessSize)} {
+	for _, seed := range [][]byte{key.Bytes(), public.Bytes(), signature[:], bytes.Repeat([]byte{0xff}, SignatureSize)} {
 		f.Add(seed, public.ProofBytes())
 	}
 	f.Fuzz(func(t *testing.T, data, proof []byte) {
@@ -224,12 +166,9 @@ func FuzzDecodersAreCanonical(f *testing.F) {
 		if key, err := DecodePublicKey(data, proof); err == nil && (!bytes.Equal(key.Bytes(), data) || !bytes.Equal(key.ProofBytes(), proof)) {
 			t.Error("public key has two encodings")
 		}
-		padded := slices.Concat(data, make([]byte, WitnessSize))
+		padded := slices.Concat(data, make([]byte, SignatureSize))
 		if signature, err := DecodeSignature([SignatureSize]byte(padded)); err == nil && signature.Bytes() != [SignatureSize]byte(padded) {
 			t.Error("signature has two encodings")
-		}
-		if witness, err := DecodeWitness([WitnessSize]byte(padded)); err == nil && witness.Bytes() != [WitnessSize]byte(padded) {
-			t.Error("witness has two encodings")
 		}
 	})
 }

@@ -4,6 +4,8 @@ package bls
 
 import (
 	"bytes"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/big"
@@ -39,6 +41,16 @@ func GenerateKey() *PrivateKey {
 	return key
 }
 
+// DeriveKey returns the key that HKDF-SHA256 derives from a uniformly random secret, with label as its info.
+func DeriveKey(secret []byte, label string) (*PrivateKey, error) {
+	const outputSize = 48 // The reduction modulo the 255-bit group order has a bias below 2^-128.
+	output, err := hkdf.Key(sha256.New, secret, nil, label, outputSize)
+	if err != nil {
+		return nil, err
+	}
+	return DecodePrivateKey(new(fr.Element).SetBytes(output).Marshal())
+}
+
 // DecodePrivateKey is the inverse of PrivateKey.Bytes.
 func DecodePrivateKey(data []byte) (*PrivateKey, error) {
 	key := new(PrivateKey)
@@ -67,7 +79,8 @@ func (k *PrivateKey) Sign(message []byte) Signature {
 // signInDomain splits the scalar into two fresh random shares, because the
 // duration of the library's scalar multiplication depends on its scalar.
 func (k *PrivateKey) signInDomain(message []byte, domain string) (signature curve.G1Affine) {
-	base := hashToGroup(message, domain)
+	var base curve.G1Jac
+	base.FromAffine(new(hashToGroup(message, domain)))
 	var shares [2]fr.Element
 	shares[0].MustSetRandom()
 	shares[1].Sub(&k.scalar, &shares[0])

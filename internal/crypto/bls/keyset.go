@@ -1,26 +1,17 @@
 package bls
 
 import (
-	"math/bits"
-	"slices"
+	"sync"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 )
 
-// windowSize is the number of keys per table of subset sums; it divides 8.
-// journal/certificate.md compares the alternatives.
-const windowSize = 4
-
 // KeySet is an immutable list of public keys with verified proofs of possession.
-// Its methods run on the calling goroutine and keep no results between calls.
 type KeySet struct {
-	keyCount int
-	total    curve.G2Jac
-	// subsetSums[i][mask] is the sum of the keys i*windowSize + j with bit j set
-	// in mask. The last table is shorter if its window is incomplete.
-	subsetSums [][]curve.G2Affine
+	keys  []curve.G2Affine
+	total curve.G2Jac
 }
 
 // NewKeySet verifies the proofs of possession. Its error is a *PossessionError.
@@ -28,46 +19,61 @@ func NewKeySet(keys []*PublicKey) (*KeySet, error) {
 	if err := verifyPossession(keys); err != nil {
 		return nil, err
 	}
-	return buildKeySet(keys), nil
-}
-
-func buildKeySet(keys []*PublicKey) *KeySet {
-	set := &KeySet{keyCount: len(keys)}
-	for window := range slices.Chunk(keys, windowSize) {
-		sums := make([]curve.G2Affine, 1<<len(window))
-		for mask := 1; mask < len(sums); mask++ {
-			sums[mask].Add(&sums[mask&(mask-1)], &window[bits.TrailingZeros(uint(mask))].point)
-		}
-		set.total.AddMixed(&sums[len(sums)-1])
-		set.subsetSums = append(set.subsetSums, sums)
+	set := &KeySet{keys: make([]curve.G2Affine, len(keys))}
+	for index, key := range keys {
+		set.keys[index] = key.point
+		set.total.AddMixed(&key.point)
 	}
-	return set
+	return set, nil
 }
 
-// Verify reports whether signature is the sum of the signers' signatures of
-// message. signers must have the size that wire.NewBitmap gives it.
-func (s *KeySet) Verify(signers wire.Bitmap, message []byte, signature Signature) bool {
-	e := equation{signature: signature.point, key: s.aggregateKeys(signers)}
-	if e.isDegenerate() || !e.signature.IsInSubGroup() {
+// Len returns the number of keys.
+func (s *KeySet) Len() int { return len(s.keys) }
+
+// SumKeys returns the sum of the keys whose index is in signers. If more than half
+// of the keys are, it subtracts the others from the stored total.
+func (s *KeySet) SumKeys(signers wire.Bitmap) AggregateKey {
+	sumsAbsentKeys := 2*signers.Count() > len(s.keys)
+	var sum curve.G2Jac
+	for index := range s.keys {
+		if signers.Has(index) != sumsAbsentKeys {
+			sum.AddMixed(&s.keys[index])
+		}
+	}
+	if sumsAbsentKeys {
+		sum.Neg(&sum).AddAssign(&s.total)
+	}
+	return AggregateKey{sum}
+}
+
+// AggregateKey is a sum of keys with verified proofs of possession.
+type AggregateKey struct{ point curve.G2Jac }
+
+// Add returns the sum of k and other.
+func (k AggregateKey) Add(other AggregateKey) AggregateKey {
+	k.point.AddAssign(&other.point)
+	return k
+}
+
+// millerLines holds the line coefficients of the Miller loop for one point of G2.
+type millerLines = [2][len(curve.LoopCounter) - 1]curve.LineEvaluationAff
+
+var getNegatedGeneratorLines = sync.OnceValue(func() *millerLines {
+	_, _, _, generator := curve.Generators()
+	return new(curve.PrecomputeLines(*generator.Neg(&generator)))
+})
+
+// Verify reports whether signature is the sum of the signatures of message by the keys in k.
+// It refuses an identity key, and runs on the calling goroutine.
+func (k AggregateKey) Verify(message []byte, signature Signature) bool {
+	var key curve.G2Affine
+	key.FromJacobian(&k.point)
+	if key.IsInfinity() || !signature.point.IsInSubGroup() {
 		return false
 	}
-	e.message.FromJacobian(new(hashToGroup(message, signatureDomain)))
-	product := e.runMillerLoop(new(curve.GT).SetOne())
-	product = curve.FinalExponentiation(&product)
-	return product.IsOne()
-}
-
-// aggregateKeys subtracts the absent keys, a third at most in a certificate, from the total.
-// It returns the identity if signers has the wrong size.
-func (s *KeySet) aggregateKeys(signers wire.Bitmap) (key curve.G2Affine) {
-	if len(signers) != wire.GetBitmapSize(s.keyCount) {
-		return key
-	}
-	var absentSum curve.G2Jac
-	for windowIndex, sums := range s.subsetSums {
-		firstKey := windowIndex * windowSize
-		absentMask := int(^signers[firstKey/8]>>(firstKey%8)) & (len(sums) - 1)
-		absentSum.AddMixed(&sums[absentMask])
-	}
-	return *key.FromJacobian(absentSum.Neg(&absentSum).AddAssign(&s.total))
+	points := []curve.G1Affine{hashToGroup(message, signatureDomain), signature.point}
+	// PairingCheckFixedQ overwrites its lines, so it gets a copy of the generator's.
+	lines := []millerLines{curve.PrecomputeLines(key), *getNegatedGeneratorLines()}
+	isValid, err := curve.PairingCheckFixedQ(points, lines)
+	return err == nil && isValid
 }

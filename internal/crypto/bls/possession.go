@@ -49,7 +49,7 @@ func verifyPossessionBatch(keys []*PublicKey) bool {
 func verifyWeightedProofs(keys []*PublicKey) bool {
 	left := make([]curve.G1Jac, len(keys)+1)
 	right := make([]curve.G2Affine, len(keys)+1)
-	var proofSum, term curve.G1Jac
+	var base, proofSum, term curve.G1Jac
 	var weight big.Int
 	var entropy [16]byte
 	for i, key := range keys {
@@ -58,7 +58,7 @@ func verifyWeightedProofs(keys []*PublicKey) bool {
 		}
 		rand.Read(entropy[:])
 		weight.SetBytes(entropy[:])
-		base := hashToGroup(key.Bytes(), possessionDomain)
+		base.FromAffine(new(hashToGroup(key.Bytes(), possessionDomain)))
 		left[i].ScalarMultiplication(&base, &weight)
 		right[i] = key.point
 		proofSum.AddAssign(term.ScalarMultiplication(base.FromAffine(&key.proof), &weight))

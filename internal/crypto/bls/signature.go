@@ -7,7 +7,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-// Signature is a curve point. KeySet.Verify checks subgroup membership, so an
+// Signature is a curve point. AggregateKey.Verify checks subgroup membership, so an
 // aggregator pays for that check once and not for each summand.
 type Signature struct{ point curve.G1Affine }
 
@@ -27,6 +27,12 @@ func DecodeSignature(data [SignatureSize]byte) (Signature, error) {
 // Bytes returns the big-endian coordinates x and y.
 func (s Signature) Bytes() [SignatureSize]byte { return s.point.RawBytes() }
 
+// ClearCofactor returns the element of G1 to which RFC 9380's clear_cofactor maps s.
+func (s Signature) ClearCofactor() Signature {
+	s.point.ClearCofactor(&s.point)
+	return s
+}
+
 // AggregateSignatures returns the sum of signatures.
 func AggregateSignatures(signatures []Signature) (aggregate Signature) {
 	var sum curve.G1Jac
@@ -35,4 +41,13 @@ func AggregateSignatures(signatures []Signature) (aggregate Signature) {
 	}
 	aggregate.point.FromJacobian(&sum)
 	return aggregate
+}
+
+// hashToGroup is the RFC 9380 suite BLS12381G1_XMD:SHA-256_SSWU_RO_.
+func hashToGroup(message []byte, domain string) curve.G1Affine {
+	point, err := curve.HashToG1(message, []byte(domain))
+	if err != nil {
+		panic(err) // Only a domain longer than 255 bytes fails.
+	}
+	return point
 }

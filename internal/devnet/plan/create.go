@@ -139,8 +139,8 @@ func (plan *Plan) writeNetwork() error {
 		Name:      "devnet",
 		Retention: time.Duration(sizes.Retention),
 		// Half the interval lets a backlog drain.
-		MinBlockInterval: min(roster.DefaultMinBlockInterval, time.Duration(sizes.Interval)/2),
-	}, members)
+		MinBlockInterval: min(250*time.Millisecond, time.Duration(sizes.Interval)/2),
+	}.WithVersion3Limits(), members)
 	if err != nil {
 		return err
 	}

@@ -17,13 +17,12 @@ import (
 // entry knows which connection owns a circuit and the circuit's middle, but not its exit or its cells.
 type entry struct {
 	*peers
-	monitor      *monitor
-	clients      *clientSet
-	certificates *schnorrCache
-	uploads      *uploadRouter
-	offerHeader  func(header.Header) error
-	outboxSize   atomic.Int64
-	semaphore    clientSemaphore
+	monitor     *monitor
+	clients     *clientSet
+	uploads     *uploadRouter
+	offerHeader func(header.Header) error
+	outboxSize  atomic.Int64
+	semaphore   clientSemaphore
 
 	hasRequests, hasRenewals, hasReplies, hasNotices signal
 
@@ -78,8 +77,7 @@ type queuedRequest[T any] struct {
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
 	e := &entry{
 		peers: links, monitor: monitor, clients: newClientSet(links.ledger, monitor.beacons.getVerifiedHead), uploads: uploads, offerHeader: offerHeader,
-		certificates: newSchnorrCache(links.runtime, links.ledger),
-		hasRequests:  newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(), hasNotices: newSignal(),
+		hasRequests: newSignal(), hasRenewals: newSignal(), hasReplies: newSignal(), hasNotices: newSignal(),
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
 		waiting: map[*client]struct{}{}, refused: map[*client]struct{}{}, semaphore: newClientSemaphore(),
 	}

@@ -143,18 +143,3 @@ func TestCircuitsOutliveTheirNodeAndThenExpire(t *testing.T) {
 		}
 	})
 }
-
-func TestLightNodeAcceptsSchnorrCertificatesFromEntry(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		for height := 1; height <= 3; height++ {
-			block := c.CertifyBlock(uint64(height))
-			node := c.StartLightNode(light.Config{})
-			c.WaitForStatus(node, light.StatusAvailable, block)
-			node.Close()
-		}
-		schnorrCount := c.SumMetric("dasnet_relay_sent_schnorr_certificates_total", c.Relays...)
-		if blsCount := c.SumMetric("dasnet_relay_sent_bls_certificates_total", c.Relays...); schnorrCount < 3 || blsCount != 0 {
-			t.Errorf("entries sent %d Schnorr and %d BLS certificates, expected at least 3 and 0", schnorrCount, blsCount)
-		}
-	})
-}

@@ -30,8 +30,7 @@ var repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
 
 // outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
 type outbox struct {
-	totalSize    *atomic.Int64
-	certificates *schnorrCache
+	totalSize *atomic.Int64
 	// onOverflow ends the connection.
 	onOverflow       func()
 	pending, drained signal
@@ -169,7 +168,7 @@ func (o *outbox) appendQueued(dst []byte) []byte {
 	count := 0
 	for ; count < len(o.queue) && len(dst) < targetWriteSize; count++ {
 		queued := o.queue[count]
-		dst = lightproto.Append(dst, o.certificates.substituteCertificate(queued.message))
+		dst = lightproto.Append(dst, queued.message)
 		o.adjustSizes(-queued.size, -queued.ownedSize)
 		if replies, isReplies := queued.message.(*lightproto.Replies); isReplies {
 			repliesPool.Put(replies)

@@ -51,7 +51,7 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 	c := &client{
 		disconnect: cancel, permit: clientPermit{semaphore: e.semaphore}, audits: auditFeed{table: e.monitor.beacons, sentAt: time.Now()}, circuits: map[uint16]*entryCircuit{},
 		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
-		outbox: outbox{totalSize: &e.outboxSize, certificates: e.certificates, pending: newSignal(), drained: newSignal(), onOverflow: func() {
+		outbox: outbox{totalSize: &e.outboxSize, pending: newSignal(), drained: newSignal(), onOverflow: func() {
 			e.runtime.CountDrop("client_not_reading")
 			cancel()
 		}},

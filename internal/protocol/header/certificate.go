@@ -1,110 +1,155 @@
 package header
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
 	// VoteSize is the length of a Vote in bytes.
 	VoteSize = bls.SignatureSize
-	// MaxCertificateSize is the length in bytes of a Certificate of the largest roster.
-	MaxCertificateSize = blsBitmapOffset + (roster.MaxStorageCount+7)/8
+	// MaxCertificateSize is the length in bytes of the longest valid Certificate,
+	// which has version 2 and belongs to the largest roster.
+	MaxCertificateSize = version2BitmapOffset + (roster.MaxStorageCount+7)/8
+	// MaxJointCertificateSize is the length in bytes of a joint certificate of the largest roster.
+	MaxJointCertificateSize = bitmapOffset + (roster.MaxStorageCount+7)/8 + (roster.MaxRelayCount+7)/8
 
-	blsBitmapOffset = 1 + bls.WitnessSize
-	voteDomain      = "dasnet/vote/v1"
+	certificateVersion = 4
+	bitmapOffset       = 1 + bls.SignatureSize
+	voteDomain         = "dasnet/vote/v1"
 )
 
-// Vote is a storage node's encoded BLS signature, stating that it verified a
-// whole block and stored its custody shards.
+// Vote is an encoded BLS signature of a header hash. It states that its signer verified
+// the whole block and, if the signer is a storage node, stored its custody shards.
 type Vote [VoteSize]byte
 
-// SignVote returns the vote of the storage node that owns key.
+// SignVote returns the vote of the storage node or relay that owns key.
 func SignVote(key *roster.PrivateKey, hash Hash) Vote {
 	return key.BLS.Sign(encodeVoteMessage(hash)).Bytes()
 }
 
 func encodeVoteMessage(hash Hash) []byte { return slices.Concat([]byte(voteDomain), hash[:]) }
 
-// Certificate states that a quorum voted for a header. It consists of a version
-// byte, which selects the form, a signature and the signer bitmap. A header has
-// many valid certificates.
+// Certificate is a version byte, the sum of votes for one header, the bitmap of the storage
+// nodes that voted, and the bitmap of the relays that voted. A storage certificate omits the
+// relay bitmap; a joint certificate has it. A header has many valid certificates.
 type Certificate []byte
 
-// certificateForm is the layout of one kind of Certificate.
-type certificateForm struct {
-	version       byte
-	signatureSize int
+// certificateFields is a decoded Certificate.
+type certificateFields struct {
+	signature      bls.Signature
+	storageSigners wire.Bitmap
+	relaySigners   wire.Bitmap // nil in a storage certificate
 }
 
-var (
-	// blsForm has the witness of the sum of the votes. Servers store and exchange it.
-	blsForm = certificateForm{2, bls.WitnessSize}
-	// schnorrForm is cheaper to verify, but exists only if all of its signers complete a second round.
-	schnorrForm = certificateForm{3, schnorr.SignatureSize}
-)
-
-func (f certificateForm) encode(signers wire.Bitmap, signature []byte) Certificate {
-	return slices.Concat([]byte{f.version}, signature, []byte(signers))
+func (f certificateFields) encode() Certificate {
+	signature := f.signature.Bytes()
+	return slices.Concat([]byte{certificateVersion}, signature[:], []byte(f.storageSigners), []byte(f.relaySigners))
 }
 
-func (f certificateForm) decode(network *roster.Network, certificate Certificate) (signers wire.Bitmap, signature []byte, err error) {
-	reader := wire.NewReader(certificate)
-	reader.ExpectVersion(f.version)
-	signature, signers = reader.ReadBytes(f.signatureSize), ReadSigners(reader, network)
-	if err := reader.Finish(); err != nil {
-		return nil, nil, fmt.Errorf("decode certificate: %w", err)
+func (c Certificate) decode(network *roster.Network) (fields certificateFields, err error) {
+	reader := wire.NewReader(c.Upgrade())
+	reader.ExpectVersion(certificateVersion)
+	var signature [bls.SignatureSize]byte
+	reader.ReadInto(signature[:])
+	fields.storageSigners = readSigners(reader, roster.RoleStorage, len(network.Storage))
+	if reader.Len() > 0 {
+		fields.relaySigners = readSigners(reader, roster.RoleRelay, len(network.Relays))
 	}
-	return signers, signature, nil
+	fields.signature, err = bls.DecodeSignature(signature)
+	reader.Fail(err)
+	if err := reader.Finish(); err != nil {
+		return certificateFields{}, fmt.Errorf("decode certificate: %w", err)
+	}
+	return fields, nil
 }
 
-// ReadSigners reads a bitmap, and records failure in reader unless it lists a
-// quorum of network's storage nodes.
-func ReadSigners(reader *wire.Reader, network *roster.Network) wire.Bitmap {
-	storageCount := len(network.Storage)
-	signers := wire.Bitmap(reader.ReadBytes(wire.GetBitmapSize(storageCount)))
-	for index := storageCount; index < 8*len(signers); index++ {
+// readSigners reads a non-empty bitmap over nodeCount nodes. It records failure in reader.
+func readSigners(reader *wire.Reader, role roster.Role, nodeCount int) wire.Bitmap {
+	signers := wire.Bitmap(reader.ReadBytes(wire.GetBitmapSize(nodeCount)))
+	for index := nodeCount; index < 8*len(signers); index++ {
 		if signers.Has(index) {
-			reader.Fail(fmt.Errorf("signer index %d out of range [0, %d)", index, storageCount))
+			reader.Fail(fmt.Errorf("%s signer index %d out of range [0, %d)", role, index, nodeCount))
 		}
 	}
-	if signerCount := signers.Count(); signerCount < network.Quorum() {
-		reader.Fail(fmt.Errorf("%d signers, expected at least %d", signerCount, network.Quorum()))
+	if signers.Count() == 0 {
+		reader.Fail(fmt.Errorf("%s bitmap lists no signer", role))
 	}
 	return signers
 }
 
-// Verify checks that a quorum of network's storage nodes voted for hash. It
-// accepts both forms, runs on the calling goroutine and caches nothing.
+// Verify checks that a quorum of network's storage nodes voted for hash.
+// It accepts storage certificates and joint certificates.
 func (c Certificate) Verify(network *roster.Network, hash Hash) error {
-	if c.IsSchnorr() {
-		return c.VerifySchnorr(network, hash)
-	}
-	return c.VerifyBLS(network, hash)
-}
-
-// VerifyBLS is Verify for the BLS form alone.
-func (c Certificate) VerifyBLS(network *roster.Network, hash Hash) error {
-	signers, signature, err := blsForm.decode(network, c)
+	fields, err := c.decode(network)
 	if err != nil {
 		return err
 	}
-	witness, err := bls.DecodeWitness([bls.WitnessSize]byte(signature))
+	return fields.verify(network, hash)
+}
+
+// VerifyStorageOnly is Verify, except that it refuses a certificate with relay signers,
+// which a reader without the relays' keys could not verify.
+func (c Certificate) VerifyStorageOnly(network *roster.Network, hash Hash) error {
+	fields, err := c.decode(network)
 	if err != nil {
-		return fmt.Errorf("decode certificate: %w", err)
+		return err
 	}
-	if !network.BLSKeys().VerifyWitness(signers, encodeVoteMessage(hash), &witness) {
+	if fields.relaySigners != nil {
+		return errHasRelaySigners
+	}
+	return fields.verify(network, hash)
+}
+
+var errHasRelaySigners = errors.New("certificate has relay signers, expected a storage certificate")
+
+// VerifyJoint checks, with one pairing check, that a quorum of network's storage nodes
+// and a quorum of its relays voted for hash.
+func (c Certificate) VerifyJoint(network *roster.Network, hash Hash) error {
+	fields, err := c.decode(network)
+	if err != nil {
+		return err
+	}
+	if count := fields.relaySigners.Count(); count < network.RelayQuorum() {
+		return fmt.Errorf("certificate has %d relay signers, expected at least %d", count, network.RelayQuorum())
+	}
+	return fields.verify(network, hash)
+}
+
+// verify checks the storage quorum, and the signature under the keys of all signers.
+func (f certificateFields) verify(network *roster.Network, hash Hash) error {
+	if count := f.storageSigners.Count(); count < network.Quorum() {
+		return fmt.Errorf("certificate has %d storage signers, expected at least %d", count, network.Quorum())
+	}
+	if f.relaySigners != nil {
+		if err := network.RequireRelayKeys(); err != nil {
+			return err
+		}
+	}
+	message := encodeVoteMessage(hash)
+	isValid := network.CheckSignature(message, f.encode(), func() bool {
+		key := network.StorageKeys().SumKeys(f.storageSigners)
+		if f.relaySigners != nil {
+			key = key.Add(network.RelayKeys().SumKeys(f.relaySigners))
+		}
+		return key.Verify(message, f.signature)
+	})
+	if !isValid {
 		return fmt.Errorf("certificate signature is invalid for header %s", hash)
 	}
 	return nil
 }
 
-// HasSigner reports whether c, which has the BLS form, lists storageIndex. It does not verify.
+// HasSigner reports whether the storage certificate c lists storageIndex. It does not verify c.
 func (c Certificate) HasSigner(storageIndex int) bool {
-	return wire.Bitmap(c[min(len(c), blsBitmapOffset):]).Has(storageIndex)
+	offset := bitmapOffset
+	if c.isVersion2() {
+		offset = version2BitmapOffset
+	}
+	return wire.Bitmap(c[min(len(c), offset):]).Has(storageIndex)
 }

@@ -20,14 +20,12 @@ func (f *fixture) signVote(storageIndex int, hash header.Hash) header.Vote {
 func TestChangedCertificateIsRefused(t *testing.T) {
 	f := newFixture(t)
 	hash := f.header.Hash()
-	for _, valid := range []header.Certificate{f.certificate, headertest.CertifySchnorr(t, f.network, f.keys, hash, 7)} {
+	for _, valid := range []header.Certificate{f.certificate, headertest.CertifyJoint(t, f.network, f.keys, hash)} {
 		requireSuccess(t, valid.Verify(f.network, hash))
 		variants := []header.Certificate{nil, valid[:len(valid)-1], append(slices.Clone(valid), 0)}
 		for bit := range 8 * len(valid) {
-			if isBitmap := bit/8 >= len(valid)-2; isBitmap || valid.IsSchnorr() || bit%7 == 0 {
-				variants = append(variants, slices.Clone(valid))
-				variants[len(variants)-1][bit/8] ^= 1 << (bit % 8)
-			}
+			variants = append(variants, slices.Clone(valid))
+			variants[len(variants)-1][bit/8] ^= 1 << (bit % 8)
 		}
 		for _, variant := range variants {
 			if variant.Verify(f.network, hash) == nil {
@@ -37,21 +35,10 @@ func TestChangedCertificateIsRefused(t *testing.T) {
 	}
 }
 
-func TestValidSchnorrSignatureIsRefusedOutsideItsContext(t *testing.T) {
-	f := newFixture(t)
-	hash, otherNetwork := f.header.Hash(), *f.network
-	otherNetwork.ID[0]++
-	valid := headertest.CertifySchnorr(t, f.network, f.keys, hash, 6)
-	requireSuccess(t, valid.Verify(f.network, hash))
-	for expected, err := range map[string]error{
-		"5 signers, expected at least 6":                 headertest.CertifySchnorr(t, f.network, f.keys, hash, 5).Verify(f.network, hash),
-		"signature for header " + hash.String():          valid.Verify(&otherNetwork, hash),
-		"signature for header " + header.Hash{}.String(): valid.Verify(f.network, header.Hash{}),
-		"version 3": valid.VerifyBLS(f.network, hash),
-	} {
-		if err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error %v, expected it to contain %q", err, expected)
-		}
+func expectErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected it to contain %q", err, expected)
 	}
 }
 
@@ -59,10 +46,8 @@ func TestValidSignatureBelowQuorumIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.network.Storage = append(f.network.Storage, roster.Member{}) // Raises the quorum to 7.
 	certificate := f.certificate
-	for _, expected := range []string{"6 signers, expected at least 7", "signer index 15 out of range"} {
-		if err := certificate.Verify(f.network, f.header.Hash()); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error %v, expected it to contain %q", err, expected)
-		}
+	for _, expected := range []string{"6 storage signers, expected at least 7", "signer index 15 out of range"} {
+		expectErrorText(t, certificate.Verify(f.network, f.header.Hash()), expected)
 		certificate[len(certificate)-1] |= 0x80 // A seventh signer, beyond the roster.
 	}
 }
@@ -103,7 +88,8 @@ func TestAggregatorCertifiesExactlyWhenQuorumIsValid(t *testing.T) {
 func FuzzCertificateNeverVerifiesForUnsignedHash(f *testing.F) {
 	valid := newFixture(f)
 	f.Add([]byte(valid.certificate))
-	f.Add([]byte(headertest.CertifySchnorr(f, valid.network, valid.keys, valid.header.Hash(), 6)))
+	f.Add([]byte(headertest.CertifyJoint(f, valid.network, valid.keys, valid.header.Hash())))
+	f.Add([]byte(loadVersion2Certificate(f)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if header.Certificate(data).Verify(valid.network, header.Hash{}) == nil {
 			t.Error("certificate verified for a hash that no node signed")
@@ -112,10 +98,10 @@ func FuzzCertificateNeverVerifiesForUnsignedHash(f *testing.F) {
 }
 
 func BenchmarkVerifyCertificate(b *testing.B) {
-	network, keys := rostertest.NewNetwork(b, 200, 6)
+	network, keys := rostertest.NewNetwork(b, 200, 64)
 	for name, certificate := range map[string]header.Certificate{
-		"BLS":     headertest.Certify(b, network, keys, header.Hash{}),
-		"Schnorr": headertest.CertifySchnorr(b, network, keys, header.Hash{}, network.Quorum()),
+		"storage": headertest.Certify(b, network, keys, header.Hash{}),
+		"joint":   headertest.CertifyJoint(b, network, keys, header.Hash{}),
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

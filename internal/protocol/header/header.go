@@ -1,5 +1,5 @@
-// Package header defines the producer's signed block header, the storage nodes'
-// votes and their aggregate, the certificate. See docs/formats/header.md.
+// Package header defines the producer's signed block header, the votes of storage nodes
+// and relays, and their aggregate, the certificate. See docs/formats/header.md.
 package header
 
 import (
@@ -48,7 +48,6 @@ func (h Header) Hash() Hash {
 
 // Verify checks that h belongs to network, is within its limits and is signed by its producer.
 func (h Header) Verify(network *roster.Network) error {
-	preimage := h.encodePreimage()
 	switch {
 	case h.NetworkID != network.ID:
 		return fmt.Errorf("header has network ID %x, expected %x", h.NetworkID, network.ID)
@@ -58,10 +57,17 @@ func (h Header) Verify(network *roster.Network) error {
 		return fmt.Errorf("header height %d out of range [1, %d]", h.Height, MaxHeight)
 	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > network.MaxBlockSize:
 		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, network.MaxBlockSize)
-	case !verifySignature([ed25519.PublicKeySize]byte(network.Producer.IdentityKey), preimage[:], h.Signature):
+	case !h.hasValidSignature(network):
 		return fmt.Errorf("header at height %d has an invalid producer signature", h.Height)
 	}
 	return nil
+}
+
+func (h Header) hasValidSignature(network *roster.Network) bool {
+	preimage := h.encodePreimage()
+	return network.CheckSignature(preimage[:], h.Signature[:], func() bool {
+		return ed25519.Verify(network.Producer.IdentityKey, preimage[:], h.Signature[:])
+	})
 }
 
 // Append appends the Size bytes of h to dst.

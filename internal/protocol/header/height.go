@@ -11,7 +11,7 @@ const (
 	MaxHeight uint64 = 1<<53 - 1
 
 	// HeightWindow is the number of heights by which a burst may exceed the head.
-	HeightWindow = 32
+	HeightWindow = roster.MaxBurstBlockCount
 )
 
 // GetHeightLimit returns the highest certified height that a node accepts when

@@ -4,21 +4,18 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/baltra/dasnet/internal/base/wire/wiretest"
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/square"
 )
-
-// schnorrVector is verified instead of recomputed, because its nonces were random.
-const schnorrVector = "03090103016d15ae0b6c0fb17d3667ad14d5820a1bb879c3211a2a34351065d9b73db49c635ff3ddde03f4539fcbb0ef1c5a3c80f13da750fbfd2a1ed812cf4e0e0f"
 
 func requireSuccess(t testing.TB, err error) {
 	t.Helper()
@@ -28,49 +25,73 @@ func requireSuccess(t testing.TB, err error) {
 }
 
 // newVectorNetwork returns a network whose producer has a zero Ed25519 seed, and
-// in which both secrets of storage node i are 32 bytes of value i+1.
+// in which the BLS secrets of storage node i and relay i are 32 bytes of value i+1 and i+7.
 func newVectorNetwork(t *testing.T) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	random, keys := rostertest.NewNetwork(t, 6, 6)
 	producerKey := keys[roster.NodeID{Role: roster.RoleProducer}]
 	producerKey.Identity = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	members := append(slices.Clone(random.Relays), producerKey.NewMember(random.Producer.Address, ""))
-	for _, id := range random.ListNodes(roster.RoleStorage) {
-		secret := bytes.Repeat([]byte{byte(id.Index + 1)}, bls.PrivateKeySize)
-		keys[id].Schnorr = schnorr.NewPrivateKey([schnorr.PrivateKeySize]byte(secret))
+	members := []roster.Member{producerKey.NewMember(random.Producer.Address, "")}
+	for position, id := range random.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 		var err error
-		keys[id].BLS, err = bls.DecodePrivateKey(secret)
+		keys[id].BLS, err = bls.DecodePrivateKey(bytes.Repeat([]byte{byte(position + 1)}, bls.PrivateKeySize))
 		requireSuccess(t, err)
-		members = append(members, keys[id].NewMember(random.Storage[id.Index].Address, ""))
+		member, _ := random.GetMember(id)
+		members = append(members, keys[id].NewMember(member.Address, member.LightURL))
 	}
 	network, err := roster.NewNetwork(roster.Parameters{Name: "vectors"}, members)
 	requireSuccess(t, err)
 	return network, keys
 }
 
-func TestEncodingsMatchCommittedVectors(t *testing.T) {
-	network, keys := newVectorNetwork(t)
+func newVectorFixture(t *testing.T) *fixture {
+	f := new(fixture)
+	f.network, f.keys = newVectorNetwork(t)
 	extended, err := square.Extend([]byte{0})
 	requireSuccess(t, err)
-	signed := header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], 7, extended.Commitment())
-	var storageKeys, schnorrKeys []string
-	for _, member := range network.Storage {
-		storageKeys = append(storageKeys, hex.EncodeToString(member.BLSKey.Bytes()))
-		schnorrKeys = append(schnorrKeys, hex.EncodeToString(member.SchnorrKey.Bytes()))
-	}
-	schnorrCertificate, err := hex.DecodeString(schnorrVector)
-	requireSuccess(t, err)
-	requireSuccess(t, header.Certificate(schnorrCertificate).VerifySchnorr(network, signed.Hash()))
-	vote := header.SignVote(keys[roster.NodeID{Role: roster.RoleStorage}], signed.Hash())
-	wiretest.CheckVectors(t, map[string]any{
-		"producer_key":   hex.EncodeToString(network.Producer.IdentityKey),
-		"storage_keys":   storageKeys,
-		"header":         hex.EncodeToString(signed.Append(nil)),
-		"header_hash":    signed.Hash(),
-		"vote_of_node_0": hex.EncodeToString(vote[:]),
-		"certificate":    hex.EncodeToString(headertest.Certify(t, network, keys, signed.Hash())),
+	f.header = header.Sign(f.network, f.keys[roster.NodeID{Role: roster.RoleProducer}], 7, extended.Commitment())
+	f.certificate = headertest.Certify(t, f.network, f.keys, f.header.Hash())
+	return f
+}
 
-		"schnorr_keys":            schnorrKeys,
-		"schnorr_proof_of_node_0": hex.EncodeToString(network.Storage[0].SchnorrKey.ProofBytes()),
-		"schnorr_certificate":     schnorrVector,
+func encodeBLSKeys(members []roster.Member) (keys []string) {
+	for _, member := range members {
+		keys = append(keys, hex.EncodeToString(member.BLSKey.Bytes()))
+	}
+	return keys
+}
+
+func TestEncodingsMatchCommittedVectors(t *testing.T) {
+	f := newVectorFixture(t)
+	hash := f.header.Hash()
+	vote := f.signVote(0, hash)
+	wiretest.CheckVectors(t, map[string]any{
+		"producer_key":      hex.EncodeToString(f.network.Producer.IdentityKey),
+		"storage_keys":      encodeBLSKeys(f.network.Storage),
+		"relay_keys":        encodeBLSKeys(f.network.Relays),
+		"header":            hex.EncodeToString(f.header.Append(nil)),
+		"header_hash":       hash,
+		"vote_of_node_0":    hex.EncodeToString(vote[:]),
+		"certificate":       hex.EncodeToString(f.certificate),
+		"joint_certificate": hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, hash)),
 	})
+}
+
+// loadVersion2Certificate returns the certificate that commit 680bb75 computed for newVectorFixture.
+func loadVersion2Certificate(t testing.TB) header.Certificate {
+	certificate, err := os.ReadFile("testdata/certificate-v2.bin")
+	requireSuccess(t, err)
+	return certificate
+}
+
+func TestVersion2CertificateVerifiesAndUpgrades(t *testing.T) {
+	f := newVectorFixture(t)
+	released := loadVersion2Certificate(t)
+	requireSuccess(t, released.VerifyStorageOnly(f.network, f.header.Hash()))
+	expectErrorText(t, released.Verify(f.network, header.Hash{}), "signature is invalid")
+	if !slices.Equal(released.Upgrade(), f.certificate) {
+		t.Errorf("upgraded certificate is %x, expected %x", released.Upgrade(), f.certificate)
+	}
+	if !released.HasSigner(3) || released.HasSigner(4) {
+		t.Error("expected signers 0 to 3")
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/crypto/batchverify"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -75,18 +74,17 @@ func (b *Beacon) Sign(network *roster.Network, key ed25519.PrivateKey) {
 	copy(b.Signature[:], ed25519.Sign(key, b.appendSignedMessage(nil, network)))
 }
 
-// VerifyBeacons checks each signature against the roster key of its RelayIndex. A batch costs less per beacon.
+// VerifyBeacons checks each signature against the roster key of its RelayIndex.
 func VerifyBeacons(network *roster.Network, beacons ...*Beacon) error {
-	batch, message := batchverify.NewBatch(), []byte(nil)
+	var message []byte
 	for _, b := range beacons {
 		if b.RelayIndex >= len(network.Relays) {
 			return fmt.Errorf("beacon relayIndex %d out of range [0, %d)", b.RelayIndex, len(network.Relays))
 		}
 		message = b.appendSignedMessage(message[:0], network)
-		batch.Add(network.Relays[b.RelayIndex].IdentityKey, message, &b.Signature)
-	}
-	if !batch.Verify() {
-		return fmt.Errorf("invalid signature on one of %d beacons", len(beacons))
+		if !ed25519.Verify(network.Relays[b.RelayIndex].IdentityKey, message, b.Signature[:]) {
+			return fmt.Errorf("invalid signature on the beacon of relay %d", b.RelayIndex)
+		}
 	}
 	return nil
 }

@@ -12,12 +12,16 @@ import (
 	"github.com/baltra/dasnet/internal/base/tomlfile"
 )
 
-const (
-	// publicFileVersion is the format version of network and member files.
-	publicFileVersion = 3
-	keyFileVersion    = 2
-	// maxFileSize is several times the largest roster encoded as UTF-16.
-	maxFileSize = 8 << 20
+// maxFileSize is several times the largest roster encoded as UTF-16.
+const maxFileSize = 8 << 20
+
+// versionRange is the format version that is written, and the oldest one that is read.
+type versionRange struct{ oldest, current int }
+
+var (
+	// publicFileVersions applies to network and member files.
+	publicFileVersions = versionRange{oldest: 3, current: 4}
+	keyFileVersions    = versionRange{oldest: 2, current: 3}
 )
 
 // hexString holds raw bytes whose text form is hexadecimal. It is a struct
@@ -60,16 +64,16 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 
 // decodeFile decodes data into target, whose version field is *version. A newer
 // version is reported in preference to the unknown keys that it introduces.
-func decodeFile(data []byte, target any, version *int, expectedVersion int) error {
+func decodeFile(data []byte, target any, version *int, supported versionRange) error {
 	if len(data) > maxFileSize {
 		return fmt.Errorf("size exceeds the limit of %s", tomlfile.Size(maxFileSize))
 	}
 	err := tomlfile.Decode(data, target)
 	switch {
-	case *version > expectedVersion, *version != 0 && *version < expectedVersion && err == nil:
-		return fmt.Errorf("unsupported version %d, expected %d", *version, expectedVersion)
+	case *version > supported.current, *version != 0 && *version < supported.oldest && err == nil:
+		return fmt.Errorf("unsupported version %d, expected %d to %d", *version, supported.oldest, supported.current)
 	case *version == 0 && err == nil:
-		return fmt.Errorf("missing \"version = %d\"", expectedVersion)
+		return fmt.Errorf("missing \"version = %d\"", supported.current)
 	}
 	return err
 }

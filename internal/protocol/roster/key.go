@@ -11,17 +11,18 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
+
+// relayBLSLabel separates the BLS secret that a relay's key file of version 2 derives from its identity secret.
+const relayBLSLabel = "dasnet/relay-bls-key/v1"
 
 // PrivateKey holds all secrets of one server; see Member for their uses.
 type PrivateKey struct {
 	Role     Role
 	Identity ed25519.PrivateKey
-	Onion    *ecdh.PrivateKey    // relays only
-	Link     *ecdh.PrivateKey    // relays only
-	BLS      *bls.PrivateKey     // storage nodes only
-	Schnorr  *schnorr.PrivateKey // storage nodes only
+	Onion    *ecdh.PrivateKey // relays only
+	Link     *ecdh.PrivateKey // relays only
+	BLS      *bls.PrivateKey  // storage nodes and relays
 }
 
 // keyFile is the TOML form of a PrivateKey. Its key names differ from those of
@@ -33,7 +34,7 @@ type keyFile struct {
 	Onion    hexString `toml:"onion_secret,omitzero"`
 	Link     hexString `toml:"link_secret,omitzero"`
 	BLS      hexString `toml:"bls_secret,omitzero"`
-	Schnorr  hexString `toml:"schnorr_secret,omitzero"`
+	Schnorr  hexString `toml:"schnorr_secret,omitzero"` // present in version 2, and ignored
 }
 
 // GenerateKey returns new random secrets for a server role.
@@ -44,8 +45,9 @@ func GenerateKey(role Role) (*PrivateKey, error) {
 	switch role {
 	case RoleProducer:
 	case RoleStorage:
-		key.BLS, key.Schnorr = bls.GenerateKey(), schnorr.GenerateKey()
+		key.BLS = bls.GenerateKey()
 	case RoleRelay:
+		key.BLS = bls.GenerateKey()
 		key.Onion, onionErr = ecdh.X25519().GenerateKey(rand.Reader)
 		key.Link, linkErr = ecdh.X25519().GenerateKey(rand.Reader)
 	default:
@@ -64,11 +66,12 @@ func (k *PrivateKey) IdentityKey() ed25519.PublicKey { return k.Identity.Public(
 // empty unless the server is a relay.
 func (k *PrivateKey) NewMember(address, lightURL string) Member {
 	member := Member{Role: k.Role, Address: address, LightURL: lightURL, IdentityKey: k.IdentityKey()}
-	switch k.Role {
-	case RoleStorage:
-		member.BLSKey, member.SchnorrKey = k.BLS.DerivePublicKey(), k.Schnorr.DerivePublicKey()
-	case RoleRelay:
-		member.OnionKey, member.LinkKey = k.Onion.PublicKey(), [32]byte(k.Link.PublicKey().Bytes())
+	if k.BLS != nil {
+		member.BLSKey = k.BLS.DerivePublicKey()
+	}
+	if k.Role == RoleRelay {
+		member.OnionKey = k.Onion.PublicKey()
+		member.LinkKey = [32]byte(k.Link.PublicKey().Bytes())
 	}
 	return member
 }
@@ -76,12 +79,13 @@ func (k *PrivateKey) NewMember(address, lightURL string) Member {
 // Save writes the key to a new file with mode 0600. If path exists, it is left
 // unchanged and the error wraps fs.ErrExist.
 func (k *PrivateKey) Save(path string) error {
-	file := keyFile{Version: keyFileVersion, Role: k.Role.String(), Identity: newHexString(k.Identity.Seed())}
-	switch k.Role {
-	case RoleStorage:
-		file.BLS, file.Schnorr = newHexString(k.BLS.Bytes()), newHexString(k.Schnorr.Bytes())
-	case RoleRelay:
-		file.Onion, file.Link = newHexString(k.Onion.Bytes()), newHexString(k.Link.Bytes())
+	file := keyFile{Version: keyFileVersions.current, Role: k.Role.String(), Identity: newHexString(k.Identity.Seed())}
+	if k.BLS != nil {
+		file.BLS = newHexString(k.BLS.Bytes())
+	}
+	if k.Role == RoleRelay {
+		file.Onion = newHexString(k.Onion.Bytes())
+		file.Link = newHexString(k.Link.Bytes())
 	}
 	data, err := encodeFile("dasnet PRIVATE key file. Do not share it.", file)
 	if err != nil {
@@ -109,29 +113,27 @@ func LoadKey(path string) (*PrivateKey, error) {
 
 func parseKey(data []byte) (*PrivateKey, error) {
 	var file keyFile
-	if err := decodeFile(data, &file, &file.Version, keyFileVersion); err != nil {
+	if err := decodeFile(data, &file, &file.Version, keyFileVersions); err != nil {
+		return nil, err
+	}
+	if err := file.deriveMissingSecret(); err != nil {
 		return nil, err
 	}
 	role, err := ParseRole(file.Role)
 	if err := cmp.Or(err,
 		checkLength("identity_secret", file.Identity.Bytes(), ed25519.SeedSize),
-		checkPresence("bls_secret", !file.BLS.IsZero(), role, RoleStorage),
-		checkPresence("schnorr_secret", !file.Schnorr.IsZero(), role, RoleStorage),
+		checkPresence("bls_secret", !file.BLS.IsZero(), role, RoleStorage, RoleRelay),
 		checkPresence("onion_secret", !file.Onion.IsZero(), role, RoleRelay),
 		checkPresence("link_secret", !file.Link.IsZero(), role, RoleRelay)); err != nil {
 		return nil, err
 	}
 	key := &PrivateKey{Role: role, Identity: ed25519.NewKeyFromSeed(file.Identity.Bytes())}
-	switch role {
-	case RoleStorage:
+	if role != RoleProducer {
 		if key.BLS, err = bls.DecodePrivateKey(file.BLS.Bytes()); err != nil {
 			return nil, fmt.Errorf("bls_secret: %w", err)
 		}
-		if err := checkLength("schnorr_secret", file.Schnorr.Bytes(), schnorr.PrivateKeySize); err != nil {
-			return nil, err
-		}
-		key.Schnorr = schnorr.NewPrivateKey([schnorr.PrivateKeySize]byte(file.Schnorr.Bytes()))
-	case RoleRelay:
+	}
+	if role == RoleRelay {
 		if key.Onion, err = ecdh.X25519().NewPrivateKey(file.Onion.Bytes()); err != nil {
 			return nil, fmt.Errorf("onion_secret: %w", err)
 		}
@@ -140,4 +142,17 @@ func parseKey(data []byte) (*PrivateKey, error) {
 		}
 	}
 	return key, nil
+}
+
+// deriveMissingSecret sets the BLS secret of a relay's key file of version 2, which stores none.
+func (f *keyFile) deriveMissingSecret() error {
+	if f.Version != keyFileVersions.oldest || f.Role != RoleRelay.String() || !f.BLS.IsZero() {
+		return nil
+	}
+	key, err := bls.DeriveKey(f.Identity.Bytes(), relayBLSLabel)
+	if err != nil {
+		return fmt.Errorf("derive bls_secret: %w", err)
+	}
+	f.BLS = newHexString(key.Bytes())
+	return nil
 }

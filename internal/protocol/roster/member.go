@@ -10,23 +10,22 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
 // Member is the public description of one server.
 type Member struct {
 	Role        Role
-	Address     string             // advertised host:port of server links
-	LightURL    string             // relays only: ws:// or wss:// URL for light nodes
-	IdentityKey ed25519.PublicKey  // authenticates server links; the producer's also signs headers
-	OnionKey    *ecdh.PublicKey    // relays only: X25519, encrypts circuit layers
-	LinkKey     [32]byte           // relays only: X25519, authenticates light node links
-	BLSKey      *bls.PublicKey     // storage nodes only: verifies votes
-	SchnorrKey  *schnorr.PublicKey // storage nodes only: verifies the Schnorr form of certificates
+	Address     string            // advertised host:port of server links
+	LightURL    string            // relays only: ws:// or wss:// URL for light nodes
+	IdentityKey ed25519.PublicKey // authenticates server links; the producer's also signs headers
+	OnionKey    *ecdh.PublicKey   // relays only: X25519, encrypts circuit layers
+	LinkKey     [32]byte          // relays only: X25519, authenticates light node links
+	BLSKey      *bls.PublicKey    // storage nodes and relays: verifies votes; nil for a relay of file version 3
 }
 
 var (
@@ -41,7 +40,7 @@ type uniqueField struct{ name, value string }
 // BLS proof of possession.
 func (m Member) Validate() error {
 	_, err := m.listUniqueFields()
-	return err
+	return cmp.Or(err, m.requireRelayKey())
 }
 
 // listUniqueFields validates m and returns its keys and addresses.
@@ -54,10 +53,10 @@ func (m Member) listUniqueFields() ([]uniqueField, error) {
 		return nil, fmt.Errorf("invalid address %q: %w", m.Address, err)
 	}
 	fields := []uniqueField{{"identity_key", string(m.IdentityKey)}, {"address", address}}
-	switch m.Role {
-	case RoleStorage:
-		fields = append(fields, uniqueField{"bls_key", string(m.BLSKey.Bytes())}, uniqueField{"schnorr_key", string(m.SchnorrKey.Bytes())})
-	case RoleRelay:
+	if m.BLSKey != nil {
+		fields = append(fields, uniqueField{"bls_key", string(m.BLSKey.Bytes())})
+	}
+	if m.Role == RoleRelay {
 		endpoint, err := normalizeLightURL(m.LightURL)
 		if err != nil {
 			return nil, fmt.Errorf("invalid light_url %q: %w", m.LightURL, err)
@@ -71,11 +70,27 @@ func (m Member) listUniqueFields() ([]uniqueField, error) {
 func (m Member) validateRoleFields() error {
 	return cmp.Or(
 		checkLength("identity_key", m.IdentityKey, ed25519.PublicKeySize),
-		checkPresence("bls_key", m.BLSKey != nil, m.Role, RoleStorage),
-		checkPresence("schnorr_key", m.SchnorrKey != nil, m.Role, RoleStorage),
+		m.checkBLSKeyPresence(),
 		checkPresence("light_url", m.LightURL != "", m.Role, RoleRelay),
 		checkPresence("onion_key", m.OnionKey != nil, m.Role, RoleRelay),
 		checkPresence("link_key", m.LinkKey != [32]byte{}, m.Role, RoleRelay))
+}
+
+// checkBLSKeyPresence leaves a relay's key to requireRelayKey, because only the current file version has it.
+func (m Member) checkBLSKeyPresence() error {
+	if m.Role == RoleRelay {
+		return nil
+	}
+	return checkPresence("bls_key", m.BLSKey != nil, m.Role, RoleStorage)
+}
+
+func (m Member) lacksBLSKey() bool { return m.BLSKey == nil }
+
+func (m Member) requireRelayKey() error {
+	if m.Role == RoleRelay && m.lacksBLSKey() {
+		return errors.New("bls_key is required for role relay; regenerate the member file with " + regenerateMemberCommand)
+	}
+	return nil
 }
 
 func checkLength(name string, value []byte, expected int) error {
@@ -85,12 +100,13 @@ func checkLength(name string, value []byte, expected int) error {
 	return nil
 }
 
-// checkPresence requires the field called name to be present exactly when role is ownerRole.
-func checkPresence(name string, present bool, role, ownerRole Role) error {
+// checkPresence requires the field called name to be present exactly when role is one of ownerRoles.
+func checkPresence(name string, present bool, role Role, ownerRoles ...Role) error {
+	isOwner := slices.Contains(ownerRoles, role)
 	switch {
-	case present && role != ownerRole:
+	case present && !isOwner:
 		return fmt.Errorf("%s is not allowed for role %s", name, role)
-	case !present && role == ownerRole:
+	case !present && isOwner:
 		return fmt.Errorf("%s is required for role %s", name, role)
 	}
 	return nil

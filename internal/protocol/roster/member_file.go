@@ -8,18 +8,18 @@ import (
 	"sync"
 
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
 // memberTable is the TOML form of a Member without its role.
 type memberTable struct {
-	Address      string    `toml:"address"`
-	LightURL     string    `toml:"light_url,omitempty"`
-	IdentityKey  hexString `toml:"identity_key"`
-	OnionKey     hexString `toml:"onion_key,omitzero"`
-	LinkKey      hexString `toml:"link_key,omitzero"`
-	BLSKey       hexString `toml:"bls_key,omitzero"`
-	BLSProof     hexString `toml:"bls_proof,omitzero"`
+	Address     string    `toml:"address"`
+	LightURL    string    `toml:"light_url,omitempty"`
+	IdentityKey hexString `toml:"identity_key"`
+	OnionKey    hexString `toml:"onion_key,omitzero"`
+	LinkKey     hexString `toml:"link_key,omitzero"`
+	BLSKey      hexString `toml:"bls_key,omitzero"`
+	BLSProof    hexString `toml:"bls_proof,omitzero"`
+	// SchnorrKey and SchnorrProof are present in version 3, and ignored.
 	SchnorrKey   hexString `toml:"schnorr_key,omitzero"`
 	SchnorrProof hexString `toml:"schnorr_proof,omitzero"`
 }
@@ -39,28 +39,25 @@ func newMemberTable(member Member) memberTable {
 	if member.BLSKey != nil {
 		table.BLSKey, table.BLSProof = newHexString(member.BLSKey.Bytes()), newHexString(member.BLSKey.ProofBytes())
 	}
-	if member.SchnorrKey != nil {
-		table.SchnorrKey, table.SchnorrProof = newHexString(member.SchnorrKey.Bytes()), newHexString(member.SchnorrKey.ProofBytes())
-	}
 	return table
 }
 
-// keyDecoders decode the keys that have a proof of possession.
+// keyDecoders decode the keys whose validation is costly.
 type keyDecoders struct {
-	decodeBLSKey     func(key, proof []byte) (*bls.PublicKey, error)
-	decodeSchnorrKey func(key, proof []byte) (*schnorr.PublicKey, error)
+	decodeBLSKey   func(key, proof []byte) (*bls.PublicKey, error)
+	decodeOnionKey func(key []byte) (*ecdh.PublicKey, error)
 }
 
 var (
-	untrustedKeyDecoders = keyDecoders{bls.DecodePublicKey, schnorr.DecodePublicKey}
-	verifiedKeyDecoders  = keyDecoders{bls.DecodeVerifiedPublicKey, schnorr.DecodeVerifiedPublicKey}
+	untrustedKeyDecoders = keyDecoders{bls.DecodePublicKey, decodeOnionKey}
+	verifiedKeyDecoders  = keyDecoders{bls.DecodeVerifiedPublicKey, ecdh.X25519().NewPublicKey}
 )
 
 // decodeMember decodes the keys that are present; Member.Validate decides which are required.
 func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
 	if !t.OnionKey.IsZero() {
-		if member.OnionKey, err = decodeOnionKey(t.OnionKey.Bytes()); err != nil {
+		if member.OnionKey, err = decoders.decodeOnionKey(t.OnionKey.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("onion_key: %w", err)
 		}
 	}
@@ -73,11 +70,6 @@ func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Membe
 	if !t.BLSKey.IsZero() || !t.BLSProof.IsZero() {
 		if member.BLSKey, err = decoders.decodeBLSKey(t.BLSKey.Bytes(), t.BLSProof.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
-		}
-	}
-	if !t.SchnorrKey.IsZero() || !t.SchnorrProof.IsZero() {
-		if member.SchnorrKey, err = decoders.decodeSchnorrKey(t.SchnorrKey.Bytes(), t.SchnorrProof.Bytes()); err != nil {
-			return Member{}, fmt.Errorf("schnorr_key, schnorr_proof: %w", err)
 		}
 	}
 	return member, nil
@@ -104,7 +96,7 @@ func decodeOnionKey(encoded []byte) (*ecdh.PublicKey, error) {
 // Encode returns m as a member file.
 func (m Member) Encode() ([]byte, error) {
 	return encodeFile("dasnet member file: public keys and addresses, the input of `dasnet network create`.",
-		memberFile{Version: publicFileVersion, Role: m.Role.String(), memberTable: newMemberTable(m)})
+		memberFile{Version: publicFileVersions.current, Role: m.Role.String(), memberTable: newMemberTable(m)})
 }
 
 // LoadMember reads and validates the member file at path.
@@ -112,7 +104,7 @@ func LoadMember(path string) (Member, error) { return loadFile("member file", pa
 
 func parseMember(data []byte) (Member, error) {
 	var file memberFile
-	if err := decodeFile(data, &file, &file.Version, publicFileVersion); err != nil {
+	if err := decodeFile(data, &file, &file.Version, publicFileVersions); err != nil {
 		return Member{}, err
 	}
 	role, err := ParseRole(file.Role)

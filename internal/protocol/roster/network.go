@@ -14,7 +14,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/crypto/bls"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 )
 
 // Supported roster sizes.
@@ -25,11 +24,21 @@ const (
 	MaxRelayCount   = 1000
 )
 
-// Parameter defaults. DefaultMaxBlockSize is also the largest supported value.
+// Largest supported bursts. MaxBurstSize fits an int on 32-bit platforms.
 const (
-	DefaultMaxBlockSize     = 32 << 20
-	DefaultRetention        = 7 * 24 * time.Hour
-	DefaultMinBlockInterval = 250 * time.Millisecond
+	MaxBurstBlockCount = 32
+	MaxBurstSize       = MaxBurstBlockCount * DefaultMaxBlockSize
+)
+
+// Parameter defaults. DefaultMaxBlockSize is also the largest supported value. The rate limits
+// admit a block of 8 MiB every 4 s, and five such blocks at once, with some headroom.
+const (
+	DefaultMaxBlockSize      = 32 << 20
+	DefaultRetention         = 7 * 24 * time.Hour
+	DefaultMinBlockInterval  = 3 * time.Second
+	DefaultMaxBytesPerSecond = 3 << 20
+	DefaultBurstBlockCount   = 6
+	DefaultBurstSize         = 48 << 20
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ._-]{0,63}$`)
@@ -38,43 +47,59 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ._-]{0,63}$`)
 // ParseNetwork and LoadNetwork return a usable one. It is immutable and may be
 // shared between goroutines and nodes.
 type Network struct {
-	Name             string
-	ID               [32]byte      // binds headers and links to this network
-	Epoch            uint32        // version of the roster
-	MaxBlockSize     int           // bytes
-	Retention        time.Duration // how long storage nodes keep a block
-	MinBlockInterval time.Duration // bounds the sustained block rate
-	Producer         Member
-	Storage, Relays  []Member
+	Name         string
+	ID           [32]byte      // binds headers and links to this network
+	Epoch        uint32        // version of the roster
+	MaxBlockSize int           // bytes
+	Retention    time.Duration // how long storage nodes keep a block
+
+	// The rate limits are two token buckets. One holds BurstBlockCount blocks and gains one per
+	// MinBlockInterval. The other holds BurstSize bytes of block data and gains MaxBytesPerSecond.
+	MinBlockInterval  time.Duration
+	BurstBlockCount   int
+	MaxBytesPerSecond int64
+	BurstSize         int64 // at least MaxBlockSize
+
+	Producer        Member
+	Storage, Relays []Member
 
 	nodesByIdentity map[string]NodeID
-	blsKeys         *bls.KeySet
-	schnorrKeys     *schnorr.KeySet
+	storageKeys     *bls.KeySet
+	relayKeys       *bls.KeySet   // nil if the network file has version 3
+	sharedChecks    *sharedChecks // nil unless set by WithSharedSignatureChecks
 }
 
 // Parameters are the inputs of NewNetwork besides the members; see Network.
 // Name is required. Any other zero field selects its default: Epoch 1, and an
 // ID derived from Name and the producer's key.
 type Parameters struct {
-	Name                        string
-	ID                          [32]byte
-	Epoch                       uint32
-	MaxBlockSize                int
-	Retention, MinBlockInterval time.Duration
+	Name                         string
+	ID                           [32]byte
+	Epoch                        uint32
+	MaxBlockSize                 int
+	Retention, MinBlockInterval  time.Duration
+	BurstBlockCount              int
+	MaxBytesPerSecond, BurstSize int64
 }
 
 // NewNetwork validates and assembles a network. Members of one role receive
 // their indices in the order given.
 func NewNetwork(parameters Parameters, members []Member) (*Network, error) {
 	network := &Network{
-		Name:             parameters.Name,
-		ID:               parameters.ID,
-		Epoch:            cmp.Or(parameters.Epoch, 1),
-		MaxBlockSize:     cmp.Or(parameters.MaxBlockSize, DefaultMaxBlockSize),
-		Retention:        cmp.Or(parameters.Retention, DefaultRetention),
-		MinBlockInterval: cmp.Or(parameters.MinBlockInterval, DefaultMinBlockInterval),
+		Name:              parameters.Name,
+		ID:                parameters.ID,
+		Epoch:             cmp.Or(parameters.Epoch, 1),
+		MaxBlockSize:      cmp.Or(parameters.MaxBlockSize, DefaultMaxBlockSize),
+		Retention:         cmp.Or(parameters.Retention, DefaultRetention),
+		MinBlockInterval:  cmp.Or(parameters.MinBlockInterval, DefaultMinBlockInterval),
+		BurstBlockCount:   cmp.Or(parameters.BurstBlockCount, DefaultBurstBlockCount),
+		MaxBytesPerSecond: cmp.Or(parameters.MaxBytesPerSecond, DefaultMaxBytesPerSecond),
+		BurstSize:         cmp.Or(parameters.BurstSize, DefaultBurstSize),
 	}
 	if err := network.initialize(members); err != nil {
+		return nil, err
+	}
+	if err := network.buildRelayKeys(); err != nil {
 		return nil, err
 	}
 	if network.ID == [32]byte{} {
@@ -84,7 +109,7 @@ func NewNetwork(parameters Parameters, members []Member) (*Network, error) {
 	return network, nil
 }
 
-// initialize validates the parameters already set in n and adds members.
+// initialize validates the parameters already set in n and adds members. It leaves relayKeys nil.
 func (n *Network) initialize(members []Member) error {
 	if err := cmp.Or(n.validateParameters(), n.assignMembers(members)); err != nil {
 		return err
@@ -106,6 +131,13 @@ func (n *Network) validateParameters() error {
 		return fmt.Errorf("retention %s is below the minimum of 1s", n.Retention)
 	case n.MinBlockInterval < time.Millisecond:
 		return fmt.Errorf("min_block_interval %s is below the minimum of 1ms", n.MinBlockInterval)
+	case n.MaxBytesPerSecond < 1:
+		return fmt.Errorf("max_bytes_per_second %s is below the minimum of 1B", tomlfile.Size(n.MaxBytesPerSecond))
+	case n.BurstBlockCount < 1 || n.BurstBlockCount > MaxBurstBlockCount:
+		return fmt.Errorf("burst_block_count %d out of range [1, %d]", n.BurstBlockCount, MaxBurstBlockCount)
+	case n.BurstSize < int64(n.MaxBlockSize) || n.BurstSize > MaxBurstSize:
+		return fmt.Errorf("burst_size %s out of range [%s (max_block_size), %s]",
+			tomlfile.Size(n.BurstSize), tomlfile.Size(n.MaxBlockSize), tomlfile.Size(MaxBurstSize))
 	}
 	return nil
 }
@@ -158,16 +190,32 @@ func (n *Network) indexMembers() error {
 }
 
 func (n *Network) buildStorageKeys() (err error) {
-	blsKeys, schnorrKeys := make([]*bls.PublicKey, len(n.Storage)), make([]*schnorr.PublicKey, len(n.Storage))
-	for index, member := range n.Storage {
-		blsKeys[index], schnorrKeys[index] = member.BLSKey, member.SchnorrKey
-	}
-	n.schnorrKeys = schnorr.NewKeySet(schnorrKeys)
-	n.blsKeys, err = bls.NewKeySet(blsKeys)
-	if invalid, ok := errors.AsType[*bls.PossessionError](err); ok {
-		return fmt.Errorf("%s (%s): bls_proof: %w", NodeID{RoleStorage, invalid.Index}, n.Storage[invalid.Index].Address, err)
-	}
+	n.storageKeys, err = n.buildKeySet(RoleStorage)
 	return err
+}
+
+func (n *Network) buildRelayKeys() (err error) {
+	for index, relay := range n.Relays {
+		if err := relay.requireRelayKey(); err != nil {
+			return fmt.Errorf("%s: %w", NodeID{RoleRelay, index}, err)
+		}
+	}
+	n.relayKeys, err = n.buildKeySet(RoleRelay)
+	return err
+}
+
+// buildKeySet verifies the proofs of possession of role's members.
+func (n *Network) buildKeySet(role Role) (*bls.KeySet, error) {
+	members := n.listMembers(role)
+	keys := make([]*bls.PublicKey, len(members))
+	for index, member := range members {
+		keys[index] = member.BLSKey
+	}
+	set, err := bls.NewKeySet(keys)
+	if invalid, ok := errors.AsType[*bls.PossessionError](err); ok {
+		return nil, fmt.Errorf("%s (%s): bls_proof: %w", NodeID{role, invalid.Index}, members[invalid.Index].Address, err)
+	}
+	return set, err
 }
 
 func (n *Network) listMembers(role Role) []Member {
@@ -216,6 +264,11 @@ func (n *Network) IdentifyKey(key *PrivateKey) (NodeID, error) {
 	if !found {
 		return NodeID{}, fmt.Errorf("%s key with identity_key %x is not in network %q", key.Role, identityKey, n.Name)
 	}
+	if id.Role == RoleRelay {
+		if err := n.RequireRelayKeys(); err != nil {
+			return NodeID{}, err
+		}
+	}
 	member, _ := n.GetMember(id)
 	if key.Role != id.Role || newMemberTable(member) != newMemberTable(key.NewMember(member.Address, member.LightURL)) {
 		return NodeID{}, fmt.Errorf("%s key does not match the public keys of %s in network %q", key.Role, id, n.Name)
@@ -223,14 +276,17 @@ func (n *Network) IdentifyKey(key *PrivateKey) (NodeID, error) {
 	return id, nil
 }
 
-// BLSKeys returns the BLS keys of the storage nodes, in index order.
-func (n *Network) BLSKeys() *bls.KeySet { return n.blsKeys }
+// StorageKeys returns the BLS keys of the storage nodes, in index order.
+func (n *Network) StorageKeys() *bls.KeySet { return n.storageKeys }
 
-// SchnorrKeys returns the Schnorr keys of the storage nodes, in index order.
-func (n *Network) SchnorrKeys() *schnorr.KeySet { return n.schnorrKeys }
+// RelayKeys returns the BLS keys of the relays, in index order, or nil if RequireRelayKeys fails.
+func (n *Network) RelayKeys() *bls.KeySet { return n.relayKeys }
 
 // Quorum returns the number of votes in a certificate: n - ceil(n/3) of n storage nodes.
 func (n *Network) Quorum() int { return len(n.Storage) - (len(n.Storage)+2)/3 }
+
+// RelayQuorum returns the number of relay votes in a joint certificate: ceil(r/2) of r relays.
+func (n *Network) RelayQuorum() int { return (len(n.Relays) + 1) / 2 }
 
 // RequiredExitCount returns the number of distinct exits that must serve a light
 // node's samples of a recent block: min(32, ceil(relays/2)).

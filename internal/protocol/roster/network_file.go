@@ -10,17 +10,21 @@ import (
 )
 
 // networkFile is the TOML form of a Network; see docs/formats/network-file.md.
+// The rate limits are pointers because their defaults depend on Version.
 type networkFile struct {
-	Version          int               `toml:"version"`
-	Name             string            `toml:"name"`
-	ID               hexString         `toml:"id"`
-	Epoch            uint32            `toml:"epoch"`
-	MaxBlockSize     tomlfile.Size     `toml:"max_block_size"`
-	Retention        tomlfile.Duration `toml:"retention"`
-	MinBlockInterval tomlfile.Duration `toml:"min_block_interval"`
-	Producer         *memberTable      `toml:"producer"`
-	Storage          []memberTable     `toml:"storage"`
-	Relays           []memberTable     `toml:"relay"`
+	Version           int                `toml:"version"`
+	Name              string             `toml:"name"`
+	ID                hexString          `toml:"id"`
+	Epoch             uint32             `toml:"epoch"`
+	MaxBlockSize      tomlfile.Size      `toml:"max_block_size"`
+	Retention         tomlfile.Duration  `toml:"retention"`
+	MinBlockInterval  *tomlfile.Duration `toml:"min_block_interval"`
+	BurstBlockCount   *int               `toml:"burst_block_count"`
+	MaxBytesPerSecond *tomlfile.Size     `toml:"max_bytes_per_second"`
+	BurstSize         *tomlfile.Size     `toml:"burst_size"`
+	Producer          *memberTable       `toml:"producer"`
+	Storage           []memberTable      `toml:"storage"`
+	Relays            []memberTable      `toml:"relay"`
 }
 
 // LoadNetwork reads and validates the network file at path.
@@ -29,7 +33,7 @@ func LoadNetwork(path string) (*Network, error) { return loadFile("network file"
 // ParseNetwork decodes and validates a network file, including every proof of possession.
 func ParseNetwork(data []byte) (*Network, error) { return parseNetwork(data, untrustedKeyDecoders) }
 
-// ParseVerifiedNetwork is ParseNetwork without the costly checks of storage nodes' keys.
+// ParseVerifiedNetwork is ParseNetwork without the costly checks of public keys.
 // It is safe only for the exact data that ParseNetwork has accepted before.
 func ParseVerifiedNetwork(data []byte) (*Network, error) {
 	return parseNetwork(data, verifiedKeyDecoders)
@@ -37,12 +41,11 @@ func ParseVerifiedNetwork(data []byte) (*Network, error) {
 
 func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 	file := networkFile{
-		Epoch:            1,
-		MaxBlockSize:     DefaultMaxBlockSize,
-		Retention:        tomlfile.Duration(DefaultRetention),
-		MinBlockInterval: tomlfile.Duration(DefaultMinBlockInterval),
+		Epoch:        1,
+		MaxBlockSize: DefaultMaxBlockSize,
+		Retention:    tomlfile.Duration(DefaultRetention),
 	}
-	if err := decodeFile(data, &file, &file.Version, publicFileVersion); err != nil {
+	if err := decodeFile(data, &file, &file.Version, publicFileVersions); err != nil {
 		return nil, err
 	}
 	if err := checkLength("id", file.ID.Bytes(), 32); err != nil {
@@ -53,17 +56,58 @@ func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{
-		Name:             file.Name,
-		ID:               [32]byte(file.ID.Bytes()),
-		Epoch:            file.Epoch,
-		MaxBlockSize:     int(min(file.MaxBlockSize, math.MaxInt)),
-		Retention:        time.Duration(file.Retention),
-		MinBlockInterval: time.Duration(file.MinBlockInterval),
+		Name:         file.Name,
+		ID:           [32]byte(file.ID.Bytes()),
+		Epoch:        file.Epoch,
+		MaxBlockSize: int(min(file.MaxBlockSize, math.MaxInt)),
+		Retention:    time.Duration(file.Retention),
 	}
+	file.copyRateLimits(network)
 	if err := network.initialize(members); err != nil {
 		return nil, err
 	}
+	if file.Version == publicFileVersions.oldest {
+		err = refuseRelayKeys(network.Relays)
+	} else {
+		err = network.buildRelayKeys()
+	}
+	if err != nil {
+		return nil, err
+	}
 	return network, nil
+}
+
+// refuseRelayKeys keeps keys with unverified proofs of possession out of a network of version 3.
+func refuseRelayKeys(relays []Member) error {
+	for index, relay := range relays {
+		if relay.BLSKey != nil {
+			return fmt.Errorf("%s: bls_key requires \"version = %d\"", NodeID{RoleRelay, index}, publicFileVersions.current)
+		}
+	}
+	return nil
+}
+
+// copyRateLimits sets network's rate limits to those that f states, or else to the defaults of f.Version.
+func (f *networkFile) copyRateLimits(network *Network) {
+	defaults := Parameters{
+		MinBlockInterval: DefaultMinBlockInterval, BurstBlockCount: DefaultBurstBlockCount,
+		MaxBytesPerSecond: DefaultMaxBytesPerSecond, BurstSize: DefaultBurstSize,
+	}
+	if f.Version == publicFileVersions.oldest {
+		statedInterval := time.Duration(getOrDefault(f.MinBlockInterval, 0))
+		defaults = Parameters{MaxBlockSize: network.MaxBlockSize, MinBlockInterval: statedInterval}.WithVersion3Limits()
+	}
+	network.MinBlockInterval = time.Duration(getOrDefault(f.MinBlockInterval, tomlfile.Duration(defaults.MinBlockInterval)))
+	network.BurstBlockCount = getOrDefault(f.BurstBlockCount, defaults.BurstBlockCount)
+	network.MaxBytesPerSecond = int64(getOrDefault(f.MaxBytesPerSecond, tomlfile.Size(defaults.MaxBytesPerSecond)))
+	network.BurstSize = int64(getOrDefault(f.BurstSize, tomlfile.Size(defaults.BurstSize)))
+}
+
+func getOrDefault[T any](stated *T, defaultValue T) T {
+	if stated == nil {
+		return defaultValue
+	}
+	return *stated
 }
 
 func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
@@ -87,19 +131,26 @@ func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
 	return members, nil
 }
 
-// Encode returns n as a network file.
+// Encode returns n as a network file. Its version is 3 if n lacks relay keys.
 func (n *Network) Encode() ([]byte, error) {
+	version := publicFileVersions.current
+	if n.relayKeys == nil {
+		version = publicFileVersions.oldest
+	}
 	return encodeFile("dasnet network file: public, and identical on every node.", networkFile{
-		Version:          publicFileVersion,
-		Name:             n.Name,
-		ID:               newHexString(n.ID[:]),
-		Epoch:            n.Epoch,
-		MaxBlockSize:     tomlfile.Size(n.MaxBlockSize),
-		Retention:        tomlfile.Duration(n.Retention),
-		MinBlockInterval: tomlfile.Duration(n.MinBlockInterval),
-		Producer:         new(newMemberTable(n.Producer)),
-		Storage:          newMemberTables(n.Storage),
-		Relays:           newMemberTables(n.Relays),
+		Version:           version,
+		Name:              n.Name,
+		ID:                newHexString(n.ID[:]),
+		Epoch:             n.Epoch,
+		MaxBlockSize:      tomlfile.Size(n.MaxBlockSize),
+		Retention:         tomlfile.Duration(n.Retention),
+		MinBlockInterval:  new(tomlfile.Duration(n.MinBlockInterval)),
+		BurstBlockCount:   new(n.BurstBlockCount),
+		MaxBytesPerSecond: new(tomlfile.Size(n.MaxBytesPerSecond)),
+		BurstSize:         new(tomlfile.Size(n.BurstSize)),
+		Producer:          new(newMemberTable(n.Producer)),
+		Storage:           newMemberTables(n.Storage),
+		Relays:            newMemberTables(n.Relays),
 	})
 }
 

@@ -43,19 +43,21 @@ func TestNetworkFileRoundTripsWhenSavedOnWindows(t *testing.T) {
 	if !bytes.Equal(encodeNetwork(t, parsed), encoded) {
 		t.Error("the parsed network encodes differently")
 	}
-	if parsed.Quorum() != 4 || parsed.RequiredExitCount() != 3 {
-		t.Errorf("Quorum is %d and RequiredExitCount %d, expected 4 and 3", parsed.Quorum(), parsed.RequiredExitCount())
+	if parsed.Quorum() != 4 || parsed.RelayQuorum() != 3 {
+		t.Errorf("Quorum is %d and RelayQuorum %d, expected 4 and 3", parsed.Quorum(), parsed.RelayQuorum())
 	}
 }
 
 func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 6)
 	encoded, first, second := string(encodeNetwork(t, network)), network.Storage[0], network.Storage[1]
+	relay := network.Relays[2]
+	relayKey, relayProof := hex.EncodeToString(relay.BLSKey.Bytes()), hex.EncodeToString(relay.BLSKey.ProofBytes())
 	for _, edit := range []struct{ old, replacement, expected string }{
-		{"version = 3", "", `missing "version = 3"`},
-		{"version = 3", "version = 4\nnew_key = 1", "unsupported version 4"},
-		{"version = 3", "version = 1", "unsupported version 1, expected 3"},
-		{"version = 3", strings.Repeat(" ", 8<<20), "exceeds the limit"},
+		{"version = 4", "", `missing "version = 4"`},
+		{"version = 4", "version = 5\nnew_key = 1", "unsupported version 5"},
+		{"version = 4", "version = 1", "unsupported version 1, expected 3 to 4"},
+		{"version = 4", strings.Repeat(" ", 8<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},
 		{"'7d'", "7", "retention 7ns is below"},
@@ -75,8 +77,15 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 		{"link_key", "# link_key", "link_key is required"},
 		{hex.EncodeToString(second.IdentityKey), hex.EncodeToString(first.IdentityKey), "identity_key duplicates"},
 		{hex.EncodeToString(second.BLSKey.ProofBytes()), hex.EncodeToString(first.BLSKey.ProofBytes()), "invalid proof of possession for key 1"},
-		{hex.EncodeToString(second.SchnorrKey.ProofBytes()), hex.EncodeToString(first.SchnorrKey.ProofBytes()), "storage-1: schnorr_key, schnorr_proof: invalid proof"},
-		{"schnorr_proof", "# schnorr_proof", "32 and 0 bytes, expected 32 and 64"},
+		{"version = 4", "version = 3", `relay-0: bls_key requires "version = 4"`},
+		{relayProof, hex.EncodeToString(first.BLSKey.ProofBytes()), "relay-2 (127.3.0.3:1): bls_proof: invalid proof"},
+		{relayKey, hex.EncodeToString(first.BLSKey.Bytes()), "bls_key duplicates the bls_key of storage-0"},
+		{"bls_key = '" + relayKey + "'\nbls_proof", "#", "relay-2: bls_key is required"},
+		{hex.EncodeToString(relay.OnionKey.Bytes()), strings.Repeat("00", 32), "relay-2: onion_key"},
+		{"'250ms'", "'0s'", "min_block_interval 0s is below"},
+		{"'128MiB'", "0", "max_bytes_per_second 0B is below"},
+		{"burst_block_count = 32", "burst_block_count = 0", "burst_block_count 0 out of range"},
+		{"'1GiB'", "'31MiB'", "burst_size 31MiB out of range"},
 	} {
 		_, err := roster.ParseNetwork([]byte(strings.Replace(encoded, edit.old, edit.replacement, 1)))
 		expectErrorText(t, err, edit.expected)
@@ -131,7 +140,7 @@ func TestMemberFilesAssembleTheSameNetwork(t *testing.T) {
 	}
 	members, err := roster.LoadMembers([]string{directory})
 	requireSuccess(t, err)
-	assembled, err := roster.NewNetwork(roster.Parameters{Name: network.Name}, members)
+	assembled, err := roster.NewNetwork(roster.Parameters{Name: network.Name}.WithVersion3Limits(), members)
 	requireSuccess(t, err)
 	if !bytes.Equal(encodeNetwork(t, assembled), encodeNetwork(t, network)) {
 		t.Error("the assembled network differs from the original")

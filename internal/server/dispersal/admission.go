@@ -140,7 +140,7 @@ func (a *admission) verifyFacts(c candidate, hash header.Hash, missing ledger.Fl
 		return errors.New("shard roots do not hash to the row root")
 	}
 	if missing.Has(ledger.FlagCertified) && c.origin != originLocal {
-		if err := c.record.Certificate.VerifyBLS(a.network, hash); err != nil {
+		if err := c.record.Certificate.VerifyStorageOnly(a.network, hash); err != nil {
 			return err
 		}
 	}

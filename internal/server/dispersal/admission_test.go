@@ -58,7 +58,7 @@ func TestInvalidFactsAreNotStored(t *testing.T) {
 			"signature":   {Header: altered},
 			"shard roots": {Header: valid, ShardRoots: new(square.ShardRoots)},
 			"certificate": {Header: valid, Certificate: c.certifyHeader(altered).Certificate},
-			"form":        {Header: valid, Certificate: headertest.CertifySchnorr(t, c.network, c.keys, valid.Hash(), 6)},
+			"form":        {Header: valid, Certificate: headertest.CertifyJoint(t, c.network, c.keys, valid.Hash())},
 		} {
 			if err := n.handleRecord(producerID, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
 				t.Errorf("record with invalid %s: error %v, %d records stored", name, err, n.countRecords())

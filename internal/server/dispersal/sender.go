@@ -223,7 +223,7 @@ func (s *Sender) removeCertifiedBlock(hash header.Hash, certificate header.Certi
 	if index < 0 {
 		return nil, nil
 	}
-	if err := certificate.VerifyBLS(s.runtime.Network, hash); err != nil {
+	if err := certificate.VerifyStorageOnly(s.runtime.Network, hash); err != nil {
 		return nil, err
 	}
 	block := s.blocks[index]

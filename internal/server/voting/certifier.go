@@ -1,18 +1,17 @@
 // Package voting turns storage nodes' votes into certificates. A voter sends
 // its vote to a few aggregators chosen by header hash, and to more after each
-// timeout. Every node aggregates what it receives. The votes yield the BLS form
-// of the certificate, and a second round among a quorum of the voters yields the
-// Schnorr form. The package does not decide which headers to vote for.
+// timeout. Every node aggregates what it receives. The package does not decide
+// which headers to vote for.
 package voting
 
 import (
 	"context"
-	"sync"
+	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 // MaxHeaderCount bounds the headers with a pending vote, and separately those
@@ -35,22 +34,15 @@ type Certifier struct {
 	admitHeader func(header.Header) bool
 	sender      *sender
 	collector   *collector
-	coordinator *coordinator
-	// aggregations is unbuffered, and passes work to Run while that is idle.
-	aggregations chan func()
 }
 
-// NewCertifier registers the handlers of votes, challenges and shares on the runtime's mesh.
+// NewCertifier registers the handler of KindVote on the runtime's mesh.
 func NewCertifier(runtime *service.Runtime, hooks Hooks) *Certifier {
-	messages := &router{runtime.Mesh, make(map[transport.Kind]messageHandler)}
-	c := &Certifier{
-		admitHeader: hooks.AdmitHeader, aggregations: make(chan func()),
-		collector: newCollector(runtime, hooks.OnCertificate), coordinator: newCoordinator(runtime, messages),
-	}
-	c.sender = newSender(runtime, newCosigner(runtime, messages), hooks.AdmitHeader, func(message VoteMessage) {
+	c := &Certifier{admitHeader: hooks.AdmitHeader, collector: newCollector(runtime, hooks.OnCertificate)}
+	c.sender = newSender(runtime, hooks.AdmitHeader, func(message VoteMessage) {
 		c.addVote(runtime.Self.Index, message)
 	})
-	messages.registerHandler(KindVote, c.handleVote)
+	runtime.Mesh.Handle(KindVote, voteMessageSize, c.handleVote)
 	runtime.Mesh.OnLinkChange(c.sender.handleLinkChange)
 	return c
 }
@@ -77,48 +69,27 @@ func (c *Certifier) RecordCertificate(height uint64, certificate header.Certific
 // CountPendingVotes returns the number of this node's votes that await a certificate.
 func (c *Certifier) CountPendingVotes() int { return c.sender.countVotes() }
 
-// Run resends votes and computes BLS certificates until ctx is cancelled, and then returns nil.
+// Run resends votes until ctx is cancelled, and then returns nil.
 func (c *Certifier) Run(ctx context.Context) error {
-	var resends sync.WaitGroup
-	defer resends.Wait()
-	resends.Go(func() { c.sender.run(ctx) })
-	for {
-		select {
-		case aggregate := <-c.aggregations:
-			aggregate()
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	c.sender.run(ctx)
+	return nil
 }
 
-func (c *Certifier) handleVote(storageIndex int, payload []byte) error {
+func (c *Certifier) handleVote(from roster.NodeID, payload []byte) error {
+	if from.Role != roster.RoleStorage {
+		return fmt.Errorf("vote from %s, which is not a storage node", from)
+	}
 	message, err := DecodeVote(payload)
 	if err == nil {
-		c.addVote(storageIndex, message)
+		c.addVote(from.Index, message)
 	}
 	return err
 }
 
 func (c *Certifier) addVote(storageIndex int, message VoteMessage) {
-	hash, isAdmitted := message.Header.Hash(), c.admitHeader(message.Header)
-	if isAdmitted && message.Nonce != nil {
-		c.coordinator.startAttempt(hash)
+	if c.admitHeader(message.Header) {
+		c.collector.addVote(storageIndex, message.Header, message.Vote)
 	}
-	isChallenged := message.Nonce != nil && c.coordinator.addNonce(hash, storageIndex, message.Nonce)
-	if !isAdmitted {
-		return
-	}
-	aggregate := func() { c.collector.addVote(storageIndex, message.Header, message.Vote) }
-	if isChallenged {
-		// This vote triggers the pairing, which must not block the link that carries the voter's share.
-		select {
-		case c.aggregations <- aggregate:
-			return
-		default:
-		}
-	}
-	aggregate()
 }
 
 // evictLowestHeight makes room in a full table and reports whether it did.

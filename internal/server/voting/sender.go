@@ -28,7 +28,6 @@ const (
 // sender delivers this node's votes to aggregators.
 type sender struct {
 	runtime      *service.Runtime
-	cosigner     *cosigner
 	admitHeader  func(header.Header) bool
 	addLocalVote func(VoteMessage)
 	messageCount prometheus.Counter
@@ -42,8 +41,7 @@ type sender struct {
 }
 
 type pendingVote struct {
-	header      header.Header
-	vote        header.Vote
+	VoteMessage
 	rankedNodes []roster.NodeID
 	submitTime  time.Time
 
@@ -53,10 +51,9 @@ type pendingVote struct {
 	deadline        time.Time
 }
 
-func newSender(runtime *service.Runtime, cosigner *cosigner, admitHeader func(header.Header) bool, addLocalVote func(VoteMessage)) *sender {
+func newSender(runtime *service.Runtime, admitHeader func(header.Header) bool, addLocalVote func(VoteMessage)) *sender {
 	return &sender{
 		runtime:      runtime,
-		cosigner:     cosigner,
 		admitHeader:  admitHeader,
 		addLocalVote: addLocalVote,
 		messageCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
@@ -70,8 +67,7 @@ func newSender(runtime *service.Runtime, cosigner *cosigner, admitHeader func(he
 func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	hash, now := blockHeader.Hash(), time.Now()
 	entry := &pendingVote{
-		header:          blockHeader,
-		vote:            vote,
+		VoteMessage:     VoteMessage{Header: blockHeader, Vote: vote},
 		rankedNodes:     ranking.RankStorageNodes(len(s.runtime.Network.Storage), hash, 0),
 		submitTime:      now,
 		aggregatorCount: initialAggregatorCount,
@@ -80,7 +76,7 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	}
 	s.lock.Lock()
 	if s.pending[hash] == nil {
-		if evictLowestHeight(s.pending, func(entry *pendingVote) uint64 { return entry.header.Height }) {
+		if evictLowestHeight(s.pending, func(entry *pendingVote) uint64 { return entry.Header.Height }) {
 			s.runtime.CountDrop("pending_vote_evicted")
 		}
 		s.pending[hash] = entry
@@ -90,7 +86,7 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	case s.wakeup <- struct{}{}:
 	default:
 	}
-	s.sendToAggregators(entry, initialAggregatorCount, true)
+	s.sendToAggregators(entry, initialAggregatorCount)
 }
 
 func (s *sender) removeVote(hash header.Hash) (elapsed time.Duration, wasPending bool) {
@@ -121,7 +117,7 @@ func (s *sender) recordCertificate(height uint64, certificate header.Certificate
 // sendToAggregators sends the vote to the first aggregatorCount reachable nodes,
 // and to further ones until a recipient signed headCertificate, because a paused
 // node keeps its links. The local copy comes last, because it may trigger a pairing.
-func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int, includeNonces bool) {
+func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int) {
 	s.lock.Lock()
 	certificate := s.headCertificate
 	s.lock.Unlock()
@@ -130,28 +126,20 @@ func (s *sender) sendToAggregators(entry *pendingVote, aggregatorCount int, incl
 		if aggregatorCount <= 0 && includesSigner {
 			break
 		}
-		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry, includeNonces) {
+		if isSelf := node == s.runtime.Self; isSelf || s.sendVote(node, entry) {
 			includesSelf = includesSelf || isSelf
 			includesSigner = includesSigner || certificate.HasSigner(node.Index)
 			aggregatorCount--
 		}
 	}
 	if includesSelf {
-		s.addLocalVote(s.newMessage(s.runtime.Self, entry, includeNonces))
+		s.addLocalVote(entry.VoteMessage)
 	}
 }
 
-func (s *sender) newMessage(to roster.NodeID, entry *pendingVote, includeNonce bool) VoteMessage {
-	message := VoteMessage{Header: entry.header, Vote: entry.vote}
-	if includeNonce {
-		message.Nonce = s.cosigner.issueNonce(entry.header, to.Index)
-	}
-	return message
-}
-
-func (s *sender) sendVote(to roster.NodeID, entry *pendingVote, includeNonce bool) bool {
+func (s *sender) sendVote(to roster.NodeID, entry *pendingVote) bool {
 	mesh := s.runtime.Mesh
-	isQueued := mesh.IsConnected(to) && mesh.Send(to, KindVote, transport.PriorityHigh, s.newMessage(to, entry, includeNonce).Encode())
+	isQueued := mesh.IsConnected(to) && mesh.Send(to, KindVote, transport.PriorityHigh, entry.Encode())
 	if isQueued {
 		s.messageCount.Inc()
 	}
@@ -167,7 +155,7 @@ func (s *sender) handleLinkChange(peer roster.NodeID, connected bool) {
 	s.lock.Lock()
 	defer s.lock.Unlock()
 	for _, entry := range s.pending {
-		s.sendVote(peer, entry, false)
+		s.sendVote(peer, entry)
 	}
 }
 
@@ -175,10 +163,10 @@ func (s *sender) run(ctx context.Context) {
 	for {
 		aggregatorCounts, nextDeadline := s.advanceExpiredVotes(time.Now())
 		for entry, aggregatorCount := range aggregatorCounts {
-			if s.admitHeader(entry.header) {
-				s.sendToAggregators(entry, aggregatorCount, false)
+			if s.admitHeader(entry.Header) {
+				s.sendToAggregators(entry, aggregatorCount)
 			} else {
-				s.removeVote(entry.header.Hash())
+				s.removeVote(entry.Header.Hash())
 			}
 		}
 		select {

@@ -4,8 +4,6 @@ package headertest
 import (
 	"testing"
 
-	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/crypto/schnorr"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -28,22 +26,30 @@ func Certify(t testing.TB, network *roster.Network, keys map[roster.NodeID]*rost
 	return nil
 }
 
-// CertifySchnorr returns a certificate of the Schnorr form for hash, signed by the first signerCount storage nodes.
-func CertifySchnorr(t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hash header.Hash, signerCount int) header.Certificate {
+// CertifyJoint returns a joint certificate for hash, signed by the first Quorum storage
+// nodes and the first RelayQuorum relays.
+func CertifyJoint(
+	t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hash header.Hash,
+) header.Certificate {
 	t.Helper()
-	indices, shares := make([]int, signerCount), make([]schnorr.Share, signerCount)
-	secretNonces, nonces := make([]schnorr.SecretNonce, signerCount), make([]*schnorr.Nonce, signerCount)
-	for index := range signerCount {
-		indices[index] = index
-		secretNonces[index], nonces[index] = schnorr.GenerateNonce()
-	}
-	signers := wire.NewBitmap(len(network.Storage), indices)
-	session := header.NewSchnorrSession(network, hash, signers, schnorr.SumNonces(nonces))
-	for _, id := range network.ListNodes(roster.RoleStorage)[:signerCount] {
-		var err error
-		if shares[id.Index], err = session.Sign(keys[id].Schnorr, secretNonces[id.Index]); err != nil {
+	return CertifyWithRelays(t, network, keys, hash, network.RelayQuorum())
+}
+
+// CertifyWithRelays is CertifyJoint with the votes of only the first relayCount relays,
+// which must be in [1, RelayQuorum].
+func CertifyWithRelays(
+	t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hash header.Hash, relayCount int,
+) header.Certificate {
+	t.Helper()
+	aggregator := header.NewRelayAggregator(network, hash)
+	for _, id := range network.ListNodes(roster.RoleRelay)[:relayCount] {
+		if err := aggregator.Add(id.Index, header.SignVote(keys[id], hash)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return header.NewSchnorrCertificate(signers, session.CombineShares(shares))
+	certificate, err := aggregator.Join(Certify(t, network, keys, hash))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return certificate
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// NewNetwork returns a network with default parameters and fresh keys, and the
+// NewNetwork returns a network with permissive rate limits and fresh keys, and the
 // private key of each node. Addresses are distinct loopback placeholders. A test
 // may overwrite addresses and parameters before it shares the network.
 func NewNetwork(t testing.TB, storageCount, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
@@ -30,7 +30,7 @@ func NewNetwork(t testing.TB, storageCount, relayCount int) (*roster.Network, ma
 			members = append(members, key.NewMember(host+":1", lightURL))
 		}
 	}
-	network, err := roster.NewNetwork(roster.Parameters{Name: "test"}, members)
+	network, err := roster.NewNetwork(roster.Parameters{Name: "test"}.WithVersion3Limits(), members)
 	if err != nil {
 		t.Fatal(err)
 	}
