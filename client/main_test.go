@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/storage"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -23,7 +24,7 @@ const (
 // TestMain sets these for the tests and examples.
 var producerURL, networkFile string
 
-// TestMain runs a producer and storage nodes on loopback. The relays stay down.
+// TestMain runs a network on loopback. Its first relay stays down.
 func TestMain(m *testing.M) {
 	directory := requireValue(os.MkdirTemp("", "dasnet-client-test"))
 	defer os.RemoveAll(directory)
@@ -38,7 +39,7 @@ func TestMain(m *testing.M) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for _, key := range keys {
-		if key.Role == roster.RoleRelay {
+		if requireValue(network.IdentifyKey(key)) == (roster.NodeID{Role: roster.RoleRelay}) {
 			continue
 		}
 		config := service.Config{Network: network, Key: key, DataDirectory: requireValue(os.MkdirTemp(directory, "node"))}
@@ -53,10 +54,14 @@ func TestMain(m *testing.M) {
 
 func runServer(ctx context.Context, runtime *service.Runtime) error {
 	defer runtime.Close()
-	if runtime.Self.Role == roster.RoleProducer {
+	switch runtime.Self.Role {
+	case roster.RoleProducer:
 		return producer.Run(ctx, runtime, producer.Options{Token: producerToken})
+	case roster.RoleRelay:
+		return relay.Run(ctx, runtime, relay.Options{})
+	default:
+		return storage.Run(ctx, runtime, storage.Options{})
 	}
-	return storage.Run(ctx, runtime, storage.Options{})
 }
 
 func generateNetwork(ports *plan.PortReservation) (*roster.Network, []*roster.PrivateKey) {

@@ -39,6 +39,8 @@ type Fetcher struct {
 	nodes     []roster.NodeID
 	health    *healthTable
 	isServer  bool
+	// requiredRelayCount relays must answer a lookup, besides a quorum of storage nodes.
+	requiredRelayCount int
 }
 
 // NewFetcher returns a Fetcher that sends through requester. If requester is a
@@ -49,6 +51,22 @@ func NewFetcher(requester transport.Requester, network *roster.Network, options 
 		return isMesh && node == mesh.Self() || options.Nodes != nil && !slices.Contains(options.Nodes, node)
 	})
 	return &Fetcher{requester: requester, network: network, nodes: nodes, health: newHealthTable(), isServer: isMesh}
+}
+
+// WithRelayMajority returns a Fetcher whose ErrNotFound and FindLatest also need answers from more
+// than half of the relays. Every such majority has a relay that knows each block with a verdict,
+// even if the storage nodes that answer were restored from old disks.
+func (f *Fetcher) WithRelayMajority() *Fetcher {
+	strict := *f
+	strict.requiredRelayCount = len(f.network.Relays)/2 + 1
+	return &strict
+}
+
+// replyCounts counts the servers of each role that answered a lookup.
+type replyCounts map[roster.Role]int
+
+func (f *Fetcher) hasQuorum(counts replyCounts) bool {
+	return counts[roster.RoleStorage] >= f.network.Quorum() && counts[roster.RoleRelay] >= f.requiredRelayCount
 }
 
 // response is the outcome of one request.

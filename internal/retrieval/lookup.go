@@ -39,6 +39,13 @@ func (f *Fetcher) FindSignedHeader(ctx context.Context, hash header.Hash) (heade
 	return entry.Header, err
 }
 
+// FindConflict returns a signed header at height, certified or not, whose hash is not the given one.
+func (f *Fetcher) FindConflict(ctx context.Context, height uint64, hash header.Hash) (header.Header, error) {
+	r := request{kind: KindGetHeight, height: height}
+	entry, err := f.findEntry(ctx, &lookup{request: r, acceptsUncertified: true, excludedHash: hash})
+	return entry.Header, err
+}
+
 func (f *Fetcher) findHash(ctx context.Context, hash header.Hash, acceptsUncertified bool) (Entry, error) {
 	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindGetEntry, hash: hash}, acceptsUncertified: acceptsUncertified})
 	if err != nil {
@@ -51,17 +58,19 @@ func (f *Fetcher) findHash(ctx context.Context, hash header.Hash, acceptsUncerti
 type lookup struct {
 	request            request
 	acceptsUncertified bool
+	excludedHash       header.Hash
 
-	entry       *Entry // verified
-	replyCount  int    // storage nodes that answered without a certified entry
-	prunedCount int    // those of them that have pruned the height
+	entry       *Entry      // verified
+	replyCounts replyCounts // servers that answered without a certified entry
+	prunedCount int         // storage nodes among them that have pruned the height
 }
 
 func (f *Fetcher) findEntry(ctx context.Context, l *lookup) (Entry, error) {
+	l.replyCounts = replyCounts{}
 	err := f.runQuery(ctx, query{
 		request: l.request, maxReplySize: maxEntryListSize, initialCount: 3,
 		handleReply:  func(node roster.NodeID, reply []byte) (bool, error) { return l.addReply(f.network, node, reply) },
-		isSufficient: func() bool { return l.replyCount >= f.network.Quorum() },
+		isSufficient: func() bool { return f.hasQuorum(l.replyCounts) },
 		gracePeriod:  4 * f.health.getHedgeDelay(),
 	})
 	switch {
@@ -88,6 +97,9 @@ func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []b
 		return false, err
 	}
 	for _, entry := range list.entries {
+		if entry.Header.Hash() == l.excludedHash {
+			continue
+		}
 		if err := verifyEntry(network, l.request, entry); err != nil {
 			return false, err
 		}
@@ -95,11 +107,10 @@ func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []b
 			return true, nil
 		}
 	}
-	if node.Role == roster.RoleStorage {
-		l.replyCount++
-		if l.request.kind == KindGetHeight && l.request.height <= list.bounds.PrunedHeight {
-			l.prunedCount++
-		}
+	l.replyCounts[node.Role]++
+	isPruned := l.request.kind == KindGetHeight && l.request.height <= list.bounds.PrunedHeight
+	if isPruned && node.Role == roster.RoleStorage {
+		l.prunedCount++
 	}
 	return false, nil
 }
@@ -158,8 +169,6 @@ type Latest struct {
 	// ReportedHead is the greatest certified height that more than a third of
 	// the storage nodes report. It outlasts the pruning of every header.
 	ReportedHead uint64
-	// IsComplete reports whether every storage node answered.
-	IsComplete bool
 }
 
 func (l *Latest) addEntry(entry Entry) {
@@ -177,6 +186,7 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 	r := request{kind: KindGetLatest}
 	var latest Latest
 	var storageHeads []uint64
+	counts := replyCounts{}
 	err := f.runQuery(ctx, query{
 		request: r, maxReplySize: maxEntryListSize, initialCount: len(f.nodes),
 		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
@@ -193,20 +203,21 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 				}
 				latest.addEntry(entry)
 			}
+			counts[node.Role]++
 			if node.Role == roster.RoleStorage {
 				storageHeads = append(storageHeads, list.bounds.Head)
 			}
 			return false, nil
 		},
-		isSufficient: func() bool { return len(storageHeads) >= f.network.Quorum() },
+		isSufficient: func() bool { return f.hasQuorum(counts) },
 		gracePeriod:  latestGracePeriod,
 	})
 	if err != nil {
-		return Latest{}, fmt.Errorf("%d storage nodes answered, quorum is %d: %w", len(storageHeads), f.network.Quorum(), err)
+		return Latest{}, fmt.Errorf("%d storage nodes and %d relays answered, %d and %d are required: %w",
+			len(storageHeads), counts[roster.RoleRelay], f.network.Quorum(), f.requiredRelayCount, err)
 	}
 	slices.Sort(storageHeads)
 	latest.ReportedHead = storageHeads[len(storageHeads)-1-len(f.network.Storage)/3]
-	latest.IsComplete = len(storageHeads) == len(f.network.Storage)
 	return latest, nil
 }
 

@@ -105,20 +105,28 @@ func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, com
 	return nil
 }
 
-// findHeader returns errAbsent only if the height is pruned or certified for
-// another header. An unknown height may be one that storage nodes are recovering.
+// findHeader returns errAbsent only if the height is pruned, or if a certified header contradicts
+// the commitment and both storage nodes and relays deny knowing a matching one. An unknown height
+// may be one that storage nodes are recovering.
 func (h *handler) findHeader(ctx context.Context, commitment Commitment) (header.Header, error) {
-	entry, err := h.fetcher.FindByHash(ctx, commitment.HeaderHash)
-	if errors.Is(err, retrieval.ErrNotFound) {
-		entry, err = h.fetcher.FindByHeight(ctx, commitment.Height)
+	entry, hashErr := h.fetcher.WithRelayMajority().FindByHash(ctx, commitment.HeaderHash)
+	var heightErr error
+	if hashErr != nil {
+		entry, heightErr = h.fetcher.FindByHeight(ctx, commitment.Height)
 	}
+	found := Commitment{entry.Header.Height, entry.Header.Hash()}
 	switch {
-	case errors.Is(err, retrieval.ErrPruned):
-		err = fmt.Errorf("%w: %w", errAbsent, err)
-	case errors.Is(err, retrieval.ErrNotFound):
-		err = fmt.Errorf("storage nodes currently know no header at height %d", commitment.Height)
-	case err == nil && (Commitment{entry.Header.Height, entry.Header.Hash()}) != commitment:
-		err = fmt.Errorf("%w: height %d has header %s", errAbsent, entry.Header.Height, entry.Header.Hash())
+	case errors.Is(heightErr, retrieval.ErrPruned):
+		return header.Header{}, fmt.Errorf("%w: %w", errAbsent, heightErr)
+	case errors.Is(heightErr, retrieval.ErrNotFound):
+		return header.Header{}, fmt.Errorf("storage nodes currently know no header at height %d", commitment.Height)
+	case heightErr != nil:
+		return header.Header{}, heightErr
+	case found == commitment:
+		return entry.Header, nil
+	case hashErr == nil, errors.Is(hashErr, retrieval.ErrNotFound):
+		return header.Header{}, fmt.Errorf("%w: height %d has header %s", errAbsent, found.Height, found.HeaderHash)
+	default:
+		return header.Header{}, hashErr
 	}
-	return entry.Header, err
 }

@@ -64,6 +64,18 @@ func TestStatusIs404OnlyIfBlockCannotExist(t *testing.T) {
 	}
 }
 
+func TestStorageNodesWithOldDisksCannotEstablishAbsence(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	acknowledged := cluster.AddBlock(1, []byte("acknowledged"))
+	cluster.AddBlock(1, []byte("certified by nodes with old disks"))
+	cluster.SetLostHeader(acknowledged)
+	cluster.SetFault(retrievaltest.FaultCrashed, cluster.Servers...)
+	cluster.SetFault(retrievaltest.FaultOldDisk, cluster.Storage[2:]...)
+	if reply := newGateway(cluster)(formatPath(1, acknowledged.Hash())); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("reply is %d %q, expected status 503", reply.Code, reply.Body)
+	}
+}
+
 func TestFailureOfEveryServerIs503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := retrievaltest.NewCluster(t, 6)

@@ -1,9 +1,10 @@
 // Package producer accepts blocks over HTTP, assigns their heights, signs their
 // headers and disperses them until storage nodes certify them.
 //
-// It never signs two headers for a height: a block is durably bound to its
-// height before it is signed, and nothing is signed after a start until a
-// quorum of storage nodes has reported the highest header.
+// It never signs a second header at a height that its disk or any reachable
+// server knows: a block is durably bound to its height before it is signed, and
+// nothing is signed after a start until a quorum of storage nodes and a majority
+// of the relays have reported their highest headers.
 package producer
 
 import (

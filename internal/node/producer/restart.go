@@ -45,19 +45,15 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 			extended.Release()
 		}
 	}
-	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	latest, err := p.fetcher.FindLatest(ctx)
-	for ; err != nil; latest, err = p.fetcher.FindLatest(ctx) {
-		if !timing.Sleep(ctx, synchronizeInterval) {
-			return nil
-		}
-		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes", "error", err) })
+	latest, isFound := p.waitForLatest(ctx)
+	if !isFound {
+		return nil
 	}
-	latest = p.waitForCompleteReplies(ctx, latest)
-	lastHeight := computeLastHeight(p.nextHeight-1, latest)
-	if lastHeight >= p.nextHeight {
-		p.runtime.Logger.Warn("the data directory is behind the network", "local_height", p.nextHeight-1,
-			"network_height", getNetworkHeight(latest), "skipped_heights", lastHeight-getNetworkHeight(latest))
+	localHeight := p.nextHeight - 1
+	lastHeight := max(localHeight, getNetworkHeight(latest))
+	if lastHeight > localHeight {
+		p.runtime.Logger.Warn("the data directory is behind the network",
+			"local_height", localHeight, "network_height", lastHeight)
 	}
 	if err := p.adoptHeights(lastHeight, latest); err != nil {
 		return err
@@ -67,6 +63,19 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	p.sequencer.Release(1)
 	p.runtime.SetReady(true)
 	return nil
+}
+
+// waitForLatest asks the relays too, because the producer cannot tell whether its disk and those of
+// the storage nodes that answer are old. It returns false if ctx ends first.
+func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		latest, err := p.fetcher.WithRelayMajority().FindLatest(ctx)
+		if err == nil || !timing.Sleep(ctx, synchronizeInterval) {
+			return latest, err == nil
+		}
+		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
+	}
 }
 
 // adoptHeights excludes the heights up to lastHeight and records the network's head.
@@ -95,34 +104,6 @@ func (p *producer) pollNetworkHeight(ctx context.Context) {
 	}
 }
 
-// waitForCompleteReplies avoids skipping heights only because the links to some
-// storage nodes were still being established.
-func (p *producer) waitForCompleteReplies(ctx context.Context, latest retrieval.Latest) retrieval.Latest {
-	const completionTimeout = 3 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
-	defer cancel()
-	for getNetworkHeight(latest) >= p.nextHeight && !latest.IsComplete && timing.Sleep(ctx, synchronizeInterval) {
-		if repeated, err := p.fetcher.FindLatest(ctx); err == nil && getNetworkHeight(repeated) >= getNetworkHeight(latest) {
-			latest = repeated
-		}
-	}
-	return latest
-}
-
 func getNetworkHeight(latest retrieval.Latest) uint64 {
 	return max(latest.Signed.Height, latest.ReportedHead)
-}
-
-// computeLastHeight returns an upper bound on the heights signed so far.
-//
-// If the network knows a height that the disk does not, the disk is old or
-// empty. A storage node that did not answer may then hold a header that no
-// other node has seen. Such a header is at most pipelineDepth above a
-// certified one, which every quorum knows, so that many heights are skipped.
-func computeLastHeight(localHeight uint64, latest retrieval.Latest) uint64 {
-	networkHeight := getNetworkHeight(latest)
-	if networkHeight > localHeight && !latest.IsComplete {
-		return networkHeight + pipelineDepth
-	}
-	return max(localHeight, networkHeight)
 }

@@ -73,7 +73,7 @@ func TestOldDiskAbandonsBlockWhoseHeightIsDecided(t *testing.T) {
 	})
 }
 
-func TestEmptyDiskSkipsHeightsThatUnreachableNodeMayKnow(t *testing.T) {
+func TestEmptyDiskLeavesNoHeightUnusedWhileStorageNodeIsDown(t *testing.T) {
 	for _, knownCount := range []uint64{0, pipelineDepth} {
 		t.Run(fmt.Sprint("KnownHeaders", knownCount), func(t *testing.T) {
 			runProducerTest(t, Options{CertifyTimeout: time.Second}, func(t *testing.T, f *fixture) {
@@ -88,10 +88,12 @@ func TestEmptyDiskSkipsHeightsThatUnreachableNodeMayKnow(t *testing.T) {
 				}
 				f.submitData("beyond the pipeline", http.StatusServiceUnavailable, 0)
 				f.SetFault(retrievaltest.FaultCrashed, f.Storage[0])
+				// The higher headers reached no server, so their heights are free again.
+				delete(f.headers, 2+knownCount)
 				f.restartProducer(t.TempDir())
 				time.Sleep(5 * time.Second)
 				f.dropsBlocks.Store(false)
-				f.submitData("after the disk loss", http.StatusOK, 2+knownCount+pipelineDepth)
+				f.submitData("after the disk loss", http.StatusOK, 2+knownCount)
 			})
 		})
 	}
@@ -123,6 +125,23 @@ func TestNothingIsSignedBeforeQuorumAnswers(t *testing.T) {
 		f.SetFault(retrievaltest.FaultNone, f.Storage...)
 		f.submitData("second", http.StatusOK, 2)
 		f.sendRequest(newRequest(http.MethodGet, "/readyz", nil), http.StatusOK)
+	})
+}
+
+func TestOldDisksOfProducerAndStorageNodesWaitForRelays(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		oldDisk := f.copyDisk()
+		f.submitData("acknowledged", http.StatusOK, 2)
+		f.SetLostHeader(f.headers[2])
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		f.SetFault(retrievaltest.FaultOldDisk, f.Storage[2:]...)
+		relays := f.Servers[len(f.Storage):]
+		f.SetFault(retrievaltest.FaultOldDisk, relays[:len(relays)/2]...)
+		f.restartProducer(oldDisk)
+		f.submitData("third", http.StatusServiceUnavailable, 0)
+		f.SetFault(retrievaltest.FaultNone, relays[len(relays)/2])
+		f.submitData("third", http.StatusOK, 3)
 	})
 }
 

@@ -32,6 +32,7 @@ const (
 	FaultCorrupt   Fault = "corrupt"    // flips the last bit of every reply
 	FaultBusy      Fault = "busy"       // answers transport.ErrBusy
 	FaultEmptyDisk Fault = "empty-disk" // holds nothing and has not caught up
+	FaultOldDisk   Fault = "old-disk"   // answers as if caught up, but lacks the header given to SetLostHeader
 )
 
 // Cluster implements transport.Requester. It is safe for concurrent use.
@@ -47,11 +48,12 @@ type Cluster struct {
 	t      testing.TB
 	meshes map[roster.NodeID]handlerMesh
 
-	mutex   sync.Mutex
-	faults  map[roster.NodeID]Fault
-	entries []retrieval.Entry
-	squares map[header.Hash]*square.Square
-	bounds  retrieval.Bounds
+	mutex      sync.Mutex
+	faults     map[roster.NodeID]Fault
+	entries    []retrieval.Entry
+	squares    map[header.Hash]*square.Square
+	bounds     retrieval.Bounds
+	lostHeader header.Header
 }
 
 // handlerMesh collects the handlers that retrieval.Serve registers.
@@ -134,6 +136,13 @@ func (c *Cluster) PruneThrough(height uint64) {
 	defer c.mutex.Unlock()
 	c.entries = slices.DeleteFunc(c.entries, func(entry retrieval.Entry) bool { return entry.Header.Height <= height })
 	c.bounds.PrunedHeight = height
+}
+
+// SetLostHeader selects the header that servers with FaultOldDisk do not know.
+func (c *Cluster) SetLostHeader(lost header.Header) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lostHeader = lost
 }
 
 // SetFault replaces the fault of each of nodes.

@@ -23,14 +23,23 @@ func (s source) GetBounds() (retrieval.Bounds, error) {
 	if s.faults[s.node] == FaultEmptyDisk {
 		return retrieval.Bounds{}, retrieval.ErrNotReady
 	}
-	return s.bounds, nil
+	bounds := s.bounds
+	if s.faults[s.node] == FaultOldDisk && bounds.Head == s.lostHeader.Height {
+		bounds.Head--
+	}
+	return bounds, nil
+}
+
+func (s source) isLost(entry retrieval.Entry) bool {
+	fault := s.faults[s.node]
+	return fault == FaultEmptyDisk || fault == FaultOldDisk && entry.Header == s.lostHeader
 }
 
 func (s source) ListEntries(firstHeight, lastHeight uint64, limit int) []retrieval.Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries := slices.DeleteFunc(slices.Clone(s.entries), func(entry retrieval.Entry) bool {
-		return entry.Header.Height < firstHeight || entry.Header.Height > lastHeight
+		return entry.Header.Height < firstHeight || entry.Header.Height > lastHeight || s.isLost(entry)
 	})
 	slices.SortStableFunc(entries, func(a, b retrieval.Entry) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 	return entries[:min(limit, len(entries))]
@@ -40,7 +49,7 @@ func (s source) GetEntry(hash header.Hash) (retrieval.Entry, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range s.entries {
-		if entry.Header.Hash() == hash && s.faults[s.node] != FaultEmptyDisk {
+		if entry.Header.Hash() == hash && !s.isLost(entry) {
 			return entry, true
 		}
 	}
