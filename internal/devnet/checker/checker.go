@@ -20,10 +20,10 @@ type definition struct {
 	validate func(*input, *finding)
 	// isDeclared is nil for a check that applies to every run. Other checks run
 	// if it returns true or Run.Required names them.
-	isDeclared func(history.Limits) bool
+	isDeclared func(*input) bool
 }
 
-func hasNoLimit(history.Limits) bool { return false }
+func hasNoLimit(*input) bool { return false }
 
 var definitions = []definition{
 	{history.CheckP1, checkRebuilds, nil},
@@ -37,9 +37,9 @@ var definitions = []definition{
 	{history.CheckReads, checkReads, nil},
 	{history.CheckNoBlockLost, checkNoBlockLost, hasNoLimit},
 	{history.CheckNoBlockMissed, checkNoBlockMissed, hasNoLimit},
-	{history.CheckLatency, checkLatency, func(l history.Limits) bool { return l.VerdictP99 > 0 }},
-	{history.CheckCatchUp, checkCatchUp, func(l history.Limits) bool { return l.CatchUpNewest > 0 || l.CatchUpAll > 0 }},
-	{history.CheckMemory, checkMemory, func(l history.Limits) bool { return len(l.ResidentBytes) > 0 }},
+	{history.CheckLatency, checkLatency, hasLatencyLimit},
+	{history.CheckCatchUp, checkCatchUp, hasCatchUpLimit},
+	{history.CheckMemory, checkMemory, hasMemoryLimit},
 	{history.CheckFlatResources, checkFlatResources, hasNoLimit},
 	{history.CheckEvidence, checkEvidence, nil},
 }
@@ -60,7 +60,7 @@ func ParseCheck(name string) (history.Check, error) {
 func Check(recorded *history.History) *report.Report {
 	in := newInput(recorded)
 	for _, check := range definitions {
-		required := slices.Contains(in.run.Required, check.name) || (check.isDeclared != nil && check.isDeclared(in.run.Limits))
+		required := slices.Contains(in.run.Required, check.name) || (check.isDeclared != nil && check.isDeclared(in))
 		if check.isDeclared != nil && !required {
 			continue
 		}
@@ -103,6 +103,8 @@ type input struct {
 	blocks       []block
 	lights       []*report.Light
 	destructions map[history.Hash]history.Destruction
+	// verdictBatches holds every verdict change by header, for the checks that need more than the tally keeps.
+	verdictBatches map[history.Hash][]history.VerdictBatch
 }
 
 func newInput(recorded *history.History) *input {
@@ -111,7 +113,8 @@ func newInput(recorded *history.History) *input {
 	observations, lights := tally.ListObservations()
 	in := &input{
 		history: recorded, report: report.Build(recorded, tally), run: tally.GetRun(), lights: lights,
-		destructions: make(map[history.Hash]history.Destruction),
+		destructions:   make(map[history.Hash]history.Destruction),
+		verdictBatches: groupEvents(recorded, func(batch history.VerdictBatch) history.Hash { return batch.Header }),
 	}
 	for index, observation := range observations {
 		in.blocks = append(in.blocks, block{observation, in.report.Blocks[index]})

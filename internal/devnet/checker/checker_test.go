@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +26,15 @@ func TestCorrectHistoriesPassEveryCheck(t *testing.T) {
 			started := f.released.Scheduled
 			f.Add(history.Rebuild{Started: started, Time: started.Add(second), Header: f.released.Header, Error: "unavailable"},
 				history.Read{Started: started, Time: started.Add(second), Height: f.released.Height, Error: "unavailable"})
+		},
+		"slow block within its own limit": func(f *fixture) {
+			f.honest.VerdictP99Limit = 8 * second
+			f.replaceVerdict(f.honest, available, 8*second, 5)
+		},
+		"unknown after a restart with an old store": func(f *fixture) { f.restartLight(5, true) },
+		"verdict deleted past retention": func(f *fixture) {
+			f.Run.Retention = 55 * time.Minute
+			f.loseVerdict(5)
 		},
 		"read refused under overload": func(f *fixture) {
 			f.Add(history.Read{Started: f.End.Time, Height: f.honest.Height, Error: "busy", MayFail: true})
@@ -132,4 +142,21 @@ func TestClockErrorCountsAgainstDeadlines(t *testing.T) {
 	expectViolation(t, Check(recorded), history.CheckP3, "such as node 5")
 	recorded.Clocks = append(recorded.Clocks, history.Clock{Host: "c"})
 	expectViolation(t, Check(recorded), history.CheckEvidence, `"c" has no clock probe`)
+}
+
+func TestLatencyCheckCountsLabeledAndExemptBlocks(t *testing.T) {
+	builder := historytest.NewBuilder(2)
+	builder.Run.Limits.VerdictP99 = 4 * second
+	labeled := builder.SubmitHonest(builder.Lights...)
+	labeled.Behavior, labeled.Honest = "partition", true
+	delayed := builder.Submit("no-quorum", history.ExpectAvailable)
+	delayed.Honest, delayed.Delayed = true, true
+	builder.AddVerdicts(delayed, available, 9*second, builder.Lights...)
+	expected := report.CheckResult{
+		Name: history.CheckLatency, Outcome: report.OutcomePassed,
+		Evidence: "worst p99 of 1 blocks 500 ms, limit 4s; 1 blocks exempt",
+	}
+	if checks := Check(builder.Load(t)).Checks; !slices.Contains(checks, expected) {
+		t.Errorf("checks %+v, expected them to contain %+v", checks, expected)
+	}
 }

@@ -23,6 +23,7 @@ func checkEvidence(in *input, found *finding) {
 	}
 	checkHosts(in, found)
 	checkPresence(in, found)
+	checkSwarmExits(in, found)
 	for _, block := range in.blocks {
 		checkSubmission(in, block, found)
 	}
@@ -40,6 +41,22 @@ func checkHosts(in *input, found *finding) {
 	for _, host := range in.run.Hosts {
 		if !recorded[host] {
 			found.addViolation("host %q has no history file", host)
+		}
+	}
+}
+
+// checkSwarmExits fails a run that submits blocks and loses a swarm outside its
+// scenario, because it then measures fewer light nodes than it declares.
+func checkSwarmExits(in *input, found *finding) {
+	if !slices.ContainsFunc(in.blocks, func(b block) bool { return !b.External }) {
+		return
+	}
+	for _, fault := range history.Select[history.Fault](in.history) {
+		for _, node := range fault.Nodes {
+			if fault.Detail == history.DetailExternal && node.Role == history.RoleSwarm {
+				found.addViolation("%s and its light nodes were killed by a signal that the scenario did not send "+
+					"(from a user or an out-of-memory killer)", node)
+			}
 		}
 	}
 }
@@ -72,11 +89,11 @@ func checkSubmission(in *input, block block, found *finding) {
 		}
 	case block.Scheduled == 0 || block.Behavior == "" || !slices.Contains(expectations, block.Expected):
 		found.addViolation("%s lacks a scheduled time, a behavior or a valid expected outcome (%q)", block, block.Expected)
-	case block.IsHonest() && block.Expected != history.ExpectAvailable:
+	case !block.IsLabeled() && block.Expected != history.ExpectAvailable:
 		found.addViolation("%s is honest, but its expected outcome is %q", block, block.Expected)
 	case block.Expected == history.ExpectSamplingOnly && 2*len(in.run.Colluding.Relays) < min(in.run.RelayCount, 2*sampleCount):
 		found.addViolation("%s is exempt from P1 and P4, but only %d of %d relays collude", block, len(in.run.Colluding.Relays), in.run.RelayCount)
-	case block.Header.IsZero() && !block.IsHonest() && !block.summary.InFlight:
+	case block.Header.IsZero() && block.IsLabeled() && !block.summary.InFlight:
 		found.addViolation("%s was never carried out (error %q)", block, block.Error)
 	}
 }

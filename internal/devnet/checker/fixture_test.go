@@ -109,6 +109,20 @@ func (f *fixture) removeVerdict(block *history.Submission, light history.LightID
 	f.Verdicts = slices.DeleteFunc(f.Verdicts, func(v history.Verdict) bool { return v.Header == block.Header && v.Light == light })
 }
 
+// restartLight makes light report the honest block unknown after a restart, and then available again.
+func (f *fixture) restartLight(light history.LightID, hasOldStore bool) {
+	restartTime := f.honest.Scheduled.Add(20 * second)
+	f.SetOnline(restartTime.Add(-second), false, light)
+	f.Add(history.Presence{Time: restartTime, Lights: []history.LightID{light}, Online: true, OldStore: hasOldStore})
+	f.AddVerdicts(f.honest, unknown, 22*second, light)
+	f.AddVerdicts(f.honest, available, 23*second, light)
+}
+
+// loseVerdict makes light lack its verdict on the honest block at the end of the run.
+func (f *fixture) loseVerdict(light history.LightID) {
+	f.Add(history.LostVerdicts{Time: f.End.Time, Light: light, Headers: []history.Hash{f.honest.Header}})
+}
+
 // editEvents returns a mutation that applies edit to every event of type E.
 func editEvents[E history.Event](edit func(*E)) func(*fixture) {
 	return func(f *fixture) {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,26 +57,50 @@ func checkNoBlockMissed(in *input, found *finding) {
 	found.setEvidence(verdictCount > 0, "no light node owed a verdict", "%d verdicts were owed", verdictCount)
 }
 
+// getLatencyLimit returns the bound on the p99 of an honest block, or 0 if it has none.
+func (in *input) getLatencyLimit(block block) time.Duration {
+	if block.Delayed {
+		return block.VerdictP99Limit
+	}
+	return cmp.Or(block.VerdictP99Limit, in.run.Limits.VerdictP99)
+}
+
+func hasLatencyLimit(in *input) bool {
+	hasOwnLimit := func(b block) bool { return b.VerdictP99Limit > 0 }
+	return in.run.Limits.VerdictP99 > 0 || slices.ContainsFunc(in.blocks, hasOwnLimit)
+}
+
 // checkLatency validates the declared p99 on each honest block, which is
 // stricter than on all of them together.
 func checkLatency(in *input, found *finding) {
-	limit := in.run.Limits.VerdictP99
 	blockCount, exemptCount := 0, 0
 	var worst report.Milliseconds
+	var limitOfWorst time.Duration
 	for _, block := range in.blocks {
-		switch summary := block.summary; {
-		case limit == 0 || !block.IsHonest() || summary.InFlight || summary.LightNodes == 0:
-		case block.Delayed:
+		if !block.IsHonest() || block.summary.InFlight || block.summary.LightNodes == 0 {
+			continue
+		}
+		limit := in.getLatencyLimit(block)
+		if limit == 0 {
 			exemptCount++
-		default:
-			blockCount, worst = blockCount+1, max(worst, summary.VerdictP99)
-			if in.exceedsLimit(summary.VerdictP99, limit) {
-				found.addViolation("p99 of %s is %s with clock error %s, limit %s", block, summary.VerdictP99, in.report.ClockError, limit)
-			}
+			continue
+		}
+		blockCount++
+		p99 := block.summary.VerdictP99
+		if p99 >= worst {
+			worst, limitOfWorst = p99, limit
+		}
+		if in.exceedsLimit(p99, limit) {
+			found.addViolation("p99 of %s is %s with clock error %s, limit %s", block, p99, in.report.ClockError, limit)
 		}
 	}
-	found.setEvidence(blockCount > 0, "no honest block is under a latency limit",
-		"worst p99 of %d blocks %s, limit %s; %d blocks exempt", blockCount, worst, limit, exemptCount)
+	exemptions := fmt.Sprintf("%d blocks exempt", exemptCount)
+	found.setEvidence(blockCount > 0, "no honest block is under a latency limit; "+exemptions,
+		"worst p99 of %d blocks %s, limit %s; %s", blockCount, worst, limitOfWorst, exemptions)
+}
+
+func hasCatchUpLimit(in *input) bool {
+	return in.run.Limits.CatchUpNewest > 0 || in.run.Limits.CatchUpAll > 0
 }
 
 // checkCatchUp validates the declared bounds on the slowest returning node.

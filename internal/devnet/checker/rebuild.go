@@ -76,9 +76,9 @@ func checkRebuildTimes(in *input, block block, rebuilds []history.Rebuild, found
 		}
 	}
 	switch {
-	case firstRebuilt == 0 && (block.RequireRebuild || !block.IsHonest()):
+	case firstRebuilt == 0 && (block.RequireRebuild || block.IsLabeled()):
 		found.addViolation("%s was reported available by %d light nodes, but no rebuild is recorded", block, block.summary.EverAvailable)
-	case !block.IsHonest() && in.exceedsLimit(report.ToMilliseconds(firstRebuilt.Sub(owed)), rebuildDeadline):
+	case block.IsLabeled() && in.exceedsLimit(report.ToMilliseconds(firstRebuilt.Sub(owed)), rebuildDeadline):
 		found.addViolation("%s was first rebuilt %s after it was reported available or destroyed, limit %s", block, firstRebuilt.Sub(owed), rebuildDeadline)
 	}
 }

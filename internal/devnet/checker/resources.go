@@ -37,6 +37,8 @@ func groupResources(recorded *history.History) ([]history.Node, map[history.Node
 	}), samples
 }
 
+func hasMemoryLimit(in *input) bool { return len(in.run.Limits.ResidentBytes) > 0 }
+
 // checkMemory validates the declared bounds on resident memory.
 func checkMemory(in *input, found *finding) {
 	limits := in.run.Limits.ResidentBytes
@@ -47,8 +49,12 @@ func checkMemory(in *input, found *finding) {
 			if node.Role != role {
 				continue
 			}
-			peak := slices.MaxFunc(samples[node], func(a, b history.ResourceSample) int { return cmp.Compare(a.ResidentBytes, b.ResidentBytes) }).ResidentBytes
-			if measured = measured || peak > 0; peak > limits[role] {
+			var peak int64
+			for _, sample := range samples[node] {
+				peak = max(peak, sample.ResidentBytes, sample.PeakResidentBytes)
+			}
+			measured = measured || peak > 0
+			if peak > limits[role] {
 				found.addViolation("%s reached %d resident bytes, limit %d", node, peak, limits[role])
 			}
 		}

@@ -47,8 +47,9 @@ func checkRejections(in *input, found *finding) {
 }
 
 // checkVerdicts finds the wrong answers that no deadline excuses: a valid block
-// rejected, and one header both available and rejected.
+// rejected, one header both available and rejected, and a retracted "available".
 func checkVerdicts(in *input, found *finding) {
+	checkRetractions(in, found)
 	verdictCount := 0
 	for _, block := range in.blocks {
 		summary := block.summary

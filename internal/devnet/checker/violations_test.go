@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/history/historytest"
@@ -28,6 +29,13 @@ func editGuesser(question history.Question, claim history.Claim, trials, success
 	})
 }
 
+// hideWithheldHeader leaves only the released block, whose verdicts all follow its release.
+func hideWithheldHeader(f *fixture) {
+	for _, light := range f.Lights {
+		f.removeVerdict(f.withheld, light)
+	}
+}
+
 var mutations = map[history.Check][]mutation{
 	history.CheckP1: {
 		{"wrong bytes", "rebuilt with digest", editEvents(func(e *history.Rebuild) { e.Digest[31]++ })},
@@ -50,6 +58,7 @@ var mutations = map[history.Check][]mutation{
 		{"no control block", "not exercised", func(f *fixture) {
 			f.Verdicts = slices.DeleteFunc(f.Verdicts, func(v history.Verdict) bool { return v.Status == available })
 		}},
+		{"no node received a withheld header", "not exercised", hideWithheldHeader},
 		{"pool too small", "0 verdicts were pooled", func(f *fixture) { f.Run.Limits.MinPooledVerdicts = 100_000 }},
 	},
 	history.CheckP3: {
@@ -68,6 +77,7 @@ var mutations = map[history.Check][]mutation{
 			f.SetOnline(f.withheld.Scheduled.Add(20*second), true, 99)
 			f.AddVerdicts(f.withheld, available, 21*second, 99)
 		}},
+		{"no node received a withheld header", "not exercised", hideWithheldHeader},
 		{"no reason", "give no reason", func(f *fixture) {
 			f.AddVerdicts(f.withheld, unknown, 2*second, 5)
 			f.Verdicts[len(f.Verdicts)-1].Reason = ""
@@ -91,6 +101,9 @@ var mutations = map[history.Check][]mutation{
 	history.CheckVerdicts: {
 		{"honest block rejected", "rejected correctly encoded", func(f *fixture) { f.replaceVerdict(f.honest, rejected, second, 5) }},
 		{"withheld block rejected", "rejected correctly encoded", func(f *fixture) { f.replaceVerdict(f.withheld, rejected, second, 5) }},
+		{"available, then unknown", "and then unknown", func(f *fixture) { f.AddVerdicts(f.honest, unknown, 9*second, 5) }},
+		{"available, unknown and available again", "and then unknown", func(f *fixture) { f.restartLight(5, false) }},
+		{"deleted verdict", "the verdict was deleted", func(f *fixture) { f.loseVerdict(5) }},
 		{"available, then rejected", "both available", func(f *fixture) { f.AddVerdicts(f.misencoded, available, second, 5) }},
 	},
 	history.CheckOneCertificate: {
@@ -124,6 +137,16 @@ var mutations = map[history.Check][]mutation{
 	},
 	history.CheckLatency: {
 		{"slow node", "4001 ms", func(f *fixture) { f.replaceVerdict(f.honest, available, 4*second+1000, 5) }},
+		{"labeled block", "9000 ms", func(f *fixture) {
+			f.honest.Behavior, f.honest.Honest = "partition", true
+			f.replaceVerdict(f.honest, available, 9*second, 5)
+		}},
+		{"block's own limit", "limit 400ms", func(f *fixture) { f.honest.VerdictP99Limit = 400 * time.Millisecond }},
+		{"delayed block's own limit", "limit 8s", func(f *fixture) {
+			f.Run.Required, f.Run.Limits = nil, history.Limits{}
+			f.honest.Delayed, f.honest.VerdictP99Limit = true, 8*second
+			f.replaceVerdict(f.honest, available, 9*second, 5)
+		}},
 		{"silent node", "infinite", func(f *fixture) { f.removeVerdict(f.honest, 5) }},
 	},
 	history.CheckCatchUp: {
@@ -133,6 +156,9 @@ var mutations = map[history.Check][]mutation{
 	},
 	history.CheckMemory: {
 		{"peak", "storage-0 reached", func(f *fixture) { f.Add(history.ResourceSample{Node: storageNode, ResidentBytes: 301 << 20}) }},
+		{"peak between samples", "storage-0 reached", func(f *fixture) {
+			f.Add(history.ResourceSample{Node: storageNode, PeakResidentBytes: 301 << 20})
+		}},
 		{"role not sampled", "no memory sample", func(f *fixture) { f.Run.Limits.ResidentBytes[history.RoleRelay] = 1 }},
 	},
 	history.CheckFlatResources: {
@@ -145,6 +171,9 @@ var mutations = map[history.Check][]mutation{
 	history.CheckEvidence: {
 		{"no end", "no end event", func(f *fixture) { f.End.Time = 0 }},
 		{"failure", "relay-2 crashed", func(f *fixture) { f.Add(history.Failure{Message: "relay-2 crashed"}) }},
+		{"swarm killed from outside", "swarm-0 and its light nodes were killed", func(f *fixture) {
+			f.Add(history.Fault{Action: "kill", Nodes: []history.Node{{Role: history.RoleSwarm}}, Detail: "external"})
+		}},
 		{"host absent", `"node7" has no history`, func(f *fixture) { f.Run.Hosts = []string{"reference", "node7"} }},
 		{"swarm absent", "20 light nodes came online", func(f *fixture) { f.Run.LightCount = 21 }},
 		{"node never online", "light node 99", func(f *fixture) { f.AddVerdicts(f.honest, unknown, second, 99) }},

@@ -15,7 +15,7 @@ const (
 	// fails the comparison with its expected number of false verdicts.
 	samplingSignificance = 1e-4
 
-	noWithholdingEvidence = "no withheld block beside an available one"
+	noWithholdingEvidence = "no light node received the header of a withheld block, or no other block was available"
 )
 
 // maxPassProbability bounds the probability that 32 samples miss a fixed set
@@ -47,6 +47,20 @@ func (in *input) countDeceived(block block) int {
 	return count
 }
 
+// countRecipients counts the nodes that recorded a verdict on block while it was
+// withheld. The silence of a node that never received the header is no evidence.
+func (in *input) countRecipients(block block) int {
+	recipients := make(map[history.LightID]bool)
+	for _, batch := range in.verdictBatches[block.Header] {
+		for index, id := range batch.Lights {
+			if block.Released == 0 || batch.Times[index] < block.Released {
+				recipients[id] = true
+			}
+		}
+	}
+	return len(recipients)
+}
+
 // checkWithholding validates P2: per block where honest servers take part, and
 // pooled over the blocks that test sampling alone.
 func checkWithholding(in *input, found *finding) {
@@ -59,7 +73,8 @@ func checkWithholding(in *input, found *finding) {
 		if float64(deceived) > maxDeceivedShare*float64(nodeCount) {
 			found.addViolation("%d of %d light nodes reported withheld %s available, limit 0.1%%", deceived, nodeCount, block)
 		}
-		verdictCount, deceivedCount = verdictCount+nodeCount, deceivedCount+deceived
+		verdictCount += in.countRecipients(block)
+		deceivedCount += deceived
 	}
 	pool := checkSamplingPool(in, found)
 	if pool.Verdicts == 0 {
@@ -112,7 +127,7 @@ func checkSamplingPool(in *input, found *finding) report.Sampling {
 // checkUnknownVerdicts validates P4: no node at all reports an unobtainable
 // block available, and every "unknown" gives a reason.
 func checkUnknownVerdicts(in *input, found *finding) {
-	blockCount, nodeCount, reportingCount := 0, 0, 0
+	blockCount, nodeCount, recipientCount := 0, 0, 0
 	for _, block := range in.blocks {
 		if count := block.summary.UnknownReasons[""]; count > 0 {
 			found.addViolation("%d unknown verdicts on %s give no reason", count, block)
@@ -125,8 +140,9 @@ func checkUnknownVerdicts(in *input, found *finding) {
 		}
 		blockCount++
 		nodeCount += max(block.summary.LightNodes, block.summary.Reporting)
-		reportingCount += block.summary.Reporting
+		recipientCount += in.countRecipients(block)
 	}
-	found.setEvidence(nodeCount > 0 && in.hasControlBlock(), noWithholdingEvidence,
-		"%d verdicts on %d unobtainable blocks, %d of them by nodes that received the header", nodeCount, blockCount, reportingCount)
+	found.setEvidence(recipientCount > 0 && in.hasControlBlock(), noWithholdingEvidence,
+		"%d verdicts on %d unobtainable blocks, %d of them by nodes that received the header",
+		nodeCount, blockCount, recipientCount)
 }

@@ -1,5 +1,7 @@
 package history
 
+import "time"
+
 // BehaviorHonest is the Submission.Behavior of a block that no scenario touched.
 const BehaviorHonest = "honest"
 
@@ -42,9 +44,14 @@ type Submission struct {
 	Header    Hash        `json:"header,omitzero"`
 	Certified Time        `json:"certified,omitzero"` // when a valid certificate was first seen
 	Error     string      `json:"error,omitzero"`
-	// Delayed exempts the block from latency limits, because the scenario
+	// Honest means that the producer follows the protocol for this block, even
+	// if Behavior holds a scenario's label.
+	Honest bool `json:"honest,omitzero"`
+	// Delayed exempts the block from Limits.VerdictP99, because the scenario
 	// exceeds the tolerated faults at its time. It is reported all the same.
 	Delayed bool `json:"delayed,omitzero"`
+	// VerdictP99Limit, if set, replaces Limits.VerdictP99, also for a Delayed block.
+	VerdictP99Limit time.Duration `json:"verdict_p99_limit_ns,omitzero"`
 	// RequireRebuild demands a Rebuild of an honest block that was reported
 	// available. Other blocks always need one.
 	RequireRebuild bool `json:"require_rebuild,omitzero"`
@@ -133,6 +140,15 @@ type VerdictBatch struct {
 	Times  []Time
 }
 
+// LostVerdicts lists the headers that a light node reported available, but for which it
+// answered "unknown" when it was stopped. A node publishes no verdict when it deletes one.
+type LostVerdicts struct {
+	Time    Time    `json:"time"`
+	Light   LightID `json:"light"`
+	Headers []Hash  `json:"headers"`
+}
+
+func (e LostVerdicts) getTime() Time   { return e.Time }
 func (e Submission) getTime() Time     { return e.Time }
 func (e ExternalHeader) getTime() Time { return e.Time }
 func (e Release) getTime() Time        { return e.Time }

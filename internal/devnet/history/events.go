@@ -94,16 +94,23 @@ type Presence struct {
 	Time   Time      `json:"time"`
 	Lights []LightID `json:"lights"`
 	Online bool      `json:"online"`
+	// OldStore means that the nodes start from an earlier copy of their stores.
+	OldStore bool `json:"old_store,omitzero"`
 }
 
-// Fault records an injected fault or its repair, for people who read a history.
+// Fault records an injected fault or its repair.
 type Fault struct {
 	Time   Time   `json:"time"`
 	Action string `json:"action"` // for example "kill", "partition" or "heal"
 	Group  string `json:"group,omitzero"`
 	Nodes  []Node `json:"nodes,omitempty"`
 	Detail string `json:"detail,omitzero"`
+	// Churn marks one of the many kills and restarts of a churn event.
+	Churn bool `json:"churn,omitzero"`
 }
+
+// DetailExternal is the Detail of a Fault in which a signal that the scenario did not send ended a process.
+const DetailExternal = "external"
 
 // Failure records that the scenario could not be carried out as written, or
 // that a node crashed by itself. It is always a violation.
@@ -133,10 +140,8 @@ type ResourceSample struct {
 	DiskBytes       int64   `json:"disk_bytes,omitzero"`
 	Goroutines      int     `json:"goroutines,omitzero"`
 	FileDescriptors int     `json:"file_descriptors,omitzero"`
-
-	// Certificates that a relay wrote to light nodes since the process started.
-	BLSCertificates     int64 `json:"bls_certificates,omitzero"`
-	SchnorrCertificates int64 `json:"schnorr_certificates,omitzero"`
+	// PeakResidentBytes is the kernel's high-water mark since the process started.
+	PeakResidentBytes int64 `json:"peak_resident_bytes,omitzero"`
 }
 
 // StageSample is the count and total duration of one stage (extend, verify,

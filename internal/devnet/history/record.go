@@ -51,6 +51,7 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Rebuild](),
 	reflect.TypeFor[Read](),
 	reflect.TypeFor[ExternalHeader](),
+	reflect.TypeFor[LostVerdicts](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

@@ -16,6 +16,14 @@ import (
 type Process struct {
 	command *exec.Cmd
 	done    chan struct{}
+	// initialOOMKillCount is the result of readOOMKillCount before the process started.
+	initialOOMKillCount int
+}
+
+// Usage is the kernel's account of a process since it started.
+type Usage struct {
+	CPUSeconds        float64
+	PeakResidentBytes int64
 }
 
 // Start runs arguments[0] with this process's environment and the entries of
@@ -30,10 +38,10 @@ func (group *Group) Start(arguments, environment []string, logPath string) (*Pro
 	// Hiding *os.File makes exec use a pipe, so the child still logs under SetWritesFail.
 	output := struct{ io.Writer }{logFile}
 	command.Stdout, command.Stderr = output, output
+	started := &Process{command: command, done: make(chan struct{}), initialOOMKillCount: readOOMKillCount()}
 	if err := group.startMember(command); err != nil {
 		return nil, errors.Join(fmt.Errorf("start %s: %w", arguments[0], err), logFile.Close())
 	}
-	started := &Process{command: command, done: make(chan struct{})}
 	go func() {
 		defer close(started.done)
 		defer logFile.Close()

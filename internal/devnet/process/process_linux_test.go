@@ -68,3 +68,32 @@ func TestWritesFailUntilRestoredWhileTheLogContinues(t *testing.T) {
 		waitForLog(expected)
 	}
 }
+
+func TestOOMKillRequiresSignalAndRisenKernelCounter(t *testing.T) {
+	if count := parseOOMKillCount([]byte("drop_slab 7\noom_kill 42\npgmigrate_fail 9\n")); count != 42 {
+		t.Errorf("parsed %d out-of-memory kills, expected 42", count)
+	}
+	for script, expected := range map[string]bool{"kill -KILL $$": true, "exit 1": false} {
+		_, started, _ := startScript(t, script)
+		if started.WasOOMKilled() {
+			t.Errorf("%q is an out-of-memory kill although the counter is unchanged", script)
+		}
+		started.initialOOMKillCount--
+		if actual := started.WasOOMKilled(); actual != expected {
+			t.Errorf("WasOOMKilled = %t for %q after the counter rose, expected %t", actual, script, expected)
+		}
+	}
+}
+
+func TestUsageOfPausedProcessIncludesFreedMemory(t *testing.T) {
+	const script = `value=$(head -c 20000000 /dev/zero | tr '\0' x); unset value; echo freed; sleep 60 >/dev/null 2>&1; :`
+	group, started, waitForLog := startScript(t, script)
+	defer group.Close()
+	waitForLog("freed")
+	if err := started.SetPaused(true); err != nil {
+		t.Fatal(err)
+	}
+	if usage, err := started.ReadUsage(); err != nil || usage.PeakResidentBytes < 20_000_000 || usage.CPUSeconds <= 0 {
+		t.Errorf("usage %+v, error %v, expected CPU time and a peak of at least 20 MB", usage, err)
+	}
+}

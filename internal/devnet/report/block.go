@@ -19,6 +19,8 @@ type Block struct {
 	Behavior   string              `json:"behavior"`
 	Expected   history.Expectation `json:"expected,omitzero"`
 	Error      string              `json:"error,omitzero"`
+	// Honest means that the block counts toward the report's overall p99.
+	Honest bool `json:"honest"`
 	// Released means that the producer published a withheld block late.
 	Released bool `json:"released,omitzero"`
 
@@ -60,6 +62,7 @@ func (t *Tally) summarize(observation *Observation) Block {
 	block := Block{
 		Height: observation.Height, HeaderHash: observation.Header, Sequence: observation.Sequence, Variant: observation.Variant,
 		SizeBytes: observation.Size, Behavior: observation.Behavior, Expected: observation.Expected, Error: observation.Error,
+		Honest:         observation.IsHonest(),
 		Released:       observation.Released != 0,
 		UnknownReasons: maps.Clone(observation.verdicts.reasons),
 		Certified:      observation.measureSinceSchedule(observation.Certified),

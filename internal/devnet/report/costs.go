@@ -12,7 +12,7 @@ const roleLight = "light"
 
 var reportedRoles = []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, roleLight}
 
-// LightCost is the mean cost of one block to one online light node.
+// LightCost is the mean cost to a light node of one block that it reported available.
 type LightCost struct {
 	DownloadBytes int64 `json:"download_bytes"`
 	UploadBytes   int64 `json:"upload_bytes"`
@@ -87,20 +87,25 @@ func divide[T int64 | float64](total T, count int) T {
 	return total / T(count)
 }
 
-// workload is the denominator of per-block costs.
+// workload is the denominator of per-block costs. A block that was refused or
+// withheld costs little, so counting it would understate them.
 type workload struct {
-	start           history.Time   // of the first block, or Forever
-	scheduled       []history.Time // ascending; an equivocation counts once
-	lightBlockCount int            // online light nodes, summed over blocks
+	start, end history.Time // scheduled times of the first and the last block; start is Forever without blocks
+	// delivered holds, in ascending order, the scheduled times of the blocks that a light node
+	// reported available, or that were certified while no light node was online.
+	delivered      []history.Time
+	availableCount int // light nodes that reported a block available, summed over blocks
 }
 
 func newWorkload(observations []*Observation, blocks []Block) workload {
 	load := workload{start: Forever}
 	for index, observation := range observations {
-		if observation.Variant == 0 {
-			load.start = min(load.start, observation.Scheduled)
-			load.scheduled = append(load.scheduled, observation.Scheduled)
-			load.lightBlockCount += blocks[index].LightNodes
+		block := blocks[index]
+		load.start = min(load.start, observation.Scheduled)
+		load.end = max(load.end, observation.Scheduled)
+		load.availableCount += block.EverAvailable
+		if block.EverAvailable > 0 || block.LightNodes == 0 && observation.IsCertified() {
+			load.delivered = append(load.delivered, observation.Scheduled)
 		}
 	}
 	return load
@@ -122,8 +127,8 @@ func (r *Report) addLightCosts(samples []history.LightBytes, load workload) {
 	r.Startup.LightDownloadBytes = divide(startup.DownloadBytes, r.Run.LightCount)
 	r.Startup.LightUploadBytes = divide(startup.UploadBytes, r.Run.LightCount)
 	r.LightNodePerBlock = LightCost{
-		DownloadBytes: divide(total.DownloadBytes-startup.DownloadBytes, load.lightBlockCount),
-		UploadBytes:   divide(total.UploadBytes-startup.UploadBytes, load.lightBlockCount),
+		DownloadBytes: divide(total.DownloadBytes-startup.DownloadBytes, load.availableCount),
+		UploadBytes:   divide(total.UploadBytes-startup.UploadBytes, load.availableCount),
 		StoredBytes:   divide(total.StoredBytes, int(total.StoredRecords)),
 	}
 }
@@ -134,7 +139,7 @@ func (r *Report) addRoleCosts(role string, samples []history.ResourceSample, loa
 	nodes := make(map[history.Node]bool)
 	for _, sample := range samples {
 		nodes[sample.Node] = true
-		cost.MaxResidentBytes = max(cost.MaxResidentBytes, sample.ResidentBytes)
+		cost.MaxResidentBytes = max(cost.MaxResidentBytes, sample.ResidentBytes, sample.PeakResidentBytes)
 	}
 	var startupSeconds, seconds float64
 	var received, sent int64
@@ -145,16 +150,14 @@ func (r *Report) addRoleCosts(role string, samples []history.ResourceSample, loa
 		seconds += counters.last.CPUSeconds - counters.baseline.CPUSeconds
 		received += counters.last.ReceivedBytes - counters.baseline.ReceivedBytes
 		sent += counters.last.SentBytes - counters.baseline.SentBytes
-		r.BLSCertificateCount += counters.last.BLSCertificates - counters.baseline.BLSCertificates
-		r.SchnorrCertificateCount += counters.last.SchnorrCertificates - counters.baseline.SchnorrCertificates
 	}
 	cost.NodeCount = len(nodes)
-	cost.ReceivedBytesPerBlock = divide(received, len(nodes)*len(load.scheduled))
-	cost.SentBytesPerBlock = divide(sent, len(nodes)*len(load.scheduled))
+	cost.ReceivedBytesPerBlock = divide(received, len(nodes)*len(load.delivered))
+	cost.SentBytesPerBlock = divide(sent, len(nodes)*len(load.delivered))
 	cost.DiskBytesPerBlock = r.measureDiskPerBlock(samples, load)
 	r.Roles[role] = cost
 	r.Startup.CPUSeconds[role] = startupSeconds
-	r.CPUSecondsPerBlock[role] = divide(seconds, len(load.scheduled))
+	r.CPUSecondsPerBlock[role] = divide(seconds, len(load.delivered))
 }
 
 // fillCounters replaces, in place, each counter that was not measured with the
@@ -166,15 +169,13 @@ func fillCounters(samples []history.ResourceSample) []history.ResourceSample {
 		sample.CPUSeconds = max(sample.CPUSeconds, latest[key].CPUSeconds)
 		sample.ReceivedBytes = max(sample.ReceivedBytes, latest[key].ReceivedBytes)
 		sample.SentBytes = max(sample.SentBytes, latest[key].SentBytes)
-		sample.BLSCertificates = max(sample.BLSCertificates, latest[key].BLSCertificates)
-		sample.SchnorrCertificates = max(sample.SchnorrCertificates, latest[key].SchnorrCertificates)
 		samples[index], latest[key] = sample, sample
 	}
 	return samples
 }
 
 // measureDiskPerBlock divides each node's growth up to its largest sample
-// before pruning by the number of blocks scheduled by then.
+// before pruning by the number of delivered blocks scheduled by then.
 func (r *Report) measureDiskPerBlock(samples []history.ResourceSample, load workload) int64 {
 	baselines := make(map[history.Node]int64)
 	peaks := make(map[history.Node]history.ResourceSample)
@@ -188,9 +189,9 @@ func (r *Report) measureDiskPerBlock(samples []history.ResourceSample, load work
 	var growth int64
 	blockCount := 0
 	for node, peak := range peaks {
-		scheduledCount, _ := slices.BinarySearch(load.scheduled, peak.Time)
+		deliveredCount, _ := slices.BinarySearch(load.delivered, peak.Time)
 		growth += max(0, peak.DiskBytes-baselines[node])
-		blockCount += scheduledCount
+		blockCount += deliveredCount
 	}
 	return divide(growth, blockCount)
 }

@@ -120,8 +120,11 @@ func (o *Observation) GetExpectedStatus() history.Status {
 	return history.StatusUnknown
 }
 
-// IsHonest reports whether the block was submitted and left untouched.
-func (o *Observation) IsHonest() bool { return o.Behavior == history.BehaviorHonest }
+// IsHonest reports whether the producer followed the protocol for a submitted block, whatever its label.
+func (o *Observation) IsHonest() bool { return o.Honest || !o.IsLabeled() }
+
+// IsLabeled reports whether Behavior names an attack, a fault or an external origin.
+func (o *Observation) IsLabeled() bool { return o.Behavior != history.BehaviorHonest }
 
 // IsCertified reports whether the producer or any light node saw a certificate.
 func (o *Observation) IsCertified() bool { return o.Certified != 0 || o.FirstAvailable != 0 }

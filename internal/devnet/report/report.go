@@ -35,15 +35,15 @@ type Report struct {
 	CatchUp     CatchUp      `json:"catch_up"`
 	Stages      []Stage      `json:"stages"`
 
-	LightNodePerBlock  LightCost           `json:"light_node_per_block"`
-	CPUSecondsPerBlock map[string]float64  `json:"cpu_seconds_per_block"` // summed over a role's processes
-	Roles              map[string]RoleCost `json:"roles"`
-	Startup            Startup             `json:"startup"`
+	// DeliveredBlockCount is the denominator of the servers' per-block costs.
+	DeliveredBlockCount int                 `json:"delivered_block_count"`
+	LightNodePerBlock   LightCost           `json:"light_node_per_block"`
+	CPUSecondsPerBlock  map[string]float64  `json:"cpu_seconds_per_block"` // summed over a role's processes
+	Roles               map[string]RoleCost `json:"roles"`
+	Startup             Startup             `json:"startup"`
+	RelayCPU            RelayCPU            `json:"relay_cpu,omitzero"`
 	// LightDialCount counts the connection attempts of all light nodes after start-up.
 	LightDialCount int64 `json:"light_dial_count"`
-	// These count, by form, the certificates that relays wrote to light nodes after start-up.
-	BLSCertificateCount     int64 `json:"bls_certificate_count"`
-	SchnorrCertificateCount int64 `json:"schnorr_certificate_count"`
 
 	HostCount int `json:"host_count"`
 	// ClockError bounds the error of an interval measured between any two hosts.
@@ -115,12 +115,15 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	result.CatchUp = measureCatchUp(observations, lights, result.Run.Retention)
 
 	load := newWorkload(observations, result.Blocks)
+	result.DeliveredBlockCount = len(load.delivered)
 	result.Stages = measureStages(history.Select[history.StageSample](recorded), load)
 	result.addLightCosts(history.Select[history.LightBytes](recorded), load)
 	resources := history.Select[history.ResourceSample](recorded)
 	for _, role := range reportedRoles {
 		result.addRoleCosts(role, resources, load)
 	}
+	faults := history.Select[history.Fault](recorded)
+	result.RelayCPU = measureRelayCPU(resources, faults, load, result.Run.Interval)
 	for _, ready := range history.Select[history.Ready](recorded) {
 		result.Startup.Duration = ToMilliseconds(ready.Time.Sub(result.Run.Time))
 	}

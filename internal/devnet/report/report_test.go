@@ -94,3 +94,45 @@ func TestVerdictsArePooledByBehavior(t *testing.T) {
 	expectEqual(t, "VerdictsByBehavior", fmt.Sprint(buildReport(t, builder).VerdictsByBehavior),
 		"map[honest:p50 500 ms, p99 infinite, max infinite partition:p50 1000 ms, p99 3000 ms, max 3000 ms]")
 }
+
+func TestHeadlineCoversWarmUpAndLabeledAndDelayedBlocks(t *testing.T) {
+	for slowIndex := range 3 {
+		builder := historytest.NewBuilder(2)
+		for index, label := range []string{history.BehaviorHonest, "partition", "no-quorum"} {
+			block := builder.Submit(label, history.ExpectAvailable)
+			block.Honest, block.Delayed = true, label == "no-quorum"
+			latency := time.Second
+			if index == slowIndex {
+				latency = 12 * time.Second
+			}
+			builder.AddVerdicts(block, history.StatusAvailable, latency, builder.Lights...)
+		}
+		builder.Submit("delay-delivery", history.ExpectAvailable)
+		expected := fmt.Sprintf("verdict p99 12000 ms over 6 verdicts on honest blocks (worst block %d: 12000 ms)", slowIndex+1)
+		expectEqual(t, "headline", buildReport(t, builder).formatHeadline(), expected)
+	}
+}
+
+func TestCostsAreDividedByDeliveredBlocks(t *testing.T) {
+	builder := historytest.NewBuilder(10)
+	builder.SubmitHonest(builder.Lights...)
+	refused := builder.Submit(history.BehaviorHonest, history.ExpectAvailable)
+	refused.Header, refused.Error = history.Hash{}, "status 413"
+	withheld := builder.Submit("withhold", history.ExpectUnknown)
+	withheld.Certified = withheld.Scheduled
+	storage, end := history.Node{Role: history.RoleStorage}, builder.End.Time
+	builder.Add(history.ResourceSample{Time: end, Node: storage, CPUSeconds: 3, ReceivedBytes: 900, DiskBytes: 600},
+		history.LightBytes{Time: end, DownloadBytes: 180_000, UploadBytes: 3000})
+	result := buildReport(t, builder)
+	expectEqual(t, "light node costs", result.LightNodePerBlock, LightCost{DownloadBytes: 18_000, UploadBytes: 300})
+	expectEqual(t, "storage CPU seconds", result.CPUSecondsPerBlock["storage"], 3)
+	expectEqual(t, "storage costs", result.Roles["storage"],
+		RoleCost{NodeCount: 1, ReceivedBytesPerBlock: 900, DiskBytesPerBlock: 600})
+}
+
+func TestResidentMemoryIncludesPeaksBetweenSamples(t *testing.T) {
+	builder := historytest.NewBuilder(0)
+	relay := history.Node{Role: history.RoleRelay}
+	builder.Add(history.ResourceSample{Node: relay, ResidentBytes: 5, PeakResidentBytes: 9})
+	expectEqual(t, "MaxResidentBytes", buildReport(t, builder).Roles["relay"].MaxResidentBytes, 9)
+}

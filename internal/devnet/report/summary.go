@@ -37,7 +37,7 @@ func (r *Report) WriteBlocks(output io.Writer) error {
 }
 
 // WriteSummary prints the costs, the checks and the violations. Its last line
-// gives the p99.
+// gives the p99 and the worst block over all honest blocks, and any violated checks.
 func (r *Report) WriteSummary(output io.Writer) error {
 	return writeTable(output, func(table io.Writer) {
 		r.writeRoles(table)
@@ -51,7 +51,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 }
 
 func (r *Report) writeRoles(table io.Writer) {
-	heading := "\nROLE\tPROCESSES\tCPU/BLOCK (ALL)\tRECEIVED/BLOCK\tDISK/BLOCK\tMAX RESIDENT\n"
+	heading := "\nROLE\tPROCESSES\tCPU/BLOCK (ALL)\tRECEIVED/BLOCK\tDISK/BLOCK\tPEAK RESIDENT\n"
 	for _, role := range reportedRoles {
 		if cost := r.Roles[role]; cost.NodeCount > 0 {
 			fmt.Fprintf(table, "%s%s\t%d\t%.2f s\t%s\t%s\t%s\n", heading, role, cost.NodeCount, r.CPUSecondsPerBlock[role],
@@ -83,7 +83,6 @@ func (r *Report) writeMeasurements(table io.Writer) {
 	if cost := r.LightNodePerBlock; cost != (LightCost{}) {
 		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes)
 		fmt.Fprintf(table, "light node dials\t%d in all after start-up\n", r.LightDialCount)
-		fmt.Fprintf(table, "certificates sent\t%d Schnorr, %d BLS\n", r.SchnorrCertificateCount, r.BLSCertificateCount)
 	}
 	for _, row := range []struct {
 		name string
@@ -92,6 +91,10 @@ func (r *Report) writeMeasurements(table io.Writer) {
 		if row.Count > 0 {
 			fmt.Fprintf(table, "%s\t%s (%d measured)\n", row.name, row.Distribution, row.Count)
 		}
+	}
+	for _, fault := range r.RelayCPU.Faults {
+		fmt.Fprintf(table, "relay CPU\t%.1f s in the %s after %s %s at %s: %.2f x the fault-free %.1f s\n",
+			fault.Seconds, FaultWindow, fault.Action, fault.Group, fault.At, fault.Ratio, r.RelayCPU.FaultFreeSeconds)
 	}
 	if r.HostCount > 1 {
 		fmt.Fprintf(table, "clock error\t%s between any two of %d hosts\n", r.ClockError, r.HostCount)
@@ -137,13 +140,16 @@ func (r *Report) writeChecks(table io.Writer) {
 }
 
 func (r *Report) formatHeadline() string {
-	if r.VerdictCount == 0 {
-		return "verdict p99 not measured: no honest block with online light nodes"
+	line := "verdict p99 not measured: no honest block with online light nodes"
+	if r.VerdictCount > 0 {
+		line = fmt.Sprintf("verdict p99 %s over %d verdicts on honest blocks (worst block %d: %s)",
+			r.VerdictP99, r.VerdictCount, r.WorstBlockHeight, r.WorstBlockP99)
 	}
-	line := fmt.Sprintf("verdict p99 %s over %d verdicts on honest blocks (worst block %d: %s)",
-		r.VerdictP99, r.VerdictCount, r.WorstBlockHeight, r.WorstBlockP99)
 	if len(r.Run.Labels) > 0 {
 		line += " [" + strings.Join(r.Run.Labels, ", ") + "]"
+	}
+	if err := r.Err(); err != nil {
+		line += fmt.Sprintf("; FAILED, %v", err)
 	}
 	return line
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/devnet/swarm"
 )
 
@@ -46,6 +48,39 @@ func (r *runner) sampleCostsPeriodically(ctx context.Context) {
 	}
 }
 
+// sampleRelaysAroundFaults records the relays' CPU time at the bounds of the windows of report.RelayCPU.
+func (r *runner) sampleRelaysAroundFaults(ctx context.Context) {
+	for _, at := range listFaultWindowBounds(r.timeline) {
+		if !r.Start.WaitUntil(ctx, at) {
+			return
+		}
+		for _, n := range r.servers {
+			if running := n.current.Load(); running != nil && n.Role == history.RoleRelay {
+				n.recordUsage(running)
+			}
+		}
+	}
+}
+
+// listFaultWindowBounds returns, in ascending order, the times at which a window may start or end.
+func listFaultWindowBounds(timeline *scenario.Timeline) (bounds []scenario.Duration) {
+	if len(timeline.Events) == 0 {
+		return nil
+	}
+	const window = scenario.Duration(report.FaultWindow)
+	firstFault, interval := timeline.Events[0].At, timeline.Network.Interval
+	for at := firstFault; at >= max(0, firstFault-max(window, interval)); at -= interval {
+		bounds = append(bounds, at)
+	}
+	for _, event := range timeline.Events {
+		if !event.Churn {
+			bounds = append(bounds, event.At, event.At+window)
+		}
+	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds)
+}
+
 // sampleCosts records the metrics of every responsive process. The two boundary
 // samples, before and after the load, determine per-block costs and stage timings.
 func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
@@ -55,7 +90,11 @@ func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
 	}
 	forEach(r.listNodes(), maxConcurrentRequests, func(n *node) {
 		sampled := n.current.Load()
-		if sampled == nil || n.isPaused.Load() {
+		if sampled == nil {
+			return
+		}
+		n.recordUsage(sampled)
+		if n.isPaused.Load() {
 			return
 		}
 		var families metricFamilies
@@ -97,9 +136,6 @@ func (families metricFamilies) listSamples(name history.Node, pid int, diskBytes
 		ResidentBytes:   int64(families.sumValues("process_resident_memory_bytes")),
 		Goroutines:      int(families.sumValues("go_goroutines")),
 		FileDescriptors: int(families.sumValues("process_open_fds")),
-
-		BLSCertificates:     int64(families.sumValues("dasnet_relay_sent_bls_certificates_total")),
-		SchnorrCertificates: int64(families.sumValues("dasnet_relay_sent_schnorr_certificates_total")),
 	}
 	samples := []history.Event{resources}
 	if name.Role == history.RoleSwarm {

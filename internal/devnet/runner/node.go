@@ -63,7 +63,7 @@ func (n *node) startProcess() error {
 	n.runner.isNodesFileStale.Store(true)
 	n.watchers.Go(func() {
 		if state := started.Wait(); n.current.CompareAndSwap(started, nil) {
-			n.handleUnexpectedExit(state)
+			n.handleUnexpectedExit(state, started.WasOOMKilled())
 		}
 	})
 	if n.state.WritesFail {
@@ -72,29 +72,55 @@ func (n *node) startProcess() error {
 	return errors.Join(err, n.setPaused(n.state.Paused))
 }
 
-// handleUnexpectedExit treats a signal as a fault from outside, and an error exit as a failure of the run.
-func (n *node) handleUnexpectedExit(state *os.ProcessState) {
+// handleUnexpectedExit treats an error exit or a lack of memory as a failure of
+// the run, and any other signal as a fault from outside.
+func (n *node) handleUnexpectedExit(state *os.ProcessState, wasOOMKilled bool) {
 	r := n.runner
 	n.recordFinalCPU(state)
-	if n.swarm != nil {
+	// In a run of fixed length the swarm's nodes stay online, so that their missing verdicts count.
+	if n.swarm != nil && r.Plan.UntilSignal {
 		r.updateTally()
 		r.recordSwarmExit(*n.swarm, history.Now())
 	}
-	if state.ExitCode() <= 0 {
+	switch {
+	case wasOOMKilled:
+		r.recordCrash(fmt.Errorf("the kernel killed %s: out of memory", n.Node))
+	case state.ExitCode() > 0:
+		r.recordCrash(fmt.Errorf("%s ended with %s: %.300q; see %s", n.Node, state, n.readFatalLine(), n.logPath))
+	default:
 		r.console.Printf("%s was stopped from outside (%s) and is not restarted", n.Node, state)
-		r.recorder.Record(history.Fault{Action: string(scenario.ActionKill), Nodes: []history.Node{n.Node}, Detail: "external"})
-		return
+		r.recorder.Record(history.Fault{
+			Action: string(scenario.ActionKill), Nodes: []history.Node{n.Node}, Detail: history.DetailExternal,
+		})
 	}
-	var reason []byte
+}
+
+// readFatalLine returns the node's last explanation of an exit, or nil.
+func (n *node) readFatalLine() []byte {
 	content, _ := os.ReadFile(n.logPath) // Without the log, the message gives the exit status alone.
-	if lines := fatalLinePattern.FindAll(content, -1); len(lines) > 0 {
-		reason = lines[len(lines)-1]
+	lines := fatalLinePattern.FindAll(content, -1)
+	if len(lines) == 0 {
+		return nil
 	}
-	err := fmt.Errorf("%s ended with %s: %.300q; see %s", n.Node, state, reason, n.logPath)
+	return lines[len(lines)-1]
+}
+
+// recordCrash fails the run, and ends start-up if that is in progress.
+func (r *runner) recordCrash(err error) {
 	r.recordFailure(err)
 	select {
 	case r.crashes <- err:
 	default:
+	}
+}
+
+// recordUsage records what the kernel knows of a process, which needs no reply from it.
+// It records nothing if the process has exited or the platform is not Linux.
+func (n *node) recordUsage(running *process.Process) {
+	if usage, err := running.ReadUsage(); err == nil {
+		n.runner.recorder.Record(history.ResourceSample{
+			Node: n.Node, PID: running.PID(), CPUSeconds: usage.CPUSeconds, PeakResidentBytes: usage.PeakResidentBytes,
+		})
 	}
 }
 
@@ -104,6 +130,7 @@ func (n *node) recordFinalCPU(state *os.ProcessState) {
 
 func (n *node) killProcess() {
 	if running := n.current.Swap(nil); running != nil {
+		n.recordUsage(running)
 		running.Kill()
 		n.recordFinalCPU(running.Wait())
 	}

@@ -62,7 +62,7 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 		Colluding:      selectServers(timeline, true),
 		ExternalBlocks: !runPlan.HasScenario() || runPlan.Resumed || runPlan.UntilSignal,
 		Limits: history.Limits{
-			VerdictP99: time.Duration(limits.VerdictP99), MinPooledVerdicts: limits.MinPooledVerdicts,
+			VerdictP99: time.Duration(limits.GetVerdictP99()), MinPooledVerdicts: limits.MinPooledVerdicts,
 			CatchUpNewest: time.Duration(limits.CatchUpNewest), CatchUpAll: time.Duration(limits.CatchUpAll),
 			ResidentBytes: map[string]int64{},
 		},
@@ -98,7 +98,10 @@ func selectServers(timeline *scenario.Timeline, colluding bool) history.ServerSe
 // describeFault lists only servers by name, because Presence events name the light nodes.
 func describeFault(event scenario.Event) history.Fault {
 	nodes := event.Nodes.ListNodes()
-	fault := history.Fault{Action: string(event.Action), Group: event.Group, Detail: english.Plural(len(nodes), "node", "")}
+	fault := history.Fault{
+		Action: string(event.Action), Group: event.Group, Churn: event.Churn,
+		Detail: english.Plural(len(nodes), "node", ""),
+	}
 	for _, node := range nodes {
 		if node.Role != scenario.RoleLight {
 			fault.Nodes = append(fault.Nodes, history.Node{Role: string(node.Role), Index: node.Index})

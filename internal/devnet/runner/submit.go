@@ -63,6 +63,7 @@ func (r *runner) submitBlocks(ctx context.Context) {
 		submission := history.Submission{
 			Sequence: blockIndex, Scheduled: history.FromTime(r.Start.GetTime(block.At)),
 			Behavior: block.Label, Expected: block.Expect, Size: block.Size, Delayed: block.Delayed,
+			Honest: block.Behavior == scenario.BehaviorHonest, VerdictP99Limit: time.Duration(block.VerdictP99),
 		}
 		var data []byte
 		if !isMalicious {

@@ -78,6 +78,7 @@ func (scenario *Scenario) validateSettings() error {
 		checkRange("interval", network.Interval, Duration(time.Millisecond), maxDuration),
 		checkRange("retention", network.Retention, Duration(time.Second), maxDuration),
 		checkDuration("settle", scenario.Settle),
+		checkDuration("limits.verdict_p99", scenario.Limits.GetVerdictP99()),
 	)
 }
 

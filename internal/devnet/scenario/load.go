@@ -32,6 +32,11 @@ func (timeline *Timeline) addBlocks(spec BlockSpec) error {
 	}
 	if block.Behavior == BehaviorHonest {
 		block.Expect = cmp.Or(spec.Expect, history.ExpectAvailable)
+	} else if spec.VerdictP99 != 0 {
+		return fmt.Errorf("verdict_p99 applies only to honest blocks, but the behavior is %q", block.Behavior)
+	}
+	if limit := timeline.Limits.VerdictP99; limit == nil || *limit != 0 {
+		block.VerdictP99 = spec.VerdictP99
 	}
 	if block.Expect != "" && !slices.Contains(expectations, block.Expect) {
 		return fmt.Errorf("unknown expect %q, expected one of %v", block.Expect, expectations)
@@ -54,6 +59,7 @@ func (timeline *Timeline) addBlocks(spec BlockSpec) error {
 		checkRange("size", block.Size, 1, int(maxBlockSize)),
 		checkDuration("every", every),
 		checkDuration("gap", spec.Gap),
+		checkDuration("verdict_p99", spec.VerdictP99),
 		checkDuration("at", block.At),
 	); err != nil {
 		return err

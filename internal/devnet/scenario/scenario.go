@@ -5,6 +5,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -51,13 +52,17 @@ type Network struct {
 
 // Limits holds optional bounds that the checker enforces; see history.Limits.
 type Limits struct {
-	VerdictP99        Duration `toml:"verdict_p99" json:"verdict_p99,omitempty"`
-	CatchUpNewest     Duration `toml:"catch_up_newest" json:"catch_up_newest,omitempty"`
-	CatchUpAll        Duration `toml:"catch_up_all" json:"catch_up_all,omitempty"`
-	MinPooledVerdicts int      `toml:"min_pooled_verdicts" json:"min_pooled_verdicts,omitempty"`
+	// VerdictP99 is nil if the file omits it. An explicit zero also removes the limits of single blocks.
+	VerdictP99        *Duration `toml:"verdict_p99" json:"verdict_p99,omitempty"`
+	CatchUpNewest     Duration  `toml:"catch_up_newest" json:"catch_up_newest,omitempty"`
+	CatchUpAll        Duration  `toml:"catch_up_all" json:"catch_up_all,omitempty"`
+	MinPooledVerdicts int       `toml:"min_pooled_verdicts" json:"min_pooled_verdicts,omitempty"`
 	// Resident bounds the resident memory of each process, by role.
 	Resident map[string]Size `toml:"resident" json:"resident,omitempty"`
 }
+
+// GetVerdictP99 returns the latency limit of the blocks that have none of their own, or 0.
+func (limits Limits) GetVerdictP99() Duration { return *cmp.Or(limits.VerdictP99, new(Duration)) }
 
 // Link describes a node's access link. Delay and Jitter apply in each direction.
 type Link struct {
@@ -99,8 +104,10 @@ type BlockSpec struct {
 	Options  Options             `toml:"options"`
 	Label    string              `toml:"label"`
 	Expect   history.Expectation `toml:"expect"`
-	// Delayed exempts the blocks from latency limits.
+	// Delayed exempts the blocks from Limits.VerdictP99.
 	Delayed bool `toml:"delayed"`
+	// VerdictP99, if set, replaces Limits.VerdictP99 for these blocks, also if they are Delayed.
+	VerdictP99 Duration `toml:"verdict_p99"`
 	// VerdictCount, if set, lowers Count to the fewest blocks that yield that many verdicts.
 	VerdictCount int `toml:"verdicts"`
 }
@@ -168,9 +175,11 @@ func Parse(content []byte) (*Scenario, error) { return NewDefault().Extend(conte
 func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed := new(*scenario)
 	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
+	parsed.Limits.VerdictP99 = nil // Decoding would write through the pointer into scenario.
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
 	}
+	parsed.Limits.VerdictP99 = cmp.Or(parsed.Limits.VerdictP99, scenario.Limits.VerdictP99)
 	parsed.Groups, parsed.Blocks = slices.Concat(scenario.Groups, parsed.Groups), slices.Concat(scenario.Blocks, parsed.Blocks)
 	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
 	if parsed.Version != FormatVersion {

@@ -211,3 +211,14 @@ func FuzzCompile(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnExplicitZeroLimitRemovesTheLimitsOfBlocks(t *testing.T) {
+	for limits, expected := range map[string]time.Duration{
+		``: 8 * time.Second, `limits.verdict_p99 = "4s"`: 8 * time.Second, `limits.verdict_p99 = "0s"`: 0,
+	} {
+		block := mustCompile(t, limits+"\nblock = [{ verdict_p99 = '8s' }]").Blocks[0]
+		if time.Duration(block.VerdictP99) != expected {
+			t.Errorf("with %q the block's limit is %v, expected %v", limits, block.VerdictP99, expected)
+		}
+	}
+}

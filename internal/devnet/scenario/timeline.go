@@ -131,6 +131,8 @@ type Block struct {
 	// Expect is empty if the implementation of Behavior determines it.
 	Expect  history.Expectation `json:"expect,omitempty"`
 	Delayed bool                `json:"delayed,omitempty"`
+	// VerdictP99 is the block's own latency limit, or 0.
+	VerdictP99 Duration `json:"verdict_p99,omitempty"`
 }
 
 // Event is one action on a set of nodes.

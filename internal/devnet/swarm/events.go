@@ -88,7 +88,7 @@ func (s *swarm) selectMembers(event scenario.Event) (selected []*member) {
 // together would overload the relays, so they spread the starts over the time until an agreed start.
 func (s *swarm) startMembers(ctx context.Context) {
 	s.isStarted = true
-	s.recordPresence(listOnlineIDs(s.members), true)
+	s.recordPresence(history.Presence{Lights: listOnlineIDs(s.members), Online: true})
 	startInterval := time.Second * time.Duration(len(s.host.Swarms)) / time.Duration(startRatePerCore*runtime.NumCPU())
 	launchTime, rampDuration := time.Now(), startInterval*time.Duration(len(s.members))
 	if start, _ := plan.ReadStart(plan.GetStartPath(s.HistoryDirectory)); start.Time.After(launchTime) { // ReplayEvents has reported any error.
@@ -134,7 +134,7 @@ func (s *swarm) applyEvent(event scenario.Event) {
 	onlineBefore := listOnlineIDs(members)
 	// A node stops sampling when Close begins, which in a busy process is seconds before it returns.
 	if s.isStarted && (event.StopsNode() || event.Action == scenario.ActionPause) {
-		s.recordPresence(onlineBefore, false)
+		s.recordPresence(history.Presence{Lights: onlineBefore})
 		onlineBefore = nil
 	}
 	forEachMember(members, func(m *member) { m.applyEvent(event) })
@@ -142,7 +142,7 @@ func (s *swarm) applyEvent(event scenario.Event) {
 		return
 	}
 	if online := listOnlineIDs(members); !slices.Equal(online, onlineBefore) {
-		s.recordPresence(online, true)
+		s.recordPresence(history.Presence{Lights: online, Online: true, OldStore: event.Disk == scenario.DiskOld})
 	}
 	forEachMember(members, (*member).activateNode)
 }

@@ -26,9 +26,18 @@ type member struct {
 	// lastEventDone is closed once the latest dispatched event has been applied. It is nil before the first.
 	lastEventDone chan struct{}
 
-	store, snapshot *store      // nil if empty
-	node            *light.Node // nil unless an honest node is running or paused
-	stopAttack      func()      // nil unless a malicious node is running
+	store, snapshot *store          // nil if empty
+	node            *light.Node     // nil unless an honest node is running or paused
+	nodeID          history.LightID // of node; state may already name its successor
+	stopAttack      func()          // nil unless a malicious node is running
+	// availableHeaders holds the recent "available" verdicts that store must contain, oldest
+	// first. While node runs, only its OnVerdict uses them.
+	availableHeaders []availableHeader
+}
+
+type availableHeader struct {
+	hash       light.Hash
+	reportedAt history.Time
 }
 
 func (m *member) isOnline() bool { return m.state.Running && !m.state.Paused }
@@ -51,9 +60,11 @@ func (m *member) applyEvent(event scenario.Event) {
 	case event.ErasesData():
 		m.store.clear()
 		m.store, m.snapshot = nil, nil
+		m.availableHeaders = nil
 	case event.Disk == scenario.DiskOld:
 		m.store.clear()
 		m.store = m.snapshot.clone(&m.swarm.usage)
+		m.availableHeaders = nil
 	}
 	m.dialer.changeAddress(m.state.AddressChangeCount)
 }
@@ -75,22 +86,52 @@ func (m *member) activateNode() {
 
 func (m *member) startNode() (err error) {
 	s, id := m.swarm, m.getID()
+	m.nodeID = id
 	if m.store == nil {
 		m.store = newStore(&s.usage, s.Plan.DeriveLightSecret(id))
 	}
 	m.node, err = light.Start(light.Config{
-		Network: s.network,
-		Store:   m.store,
-		Dial:    s.traffic.WrapDial(m.newDialFunc()),
-		Now:     s.injector.GetEndpoint(m.Node).Now,
-		Logger:  s.logger.With("light", id),
-		OnVerdict: func(verdict light.Verdict) {
-			s.recorder.RecordVerdict(history.Verdict{
-				Light: id, Height: verdict.Height, Header: history.Hash(verdict.HeaderHash), Status: recordedStatuses[verdict.Status], Reason: verdict.Reason,
-			})
-		},
+		Network:   s.network,
+		Store:     m.store,
+		Dial:      s.traffic.WrapDial(m.newDialFunc()),
+		Now:       s.injector.GetEndpoint(m.Node).Now,
+		Logger:    s.logger.With("light", id),
+		OnVerdict: m.recordVerdict,
 	})
 	return err
+}
+
+func (m *member) recordVerdict(verdict light.Verdict) {
+	m.swarm.recorder.RecordVerdict(history.Verdict{
+		Light: m.nodeID, Height: verdict.Height, Header: history.Hash(verdict.HeaderHash),
+		Status: recordedStatuses[verdict.Status], Reason: verdict.Reason,
+	})
+	if verdict.Status == light.StatusAvailable {
+		m.pruneAvailableHeaders()
+		m.availableHeaders = append(m.availableHeaders, availableHeader{verdict.HeaderHash, history.Now()})
+	}
+}
+
+// pruneAvailableHeaders drops the verdicts that the node may soon delete in its own pruning.
+func (m *member) pruneAvailableHeaders() {
+	cutoff := history.Now().Add(-min(m.swarm.network.Retention, light.DefaultRetention) / 2)
+	for len(m.availableHeaders) > 0 && m.availableHeaders[0].reportedAt < cutoff {
+		m.availableHeaders = m.availableHeaders[1:]
+	}
+}
+
+// recordLostVerdicts asks the closed node again for each of its recent "available" verdicts.
+func (m *member) recordLostVerdicts() {
+	m.pruneAvailableHeaders()
+	lost := history.LostVerdicts{Light: m.nodeID}
+	for _, header := range m.availableHeaders {
+		if m.node.GetHeaderVerdict(header.hash).Status == light.StatusUnknown {
+			lost.Headers = append(lost.Headers, history.Hash(header.hash))
+		}
+	}
+	if len(lost.Headers) > 0 {
+		m.swarm.recorder.Record(lost)
+	}
 }
 
 func (m *member) startAttack() {
@@ -107,6 +148,7 @@ func (m *member) startAttack() {
 func (m *member) stopNode() {
 	if m.node != nil {
 		m.node.Close()
+		m.recordLostVerdicts()
 	}
 	if m.stopAttack != nil {
 		m.stopAttack()

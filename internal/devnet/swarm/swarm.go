@@ -121,7 +121,7 @@ func (s *swarm) serve(ctx context.Context) error {
 	err = group.Wait()
 	s.runningEvents.Wait()
 	forEachMember(s.members, (*member).stopNode)
-	s.recordPresence(listOnlineIDs(s.members), false)
+	s.recordPresence(history.Presence{Lights: listOnlineIDs(s.members)})
 	return err
 }
 
@@ -139,9 +139,9 @@ func (s *swarm) registerMetrics(registry *prometheus.Registry) {
 		func() float64 { return float64(s.usage.recordCount.Load()) })
 }
 
-func (s *swarm) recordPresence(ids []history.LightID, online bool) {
-	if len(ids) > 0 {
-		s.recorder.Record(history.Presence{Lights: ids, Online: online})
+func (s *swarm) recordPresence(presence history.Presence) {
+	if len(presence.Lights) > 0 {
+		s.recorder.Record(presence)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/light"
 )
 
 // The partition keeps the nodes from dialing.
@@ -32,8 +33,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// recordPresences runs the events on light nodes 4 and 5, and describes the recorded Presence events.
-func recordPresences(t *testing.T, dataDirectory string) (descriptions []string) {
+// startTestSwarm starts light nodes 4 and 5 of presenceScenario.
+func startTestSwarm(t *testing.T, dataDirectory string) *swarm {
 	parsed, err := scenario.Parse([]byte(presenceScenario))
 	requireNoError(t, err)
 	timeline, err := parsed.Compile("seed")
@@ -45,20 +46,40 @@ func recordPresences(t *testing.T, dataDirectory string) (descriptions []string)
 	s.network, _ = rostertest.NewNetwork(t, 6, 6)
 	s.recorder, err = history.NewWriter(s.HistoryDirectory, history.Options{})
 	requireNoError(t, err)
-	defer s.recorder.Close()
+	t.Cleanup(func() { s.recorder.Close() })
 	requireNoError(t, s.createMembers())
-	defer forEachMember(s.members, (*member).stopNode)
+	t.Cleanup(func() { forEachMember(s.members, (*member).stopNode) })
 
 	s.applyEvent(timeline.Events[0])
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel() // No relay will confirm a circuit.
 	s.startMembers(cancelled)
-	for _, event := range timeline.Events[1:] {
+	return s
+}
+
+// runTestEvents applies the events that follow the partition, and returns the recorded history.
+func runTestEvents(t *testing.T, s *swarm) *history.History {
+	for _, event := range s.Plan.Timeline.Events[1:] {
 		s.applyEvent(event)
 	}
+	requireNoError(t, s.recorder.Flush())
 	events, err := history.NewFollower(s.HistoryDirectory).Poll()
 	requireNoError(t, err)
-	for _, presence := range history.Select[history.Presence](&history.History{Events: events}) {
+	return &history.History{Events: events}
+}
+
+func TestStoppedNodeIsAskedAgainForItsAvailableVerdicts(t *testing.T) {
+	s := startTestSwarm(t, t.TempDir())
+	s.members[1].recordVerdict(light.Verdict{Height: 1, HeaderHash: light.Hash{7}, Status: light.StatusAvailable})
+	losses := history.Select[history.LostVerdicts](runTestEvents(t, s))
+	if len(losses) != 2 || losses[1].Light != 5 || !slices.Equal(losses[1].Headers, []history.Hash{{7}}) {
+		t.Errorf("lost verdicts %+v, expected that of node 5 at each of its 2 restarts", losses)
+	}
+}
+
+// recordPresences describes the Presence events of presenceScenario.
+func recordPresences(t *testing.T, dataDirectory string) (descriptions []string) {
+	for _, presence := range history.Select[history.Presence](runTestEvents(t, startTestSwarm(t, dataDirectory))) {
 		descriptions = append(descriptions, fmt.Sprint(presence.Lights, presence.Online))
 	}
 	return descriptions
