@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -38,6 +39,7 @@ type Relay struct {
 	runtime *service.Runtime
 	shards  *shardstore.Store
 	replica *dispersal.Replica
+	voter   *voting.RelayCertifier
 	pool    *recovery.Pool
 	monitor *monitor
 	entry   *entry
@@ -76,6 +78,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.clients.callForCells(called.Hash()) })
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
 	r.monitor = newMonitor(links)
@@ -123,7 +126,8 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
-		[]task{r.shards.Run, r.replica.Run, r.pool.Run, r.monitor.sendBeacons, repeatTask(monitorInterval, r.updateHealth), acceptClients},
+		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.pool.Run},
+		[]task{r.monitor.sendBeacons, repeatTask(monitorInterval, r.updateHealth), acceptClients},
 		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
 }
 
@@ -131,11 +135,13 @@ func (r *Relay) listTasks(acceptClients task) []task {
 func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
 
 func (r *Relay) handleCertificate(record ledger.Record) {
+	r.voter.HandleCertificate(record)
 	r.entry.clients.announce(record)
 	r.monitor.beacons.observeRecord(record.Header.Hash())
 }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
+	r.voter.HandleBlock(record)
 	r.exit.pushBlock(record.Header, verified)
 	r.monitor.beacons.observeRecord(record.Header.Hash())
 }

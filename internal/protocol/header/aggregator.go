@@ -1,6 +1,8 @@
 package header
 
 import (
+	"slices"
+
 	"github.com/baltra/dasnet/internal/crypto/bls"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -42,9 +44,16 @@ func NewRelayAggregator(network *roster.Network, hash Hash) *RelayAggregator {
 	return &RelayAggregator{network, newVoteSet(network.RelayKeys(), network.RelayQuorum(), hash)}
 }
 
-// Add records the vote of the relay at relayIndex. Its error has the meaning of Aggregator.Add's.
-func (a *RelayAggregator) Add(relayIndex int, vote Vote) error {
-	return a.votes.addVote(relayIndex, vote)
+// Add records the vote of the relay at relayIndex, and returns the indices of the relays whose votes
+// this call found to be invalid. Votes are verified only when there is a quorum of them.
+func (a *RelayAggregator) Add(relayIndex int, vote Vote) (invalidIndices []int) {
+	previousCount := len(a.votes.discardedSigners)
+	err := a.votes.addVote(relayIndex, vote)
+	invalidIndices = slices.Clone(a.votes.discardedSigners[previousCount:])
+	if err != nil && !slices.Contains(invalidIndices, relayIndex) {
+		invalidIndices = append(invalidIndices, relayIndex)
+	}
+	return invalidIndices
 }
 
 // HasQuorum reports whether the verified votes of a quorum of the relays are recorded.

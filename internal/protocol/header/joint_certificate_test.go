@@ -78,7 +78,7 @@ func signRelayVotes(network *roster.Network, keys map[roster.NodeID]*roster.Priv
 func aggregateRelayVotes(network *roster.Network, votes []header.Vote) *header.RelayAggregator {
 	aggregator := header.NewRelayAggregator(network, header.Hash{})
 	for relayIndex, vote := range votes {
-		_ = aggregator.Add(relayIndex, vote) // Add reports only some of the invalid votes.
+		aggregator.Add(relayIndex, vote)
 	}
 	return aggregator
 }

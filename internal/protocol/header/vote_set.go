@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/crypto/bls"
 )
 
-// ErrInvalidVote is wrapped by every error of Aggregator.Add and RelayAggregator.Add.
+// ErrInvalidVote is wrapped by every error of Aggregator.Add.
 var ErrInvalidVote = errors.New("invalid vote")
 
 // voteSet collects the votes of one role for one header. It verifies nothing until it holds
@@ -27,16 +27,15 @@ type voteSet struct {
 	unverified []int
 	// discardedSigners had a vote discarded. Their later votes are verified singly,
 	// so each signer causes at most one bisection.
-	discardedSigners map[int]bool
+	discardedSigners []int
 }
 
 func newVoteSet(keys *bls.KeySet, quorum int, hash Hash) *voteSet {
 	return &voteSet{
-		keys:             keys,
-		quorum:           quorum,
-		message:          encodeVoteMessage(hash),
-		signatures:       make(map[int]bls.Signature),
-		discardedSigners: make(map[int]bool),
+		keys:       keys,
+		quorum:     quorum,
+		message:    encodeVoteMessage(hash),
+		signatures: make(map[int]bls.Signature),
 	}
 }
 
@@ -68,7 +67,7 @@ func (s *voteSet) addVote(signerIndex int, vote Vote) error {
 func (s *voteSet) recordSignature(signerIndex int, signature bls.Signature) {
 	previous, found := s.signatures[signerIndex]
 	switch {
-	case !found && !s.discardedSigners[signerIndex]:
+	case !found && !slices.Contains(s.discardedSigners, signerIndex):
 		s.signatures[signerIndex] = signature
 		s.unverified = append(s.unverified, signerIndex)
 	case found && (previous == signature || !slices.Contains(s.unverified, signerIndex)):
@@ -85,7 +84,7 @@ func (s *voteSet) discardInvalidVotes(indices []int) {
 	}
 	if len(indices) == 1 {
 		delete(s.signatures, indices[0])
-		s.discardedSigners[indices[0]] = true
+		s.discardedSigners = append(s.discardedSigners, indices[0])
 		return
 	}
 	s.discardInvalidVotes(indices[:len(indices)/2])

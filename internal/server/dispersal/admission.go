@@ -103,6 +103,9 @@ func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, er
 		if stored.Certificate != nil {
 			c.record.Certificate = stored.Certificate
 		}
+		if stored.JointCertificate != nil {
+			c.record.JointCertificate = stored.JointCertificate
+		}
 	}
 	tokens, reason := a.checkLimits(c, hash, missing)
 	if reason != "" {
@@ -141,6 +144,11 @@ func (a *admission) verifyFacts(c candidate, hash header.Hash, missing ledger.Fl
 	}
 	if missing.Has(ledger.FlagCertified) && c.origin != originLocal {
 		if err := c.record.Certificate.VerifyStorageOnly(a.network, hash); err != nil {
+			return err
+		}
+	}
+	if missing.Has(ledger.FlagJointCertified) && c.origin != originLocal {
+		if err := c.record.JointCertificate.VerifyJoint(a.network, hash); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,9 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	if added.Has(ledger.FlagCertified) && r.events.OnCertificate != nil {
 		r.events.OnCertificate(record)
 	}
+	if added.Has(ledger.FlagJointCertified) && r.events.OnJointCertificate != nil {
+		r.events.OnJointCertificate(record)
+	}
 	if added.Has(ledger.FlagRejected) && r.events.OnFraud != nil {
 		r.events.OnFraud(record, bytes.Clone(c.fraudProof))
 	}
@@ -59,7 +62,7 @@ func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source 
 		recipients = append(recipients, r.peers.storage...)
 	case source == originLocal && added.Has(ledger.FlagHeader):
 		recipients = r.peers.listConnected()
-	case added.Has(ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified):
+	case added.Has(transferableFlags):
 		recipients = r.peers.sampleEachRole(gossipFanout)
 	}
 	r.peers.sendControl(recipients, KindRecord, EncodeRecord(record))
@@ -115,6 +118,13 @@ func (r *Replica) PublishCertificate(hash header.Hash, certificate header.Certif
 		return
 	}
 	r.publishCandidate(candidate{record: ledger.Record{Header: record.Header, Certificate: bytes.Clone(certificate)}})
+}
+
+// PublishJointCertificate stores and gossips the joint certificate of a certified record,
+// which the caller has verified. It does nothing if the header already has one.
+func (r *Replica) PublishJointCertificate(record ledger.Record, joint header.Certificate) {
+	record.JointCertificate = joint
+	r.publishCandidate(candidate{record: selectProvableFields(record)})
 }
 
 func (r *Replica) publishCandidate(c candidate) {

@@ -35,7 +35,7 @@ const (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 
 	hashMessageSize = 1 + len(header.Hash{})
 	blockPrefixSize = 1 + header.Size + 1
@@ -103,7 +103,7 @@ func EncodeRootList(blockHeader header.Header, roots *square.RootList) []byte {
 }
 
 // EncodeRecord returns a KindRecord payload with the record's header, and with
-// its shard roots and certificate if present.
+// its shard roots and certificates if present.
 func EncodeRecord(record ledger.Record) []byte {
 	return selectProvableFields(record).Append([]byte{protocolVersion})
 }
@@ -121,7 +121,10 @@ func readPeerRecord(reader *wire.Reader) ledger.Record {
 
 // selectProvableFields clears the fields that a receiver cannot verify.
 func selectProvableFields(record ledger.Record) ledger.Record {
-	return ledger.Record{Header: record.Header, ShardRoots: record.ShardRoots, Certificate: record.Certificate}
+	return ledger.Record{
+		Header: record.Header, ShardRoots: record.ShardRoots,
+		Certificate: record.Certificate, JointCertificate: record.JointCertificate,
+	}
 }
 
 // EncodeHash returns the payload of the kinds that only name a header.

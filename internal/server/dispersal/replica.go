@@ -27,13 +27,15 @@ import (
 
 // Events are a Replica's callbacks. Each is optional, and is called after the
 // ledger is updated, concurrently and without the Replica's locks. OnHeader,
-// OnCertificate and OnFraud may run on a link's reader goroutine, so they must
-// not block. They are also called for old records during catch-up.
+// OnCertificate, OnJointCertificate and OnFraud may run on a link's reader goroutine,
+// so they must not block. They are also called for old records during catch-up.
 type Events struct {
 	// OnHeader reports a new header, and again its shard roots if they arrive later.
 	OnHeader func(ledger.Record)
-	// OnCertificate reports a header's first certificate.
+	// OnCertificate reports a header's first storage certificate.
 	OnCertificate func(ledger.Record)
+	// OnJointCertificate reports a header's first joint certificate, whether aggregated here or received.
+	OnJointCertificate func(ledger.Record)
 	// OnFraud reports a header's first fraud proof, which the callee may retain.
 	OnFraud func(record ledger.Record, proof []byte)
 	// OnBlock reports each verification of a whole block. It may block. The

@@ -32,7 +32,7 @@ const (
 	// blocks are downloaded when anti-entropy finds them.
 	downloadedHeightCount = 2
 
-	transferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified
+	transferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified | ledger.FlagJointCertified
 )
 
 // syncState is shared by the goroutines of catch-up and anti-entropy.

@@ -1,7 +1,7 @@
-// Package voting turns storage nodes' votes into certificates. A voter sends
-// its vote to a few aggregators chosen by header hash, and to more after each
-// timeout. Every node aggregates what it receives. The package does not decide
-// which headers to vote for.
+// Package voting turns votes into certificates. On a storage node, a Certifier sends each vote to a few
+// aggregators chosen by header hash, and to more after each timeout; they produce the storage certificate.
+// On a relay, a RelayCertifier sends each vote to every relay, and adds a quorum of the relays' votes to
+// the storage certificate, which yields the joint certificate.
 package voting
 
 import (

@@ -21,7 +21,12 @@ func TestVoteMessageRoundTripsWithinSizeLimit(t *testing.T) {
 func FuzzVoteEncodingIsCanonical(f *testing.F) {
 	f.Add(testVote.Encode())
 	f.Add(testVote.Encode()[:voteMessageSize/2])
+	f.Add(RelayVoteMessage{header.Hash{1}, header.Vote{2}}.Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		relayVote, err := decodeRelayVote(payload)
+		if err == nil && !bytes.Equal(relayVote.Encode(), payload) {
+			t.Errorf("payload %x encodes again as relay vote %x", payload, relayVote.Encode())
+		}
 		decoded, err := DecodeVote(payload)
 		if err == nil && !bytes.Equal(decoded.Encode(), payload) {
 			t.Errorf("payload %x encodes again as %x", payload, decoded.Encode())

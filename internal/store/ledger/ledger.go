@@ -46,9 +46,10 @@ type Options struct {
 
 // bounds outlives the records that it describes.
 type bounds struct {
-	head     uint64    // highest certified height
-	headTime time.Time // FirstSeen of the record that set head
-	floor    uint64    // highest certified height that was pruned
+	head      uint64    // highest certified height
+	headTime  time.Time // FirstSeen of the record that set head
+	floor     uint64    // highest certified height that was pruned
+	jointHead uint64    // highest height with a joint certificate
 }
 
 // entry is a record in memory. It takes precedence over the database.
@@ -173,6 +174,10 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte)
 			l.bounds.head, l.bounds.headTime = update.Header.Height, current.record.FirstSeen
 		}
 	}
+	if added.Has(FlagJointCertified) {
+		current.record.JointCertificate = update.JointCertificate
+		l.bounds.jointHead = max(l.bounds.jointHead, update.Header.Height)
+	}
 	if added.Has(FlagRejected) {
 		current.record.Rejected, current.proof = true, bytes.Clone(fraudProof)
 	}
@@ -278,6 +283,9 @@ func (l *Ledger) getBounds() bounds {
 
 // Head returns the highest certified height, or 0. Pruning does not lower it.
 func (l *Ledger) Head() uint64 { return l.getBounds().head }
+
+// JointHead returns the highest height with a joint certificate, or 0. Pruning does not lower it.
+func (l *Ledger) JointHead() uint64 { return l.getBounds().jointHead }
 
 // HeadAge returns the time since the header at Head was first seen. It is
 // meaningful only if Head is not 0.

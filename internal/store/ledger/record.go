@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 adds optional fields to version 1, so one decoder reads both.
+	formatVersion = 2
 	checksumSize  = 4
 
 	// MaxRecordSize is the largest number of bytes that Record.Append adds.
-	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize
+	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize + 2 + header.MaxJointCertificateSize
 )
 
 // Flags is the set of facts that a node knows about one header. Facts are only
@@ -32,19 +33,22 @@ const (
 	FlagCertified
 	FlagRejected
 	FlagVerified
+	FlagJointCertified
 )
 
 // Has reports whether f contains at least one flag of mask.
 func (f Flags) Has(mask Flags) bool { return f&mask != 0 }
 
-// Record is what a node knows about one header. ShardRoots and Certificate are
+// Record is what a node knows about one header. ShardRoots and the certificates are
 // shared between copies and must not be modified.
 type Record struct {
 	Header header.Header
 	// ShardRoots is nil if the header was only offered by a light node.
 	ShardRoots *square.ShardRoots
-	// Certificate is nil until the header is certified.
+	// Certificate is the storage certificate, and nil until the header is certified.
 	Certificate header.Certificate
+	// JointCertificate also has the votes of a quorum of the relays. It is nil until known, and implies Certificate.
+	JointCertificate header.Certificate
 	// Rejected means that a fraud proof is stored.
 	Rejected bool
 	// Verified means that this node verified the whole block.
@@ -73,6 +77,9 @@ func (r Record) Flags() Flags {
 	if len(r.Certificate) > 0 {
 		flags |= FlagCertified
 	}
+	if len(r.JointCertificate) > 0 {
+		flags |= FlagJointCertified
+	}
 	if r.Rejected {
 		flags |= FlagRejected
 	}
@@ -91,11 +98,23 @@ func (r Record) Append(dst []byte) []byte {
 			dst = append(dst, root[:]...)
 		}
 	}
-	if len(r.Certificate) > 0 {
-		dst = binary.BigEndian.AppendUint16(dst, uint16(len(r.Certificate)))
-		dst = append(dst, r.Certificate...)
+	return appendCertificate(appendCertificate(dst, r.Certificate), r.JointCertificate)
+}
+
+// appendCertificate appends nothing for an absent certificate.
+func appendCertificate(dst []byte, certificate header.Certificate) []byte {
+	if len(certificate) == 0 {
+		return dst
 	}
-	return dst
+	return append(binary.BigEndian.AppendUint16(dst, uint16(len(certificate))), certificate...)
+}
+
+func readCertificate(reader *wire.Reader, maxSize int) header.Certificate {
+	size := int(reader.ReadUint16())
+	if size > maxSize {
+		reader.Fail(fmt.Errorf("certificate size %d exceeds %d", size, maxSize))
+	}
+	return bytes.Clone(reader.ReadBytes(size))
 }
 
 // ReadRecord consumes the output of Record.Append and reports failures through
@@ -110,11 +129,10 @@ func ReadRecord(reader *wire.Reader) Record {
 		}
 	}
 	if flags.Has(FlagCertified) {
-		size := int(reader.ReadUint16())
-		if size > header.MaxCertificateSize {
-			reader.Fail(fmt.Errorf("certificate size %d exceeds %d", size, header.MaxCertificateSize))
+		record.Certificate = readCertificate(reader, header.MaxCertificateSize).Upgrade()
+		if flags.Has(FlagJointCertified) {
+			record.JointCertificate = readCertificate(reader, header.MaxJointCertificateSize)
 		}
-		record.Certificate = bytes.Clone(reader.ReadBytes(size))
 	}
 	if record.Flags() != flags {
 		reader.Fail(fmt.Errorf("record flags %#x do not match its fields %#x", flags, record.Flags()))
@@ -156,7 +174,9 @@ func encodeEnvelope(body []byte) []byte {
 // decodeEnvelope returns the body, which aliases value.
 func decodeEnvelope(value []byte) ([]byte, error) {
 	reader := wire.NewReader(value)
-	reader.ExpectVersion(formatVersion)
+	if version := reader.ReadUint8(); version < 1 || version > formatVersion {
+		reader.Fail(fmt.Errorf("unsupported version %d, expected 1 to %d", version, formatVersion))
+	}
 	body := reader.ReadBytes(reader.Len() - checksumSize)
 	stored := reader.ReadUint32()
 	if err := reader.Err(); err != nil {

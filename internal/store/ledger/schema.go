@@ -44,7 +44,10 @@ func decodeSummary(key, value []byte) (Summary, error) {
 }
 
 func encodeBounds(current bounds) []byte {
-	return encodeEnvelope(bytes.Join([][]byte{encodeHeight(current.head), encodeTime(current.headTime), encodeHeight(current.floor)}, nil))
+	return encodeEnvelope(bytes.Join([][]byte{
+		encodeHeight(current.head), encodeTime(current.headTime),
+		encodeHeight(current.floor), encodeHeight(current.jointHead),
+	}, nil))
 }
 
 // loadBounds opens the file and reads its bounds.
@@ -57,6 +60,9 @@ func (d *database) loadBounds() (stored bounds, err error) {
 		reader := wire.NewReader(body)
 		reader.Fail(err)
 		stored = bounds{head: reader.ReadUint64(), headTime: time.UnixMilli(int64(reader.ReadUint64())), floor: reader.ReadUint64()}
+		if reader.Len() > 0 { // Version 1 ends here.
+			stored.jointHead = reader.ReadUint64()
+		}
 		return reader.Finish()
 	})
 	return stored, err

@@ -43,8 +43,8 @@ func CertifyWithRelays(
 	t.Helper()
 	aggregator := header.NewRelayAggregator(network, hash)
 	for _, id := range network.ListNodes(roster.RoleRelay)[:relayCount] {
-		if err := aggregator.Add(id.Index, header.SignVote(keys[id], hash)); err != nil {
-			t.Fatal(err)
+		if invalid := aggregator.Add(id.Index, header.SignVote(keys[id], hash)); len(invalid) > 0 {
+			t.Fatalf("votes of relays %v are invalid", invalid)
 		}
 	}
 	certificate, err := aggregator.Join(Certify(t, network, keys, hash))
