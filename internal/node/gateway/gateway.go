@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -23,14 +25,15 @@ import (
 const Route = "GET /get/{commitment}"
 
 const (
+	// maxRequestCount bounds the requests whose block is not yet rebuilt.
 	maxRequestCount = 256
 	// maxDecodingBytes bounds the total length of the blocks being rebuilt.
 	// Rebuilding takes about six times a block's length in memory.
 	maxDecodingBytes = square.MaxBlockLength
 	// maxBufferedBytes also covers rebuilt blocks that are being sent.
 	maxBufferedBytes = 8 * square.MaxBlockLength
-	readTimeout      = 30 * time.Second
-	writeTimeout     = time.Minute
+	// queueTimeout bounds the wait for memory. The read itself continues while it makes progress.
+	queueTimeout = 30 * time.Second
 )
 
 // errAbsent is the only error answered with 404, which is fatal to an OP node
@@ -38,8 +41,9 @@ const (
 var errAbsent = errors.New("commitment refers to no retained block")
 
 type handler struct {
-	fetcher                                *retrieval.Fetcher
-	requests, decodingBytes, bufferedBytes *semaphore.Weighted
+	fetcher                 *retrieval.Fetcher
+	requests, decodingBytes *semaphore.Weighted
+	bufferedBytes           *service.Budget
 }
 
 // NewHandler returns the handler of Route, which reads through fetcher.
@@ -48,12 +52,16 @@ func NewHandler(fetcher *retrieval.Fetcher, metrics prometheus.Registerer) http.
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})
 	metrics.MustRegister(durations)
-	return promhttp.InstrumentHandlerDuration(durations, &handler{
+	return promhttp.InstrumentHandlerDuration(durations, newHandler(fetcher))
+}
+
+func newHandler(fetcher *retrieval.Fetcher) *handler {
+	return &handler{
 		fetcher:       fetcher,
 		requests:      semaphore.NewWeighted(maxRequestCount),
 		decodingBytes: semaphore.NewWeighted(maxDecodingBytes),
-		bufferedBytes: semaphore.NewWeighted(maxBufferedBytes),
-	})
+		bufferedBytes: service.NewBudget(maxBufferedBytes),
+	}
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -73,36 +81,47 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // sendBlock writes nothing if it returns an error.
 func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, commitment Commitment) error {
-	if !h.requests.TryAcquire(1) {
-		return fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
-	}
-	defer h.requests.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	certified, err := h.findHeader(ctx, commitment)
-	if err != nil {
-		return err
-	}
-	length := int64(certified.Commitment.BlockLength)
-	if err := h.bufferedBytes.Acquire(ctx, length); err != nil {
-		return fmt.Errorf("overloaded: wait for buffer memory: %w", err)
-	}
-	defer h.bufferedBytes.Release(length)
-	if err := h.decodingBytes.Acquire(ctx, length); err != nil {
-		return fmt.Errorf("overloaded: wait for decoding memory: %w", err)
-	}
-	block, err := h.fetcher.FetchBlock(ctx, certified)
-	h.decodingBytes.Release(length)
+	lease := h.bufferedBytes.NewLease()
+	defer lease.Release()
+	block, err := h.readBlock(ctx, commitment, lease)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(block)))
-	// The client detects a failed write from Content-Length.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, _ = writer.Write(block)
+	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
+	for chunk := range slices.Chunk(block, service.ProgressUnit) {
+		if _, err := writer.Write(chunk); err != nil {
+			break
+		}
+		transfer.RecordProgress(len(chunk))
+	}
+	_ = transfer.Finish() // The client detects a failed write from Content-Length.
 	return nil
+}
+
+// readBlock grows lease to the length of the block.
+func (h *handler) readBlock(ctx context.Context, commitment Commitment, lease *service.Lease) ([]byte, error) {
+	if !h.requests.TryAcquire(1) {
+		return nil, fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
+	}
+	defer h.requests.Release(1)
+	certified, err := h.findHeader(ctx, commitment)
+	if err != nil {
+		return nil, err
+	}
+	length := certified.Commitment.BlockLength
+	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if err := lease.Resize(queueCtx, length); err != nil {
+		return nil, fmt.Errorf("overloaded: wait for buffer memory: %w", err)
+	}
+	if err := h.decodingBytes.Acquire(queueCtx, int64(length)); err != nil {
+		return nil, fmt.Errorf("overloaded: wait for decoding memory: %w", err)
+	}
+	defer h.decodingBytes.Release(int64(length))
+	return h.fetcher.FetchBlock(ctx, certified)
 }
 
 // findHeader returns errAbsent only if the height is pruned, or if a certified header contradicts

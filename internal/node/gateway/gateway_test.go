@@ -4,24 +4,33 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
 
 type getFunc func(path string) *httptest.ResponseRecorder
 
-func newGateway(cluster *retrievaltest.Cluster) getFunc {
+func newMux(cluster *retrievaltest.Cluster) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle(Route, NewHandler(cluster.NewFetcher(), prometheus.NewRegistry()))
+	return mux
+}
+
+func newGateway(cluster *retrievaltest.Cluster) getFunc {
+	mux := newMux(cluster)
 	return func(path string) *httptest.ResponseRecorder {
 		recorder := httptest.NewRecorder()
 		mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
@@ -106,6 +115,47 @@ func TestOverloadIsRefusedAndEnds(t *testing.T) {
 		cluster.SetFault(retrievaltest.FaultNone, cluster.Servers...)
 		if reply := get(path); reply.Body.String() != "block" {
 			t.Errorf("reply after the overload is %d %q", reply.Code, reply.Body)
+		}
+	})
+}
+
+func requireDownload(t *testing.T, server *servicetest.MemoryServer, path string, bytesPerSecond int, expected []byte) {
+	t.Helper()
+	response, err := server.Client.Get("http://gateway" + path)
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	defer response.Body.Close()
+	actual, err := io.ReadAll(servicetest.NewSlowReader(response.Body, bytesPerSecond))
+	if !bytes.Equal(actual, expected) {
+		t.Errorf("reply is %d with %d bytes and error %v: %.200q", response.StatusCode, len(actual), err, actual)
+	}
+}
+
+func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		data := retrievaltest.GenerateData(1, 512<<10)
+		path := formatPath(1, cluster.AddBlock(1, data).Hash())
+		limited := newHandler(cluster.NewFetcher())
+		limited.bufferedBytes = service.NewBudget(8 * len(data))
+		mux := http.NewServeMux()
+		mux.Handle(Route, limited)
+		server := servicetest.NewMemoryServer(t, mux)
+
+		var slowClient sync.WaitGroup
+		defer slowClient.Wait()
+		slowClient.Go(func() { requireDownload(t, server, path, 64<<10, data) })
+		synctest.Wait()
+		for range 16 {
+			server.SendText("GET " + path + " HTTP/1.1\r\nHost: gateway\r\n\r\n")
+		}
+		synctest.Wait()
+		start := time.Now()
+		requireDownload(t, server, path, 1<<30, data)
+		if elapsed := time.Since(start); elapsed > 3*time.Second {
+			t.Errorf("read behind stalled clients took %v, expected at most 3s", elapsed)
 		}
 	})
 }

@@ -4,18 +4,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 )
-
-// uploadTimeout bounds how long an unfinished upload holds its reservation.
-const uploadTimeout = time.Minute
 
 // apiError is a class of refusal, with its HTTP status and its metric label.
 type apiError struct {
@@ -33,6 +29,8 @@ var (
 	errForbidden    = &apiError{http.StatusForbidden, "forbidden", "request refused"}
 	errNotFound     = &apiError{http.StatusNotFound, "not_found", "not found"}
 	errTooLarge     = &apiError{http.StatusRequestEntityTooLarge, "too_large", "block is too large"}
+	errKeyReused    = &apiError{http.StatusUnprocessableEntity, "key_reused", "the Idempotency-Key belongs to another block"}
+	errRateLimit    = &apiError{http.StatusServiceUnavailable, "rate_limit", "submissions exceed the network's rate limit"}
 	errOverloaded   = &apiError{http.StatusServiceUnavailable, "overloaded", "producer is overloaded"}
 	errTimeout      = &apiError{http.StatusServiceUnavailable, "timeout", "block was not certified in time"}
 	errDisk         = &apiError{http.StatusServiceUnavailable, "disk", "cannot persist the block"}
@@ -95,9 +93,16 @@ func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Request) (blockID, error) {
-	body := timedBody{request.Body, http.NewResponseController(writer)}
-	_ = body.controller.SetReadDeadline(time.Now().Add(uploadTimeout))
-	signed, err := p.submitBlock(request.Context(), body, request.ContentLength)
+	key, err := parseIdempotencyKey(request.Header)
+	if err != nil {
+		return blockID{}, err
+	}
+	signed, err := p.submitBlock(request.Context(), submission{
+		body:            request.Body,
+		declaredLength:  request.ContentLength,
+		setReadDeadline: http.NewResponseController(writer).SetReadDeadline,
+		key:             key,
+	})
 	if errors.Is(err, errTimeout) {
 		network := p.runtime.Network
 		err = fmt.Errorf("%w (%d of %d storage nodes are connected, quorum is %d)", err, p.countConnectedStorage(), len(network.Storage), network.Quorum())
@@ -106,22 +111,7 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 		return blockID{}, err
 	}
 	writer.Header().Set("Dasnet-Header", hex.EncodeToString(signed.Append(nil)))
-	return blockID{signed.Height, signed.Hash()}, err
-}
-
-// timedBody clears the connection's read deadline at the end of the body.
-// Otherwise its expiry would cancel a request that waits for a certificate.
-type timedBody struct {
-	body       io.Reader
-	controller *http.ResponseController
-}
-
-func (b timedBody) Read(buffer []byte) (int, error) {
-	count, err := b.body.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		_ = b.controller.SetReadDeadline(time.Time{})
-	}
-	return count, err
+	return getBlockID(signed), err
 }
 
 func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Request) (blockID, error) {
@@ -134,9 +124,9 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 		Certified bool `json:"certified"`
 	}
 	for _, block := range p.pending.listBlocks() {
-		if block.id.Height == height {
-			service.WriteJSON(writer, http.StatusOK, status{block.id, false})
-			return block.id, nil
+		if block.file.Height == height {
+			service.WriteJSON(writer, http.StatusOK, status{block.file.blockID, false})
+			return block.file.blockID, nil
 		}
 	}
 	entry, err := p.fetcher.FindByHeight(request.Context(), height)
@@ -160,7 +150,7 @@ func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error)
 	}
 	switch class.status {
 	case http.StatusServiceUnavailable:
-		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Retry-After", strconv.Itoa(getRetrySeconds(err)))
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
@@ -168,4 +158,11 @@ func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error)
 		blockID
 		Error string `json:"error"`
 	}{id, err.Error()})
+}
+
+func getRetrySeconds(err error) int {
+	if limited, isLimited := errors.AsType[*rateLimitError](err); isLimited {
+		return int(math.Ceil(limited.retryDelay.Seconds()))
+	}
+	return 1
 }

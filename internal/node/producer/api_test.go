@@ -65,7 +65,8 @@ func TestConcurrentSubmissionsGetConsecutiveHeightsAtTheBlockRate(t *testing.T) 
 			})
 		}
 		submissions.Wait()
-		if elapsed, expected := time.Since(start), (blockCount-pipelineDepth)*f.Network.MinBlockInterval; elapsed != expected {
+		expected := time.Duration(blockCount-f.Network.BurstBlockCount) * f.Network.MinBlockInterval
+		if elapsed := time.Since(start); elapsed != expected {
 			t.Errorf("submissions took %v of simulated time, expected %v", elapsed, expected)
 		}
 		f.requireIdle()
@@ -129,7 +130,8 @@ func TestFailingDiskSignsNothing(t *testing.T) {
 		f.submitData("cannot be created", http.StatusServiceUnavailable, 0)
 
 		const data = "cannot be renamed"
-		f.requireNoError(os.MkdirAll(store.getBlockPath(f.producer.computeBlockID(1, f.ExtendData([]byte(data)).Commitment())), 0o700))
+		id := f.producer.computeBlockID(1, f.ExtendData([]byte(data)).Commitment())
+		f.requireNoError(os.MkdirAll(store.getBlockPath(blockFile{blockID: id}), 0o700))
 		f.submitData(data, http.StatusServiceUnavailable, 0)
 		f.submitData("height 1 may be bound", http.StatusServiceUnavailable, 0)
 		if err := f.stopProducer(); err == nil || len(f.headers) > 0 {

@@ -27,11 +27,15 @@ func (c immediateCertifier) Disperse(signed header.Header, _ *square.Square, _ i
 func BenchmarkSubmit8MiB(b *testing.B) {
 	cluster := retrievaltest.NewCluster(b, 6)
 	cluster.Network.MinBlockInterval = time.Millisecond
+	cluster.Network.MaxBytesPerSecond = 8 << 30
 	p, err := newProducer(newClusterRuntime(b, cluster, b.TempDir()), Options{})
 	if err != nil {
 		b.Fatal(err)
 	}
 	p.sender = immediateCertifier{p}
+	if err := p.restoreState(); err != nil {
+		b.Fatal(err)
+	}
 	var server sync.WaitGroup
 	server.Go(func() { _ = p.runtime.Run(b.Context(), p.listTasks()...) })
 	b.Cleanup(server.Wait)

@@ -3,10 +3,12 @@ package producer
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,10 +40,13 @@ type fixture struct {
 	stopProducer func() error
 	// dropsBlocks makes dispersals reach no node that answers lookups.
 	dropsBlocks atomic.Bool
+	// contestedHeight is a height at which storage nodes certify nothing.
+	contestedHeight atomic.Uint64
 
 	mutex           sync.Mutex
 	headers         map[uint64]header.Header
 	certifiedHeight uint64
+	latestCertified header.Header // as the sender knows it
 }
 
 func runProducerTest(t *testing.T, options Options, test func(*testing.T, *fixture)) {
@@ -79,6 +84,10 @@ func (f *fixture) startProducer(dataDirectory string, options Options) (err erro
 		return err
 	}
 	f.producer.sender = f
+	f.latestCertified = header.Header{}
+	if err := f.producer.restoreState(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var tasks errgroup.Group
 	for _, task := range f.producer.listTasks() {
@@ -106,10 +115,24 @@ func (f *fixture) restartProducer(dataDirectory string) {
 	f.requireNoError(f.startProducer(dataDirectory, f.producer.options))
 }
 
-func (f *fixture) SetLatestCertificate(header.Header, header.Certificate) {}
+func (f *fixture) SetLatestCertificate(certified header.Header, certificate header.Certificate) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if certified.Height > f.latestCertified.Height && certificate.Verify(f.Network, certified.Hash()) == nil {
+		f.latestCertified = certified
+	}
+}
+
+func (f *fixture) readBlockFile(id blockID) ([]byte, error) {
+	paths, _ := filepath.Glob(filepath.Join(f.producer.store.pendingDirectory, id.formatName()+"*"+blockSuffix))
+	if len(paths) != 1 {
+		return nil, fmt.Errorf("block files are %q, expected one", paths)
+	}
+	return os.ReadFile(paths[0])
+}
 
 func (f *fixture) Disperse(signed header.Header, extended *square.Square, _ int) {
-	data, err := os.ReadFile(f.producer.store.getBlockPath(blockID{signed.Height, signed.Hash()}))
+	data, err := f.readBlockFile(getBlockID(signed))
 	if string(data) != string(extended.AppendBlock(nil)) {
 		f.t.Errorf("height %d was dispersed without its block on disk: %v", signed.Height, err)
 	}
@@ -122,10 +145,10 @@ func (f *fixture) Disperse(signed header.Header, extended *square.Square, _ int)
 		f.t.Errorf("height %d is outside the window above certified height %d", signed.Height, f.certifiedHeight)
 	}
 	f.headers[signed.Height] = signed
-	if !f.dropsBlocks.Load() {
-		f.AddBlock(signed.Height, data)
+	if !f.dropsBlocks.Load() && signed.Height != f.contestedHeight.Load() {
+		certificate := f.CertifyHeader(f.AddUncertifiedSquare(signed.Height, f.ExtendData(data)))
 		f.certifiedHeight = max(f.certifiedHeight, signed.Height)
-		f.producer.handleCertificate(signed, nil)
+		f.producer.handleCertificate(signed, certificate)
 	}
 }
 

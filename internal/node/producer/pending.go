@@ -10,37 +10,37 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
-	// pipelineDepth is how far heights run ahead of the highest certified one. A
-	// producer that lost its disk skips as many again, and its next height must
-	// still lie within the window that other nodes accept.
+	// pipelineDepth is how far heights run ahead of the highest certified one. If a
+	// producer loses that many blocks with its disk, twice, its next height still
+	// lies within the window that other nodes accept.
 	pipelineDepth = (header.HeightWindow - 1) / 2
 	// minReservation bounds the number of small submissions in progress.
 	minReservation = 256 << 10
-	// maxUnclaimedCount bounds the certified blocks whose receipt is kept for a
-	// repeated submission.
-	maxUnclaimedCount = 256
+	// maxReceiptCount bounds the certified blocks that a repeated submission can join.
+	maxReceiptCount = 4096
+	// reservationTimeout bounds the wait for bytes that other uploads hold.
+	reservationTimeout = 5 * time.Second
 	// maxFinishedCount stops admission while block files cannot be deleted.
-	maxFinishedCount = 4096
+	maxFinishedCount = 2 * maxReceiptCount
 )
 
 func getReservationSize(blockLength int) int { return max(blockLength, minReservation) }
 
 // pendingBlock is a block that is bound to a height on disk.
 type pendingBlock struct {
-	id          blockID
-	reservation int // bytes
-	submittedAt time.Time
-	done        chan struct{} // closed when the block is certified or abandoned
-	err         error         // why it was abandoned; valid after done
+	file  blockFile
+	lease *service.Lease
+	done  chan struct{} // closed when the block is certified or abandoned
+	err   error         // why it was abandoned; valid after done
 
-	// Guarded by pendingSet.mutex. The header of a restored block is zero until
-	// its file has been checked, and immutable afterwards.
-	header      header.Header
-	waiterCount int
+	// Guarded by pendingSet.mutex, except submittedAt. The header of a restored
+	// block is zero until its file has been checked, and immutable afterwards.
+	receipt
 
 	// Owned by runRetries after addBlock.
 	attemptCount int
@@ -57,55 +57,70 @@ type pendingStatus struct {
 // pendingSet tracks pending blocks, their waiters and the admission limits.
 type pendingSet struct {
 	maxBytes int
-	// maxUnclaimedAge keeps a repeated submission from receiving the receipt of
+	budget   *service.Budget
+	// maxReceiptAge keeps a repeated submission from receiving the receipt of
 	// a block whose retention period has largely passed.
-	maxUnclaimedAge time.Duration
+	maxReceiptAge time.Duration
 
 	mutex         sync.Mutex
 	status        pendingStatus
 	blocks        map[header.Hash]*pendingBlock
-	unclaimed     []*pendingBlock      // certified without a waiter, oldest first
-	finished      map[blockID]struct{} // files to delete
-	blockFinished chan struct{}        // closed and replaced when a block finishes
+	blockBytes    int                        // leased by blocks
+	certified     []*pendingBlock            // whose receipt is kept, in ascending order of height
+	finished      map[*pendingBlock]struct{} // whose files are out of date
+	blockFinished chan struct{}              // closed and replaced when a block finishes
 }
 
-func newPendingSet(maxBytes int, maxUnclaimedAge time.Duration) *pendingSet {
+func newPendingSet(maxBytes int, maxReceiptAge time.Duration) *pendingSet {
 	return &pendingSet{
-		maxBytes:        maxBytes,
-		maxUnclaimedAge: maxUnclaimedAge,
-		blocks:          map[header.Hash]*pendingBlock{},
-		finished:        map[blockID]struct{}{},
-		blockFinished:   make(chan struct{}),
+		maxBytes:      maxBytes,
+		budget:        service.NewBudget(maxBytes),
+		maxReceiptAge: maxReceiptAge,
+		blocks:        map[header.Hash]*pendingBlock{},
+		finished:      map[*pendingBlock]struct{}{},
+		blockFinished: make(chan struct{}),
 	}
 }
 
-// reserveBytes admits size more bytes or explains the refusal.
-func (s *pendingSet) reserveBytes(size int) error {
+func compareHeights(left, right *pendingBlock) int {
+	return cmp.Compare(left.file.Height, right.file.Height)
+}
+
+// reserveBytes grows lease to size bytes or explains the refusal.
+func (s *pendingSet) reserveBytes(ctx context.Context, lease *service.Lease, size int) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.status.reservedBytes+size > s.maxBytes {
-		return fmt.Errorf("%w: %d bytes are pending, and %d more would exceed the limit of %d", errOverloaded, s.status.reservedBytes, size, s.maxBytes)
+	blockBytes, finishedCount := s.blockBytes, len(s.finished)
+	s.mutex.Unlock()
+	if finishedCount >= maxFinishedCount {
+		return fmt.Errorf("%w: %d finished block files await deletion", errDisk, finishedCount)
 	}
-	if len(s.finished) >= maxFinishedCount {
-		return fmt.Errorf("%w: %d finished block files await deletion", errDisk, len(s.finished))
+	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	defer cancel()
+	if blockBytes+size > s.maxBytes || lease.Resize(ctx, size) != nil {
+		return fmt.Errorf("%w: %d bytes are pending, and a block of %d would exceed the limit of %d",
+			errOverloaded, s.budget.CountLeasedBytes(), size, s.maxBytes)
 	}
-	s.status.reservedBytes += size
 	return nil
 }
 
-func (s *pendingSet) releaseBytes(size int) {
+// addBlock registers block and takes over its lease.
+func (s *pendingSet) addBlock(block *pendingBlock) {
+	block.done = make(chan struct{})
+	block.addKey(block.file.key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.status.reservedBytes -= size
+	s.blockBytes += block.lease.Size()
+	s.blocks[block.file.Hash] = block
 }
 
-// addBlock registers block, which replaces a reservation of reservedBytes.
-func (s *pendingSet) addBlock(block *pendingBlock, reservedBytes int) {
+// addReceipt registers a block that an earlier process certified. Call it in ascending order of height.
+func (s *pendingSet) addReceipt(restored receipt) {
+	block := &pendingBlock{file: blockFile{blockID: getBlockID(restored.header)}, receipt: restored}
 	block.done = make(chan struct{})
+	close(block.done)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.status.reservedBytes += block.reservation - reservedBytes
-	s.blocks[block.id.Hash] = block
+	s.certified = append(s.certified, block)
 }
 
 // setHeader makes a restored block joinable.
@@ -117,40 +132,58 @@ func (s *pendingSet) setHeader(block *pendingBlock, signed header.Header) {
 	}
 }
 
-// joinBlock adds a waiter to the block with this commitment that is pending, or
-// that was certified after its submitters had left. It returns nil otherwise.
-func (s *pendingSet) joinBlock(commitment square.Commitment) *pendingBlock {
+// joinBlock returns the block that a submission repeats, or nil: the one with its key, or else one
+// with its commitment whose receipt was not delivered.
+func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pendingBlock, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(block *pendingBlock) bool { return time.Since(block.submittedAt) > s.maxUnclaimedAge })
-	for _, block := range slices.AppendSeq(slices.Clone(s.unclaimed), maps.Values(s.blocks)) {
-		if block.header.Commitment == commitment {
-			s.unclaimed = slices.DeleteFunc(s.unclaimed, func(other *pendingBlock) bool { return other == block })
-			block.waiterCount++
-			return block
+	candidates := slices.DeleteFunc(slices.Clone(s.certified), s.newExpiryPredicate())
+	candidates = slices.AppendSeq(candidates, maps.Values(s.blocks))
+	for _, block := range candidates {
+		switch {
+		case !slices.Contains(block.keys, key) || block.header.Height == 0:
+		case block.header.Commitment == commitment:
+			return block, nil
+		default:
+			return nil, fmt.Errorf("%w, at height %d", errKeyReused, block.file.Height)
 		}
 	}
-	return nil
+	for _, block := range candidates {
+		if block.header.Commitment == commitment && !block.isDelivered {
+			block.addKey(key)
+			return block, nil
+		}
+	}
+	return nil, nil
 }
 
-// waitForBlock returns nil once block is certified, and removes one waiter.
-func (s *pendingSet) waitForBlock(ctx context.Context, block *pendingBlock) error {
+func (s *pendingSet) newExpiryPredicate() func(*pendingBlock) bool {
+	cutoff := time.Now().Add(-s.maxReceiptAge)
+	return func(block *pendingBlock) bool { return block.submittedAt.Before(cutoff) }
+}
+
+// waitForCertificate returns nil once the block is certified.
+func (b *pendingBlock) waitForCertificate(ctx context.Context) error {
 	select {
-	case <-block.done:
+	case <-b.done:
+		return b.err
 	case <-ctx.Done():
+		return fmt.Errorf("%w: dispersal of height %d continues, and submitting the same bytes again joins it",
+			errTimeout, b.file.Height)
 	}
+}
+
+// markDelivered makes the bytes of a certified block a new block for submissions without one of its keys.
+func (s *pendingSet) markDelivered(block *pendingBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	block.waiterCount--
-	if s.blocks[block.id.Hash] == block {
-		return fmt.Errorf("%w: dispersal of height %d continues, and submitting the same bytes again joins it", errTimeout, block.id.Height)
-	}
-	return block.err
+	block.isDelivered = true
+	s.finished[block] = struct{}{}
 }
 
 // finishBlock marks a block as certified, or as abandoned if err is not nil. It
 // returns nil if the block is not pending.
-func (s *pendingSet) finishBlock(hash header.Hash, err error) *pendingBlock {
+func (s *pendingSet) finishBlock(hash header.Hash, certificate header.Certificate, err error) *pendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block := s.blocks[hash]
@@ -158,14 +191,15 @@ func (s *pendingSet) finishBlock(hash header.Hash, err error) *pendingBlock {
 		return nil
 	}
 	delete(s.blocks, hash)
-	s.finished[block.id] = struct{}{}
-	s.status.reservedBytes -= block.reservation
+	s.finished[block] = struct{}{}
+	s.blockBytes -= block.lease.Size()
+	block.lease.Release()
 	if err == nil {
 		s.status.certifiedCount++
-		s.status.certifiedHeight = max(s.status.certifiedHeight, block.id.Height)
-		if block.waiterCount == 0 {
-			s.unclaimed = append(s.unclaimed[max(0, len(s.unclaimed)+1-maxUnclaimedCount):], block)
-		}
+		s.status.certifiedHeight = max(s.status.certifiedHeight, block.file.Height)
+		block.certificate = slices.Clone(certificate)
+		index, _ := slices.BinarySearchFunc(s.certified, block, compareHeights)
+		s.certified = slices.Insert(s.certified, index, block)
 	}
 	block.err = err
 	close(block.done)
@@ -181,7 +215,7 @@ func (s *pendingSet) raiseCertifiedHeight(height uint64) {
 }
 
 // waitForWindow returns once height is within pipelineDepth of a certified
-// height, or no block is pending, as after skipped heights.
+// height, or no block is pending.
 func (s *pendingSet) waitForWindow(ctx context.Context, height uint64) error {
 	for {
 		s.mutex.Lock()
@@ -202,26 +236,60 @@ func (s *pendingSet) waitForWindow(ctx context.Context, height uint64) error {
 func (s *pendingSet) listBlocks() []*pendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(s.blocks), func(a, b *pendingBlock) int { return cmp.Compare(a.id.Height, b.id.Height) })
+	return slices.SortedFunc(maps.Values(s.blocks), compareHeights)
 }
 
-// listFinished returns the files to delete, highest first, so that the last
-// height is written once per batch.
-func (s *pendingSet) listFinished() []blockID {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.SortedFunc(maps.Keys(s.finished), func(a, b blockID) int { return cmp.Compare(b.Height, a.Height) })
+// fileUpdate replaces the files of a finished block with its receipt, which is nil if none is kept.
+type fileUpdate struct {
+	block          *pendingBlock
+	encodedReceipt []byte
 }
 
-func (s *pendingSet) removeFinished(id blockID) {
+// takeFileUpdates expires receipts and returns the outstanding updates, highest first, so that the
+// last height is written once per batch. Pass those that fail to returnFileUpdates.
+func (s *pendingSet) takeFileUpdates() (updates []fileUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.finished, id)
+	s.expireReceiptsLocked()
+	for _, block := range slices.Backward(slices.SortedFunc(maps.Keys(s.finished), compareHeights)) {
+		update := fileUpdate{block: block}
+		if slices.Contains(s.certified, block) {
+			update.encodedReceipt = block.encode()
+		}
+		updates = append(updates, update)
+	}
+	clear(s.finished)
+	return updates
+}
+
+func (s *pendingSet) returnFileUpdates(updates []fileUpdate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, update := range updates {
+		s.finished[update.block] = struct{}{}
+	}
+}
+
+// expireReceiptsLocked always keeps the highest receipt, whose certificate the next process needs.
+func (s *pendingSet) expireReceiptsLocked() {
+	isExpired := s.newExpiryPredicate()
+	var kept []*pendingBlock
+	for _, block := range slices.Backward(s.certified) {
+		isJoinable := !isExpired(block) && (!block.isDelivered || len(block.keys) > 0)
+		if len(kept) == 0 || isJoinable && len(kept) < maxReceiptCount {
+			kept = append(kept, block)
+		} else {
+			s.finished[block] = struct{}{}
+		}
+	}
+	slices.Reverse(kept)
+	s.certified = kept
 }
 
 func (s *pendingSet) getStatus() pendingStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.blockCount = len(s.blocks)
+	s.status.reservedBytes = s.budget.CountLeasedBytes()
 	return s.status
 }

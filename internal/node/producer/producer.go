@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -60,14 +59,12 @@ type producer struct {
 	fetcher *retrieval.Fetcher
 	sender  disperser
 	pending *pendingSet
+	pacer   *pacer
 
 	extendingBytes *semaphore.Weighted
 	// storeFailures carries an error after which it is unknown whether a
 	// height is bound on disk. The producer then stops.
 	storeFailures chan error
-
-	// blockRate keeps to the rate that other nodes enforce, and permits a burst.
-	blockRate *rate.Limiter
 
 	// sequencer is a cancellable lock for nextHeight. It is held from
 	// construction until synchronizeHeight has finished.
@@ -82,6 +79,9 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 		return err
 	}
 	p.sender = dispersal.NewSender(runtime, p.handleCertificate)
+	if err := p.restoreState(); err != nil {
+		return err
+	}
 	return runtime.Run(ctx, p.listTasks()...)
 }
 
@@ -97,7 +97,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 	if err := checkListenAddress(runtime.HTTPAddress, options.Token); err != nil {
 		return nil, err
 	}
-	blocks, ids, err := openStore(runtime.DataDirectory)
+	blocks, err := openStore(runtime.DataDirectory, runtime.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -109,11 +109,10 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/4),
 		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
 		storeFailures:  make(chan error, 1),
-		blockRate:      rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), pipelineDepth),
+		pacer:          newPacer(runtime.Network),
 		sequencer:      semaphore.NewWeighted(1),
 	}
 	p.sequencer.TryAcquire(1)
-	p.restorePending(ids)
 	p.registerMetrics()
 	p.registerRoutes()
 	return p, nil
@@ -142,24 +141,25 @@ func (p *producer) listTasks() []func(context.Context) error {
 }
 
 // handleCertificate takes a verified certificate. It does not block.
-func (p *producer) handleCertificate(h header.Header, _ header.Certificate) {
-	if block := p.pending.finishBlock(h.Hash(), nil); block != nil {
-		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.id.Hash,
+func (p *producer) handleCertificate(h header.Header, certificate header.Certificate) {
+	if block := p.pending.finishBlock(h.Hash(), certificate, nil); block != nil {
+		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.file.Hash,
 			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())
 	}
 }
 
-// runPruner deletes the files of finished blocks, off the critical path.
+// runPruner replaces the files of finished blocks with receipts, off the critical path.
 func (p *producer) runPruner(ctx context.Context) error {
 	const pruneInterval = 500 * time.Millisecond
 	for isRunning := true; isRunning; {
 		isRunning = timing.Sleep(ctx, pruneInterval)
-		for _, id := range p.pending.listFinished() {
-			if err := p.store.removeBlock(id); err != nil {
-				p.runtime.Logger.Warn("cannot delete a finished block", "height", id.Height, "error", err)
+		updates := p.pending.takeFileUpdates()
+		for index, update := range updates {
+			if err := p.store.replaceBlock(update.block.file, update.encodedReceipt); err != nil {
+				p.runtime.Logger.Warn("cannot delete a finished block", "height", update.block.file.Height, "error", err)
+				p.pending.returnFileUpdates(updates[index:])
 				break
 			}
-			p.pending.removeFinished(id)
 		}
 	}
 	return nil

@@ -19,18 +19,55 @@ const (
 	overdueAge = retryDelayStep - 3*heightPollInterval/2
 )
 
-// restorePending registers the blocks found on disk and sets nextHeight to the
-// first height that this disk has not used.
-func (p *producer) restorePending(ids []blockID) {
-	p.nextHeight = p.store.lastHeight.Load() + 1
-	for _, id := range ids {
-		block := &pendingBlock{id: id, reservation: minReservation}
-		if info, err := os.Stat(p.store.getBlockPath(id)); err == nil {
-			block.reservation, block.submittedAt = getReservationSize(int(info.Size())), info.ModTime()
-		}
-		p.pending.addBlock(block, 0)
-		p.nextHeight = max(p.nextHeight, id.Height+1)
+// restoreState registers the receipts and blocks on disk, and sets nextHeight to the first height
+// that this disk has not used.
+func (p *producer) restoreState() error {
+	receipts, err := p.store.loadReceipts()
+	if err != nil {
+		return err
 	}
+	files, err := p.store.scanPendingDirectory()
+	if err != nil {
+		return err
+	}
+	lastHeight := p.store.lastHeight.Load()
+	var lastSignedAt time.Time
+	hasReceipt := map[blockID]bool{}
+	for _, restored := range receipts {
+		p.pending.addReceipt(restored)
+		// Servers that all lost their disks accept the next height only after a certificate near it.
+		p.sender.SetLatestCertificate(restored.header, restored.certificate)
+		hasReceipt[getBlockID(restored.header)] = true
+		lastHeight = max(lastHeight, restored.header.Height)
+		lastSignedAt = restored.submittedAt
+	}
+	for _, file := range files {
+		if hasReceipt[file.blockID] {
+			err = os.Remove(p.store.getBlockPath(file))
+		} else {
+			lastSignedAt, err = p.restoreBlock(file)
+		}
+		if err != nil {
+			return err
+		}
+		lastHeight = max(lastHeight, file.Height)
+	}
+	p.pacer.drainTokens(lastSignedAt)
+	p.nextHeight = lastHeight + 1
+	return nil
+}
+
+func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err error) {
+	info, err := os.Stat(p.store.getBlockPath(file))
+	if err != nil {
+		return time.Time{}, err
+	}
+	lease := p.pending.budget.NewLease()
+	// The blocks on disk exceed the limit if the operator has lowered it.
+	freeBytes := p.pending.maxBytes - p.pending.budget.CountLeasedBytes()
+	err = lease.Resize(context.Background(), min(getReservationSize(int(info.Size())), freeBytes))
+	p.pending.addBlock(&pendingBlock{file: file, lease: lease, receipt: receipt{submittedAt: info.ModTime()}})
+	return info.ModTime(), err
 }
 
 // synchronizeHeight learns the highest header from the network and then opens

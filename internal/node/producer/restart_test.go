@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
@@ -36,7 +37,8 @@ func TestCorruptPendingBlockLeavesItsHeightUnused(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.dropsBlocks.Store(true)
 		pending := f.submitData("pending", http.StatusServiceUnavailable, 1)
-		f.requireNoError(os.WriteFile(f.producer.store.getBlockPath(pending.blockID), []byte("corrupt"), 0o600))
+		path := f.producer.store.getBlockPath(blockFile{blockID: pending.blockID})
+		f.requireNoError(os.WriteFile(path, []byte("corrupt"), 0o600))
 		f.restartProducer(f.copyDisk())
 		f.requireIdle()
 		f.restartProducer(f.copyDisk())
@@ -109,7 +111,7 @@ func TestHeadersRecoveredAfterStartAreNotSignedAgain(t *testing.T) {
 		f.AddBlock(5, []byte("recovered after the first certificate"))
 		f.AddBlock(9, []byte("recovered head"))
 		f.dropsBlocks.Store(true)
-		f.submitData("second", http.StatusServiceUnavailable, 0)
+		f.submitData("second", http.StatusServiceUnavailable, 10)
 		f.dropsBlocks.Store(false)
 		f.submitData("second", http.StatusOK, 10)
 	})
@@ -145,13 +147,50 @@ func TestOldDisksOfProducerAndStorageNodesWaitForRelays(t *testing.T) {
 	})
 }
 
+func TestCorruptLastHeightIsRepairedFromNetwork(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		for index, content := range [][]byte{nil, encodeLastHeight(7)[:5], make([]byte, 4), make([]byte, 13)} {
+			disk := f.copyDisk()
+			f.requireNoError(os.WriteFile(filepath.Join(disk, lastHeightName), content, 0o600))
+			f.restartProducer(disk)
+			f.submitData(fmt.Sprint("block ", index), http.StatusOK, uint64(index+2))
+		}
+	})
+}
+
+func TestBlockAtContestedHeightIsCertifiedAtNewHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitData("first block after every disk was erased", http.StatusOK, 1)
+		for height := uint64(2); height <= 10; height++ {
+			f.AddUncertifiedSquare(height, f.ExtendData([]byte("offered by an old light node")))
+		}
+		f.contestedHeight.Store(2)
+		f.submitData("second", http.StatusOK, 11)
+		f.requireIdle()
+	})
+}
+
+func TestRestartRemembersCertificateThatEveryServerLost(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitData("block", http.StatusOK, 1)
+		time.Sleep(time.Second)
+		f.SetFault(retrievaltest.FaultEmptyDisk, f.Servers...)
+		f.restartProducer(f.copyDisk())
+		if f.latestCertified != f.headers[1] {
+			t.Errorf("the sender announces height %d, expected 1", f.latestCertified.Height)
+		}
+	})
+}
+
 func TestStartNamesInvalidConfiguration(t *testing.T) {
 	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		corruptDisk := f.copyDisk()
-		f.requireNoError(os.WriteFile(filepath.Join(corruptDisk, lastHeightName), encodeLastHeight(7)[:5], 0o600))
+		newerDisk := f.copyDisk()
+		newerContent := wire.AppendChecksum([]byte{lastHeightVersion + 1})
+		f.requireNoError(os.WriteFile(filepath.Join(newerDisk, lastHeightName), newerContent, 0o600))
 		f.requireNoError(f.stopProducer())
 		for expected, err := range map[string]error{
-			lastHeightName:    f.startProducer(corruptDisk, Options{}),
+			lastHeightName:    f.startProducer(newerDisk, Options{}),
 			"certify timeout": f.startProducer(t.TempDir(), Options{CertifyTimeout: -1}),
 			"pending limit":   f.startProducer(t.TempDir(), Options{MaxPendingBytes: testMaxBlockSize - 1}),
 		} {
@@ -174,7 +213,8 @@ func FuzzDecodeLastHeight(f *testing.F) {
 
 func FuzzParseBlockName(f *testing.F) {
 	var blocks store
-	f.Add(blocks.getBlockPath(blockID{7, header.Hash{1}}))
+	f.Add(blocks.getBlockPath(blockFile{blockID{7, header.Hash{1}}, keyDigest{}}))
+	f.Add(blocks.getBlockPath(blockFile{blockID{7, header.Hash{1}}, keyDigest{2}}))
 	f.Fuzz(func(t *testing.T, name string) {
 		if id, isBlock := parseBlockName(name); isBlock {
 			if repeated, isBlock := parseBlockName(blocks.getBlockPath(id)); !isBlock || repeated != id {

@@ -22,7 +22,18 @@ const (
 	maxRetryDelay     = 8 * time.Second
 	// retryLookupTimeout bounds how long a lookup delays a retry.
 	retryLookupTimeout = 2 * time.Second
+	// maxContestedAttemptCount is how often a block is dispersed at a height that has another
+	// header. Storage nodes may have split their votes, and then neither can be certified.
+	maxContestedAttemptCount = 3
 )
+
+// heightLostError reports that a block was abandoned only because of its height.
+type heightLostError struct {
+	error
+	data []byte // the block, for its waiting submissions to admit again
+}
+
+func (e *heightLostError) Unwrap() error { return e.error }
 
 // getRetryDelay returns the time to wait after attemptCount dispersals.
 func getRetryDelay(attemptCount int) time.Duration {
@@ -71,23 +82,36 @@ func (p *producer) countConnectedStorage() (count int) {
 // resolveFromNetwork finishes a block whose outcome the network already knows:
 // the producer may have missed the certificate, or run from an old disk.
 func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) {
-	ctx, cancel := context.WithTimeout(ctx, retryLookupTimeout)
+	lookupCtx, cancel := context.WithTimeout(ctx, retryLookupTimeout)
 	defer cancel()
-	entry, err := p.fetcher.FindByHeight(ctx, block.id.Height)
+	entry, err := p.fetcher.FindByHeight(lookupCtx, block.file.Height)
 	switch {
-	case err == nil && entry.Header.Hash() == block.id.Hash:
+	case err == nil && entry.Header.Hash() == block.file.Hash:
 		p.sender.SetLatestCertificate(entry.Header, entry.Certificate)
 		p.handleCertificate(entry.Header, entry.Certificate)
 	case err == nil:
-		p.abandonBlock(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
+		p.abandonHeight(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
 	case errors.Is(err, retrieval.ErrPruned):
-		p.abandonBlock(block, err)
+		p.abandonHeight(block, err)
+	case errors.Is(err, retrieval.ErrNotCertified) && block.attemptCount >= maxContestedAttemptCount:
+		if other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); err == nil {
+			p.abandonHeight(block, fmt.Errorf("header %s contests its height", other.Hash()))
+		}
 	}
+}
+
+// abandonHeight abandons block, and lets the submissions that wait for it continue at a new height.
+func (p *producer) abandonHeight(block *pendingBlock, cause error) {
+	if extended := p.loadSquare(block); extended != nil {
+		cause = &heightLostError{cause, extended.AppendBlock(nil)}
+		extended.Release()
+	}
+	p.abandonBlock(block, cause)
 }
 
 func (p *producer) retryBlock(block *pendingBlock) {
 	if extended := p.loadSquare(block); extended != nil {
-		p.runtime.Logger.Warn("dispersing an uncertified block again", "height", block.id.Height, "attempt", block.attemptCount)
+		p.runtime.Logger.Warn("dispersing an uncertified block again", "height", block.file.Height, "attempt", block.attemptCount)
 		p.sender.Disperse(block.header, extended, block.attemptCount)
 		extended.Release()
 	}
@@ -99,14 +123,14 @@ func (p *producer) retryBlock(block *pendingBlock) {
 // after a read error, and abandons a block whose file is missing or corrupt,
 // because other bytes must never be signed at its height.
 func (p *producer) loadSquare(block *pendingBlock) *square.Square {
-	data, err := os.ReadFile(p.store.getBlockPath(block.id))
+	data, err := os.ReadFile(p.store.getBlockPath(block.file))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.runtime.Logger.Error("cannot read a pending block", "height", block.id.Height, "error", err)
+		p.runtime.Logger.Error("cannot read a pending block", "height", block.file.Height, "error", err)
 		return nil
 	}
 	if extended, err := square.Extend(data); err == nil {
-		if p.computeBlockID(block.id.Height, extended.Commitment()) == block.id {
-			p.pending.setHeader(block, header.Sign(p.runtime.Network, p.runtime.Key, block.id.Height, extended.Commitment()))
+		if p.computeBlockID(block.file.Height, extended.Commitment()) == block.file.blockID {
+			p.pending.setHeader(block, header.Sign(p.runtime.Network, p.runtime.Key, block.file.Height, extended.Commitment()))
 			return extended
 		}
 		extended.Release()
@@ -116,8 +140,9 @@ func (p *producer) loadSquare(block *pendingBlock) *square.Square {
 }
 
 func (p *producer) abandonBlock(block *pendingBlock, cause error) {
-	if p.pending.finishBlock(block.id.Hash, fmt.Errorf("%w: %w", errAbandoned, cause)) != nil {
+	if p.pending.finishBlock(block.file.Hash, nil, fmt.Errorf("%w: %w", errAbandoned, cause)) != nil {
 		p.runtime.CountDrop("block_abandoned")
-		p.runtime.Logger.Error("abandoned a pending block", "height", block.id.Height, "header_hash", block.id.Hash, "error", cause)
+		p.runtime.Logger.Error("abandoned a pending block",
+			"height", block.file.Height, "header_hash", block.file.Hash, "error", cause)
 	}
 }

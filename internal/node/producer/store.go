@@ -2,10 +2,11 @@ package producer
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,64 +21,97 @@ import (
 
 const (
 	pendingDirectoryName = "pending-v1"
+	receiptDirectoryName = "receipts-v1"
 	uploadPrefix         = "upload-"
 	blockSuffix          = ".block"
 	lastHeightName       = "last-height"
 	lastHeightVersion    = 1
 )
 
-// blockID names a pending block's file. It is also the JSON receipt.
+// blockID is the JSON reply to a submission.
 type blockID struct {
 	Height uint64      `json:"height,omitzero"`
 	Hash   header.Hash `json:"header_hash,omitzero"`
 }
 
-// store holds the blocks that have a height and no certificate yet.
+func getBlockID(signed header.Header) blockID { return blockID{signed.Height, signed.Hash()} }
+
+func (id blockID) formatName() string { return fmt.Sprintf("%020d-%s", id.Height, id.Hash) }
+
+// blockFile is the name of a pending block's file. With the key in the name, one rename makes both
+// the height and the key durable.
+type blockFile struct {
+	blockID
+	key keyDigest
+}
+
+// store holds the blocks that have a height and no certificate yet, and the receipts of certified ones.
 //
 // Invariant: every height that was ever signed is at most the height of a
 // durable block file or the durable last height.
 type store struct {
 	pendingDirectory string
+	receiptDirectory string
 	lastHeightPath   string
+	logger           *slog.Logger
 
 	writeMutex sync.Mutex    // serializes writes of the last height
 	lastHeight atomic.Uint64 // as on disk
 }
 
-// openStore deletes interrupted uploads and returns the pending blocks in
-// ascending order of height.
-func openStore(dataDirectory string) (*store, []blockID, error) {
+func openStore(dataDirectory string, logger *slog.Logger) (*store, error) {
 	s := &store{
 		pendingDirectory: filepath.Join(dataDirectory, pendingDirectoryName),
+		receiptDirectory: filepath.Join(dataDirectory, receiptDirectoryName),
 		lastHeightPath:   filepath.Join(dataDirectory, lastHeightName),
+		logger:           logger,
 	}
-	if err := os.MkdirAll(s.pendingDirectory, 0o700); err != nil {
-		return nil, nil, err
+	for _, directory := range []string{s.pendingDirectory, s.receiptDirectory} {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
 	}
 	if err := atomicfile.SyncDirectory(dataDirectory); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	content, err := os.ReadFile(s.lastHeightPath)
-	if err == nil {
-		var height uint64
-		height, err = decodeLastHeight(content)
-		s.lastHeight.Store(height)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("read %s (delete it to learn the height from storage nodes): %w", s.lastHeightPath, err)
-	}
-	ids, err := s.scanPendingDirectory()
-	return s, ids, err
+	return s, s.loadLastHeight()
 }
 
-func (s *store) scanPendingDirectory() (ids []blockID, err error) {
+// loadLastHeight deletes a corrupt file. That is as safe as an empty disk, because every start
+// learns the highest header from the network.
+func (s *store) loadLastHeight() error {
+	content, err := os.ReadFile(s.lastHeightPath)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	if wire.NewCheckedReader(content).Len() == 0 {
+		s.logger.Warn("deleting a corrupt file; the height is learned from the network", "path", s.lastHeightPath)
+		return os.Remove(s.lastHeightPath)
+	}
+	height, err := decodeLastHeight(content)
+	if err != nil {
+		return fmt.Errorf("read %s (run the version of dasnet that wrote it): %w", s.lastHeightPath, err)
+	}
+	s.lastHeight.Store(height)
+	return nil
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// scanPendingDirectory deletes interrupted uploads and returns the pending blocks in ascending order of height.
+func (s *store) scanPendingDirectory() (blocks []blockFile, err error) {
 	files, err := os.ReadDir(s.pendingDirectory)
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range files {
-		if id, isBlock := parseBlockName(file.Name()); isBlock {
-			ids = append(ids, id)
+		if block, isBlock := parseBlockName(file.Name()); isBlock {
+			blocks = append(blocks, block)
 		} else if strings.HasPrefix(file.Name(), uploadPrefix) {
 			if err := os.Remove(filepath.Join(s.pendingDirectory, file.Name())); err != nil {
 				return nil, err
@@ -85,19 +119,52 @@ func (s *store) scanPendingDirectory() (ids []blockID, err error) {
 		}
 	}
 	// The previous process may have ended between a rename and its fsync.
-	return ids, atomicfile.SyncDirectory(s.pendingDirectory)
+	return blocks, atomicfile.SyncDirectory(s.pendingDirectory)
 }
 
-func (s *store) getBlockPath(id blockID) string {
-	return filepath.Join(s.pendingDirectory, fmt.Sprintf("%020d-%s%s", id.Height, id.Hash, blockSuffix))
+// loadReceipts deletes corrupt and temporary files, and returns the receipts in ascending order of height.
+func (s *store) loadReceipts() (receipts []receipt, err error) {
+	files, err := os.ReadDir(s.receiptDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(s.receiptDirectory, file.Name())
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		decoded, err := decodeReceipt(content)
+		if err == nil && file.Name() == getBlockID(decoded.header).formatName() {
+			receipts = append(receipts, decoded)
+			continue
+		}
+		s.logger.Warn("deleting a corrupt or unfinished receipt", "path", path)
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
 }
 
-func parseBlockName(name string) (id blockID, isBlock bool) {
+func (s *store) getBlockPath(file blockFile) string {
+	name := file.formatName()
+	if !file.key.isZero() {
+		name += "-" + hex.EncodeToString(file.key[:])
+	}
+	return filepath.Join(s.pendingDirectory, name+blockSuffix)
+}
+
+func parseBlockName(name string) (file blockFile, isBlock bool) {
 	name, hasSuffix := strings.CutSuffix(name, blockSuffix)
-	heightText, hashText, _ := strings.Cut(name, "-")
+	heightText, remainder, _ := strings.Cut(name, "-")
+	hashText, keyText, _ := strings.Cut(remainder, "-")
 	height, heightErr := strconv.ParseUint(heightText, 10, 64)
 	hash, hashErr := header.ParseHash(hashText)
-	return blockID{height, hash}, hasSuffix && heightErr == nil && hashErr == nil
+	key, keyErr := hex.DecodeString(keyText)
+	file.blockID = blockID{height, hash}
+	copy(file.key[:], key)
+	return file, hasSuffix && errors.Join(heightErr, hashErr, keyErr) == nil
 }
 
 func (s *store) createUploadFile() (*os.File, error) {
@@ -105,22 +172,31 @@ func (s *store) createUploadFile() (*os.File, error) {
 }
 
 // commitUpload durably binds a synced upload file to a height and header hash.
-func (s *store) commitUpload(uploadPath string, id blockID) error {
-	if err := os.Rename(uploadPath, s.getBlockPath(id)); err != nil {
+func (s *store) commitUpload(uploadPath string, file blockFile) error {
+	if err := os.Rename(uploadPath, s.getBlockPath(file)); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(s.pendingDirectory)
 }
 
-// removeBlock deletes a block file and keeps its height from being reused.
-func (s *store) removeBlock(id blockID) error {
-	if err := s.raiseLastHeight(id.Height); err != nil {
+// replaceBlock deletes a block file, keeps its height from being reused, and stores encodedReceipt.
+// A nil encodedReceipt deletes the stored one.
+func (s *store) replaceBlock(file blockFile, encodedReceipt []byte) error {
+	if err := s.raiseLastHeight(file.Height); err != nil {
 		return err
 	}
-	if err := os.Remove(s.getBlockPath(id)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.writeReceipt(file.blockID, encodedReceipt); err != nil {
 		return err
 	}
-	return nil
+	return ignoreNotExist(os.Remove(s.getBlockPath(file)))
+}
+
+func (s *store) writeReceipt(id blockID, encodedReceipt []byte) error {
+	path := filepath.Join(s.receiptDirectory, id.formatName())
+	if encodedReceipt == nil {
+		return ignoreNotExist(os.Remove(path))
+	}
+	return atomicfile.Write(path, encodedReceipt, 0o600)
 }
 
 func (s *store) raiseLastHeight(height uint64) error {
@@ -137,19 +213,12 @@ func (s *store) raiseLastHeight(height uint64) error {
 }
 
 func encodeLastHeight(height uint64) []byte {
-	content := binary.BigEndian.AppendUint64([]byte{lastHeightVersion}, height)
-	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	return wire.AppendChecksum(binary.BigEndian.AppendUint64([]byte{lastHeightVersion}, height))
 }
 
 func decodeLastHeight(content []byte) (uint64, error) {
-	reader := wire.NewReader(content)
+	reader := wire.NewCheckedReader(content)
 	reader.ExpectVersion(lastHeightVersion)
-	height, checksum := reader.ReadUint64(), reader.ReadUint32()
-	if err := reader.Finish(); err != nil {
-		return 0, err
-	}
-	if expected := crc32.ChecksumIEEE(content[:len(content)-crc32.Size]); checksum != expected {
-		return 0, fmt.Errorf("checksum is %08x, expected %08x", checksum, expected)
-	}
-	return height, nil
+	height := reader.ReadUint64()
+	return height, reader.Finish()
 }

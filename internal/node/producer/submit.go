@@ -1,35 +1,45 @@
 package producer
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// submitBlock reads a block from body and returns its header once it is
-// certified. With an error, the header is non-zero if a height was assigned.
-func (p *producer) submitBlock(ctx context.Context, body io.Reader, declaredLength int64) (header.Header, error) {
+// submitBlock receives a block and returns its header once it is certified. With
+// an error, the header is non-zero if a height was assigned.
+func (p *producer) submitBlock(ctx context.Context, request submission) (header.Header, error) {
 	start := time.Now()
-	received, err := p.receiveUpload(body, declaredLength)
+	received, err := p.receiveUpload(ctx, request)
 	if err != nil {
 		return header.Header{}, err
 	}
 	p.runtime.ObserveStage("submit", time.Since(start))
-	ctx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
+	certifyCtx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
 	defer cancel()
-	block, err := p.admitUpload(ctx, received)
+	block, err := p.admitUpload(certifyCtx, received)
 	if err != nil {
 		return header.Header{}, err
 	}
-	return block.header, p.pending.waitForBlock(ctx, block)
+	err = block.waitForCertificate(certifyCtx)
+	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
+		request.body = bytes.NewReader(lost.data)
+		request.setReadDeadline = func(time.Time) error { return nil }
+		return p.submitBlock(certifyCtx, request)
+	}
+	if err == nil && ctx.Err() == nil {
+		p.pending.markDelivered(block)
+	}
+	return block.header, err
 }
 
-// admitUpload returns the pending block for received, with one waiter added. It
-// disperses the block unless the same bytes are already pending.
+// admitUpload returns the pending block for received. It disperses the block
+// unless the submission repeats an earlier one.
 func (p *producer) admitUpload(ctx context.Context, received *upload) (*pendingBlock, error) {
 	defer received.releaseResources()
 	weight := int64(getReservationSize(len(received.data)))
@@ -46,8 +56,8 @@ func (p *producer) admitUpload(ctx context.Context, received *upload) (*pendingB
 	defer extended.Release()
 	p.runtime.ObserveStage("extend", time.Since(start))
 	// A repeated submission must not queue behind those that wait for a height.
-	if block := p.pending.joinBlock(extended.Commitment()); block != nil {
-		return block, nil
+	if block, err := p.pending.joinBlock(extended.Commitment(), received.key); block != nil || err != nil {
+		return block, err
 	}
 	block, isNew, err := p.assignHeight(ctx, received, extended.Commitment())
 	if isNew {
@@ -64,11 +74,17 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	}
 	syncDuration := time.Since(start)
 
+	// The other half of the timeout remains for dispersal and votes.
+	if err := p.pacer.enqueueBlock(commitment.BlockLength, p.options.CertifyTimeout/2); err != nil {
+		return nil, false, err
+	}
+	defer p.pacer.dequeueBlock(commitment.BlockLength)
 	if err := p.sequencer.Acquire(ctx, 1); err != nil {
 		return nil, false, errQueued
 	}
-	if block = p.pending.joinBlock(commitment); block == nil {
-		err = p.waitForNextHeight(ctx)
+	block, err = p.pending.joinBlock(commitment, received.key)
+	if block == nil && err == nil {
+		err = p.waitForNextHeight(ctx, commitment.BlockLength)
 	}
 	if block != nil || err != nil {
 		p.sequencer.Release(1)
@@ -77,10 +93,10 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 
 	start = time.Now()
 	p.nextHeight = max(p.nextHeight, p.store.lastHeight.Load()+1)
-	id := p.computeBlockID(p.nextHeight, commitment)
-	if err := p.store.commitUpload(received.path, id); err != nil {
+	file := blockFile{p.computeBlockID(p.nextHeight, commitment), received.key}
+	if err := p.store.commitUpload(received.path, file); err != nil {
 		// The height may be bound on disk, so the sequencer stays locked.
-		err = fmt.Errorf("%w: bind height %d: %w", errDisk, id.Height, err)
+		err = fmt.Errorf("%w: bind height %d: %w", errDisk, file.Height, err)
 		p.storeFailures <- err
 		return nil, false, err
 	}
@@ -88,29 +104,25 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	// The stage covers only the part that receiving and extending did not overlap.
 	p.runtime.ObserveStage("persist", syncDuration+time.Since(start))
 	p.nextHeight++
+	signed := header.Sign(p.runtime.Network, p.runtime.Key, file.Height, commitment)
 	block = &pendingBlock{
-		id:           id,
-		header:       header.Sign(p.runtime.Network, p.runtime.Key, id.Height, commitment),
-		reservation:  getReservationSize(commitment.BlockLength),
-		submittedAt:  start,
-		waiterCount:  1,
+		file:         file,
+		lease:        received.lease,
+		receipt:      receipt{header: signed, submittedAt: start},
 		attemptCount: 1,
 		retryAt:      time.Now().Add(getRetryDelay(1)),
 	}
-	p.pending.addBlock(block, received.reservation)
-	received.path, received.reservation = "", 0
+	p.pending.addBlock(block)
+	received.isCommitted = true
 	return block, true, nil
 }
 
 // waitForNextHeight keeps to the limits on height and rate that other nodes enforce.
-func (p *producer) waitForNextHeight(ctx context.Context) error {
+func (p *producer) waitForNextHeight(ctx context.Context, blockLength int) error {
 	if err := p.pending.waitForWindow(ctx, p.nextHeight); err != nil {
 		return err
 	}
-	if p.blockRate.Wait(ctx) != nil {
-		return errQueued
-	}
-	return nil
+	return p.pacer.takeTokens(ctx, blockLength)
 }
 
 // computeBlockID computes the header hash without signing the header.

@@ -1,61 +1,80 @@
 package producer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"time"
 
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 // uploadChunkSize is the unit in which received bytes are passed to the file writer.
 const uploadChunkSize = 512 << 10
 
+// submission is a request to add a block.
+type submission struct {
+	body            io.Reader
+	declaredLength  int64 // -1 if unknown
+	setReadDeadline func(time.Time) error
+	key             keyDigest
+}
+
 // upload is a submission between its first byte and the assignment of its
 // height. A second goroutine writes and syncs its file while the request's
 // goroutine receives and extends it.
 type upload struct {
 	pending     *pendingSet
-	reservation int // bytes; 0 once a pendingBlock owns it
+	key         keyDigest
+	lease       *service.Lease
 	scratch     *buffer.Scratch
 	data        []byte // the received prefix of scratch
-	path        string // "" once the file is committed
+	path        string
+	isCommitted bool // whether a pendingBlock owns the file and the lease
 
-	chunks      chan []byte
-	closeChunks func()
-	written     chan struct{} // closed when the writer has finished
-	writeErr    error         // valid after written
+	chunks       chan []byte
+	queuedLength int // the prefix of data that was sent to chunks
+	closeChunks  func()
+	written      chan struct{} // closed when the writer has finished
+	writeErr     error         // valid after written
 }
 
-// receiveUpload reads a block of declaredLength bytes, -1 if unknown, from
-// body. The file may still be syncing when it returns.
-func (p *producer) receiveUpload(body io.Reader, declaredLength int64) (*upload, error) {
-	maxLength := p.runtime.Network.MaxBlockSize
+// receiveUpload reads a block. Its file may still be syncing on return.
+func (p *producer) receiveUpload(ctx context.Context, request submission) (*upload, error) {
+	declaredLength, maxLength := request.declaredLength, p.runtime.Network.MaxBlockSize
 	if declaredLength > int64(maxLength) {
 		return nil, fmt.Errorf("%w: %d bytes exceed the network's maximum of %d", errTooLarge, declaredLength, maxLength)
 	}
 	if declaredLength == 0 {
 		return nil, errEmpty
 	}
-	u := &upload{pending: p.pending, chunks: make(chan []byte, maxLength/uploadChunkSize+1), written: make(chan struct{})}
+	u := &upload{
+		pending: p.pending,
+		key:     request.key,
+		lease:   p.pending.budget.NewLease(),
+		chunks:  make(chan []byte, maxLength/uploadChunkSize+1),
+		written: make(chan struct{}),
+	}
 	u.closeChunks = sync.OnceFunc(func() { close(u.chunks) })
 	capacity := int(declaredLength)
 	if declaredLength < 0 {
 		capacity = min(uploadChunkSize, maxLength)
 	}
-	if err := u.growBuffer(capacity); err != nil {
+	if err := u.growBuffer(ctx, capacity); err != nil {
 		return nil, err
 	}
 	file, err := p.store.createUploadFile()
 	if err != nil {
-		u.pending.releaseBytes(u.reservation)
+		u.lease.Release()
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
 	u.path = file.Name()
 	go u.writeFile(file)
-	if err := u.readBody(body, maxLength); err != nil {
+	if err := u.readBody(ctx, request, maxLength); err != nil {
 		u.releaseResources()
 		return nil, err
 	}
@@ -65,42 +84,62 @@ func (p *producer) receiveUpload(body io.Reader, declaredLength int64) (*upload,
 
 // growBuffer reserves and allocates room for capacity bytes, and one more to
 // detect the end of the body.
-func (u *upload) growBuffer(capacity int) error {
-	if err := u.pending.reserveBytes(getReservationSize(capacity) - u.reservation); err != nil {
+func (u *upload) growBuffer(ctx context.Context, capacity int) error {
+	if err := u.pending.reserveBytes(ctx, u.lease, getReservationSize(capacity)); err != nil {
 		return err
 	}
-	u.reservation = getReservationSize(capacity)
 	// The previous scratch is not recycled, because queued chunks may alias it.
 	u.scratch = buffer.GetScratch(capacity + 1)
 	u.data = append(u.scratch.Bytes[:0:capacity+1], u.data...)
 	return nil
 }
 
-func (u *upload) readBody(body io.Reader, maxLength int) error {
-	for queuedLength := 0; ; {
-		count, err := body.Read(u.data[len(u.data):min(cap(u.data), queuedLength+uploadChunkSize)])
-		u.data = u.data[:len(u.data)+count]
-		isComplete := errors.Is(err, io.EOF)
+func (u *upload) readBody(ctx context.Context, request submission, maxLength int) error {
+	for {
+		isComplete, err := u.fillBuffer(request)
 		switch {
-		case err != nil && !isComplete:
-			return fmt.Errorf("%w after %d bytes: %w", errBody, len(u.data), err)
+		case err != nil:
+			return err
 		case len(u.data) > maxLength:
 			return fmt.Errorf("%w: it exceeds the network's maximum of %d bytes", errTooLarge, maxLength)
-		case isComplete && len(u.data) == 0:
+		case len(u.data) == 0:
 			return errEmpty
+		case isComplete:
+			// An expiring deadline would cancel the request while it waits for a certificate.
+			_ = request.setReadDeadline(time.Time{})
+			return u.lease.Resize(ctx, getReservationSize(len(u.data)))
 		}
-		if isComplete || len(u.data)-queuedLength == uploadChunkSize {
-			u.chunks <- u.data[queuedLength:]
-			queuedLength = len(u.data)
+		if err := u.growBuffer(ctx, min(2*(cap(u.data)-1), maxLength)); err != nil {
+			return err
 		}
-		if isComplete {
-			return nil
+	}
+}
+
+// fillBuffer reads until the body ends or the buffer is full, and queues the chunks for the writer.
+func (u *upload) fillBuffer(request submission) (isComplete bool, err error) {
+	transfer := u.lease.StartTransfer(request.setReadDeadline)
+	for err == nil && len(u.data) < cap(u.data) {
+		chunkEnd := u.queuedLength + uploadChunkSize
+		var count int
+		count, err = request.body.Read(u.data[len(u.data):min(cap(u.data), chunkEnd)])
+		u.data = u.data[:len(u.data)+count]
+		isComplete = errors.Is(err, io.EOF)
+		if err == nil {
+			transfer.RecordProgress(count)
 		}
-		if len(u.data) == cap(u.data) {
-			if err := u.growBuffer(min(2*(cap(u.data)-1), maxLength)); err != nil {
-				return err
-			}
+		if isComplete || len(u.data) == chunkEnd {
+			u.chunks <- u.data[u.queuedLength:]
+			u.queuedLength = len(u.data)
 		}
+	}
+	evictionErr := transfer.Finish()
+	switch {
+	case err == nil || isComplete:
+		return isComplete, nil
+	case evictionErr != nil:
+		return false, fmt.Errorf("%w: %w", errOverloaded, evictionErr)
+	default:
+		return false, fmt.Errorf("%w after %d bytes: %w", errBody, len(u.data), err)
 	}
 }
 
@@ -134,8 +173,8 @@ func (u *upload) releaseResources() {
 	u.closeChunks()
 	<-u.written
 	u.scratch.Release()
-	if u.path != "" {
+	if !u.isCommitted {
 		_ = os.Remove(u.path) // The next start deletes a remaining file.
+		u.lease.Release()
 	}
-	u.pending.releaseBytes(u.reservation)
 }

@@ -1,0 +1,83 @@
+package producer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+const (
+	receiptVersion = 1
+	// maxKeysPerBlock bounds the keys that repeated submissions of the same bytes add to a block.
+	maxKeysPerBlock = 16
+	maxKeyLength    = 255
+)
+
+// keyDigest is a truncated SHA-256 hash of an Idempotency-Key. It is zero for a request without one.
+type keyDigest [16]byte
+
+func (d keyDigest) isZero() bool { return d == keyDigest{} }
+
+func parseIdempotencyKey(fields http.Header) (keyDigest, error) {
+	values := fields.Values("Idempotency-Key")
+	if len(values) == 0 {
+		return keyDigest{}, nil
+	}
+	if len(values) > 1 || values[0] == "" || len(values[0]) > maxKeyLength {
+		return keyDigest{}, fmt.Errorf("%w: expected one Idempotency-Key of 1 to %d bytes", errInvalid, maxKeyLength)
+	}
+	hash := sha256.Sum256([]byte(values[0]))
+	return keyDigest(hash[:]), nil
+}
+
+// receipt is what the producer keeps of a block to answer a repeated submission.
+type receipt struct {
+	header      header.Header
+	certificate header.Certificate
+	submittedAt time.Time
+	keys        []keyDigest
+	// isDelivered is set once a connected client was answered with this receipt.
+	isDelivered bool
+}
+
+// addKey keeps the first key and the most recent ones.
+func (r *receipt) addKey(key keyDigest) {
+	if key.isZero() || slices.Contains(r.keys, key) {
+		return
+	}
+	if len(r.keys) >= maxKeysPerBlock {
+		r.keys = slices.Delete(r.keys, 1, 2)
+	}
+	r.keys = append(r.keys, key)
+}
+
+func (r *receipt) encode() []byte {
+	content := r.header.Append([]byte{receiptVersion})
+	content = wire.AppendVariable(content, r.certificate)
+	content = binary.BigEndian.AppendUint64(content, uint64(r.submittedAt.UnixMilli()))
+	content = wire.AppendBool(content, r.isDelivered)
+	content = wire.AppendList(content, r.keys, func(key keyDigest, dst []byte) []byte { return append(dst, key[:]...) })
+	return wire.AppendChecksum(content)
+}
+
+func decodeReceipt(content []byte) (receipt, error) {
+	reader := wire.NewCheckedReader(content)
+	reader.ExpectVersion(receiptVersion)
+	decoded := receipt{
+		header:      header.Read(reader),
+		certificate: reader.ReadVariable(header.MaxJointCertificateSize),
+		submittedAt: time.UnixMilli(int64(reader.ReadUint64())),
+		isDelivered: reader.ReadBool(),
+	}
+	decoded.keys = wire.ReadList(reader, len(keyDigest{}), func(reader *wire.Reader) (key keyDigest) {
+		reader.ReadInto(key[:])
+		return key
+	})
+	return decoded, reader.Finish()
+}
