@@ -73,6 +73,8 @@ func (f *requestFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.request.Scenario, "scenario", "", "run a built-in scenario or a scenario file, by `NAME_OR_FILE`; other flags override its sizes")
 	flags.StringVar(&f.request.LogLevel, "log-level", "info", "lowest `LEVEL` in the nodes' logs: debug, info, warn or error")
 	flags.BoolVar(&f.request.Profiling, "profile", false, "serve /debug/pprof/ on every process, and save profiles of one process per role in the data directory")
+	flags.BoolVar(&f.request.ShareSignatureChecks, "share-signature-checks", false,
+		"verify identical signatures once per process of light nodes, which understates their CPU time")
 	flags.StringArrayVar(&f.request.Environment, "env", nil, "set `ROLE:NAME=value` in the environment of a role's processes, such as swarm:GOGC=200 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("blocks", "no-load")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenarios.ListNames(), cobra.ShellCompDirectiveDefault)))

@@ -54,6 +54,8 @@ type Settings struct {
 	Resumed   bool   `json:"resumed,omitempty"`
 	LogLevel  string `json:"log_level,omitempty"`
 	Profiling bool   `json:"profiling,omitempty"`
+	// ShareSignatureChecks makes each swarm use roster.Network.WithSharedSignatureChecks.
+	ShareSignatureChecks bool `json:"share_signature_checks,omitempty"`
 	// Environment holds "NAME=value" entries for the processes of each role in nodes.json.
 	Environment map[string][]string `json:"environment,omitempty"`
 }

@@ -67,6 +67,9 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 			ResidentBytes: map[string]int64{},
 		},
 	}
+	if runPlan.ShareSignatureChecks {
+		run.Labels = append(run.Labels, "shared signature checks")
+	}
 	for role, size := range limits.Resident {
 		run.Limits.ResidentBytes[role] = int64(size)
 	}

@@ -30,6 +30,8 @@ type Request struct {
 	NoLoad     bool
 	LogLevel   string
 	Profiling  bool
+	// ShareSignatureChecks is copied to plan.Settings.
+	ShareSignatureChecks bool
 	// Environment holds entries of the form "ROLE:NAME=value".
 	Environment []string
 }
@@ -85,6 +87,7 @@ func (request Request) parseSettings() (plan.Settings, error) {
 	settings := plan.Settings{
 		UntilSignal: isOpenEnded, SteadyLoad: isOpenEnded && !request.NoLoad,
 		LogLevel: cmp.Or(request.LogLevel, "info"), Profiling: request.Profiling, Environment: map[string][]string{},
+		ShareSignatureChecks: request.ShareSignatureChecks,
 	}
 	for _, entry := range request.Environment {
 		match := environmentPattern.FindStringSubmatch(entry)

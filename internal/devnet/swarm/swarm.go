@@ -76,6 +76,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if s.network, err = roster.LoadNetwork(s.Plan.GetNetworkPath()); err != nil {
 		return err
 	}
+	if s.Plan.ShareSignatureChecks {
+		s.network = s.network.WithSharedSignatureChecks()
+	}
 	lock, err := service.LockDirectory(s.DataDirectory)
 	if err != nil {
 		return err
