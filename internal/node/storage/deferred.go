@@ -3,10 +3,12 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/square"
@@ -61,22 +63,52 @@ func (v *voter) countPendingWork() int {
 // verified and whose certificate is not in the ledger. The ledger is written
 // behind, so after a power loss everywhere a certified header may survive only
 // in its signers' shard files, and their new votes recreate the certificate.
-func (v *voter) restoreVotes() {
+// After an I/O error it restores the other votes, and must be called again.
+func (v *voter) restoreVotes() (readErrors error) {
 	headers := v.replica.Ledger()
-	for _, key := range v.record.listClaims() {
+	claims := v.record.listClaims()
+	slices.SortFunc(claims, func(left, right shardstore.Key) int { return cmp.Compare(right.Height, left.Height) })
+	for index, key := range claims {
 		if !v.needsVote(key) {
 			continue
 		}
 		if record, found := headers.Get(key.Hash); found {
 			v.deferVote(record.Header)
-		} else if blockHeader, err := v.shards.ReadHeader(key); err == nil {
-			v.deferVote(blockHeader)
+			continue
+		}
+		blockHeader, err := v.shards.ReadHeader(key)
+		if err != nil {
+			if !shardstore.IsAbsent(err) {
+				readErrors = errors.Join(readErrors, err)
+			}
+			continue
+		}
+		v.deferVote(blockHeader)
+		if index < header.HeightWindow {
+			v.replica.RestoreHeader(blockHeader)
 		}
 	}
 	for hash := range v.listUndecidedHeaders(v.findLowestHeight()) {
 		if record, _ := headers.Get(hash); record.Verified {
 			v.deferVote(record.Header)
 		}
+	}
+	return readErrors
+}
+
+// newRestoreTask restores the votes before the node answers any peer, and
+// returns a task that repeats this while it fails.
+func (v *voter) newRestoreTask() func(context.Context) error {
+	err := v.restoreVotes()
+	return func(ctx context.Context) error {
+		for retries := new(backoff); err != nil; err = v.restoreVotes() {
+			v.runtime.Logger.Error("cannot read a signed block that needs a certificate", "error", err)
+			retries.recordFailure()
+			if !timing.Sleep(ctx, time.Until(retries.dueTime)) {
+				break
+			}
+		}
+		return nil
 	}
 }
 
@@ -97,7 +129,7 @@ func (v *voter) retryDeferredVotes(ctx context.Context) {
 		switch key := shardstore.NewKey(entry.header); {
 		case !v.needsVote(key):
 			v.removeDeferredVote(key.Hash)
-		case ctx.Err() != nil || !v.health.isDiskHealthy():
+		case ctx.Err() != nil || !v.health.isDiskHealthy() || !v.replica.IsCaughtUp():
 			return
 		case entry.fetchBackoff.isDue(time.Now()) && v.admitHeader(entry.header) && !v.commitLocalBlock(entry.header):
 			downloads = append(downloads, entry)

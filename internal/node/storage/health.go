@@ -59,7 +59,7 @@ func (h *health) updateState(update func()) {
 	h.runtime.SetReady(h.isCaughtUp && h.failedSize == 0)
 }
 
-func (h *health) markCaughtUp() { h.updateState(func() { h.isCaughtUp = true }) }
+func (h *health) setCaughtUp(isCaughtUp bool) { h.updateState(func() { h.isCaughtUp = isCaughtUp }) }
 
 func (h *health) reportWriteFailure(size int, err error) {
 	h.runtime.Logger.Error("disk write failed; the block is not signed until it is stored", "error", err)

@@ -80,6 +80,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 	}
 	return []func(context.Context) error{
 		n.replica.Run, n.shards.Run, n.certifier.Run, n.recoverer.Run, n.health.run, n.voter.run,
+		n.voter.newRestoreTask(),
 		newScanner(n).run,
 		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
 		newScrubber(n, cmp.Or(options.ScrubRate, defaultScrubRatePerShard*len(n.custodyShards))).run,

@@ -65,9 +65,10 @@ func (r *repairer) runTask(ctx context.Context, key shardstore.Key) {
 }
 
 // findShardsToRepair returns the missing custody shards of a block that is still needed.
+// An unreadable file is left to the scrubber.
 func (n *node) findShardsToRepair(key shardstore.Key) []int {
-	missingShards := n.shards.FindMissingShards(key, n.custodyShards)
-	if len(missingShards) > 0 && recovery.NeedsBlock(n.runtime, n.replica, key.Hash) {
+	missingShards, err := n.shards.ListMissingShards(key, n.custodyShards)
+	if err == nil && len(missingShards) > 0 && recovery.NeedsBlock(n.replica, key.Hash) {
 		return missingShards
 	}
 	return nil
@@ -80,7 +81,7 @@ func (r *repairer) repairBlock(ctx context.Context, key shardstore.Key) error {
 	if len(missingShards) == 0 {
 		return nil
 	}
-	restoreShards, downloadSize := r.fetchShards, r.getCustodySize(record.Header)
+	restoreShards, downloadSize := r.restoreShards, r.getCustodySize(record.Header)
 	if len(missingShards) > maxFetchedShardCount {
 		restoreShards, downloadSize = r.fetchBlock, record.Header.Commitment.BlockLength
 	}
@@ -106,12 +107,18 @@ func (r *repairer) fetchBlock(ctx context.Context, blockHeader header.Header, _ 
 	return r.replica.FetchBlock(ctx, blockHeader)
 }
 
-func (r *repairer) fetchShards(ctx context.Context, blockHeader header.Header, shardIndices []int) error {
-	roots, shards, err := loadShards(shardIndices, func(shardIndex int) (*square.RootList, []byte, error) {
-		return r.replica.FetchShard(ctx, blockHeader, shardIndex)
-	})
+func (r *repairer) restoreShards(ctx context.Context, blockHeader header.Header, shardIndices []int) error {
+	roots, shards, err := r.fetchShards(ctx, blockHeader, shardIndices)
 	if err != nil {
 		return err
 	}
 	return r.writeDurably(blockHeader, func() error { return r.shards.PutShards(blockHeader, roots, shards) })
+}
+
+func (n *node) fetchShards(
+	ctx context.Context, blockHeader header.Header, shardIndices []int,
+) (*square.RootList, map[int][]byte, error) {
+	return loadShards(shardIndices, func(shardIndex int) (*square.RootList, []byte, error) {
+		return n.replica.FetchShard(ctx, blockHeader, shardIndex)
+	})
 }

@@ -43,9 +43,32 @@ func (s *scrubber) scrubFiles(ctx context.Context) {
 		} else if err != nil && !errors.Is(err, shardstore.ErrNotFound) {
 			s.runtime.Logger.Warn("cannot verify shard file", "height", key.Height, "error", err)
 		}
+		if errors.Is(err, shardstore.ErrUnreadable) {
+			size = s.replaceFile(ctx, key)
+		}
 		s.metrics.scrubbedBytes.Add(float64(size))
 		if waitForBytes(ctx, s.limiter, max(size, minScrubCost)) != nil {
 			return
 		}
 	}
+}
+
+// replaceFile rewrites an unreadable file, but only once peers have supplied every
+// custody shard: the error may be transient, and the file the last copy. It returns
+// the number of bytes to charge to the scrub rate.
+func (s *scrubber) replaceFile(ctx context.Context, key shardstore.Key) int {
+	record, found := s.replica.Ledger().Get(key.Hash)
+	if !found || !s.health.isDiskHealthy() {
+		return 0
+	}
+	roots, shards, err := s.fetchShards(ctx, record.Header, s.custodyShards)
+	if err == nil {
+		err = s.writeDurably(record.Header, func() error { return s.shards.ReplaceFile(record.Header, roots, shards) })
+	}
+	if err == nil {
+		s.metrics.repairedBlocks.Inc()
+	} else {
+		s.metrics.repairFailures.Inc()
+	}
+	return s.getCustodySize(record.Header)
 }

@@ -1,13 +1,16 @@
 package storage_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/storage"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const votesMetric = "dasnet_storage_votes_total"
@@ -145,5 +148,84 @@ func TestNodeWithEmptyDiskSignsOnlyAfterCatchUp(t *testing.T) {
 		}
 		cluster.StartNodes(cluster.Storage[1:4]...)
 		cluster.WaitForCertificate(block)
+	})
+}
+
+func TestOldDisksWaitForTheRelaysBeforeTheyVoteOrAnswer(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		restored, absent := cluster.Storage[2:4], cluster.Storage[4:]
+		cluster.StopNodes(absent...)
+		first := cluster.CertifyBlock(1)
+		time.Sleep(time.Second)
+		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.StartNodes(absent...)
+		cluster.RestartWithout("", restored...)
+		cluster.StartNodes(cluster.Producer)
+		time.Sleep(10 * time.Second)
+
+		second := cluster.NewBlock(1, 1)
+		cluster.DisperseBlock(second)
+		time.Sleep(10 * time.Second)
+		if slices.ContainsFunc(cluster.Storage[2:], cluster.IsReady) {
+			t.Error("a storage node is ready although no running server knows the certified header")
+		}
+		cluster.StartNodes(cluster.Relays[:4]...)
+		cluster.WaitUntilReady(cluster.Storage[2:]...)
+		cluster.WaitForCertificate(first)
+		cluster.CertifyBlock(2) // A third of each role is still down.
+		if cluster.IsCertified(second) {
+			t.Error("two headers are certified at height 1")
+		}
+	})
+}
+
+func TestStorageNodesStartWithoutRelaysIfAllOfThemAnswer(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.StartNodes(cluster.Storage...)
+		cluster.WaitUntilReady(cluster.Storage...)
+		cluster.WaitForCertificate(block)
+	})
+}
+
+// hideShardFiles makes every read of a node's shard files fail until restore is called.
+func hideShardFiles(cluster *storagetest.Cluster, node roster.NodeID) (restore func()) {
+	paths, err := filepath.Glob(cluster.GetPath(node, storage.ShardDirectoryName, "*", "*"))
+	cluster.RequireNoError(err)
+	for _, path := range paths {
+		cluster.RequireNoError(errors.Join(os.Rename(path, path+".saved"), os.Mkdir(path, 0o700)))
+	}
+	return func() {
+		for _, path := range paths {
+			cluster.RequireNoError(errors.Join(os.Remove(path), os.Rename(path+".saved", path)))
+		}
+	}
+}
+
+func TestReadErrorAtStartLosesNoSignedBlock(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		cluster.StopNodes(cluster.ListNodes()...)
+		var restoreFunctions []func()
+		for _, node := range cluster.Storage {
+			restoreFunctions = append(restoreFunctions, hideShardFiles(cluster, node))
+		}
+		cluster.RestartWithout("ledger", slices.Concat(cluster.Storage, cluster.Relays)...)
+		time.Sleep(5 * time.Second)
+		for _, restore := range restoreFunctions {
+			restore()
+		}
+		cluster.WaitForCertificate(block)
+	})
+}
+
+func TestUnreadableShardFileIsReplacedFromPeers(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		hideShardFiles(cluster, cluster.Storage[0])
+		cluster.WaitForCustody(block, cluster.Storage[0])
 	})
 }

@@ -64,19 +64,18 @@ func (v *voter) run(ctx context.Context) error {
 	if err := v.record.persistAll(); err != nil {
 		v.health.reportWriteFailure(slotCount*slotSize, err)
 	}
-	v.restoreVotes()
 	if !timing.WaitForSignal(ctx, v.replica.Ready()) {
 		return nil
 	}
 	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
 	v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight})
-	v.health.markCaughtUp()
 	pollBacklog(ctx, v.countPendingWork, func() {
 		select {
 		case <-marginEnd:
 			v.catchUp.Store(&catchUpState{lowestHeight: lowestHeight, priorHeaders: v.listUndecidedHeaders(lowestHeight)})
 		default:
 		}
+		v.health.setCaughtUp(v.replica.IsCaughtUp())
 		v.retryDeferredVotes(ctx)
 	})
 	return nil
@@ -104,17 +103,18 @@ func (v *voter) listUndecidedHeaders(firstHeight uint64) map[header.Hash]bool {
 func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error) {
 	key := shardstore.NewKey(blockHeader)
 	record, _ := v.replica.Ledger().Get(key.Hash)
+	siblings := v.listHeight(key.Height)
 	isComplete := true
 	switch catchUp := v.catchUp.Load(); {
 	case len(record.Certificate) > 0:
 		if len(v.shards.FindMissingShards(key, v.custodyShards)) > 0 {
 			_ = v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
 		}
-	case catchUp == nil:
+	case catchUp == nil || !v.replica.IsCaughtUp():
 		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
 		isComplete = false
 	default:
-		reason := v.claimHeader(key, catchUp)
+		reason := v.claimHeader(key, siblings, catchUp)
 		if reason == noAbstention {
 			isComplete = v.storeAndVote(blockHeader, storeShards)
 			break
@@ -133,9 +133,10 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 }
 
 // claimHeader reserves key's height for key's header unless a rule forbids signing it.
-func (v *voter) claimHeader(key shardstore.Key, catchUp *catchUpState) abstention {
+// siblings are all known headers of that height.
+func (v *voter) claimHeader(key shardstore.Key, siblings []ledger.Summary, catchUp *catchUpState) abstention {
 	mayHaveSignedOther := key.Height < catchUp.lowestHeight
-	for _, other := range v.listHeight(key.Height) {
+	for _, other := range siblings {
 		if other.Hash == key.Hash {
 			continue
 		}

@@ -108,6 +108,12 @@ func (r *Replica) OfferHeader(blockHeader header.Header) error {
 	return err
 }
 
+// RestoreHeader adds the header of a block that an earlier run of this node
+// verified and stored, so that peers which catch up from this node learn it.
+func (r *Replica) RestoreHeader(blockHeader header.Header) {
+	_, _, _ = r.ledger.Merge(ledger.Record{Header: blockHeader, Verified: true}, nil) // It fails only if pruned.
+}
+
 // PublishCertificate stores a known header's certificate, which the caller has
 // verified, and sends it to the producer and every server. It does nothing if
 // the header is already certified.

@@ -90,7 +90,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		syncState:  newSyncState(records.Head()),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.source = readSource{ledger: records, cache: r.cache, shards: shards, ready: r.Ready()}
+	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp}
 	r.registerMetrics()
 	r.registerHandlers(runtime.Mesh)
 	return r, nil

@@ -13,14 +13,14 @@ import (
 // readSource implements retrieval.Source. It offers only the systematic shards
 // of a cached block: they rebuild it, and a reader cannot force an extension.
 type readSource struct {
-	ledger *ledger.Ledger
-	cache  *blockCache
-	shards *shardstore.Store
-	ready  <-chan struct{}
+	ledger     *ledger.Ledger
+	cache      *blockCache
+	shards     *shardstore.Store
+	isCaughtUp func() bool
 }
 
 func (s readSource) GetBounds() (retrieval.Bounds, error) {
-	if !isClosed(s.ready) {
+	if !s.isCaughtUp() {
 		return retrieval.Bounds{}, retrieval.ErrNotReady
 	}
 	return retrieval.Bounds{PrunedHeight: s.ledger.PrunedHeight(), Head: s.ledger.Head()}, nil
@@ -60,7 +60,7 @@ func (s readSource) ReadRootList(blockHeader header.Header) (*square.RootList, e
 	}
 	roots, err := s.shards.ReadRootList(blockHeader)
 	if err != nil {
-		return nil, newNotHeldError(blockHeader)
+		return nil, convertStoreError(blockHeader, err)
 	}
 	return roots, nil
 }
@@ -72,13 +72,20 @@ func (s readSource) AppendHalfRows(dst []byte, blockHeader header.Header, shardI
 	}
 	_, shard, err := s.shards.ReadShard(blockHeader, shardIndex)
 	if err != nil {
-		return nil, newNotHeldError(blockHeader)
+		return nil, convertStoreError(blockHeader, err)
 	}
 	return append(dst, shard[firstRow*geometry.HalfRowSize():][:rowCount*geometry.HalfRowSize()]...), nil
 }
 
-// newNotHeldError replaces the shard store's error, whose text may contain a
+// convertStoreError replaces the shard store's error, whose text may contain a
 // local path and would reach anonymous readers.
+func convertStoreError(blockHeader header.Header, err error) error {
+	if shardstore.IsAbsent(err) {
+		return newNotHeldError(blockHeader)
+	}
+	return fmt.Errorf("height %d: a disk read failed: %w", blockHeader.Height, retrieval.ErrNotReady)
+}
+
 func newNotHeldError(blockHeader header.Header) error {
 	return fmt.Errorf("height %d: %w", blockHeader.Height, retrieval.ErrNotHeld)
 }

@@ -39,6 +39,7 @@ const (
 type syncState struct {
 	initialHead uint64 // the head on disk at start
 	ready       chan struct{}
+	generation  atomic.Uint64 // of the ledger, when the last complete catch-up began
 	linkUp      chan struct{}
 	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
 
@@ -82,16 +83,16 @@ func (r *Replica) getSyncFloor() uint64 { return max(r.ledger.PrunedHeight(), r.
 
 // runSync catches up, closes Ready, and then compares history with peers forever.
 func (r *Replica) runSync() {
-	if !r.collectTips() {
-		return
-	}
-	syncedHead := r.fillGaps(r.syncState.initialHead)
+	syncedHead := r.catchUp(r.syncState.initialHead)
 	if r.ctx.Err() != nil {
 		return
 	}
 	close(r.syncState.ready)
 	var cursor uint64
 	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
+		if _, isIntact := r.ledger.GetGeneration(); isIntact && !r.IsCaughtUp() {
+			syncedHead = r.catchUp(0)
+		}
 		if head := r.ledger.Head(); head > syncedHead+tipHeightCount/2 {
 			syncedHead = r.fillGaps(syncedHead)
 		} else {
@@ -106,11 +107,35 @@ func (r *Replica) runSync() {
 	}
 }
 
+// catchUp fetches what the peers have learned since the head was syncedHead,
+// and returns the new synced head.
+func (r *Replica) catchUp(syncedHead uint64) uint64 {
+	generation, _ := r.ledger.GetGeneration()
+	if r.collectTips() {
+		syncedHead = r.fillGaps(syncedHead)
+	}
+	if r.ctx.Err() == nil {
+		r.syncState.generation.Store(generation)
+	}
+	return syncedHead
+}
+
+// IsCaughtUp reports whether Ready is closed and the ledger has lost no record
+// since it caught up. Only then does a lookup that found nothing, made before
+// this call, show that the record does not exist.
+func (r *Replica) IsCaughtUp() bool {
+	generation, isIntact := r.ledger.GetGeneration()
+	return isClosed(r.syncState.ready) && isIntact && generation == r.syncState.generation.Load()
+}
+
 // collectTips merges the tip of each peer as it connects, until enough have
 // answered. It returns false if the Replica closes first.
 func (r *Replica) collectTips() bool {
 	var storageCount, relayCount atomic.Int64
-	isEnough := func() bool { return r.hasEnoughTips(int(storageCount.Load()), int(relayCount.Load())) }
+	start := time.Now()
+	isEnough := func() bool {
+		return r.hasEnoughTips(int(storageCount.Load()), int(relayCount.Load()), time.Since(start))
+	}
 	asked := make(map[roster.NodeID]bool)
 	for !isEnough() {
 		for _, peer := range r.peers.listConnected() {
@@ -146,14 +171,23 @@ func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEn
 	}
 }
 
-// hasEnoughTips requires one more storage node than may lack any certified
-// header, but no more than remain when a third is down. A relay also accepts a
-// majority of the relays, so that storage nodes cannot keep it from starting.
-func (r *Replica) hasEnoughTips(storageCount, relayCount int) bool {
+// hasEnoughTips reports whether the peers that answered within elapsed include
+// one that knows each certified header.
+//
+// One more storage node than may lack a header includes a signer, but that
+// signer's disk may be as old as this node's. A storage node therefore also needs
+// a majority of the relays, which intersects the signers of any verdict, or else
+// every storage node. A relay needs only one of the two roles, so that storage
+// nodes cannot keep it from starting.
+func (r *Replica) hasEnoughTips(storageCount, relayCount int, elapsed time.Duration) bool {
 	network := r.runtime.Network
 	faultCount := len(network.Storage) - network.Quorum()
-	return storageCount >= min(faultCount+1, len(r.peers.storage)-faultCount) ||
-		r.runtime.Self.Role == roster.RoleRelay && relayCount > len(network.Relays)/2
+	hasSigner := storageCount >= min(faultCount+1, len(r.peers.storage)-faultCount)
+	hasRelayMajority := relayCount > len(network.Relays)/2
+	if r.runtime.Self.Role == roster.RoleRelay {
+		return hasSigner || hasRelayMajority
+	}
+	return hasSigner && hasRelayMajority || storageCount == len(r.peers.storage) && elapsed >= syncTimeout
 }
 
 // fillGaps fetches, newest first, each page that has a height without a record

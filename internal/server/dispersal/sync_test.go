@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -113,5 +115,29 @@ func TestExpiredRecordsDoNotReturn(t *testing.T) {
 		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(c.certifyHeader(expired.header)))
 		time.Sleep(5 * pageInterval)
 		c.waitForNodes("only the holder has height 1", 0, func(n *testNode) bool { return expired.isCertifiedAt(n) == (n == holder) })
+	})
+}
+
+func TestLedgerReadErrorSuspendsAnswersUntilRecordsAreFetchedAgain(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		const recordCount = 3 * tipHeightCount
+		c.commitHeaders(1, recordCount)
+		stopped, ids := c.excludeNodes(1)
+		stopped[0].stop()
+		n := c.startNode(ids[0], stopped[0].runtime.DataDirectory)
+		<-n.Ready()
+
+		// A read of a page beyond the end of the file fails like a read of a bad sector.
+		path := filepath.Join(n.runtime.DataDirectory, "ledger", "ledger.db")
+		requireNoError(t, os.Truncate(path, int64(2*os.Getpagesize())))
+		c.nodes = []*testNode{n}
+		c.waitForNodes("answers lookups", 5*time.Second, func(n *testNode) bool {
+			actualCount := n.countRecords()
+			_, err := n.source.GetBounds()
+			if err == nil && actualCount != recordCount {
+				t.Fatalf("the node answers lookups with %d of %d records", actualCount, recordCount)
+			}
+			return err == nil
+		})
 	})
 }

@@ -212,5 +212,5 @@ func (p *Pool) advanceCall(entry *call) (shouldAnnounce, isRemoved bool) {
 }
 
 func (p *Pool) isSettled(hash header.Hash) bool {
-	return !NeedsBlock(p.runtime, p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
+	return !NeedsBlock(p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
 }

@@ -3,15 +3,14 @@ package recovery
 import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
-	"github.com/baltra/dasnet/internal/server/service"
 )
 
 // NeedsBlock reports whether a server should restore the block of hash if it is
 // missing: its header is known, not rejected, and within the retention window of
 // this node and of its peers. Shard files may be pruned before their ledger
 // records, so the presence of a record does not suffice.
-func NeedsBlock(runtime *service.Runtime, replica *dispersal.Replica, hash header.Hash) bool {
+func NeedsBlock(replica *dispersal.Replica, hash header.Hash) bool {
 	record, found := replica.Ledger().Get(hash)
 	return found && !record.Rejected && record.Header.Height > replica.GetPeerPrunedHeight() &&
-		runtime.Now().Sub(record.FirstSeen) < runtime.Network.Retention
+		!replica.Ledger().IsExpired(record)
 }

@@ -136,7 +136,7 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 
 // startRound ranks the round's collectors, or removes a job whose block has expired.
 func (r *Recoverer) startRound(entry *job, now time.Time) {
-	if !NeedsBlock(r.runtime, r.replica, entry.hash) {
+	if !NeedsBlock(r.replica, entry.hash) {
 		r.removeJob(entry)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -14,11 +15,14 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/baltra/dasnet/internal/base/atomicfile"
 )
 
 const fileLockTimeout = time.Second
 
-// database owns the bbolt file. A read that meets corruption finds nothing and
+// database owns the bbolt file, which stays open so that a read needs no file
+// descriptor. A read that meets corruption or a failed page finds nothing and
 // marks the file, which the next commit replaces with an empty one.
 type database struct {
 	path    string
@@ -41,8 +45,14 @@ func openDatabase(path string, logger *slog.Logger) (*database, bounds, error) {
 	return d, stored, nil
 }
 
-// reopen replaces a corrupt file. It also unmaps the pages that were read,
-// which would otherwise accumulate in the resident set.
+// isReadable reports whether reads find every committed record.
+func (d *database) isReadable() bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.handle != nil && !d.corrupt.Load()
+}
+
+// reopen opens the file, after replacing it if it is corrupt.
 func (d *database) reopen() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -57,7 +67,10 @@ func (d *database) reopen() error {
 	}
 	return d.detectCorruption(func() (err error) {
 		d.handle, err = bolt.Open(d.path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
-		if err != nil && !isSystemError(err) {
+		if err == nil {
+			return atomicfile.SyncDirectory(filepath.Dir(d.path))
+		}
+		if !isSystemError(err) {
 			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
 		return err

@@ -1,11 +1,10 @@
 // Package ledger is a server's index of headers, certificates and fraud proofs,
 // by header hash and by height.
 //
-// An update changes memory and returns. A background goroutine appends it to a
-// log at once, and periodically moves the log's contents into a bbolt database,
-// so callers never wait for the disk and memory does not grow with the number
-// of heights. Peers hold the same facts: a corrupt file is renamed, and its
-// contents are fetched again by package dispersal.
+// An update changes memory and returns. A background goroutine commits it to a
+// bbolt database, so callers never wait for the disk and memory does not grow
+// with the number of heights. Peers hold the same facts: a corrupt file is
+// renamed, and its contents are fetched again by package dispersal.
 package ledger
 
 import (
@@ -18,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -47,7 +48,7 @@ type Options struct {
 // bounds outlives the records that it describes.
 type bounds struct {
 	head      uint64    // highest certified height
-	headTime  time.Time // FirstSeen of the record that set head
+	headTime  time.Time // the wall clock when head was set
 	floor     uint64    // highest certified height that was pruned
 	jointHead uint64    // highest height with a joint certificate
 }
@@ -62,17 +63,20 @@ type entry struct {
 // Ledger is safe for concurrent use. It stores what it is given: callers verify
 // signatures, certificates and proofs first.
 type Ledger struct {
-	options  Options
-	clock    *timing.RetentionClock
-	database *database
-	log      *writeLog // used by the writer goroutine only
+	options    Options
+	clock      timing.RetentionClock
+	readClocks func() timing.Reading
+	database   *database
+	failureLog rate.Sometimes
 
-	mutex      sync.RWMutex
-	bounds     bounds
-	entries    map[header.Hash]entry
-	sequence   uint64        // number of updates since Open
-	unlogged   [][]byte      // log entries that the writer has not taken yet
-	tombstones []header.Hash // pruned headers above bounds.floor, oldest first
+	mutex             sync.RWMutex
+	bounds            bounds
+	entries           map[header.Hash]entry
+	sequence          uint64        // number of updates since Open
+	savedSequence     uint64        // sequence at the last commit
+	generation        uint64        // see GetGeneration
+	hasDroppedEntries bool          // since the last commit
+	tombstones        []header.Hash // pruned headers above bounds.floor, oldest first
 
 	wake      chan struct{}
 	stop      chan struct{}
@@ -95,19 +99,21 @@ func Open(directory string, options Options) (*Ledger, error) {
 		return nil, fmt.Errorf("create ledger directory: %w", err)
 	}
 	l := &Ledger{
-		options: options,
-		clock:   timing.NewRetentionClock(options.Now, options.Retention),
-		entries: make(map[header.Hash]entry),
-		wake:    make(chan struct{}, 1),
-		stop:    make(chan struct{}),
+		options:    options,
+		readClocks: timing.NewClockReader(options.Now),
+		failureLog: rate.Sometimes{Interval: failureLogInterval},
+		entries:    make(map[header.Hash]entry),
+		wake:       make(chan struct{}, 1),
+		stop:       make(chan struct{}),
 	}
 	var err error
 	if l.database, l.bounds, err = openDatabase(filepath.Join(directory, databaseFileName), options.Logger); err != nil {
 		return nil, err
 	}
-	if l.log, err = openWriteLog(filepath.Join(directory, logFileName), options.Logger, l.replayEntry); err != nil {
+	if err := l.importLog(filepath.Join(directory, logFileName)); err != nil {
 		return nil, errors.Join(err, l.database.close())
 	}
+	l.clock = timing.NewRetentionClock(options.Retention, l.database.findNewestTimestamp(), l.readClocks())
 	l.closeOnce = sync.OnceValue(l.shutDown)
 	l.writer.Go(l.runWriter)
 	return l, nil
@@ -119,15 +125,8 @@ func (l *Ledger) Close() error { return l.closeOnce() }
 func (l *Ledger) shutDown() error {
 	close(l.stop)
 	l.writer.Wait()
-	return errors.Join(l.flushLog(), l.log.close(), l.database.close())
-}
-
-func (l *Ledger) replayEntry(value []byte) error {
-	record, proof, err := decodeStoredRecord(value)
-	if err == nil {
-		l.mergeLocked(record.Header.Hash(), record, proof)
-	}
-	return err
+	l.commitUpdates(l.getCutoff())
+	return l.database.close()
 }
 
 // Merge adds the facts of update to the record of its header, and returns the
@@ -136,15 +135,15 @@ func (l *Ledger) replayEntry(value []byte) error {
 // The only error is ErrPruned.
 func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) {
 	hash := update.Header.Hash()
-	update.FirstSeen = l.clock.GetTimestamp()
+	now := l.readClocks()
+	update.FirstSeen = l.clock.GetTimestamp(now)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isPrunedLocked(update.Header.Height, hash) {
 		return Record{}, 0, fmt.Errorf("height %d: %w", update.Header.Height, ErrPruned)
 	}
-	record, added := l.mergeLocked(hash, update, fraudProof)
-	if added != 0 && len(l.unlogged) < maxEntryCount {
-		l.unlogged = append(l.unlogged, encodeStoredRecord(record, fraudProof))
+	record, added := l.mergeLocked(hash, update, fraudProof, now.Wall)
+	if added.Has(urgentFlags) {
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -153,7 +152,7 @@ func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) 
 	return record, added, nil
 }
 
-func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte) (Record, Flags) {
+func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte, wallTime time.Time) (Record, Flags) {
 	update.Rejected = len(fraudProof) > 0
 	added := update.Flags()
 	current, found := l.findLocked(hash)
@@ -171,7 +170,7 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte)
 	if added.Has(FlagCertified) {
 		current.record.Certificate = update.Certificate
 		if update.Header.Height > l.bounds.head {
-			l.bounds.head, l.bounds.headTime = update.Header.Height, current.record.FirstSeen
+			l.bounds.head, l.bounds.headTime = update.Header.Height, wallTime
 		}
 	}
 	if added.Has(FlagJointCertified) {
@@ -210,6 +209,21 @@ func (l *Ledger) isPrunedLocked(height uint64, hash header.Hash) bool {
 	}
 	_, found := l.findLocked(hash)
 	return !found
+}
+
+// IsExpired reports whether the retention window of a stored record has ended.
+func (l *Ledger) IsExpired(record Record) bool { return !record.FirstSeen.After(l.getCutoff()) }
+
+func (l *Ledger) getCutoff() time.Time { return l.clock.GetCutoff(l.readClocks()) }
+
+// GetGeneration returns a number that changes whenever a disk failure has lost
+// records. isIntact is false while the failure lasts. A record that was merged in
+// an intact generation is found until it is pruned or that generation ends.
+func (l *Ledger) GetGeneration() (generation uint64, isIntact bool) {
+	isReadable := l.database.isReadable()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.generation, isReadable && !l.hasDroppedEntries
 }
 
 // Get returns the record of the header with this hash.
@@ -287,7 +301,7 @@ func (l *Ledger) Head() uint64 { return l.getBounds().head }
 // JointHead returns the highest height with a joint certificate, or 0. Pruning does not lower it.
 func (l *Ledger) JointHead() uint64 { return l.getBounds().jointHead }
 
-// HeadAge returns the time since the header at Head was first seen. It is
+// HeadAge returns the wall-clock time since Head last advanced. It is
 // meaningful only if Head is not 0.
 func (l *Ledger) HeadAge() time.Duration {
 	return max(0, l.options.Now().Sub(l.getBounds().headTime))

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -16,7 +17,10 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-const retention = time.Hour
+const (
+	retention    = time.Hour
+	version1Head = 8
+)
 
 var proof = []byte("fraud proof")
 
@@ -101,7 +105,7 @@ func requireContents(t *testing.T, l *Ledger, expected []Summary) {
 	requireEqual(t, "head", l.Head(), head)
 }
 
-func TestRandomUpdatesMatchAModelAcrossCheckpointsAndCrashes(t *testing.T) {
+func TestRandomUpdatesMatchAModelAcrossCommitsAndCrashes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random, directory := rand.New(rand.NewPCG(1, 2)), t.TempDir()
 		l := openLedger(t, directory)
@@ -119,9 +123,21 @@ func TestRandomUpdatesMatchAModelAcrossCheckpointsAndCrashes(t *testing.T) {
 				time.Sleep(200 * time.Millisecond)
 			}
 			requireContents(t, l, model)
+			time.Sleep(commitInterval)
 			directory = copyDirectory(t, directory)
 			l = openLedger(t, directory)
 			requireContents(t, l, model)
+		}
+	})
+}
+
+func TestHeadersAndFraudProofsAreCommittedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		l := openLedger(t, directory)
+		for _, flags := range []Flags{FlagHeader, FlagHeader | FlagRejected} {
+			hash, _ := mergeFacts(t, l, 1, 0, flags)
+			requireContents(t, openLedger(t, copyDirectory(t, directory)), []Summary{{1, hash, flags}})
 		}
 	})
 }
@@ -136,7 +152,7 @@ func TestPruningFollowsTheLocalClockAndNotHeights(t *testing.T) {
 		newest, flags := mergeFacts(t, l, 1<<40, 0, FlagCertified)
 		requireEqual(t, "oldest height", l.Oldest(), 5)
 
-		time.Sleep(2 * maxCheckpointInterval)
+		time.Sleep(2 * time.Minute)
 		for _, record := range []Record{newRecord(5, 0, 0), newRecord(4, 1, 0), newRecord(header.MaxHeight, 0, 0)} {
 			if _, _, err := l.Merge(record, nil); !errors.Is(err, ErrPruned) {
 				t.Errorf("Merge at height %d returned %v, expected %v", record.Header.Height, err, ErrPruned)
@@ -147,24 +163,60 @@ func TestPruningFollowsTheLocalClockAndNotHeights(t *testing.T) {
 			_, hasProof := l.GetFraudProof(oldest)
 			requireEqual(t, "presence of the pruned proof", hasProof, false)
 			requireEqual(t, "pruned height", l.PrunedHeight(), 5)
-			requireEqual(t, "head age", l.HeadAge(), 2*maxCheckpointInterval)
+			requireEqual(t, "head age", l.HeadAge(), 2*time.Minute)
 			mergeFacts(t, l, 6, 0, FlagHeader)
 		}
 	})
 }
 
-func TestTornLogKeepsItsCompleteEntries(t *testing.T) {
+// copyVersion1Ledger returns a ledger of format version 1. Its database has the
+// certified heights 1 to 5, and its log has the heights up to version1Head.
+func copyVersion1Ledger(t *testing.T) string {
 	directory := t.TempDir()
-	l := openLedger(t, directory)
-	first, flags := mergeFacts(t, l, 1, 0, FlagCertified)
-	mergeFacts(t, l, 2, 0, FlagCertified)
-	requireNoError(t, l.Close())
-	rewriteFile(t, filepath.Join(directory, logFileName), func(data []byte) []byte { return data[:len(data)-1] })
+	requireNoError(t, os.CopyFS(directory, os.DirFS("testdata/with-log")))
+	return directory
+}
 
-	l = openLedger(t, directory)
-	third, _ := mergeFacts(t, l, 3, 0, FlagCertified)
-	requireNoError(t, l.Close())
-	requireContents(t, openLedger(t, directory), []Summary{{1, first, flags}, {3, third, flags}})
+func TestVersion1LogIsImportedWhole(t *testing.T) {
+	directory := copyVersion1Ledger(t)
+	for range 2 {
+		l := openLedger(t, directory)
+		records := l.List(0, math.MaxUint64, math.MaxInt)
+		requireEqual(t, "record count", len(records), version1Head)
+		requireEqual(t, "head", l.Head(), version1Head)
+		for _, record := range records {
+			requireEqual(t, "flags", record.Flags(), FlagHeader|FlagShardRoots|FlagCertified|FlagVerified)
+		}
+		requireNoError(t, l.Close())
+		_, err := os.Stat(filepath.Join(directory, logFileName))
+		requireEqual(t, "absence of the log", errors.Is(err, fs.ErrNotExist), true)
+	}
+}
+
+func TestTornLogKeepsItsCompleteEntries(t *testing.T) {
+	directory := copyVersion1Ledger(t)
+	rewriteFile(t, filepath.Join(directory, logFileName), func(data []byte) []byte { return data[:len(data)-1] })
+	l := openLedger(t, directory)
+	requireEqual(t, "record count", len(l.List(0, math.MaxUint64, math.MaxInt)), version1Head)
+	requireEqual(t, "head", l.Head(), version1Head-1)
+}
+
+func TestStartWithClockAheadPrunesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		l := openLedger(t, directory)
+		hash, flags := mergeFacts(t, l, 1, 0, FlagCertified)
+		requireNoError(t, l.Close())
+
+		readWrongClock := func() time.Time { return time.Now().Add(2 * retention) }
+		l, err := Open(directory, Options{Retention: retention, Now: readWrongClock})
+		requireNoError(t, err)
+		defer l.Close()
+		time.Sleep(retention - time.Minute)
+		requireContents(t, l, []Summary{{1, hash, flags}})
+		time.Sleep(2 * time.Minute)
+		requireEqual(t, "pruned height", l.PrunedHeight(), 1)
+	})
 }
 
 func TestCorruptDatabaseIsRenamedAndReplaced(t *testing.T) {
@@ -182,15 +234,18 @@ func TestCorruptDatabaseIsRenamedAndReplaced(t *testing.T) {
 				directory := t.TempDir()
 				l, path := openLedger(t, directory), filepath.Join(directory, databaseFileName)
 				hash, flags := mergeFacts(t, l, 1, 0, FlagCertified)
-				time.Sleep(2 * maxCheckpointInterval)
+				time.Sleep(2 * time.Minute)
 				requireNoError(t, l.Close())
 				rewriteFile(t, path, corrupt)
 
 				l = openLedger(t, directory)
 				_, found := l.Get(hash)
 				requireEqual(t, "presence of the corrupt record", found, false)
+				if _, isIntact := l.GetGeneration(); isIntact && l.Head() > 0 {
+					t.Error("the ledger lost a record after Open and reports that it is intact")
+				}
 				mergeFacts(t, l, 1, 0, FlagCertified)
-				time.Sleep(2 * maxCheckpointInterval)
+				time.Sleep(2 * time.Minute)
 				requireContents(t, openLedger(t, copyDirectory(t, directory)), []Summary{{1, hash, flags}})
 				_, err := os.Stat(path + corruptSuffix)
 				requireNoError(t, err)
@@ -199,16 +254,18 @@ func TestCorruptDatabaseIsRenamedAndReplaced(t *testing.T) {
 	}
 }
 
-func TestFailingCheckpointsKeepTheNewestEntriesWithinTheLimit(t *testing.T) {
+func TestFailingCommitsKeepTheNewestEntriesWithinTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
 		l := openLedger(t, directory)
-		requireNoError(t, os.RemoveAll(directory))
+		requireNoError(t, errors.Join(l.database.close(), os.RemoveAll(directory)))
 		for index := range uint64(maxEntryCount + 10) {
 			mergeFacts(t, l, index+1, 0, FlagHeader)
 		}
-		time.Sleep(2 * maxCheckpointInterval)
+		time.Sleep(2 * time.Minute)
 		requireEqual(t, "oldest height", l.Oldest(), 11)
+		_, isIntact := l.GetGeneration()
+		requireEqual(t, "isIntact", isIntact, false)
 	})
 }
 

@@ -68,8 +68,8 @@ func (d *database) loadBounds() (stored bounds, err error) {
 	return stored, err
 }
 
-// The read methods drop errors: detectCorruption has logged them, and the
-// caller treats the record as missing and fetches it again.
+// The read methods drop errors: detectCorruption has logged them, and
+// Ledger.GetGeneration reports them.
 
 func (d *database) getRecord(hash header.Hash) (record Record, found bool) {
 	found, _ = d.readValue(recordBucket, hash[:], func(value []byte) (err error) {
@@ -129,6 +129,17 @@ func (d *database) hasExpiredRecords(cutoff time.Time) (expired bool) {
 	return expired
 }
 
+// findNewestTimestamp returns the latest FirstSeen, or zero.
+func (d *database) findNewestTimestamp() (newest time.Time) {
+	_ = d.readBucket(expiryBucket, func(bucket *bolt.Bucket) error {
+		if key, _ := bucket.Cursor().Last(); key != nil {
+			newest = time.UnixMilli(int64(binary.BigEndian.Uint64(key)))
+		}
+		return nil
+	})
+	return newest
+}
+
 func listExpiredKeys(bucket *bolt.Bucket, cutoff time.Time, limit int) (keys [][]byte) {
 	cursor, end := bucket.Cursor(), encodeTime(cutoff)
 	for key, _ := cursor.First(); key != nil && len(keys) < limit && bytes.Compare(key, end) < 0; key, _ = cursor.Next() {
@@ -140,12 +151,6 @@ func listExpiredKeys(bucket *bolt.Bucket, cutoff time.Time, limit int) (keys [][
 // commit stores modified and current, and deletes the records first seen before
 // cutoff, in one durable transaction. It returns the deleted records.
 func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) (pruned []Summary, err error) {
-	if err := d.reopen(); err != nil {
-		return nil, err
-	}
-	if len(modified) == 0 && !d.hasExpiredRecords(cutoff) {
-		return nil, nil
-	}
 	err = d.runTransaction((*bolt.DB).Update, func(tx *bolt.Tx) (err error) {
 		for _, name := range [][]byte{metadataBucket, recordBucket, proofBucket, heightBucket, expiryBucket} {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
@@ -163,6 +168,7 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 		current.floor = raiseFloor(current.floor, pruned)
 		return tx.Bucket(metadataBucket).Put(boundsKey, encodeBounds(current))
 	})
+	_ = d.runTransaction((*bolt.DB).View, releasePages)
 	return pruned, err
 }
 

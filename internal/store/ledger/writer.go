@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,14 +11,14 @@ import (
 )
 
 const (
-	maintenanceInterval = time.Second
-	// logSyncDelay is the longest time that an update is exposed to power loss.
-	logSyncDelay          = 5 * time.Second
-	maxCheckpointInterval = time.Minute
-	checkpointLogSize     = 2 << 20 // bytes
+	// urgentFlags are committed at once. Servers can recreate the other facts
+	// from a header and the stored shards, so those wait for commitInterval.
+	urgentFlags        = FlagHeader | FlagRejected
+	commitInterval     = time.Second
+	failureLogInterval = time.Minute
 
 	// cachedUpdateCount is the number of latest updates whose records stay in
-	// memory after a checkpoint.
+	// memory after a commit.
 	cachedUpdateCount = 256
 	// maxEntryCount and maxProofBytes bound memory while the disk is failing.
 	maxEntryCount = 8192
@@ -28,68 +27,65 @@ const (
 	maxTombstoneCount = 1024
 )
 
-// runWriter owns the log and every database write.
+// runWriter makes every database write between Open and Close.
 func (l *Ledger) runWriter() {
-	tick := time.NewTimer(timing.GetTickDelay(maintenanceInterval))
+	tick := time.NewTimer(timing.GetTickDelay(commitInterval))
 	defer tick.Stop()
-	checkpointInterval := min(maxCheckpointInterval, l.options.Retention/8)
-	// Nodes that start together on one disk must not checkpoint together.
-	checkpointTime := l.options.Now().Add(-rand.N(checkpointInterval + 1))
-	var savedSequence uint64
 	for {
 		select {
 		case <-l.stop:
 			return
 		case <-l.wake:
-			l.reportFailure("append to log", l.flushLog())
+			l.commitUpdates(l.getCutoff())
 		case <-tick.C:
-			tick.Reset(timing.GetTickDelay(maintenanceInterval))
-			now := l.options.Now()
-			if l.log.size >= checkpointLogSize || now.Sub(checkpointTime).Abs() >= checkpointInterval {
-				checkpointTime, savedSequence = now, l.writeCheckpoint(savedSequence)
-			}
-			l.reportFailure("sync log", l.log.syncIfDue())
+			tick.Reset(timing.GetTickDelay(commitInterval))
+			l.commitUpdates(l.getCutoff())
 			l.limitMemory()
 		}
 	}
 }
 
-func (l *Ledger) reportFailure(operation string, err error) {
-	if err != nil {
-		l.options.Logger.Error("ledger write failed", "operation", operation, "error", err)
-	}
-}
-
-func (l *Ledger) flushLog() error {
+// commitUpdates saves the updates since the last commit, and prunes the records
+// first seen before cutoff. It reports whether the database has every update.
+func (l *Ledger) commitUpdates(cutoff time.Time) bool {
+	isReplaced := !l.database.isReadable()
 	l.mutex.Lock()
-	values := l.unlogged
-	l.unlogged = nil
-	l.mutex.Unlock()
-	return l.log.appendEntries(values)
-}
-
-// writeCheckpoint saves the updates after savedSequence, prunes, and empties
-// the log. It returns the sequence number of the last update in the database.
-func (l *Ledger) writeCheckpoint(savedSequence uint64) uint64 {
-	l.mutex.RLock()
-	sequence, currentBounds, modified := l.sequence, l.bounds, maps.Clone(l.entries)
-	l.mutex.RUnlock()
-	if !l.database.corrupt.Load() {
-		maps.DeleteFunc(modified, func(_ header.Hash, current entry) bool { return current.sequence <= savedSequence })
+	if isReplaced {
+		l.generation++
+		l.savedSequence = 0
 	}
-	pruned, err := l.database.commit(modified, currentBounds, l.clock.GetCutoff())
+	sequence, currentBounds := l.sequence, l.bounds
+	modified := make(map[header.Hash]entry)
+	for hash, current := range l.entries {
+		if current.sequence > l.savedSequence {
+			modified[hash] = current
+		}
+	}
+	l.mutex.Unlock()
+	if !isReplaced && len(modified) == 0 && !l.database.hasExpiredRecords(cutoff) {
+		return true
+	}
+	var pruned []Summary
+	var err error
+	if isReplaced {
+		err = l.database.reopen()
+	}
+	if err == nil {
+		pruned, err = l.database.commit(modified, currentBounds, cutoff)
+	}
 	if err != nil {
-		l.reportFailure("checkpoint", err)
-		return savedSequence
+		l.failureLog.Do(func() { l.options.Logger.Error("ledger write failed", "error", err) })
+		return false
 	}
 	l.evictSavedEntries(sequence, pruned)
-	l.reportFailure("truncate log", l.log.truncate(0))
-	return sequence
+	return true
 }
 
 func (l *Ledger) evictSavedEntries(savedSequence uint64, pruned []Summary) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.savedSequence = savedSequence
+	l.hasDroppedEntries = false
 	maps.DeleteFunc(l.entries, func(_ header.Hash, current entry) bool {
 		// A rejected record is read from the database together with its proof,
 		// so that it cannot outlive the proof if the file is lost.
@@ -116,7 +112,7 @@ func raiseFloor(floor uint64, pruned []Summary) uint64 {
 }
 
 // limitMemory drops the least recently updated entries beyond the limits, which
-// are reached only if checkpoints keep failing.
+// are reached only if commits keep failing.
 func (l *Ledger) limitMemory() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -128,6 +124,8 @@ func (l *Ledger) limitMemory() {
 	if !exceedsLimits() {
 		return
 	}
+	l.generation++
+	l.hasDroppedEntries = true
 	hashes := slices.SortedFunc(maps.Keys(l.entries), func(left, right header.Hash) int {
 		return cmp.Compare(l.entries[left].sequence, l.entries[right].sequence)
 	})

@@ -34,7 +34,8 @@ func (s *Store) getFilePath(key Key) string {
 // directories that it cannot read and names that the store did not create.
 func (s *Store) ListKeys() iter.Seq[Key] {
 	return func(yield func(Key) bool) {
-		for _, bucket := range slices.Backward(s.listBuckets()) {
+		buckets, _ := s.listBuckets()
+		for _, bucket := range slices.Backward(buckets) {
 			keys, _ := s.listBucketKeys(bucket)
 			for _, key := range slices.Backward(keys) {
 				if !yield(key) {
@@ -45,15 +46,15 @@ func (s *Store) ListKeys() iter.Seq[Key] {
 	}
 }
 
-// listBuckets returns the readable buckets in ascending order.
-func (s *Store) listBuckets() (buckets []uint64) {
-	entries, _ := os.ReadDir(s.directory)
+// listBuckets returns the buckets in ascending order.
+func (s *Store) listBuckets() (buckets []uint64, err error) {
+	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
 		if bucket, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
 			buckets = append(buckets, bucket)
 		}
 	}
-	return buckets
+	return buckets, err
 }
 
 // listBucketKeys returns the keys in bucket in ascending order of height.

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -45,13 +46,17 @@ func (s *Store) openFile(key Key, flag int) (blockFile, error) {
 	return file, nil
 }
 
-// readRange fills destination. A truncated file and an unreadable sector both
-// count as corruption, because rewriting the data repairs either.
+// readRange fills destination. A truncated file counts as corrupt.
 func (f blockFile) readRange(destination []byte, offset int64) error {
-	if _, err := f.ReadAt(destination, offset); err != nil {
-		return fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrCorrupt, len(destination), offset, err)
+	_, err := f.ReadAt(destination, offset)
+	if err == nil {
+		return nil
 	}
-	return nil
+	class := ErrUnreadable
+	if errors.Is(err, io.EOF) {
+		class = ErrCorrupt
+	}
+	return fmt.Errorf("%w: read %d bytes at offset %d: %w", class, len(destination), offset, err)
 }
 
 func (f blockFile) readRootList() (*square.RootList, error) {

@@ -27,12 +27,14 @@ func (s *Store) PruneExpired() {
 	if s.options.Retention <= 0 {
 		return
 	}
-	now, cutoff := s.options.Now(), s.clock.GetCutoff()
-	for _, bucket := range s.listBuckets() {
+	now := s.readClocks()
+	cutoff := s.clock.GetCutoff(now)
+	buckets, _ := s.listBuckets()
+	for _, bucket := range buckets {
 		s.bucketLock.Lock()
 		isDue := s.earliestWrites[bucket].Before(cutoff)
 		if isDue {
-			s.earliestWrites[bucket] = now // lowered by the scan and by concurrent writes
+			s.earliestWrites[bucket] = s.clock.GetTimestamp(now) // lowered by the scan and by concurrent writes
 		}
 		s.bucketLock.Unlock()
 		if isDue {
@@ -57,22 +59,48 @@ func (s *Store) pruneBucket(bucket uint64, cutoff time.Time) {
 	}
 }
 
-// pruneFile removes key's file if it was written before cutoff. The
-// modification time substitutes for the write time of unreadable metadata.
+// pruneFile removes key's file if it was written before cutoff.
 func (s *Store) pruneFile(key Key, cutoff time.Time) {
 	lock := s.getFileLock(key)
 	lock.Lock()
 	defer lock.Unlock()
-	writeTime := cutoff
-	if file, err := s.openFile(key, os.O_RDONLY); err == nil {
-		writeTime = file.writeTime
-		file.Close()
-	} else if info, err := os.Stat(s.getFilePath(key)); err == nil {
-		writeTime = info.ModTime()
-	}
-	if !writeTime.Before(cutoff) || os.Remove(s.getFilePath(key)) != nil {
+	writeTime, err := s.readWriteTime(key)
+	if err != nil || !writeTime.Before(cutoff) || os.Remove(s.getFilePath(key)) != nil {
 		s.recordWriteTime(getBucket(key.Height), writeTime)
 	}
+}
+
+// readWriteTime substitutes the modification time for the write time of unreadable metadata.
+func (s *Store) readWriteTime(key Key) (time.Time, error) {
+	if file, err := s.openFile(key, os.O_RDONLY); err == nil {
+		return file.writeTime, file.Close()
+	}
+	info, err := os.Stat(s.getFilePath(key))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
+
+// findNewestWriteTime returns the latest write time in the highest bucket that
+// has a readable file, or zero.
+func (s *Store) findNewestWriteTime() (newest time.Time, err error) {
+	buckets, err := s.listBuckets()
+	for index := len(buckets) - 1; index >= 0 && err == nil && newest.IsZero(); index-- {
+		var keys []Key
+		keys, err = s.listBucketKeys(buckets[index])
+		for _, key := range keys {
+			file, err := s.openFile(key, os.O_RDONLY)
+			if err != nil {
+				continue // An earlier time only delays pruning.
+			}
+			if file.writeTime.After(newest) {
+				newest = file.writeTime
+			}
+			file.Close()
+		}
+	}
+	return newest, err
 }
 
 // recordWriteTime lowers the bucket's bound to writeTime if the bucket has been scanned.

@@ -10,16 +10,30 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// FindMissingShards returns those of shardIndices that the block's file does
-// not list, or all of them if it is unreadable. It reads only metadata.
-func (s *Store) FindMissingShards(key Key, shardIndices []int) []int {
+// ListMissingShards returns those of shardIndices that the store does not hold.
+// It reads only metadata. With an I/O error it returns all of shardIndices.
+func (s *Store) ListMissingShards(key Key, shardIndices []int) ([]int, error) {
 	missing := slices.Clone(shardIndices)
-	_ = s.readFile(key, func(file blockFile) error {
+	err := s.readFile(key, func(file blockFile) error {
 		missing = slices.DeleteFunc(missing, file.hasShard)
 		return nil
 	})
+	if IsAbsent(err) {
+		return missing, nil
+	}
+	return missing, err
+}
+
+// FindMissingShards is ListMissingShards for a caller that only obtains the
+// shards again, and so treats an unreadable file like a missing one.
+func (s *Store) FindMissingShards(key Key, shardIndices []int) []int {
+	missing, _ := s.ListMissingShards(key, shardIndices)
 	return missing
 }
+
+// IsAbsent reports whether err shows that the store does not hold the data.
+// Any other error says nothing about what the store holds.
+func IsAbsent(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
 
 // ReadHeader returns the signed header stored under key.
 func (s *Store) ReadHeader(key Key) (blockHeader header.Header, err error) {

@@ -21,9 +21,12 @@ import (
 var (
 	// ErrNotFound means that the store does not hold the requested data.
 	ErrNotFound = errors.New("shard not stored")
-	// ErrCorrupt means that stored data was torn, altered or unreadable. The
+	// ErrCorrupt means that stored data was torn or altered. The
 	// store discards such data, so later reads return ErrNotFound.
 	ErrCorrupt = errors.New("stored shard is corrupt")
+	// ErrUnreadable means that a read failed with an I/O error. The error may be
+	// transient, so the store keeps the file; see ReplaceFile.
+	ErrUnreadable = errors.New("stored shard is unreadable")
 )
 
 // Options configures a Store.
@@ -32,7 +35,7 @@ type Options struct {
 	Sync bool
 	// Retention is how long a file is kept after its first write. Zero disables pruning.
 	Retention time.Duration
-	// Now is the clock for Retention. The default is time.Now.
+	// Now is the wall clock; see timing.RetentionClock. The default is time.Now.
 	Now func() time.Time
 	// OnCorrupt, if set, is called without store locks after corrupt data was discarded.
 	OnCorrupt func(Key, error)
@@ -51,9 +54,10 @@ func NewKey(blockHeader header.Header) Key {
 
 // Store is a directory of block files. It is safe for concurrent use.
 type Store struct {
-	directory string
-	options   Options
-	clock     *timing.RetentionClock
+	directory  string
+	options    Options
+	clock      timing.RetentionClock
+	readClocks func() timing.Reading
 
 	// fileLocks are striped by header hash. They are not held during fsync.
 	fileLocks [64]sync.RWMutex
@@ -69,8 +73,8 @@ type Store struct {
 	earliestWrites map[uint64]time.Time
 }
 
-// Open creates directory if needed and returns its Store. It reads no block
-// file, and the Store holds no descriptors between calls.
+// Open creates directory if needed and returns its Store. It reads only the
+// metadata of the highest bucket. The Store holds no descriptors between calls.
 func Open(directory string, options Options) (*Store, error) {
 	if options.Now == nil {
 		options.Now = time.Now
@@ -78,13 +82,19 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create shard directory: %w", err)
 	}
-	return &Store{
+	s := &Store{
 		directory:      filepath.Clean(directory),
 		options:        options,
-		clock:          timing.NewRetentionClock(options.Now, options.Retention),
+		readClocks:     timing.NewClockReader(options.Now),
 		durableBuckets: make(map[uint64]bool),
 		earliestWrites: make(map[uint64]time.Time),
-	}, nil
+	}
+	newestWriteTime, err := s.findNewestWriteTime()
+	if err != nil {
+		return nil, fmt.Errorf("read shard directory: %w", err)
+	}
+	s.clock = timing.NewRetentionClock(options.Retention, newestWriteTime, s.readClocks())
+	return s, nil
 }
 
 func (s *Store) getFileLock(key Key) *sync.RWMutex {

@@ -204,10 +204,36 @@ func TestPruningFollowsWriteTimeNotHeight(t *testing.T) {
 		f.putHeight(2)
 		expectHeights(2*time.Minute, 2)
 		expectHeights(time.Hour)
-		if bucketCount := len(f.listBuckets()) + len(f.earliestWrites); bucketCount != 0 {
+		buckets, err := f.listBuckets()
+		requireNoError(t, err)
+		if bucketCount := len(buckets) + len(f.earliestWrites); bucketCount != 0 {
 			t.Errorf("%d buckets remain on disk or in memory", bucketCount)
 		}
 	})
+}
+
+func TestStartWithClockAheadPrunesNothing(t *testing.T) {
+	f := newFixture(t, 1000, Options{Retention: time.Hour})
+	readWrongClock := func() time.Time { return time.Now().Add(2 * time.Hour) }
+	restarted, err := Open(f.directory, Options{Retention: time.Hour, Now: readWrongClock})
+	requireNoError(t, err)
+	restarted.PruneExpired()
+	f.expectShards(3, 20)
+}
+
+func TestReadErrorIsNeitherAbsenceNorCorruption(t *testing.T) {
+	f := newFixture(t, 1000, Options{OnCorrupt: func(_ Key, err error) { t.Errorf("data was discarded: %v", err) }})
+	path := f.getFilePath(NewKey(f.header))
+	requireNoError(t, os.Rename(path, path+".saved"))
+	requireNoError(t, os.Mkdir(path, 0o700)) // A directory opens, and every read of it fails.
+	if _, _, err := f.ReadShard(f.header, 3); !errors.Is(err, ErrUnreadable) || IsAbsent(err) {
+		t.Errorf("ReadShard returned %v, expected %v", err, ErrUnreadable)
+	}
+	if _, err := f.ListMissingShards(NewKey(f.header), []int{3}); !errors.Is(err, ErrUnreadable) {
+		t.Errorf("ListMissingShards returned %v, expected %v", err, ErrUnreadable)
+	}
+	requireNoError(t, errors.Join(os.Remove(path), os.Rename(path+".saved", path)))
+	f.expectShards(3, 20)
 }
 
 func FuzzDecodeMetadata(f *testing.F) {

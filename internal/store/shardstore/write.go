@@ -44,6 +44,14 @@ func (s *Store) PutShards(blockHeader header.Header, roots *square.RootList, sha
 	})
 }
 
+// ReplaceFile is PutShards into a new file, for a block whose file is unreadable.
+func (s *Store) ReplaceFile(blockHeader header.Header, roots *square.RootList, shards map[int][]byte) error {
+	if err := os.Remove(s.getFilePath(NewKey(blockHeader))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.PutShards(blockHeader, roots, shards)
+}
+
 // ProbeDisk checks that size bytes can be written durably to the store's directory.
 func (s *Store) ProbeDisk(size int) error {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
@@ -87,7 +95,7 @@ func (s *Store) putBlock(blockHeader header.Header, roots *square.RootList, shar
 // writeFile updates or creates the block's file and returns it open.
 func (s *Store) writeFile(blockHeader header.Header, roots *square.RootList, shardIndices []int, getShard func(int) []byte) (blockFile, error) {
 	file, err := s.openFile(NewKey(blockHeader), os.O_RDWR)
-	isNew := errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt)
+	isNew := IsAbsent(err)
 	if isNew {
 		file, err = s.createFile(blockHeader)
 	}
@@ -125,7 +133,8 @@ func (s *Store) createFile(blockHeader header.Header) (blockFile, error) {
 	s.directoryLock.RLock()
 	defer s.directoryLock.RUnlock()
 	const flag = os.O_RDWR | os.O_CREATE | os.O_TRUNC
-	path, bucket, now := s.getFilePath(NewKey(blockHeader)), getBucket(blockHeader.Height), s.clock.GetTimestamp()
+	path, bucket := s.getFilePath(NewKey(blockHeader)), getBucket(blockHeader.Height)
+	now := s.clock.GetTimestamp(s.readClocks())
 	handle, err := os.OpenFile(path, flag, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.resetBucket(bucket)
