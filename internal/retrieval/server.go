@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -55,10 +56,7 @@ func Serve(mesh transport.Mesh, source Source) {
 }
 
 func (s server) answerLookup(r request) ([]byte, error) {
-	bounds, err := s.source.GetBounds()
-	if err != nil {
-		return nil, err
-	}
+	bounds, boundsError := s.source.GetBounds()
 	list := entryList{bounds: bounds}
 	switch r.kind {
 	case KindGetHeight:
@@ -72,7 +70,15 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	default:
 		list.entries = s.listLatest(bounds.Head)
 	}
-	return list.encode(), nil
+	if boundsError == nil {
+		_, boundsError = s.source.GetBounds() // The lookup itself may have met an I/O error.
+	}
+	// A certified entry proves itself, whereas any other reply also claims an absence.
+	isSingleLookup := r.kind == KindGetHeight || r.kind == KindGetEntry
+	if boundsError == nil || isSingleLookup && slices.ContainsFunc(list.entries, Entry.IsCertified) {
+		return list.encode(), nil
+	}
+	return nil, boundsError
 }
 
 // iterateEntries yields the entries from firstHeight on, some of them twice:

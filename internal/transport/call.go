@@ -13,8 +13,25 @@ type callResult struct {
 }
 
 type call struct {
-	maxReplySize int
-	result       chan callResult
+	maxReplySize   int
+	result         chan callResult
+	reportProgress func(byteCount int)
+}
+
+type replyProgressKey struct{}
+
+// WithReplyProgress returns a context whose requests call report for each received
+// fragment of their reply. report runs on the link's reader goroutine and must not block.
+func WithReplyProgress(ctx context.Context, report func(byteCount int)) context.Context {
+	return context.WithValue(ctx, replyProgressKey{}, report)
+}
+
+// GetReplyProgress returns the function given to WithReplyProgress, or one that does nothing.
+func GetReplyProgress(ctx context.Context) func(byteCount int) {
+	if report, ok := ctx.Value(replyProgressKey{}).(func(int)); ok {
+		return report
+	}
+	return func(int) {}
 }
 
 // callTable holds the local requests that await a reply on one link.
@@ -24,8 +41,8 @@ type callTable struct {
 	calls  map[uint32]call
 }
 
-func (t *callTable) add(maxReplySize int) (requestID uint32, result <-chan callResult) {
-	added := call{maxReplySize: maxReplySize, result: make(chan callResult, 1)}
+func (t *callTable) add(maxReplySize int, reportProgress func(int)) (requestID uint32, result <-chan callResult) {
+	added := call{maxReplySize: maxReplySize, result: make(chan callResult, 1), reportProgress: reportProgress}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.calls == nil {
@@ -43,6 +60,15 @@ func (t *callTable) complete(requestID uint32, result callResult) {
 	if pending, ok := t.calls[requestID]; ok {
 		delete(t.calls, requestID)
 		pending.result <- result
+	}
+}
+
+func (t *callTable) reportProgress(requestID uint32, byteCount int) {
+	t.mutex.Lock()
+	pending, ok := t.calls[requestID]
+	t.mutex.Unlock()
+	if ok {
+		pending.reportProgress(byteCount)
 	}
 }
 
@@ -66,7 +92,7 @@ func (l *link) sendRequest(ctx context.Context, kind Kind, payload []byte, maxRe
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	requestID, results := l.calls.add(maxReplySize)
+	requestID, results := l.calls.add(maxReplySize, GetReplyProgress(ctx))
 	defer l.calls.complete(requestID, callResult{})
 	// The frame can outlive a cancelled call, so it needs its own payload.
 	if !l.enqueueFrame(frameHeader{frameType: frameRequest, kind: kind, requestID: requestID}, bytes.Clone(payload)) && l.isOpen() {

@@ -93,10 +93,14 @@ func (l *link) isOpen() bool { return l != nil && l.ctx.Err() == nil }
 // enqueueFrame queues a frame whose size is the total length of parts.
 func (l *link) enqueueFrame(header frameHeader, parts ...[]byte) bool {
 	isDeferred := header.priority == PriorityDeferred
-	if isDeferred {
+	isCopied := header.frameType == frameMessage && header.priority != PriorityLow
+	switch header.priority {
+	case PriorityHigh, PriorityDeferred:
 		header.priority = PriorityHigh
+	case PriorityLow, PriorityLowCopied:
+		header.priority = PriorityLow
 	}
-	if !l.queues[header.priority].push(header, parts) {
+	if !l.queues[header.priority].push(header, parts, isCopied) {
 		return false
 	}
 	if !isDeferred || l.getQueuedBytes() >= maxDeferredSize {

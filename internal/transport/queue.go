@@ -44,7 +44,7 @@ type sendQueue struct {
 }
 
 // push appends a frame unless the queue is full or closed.
-func (q *sendQueue) push(header frameHeader, parts [][]byte) bool {
+func (q *sendQueue) push(header frameHeader, parts [][]byte, isCopied bool) bool {
 	for _, part := range parts {
 		header.size += len(part)
 	}
@@ -55,7 +55,7 @@ func (q *sendQueue) push(header frameHeader, parts [][]byte) bool {
 		return false
 	}
 	var buffer *bufferpool.Buffer
-	if header.frameType == frameMessage && header.priority == PriorityHigh {
+	if isCopied {
 		buffer = bufferpool.Get(header.size)
 		payload := buffer.Bytes[:0]
 		for _, part := range parts {

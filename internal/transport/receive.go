@@ -84,7 +84,11 @@ func (l *link) processRecord(plaintext []byte) error {
 			}
 			*frame = incomingFrame{header: header, remainingSize: header.size, skipped: !admitted}
 		}
-		frame.addFragment(reader.ReadBytes(min(frame.remainingSize, reader.Len())))
+		fragment := reader.ReadBytes(min(frame.remainingSize, reader.Len()))
+		frame.addFragment(fragment)
+		if frame.header.frameType == frameReply {
+			l.calls.reportProgress(frame.header.requestID, len(fragment))
+		}
 		if frame.remainingSize == 0 {
 			if err := l.dispatchFrame(frame); err != nil {
 				return err

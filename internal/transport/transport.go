@@ -35,6 +35,8 @@ const (
 	// PriorityDeferred is PriorityHigh for a message that need not have a packet of its own.
 	// It leaves with the link's next frame, or once maxDeferredSize bytes are queued.
 	PriorityDeferred
+	// PriorityLowCopied is PriorityLow for parts that the caller reuses after Send.
+	PriorityLowCopied
 
 	maxDeferredSize = 32 << 10
 

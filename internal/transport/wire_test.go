@@ -115,7 +115,7 @@ func FuzzProcessRecord(f *testing.F) {
 			func(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 				return payload, checkSize(from, payload)
 			}})
-		requestID, results := l.calls.add(maxSize)
+		requestID, results := l.calls.add(maxSize, func(int) {})
 		if l.processRecord(firstRecord) == nil {
 			_ = l.processRecord(secondRecord)
 		}
