@@ -4,10 +4,10 @@ go 1.26.0
 
 require (
 	github.com/cloudflare/circl v1.7.0
-	github.com/coder/websocket v1.8.15
 	github.com/consensys/gnark-crypto v0.21.0
 	github.com/dustin/go-humanize v1.0.1
 	github.com/flynn/noise v1.1.0
+	github.com/gobwas/ws v1.6.1
 	github.com/gofrs/flock v0.13.0
 	github.com/klauspost/reedsolomon v1.15.0
 	github.com/pelletier/go-toml/v2 v2.4.3
@@ -19,6 +19,7 @@ require (
 	go.etcd.io/bbolt v1.5.0
 	go.uber.org/goleak v1.3.0
 	golang.org/x/crypto v0.54.0
+	golang.org/x/net v0.57.0
 	golang.org/x/sync v0.22.0
 	golang.org/x/sys v0.47.0
 	golang.org/x/text v0.40.0
@@ -30,6 +31,7 @@ require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bits-and-blooms/bitset v1.24.6 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
+	github.com/gobwas/httphead v0.1.0 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 	github.com/kylelemons/godebug v1.1.0 // indirect

@@ -15,9 +15,10 @@ var allowedTrees = strings.Fields(`
 	internal/base/atomicfile internal/crypto/bls internal/base/bufferpool internal/protocol/custody internal/protocol/header internal/base/hugepage
 	internal/transport/lightlink internal/protocol/lightproto internal/crypto/noisecipher internal/protocol/onion internal/base/parallel internal/protocol/retained
 	internal/protocol/roster internal/sampler internal/square internal/base/tomlfile internal/base/wire
-	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/coder/websocket github.com/consensys/gnark-crypto
+	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/consensys/gnark-crypto
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/gofrs/flock github.com/klauspost/cpuid
 	github.com/klauspost/reedsolomon github.com/pelletier/go-toml
+	github.com/gobwas/httphead github.com/gobwas/ws golang.org/x/net/internal/socks golang.org/x/net/proxy
 	golang.org/x/crypto golang.org/x/sys golang.org/x/text golang.org/x/time lukechampine.com/blake3
 `)
 

@@ -2,71 +2,61 @@ package lightlink
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
-	"slices"
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/crypto/noisecipher"
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-const (
-	protocolVersion = 3
-	protocolLabel   = "dasnet light link"
-
-	cipherAESGCM     = 1
-	cipherChaChaPoly = 2
-
-	// preambleSize covers the version and cipher bytes of the first message.
-	preambleSize = 2
-	answerSize   = 48
-	// helloParameter carries the first message in the upgrade request, which saves a round trip.
-	helloParameter = "hello"
-)
-
-// newNoiseConfig returns the part of the configuration that both ends share.
-func newNoiseConfig(networkID [32]byte, cipherID byte) (noise.Config, error) {
-	config := noise.Config{
-		Pattern:  noise.HandshakeNK,
-		Prologue: slices.Concat([]byte(protocolLabel), []byte{protocolVersion, cipherID}, networkID[:]),
-	}
-	switch cipherID {
-	case cipherAESGCM:
-		config.CipherSuite = noisecipher.AESGCM
-	case cipherChaChaPoly:
-		config.CipherSuite = noisecipher.ChaChaPoly
-	default:
-		return config, fmt.Errorf("unknown cipher %d", cipherID)
-	}
-	return config, nil
+// Dialer connects to the relays of one network. It is safe for concurrent use.
+type Dialer struct {
+	network  *roster.Network
+	preamble preamble
+	sockets  socketDialer
+	// random is the source of ephemeral keys.
+	random io.Reader
 }
 
-// Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does
-// not affect the returned connection. A nil dial selects TCP through the
-// environment's HTTP proxy, if any. In js/wasm, dial is ignored.
+// NewDialer hashes the keys of network once for all dials. A nil dial selects TCP through the
+// environment's proxy, if any. In js/wasm, dial is ignored.
+func NewDialer(network *roster.Network, dial DialFunc) *Dialer {
+	return &Dialer{
+		network:  network,
+		preamble: preamble{cipherID: platformCipher, digest: network.ComputeDigest()},
+		sockets:  newSocketDialer(dial),
+		random:   rand.Reader,
+	}
+}
+
+// Dial opens one connection with a new Dialer.
 func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial DialFunc) (Conn, error) {
-	if relayIndex < 0 || relayIndex >= len(network.Relays) {
-		return nil, fmt.Errorf("relayIndex %d out of range [0, %d)", relayIndex, len(network.Relays))
+	return NewDialer(network, dial).Dial(ctx, relayIndex)
+}
+
+// Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does not affect the
+// returned connection. If the relay refuses, the error wraps a *MismatchError or a *BusyError.
+func (d *Dialer) Dial(ctx context.Context, relayIndex int) (Conn, error) {
+	if relayIndex < 0 || relayIndex >= len(d.network.Relays) {
+		return nil, fmt.Errorf("relayIndex %d out of range [0, %d)", relayIndex, len(d.network.Relays))
 	}
-	config, err := newNoiseConfig(network.ID, platformCipher)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := dialRelay(ctx, &network.Relays[relayIndex], config, dial)
+	conn, err := d.dialRelay(ctx, &d.network.Relays[relayIndex])
 	if err != nil {
 		return nil, fmt.Errorf("connect to relay %d: %w", relayIndex, err)
 	}
 	return conn, nil
 }
 
-func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, dial DialFunc) (*encryptedConn, error) {
+func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member) (*encryptedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	state, hello, err := beginHandshake(config, relay.LinkKey)
+	state, hello, err := d.beginHandshake(relay.LinkKey)
 	if err != nil {
 		return nil, err
 	}
@@ -77,13 +67,18 @@ func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, d
 	query := target.Query()
 	query.Set(helloParameter, hex.EncodeToString(hello))
 	target.RawQuery = query.Encode()
-	socket, err := dialSocket(ctx, target.String(), dial)
+	socket, err := d.sockets.dialSocket(ctx, target)
 	if err != nil {
 		return nil, err
 	}
-	conn := &encryptedConn{socket: socket, remoteAddress: relay.LightURL, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
+	conn := &encryptedConn{
+		socket:        socket,
+		remoteAddress: relay.LightURL,
+		maxReadSize:   MaxDownlinkSize,
+		maxWriteSize:  MaxUplinkSize,
+	}
 	stop := context.AfterFunc(ctx, socket.close)
-	err = conn.readAnswer(state)
+	err = d.readAnswer(conn, state)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -94,24 +89,54 @@ func dialRelay(ctx context.Context, relay *roster.Member, config noise.Config, d
 	return conn, nil
 }
 
-func beginHandshake(config noise.Config, linkKey [32]byte) (state *noise.HandshakeState, hello []byte, err error) {
-	config.Initiator, config.PeerStatic = true, linkKey[:]
-	if state, err = noise.NewHandshakeState(config); err != nil {
+func (d *Dialer) beginHandshake(linkKey [32]byte) (state *noise.HandshakeState, hello []byte, err error) {
+	config, err := d.preamble.newNoiseConfig(d.network.ID)
+	if err != nil {
 		return nil, nil, err
 	}
-	preamble := config.Prologue[len(protocolLabel):][:preambleSize]
-	hello, _, _, err = state.WriteMessage(slices.Clone(preamble), nil)
+	config.Initiator = true
+	config.PeerStatic = linkKey[:]
+	config.Random = d.random
+	state, err = noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	hello, _, _, err = state.WriteMessage(d.preamble.encode(), nil)
 	return state, hello, err
 }
 
-func (c *encryptedConn) readAnswer(state *noise.HandshakeState) (err error) {
-	defer c.received.release()
-	if err := c.socket.readMessage(&c.received, answerSize); err != nil {
+// readAnswer sets the ciphers of conn.
+func (d *Dialer) readAnswer(conn *encryptedConn, state *noise.HandshakeState) (err error) {
+	defer conn.received.release()
+	if err := conn.socket.readMessage(&conn.received, maxAnswerSize); err != nil {
 		return err
 	}
-	if len(c.received.data) == 0 {
-		return errors.New("refused; the relay has another key, network ID or protocol version")
+	answer := conn.received.data
+	if len(answer) == 0 {
+		return &MismatchError{fmt.Errorf("the relay has another light link protocol version than %d", protocolVersion)}
 	}
-	_, c.sendCipher, c.receiveCipher, err = state.ReadMessage(nil, c.received.data)
+	if answer[0] != statusAccepted {
+		return d.decodeRefusal(answer)
+	}
+	_, conn.sendCipher, conn.receiveCipher, err = state.ReadMessage(nil, answer[1:])
 	return err
+}
+
+func (d *Dialer) decodeRefusal(answer []byte) error {
+	reader := wire.NewReader(answer)
+	var refusal error
+	switch reader.ReadUint8() {
+	case statusNetworkMismatch:
+		if err := d.preamble.digest.Compare(roster.ReadDigest(reader), "the relay"); err != nil {
+			refusal = &MismatchError{err}
+		}
+	case statusInvalidHello:
+		refusal = &MismatchError{errors.New("the relay has another link key than the network file")}
+	case statusBusy:
+		refusal = newBusyError(reader.ReadUint32())
+	}
+	if refusal == nil || reader.Finish() != nil {
+		return fmt.Errorf("invalid answer of %d bytes with status %d", len(answer), answer[0])
+	}
+	return refusal
 }

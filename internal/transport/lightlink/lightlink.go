@@ -54,6 +54,7 @@ type socket interface {
 	// readMessage appends the next message to buffer. It fails if that exceeds
 	// maxSize bytes.
 	readMessage(buffer *messageBuffer, maxSize int) error
+	// writeMessage may overwrite message.
 	writeMessage(message []byte) error
 	close()
 }
@@ -106,7 +107,8 @@ func (c *encryptedConn) Read() ([]byte, error) {
 // readChunk appends one chunk's plaintext to c.received and returns its size.
 func (c *encryptedConn) readChunk() (int, error) {
 	offset := len(c.received.data)
-	if err := c.socket.readMessage(&c.received, min(c.maxReadSize-offset, chunkSize)+noisecipher.TagSize); err != nil {
+	maxSize := min(c.maxReadSize-offset, chunkSize) + noisecipher.TagSize
+	if err := c.socket.readMessage(&c.received, maxSize); err != nil {
 		return 0, err
 	}
 	ciphertext := c.received.data[offset:]

@@ -17,7 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 	"go.uber.org/goleak"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -30,52 +30,62 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // testRelay is relay 0 of network. It passes its connections to the test.
 type testRelay struct {
 	net.Listener
-	network    *roster.Network
-	dial       DialFunc
-	accepted   chan Conn
-	writeCount atomic.Int64
+	network               *roster.Network
+	dialer                *Dialer
+	accepted              chan Conn
+	readCount, writeCount atomic.Int64
 }
 
-type writeCountingConn struct {
+type countingConn struct {
 	net.Conn
-	writeCount *atomic.Int64
+	relay *testRelay
 }
 
-func (c writeCountingConn) Write(data []byte) (int, error) {
-	c.writeCount.Add(1)
+func (c countingConn) Write(data []byte) (int, error) {
+	c.relay.writeCount.Add(1)
 	return c.Conn.Write(data)
+}
+
+func (c countingConn) Read(data []byte) (int, error) {
+	c.relay.readCount.Add(1)
+	return c.Conn.Read(data)
 }
 
 func (r *testRelay) Accept() (net.Conn, error) {
 	conn, err := r.Listener.Accept()
-	return writeCountingConn{Conn: conn, writeCount: &r.writeCount}, err
+	return countingConn{Conn: conn, relay: r}, err
 }
 
-func startRelay(t testing.TB, listener net.Listener, dial DialFunc) *testRelay {
+func startRelay(t testing.TB, listener net.Listener, dial DialFunc, options ...HandlerOption) *testRelay {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	network.Relays[0].LightURL = "ws://" + listener.Addr().String()
-	relay := &testRelay{Listener: listener, network: network, dial: dial, accepted: make(chan Conn, 1)}
+	relay := &testRelay{Listener: listener, network: network, accepted: make(chan Conn, 1)}
+	relay.dialer = NewDialer(network, dial)
 	ctx := t.Context()
 	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], func(conn Conn) {
 		relay.accepted <- conn
 		<-ctx.Done()
-	})}
+	}, options...)}
 	go func() { _ = server.Serve(relay) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return relay
 }
 
-func startTCPRelay(t testing.TB) *testRelay {
+func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireError(t, err, nil)
-	return startRelay(t, listener, nil)
+	return listener
+}
+
+func startTCPRelay(t testing.TB, options ...HandlerOption) *testRelay {
+	return startRelay(t, listenOnLoopback(t), nil, options...)
 }
 
 func (r *testRelay) connect(t testing.TB) (client, server Conn) {
 	// The connection must outlive the context of Dial.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	client, err := Dial(ctx, r.network, 0, r.dial)
+	client, err := r.dialer.Dial(ctx, 0)
 	requireError(t, err, nil)
 	t.Cleanup(func() { _ = client.Close() })
 	return client, <-r.accepted
@@ -110,11 +120,8 @@ func requireTransfer(t *testing.T, writer, reader Conn, size int) {
 func TestMessagesOfEverySizeArriveWithBothCiphers(t *testing.T) {
 	relay := startTCPRelay(t)
 	for _, cipherID := range []byte{cipherAESGCM, cipherChaChaPoly} {
-		config, err := newNoiseConfig(relay.network.ID, cipherID)
-		requireError(t, err, nil)
-		client, err := dialRelay(t.Context(), &relay.network.Relays[0], config, nil)
-		requireError(t, err, nil)
-		server := <-relay.accepted
+		relay.dialer.preamble.cipherID = cipherID
+		client, server := relay.connect(t)
 		requireErrorText(t, client.Write(make([]byte, MaxUplinkSize+1)), "exceeds the limit")
 		requireErrorText(t, server.Write(make([]byte, MaxDownlinkSize+1)), "exceeds the limit")
 		for _, size := range []int{0, 1, 18_000, initialReadSize - 16, chunkSize - 1, chunkSize, chunkSize + 1, MaxUplinkSize} {
@@ -136,18 +143,44 @@ func TestHandshakeAndDownlinkMessageTakeOneWriteEach(t *testing.T) {
 	}
 }
 
-func TestDialRefusesWrongKeyNetworkOrIndex(t *testing.T) {
+func TestSmallMessageTakesOneRead(t *testing.T) {
 	relay := startTCPRelay(t)
-	for _, field := range []*byte{&relay.network.ID[0], &relay.network.Relays[0].LinkKey[0]} {
-		*field ^= 1
-		_, err := Dial(t.Context(), relay.network, 0, nil)
-		requireErrorText(t, err, "another key, network ID or protocol version")
-		*field ^= 1
+	client, server := relay.connect(t)
+	relay.readCount.Store(0)
+	requireTransfer(t, client, server, 200)
+	if readCount := relay.readCount.Load(); readCount != 1 {
+		t.Errorf("%d reads, expected 1", readCount)
 	}
-	_, err := Dial(t.Context(), relay.network, 6, nil)
-	requireErrorText(t, err, "relayIndex 6 out of range")
-	if len(relay.accepted) != 0 {
-		t.Error("serve was called after a failed handshake")
+}
+
+func getStream(conn Conn) *stream { return &conn.(*encryptedConn).socket.(*nativeSocket).stream }
+
+func writeClientFrames(client Conn, frames ...ws.Frame) (err error) {
+	for _, frame := range frames {
+		err = errors.Join(err, ws.WriteFrame(getStream(client), ws.MaskFrame(frame)))
+	}
+	return err
+}
+
+// Browsers and reverse proxies may fragment a message and send pings at any frame boundary.
+func TestFragmentsAreJoinedAndPingsAnswered(t *testing.T) {
+	client, server := startTCPRelay(t).connect(t)
+	ciphertext, err := client.(*encryptedConn).sendCipher.Encrypt(nil, nil, []byte("message"))
+	requireError(t, err, nil)
+	requireError(t, writeClientFrames(client,
+		ws.NewPingFrame([]byte("before")),
+		ws.NewFrame(ws.OpBinary, false, ciphertext[:5]),
+		ws.NewPingFrame([]byte("between")),
+		ws.NewFrame(ws.OpContinuation, true, ciphertext[5:]),
+	), nil)
+	if message, err := server.Read(); err != nil || string(message) != "message" {
+		t.Fatalf("Read returned %q and error %v", message, err)
+	}
+	for _, expected := range []string{"before", "between"} {
+		frame, err := ws.ReadFrame(getStream(client).conn)
+		if err != nil || frame.Header.OpCode != ws.OpPong || string(frame.Payload) != expected {
+			t.Errorf("received %+v and error %v, expected a pong with %q", frame, err, expected)
+		}
 	}
 }
 
@@ -161,7 +194,13 @@ func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 		},
 		"decrypt chunk": func(c *encryptedConn) error { return c.socket.writeMessage([]byte("short")) },
 		"expected binary": func(c *encryptedConn) error {
-			return c.socket.(*nativeSocket).webSocket.Write(t.Context(), websocket.MessageText, nil)
+			return writeClientFrames(c, ws.NewTextFrame(nil))
+		},
+		"must be masked": func(c *encryptedConn) error {
+			return ws.WriteFrame(getStream(c), ws.NewBinaryFrame(nil))
+		},
+		"closed with code 1001": func(c *encryptedConn) error {
+			return writeClientFrames(c, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, "")))
 		},
 	} {
 		client, server := relay.connect(t)
@@ -177,7 +216,7 @@ func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 
 func TestErrorsOmitTheClientAddress(t *testing.T) {
 	client, server := startTCPRelay(t).connect(t)
-	tcpConn := client.(*encryptedConn).socket.(*nativeSocket).stream.Conn.(*net.TCPConn)
+	tcpConn := getStream(client).conn.(*net.TCPConn)
 	if server.RemoteAddress() != tcpConn.LocalAddr().String() {
 		t.Errorf("RemoteAddress is %s, expected %s", server.RemoteAddress(), tcpConn.LocalAddr())
 	}
@@ -188,13 +227,6 @@ func TestErrorsOmitTheClientAddress(t *testing.T) {
 	}
 }
 
-func TestAnyOriginMayConnect(t *testing.T) {
-	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://wallet.example"}}}
-	webSocket, _, err := websocket.Dial(t.Context(), startTCPRelay(t).network.Relays[0].LightURL, options) //nolint:bodyclose // The library owns the body.
-	requireError(t, err, nil)
-	requireError(t, webSocket.CloseNow(), nil)
-}
-
 // runWithPipeRelay runs test on a simulated clock, and checks how long it takes.
 func runWithPipeRelay(t *testing.T, expected time.Duration, test func(*testing.T, *testRelay)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -202,18 +234,6 @@ func runWithPipeRelay(t *testing.T, expected time.Duration, test func(*testing.T
 		test(t, startRelay(t, listener, listener.Dial))
 		if elapsed := time.Since(start); elapsed != expected {
 			t.Errorf("%v of simulated time elapsed, expected %v", elapsed, expected)
-		}
-	})
-}
-
-func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
-	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
-		for _, query := range []string{"", "?hello=xyz", "?hello=0201"} {
-			socket, err := dialSocket(t.Context(), relay.network.Relays[0].LightURL+query, relay.dial)
-			requireError(t, err, nil)
-			requireError(t, socket.readMessage(new(messageBuffer), 0), nil)
-			requireErrorText(t, socket.readMessage(new(messageBuffer), 0), "EOF")
-			socket.close()
 		}
 	})
 }
@@ -252,29 +272,4 @@ func TestCloseUnblocksReadAndWrite(t *testing.T) {
 			}
 		}
 	})
-}
-
-func BenchmarkDownlinkMessage(b *testing.B) {
-	client, server := startTCPRelay(b).connect(b)
-	for name, size := range map[string]int{"samples": 18_000, "fraud-proof": 108_000} {
-		b.Run(name, func(b *testing.B) {
-			message := make([]byte, size)
-			b.ReportAllocs()
-			for b.Loop() {
-				requireError(b, server.Write(message), nil)
-				_, err := client.Read()
-				requireError(b, err, nil)
-			}
-		})
-	}
-}
-
-// BenchmarkDial times both ends of a new connection.
-func BenchmarkDial(b *testing.B) {
-	relay := startTCPRelay(b)
-	b.ReportAllocs()
-	for b.Loop() {
-		client, server := relay.connect(b)
-		requireError(b, errors.Join(client.Close(), server.Close()), nil)
-	}
 }

@@ -4,57 +4,85 @@ package lightlink
 
 import (
 	"bufio"
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
-	"net/url"
-	"sync/atomic"
+	"sync"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 const (
 	platformCipher = cipherAESGCM
 
-	// initialReadSize holds one block's samples without growing.
+	// readBufferSize is the size of the only buffer that an idle connection holds. A frame that
+	// fits takes one system call, and the rest of a longer frame bypasses the buffer.
+	readBufferSize = 256
+	// initialReadSize bounds what a frame header alone can reserve. It holds one block's samples.
 	initialReadSize = 32 << 10
-	// These replace the HTTP server's two 4 KiB buffers. The read buffer holds a
-	// typical uplink message, and coalescingConn does the write buffering.
-	serverReadBufferSize  = 1024
-	serverWriteBufferSize = 16
-	// upgradeBufferSize holds a typical upgrade request or response.
-	upgradeBufferSize = 512
 )
 
-// nativeSocket implements socket with coder/websocket. It passes no cancelable
-// context to the library, which would allocate on each call; stream has the
-// timeouts.
-type nativeSocket struct {
-	webSocket *websocket.Conn
-	stream    *coalescingConn
-}
+// messageReaders lends a parser to each connection that is receiving a message.
+var messageReaders = sync.Pool{New: func() any { return new(wsutil.Reader) }}
 
-func newNativeSocket(webSocket *websocket.Conn, stream *coalescingConn) *nativeSocket {
-	webSocket.SetReadLimit(-1) // readMessage enforces the limit.
-	return &nativeSocket{webSocket: webSocket, stream: stream}
+// nativeSocket implements socket with gobwas/ws, which keeps no state between messages.
+type nativeSocket struct {
+	stream stream
+	input  *bufio.Reader
+	// side is ws.StateClientSide or ws.StateServerSide.
+	side ws.State
 }
 
 func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
-	messageType, reader, err := s.webSocket.Reader(context.Background())
-	if err != nil {
-		return err
-	}
-	if messageType != websocket.MessageBinary {
-		return fmt.Errorf("WebSocket message has type %v, expected binary", messageType)
-	}
-	for limit := len(buffer.data) + maxSize; ; {
-		if len(buffer.data) == cap(buffer.data) {
-			buffer.reserve(min(maxSize+1, initialReadSize))
+	for {
+		// Blocking here rather than inside the parser lets the goroutine keep the minimum stack size.
+		if _, err := s.input.Peek(1); err != nil {
+			return removeAddresses(err)
 		}
-		count, err := reader.Read(buffer.data[len(buffer.data):cap(buffer.data)])
+		isControl, err := s.readFrames(buffer, maxSize)
+		if err != nil || !isControl {
+			return removeAddresses(err)
+		}
+	}
+}
+
+// readFrames either handles one control frame or appends one message to buffer.
+func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl bool, err error) {
+	reader := messageReaders.Get().(*wsutil.Reader)
+	*reader = wsutil.Reader{Source: s.input, State: s.side, OnIntermediate: s.handleControlFrame}
+	defer func() {
+		*reader = wsutil.Reader{}
+		messageReaders.Put(reader)
+	}()
+	header, err := reader.NextFrame()
+	switch {
+	case err != nil:
+		return false, err
+	case header.OpCode.IsControl():
+		return true, s.handleControlFrame(header, reader)
+	case header.OpCode != ws.OpBinary:
+		return false, fmt.Errorf("WebSocket message has opcode %d, expected binary", header.OpCode)
+	}
+	buffer.reserve(int(min(header.Length, initialReadSize)))
+	return false, appendPayload(buffer, reader, maxSize)
+}
+
+func (s *nativeSocket) handleControlFrame(header ws.Header, payload io.Reader) error {
+	err := wsutil.ControlFrameHandler(&s.stream, s.side)(header, payload)
+	if closed, ok := errors.AsType[wsutil.ClosedError](err); ok {
+		return fmt.Errorf("WebSocket closed with code %d", closed.Code) // The peer's text must not reach a log.
+	}
+	return err
+}
+
+func appendPayload(buffer *messageBuffer, payload io.Reader, maxSize int) error {
+	for limit := len(buffer.data) + maxSize; ; {
+		buffer.reserve(1) // A full buffer doubles.
+		count, err := payload.Read(buffer.data[len(buffer.data):cap(buffer.data)])
 		buffer.data = buffer.data[:len(buffer.data)+count]
 		switch {
 		case len(buffer.data) > limit:
@@ -67,82 +95,22 @@ func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	}
 }
 
-func (s *nativeSocket) writeMessage(message []byte) error {
-	s.stream.beginBatch(len(message))
-	err := s.webSocket.Write(context.Background(), websocket.MessageBinary, message)
-	return errors.Join(err, s.stream.flushBatch())
+func (s *nativeSocket) writeMessage(message []byte) error { return s.writeMessageAfter(nil, message) }
+
+// writeMessageAfter sends prefix and the frame of message in one write.
+func (s *nativeSocket) writeMessageAfter(prefix, message []byte) error {
+	frame := ws.NewBinaryFrame(message)
+	if s.side.ClientSide() {
+		frame = ws.MaskFrameInPlace(frame)
+	}
+	borrowed := bufferpool.Get(len(prefix) + ws.MaxHeaderSize + len(message))
+	defer borrowed.Release()
+	output := bytes.NewBuffer(append(borrowed.Bytes[:0], prefix...))
+	if err := ws.WriteFrame(output, frame); err != nil {
+		return err
+	}
+	_, err := s.stream.Write(output.Bytes())
+	return removeAddresses(err)
 }
 
-func (s *nativeSocket) close() {
-	_ = s.stream.Close()
-	_ = s.webSocket.CloseNow()
-}
-
-func dialSocket(ctx context.Context, target string, dial DialFunc) (socket, error) {
-	httpTransport := &http.Transport{DisableCompression: true, MaxResponseHeaderBytes: 16 << 10, ReadBufferSize: upgradeBufferSize, WriteBufferSize: upgradeBufferSize}
-	defer httpTransport.CloseIdleConnections()
-	if dial == nil {
-		dial, httpTransport.Proxy = new(net.Dialer).DialContext, http.ProxyFromEnvironment
-	}
-	var stream atomic.Pointer[coalescingConn]
-	httpTransport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		// The transport's own context outlives the request, so ctx is used instead.
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		stream.Store(&coalescingConn{Conn: conn})
-		return stream.Load(), nil
-	}
-	client := &http.Client{
-		Transport:     httpTransport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-	webSocket, _, err := websocket.Dial(ctx, target, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library owns the body.
-	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		err = urlError.Err // Omits the hello.
-	}
-	if err != nil {
-		return nil, err
-	}
-	return newNativeSocket(webSocket, stream.Load()), nil
-}
-
-func acceptSocket(writer http.ResponseWriter, request *http.Request) (socket, error) {
-	upgrade := &upgradeWriter{ResponseWriter: writer}
-	// Any origin may connect: the link uses no cookies or other ambient authority.
-	webSocket, err := websocket.Accept(upgrade, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
-	if err != nil {
-		return nil, err
-	}
-	return newNativeSocket(webSocket, upgrade.stream), nil
-}
-
-// upgradeWriter substitutes a coalescingConn and small buffers when the
-// WebSocket library hijacks the connection. It sends the upgrade response in the
-// same packet as the first message.
-type upgradeWriter struct {
-	http.ResponseWriter
-	stream *coalescingConn
-}
-
-func (w *upgradeWriter) WriteHeader(statusCode int) {
-	if statusCode != http.StatusSwitchingProtocols {
-		w.ResponseWriter.WriteHeader(statusCode)
-	}
-}
-
-func (w *upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	if err != nil {
-		return nil, nil, err
-	}
-	w.stream = &coalescingConn{Conn: conn}
-	w.stream.beginBatch(answerSize) // Writes to a batch cannot fail.
-	_, _ = io.WriteString(w.stream, "HTTP/1.1 101 Switching Protocols\r\n")
-	_ = w.Header().Write(w.stream)
-	_, _ = io.WriteString(w.stream, "\r\n")
-	buffers.Reader = bufio.NewReaderSize(w.stream, serverReadBufferSize)
-	buffers.Writer = bufio.NewWriterSize(w.stream, serverWriteBufferSize)
-	return w.stream, buffers, nil
-}
+func (s *nativeSocket) close() { s.stream.close() }

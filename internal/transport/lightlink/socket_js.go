@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"sync"
 	"syscall/js"
 
@@ -21,9 +22,7 @@ const (
 	maxUnsentBytes    = 16 << 20
 )
 
-// browserSocket implements socket with the host's WebSocket API. The binding of
-// coder/websocket is not used because its receive queue is unbounded and its
-// Close waits for the peer.
+// browserSocket implements socket with the host's WebSocket API.
 type browserSocket struct {
 	webSocket js.Value
 	callbacks map[string]js.Func
@@ -36,8 +35,13 @@ type browserSocket struct {
 	closed     chan struct{}
 }
 
-func dialSocket(ctx context.Context, url string, _ DialFunc) (socket, error) {
-	webSocket, err := newWebSocket(url)
+// socketDialer opens WebSockets. The host chooses the proxy and verifies TLS certificates.
+type socketDialer struct{}
+
+func newSocketDialer(DialFunc) socketDialer { return socketDialer{} }
+
+func (socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
+	webSocket, err := newWebSocket(target.String())
 	if err != nil {
 		return nil, err
 	}
@@ -68,13 +72,13 @@ func dialSocket(ctx context.Context, url string, _ DialFunc) (socket, error) {
 
 // newWebSocket converts the constructor's exceptions, such as the one for
 // ws:// on an HTTPS page, into an error.
-func newWebSocket(url string) (webSocket js.Value, err error) {
+func newWebSocket(target string) (webSocket js.Value, err error) {
 	defer func() {
 		if exception := recover(); exception != nil {
-			err = fmt.Errorf("create WebSocket for %s: %v", url, exception)
+			err = fmt.Errorf("create WebSocket for %s: %v", target, exception)
 		}
 	}()
-	return js.Global().Get("WebSocket").New(url), nil
+	return js.Global().Get("WebSocket").New(target), nil
 }
 
 func (s *browserSocket) setCallback(property string, callback func(event js.Value)) {

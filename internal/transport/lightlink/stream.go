@@ -8,76 +8,40 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
-const (
-	writeTimeout = 10 * time.Second
-	// framingAllowance covers the WebSocket and TLS headers of one message.
-	framingAllowance = 512
-)
+const writeTimeout = 10 * time.Second
 
-// coalescingConn is the stream below a WebSocket. It merges the writes of one
-// message into one system call, applies writeTimeout, and removes socket
-// addresses from errors.
-type coalescingConn struct {
-	net.Conn
-
-	// mutex is needed because the reading goroutine writes pong frames.
-	mutex sync.Mutex
-	// borrowed backs batch between beginBatch and flushBatch, and is otherwise nil.
-	borrowed *bufferpool.Buffer
-	batch    []byte
+// stream is the connection below a WebSocket.
+type stream struct {
+	conn net.Conn
+	// writeMutex is needed because the reading goroutine writes pong frames.
+	writeMutex sync.Mutex
 }
 
-func (c *coalescingConn) beginBatch(payloadSize int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.borrowed == nil {
-		c.borrowed = bufferpool.Get(payloadSize + framingAllowance)
-		c.batch = c.borrowed.Bytes[:0]
+// Write sends whole frames within writeTimeout.
+func (s *stream) Write(frames []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
 	}
+	count, err := s.conn.Write(frames)
+	_ = s.conn.SetWriteDeadline(time.Time{}) // An expiring deadline would wake an idle process.
+	return count, err
 }
 
-func (c *coalescingConn) flushBatch() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, err := c.writeWithTimeout(c.batch)
-	c.borrowed.Release()
-	c.borrowed, c.batch = nil, nil
-	return err
-}
-
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.borrowed == nil {
-		return c.writeWithTimeout(data)
+// close omits the closure alert of every TLS layer, because its write can block.
+func (s *stream) close() {
+	conn := s.conn
+	for {
+		tlsConn, isTLS := conn.(*tls.Conn)
+		if !isTLS {
+			_ = conn.Close()
+			return
+		}
+		conn = tlsConn.NetConn()
 	}
-	c.batch = append(c.batch, data...)
-	return len(data), nil
-}
-
-func (c *coalescingConn) writeWithTimeout(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return 0, removeAddresses(err)
-	}
-	count, err := c.Conn.Write(data)
-	return count, removeAddresses(err)
-}
-
-func (c *coalescingConn) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
-	return count, removeAddresses(err)
-}
-
-// Close omits the TLS closure alert, whose write can block.
-func (c *coalescingConn) Close() error {
-	if tlsConn, ok := c.Conn.(*tls.Conn); ok {
-		return removeAddresses(tlsConn.NetConn().Close())
-	}
-	return removeAddresses(c.Conn.Close())
 }
 
 func removeAddresses(err error) error {

@@ -6,9 +6,13 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // vectors are the transcripts in docs/formats/light-link.md.
@@ -19,15 +23,17 @@ var vectors = []struct {
 }{
 	{
 		cipherID: cipherAESGCM, cipher: noise.CipherAESGCM,
-		hello:    "03015dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22962055b0f2fd22213294f70e1f8f0480",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b31b841ab20876cf57e99f852fae93804",
+		hello: "0401" + hex.EncodeToString(vectorDigest) +
+			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22408c87b3d8deb1af49956b7f2f90f271",
+		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b40942806f01d2f5e000774c62689d942",
 		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
 		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
 	},
 	{
 		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
-		hello:    "03025dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef220910e9fb3b4b246063c241eb43cdfe6b",
-		answer:   "ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b449bc72f7129ef1c69424c3f51b24e5c",
+		hello: "0402" + hex.EncodeToString(vectorDigest) +
+			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef229245e067441afbd8fb8e02a5a6a7021c",
+		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10bb5ad82e67b35151d3006f4f6176f2b26",
 		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
 		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
 	},
@@ -35,6 +41,10 @@ var vectors = []struct {
 
 // repeatByte returns the 32-byte inputs of the vectors.
 func repeatByte(value byte) []byte { return bytes.Repeat([]byte{value}, 32) }
+
+var vectorDigest = bytes.Repeat([]byte{5}, 48)
+
+func getVectorDigest() roster.Digest { return roster.ReadDigest(wire.NewReader(vectorDigest)) }
 
 func decodeHex(t testing.TB, text string) []byte {
 	data, err := hex.DecodeString(text)
@@ -68,14 +78,16 @@ func (*scriptedSocket) close() {}
 
 // runVectorClient sends "ping" on socket and returns the first downlink message.
 func runVectorClient(t *testing.T, cipherID byte, socket *scriptedSocket) ([]byte, error) {
-	config, err := newNoiseConfig([32]byte(repeatByte(1)), cipherID)
-	requireError(t, err, nil)
-	config.Random = bytes.NewReader(repeatByte(3))
+	dialer := &Dialer{
+		network:  &roster.Network{ID: [32]byte(repeatByte(1))},
+		preamble: preamble{cipherID: cipherID, digest: getVectorDigest()},
+		random:   bytes.NewReader(repeatByte(3)),
+	}
 	client := &encryptedConn{socket: socket, maxReadSize: MaxDownlinkSize, maxWriteSize: MaxUplinkSize}
-	state, hello, err := beginHandshake(config, [32]byte(getVectorLinkKey(t).Public))
+	state, hello, err := dialer.beginHandshake([32]byte(getVectorLinkKey(t).Public))
 	requireError(t, err, nil)
 	socket.written = append(socket.written, hello)
-	if err := client.readAnswer(state); err != nil {
+	if err := dialer.readAnswer(client, state); err != nil {
 		return nil, err
 	}
 	requireError(t, client.Write([]byte("ping")), nil)
@@ -95,15 +107,16 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 		requireError(t, err, io.EOF)
 		compareHex("hello", socket.written[0], vector.hello)
 
+		prologue := slices.Concat([]byte("dasnet light link"), []byte{4, vector.cipherID}, vectorDigest, repeatByte(1))
 		relay, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256), Pattern: noise.HandshakeNK,
-			Prologue:      append(append([]byte("dasnet light link"), 3, vector.cipherID), repeatByte(1)...),
+			Prologue:      prologue,
 			StaticKeypair: getVectorLinkKey(t), Random: bytes.NewReader(repeatByte(4)),
 		})
 		requireError(t, err, nil)
-		_, _, _, err = relay.ReadMessage(nil, socket.written[0][2:])
+		_, _, _, err = relay.ReadMessage(nil, socket.written[0][50:])
 		requireError(t, err, nil)
-		answer, _, downlinkCipher, err := relay.WriteMessage(nil, nil)
+		answer, _, downlinkCipher, err := relay.WriteMessage([]byte{0}, nil)
 		requireError(t, err, nil)
 		downlink, err := downlinkCipher.Encrypt(nil, nil, []byte("pong"))
 		requireError(t, err, nil)
@@ -119,17 +132,23 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	relay := &handler{networkID: [32]byte(repeatByte(1)), linkKey: getVectorLinkKey(f)}
+	relay := &handler{networkID: [32]byte(repeatByte(1)), digest: getVectorDigest(), linkKey: getVectorLinkKey(f)}
 	valid := make(map[string]bool)
 	for _, vector := range vectors {
 		valid[vector.hello] = true
 		f.Add(decodeHex(f, vector.hello))
 		f.Add(decodeHex(f, "01"+vector.hello[2:]))
-		f.Add(decodeHex(f, "0303"+vector.hello[4:]))
+		f.Add(decodeHex(f, "0403"+vector.hello[4:]))
 	}
 	f.Fuzz(func(t *testing.T, hello []byte) {
-		if _, err := relay.readHello(hello); (err == nil) != valid[hex.EncodeToString(hello)] {
-			t.Errorf("hello %x gave error %v", hello, err)
+		encoded := hex.EncodeToString(hello)
+		isAccepted := false
+		if parsed, _ := relay.parseHello(encoded); parsed != nil {
+			_, err := relay.answerHello(new(encryptedConn), parsed)
+			isAccepted = err == nil
+		}
+		if isAccepted != valid[encoded] {
+			t.Errorf("hello %x: isAccepted is %t", hello, isAccepted)
 		}
 	})
 }

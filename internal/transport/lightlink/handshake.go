@@ -1,0 +1,58 @@
+package lightlink
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/flynn/noise"
+
+	"github.com/baltra/dasnet/internal/crypto/noisecipher"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	protocolVersion = 4
+	protocolLabel   = "dasnet light link"
+
+	cipherAESGCM     = 1
+	cipherChaChaPoly = 2
+
+	// noiseMessageSize is the size of both handshake messages: an ephemeral key and a tag.
+	noiseMessageSize = 32 + noisecipher.TagSize
+	maxAnswerSize    = 1 + max(noiseMessageSize, roster.DigestSize)
+	// helloParameter carries the first message in the upgrade request, which saves a round trip.
+	helloParameter = "hello"
+)
+
+// The first byte of the relay's answer is a status. A relay of another version sends an empty answer.
+const (
+	statusAccepted        = 0 // The second Noise message follows.
+	statusNetworkMismatch = 1 // The relay's roster.Digest follows.
+	statusInvalidHello    = 2
+	statusBusy            = 3 // The retry time follows, in seconds, as a uint32.
+)
+
+// preamble is the cleartext start of a hello. The Noise prologue authenticates it.
+type preamble struct {
+	cipherID byte
+	digest   roster.Digest
+}
+
+func (p preamble) encode() []byte { return p.digest.Append([]byte{protocolVersion, p.cipherID}) }
+
+// newNoiseConfig returns the part of the configuration that both ends share.
+func (p preamble) newNoiseConfig(networkID [32]byte) (noise.Config, error) {
+	config := noise.Config{
+		Pattern:  noise.HandshakeNK,
+		Prologue: slices.Concat([]byte(protocolLabel), p.encode(), networkID[:]),
+	}
+	switch p.cipherID {
+	case cipherAESGCM:
+		config.CipherSuite = noisecipher.CompactAESGCM
+	case cipherChaChaPoly:
+		config.CipherSuite = noisecipher.ChaChaPoly
+	default:
+		return config, fmt.Errorf("unknown cipher %d", p.cipherID)
+	}
+	return config, nil
+}

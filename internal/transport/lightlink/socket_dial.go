@@ -1,0 +1,129 @@
+//go:build !js
+
+package lightlink
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/gobwas/ws"
+)
+
+// maxResponseSize bounds the HTTP response of a relay or a proxy, in bytes.
+const maxResponseSize = 16 << 10
+
+var defaultPorts = map[string]string{
+	"ws": "80", "wss": "443", "http": "80", "https": "443", "socks5": "1080", "socks5h": "1080",
+}
+
+// socketDialer opens WebSockets.
+type socketDialer struct {
+	dial DialFunc
+	// findProxy returns nil for a direct connection.
+	findProxy func(*http.Request) (*url.URL, error)
+	// rootCertificates is nil to trust the system's certificate authorities.
+	rootCertificates *x509.CertPool
+}
+
+func newSocketDialer(dial DialFunc) socketDialer {
+	if dial != nil {
+		return socketDialer{dial: dial, findProxy: http.ProxyURL(nil)}
+	}
+	// The light node detects dead relays itself. TCP's keepalive would triple an idle link's packets.
+	tcp := &net.Dialer{KeepAlive: -1}
+	return socketDialer{dial: tcp.DialContext, findProxy: http.ProxyFromEnvironment}
+}
+
+func getHostPort(target *url.URL) string {
+	return net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme]))
+}
+
+func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
+	httpURL := &url.URL{Scheme: strings.Replace(target.Scheme, "ws", "http", 1), Host: target.Host}
+	proxyURL, err := d.findProxy(&http.Request{URL: httpURL})
+	if err != nil {
+		return nil, err
+	}
+	conn, err := d.dial(ctx, "tcp", getHostPort(cmp.Or(proxyURL, target)))
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	socket, err := d.openLayers(conn, proxyURL, target)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, removeAddresses(err)
+	}
+	return socket, nil
+}
+
+// openLayers runs the handshakes of the proxy (unless proxyURL is nil), TLS and WebSocket on conn.
+func (d socketDialer) openLayers(conn net.Conn, proxyURL, target *url.URL) (*nativeSocket, error) {
+	if proxyURL != nil {
+		conn = d.wrapTLS(conn, proxyURL)
+		if err := openTunnel(conn, proxyURL, getHostPort(target)); err != nil {
+			return nil, fmt.Errorf("proxy %s: %w", proxyURL.Host, removeAddresses(err))
+		}
+	}
+	return requestUpgrade(d.wrapTLS(conn, target), target)
+}
+
+// wrapTLS adds a TLS layer if the scheme of peer requires one.
+func (d socketDialer) wrapTLS(conn net.Conn, peer *url.URL) net.Conn {
+	if peer.Scheme != "wss" && peer.Scheme != "https" {
+		return conn
+	}
+	return tls.Client(conn, &tls.Config{ServerName: peer.Hostname(), RootCAs: d.rootCertificates})
+}
+
+func requestUpgrade(conn net.Conn, target *url.URL) (*nativeSocket, error) {
+	var refusal error
+	dialer := ws.Dialer{
+		ReadBufferSize: readBufferSize,
+		// Some reverse proxies refuse a request without this field.
+		Header:        ws.HandshakeHeaderString("User-Agent: dasnet\r\n"),
+		OnStatusError: func(_ int, _ []byte, response io.Reader) { refusal = parseBusyResponse(response) },
+	}
+	limited := &io.LimitedReader{R: conn, N: maxResponseSize}
+	input, _, err := dialer.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{limited, conn}, target)
+	if err != nil && limited.N == 0 {
+		return nil, fmt.Errorf("HTTP response exceeds the limit of %d bytes", maxResponseSize)
+	}
+	if err != nil {
+		return nil, cmp.Or(refusal, err)
+	}
+	// The library returns its reader only if that holds the start of the first frame.
+	limited.N = math.MaxInt64
+	if input == nil {
+		input = bufio.NewReaderSize(conn, readBufferSize)
+	}
+	return &nativeSocket{stream: stream{conn: conn}, input: input, side: ws.StateClientSide}, nil
+}
+
+// parseBusyResponse returns a *BusyError for status 503 with a Retry-After in seconds, and otherwise nil.
+func parseBusyResponse(encoded io.Reader) error {
+	response, err := http.ReadResponse(bufio.NewReader(encoded), nil) //nolint:bodyclose // Close would await the body.
+	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
+		if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32); err == nil {
+			return newBusyError(uint32(seconds))
+		}
+	}
+	return nil
+}
