@@ -1,13 +1,15 @@
 package transport
 
 import (
-	"container/list"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/base/netsource"
 )
 
 const (
@@ -24,24 +26,42 @@ type pendingHandshakes struct {
 	limit int
 
 	mutex sync.Mutex
-	conns list.List
+	conns []pendingConn
 }
 
-// add registers conn. At the limit it closes the oldest connection rather than
-// the newest, so silent connections cannot lock out members.
-func (p *pendingHandshakes) add(conn net.Conn) *list.Element {
+type pendingConn struct {
+	conn   net.Conn
+	source netsource.Source
+}
+
+// add registers conn. At the limit it closes the oldest connection of the source
+// that has the most, so silent connections cannot lock out members.
+func (p *pendingHandshakes) add(conn net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.conns.Len() >= p.limit {
-		_ = p.conns.Remove(p.conns.Front()).(net.Conn).Close()
+	p.conns = append(p.conns, pendingConn{conn: conn, source: netsource.FromAddress(conn.RemoteAddr())})
+	if len(p.conns) <= p.limit {
+		return
 	}
-	return p.conns.PushBack(conn)
+	counts := make(map[netsource.Source]int)
+	for _, pending := range p.conns {
+		counts[pending.source]++
+	}
+	evicted := slices.MaxFunc(p.conns, func(left, right pendingConn) int {
+		return counts[left.source] - counts[right.source]
+	})
+	_ = evicted.conn.Close()
+	p.removeLocked(evicted.conn)
 }
 
-func (p *pendingHandshakes) remove(element *list.Element) {
+func (p *pendingHandshakes) remove(conn net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.conns.Remove(element)
+	p.removeLocked(conn)
+}
+
+func (p *pendingHandshakes) removeLocked(conn net.Conn) {
+	p.conns = slices.DeleteFunc(p.conns, func(pending pendingConn) bool { return pending.conn == conn })
 }
 
 func (n *Node) acceptConnections() {
@@ -57,10 +77,10 @@ func (n *Node) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		element := handshakes.add(conn)
+		handshakes.add(conn)
 		n.endpoint.goroutines.Go(func() {
 			s, err := n.credentials.acceptSession(n.ctx, conn)
-			handshakes.remove(element)
+			handshakes.remove(conn)
 			if err != nil {
 				// The error is not logged: it can hold a client's address.
 				n.endpoint.countDrop("handshake_failed")

@@ -2,11 +2,11 @@ package transport
 
 import (
 	"errors"
-	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/netsource"
 )
 
 const (
@@ -27,11 +27,11 @@ type anonymousLinks struct {
 	countDrop func(reason string)
 
 	mutex   sync.Mutex
-	sources map[*link]netip.Prefix
+	sources map[*link]netsource.Source
 }
 
 func newAnonymousLinks(countDrop func(reason string)) *anonymousLinks {
-	a := &anonymousLinks{pool: newRequestPool(anonymousRequestLimits), countDrop: countDrop, sources: make(map[*link]netip.Prefix)}
+	a := &anonymousLinks{pool: newRequestPool(anonymousRequestLimits), countDrop: countDrop, sources: make(map[*link]netsource.Source)}
 	a.pool.reclaimReplyBytes = a.evictSlowReaders
 	return a
 }
@@ -48,7 +48,7 @@ func (a *anonymousLinks) runLink(l *link) {
 // addLink registers added. At a quota it evicts the link with the oldest last
 // request.
 func (a *anonymousLinks) addLink(added *link) {
-	addedSource := getSource(added.conn.RemoteAddr())
+	addedSource := netsource.FromAddress(added.conn.RemoteAddr())
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var all, sameSource []*link
@@ -94,13 +94,4 @@ func (a *anonymousLinks) countLinks() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return len(a.sources)
-}
-
-// getSource returns the unit of the per-source quota: an IPv4 address or an
-// IPv6 /64. All other addresses share the zero prefix.
-func getSource(address net.Addr) netip.Prefix {
-	addressPort, _ := netip.ParseAddrPort(address.String())
-	ip := addressPort.Addr().Unmap()
-	source, _ := ip.Prefix(min(ip.BitLen(), 64))
-	return source
 }

@@ -108,9 +108,9 @@ func TestHandshakeRefusesWrongNetworkKeyOrNode(t *testing.T) {
 			return c.dial(ctx, network, c.network.Storage[0].Address)
 		}
 		for expected, reader := range map[string]*transport.Reader{
-			"network ID":         transport.NewReader(&otherID, dialFirst),
-			"not in the roster":  transport.NewReader(otherKeys, dialFirst),
-			"expected storage-1": transport.NewReader(c.network, dialFirst),
+			"network ID":           transport.NewReader(&otherID, dialFirst),
+			"another producer key": transport.NewReader(otherKeys, dialFirst),
+			"expected storage-1":   transport.NewReader(c.network, dialFirst),
 		} {
 			_, err := reader.Request(t.Context(), getStorageID(1), kindEcho, nil, 0)
 			reader.Close()

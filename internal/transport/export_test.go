@@ -16,7 +16,7 @@ type RawSession struct {
 
 // DialRawSession connects to target anonymously.
 func DialRawSession(ctx context.Context, network *roster.Network, dial DialFunc, target roster.NodeID) (*RawSession, error) {
-	s, err := credentials{network: network}.dialSession(ctx, dial, target)
+	s, err := newCredentials(network, nil).dialSession(ctx, dial, target)
 	if err != nil {
 		return nil, err
 	}

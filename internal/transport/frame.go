@@ -18,6 +18,8 @@ const (
 	frameReply
 	frameError
 	frameBusy
+	// frameCredit returns the cost of handled low-priority messages to their sender.
+	frameCredit
 )
 
 const (
@@ -49,7 +51,7 @@ func (h frameHeader) appendTo(dst []byte) []byte {
 func readFrameHeader(reader *wire.Reader) (frameHeader, error) {
 	tag := reader.ReadUint8()
 	header := frameHeader{frameType: frameType(tag >> 1), priority: Priority(tag & 1)}
-	if header.frameType > frameBusy {
+	if header.frameType > frameCredit {
 		return header, fmt.Errorf("unknown frame type %d", header.frameType)
 	}
 	if header.frameType != frameContinuation {
@@ -63,6 +65,13 @@ func readFrameHeader(reader *wire.Reader) (frameHeader, error) {
 	}
 	return header, reader.Err()
 }
+
+func (h frameHeader) isBulkMessage() bool {
+	return h.frameType == frameMessage && h.priority == PriorityLow
+}
+
+// getCost returns the bytes that the frame counts toward a queue's limit and a link's window.
+func (h frameHeader) getCost() int64 { return int64(h.size + queuedFrameOverhead) }
 
 func (h frameHeader) checkSize(maxSize int) error {
 	if h.size > maxSize {

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion = 3
+	protocolVersion = 4
 	protocolLabel   = "dasnet server link"
 	dialerLabel     = "dasnet link dialer"
 	listenerLabel   = "dasnet link listener"
@@ -31,11 +33,16 @@ const (
 // credentials are the local inputs of a handshake.
 type credentials struct {
 	network *roster.Network
+	digest  roster.Digest
 	// key is nil for an anonymous reader.
 	key ed25519.PrivateKey
 	// incarnation is drawn at each start, so a peer can distinguish a restart
 	// from a duplicate connection.
 	incarnation uint64
+}
+
+func newCredentials(network *roster.Network, key ed25519.PrivateKey) credentials {
+	return credentials{network: network, digest: network.ComputeDigest(), key: key, incarnation: rand.Uint64()}
 }
 
 // session is an encrypted connection. The handshake is Noise NN, after which
@@ -47,6 +54,7 @@ type session struct {
 	receiveCipher   *noise.CipherState
 	peer            roster.NodeID
 	peerIncarnation uint64
+	windowSize      int64
 }
 
 // dialSession connects to the roster member target and authenticates it.
@@ -74,13 +82,13 @@ func (c credentials) acceptSession(ctx context.Context, conn net.Conn) (*session
 // openSession runs exchange on conn, and closes conn if it fails.
 func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
 	conn = configureSocket(conn)
-	s := &session{conn: conn, records: newRecordReader(conn)}
+	s := &session{conn: conn, records: newRecordReader(conn), windowSize: computeWindowSize(c.network)}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noisecipher.AESGCM,
 			Pattern:     noise.HandshakeNN,
 			Initiator:   initiator,
-			Prologue:    append([]byte(protocolLabel), c.encodeHello()...),
+			Prologue:    append([]byte(protocolLabel), protocolVersion),
 		})
 		if err != nil {
 			return err
@@ -114,7 +122,7 @@ func (c credentials) encodeHello() []byte {
 }
 
 func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, target roster.NodeID) error {
-	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), c.encodeHello())
+	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), []byte{protocolVersion})
 	if err != nil {
 		return err
 	}
@@ -123,7 +131,7 @@ func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, 
 	}
 	answer, err := s.records.readRecord(maxHandshakeRecordSize)
 	if err != nil {
-		return fmt.Errorf("no answer to protocol version %d and network ID %x: %w", protocolVersion, c.network.ID, err)
+		return fmt.Errorf("no answer to protocol version %d: %w", protocolVersion, err)
 	}
 	if _, s.sendCipher, s.receiveCipher, err = state.ReadMessage(nil, answer); err != nil {
 		return err
@@ -146,8 +154,8 @@ func (c credentials) answerHandshake(s *session, state *noise.HandshakeState) er
 	if err != nil {
 		return err
 	}
-	if expected := c.encodeHello(); !bytes.Equal(hello, expected) {
-		return fmt.Errorf("protocol version and network ID are %x, expected %x", hello, expected)
+	if !bytes.Equal(hello, []byte{protocolVersion}) {
+		return fmt.Errorf("hello is %x, expected protocol version %d", hello, protocolVersion)
 	}
 	var answer []byte
 	if answer, s.receiveCipher, s.sendCipher, err = state.WriteMessage(make([]byte, recordPrefixSize), nil); err != nil {
@@ -163,6 +171,7 @@ func (c credentials) answerHandshake(s *session, state *noise.HandshakeState) er
 func (c credentials) writeIdentity(s *session, preceding []byte, label string, handshakeHash []byte) error {
 	record := make([]byte, recordPrefixSize, maxHandshakeRecordSize)
 	if c.key != nil {
+		record = c.digest.Append(record)
 		record = append(record, c.key.Public().(ed25519.PublicKey)...)
 		record = binary.BigEndian.AppendUint64(record, c.incarnation)
 		record = append(record, ed25519.Sign(c.key, slices.Concat([]byte(label), handshakeHash))...)
@@ -180,6 +189,15 @@ func (c credentials) readIdentity(s *session, label string, handshakeHash []byte
 	identity, err := s.readPlaintext(maxHandshakeRecordSize)
 	if err != nil {
 		return err
+	}
+	// The digest is compared first: it explains why a key is not in the roster.
+	if len(identity) > 0 {
+		reader := wire.NewReader(identity)
+		digest := roster.ReadDigest(reader)
+		identity = reader.ReadRemaining()
+		if err := cmp.Or(reader.Err(), c.digest.Compare(digest, "the peer")); err != nil {
+			return err
+		}
 	}
 	s.peer, s.peerIncarnation, err = verifyIdentity(c.network, identity, slices.Concat([]byte(label), handshakeHash))
 	return err

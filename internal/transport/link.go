@@ -13,7 +13,7 @@ const (
 	keepaliveInterval = 20 * time.Second
 	// readTimeout bounds the wait for one record.
 	readTimeout = 3 * keepaliveInterval
-	// writeTimeout bounds the write of one batch, and the wait for its acknowledgement.
+	// writeTimeout bounds a write without progress, and the wait for an acknowledgement.
 	writeTimeout = 20 * time.Second
 )
 
@@ -40,8 +40,8 @@ type endpoint struct {
 	goroutines    sync.WaitGroup
 }
 
-// link multiplexes frames over a session, with one reader and one writer
-// goroutine.
+// link multiplexes frames over a session, with one goroutine each to read, to
+// write, and to handle low-priority messages.
 type link struct {
 	*session
 	endpoint *endpoint
@@ -57,6 +57,7 @@ type link struct {
 	// incoming belongs to the reader goroutine.
 	incoming [priorityCount]incomingFrame
 
+	bulk   bulkFlow
 	calls  callTable
 	served servedRequests
 }
@@ -65,6 +66,7 @@ type link struct {
 // if endpoint has no request handlers.
 func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *requestPool) *link {
 	l := &link{session: session, endpoint: endpoint, writeSignal: make(chan struct{}, 1), probeSignal: make(chan struct{}, 1)}
+	l.bulk.signal = make(chan struct{}, 1)
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l
@@ -74,11 +76,13 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 func (l *link) run() error {
 	stop := context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
 	defer stop()
-	var writer sync.WaitGroup
-	writer.Go(func() { l.cancel(l.writeFrames()) })
+	var workers sync.WaitGroup
+	workers.Go(func() { l.cancel(l.writeFrames()) })
+	workers.Go(func() { l.cancel(l.handleBulkMessages()) })
 	l.cancel(l.readFrames())
 	_ = l.conn.Close()
-	writer.Wait()
+	close(l.bulk.signal)
+	workers.Wait()
 	l.served.releaseAllReplies()
 	cause := context.Cause(l.ctx)
 	if errors.Is(cause, errProtocol) {

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -37,10 +38,11 @@ type Node struct {
 	credentials credentials
 	endpoint    endpoint
 	// peers is immutable after NewNode.
-	peers      map[roster.NodeID]*peer
-	dialSlots  chan struct{}
-	memberPool *requestPool
-	anonymous  *anonymousLinks
+	peers       map[roster.NodeID]*peer
+	dialSlots   chan struct{}
+	memberPool  *requestPool
+	anonymous   *anonymousLinks
+	mismatchLog rate.Sometimes
 
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -68,7 +70,8 @@ func NewNode(config Config) (*Node, error) {
 	n := &Node{
 		config:      config,
 		self:        self,
-		credentials: credentials{network: config.Network, key: config.Key.Identity, incarnation: rand.Uint64()},
+		credentials: newCredentials(config.Network, config.Key.Identity),
+		mismatchLog: rate.Sometimes{Interval: mismatchLogInterval},
 		endpoint:    endpoint{countDrop: config.CountDrop},
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
@@ -172,6 +175,8 @@ type Statistics struct {
 	// QueuedBytes is the backlog toward roster members.
 	QueuedBytes                         int
 	MemberLinkCount, AnonymousLinkCount int
+	// RosterError wraps roster.ErrMismatch if more members have another network file than are connected.
+	RosterError error
 }
 
 // GetStatistics returns the current values.
@@ -181,11 +186,17 @@ func (n *Node) GetStatistics() Statistics {
 		ReceivedBytes:      n.endpoint.receivedBytes.Load(),
 		AnonymousLinkCount: n.anonymous.countLinks(),
 	}
+	var mismatches []error
 	for _, p := range n.peers {
 		if l := p.link.Load(); l.isOpen() {
 			statistics.MemberLinkCount++
 			statistics.QueuedBytes += l.getQueuedBytes()
+		} else if mismatch := p.mismatch.Load(); mismatch != nil {
+			mismatches = append(mismatches, *mismatch)
 		}
+	}
+	if len(mismatches) > statistics.MemberLinkCount {
+		statistics.RosterError = mismatches[0]
 	}
 	return statistics
 }

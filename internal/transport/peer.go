@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -24,6 +25,8 @@ const (
 	timeoutBackoff = time.Second
 	// stableLinkAge is the lifetime after which a link resets the backoff.
 	stableLinkAge = time.Second
+
+	mismatchLogInterval = 10 * time.Minute
 )
 
 // Without a limit on dials, nodes that start together dial every pair from both
@@ -44,6 +47,8 @@ type peer struct {
 	id roster.NodeID
 	// link is the newest link, open or closed.
 	link atomic.Pointer[link]
+	// mismatch is the error of the last dial if it found another network file.
+	mismatch atomic.Pointer[error]
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
@@ -60,6 +65,11 @@ func (n *Node) maintainLink(p *peer) {
 		if !p.link.Load().isOpen() {
 			err = n.dialPeer(p)
 		}
+		if errors.Is(err, roster.ErrMismatch) {
+			n.handleMismatch(p, err)
+			continue
+		}
+		p.mismatch.Store(nil)
 		backoff = min(backoff*backoffFactor, maxBackoff)
 		if l := p.link.Load(); l.isOpen() {
 			warned = false
@@ -81,6 +91,16 @@ func (n *Node) maintainLink(p *peer) {
 		case <-n.ctx.Done():
 		}
 	}
+}
+
+// handleMismatch waits for the longest backoff. The peer dials by itself if it restarts with another file.
+func (n *Node) handleMismatch(p *peer, err error) {
+	p.mismatch.Store(new(fmt.Errorf("connect to %v: %w", p.id, err)))
+	n.mismatchLog.Do(func() {
+		n.config.Logger.Error("a peer has another network file; compare them with `dasnet network show`",
+			"peer", p.id.String(), "error", err)
+	})
+	timing.Sleep(n.ctx, maxBackoff)
 }
 
 // waitForDisconnect returns how long l stayed open. It consumes changeSignal,

@@ -48,7 +48,7 @@ func (q *sendQueue) push(header frameHeader, parts [][]byte, isCopied bool) bool
 	for _, part := range parts {
 		header.size += len(part)
 	}
-	cost := int64(header.size + queuedFrameOverhead)
+	cost := header.getCost()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.closed || header.size > MaxFrameSize || q.queuedBytes.Load()+cost > maxQueuedBytes {
@@ -118,7 +118,7 @@ func (q *sendQueue) appendFragment(dst []byte, limit int) (_ []byte, complete bo
 	q.active.buffers[q.headerIndex] = nil
 	q.headerIndex++
 	q.sentSize = 0
-	q.queuedBytes.Add(-int64(header.size + queuedFrameOverhead))
+	q.queuedBytes.Add(-header.getCost())
 	return dst, true
 }
 

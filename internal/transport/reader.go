@@ -40,6 +40,9 @@ type dialAttempt struct {
 func (a *dialAttempt) isExpired() bool {
 	select {
 	case <-a.done:
+		if errors.Is(a.err, roster.ErrMismatch) {
+			return time.Since(a.finishedAt) > maxBackoff
+		}
 		if a.err != nil {
 			return time.Since(a.finishedAt) > dialFailureLifetime
 		}
@@ -55,7 +58,7 @@ func NewReader(network *roster.Network, dial DialFunc) *Reader {
 		dial = dialTCP
 	}
 	r := &Reader{
-		credentials: credentials{network: network},
+		credentials: newCredentials(network, nil),
 		dial:        dial,
 		endpoint:    endpoint{countDrop: func(string) {}},
 		attempts:    make(map[roster.NodeID]*dialAttempt),
@@ -121,6 +124,9 @@ func (r *Reader) runDialAttempt(attempt *dialAttempt, to roster.NodeID) {
 	if err != nil {
 		// err is not wrapped: a dial timeout must not match the errors of a caller's ctx.
 		attempt.err = fmt.Errorf("%w: connect to %v: %s", ErrNotConnected, to, err.Error())
+		if errors.Is(err, roster.ErrMismatch) {
+			attempt.err = fmt.Errorf("%w: %v: %w", ErrNotConnected, to, err)
+		}
 		close(attempt.done)
 		return
 	}

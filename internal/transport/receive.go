@@ -18,7 +18,7 @@ type incomingFrame struct {
 	// skipped frames are neither stored nor dispatched.
 	skipped bool
 	payload []byte
-	// borrowed backs the payload of a message that spans records.
+	// borrowed backs the payload of a message that spans records or has low priority.
 	borrowed *bufferpool.Buffer
 }
 
@@ -36,7 +36,7 @@ func (f *incomingFrame) addFragment(fragment []byte) {
 	case f.header.frameType != frameMessage:
 		// Requests and replies pass to another goroutine, which owns them.
 		f.payload = append(make([]byte, 0, f.header.size), fragment...)
-	case f.remainingSize == 0:
+	case f.remainingSize == 0 && !f.header.isBulkMessage():
 		f.payload = fragment
 	default:
 		f.borrowed = bufferpool.Get(f.header.size)
@@ -106,6 +106,11 @@ func (l *link) admitFrame(header frameHeader) (bool, error) {
 		if l.isAnonymous() {
 			return false, fmt.Errorf("message of kind %d from an anonymous reader", header.kind)
 		}
+		if header.isBulkMessage() {
+			if err := l.chargeWindow(header); err != nil {
+				return false, err
+			}
+		}
 		route := l.endpoint.messageRoutes[header.kind].Load()
 		if route == nil {
 			l.endpoint.countDrop("unknown_kind")
@@ -123,14 +128,18 @@ func (l *link) admitFrame(header frameHeader) (bool, error) {
 
 func (l *link) dispatchFrame(frame *incomingFrame) error {
 	defer frame.reset()
+	if frame.header.isBulkMessage() {
+		l.enqueueBulkMessage(frame) // A skipped message needs its credit too.
+		return nil
+	}
 	if frame.skipped {
 		return nil
 	}
 	switch header := frame.header; header.frameType {
 	case frameMessage:
-		if err := l.endpoint.messageRoutes[header.kind].Load().handler(l.peer, frame.payload); err != nil {
-			return fmt.Errorf("message of kind %d: %w", header.kind, err)
-		}
+		return l.handleMessage(frame)
+	case frameCredit:
+		return l.handleCredit(frame.payload)
 	case frameRequest:
 		return l.startRequest(header, frame.payload)
 	case frameCancel:
@@ -141,6 +150,16 @@ func (l *link) dispatchFrame(frame *incomingFrame) error {
 		l.calls.complete(header.requestID, callResult{err: &RemoteError{Message: string(frame.payload)}})
 	case frameBusy:
 		l.calls.complete(header.requestID, callResult{err: ErrBusy})
+	}
+	return nil
+}
+
+func (l *link) handleMessage(frame *incomingFrame) error {
+	if frame.skipped {
+		return nil
+	}
+	if err := l.endpoint.messageRoutes[frame.header.kind].Load().handler(l.peer, frame.payload); err != nil {
+		return fmt.Errorf("message of kind %d: %w", frame.header.kind, err)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 // maxBatchSize bounds one write, and with it the PriorityLow bytes that are
 // encrypted ahead of a newly queued PriorityHigh frame.
-const maxBatchSize = 256 << 10
+const maxBatchSize = 128 << 10
 
 // writeFrames is the link's writer goroutine.
 func (l *link) writeFrames() (err error) {
@@ -32,8 +32,9 @@ func (l *link) writeFrames() (err error) {
 			l.endpoint.sentBytes.Add(recordOverhead)
 			err = l.writeEmptyRecord()
 		case <-l.writeSignal:
-			for size := l.getQueuedBytes(); size > 0 && err == nil; size = l.getQueuedBytes() {
-				hasSentFrames, err = true, l.writeBatch(min(size, maxBatchSize))
+			for err == nil && l.hasSendableFrame() {
+				hasSentFrames = true
+				err = l.writeBatch(min(l.getQueuedBytes(), maxBatchSize))
 			}
 		}
 	}
@@ -48,6 +49,16 @@ func getKeepaliveDelay() time.Duration {
 
 func (l *link) getQueuedBytes() int {
 	return int(l.queues[PriorityHigh].queuedBytes.Load() + l.queues[PriorityLow].queuedBytes.Load())
+}
+
+func (l *link) hasSendableFrame() bool {
+	for priority := range l.queues {
+		queue := &l.queues[priority]
+		if header, ok := queue.peek(); ok && !l.isBlockedByWindow(queue, header) {
+			return true
+		}
+	}
+	return false
 }
 
 // writeBatch encrypts queued frames into a pooled buffer of at least
@@ -83,8 +94,11 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 			if requiredSize > maxRecordPlaintext {
 				requiredSize = frameHeaderSize + 1
 			}
-			if limit-len(record) < requiredSize {
+			if limit-len(record) < requiredSize || l.isBlockedByWindow(queue, header) {
 				return record
+			}
+			if header.isBulkMessage() && queue.sentSize == 0 {
+				l.bulk.sentCost.Add(header.getCost())
 			}
 			var complete bool
 			record, complete = queue.appendFragment(record, limit)
@@ -105,9 +119,14 @@ func (s *session) writeEmptyRecord() error {
 }
 
 func (s *session) writeRecords(records []byte) error {
-	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
+	for {
+		if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
+		writtenSize, err := s.conn.Write(records)
+		if writtenSize == 0 || !isTimeout(err) {
+			return err
+		}
+		records = records[writtenSize:]
 	}
-	_, err := s.conn.Write(records)
-	return err
 }

@@ -60,7 +60,8 @@ type RemoteError struct {
 
 func (e *RemoteError) Error() string { return e.Message }
 
-// MessageHandler processes a one-way message on the link's reader goroutine.
+// MessageHandler processes a one-way message on one of the link's two goroutines:
+// calls are sequential per peer and priority, and the two priorities run concurrently.
 // payload is valid only during the call, and may be modified in place. An error
 // closes the link. The handler must not wait for a reply from the same peer.
 type MessageHandler = func(from roster.NodeID, payload []byte) error
@@ -107,7 +108,7 @@ type Mesh interface {
 	IsConnected(peer roster.NodeID) bool
 	// OnLinkChange adds a subscriber. For each peer, calls alternate strictly:
 	// connected before the link's first message, disconnected after its last.
-	// They run on the link's reader goroutine, like a MessageHandler.
+	// They run on the link's reader goroutine.
 	OnLinkChange(subscriber func(peer roster.NodeID, connected bool))
 }
 

@@ -35,6 +35,7 @@ func (c *writeCounter) Write(data []byte) (int, error) {
 // newDetachedLink returns a member link whose goroutines are not running.
 func newDetachedLink(ctx context.Context, conn net.Conn) *link {
 	s := &session{conn: conn, peer: roster.NodeID{Role: roster.RoleStorage}, sendCipher: noise.UnsafeNewCipherState(noisecipher.AESGCM, [32]byte{}, 0)}
+	s.windowSize = minWindowSize
 	return newLink(ctx, s, &endpoint{countDrop: func(string) {}}, newRequestPool(memberRequestLimits))
 }
 
@@ -68,6 +69,10 @@ func FuzzVerifyIdentity(f *testing.F) {
 	}
 	if peer, _, err := verifyIdentity(network, encodeIdentity("this session"), []byte("this session")); err != nil || peer.String() != "relay-2" {
 		f.Fatalf("valid identity gave peer %v, error %v", peer, err)
+	}
+	otherNetwork, _ := rostertest.NewNetwork(f, 6, 6)
+	if _, _, err := verifyIdentity(otherNetwork, encodeIdentity("this session"), []byte("this session")); err == nil {
+		f.Fatal("an identity that is not in the roster was accepted")
 	}
 	f.Add(encodeIdentity("another session"))
 	f.Add(encodeIdentity("this session")[:50])
@@ -126,4 +131,39 @@ func FuzzProcessRecord(f *testing.F) {
 			t.Errorf("%d requests remain pending", pendingCount)
 		}
 	})
+}
+
+// remoteConn is a connection from address that records whether it was closed.
+type remoteConn struct {
+	net.Conn
+	address  string
+	isClosed bool
+}
+
+func (c *remoteConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.address)} }
+
+func (c *remoteConn) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func TestHandshakeFloodEvictsOnlyItsOwnSource(t *testing.T) {
+	handshakes, member := &pendingHandshakes{limit: 8}, &remoteConn{address: "192.0.2.1"}
+	handshakes.add(member)
+	for range 100 {
+		handshakes.add(&remoteConn{address: "192.0.2.2"})
+	}
+	if member.isClosed || len(handshakes.conns) != handshakes.limit {
+		t.Errorf("%d handshakes are pending, and the other source's is closed: %t", len(handshakes.conns), member.isClosed)
+	}
+}
+
+func TestMessageBeyondTheWindowIsAProtocolViolation(t *testing.T) {
+	l := newDetachedLink(t.Context(), nil)
+	header := frameHeader{frameType: frameMessage, priority: PriorityLow, size: minWindowSize / 2}
+	for index := range 3 {
+		if _, err := l.admitFrame(header); (err != nil) != (index == 2) {
+			t.Errorf("message %d of half a window: error %v", index, err)
+		}
+	}
 }

@@ -47,7 +47,7 @@ func (n *Network) ComputeDigest() Digest {
 			return slices.Concat(member.IdentityKey, member.OnionKey.Bytes(), member.LinkKey[:])
 		}),
 	}
-	if n.RelayKeys() != nil {
+	if n.Relays[0].BLSKey != nil {
 		digest.relayBLSKeys = hashKeys(n.Relays, func(member Member) []byte { return member.BLSKey.Bytes() })
 	}
 	return digest
@@ -99,7 +99,7 @@ func (d Digest) describeDifference(other Digest) string {
 	hasBothRelayBLSKeys := d.relayBLSKeys != shortHash{} && other.relayBLSKeys != shortHash{}
 	switch {
 	case d.id != other.id:
-		return "another network id than the local file"
+		return "another network ID than the local file"
 	case d.epoch != other.epoch:
 		return fmt.Sprintf("epoch %d, and the local file has epoch %d", other.epoch, d.epoch)
 	case d.storageCount != other.storageCount:

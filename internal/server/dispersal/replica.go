@@ -10,6 +10,7 @@ package dispersal
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"sync"
 	"time"
@@ -88,6 +89,9 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		fetches:    newFetchTable(runtime),
 		fraudPulls: newFraudPullTable(),
 		syncState:  newSyncState(records.Head()),
+	}
+	if err := r.checkRoster(); err != nil {
+		return nil, errors.Join(err, records.Close())
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp}

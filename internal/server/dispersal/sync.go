@@ -88,6 +88,7 @@ func (r *Replica) runSync() {
 		return
 	}
 	close(r.syncState.ready)
+	r.saveRosterDigest()
 	var cursor uint64
 	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
 		if _, isIntact := r.ledger.GetGeneration(); isIntact && !r.IsCaughtUp() {

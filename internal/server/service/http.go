@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -35,6 +36,8 @@ type HTTPServer struct {
 	server   *http.Server
 	drops    *prometheus.CounterVec
 	ready    atomic.Bool
+	// checkRoster, if set, overrides ready with its error.
+	checkRoster func() error
 }
 
 // NewHTTPServer binds address. An empty address selects DefaultHTTPAddress and
@@ -114,16 +117,28 @@ func serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	_, _ = fmt.Fprintln(writer, "ok")
 }
 
-func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+func (s *HTTPServer) checkReadiness() error {
+	if s.checkRoster != nil {
+		if err := s.checkRoster(); err != nil {
+			return fmt.Errorf("not ready: %w", err)
+		}
+	}
 	if !s.ready.Load() {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return errors.New("not ready")
+	}
+	return nil
+}
+
+func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := s.checkReadiness(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	serveHealth(writer, request)
 }
 
 func (s *HTTPServer) getReadyMetric() float64 {
-	if s.ready.Load() {
+	if s.checkReadiness() == nil {
 		return 1
 	}
 	return 0

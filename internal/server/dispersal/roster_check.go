@@ -1,0 +1,68 @@
+package dispersal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	digestFileName    = "roster-digest"
+	digestFileVersion = 1
+)
+
+func (r *Replica) getDigestPath() string {
+	return filepath.Join(r.runtime.DataDirectory, digestFileName)
+}
+
+// checkRoster fails if the stored records were certified under another roster.
+func (r *Replica) checkRoster() error {
+	data, err := os.ReadFile(r.getDigestPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	reader := wire.NewCheckedReader(data)
+	reader.ExpectVersion(digestFileVersion)
+	stored := roster.ReadDigest(reader)
+	if reader.Finish() == nil {
+		err = r.runtime.Network.ComputeDigest().Compare(stored, "the data directory")
+	} else {
+		err = r.verifyNewestRecords()
+	}
+	if err != nil {
+		return fmt.Errorf("%w; its blocks would be unreadable, so restore the previous network file or empty %s",
+			err, r.runtime.DataDirectory)
+	}
+	return nil
+}
+
+// verifyNewestRecords substitutes for a missing or corrupt digest file.
+func (r *Replica) verifyNewestRecords() error {
+	network, head := r.runtime.Network, r.ledger.Head()
+	for _, record := range r.ledger.List(head-min(head, tipHeightCount), head, maxInventoryCount) {
+		if record.Certificate == nil {
+			continue
+		}
+		if err := cmp.Or(record.Header.Verify(network), record.Certificate.Verify(network, record.Header.Hash())); err != nil {
+			return fmt.Errorf("%w: height %d of the data directory is invalid under the local file: %w",
+				roster.ErrMismatch, record.Header.Height, err)
+		}
+	}
+	return nil
+}
+
+// saveRosterDigest is called after catch-up, when peers have confirmed the
+// roster. A start with a wrong network file therefore leaves no trace.
+func (r *Replica) saveRosterDigest() {
+	data := wire.AppendChecksum(r.runtime.Network.ComputeDigest().Append([]byte{digestFileVersion}))
+	if err := atomicfile.Write(r.getDigestPath(), data, 0o600); err != nil {
+		r.runtime.Logger.Warn("cannot save the roster digest", "error", err)
+	}
+}

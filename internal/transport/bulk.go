@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+// Low-priority messages are flow-controlled and handled on their own goroutine. The
+// reader therefore always drains the socket, and a receiver's backlog stays in the
+// sender's queue, where high-priority frames overtake it. See journal/control-first.md.
+const (
+	// totalWindowSize is divided among a server's links, down to minWindowSize each.
+	totalWindowSize = 64 << 20
+	minWindowSize   = 1 << 20
+	// creditsPerWindow is the number of credit frames that return one whole window.
+	creditsPerWindow = 4
+)
+
+// computeWindowSize returns the cost of the low-priority messages that a link may have in transit or unhandled.
+func computeWindowSize(network *roster.Network) int64 {
+	return int64(max(minWindowSize, totalWindowSize/(len(network.Storage)+len(network.Relays))))
+}
+
+// bulkFlow is the state of a link's low-priority messages in both directions.
+type bulkFlow struct {
+	// sentCost and receivedCost total the messages for which no credit has been returned.
+	sentCost, receivedCost atomic.Int64
+
+	// signal announces an addition to received. The reader closes it when it ends.
+	signal   chan struct{}
+	mutex    sync.Mutex
+	received []incomingFrame
+}
+
+// isBlockedByWindow reports whether the next frame of queue must wait for credit.
+func (l *link) isBlockedByWindow(queue *sendQueue, header frameHeader) bool {
+	return header.isBulkMessage() && queue.sentSize == 0 && l.bulk.sentCost.Load() >= l.windowSize
+}
+
+func (l *link) handleCredit(payload []byte) error {
+	reader := wire.NewReader(payload)
+	l.bulk.sentCost.Add(-int64(reader.ReadUint32()))
+	if l.queues[PriorityLow].queuedBytes.Load() > 0 {
+		notify(l.writeSignal)
+	}
+	return reader.Finish()
+}
+
+// chargeWindow fails if the peer began the message without credit.
+func (l *link) chargeWindow(header frameHeader) error {
+	if previousCost := l.bulk.receivedCost.Add(header.getCost()) - header.getCost(); previousCost >= l.windowSize {
+		return fmt.Errorf("message after %d unacknowledged bytes, the window is %d", previousCost, l.windowSize)
+	}
+	return nil
+}
+
+// enqueueBulkMessage takes over the buffer of frame.
+func (l *link) enqueueBulkMessage(frame *incomingFrame) {
+	l.bulk.mutex.Lock()
+	l.bulk.received = append(l.bulk.received, *frame)
+	l.bulk.mutex.Unlock()
+	frame.borrowed = nil
+	notify(l.bulk.signal)
+}
+
+// handleBulkMessages runs until it has handled every message that the reader enqueued.
+func (l *link) handleBulkMessages() error {
+	var frames []incomingFrame
+	var handledCost int64
+	for range l.bulk.signal {
+		l.bulk.mutex.Lock()
+		frames, l.bulk.received = l.bulk.received, frames[:0]
+		l.bulk.mutex.Unlock()
+		for index := range frames {
+			frame := &frames[index]
+			if err := l.handleMessage(frame); err != nil {
+				return fmt.Errorf("%w: %w", errProtocol, err)
+			}
+			handledCost += frame.header.getCost()
+			frame.reset()
+			if handledCost >= l.windowSize/creditsPerWindow {
+				l.bulk.receivedCost.Add(-handledCost)
+				l.sendCredit(handledCost)
+				handledCost = 0
+			}
+		}
+	}
+	return nil
+}
+
+// sendCredit closes the link if it fails, because a lost credit would shrink the window for good.
+func (l *link) sendCredit(cost int64) {
+	if !l.enqueueFrame(frameHeader{frameType: frameCredit}, binary.BigEndian.AppendUint32(nil, uint32(cost))) {
+		l.cancel(fmt.Errorf("%w: no room for a credit in the send queue", ErrBusy))
+	}
+}

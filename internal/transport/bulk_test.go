@@ -1,0 +1,62 @@
+package transport_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/netem"
+)
+
+func TestStalledBulkHandlerDelaysNoControlMessage(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const messageSize, messageCount, windowSize = 64 << 10, 512, (64 << 20) / 12
+		receiver, resume := c.newNode(0), make(chan struct{})
+		var handledCount atomic.Int64
+		receiver.Handle(kindCustom, messageSize, func(_ roster.NodeID, payload []byte) error {
+			<-resume
+			if expected := byte(handledCount.Add(1)); payload[0] != expected {
+				t.Errorf("message %d arrived, expected %d", payload[0], expected)
+			}
+			return nil
+		})
+		receiver.Start()
+		sender, payload := c.startNode(1), make([]byte, messageSize)
+		for range messageCount {
+			payload[0]++
+			sender.Send(getStorageID(0), kindCustom, transport.PriorityLowCopied, payload)
+		}
+		synctest.Wait()
+		sender.Send(getStorageID(0), kindData, transport.PriorityHigh, []byte("vote"))
+		synctest.Wait()
+		if len(receiver.messages) != 1 {
+			t.Error("a high-priority message waits for the handler of low-priority messages")
+		}
+		if sentSize := messageSize*messageCount - sender.GetStatistics().QueuedBytes; sentSize > windowSize+messageSize {
+			t.Errorf("the receiver holds %d bytes, expected at most the window of %d", sentSize, windowSize)
+		}
+		close(resume)
+		synctest.Wait()
+		if handledCount.Load() != messageCount {
+			t.Errorf("%d messages handled, expected %d", handledCount.Load(), messageCount)
+		}
+	})
+}
+
+func TestSlowLinkDeliversAReplyAndReportsItsProgress(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const replySize = 1 << 20
+		caller := c.startNode(0)
+		c.startNode(1).setLink(netem.Link{Send: netem.Direction{BitsPerSecond: 20_000}})
+		var reportedSize atomic.Int64
+		ctx := transport.WithReplyProgress(t.Context(), func(byteCount int) { reportedSize.Add(int64(byteCount)) })
+		reply, err := caller.Request(ctx, getStorageID(1), kindEcho, make([]byte, replySize), replySize)
+		if err != nil || len(reply) != replySize || reportedSize.Load() != replySize {
+			t.Errorf("%d bytes received and %d reported, expected %d; error %v", len(reply), reportedSize.Load(), replySize, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
