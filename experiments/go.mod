@@ -3,20 +3,22 @@ module github.com/baltra/dasnet/experiments
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/baltra/dasnet v0.0.0
 	github.com/celestiaorg/nmt v0.24.6
+	github.com/cloudflare/circl v1.7.0
 	github.com/consensys/gnark-crypto v0.21.0
+	github.com/hdevalence/ed25519consensus v0.2.0
 	github.com/klauspost/reedsolomon v1.15.0
 	golang.org/x/crypto v0.54.0
 	golang.org/x/sync v0.22.0
+	golang.org/x/sys v0.47.0
 )
 
 require (
-	filippo.io/edwards25519 v1.2.0 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bits-and-blooms/bitset v1.24.6 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
-	github.com/cloudflare/circl v1.7.0 // indirect
 	github.com/dustin/go-humanize v1.0.1 // indirect
 	github.com/flynn/noise v1.1.0 // indirect
 	github.com/gobwas/httphead v0.1.0 // indirect
@@ -32,7 +34,6 @@ require (
 	github.com/prometheus/procfs v0.21.1 // indirect
 	go.etcd.io/bbolt v1.5.0 // indirect
 	golang.org/x/net v0.57.0 // indirect
-	golang.org/x/sys v0.47.0 // indirect
 	golang.org/x/text v0.40.0 // indirect
 	golang.org/x/time v0.15.0 // indirect
 	google.golang.org/protobuf v1.36.11 // indirect

@@ -9,7 +9,7 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
-	"github.com/baltra/dasnet/internal/crypto/bls/fp2vector"
+	"github.com/baltra/dasnet/experiments/owncrypto/bls/fp2vector"
 )
 
 // The first variable of each register of the vectorized Miller loop. An element

@@ -11,7 +11,7 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
-	"github.com/baltra/dasnet/internal/crypto/bls/fp2vector"
+	"github.com/baltra/dasnet/experiments/owncrypto/bls/fp2vector"
 )
 
 // The two loops are the same polynomial, so the points need not be on the curve.

@@ -1,4 +1,6 @@
-package header
+// Package ed25519tables verifies Ed25519 signatures of one fixed key with precomputed tables.
+// journal/library-cryptography.md compares it with crypto/ed25519.
+package ed25519tables
 
 import (
 	"bytes"
@@ -9,7 +11,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/baltra/dasnet/internal/crypto/batchverify"
+	"github.com/baltra/dasnet/experiments/owncrypto/batchverify"
 )
 
 const (

@@ -1,4 +1,4 @@
-package header
+package ed25519tables
 
 import (
 	"crypto/ed25519"

@@ -6,8 +6,8 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"github.com/baltra/dasnet/experiments/owncrypto/batchverify"
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/crypto/batchverify"
 )
 
 // ShareSize is the length of an encoded Share in bytes.

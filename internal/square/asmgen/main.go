@@ -1,5 +1,5 @@
-// Command asmgen generates the amd64 kernels of the treehash, erasure, fp2vector
-// and keyagreement packages. Run it with "go generate ./internal/...".
+// Command asmgen generates the amd64 kernels of the treehash and erasure packages.
+// Run it with "go generate ./internal/...".
 package main
 
 import (
@@ -12,11 +12,11 @@ import (
 
 func main() {
 	generators := map[string]func(){
-		"treehash": generateHashKernels, "erasure": generateFFTKernels, "fp2vector": generateFp2Kernels, "keyagreement": generateX25519Kernels,
+		"treehash": generateHashKernels, "erasure": generateFFTKernels,
 	}
 	generate, found := generators[os.Getenv("GOPACKAGE")]
 	if !found {
-		log.Fatalf("GOPACKAGE is %q, expected treehash, erasure, fp2vector or keyagreement", os.Getenv("GOPACKAGE"))
+		log.Fatalf("GOPACKAGE is %q, expected treehash or erasure", os.Getenv("GOPACKAGE"))
 	}
 	asm.ConstraintExpr("!purego")
 	generate()

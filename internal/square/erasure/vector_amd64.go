@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-//go:generate go run -C ../../asmgen . -pkg erasure -out ../square/erasure/fft_amd64.s -stubs ../square/erasure/fft_amd64.go
+//go:generate go run -C ../asmgen . -pkg erasure -out ../erasure/fft_amd64.s -stubs ../erasure/fft_amd64.go
 
 // cacheBlockSize is the number of bytes that a transform completes before it
 // moves on, so that its inner levels run in the L1 cache.

@@ -4,7 +4,7 @@ package treehash
 
 import "golang.org/x/sys/cpu"
 
-//go:generate go run -C ../../asmgen . -pkg treehash -out ../square/treehash/blake3_amd64.s -stubs ../square/treehash/blake3_amd64.go
+//go:generate go run -C ../asmgen . -pkg treehash -out ../treehash/blake3_amd64.s -stubs ../treehash/blake3_amd64.go
 
 // maxLaneCount is the lane count of the widest kernel that the processor runs,
 // or 0 if it runs none.
