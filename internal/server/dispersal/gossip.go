@@ -26,6 +26,9 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 		return record, 0, err
 	}
 	r.forwardFacts(record, added, c.origin)
+	if added.Has(ledger.FlagJointCertified) {
+		r.metrics.jointCertificates.Inc()
+	}
 	if added.Has(ledger.FlagRejected) {
 		r.downloads.cancelDownload(record.Header.Hash())
 	}

@@ -8,6 +8,8 @@ import (
 type metrics struct {
 	pullRounds  prometheus.Counter
 	pulledBytes prometheus.Counter
+
+	jointCertificates prometheus.Counter
 }
 
 func (r *Replica) registerMetrics() {
@@ -15,9 +17,16 @@ func (r *Replica) registerMetrics() {
 	r.metrics = metrics{
 		pullRounds:  factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pull_rounds_total", Help: "Rounds of probes sent after a broadcast stalled."}),
 		pulledBytes: factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pulled_bytes_total", Help: "Bytes of half-rows pulled from peers."}),
+
+		jointCertificates: factory.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_joint_certificates_total", Help: "Joint certificates added to the ledger.",
+		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_dispersal_downloads", Help: "Known headers whose block is being collected."},
 		func() float64 { return float64(r.downloads.countDownloads()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ledger_head", Help: "Highest certified height."},
 		func() float64 { return float64(r.ledger.Head()) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "dasnet_ledger_joint_head", Help: "Highest height with a joint certificate."},
+		func() float64 { return float64(r.ledger.JointHead()) })
 }

@@ -13,7 +13,8 @@ var version3Files embed.FS
 
 // CopyVersion3Files returns a temporary directory with files that commit 680bb75 wrote: network.toml
 // of version 3, the key files keys/producer, keys/storage-0 to keys/storage-5 and keys/relay-0 to
-// keys/relay-5, and the member file (*.pub) of the first node of each role.
+// keys/relay-5, the member file (*.pub) of the first node of each role, and certified-header.bin,
+// the client.CertifiedHeader of height 1.
 func CopyVersion3Files(t testing.TB) (directory string) {
 	t.Helper()
 	root := t.TempDir()
