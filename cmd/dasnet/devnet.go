@@ -7,7 +7,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/runner"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/scenarios"
 )
 
 func newDevnetCommand() *cobra.Command {
@@ -42,12 +41,12 @@ func newScenariosCommand() *cobra.Command {
 		Short:     "List the built-in scenarios, or print the file of one",
 		Example:   "  dasnet devnet scenarios\n  dasnet devnet scenarios relay-crash > mine.toml",
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: scenarios.ListNames(),
+		ValidArgs: scenario.ListBuiltInNames(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
-				return scenarios.WriteList(command.OutOrStdout())
+				return scenario.WriteBuiltInList(command.OutOrStdout())
 			}
-			return scenarios.WriteSource(command.OutOrStdout(), arguments[0])
+			return scenario.WriteBuiltInSource(command.OutOrStdout(), arguments[0])
 		},
 	}
 }
@@ -77,7 +76,7 @@ func (f *requestFlags) register(command *cobra.Command) {
 		"verify identical signatures once per process of light nodes, which understates their CPU time")
 	flags.StringArrayVar(&f.request.Environment, "env", nil, "set `ROLE:NAME=value` in the environment of a role's processes, such as swarm:GOGC=200 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("blocks", "no-load")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenarios.ListNames(), cobra.ShellCompDirectiveDefault)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.ListBuiltInNames(), cobra.ShellCompDirectiveDefault)))
 }
 
 func (f *requestFlags) getRequest(command *cobra.Command) runner.Request {

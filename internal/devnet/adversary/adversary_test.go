@@ -6,12 +6,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/scenarios"
 )
 
 func compileBuiltIn(t *testing.T, name string, lightCount int) *scenario.Timeline {
 	t.Helper()
-	loaded, err := scenarios.Load(name)
+	loaded, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +24,7 @@ func compileBuiltIn(t *testing.T, name string, lightCount int) *scenario.Timelin
 }
 
 func TestBuiltInScenariosAreValidAtReferenceLoad(t *testing.T) {
-	for _, name := range scenarios.ListNames() {
+	for _, name := range scenario.ListBuiltInNames() {
 		if err := Validate(compileBuiltIn(t, name, 50_000)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}

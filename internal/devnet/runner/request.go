@@ -14,7 +14,6 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/scenarios"
 )
 
 var environmentPattern = regexp.MustCompile(`^(producer|storage|relay|swarm):(\w+=.*)$`)
@@ -104,7 +103,7 @@ func (request Request) parseSettings() (plan.Settings, error) {
 func (request Request) loadScenario(previous *plan.Plan) (source *scenario.Scenario, err error) {
 	source = scenario.NewDefault()
 	if request.Scenario != "" {
-		if source, err = scenarios.Load(request.Scenario); err != nil {
+		if source, err = scenario.Load(request.Scenario); err != nil {
 			return nil, err
 		}
 	} else if previous != nil {

@@ -9,11 +9,10 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/scenarios"
 )
 
 func TestBuiltInScenariosCompileAtEverySize(t *testing.T) {
-	for _, name := range scenarios.ListNames() {
+	for _, name := range scenario.ListBuiltInNames() {
 		for _, size := range [][3]int{{6, 6, 100}, {200, 64, 2000}} {
 			request := Request{Scenario: name, OverrideNetwork: func(network *scenario.Network) {
 				network.StorageCount, network.RelayCount, network.LightCount = size[0], size[1], size[2]
