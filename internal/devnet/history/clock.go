@@ -14,14 +14,18 @@ type Clock struct {
 	Measured bool
 	// Correction was added to every time that the host recorded.
 	Correction time.Duration
-	// Error is half the shortest round trip. If another probe contradicts that
-	// one, the clock has drifted, and Error covers that probe's whole range too.
+	// Error is half the shortest round trip. If other probes contradict that one,
+	// the clock has drifted, and Error also covers the narrowest range of each offset.
 	Error time.Duration
 }
 
 // correctionRange holds the corrections consistent with one probe, whatever
 // the asymmetry of its round trip.
 type correctionRange struct{ low, high time.Duration }
+
+func (r correctionRange) overlapsRange(other correctionRange) bool {
+	return r.low <= other.high && other.low <= r.high
+}
 
 // estimateClocks returns the Clock of every host. events[i] belongs to files[i].
 func estimateClocks(reference string, files []File, events [][]Event) map[string]Clock {
@@ -54,12 +58,15 @@ func estimateClock(host string, ranges []correctionRange) Clock {
 	if len(ranges) == 0 {
 		return Clock{Host: host}
 	}
-	best := slices.MinFunc(ranges, func(a, b correctionRange) int { return cmp.Compare(a.high-a.low, b.high-b.low) })
-	correction := (best.low + best.high) / 2
-	clock := Clock{Host: host, Measured: true, Correction: correction, Error: (best.high - best.low) / 2}
-	for _, other := range ranges {
-		if other.low > best.high || other.high < best.low {
-			clock.Error = max(clock.Error, other.high-correction, correction-other.low)
+	slices.SortStableFunc(ranges, func(a, b correctionRange) int { return cmp.Compare(a.high-a.low, b.high-b.low) })
+	clock := Clock{Host: host, Measured: true, Correction: (ranges[0].low + ranges[0].high) / 2}
+	// A range that overlaps a narrower one shows only a slow round trip, as when a partition
+	// holds a packet back. Ranges that exclude each other show that the clock has moved.
+	var disjoint []correctionRange
+	for _, candidate := range ranges {
+		if !slices.ContainsFunc(disjoint, candidate.overlapsRange) {
+			disjoint = append(disjoint, candidate)
+			clock.Error = max(clock.Error, candidate.high-clock.Correction, clock.Correction-candidate.low)
 		}
 	}
 	return clock

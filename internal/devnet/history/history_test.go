@@ -136,3 +136,29 @@ func TestLoadCorrectsClocksAndBoundsTheirError(t *testing.T) {
 		t.Errorf("verdict at %s, expected it corrected and rounded up to 3s", elapsed)
 	}
 }
+
+func TestPacketHeldByPartitionDoesNotCountAsClockDrift(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		laterProbes []history.Event
+		expected    time.Duration
+	}{
+		"request held after a drift of 5 ms": {
+			[]history.Event{newProbe("reference", 5*ms, 3480*ms, ms), newProbe("reference", 5*ms, 2*ms, 2*ms)}, 7 * ms,
+		},
+		"reply held after a drift of -5 ms": {
+			[]history.Event{newProbe("reference", -5*ms, 2*ms, 2*ms), newProbe("reference", -5*ms, ms, 3480*ms)}, 7 * ms,
+		},
+		"clock step of 3 s": {
+			[]history.Event{newProbe("reference", 3000*ms, 900*ms, ms), newProbe("reference", 3000*ms, 2*ms, 2*ms)}, 3002 * ms,
+		},
+		"slow probe that no other probe explains": {[]history.Event{newProbe("reference", 5*ms, 3480*ms, ms)}, 3485 * ms},
+	} {
+		directory := t.TempDir()
+		historytest.WriteFile(t, directory, "reference", []history.Event{history.Run{Time: start}}, nil)
+		historytest.WriteFile(t, directory, "partitioned", append(test.laterProbes, newProbe("reference", 0, ms, ms)), nil)
+		if clock := historytest.Load(t, directory).Clocks[0]; clock.Error != test.expected {
+			t.Errorf("%s: clock %+v, expected an error of %v", name, clock, test.expected)
+		}
+	}
+}
