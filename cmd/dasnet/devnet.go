@@ -1,8 +1,6 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/devnet/runner"
@@ -65,8 +63,8 @@ func (f *requestFlags) register(command *cobra.Command) {
 	flags.IntVar(&network.RelayCount, "relays", network.RelayCount, "`NUMBER` of relays")
 	flags.IntVar(&network.LightCount, "light", network.LightCount, "`NUMBER` of light nodes")
 	flags.Var(&network.BlockSize, "block-size", "`SIZE` of each block")
-	flags.DurationVar((*time.Duration)(&network.Interval), "interval", time.Duration(network.Interval), "time between blocks")
-	flags.DurationVar((*time.Duration)(&network.Retention), "retention", time.Duration(network.Retention), "time for which nodes keep a block")
+	flags.Var(&network.Interval, "interval", "time between blocks")
+	flags.Var(&network.Retention, "retention", "time for which nodes keep a block")
 	flags.IntVar(&f.blockCount, "blocks", 0, "stop after `NUMBER` blocks")
 	flags.BoolVar(&f.request.NoLoad, "no-load", false, "submit no blocks")
 	flags.StringVar(&f.request.Scenario, "scenario", "", "run a built-in scenario or a scenario file, by `NAME_OR_FILE`; other flags override its sizes")

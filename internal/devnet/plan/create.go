@@ -135,12 +135,10 @@ func (plan *Plan) writeNetwork() error {
 			members[offsets[server.Role]+server.Index] = key.NewMember(JoinAddress(host.Address, server.MeshPort), lightURL)
 		}
 	}
-	network, err := roster.NewNetwork(roster.Parameters{
-		Name:      "devnet",
-		Retention: time.Duration(sizes.Retention),
-		// Half the interval lets a backlog drain.
-		MinBlockInterval: min(250*time.Millisecond, time.Duration(sizes.Interval)/2),
-	}.WithVersion3Limits(), members)
+	parameters := plan.chooseRateLimits()
+	parameters.Name = "devnet"
+	parameters.Retention = time.Duration(sizes.Retention)
+	network, err := roster.NewNetwork(parameters, members)
 	if err != nil {
 		return err
 	}

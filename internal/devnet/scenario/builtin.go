@@ -60,7 +60,7 @@ func Load(nameOrPath string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
-	parsed, err := parseWithBase(content)
+	parsed, err := ParseWithBase(content)
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", nameOrPath, err)
 	}
@@ -68,8 +68,8 @@ func Load(nameOrPath string) (*Scenario, error) {
 	return parsed, nil
 }
 
-// parseWithBase parses content on top of the built-in scenario that it extends, if any.
-func parseWithBase(content []byte) (*Scenario, error) {
+// ParseWithBase parses content on top of the built-in scenario that it extends, if any.
+func ParseWithBase(content []byte) (*Scenario, error) {
 	parsed, err := Parse(content)
 	if err != nil || parsed.Extends == "" {
 		return parsed, err

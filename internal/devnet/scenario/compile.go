@@ -28,13 +28,14 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 		return nil, err
 	}
 	timeline := &Timeline{
-		Name:      scenario.Name,
-		Seed:      scenario.Seed,
-		BlockSeed: blockSeed,
-		Network:   scenario.Network,
-		Require:   scenario.Require,
-		Limits:    scenario.Limits,
-		Settle:    scenario.Settle,
+		Name:       scenario.Name,
+		Seed:       scenario.Seed,
+		BlockSeed:  blockSeed,
+		Network:    scenario.Network,
+		Require:    scenario.Require,
+		Limits:     scenario.Limits,
+		RateLimits: scenario.RateLimits,
+		Settle:     scenario.Settle,
 	}
 	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
 		return nil, err

@@ -31,13 +31,14 @@ type Scenario struct {
 	// Settle is the longest wait for verdicts after the last block, event or read.
 	Settle Duration `toml:"settle"`
 	// Require lists the checks for which a lack of evidence is a violation.
-	Require []history.Check `toml:"require"`
-	Limits  Limits          `toml:"limits"`
-	Network Network         `toml:"network"`
-	Groups  []GroupSpec     `toml:"group"`
-	Blocks  []BlockSpec     `toml:"block"`
-	Events  []EventSpec     `toml:"event"`
-	Readers []ReaderSpec    `toml:"reader"`
+	Require    []history.Check `toml:"require"`
+	Limits     Limits          `toml:"limits"`
+	Network    Network         `toml:"network"`
+	RateLimits RateLimits      `toml:"rate_limits"`
+	Groups     []GroupSpec     `toml:"group"`
+	Blocks     []BlockSpec     `toml:"block"`
+	Events     []EventSpec     `toml:"event"`
+	Readers    []ReaderSpec    `toml:"reader"`
 }
 
 // Network holds the sizes that command-line flags may override.
@@ -48,6 +49,14 @@ type Network struct {
 	BlockSize    Size     `toml:"block_size" json:"block_size"`
 	Interval     Duration `toml:"interval" json:"interval"`
 	Retention    Duration `toml:"retention" json:"retention"`
+}
+
+// RateLimits holds the network file's keys of the same names. The devnet chooses the value of a zero field.
+type RateLimits struct {
+	MinBlockInterval  Duration `toml:"min_block_interval" json:"min_block_interval,omitempty"`
+	BurstBlockCount   int      `toml:"burst_block_count" json:"burst_block_count,omitempty"`
+	MaxBytesPerSecond Size     `toml:"max_bytes_per_second" json:"max_bytes_per_second,omitempty"`
+	BurstSize         Size     `toml:"burst_size" json:"burst_size,omitempty"`
 }
 
 // Limits holds optional bounds that the checker enforces; see history.Limits.

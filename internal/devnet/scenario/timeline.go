@@ -170,14 +170,15 @@ type Timeline struct {
 	Name string `json:"name"`
 	Seed uint64 `json:"seed"`
 	// BlockSeed determines the bytes of every block. It is new in each run.
-	BlockSeed string          `json:"block_seed"`
-	Network   Network         `json:"network"`
-	Require   []history.Check `json:"require,omitempty"`
-	Limits    Limits          `json:"limits,omitzero"`
-	Groups    []Group         `json:"groups,omitempty"`
-	Blocks    []Block         `json:"blocks,omitempty"`
-	Events    []Event         `json:"events,omitempty"`
-	Reads     []Read          `json:"reads,omitempty"`
+	BlockSeed  string          `json:"block_seed"`
+	Network    Network         `json:"network"`
+	Require    []history.Check `json:"require,omitempty"`
+	Limits     Limits          `json:"limits,omitzero"`
+	RateLimits RateLimits      `json:"rate_limits,omitzero"`
+	Groups     []Group         `json:"groups,omitempty"`
+	Blocks     []Block         `json:"blocks,omitempty"`
+	Events     []Event         `json:"events,omitempty"`
+	Reads      []Read          `json:"reads,omitempty"`
 	// End is the time of the last block, event or read.
 	End    Duration `json:"end"`
 	Settle Duration `json:"settle"`
