@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -14,13 +15,10 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/process"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
-
-// MaxSwarmSize is the largest number of light nodes in one process. It leaves
-// four descriptors per node under a limit of 20,000 open files.
-const MaxSwarmSize = 5000
 
 // PortSource returns an unused port at address.
 type PortSource func(address string) (int, error)
@@ -36,7 +34,10 @@ func Create(directory string, timeline *scenario.Timeline, settings Settings, ho
 	if err := plan.assignNodes(hosts); err != nil {
 		return nil, err
 	}
-	for index := range plan.Hosts {
+	for index, host := range plan.Hosts {
+		if err := plan.CheckOpenFileLimit(host, host.MaxOpenFiles); err != nil {
+			return nil, err
+		}
 		if err := plan.Hosts[index].assignPorts(nextPort); err != nil {
 			return nil, err
 		}
@@ -56,10 +57,11 @@ func Create(directory string, timeline *scenario.Timeline, settings Settings, ho
 
 // assignNodes spreads each role evenly over the hosts that allow it.
 func (plan *Plan) assignNodes(specs []HostSpec) error {
+	localLimit := process.GetOpenFileLimit()
 	plan.Hosts = make([]Host, len(specs))
 	candidates := map[scenario.Role][]*Host{}
 	for index, spec := range specs {
-		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address}
+		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address, MaxOpenFiles: cmp.Or(spec.MaxOpenFiles, localLimit)}
 		for _, role := range append([]scenario.Role{RoleReader}, scenario.Roles...) {
 			if len(spec.Roles) == 0 || slices.Contains(spec.Roles, role) {
 				candidates[role] = append(candidates[role], &plan.Hosts[index])
@@ -72,7 +74,7 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 			return fmt.Errorf("no host has role %q", role)
 		}
 		if role == scenario.RoleLight {
-			assignSwarms(hosts, nodeCount)
+			plan.assignSwarms(hosts, nodeCount)
 			continue
 		}
 		for index := range nodeCount {
@@ -85,11 +87,15 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 	return nil
 }
 
-func assignSwarms(hosts []*Host, lightCount int) {
+func (plan *Plan) assignSwarms(hosts []*Host, lightCount int) {
 	if lightCount == 0 {
 		return
 	}
-	swarmsPerHost := (lightCount-1)/(len(hosts)*MaxSwarmSize) + 1
+	swarmSize := MaxSwarmSize
+	for _, host := range hosts {
+		swarmSize = min(swarmSize, plan.computeSwarmCapacity(host.MaxOpenFiles))
+	}
+	swarmsPerHost := (lightCount-1)/(len(hosts)*swarmSize) + 1
 	swarmCount := min(lightCount, swarmsPerHost*len(hosts))
 	for index := range swarmCount {
 		first, end := index*lightCount/swarmCount, (index+1)*lightCount/swarmCount

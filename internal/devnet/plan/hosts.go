@@ -34,6 +34,8 @@ type HostSpec struct {
 	Address string `toml:"address"`
 	// Roles lists what the host may run; empty allows everything.
 	Roles []scenario.Role `toml:"roles"`
+	// MaxOpenFiles is the hard limit of a process on the host. It defaults to that of this machine.
+	MaxOpenFiles int `toml:"max_open_files"`
 }
 
 // HostsFile is the content of a hosts file.

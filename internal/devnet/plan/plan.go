@@ -65,6 +65,8 @@ type Host struct {
 	Name string `json:"name"`
 	// Address is the DNS name or IP address that other hosts dial.
 	Address string `json:"address"`
+	// MaxOpenFiles is the limit per process for which the swarms were sized.
+	MaxOpenFiles int `json:"max_open_files,omitempty"`
 	// StatusPort serves the host runner's read-only routes.
 	StatusPort int      `json:"status_port"`
 	Servers    []Server `json:"servers,omitempty"`

@@ -16,8 +16,8 @@ import (
 
 const exampleHosts = `host = [
   { name = "producer", address = "10.0.0.1", roles = ["producer"] },
-  { name = "server{08..11}.test", roles = ["storage", "relay"] },
-  { name = "light{1..2}", roles = ["light", "reader"] },
+  { name = "server{08..11}.test", roles = ["storage", "relay"], max_open_files = 65536 },
+  { name = "light{1..2}", roles = ["light", "reader"], max_open_files = 65536 },
 ]`
 
 func createPlan(t *testing.T, directory, hostsText string) (*Plan, error) {
@@ -82,12 +82,12 @@ func TestCreateKeepsExistingKeys(t *testing.T) {
 func TestInvalidHostsFilesNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		``: `no host has role "producer"`,
-		`host = [{ name = "a", role = "light" }]`:      "role",
-		`host = [{ name = "a", roles = ["swarm"] }]`:   `unknown role "swarm"`,
-		`host = [{ name = "a{1..2}" }, {name = "a2"}]`: `"a2" is repeated`,
-		`host = [{ name = "../a" }]`:                   "does not match",
-		`host = [{ name = "a{1..999999999}" }]`:        "exceeds 10000 hosts",
-		"base_port = 65530\nhost = [{ name = 'a' }]":   "base_port",
+		`host = [{ name = "a", role = "light" }]`:                            "role",
+		`host = [{ name = "a", roles = ["swarm"] }]`:                         `unknown role "swarm"`,
+		`host = [{ name = "a{1..2}" }, {name = "a2"}]`:                       `"a2" is repeated`,
+		`host = [{ name = "../a" }]`:                                         "does not match",
+		`host = [{ name = "a{1..999999999}" }]`:                              "exceeds 10000 hosts",
+		"base_port = 65530\nhost = [{ name = 'a', max_open_files = 65536 }]": "base_port",
 	} {
 		if _, err := createPlan(t, t.TempDir(), text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected it to contain %q", text, err, expected)
@@ -128,4 +128,26 @@ func TestReplayEventsAppliesPastEventsAtOnceAndLaterOnesOnTime(t *testing.T) {
 			t.Errorf("events were applied at %v, error %v", offsets, err)
 		}
 	})
+}
+
+func TestSwarmsAndRelaysMustFitTheOpenFileLimit(t *testing.T) {
+	source := scenario.NewDefault()
+	source.Network.RelayCount, source.Network.LightCount = 64, 50_000
+	timeline, err := source.Compile("seed")
+	requireNoError(t, err)
+	createWithLimit := func(maxOpenFiles int) (*Plan, error) {
+		hosts := []HostSpec{{Name: "local", Address: LoopbackAddress, MaxOpenFiles: maxOpenFiles}}
+		return Create(t.TempDir(), timeline, Settings{}, hosts, (&HostsFile{BasePort: DefaultBasePort}).NewPortSource())
+	}
+	for maxOpenFiles, expected := range map[int]int{20_000: 36, 1 << 20: 10} {
+		created, err := createWithLimit(maxOpenFiles)
+		requireNoError(t, err)
+		if actual := len(created.Hosts[0].Swarms); actual != expected {
+			t.Errorf("%d swarms with %d open files, expected %d", actual, maxOpenFiles, expected)
+		}
+	}
+	const expected = "relay-0 on host local needs 14489 open files"
+	if _, err := createWithLimit(10_240); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected it to contain %q", err, expected)
+	}
 }

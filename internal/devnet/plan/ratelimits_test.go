@@ -36,7 +36,7 @@ func createNetwork(t *testing.T, scenarioText string) (*scenario.Timeline, *rost
 
 func TestRateLimitsComeFromTheScenarioOrTheLoad(t *testing.T) {
 	for text, expected := range map[string]string{
-		``:                         "250ms 8 128MiB 256MiB",
+		``:                         "250ms 32 128MiB 1GiB",
 		`block = [{ count = 50 }]`: "3s 6 3MiB 48MiB",
 		`extends = "burst"`:        "3s 6 3MiB 48MiB",
 		"extends = 'burst'\nrate_limits = { min_block_interval = '4s', burst_size = '32MiB' }":       "4s 6 3MiB 32MiB",

@@ -5,6 +5,7 @@ package process
 import (
 	"fmt"
 	"io"
+	"math"
 	"os/exec"
 	"syscall"
 )
@@ -57,4 +58,12 @@ func (process *Process) SetPaused(paused bool) error {
 // WithLowPriority returns a command line that runs arguments, in the same process, at a low scheduling priority.
 func WithLowPriority(arguments []string) []string {
 	return append([]string{"nice", "-n", "10"}, arguments...)
+}
+
+// GetOpenFileLimit returns the number of files that a Go process on this machine can open.
+// The Go runtime has raised the soft limit as far as the hard limit allows.
+func GetOpenFileLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Getrlimit fails only for invalid arguments.
+	return int(min(limit.Cur, math.MaxInt32))
 }

@@ -69,3 +69,6 @@ func (process *Process) SetPaused(paused bool) error {
 
 // WithLowPriority returns arguments unchanged, because Windows has no equivalent of nice.
 func WithLowPriority(arguments []string) []string { return arguments }
+
+// GetOpenFileLimit returns the number of handles that Windows allows a process.
+func GetOpenFileLimit() int { return 1 << 24 }

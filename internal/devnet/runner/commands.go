@@ -75,14 +75,14 @@ func (r *runner) newNode(role string, index, httpPort int) *node {
 // other servers and the swarms are busy at different times, so the processes
 // of each kind divide twice the host's cores among themselves.
 func computeProcessorCount(host plan.Host, role string, coreCount int) int {
-	processCount := len(host.Servers)
 	switch role {
 	case history.RoleProducer:
-		processCount = 1
+		return coreCount
 	case history.RoleSwarm:
-		processCount = len(host.Swarms)
+		// With one thread each, the swarms that must share a core would finish a block last while other cores idle.
+		return min(coreCount, max(2, 2*coreCount/len(host.Swarms)))
 	}
-	return min(coreCount, max(1, 2*coreCount/processCount))
+	return min(coreCount, max(1, 2*coreCount/len(host.Servers)))
 }
 
 // listServerArguments selects the command that operators run, unless the scenario changes the server.

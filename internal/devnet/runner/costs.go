@@ -161,6 +161,7 @@ func (r *runner) captureProfiles(ctx context.Context) {
 	}
 	duration := min(max(r.getLoadDuration()-time.Second, time.Second), maxProfileDuration)
 	directory := filepath.Join(r.DataDirectory, "profiles")
+	r.console.Printf("profiling one process per role for %v into %s", duration.Truncate(time.Second), directory)
 	nodes := slices.CompactFunc(r.listNodes(), func(left, right *node) bool { return left.Role == right.Role })
 	forEach(nodes, len(nodes), func(n *node) {
 		saveProfile := func(kind, route string) error {

@@ -20,7 +20,7 @@ import (
 type LocalConfig struct {
 	Request
 	// Directory holds the plan, the data and the history. If it is empty, a
-	// temporary directory is used, and deleted unless the run fails.
+	// temporary directory is used, and deleted unless the run fails or is profiled.
 	Directory string
 	// ReportPath, if set, receives the JSON report.
 	ReportPath string
@@ -43,7 +43,7 @@ func RunLocal(ctx context.Context, config LocalConfig) (err error) {
 		defer func() {
 			if err != nil {
 				err = fmt.Errorf("%w (logs and history are in %s)", err, config.Directory)
-			} else {
+			} else if !config.Profiling {
 				err = os.RemoveAll(config.Directory)
 			}
 		}()

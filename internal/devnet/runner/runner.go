@@ -101,6 +101,9 @@ func runShare(ctx context.Context, config Config) (err error) {
 	if r.host, err = r.Plan.FindHost(r.HostName); err != nil {
 		return err
 	}
+	if err := r.Plan.CheckOpenFileLimit(r.host, process.GetOpenFileLimit()); err != nil {
+		return err
+	}
 	network, err := roster.LoadNetwork(r.Plan.GetNetworkPath())
 	if err != nil {
 		return err

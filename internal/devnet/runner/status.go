@@ -3,12 +3,13 @@ package runner
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -33,6 +34,9 @@ const (
 	maxProbeInterval    = time.Minute
 	// readerHostTimeout ends the wait for a reader host that neither answers nor refuses connections.
 	readerHostTimeout = time.Minute
+	// The status port accepts minStatusConnectionCount connections, plus statusConnectionsPerHost for each host.
+	minStatusConnectionCount = 1024
+	statusConnectionsPerHost = 4
 )
 
 // httpClient ignores proxy settings, because every peer belongs to the devnet.
@@ -83,7 +87,8 @@ func newJSONHandler(getReply func() (any, error)) http.HandlerFunc {
 
 // startStatusServer serves the routes that other hosts read and, on a local devnet, the live page.
 func (r *runner) startStatusServer() (stop func(), err error) {
-	listener, err := net.Listen("tcp", r.host.GetListenAddress(r.host.StatusPort))
+	maxConnectionCount := minStatusConnectionCount + statusConnectionsPerHost*len(r.Plan.Hosts)
+	listener, err := service.Listen(r.host.GetListenAddress(r.host.StatusPort), maxConnectionCount, func(string) {})
 	if err != nil {
 		return nil, fmt.Errorf("serve the status of host %s: %w", r.HostName, err)
 	}
@@ -95,7 +100,7 @@ func (r *runner) startStatusServer() (stop func(), err error) {
 		mux.Handle("GET /", r.newDashboard())
 		r.console.Printf("live page: http://%s/", listener.Addr())
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
+	server := service.NewServer(mux, slog.Default())
 	return startTasks(context.Background(), func(ctx context.Context) { r.recordFailure(service.RunHTTPServer(ctx, server, listener)) }), nil
 }
 
@@ -133,6 +138,9 @@ func (r *runner) waitForReaderHost(ctx context.Context) {
 		if err == nil {
 			lastReply = time.Now()
 		}
-		return err != nil && (!os.IsTimeout(err) || time.Since(lastReply) > readerHostTimeout)
+		// A server with many idle connections closes some, so only a failed dial shows that it has ended.
+		operation, isNetworkError := errors.AsType[*net.OpError](err)
+		isRefused := isNetworkError && operation.Op == "dial" && !operation.Timeout()
+		return isRefused || time.Since(lastReply) > readerHostTimeout
 	})
 }

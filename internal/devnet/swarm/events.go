@@ -1,37 +1,24 @@
 package swarm
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/conditions"
 	"github.com/baltra/dasnet/internal/devnet/history"
-	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 )
 
-const (
-	// startRatePerCore, in nodes per second, keeps start-up from overloading the relays.
-	startRatePerCore = 80
-	// maxConcurrency bounds the nodes that execute an event at one time.
-	maxConcurrency = 192
-	// subscriptionTimeout lets start-up proceed although relays refuse circuits.
-	subscriptionTimeout      = 10 * time.Second
-	subscriptionPollInterval = 50 * time.Millisecond
-)
+// maxConcurrency bounds the nodes that execute an event at one time.
+const maxConcurrency = 192
 
 func (s *swarm) createMembers() error {
 	restartCount, err := countRestart(filepath.Join(s.DataDirectory, "start-count"))
@@ -82,30 +69,6 @@ func (s *swarm) selectMembers(event scenario.Event) (selected []*member) {
 		selected = append(selected, s.members[lightIndex-s.share.FirstLight])
 	}
 	return selected
-}
-
-// startMembers starts the nodes and waits for their circuits. The swarms of many hosts
-// together would overload the relays, so they spread the starts over the time until an agreed start.
-func (s *swarm) startMembers(ctx context.Context) {
-	s.isStarted = true
-	s.recordPresence(history.Presence{Lights: listOnlineIDs(s.members), Online: true})
-	startInterval := time.Second * time.Duration(len(s.host.Swarms)) / time.Duration(startRatePerCore*runtime.NumCPU())
-	launchTime, rampDuration := time.Now(), startInterval*time.Duration(len(s.members))
-	if start, _ := plan.ReadStart(plan.GetStartPath(s.HistoryDirectory)); start.Time.After(launchTime) { // ReplayEvents has reported any error.
-		rampDuration = start.Time.Sub(launchTime) * 4 / 5
-	}
-	for index, m := range s.members {
-		fraction := (float64(index) + rand.Float64()) / float64(len(s.members))
-		if !timing.Sleep(ctx, time.Duration(fraction*float64(rampDuration))-time.Since(launchTime)) {
-			return
-		}
-		m.activateNode()
-	}
-	ctx, cancel := context.WithTimeout(ctx, subscriptionTimeout)
-	defer cancel()
-	for _, m := range s.members {
-		plan.Poll(ctx, subscriptionPollInterval, func() bool { return m.node == nil || m.node.GetStatus().Subscribed })
-	}
 }
 
 // dispatchEvent orders event only after the earlier events of its own members. Stopping

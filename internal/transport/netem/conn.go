@@ -14,7 +14,7 @@ const (
 	// lingerTimeout bounds how long a closed connection keeps undelivered data.
 	lingerTimeout = time.Minute
 	// idleReadSize is the receive pump's buffer while no data is arriving.
-	idleReadSize = 2 << 10
+	idleReadSize = 1 << 10
 )
 
 // emulatedConn passes calls straight to the socket while no rule applies.
@@ -172,7 +172,7 @@ func (q *delayQueue) readFirstSegment(data []byte) (int, error) {
 // pumpReceive reads ahead of the application while a rule applies, so that
 // delays count from the real arrival and overlap.
 func (c *emulatedConn) pumpReceive() {
-	q, readSize := &c.receive, maxSegmentSize
+	q, readSize := &c.receive, idleReadSize
 	for q.err == nil && q.isImpaired() {
 		if q.isFull() {
 			q.waitForChange(q.emulator.rules.Load(), time.Time{})

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -239,5 +240,27 @@ func BenchmarkRoundTripWithoutRules(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestIdleDelayedConnectionHoldsLittleHeap(t *testing.T) {
+	const connectionCount, maxBytesPerConnection = 200, 8 << 10
+	readHeapBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second collection empties the buffer pools.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	emulator := newEmulatorWithRules(netem.Rules{Default: netem.Link{Receive: netem.Direction{Delay: time.Millisecond}}})
+	initialBytes := readHeapBytes()
+	for range connectionCount {
+		client, server := connectTCP(t, emulator.WrapDial(nil))
+		transferBytes(t, server, client, 100)
+	}
+	actual := (readHeapBytes() - initialBytes) / connectionCount
+	t.Logf("%d bytes per connection, with both sockets and the listener", actual)
+	if actual > maxBytesPerConnection {
+		t.Errorf("expected at most %d bytes", maxBytesPerConnection)
 	}
 }

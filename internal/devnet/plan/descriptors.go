@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/node/relay"
+)
+
+const (
+	// MaxSwarmSize is the largest number of light nodes in one process.
+	MaxSwarmSize = 5000
+	// minSwarmCapacity makes a very low limit of open files an error, instead of thousands of processes.
+	minSwarmCapacity = 50
+
+	// reservedDescriptorCount covers a process's files, listeners and HTTP clients.
+	reservedDescriptorCount = 128
+	// spareDescriptorsPerLight covers a light node's dials in progress and its connections that are closing.
+	spareDescriptorsPerLight = 2
+)
+
+// countConnectionsPerLight returns the number of standing connections of a light node.
+func (plan *Plan) countConnectionsPerLight() int {
+	const maxConnectionCount = 12
+	return min(maxConnectionCount, (plan.Timeline.Network.RelayCount+2)/3+1)
+}
+
+func (plan *Plan) countDescriptorsPerLight() int {
+	return plan.countConnectionsPerLight() + spareDescriptorsPerLight
+}
+
+// computeSwarmCapacity returns the number of light nodes that fit in a process with maxOpenFiles.
+func (plan *Plan) computeSwarmCapacity(maxOpenFiles int) int {
+	usableCount := maxOpenFiles - 1 // The Go runtime sets the soft limit one below the hard limit.
+	return max(minSwarmCapacity, (usableCount-reservedDescriptorCount)/plan.countDescriptorsPerLight())
+}
+
+// CheckOpenFileLimit returns an error if a process of host needs more than maxOpenFiles descriptors.
+// A relay needs them for its clients while a third of the relays are down, up to its own client limit.
+func (plan *Plan) CheckOpenFileLimit(host Host, maxOpenFiles int) error {
+	checkProcess := func(name string, connectionCount int) error {
+		requiredCount := connectionCount + reservedDescriptorCount
+		if requiredCount <= maxOpenFiles {
+			return nil
+		}
+		return fmt.Errorf("%s on host %s needs %d open files for %d connections, but the limit is %d; "+
+			"raise the hard limit (ulimit -Hn) or use fewer nodes", name, host.Name, requiredCount, connectionCount, maxOpenFiles)
+	}
+	network := plan.Timeline.Network
+	clientCount := network.LightCount * plan.countConnectionsPerLight() / (network.RelayCount * 2 / 3)
+	for _, server := range host.Servers {
+		connectionCount := network.StorageCount + network.RelayCount
+		if server.Role == scenario.RoleRelay {
+			connectionCount += min(clientCount, relay.DefaultMaxClientCount)
+		}
+		if err := checkProcess(server.String(), connectionCount); err != nil {
+			return err
+		}
+	}
+	for _, swarm := range host.Swarms {
+		connectionCount := swarm.LightCount * plan.countDescriptorsPerLight()
+		if err := checkProcess(fmt.Sprint("swarm-", swarm.Index), connectionCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
