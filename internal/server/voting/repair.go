@@ -93,6 +93,7 @@ func (r *repairer) repairRecord(ctx context.Context, record ledger.Record) {
 		r.addOwnVote(hash)
 	}
 	r.requestVotes(ctx, hash)
+	r.votes.scheduleTally(hash) // Votes that were already recorded do not schedule it.
 	if record.Verified || !timing.Sleep(ctx, aggregationDelay) {
 		return
 	}
