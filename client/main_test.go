@@ -77,7 +77,8 @@ func generateNetwork(ports *plan.PortReservation) (*roster.Network, []*roster.Pr
 			keys, members = append(keys, key), append(members, key.NewMember(reserveAddress(), lightURL))
 		}
 	}
-	return requireValue(roster.NewNetwork(roster.Parameters{Name: "test", MaxBlockSize: maxBlockSize}, members)), keys
+	parameters := roster.Parameters{Name: "test", MaxBlockSize: maxBlockSize}.WithVersion3Limits()
+	return requireValue(roster.NewNetwork(parameters, members)), keys
 }
 
 func requireNoError(err error) {

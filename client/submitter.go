@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,8 +28,10 @@ type SubmitterOptions struct {
 
 // Submitter posts blocks to a producer. It is safe for concurrent use.
 type Submitter struct {
-	endpoint string
-	options  SubmitterOptions
+	endpoint    string
+	credentials *url.Userinfo // removed from endpoint, which errors print
+	options     SubmitterOptions
+	retryKeys   retryKeys
 }
 
 // Receipt is the producer's statement of where a block is. To check it without
@@ -57,28 +60,51 @@ func (e *SubmitError) Error() string {
 // NewSubmitter returns a Submitter for the producer at producerURL. A URL
 // without a scheme, such as "127.0.0.1:7000", uses http.
 func NewSubmitter(producerURL string, options SubmitterOptions) (*Submitter, error) {
-	if !strings.Contains(producerURL, "://") {
-		producerURL = "http://" + producerURL
-	}
-	base, err := url.Parse(producerURL)
+	base, err := parseProducerURL(producerURL)
 	if err != nil {
 		return nil, fmt.Errorf("invalid producer URL: %w", err)
 	}
-	if base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
-		return nil, fmt.Errorf("invalid producer URL %q: expected http://HOST:PORT or https://HOST:PORT", base.Redacted())
-	}
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
-	return &Submitter{endpoint: base.JoinPath("v1", "blocks").String(), options: options}, nil
+	submitter := &Submitter{credentials: base.User, options: options}
+	base.User = nil
+	submitter.endpoint = base.JoinPath("v1", "blocks").String()
+	return submitter, nil
+}
+
+// parseProducerURL returns errors that quote no part of text, because any part of a malformed URL may be the token.
+func parseProducerURL(text string) (*url.URL, error) {
+	if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	_, afterScheme, _ := strings.Cut(text, "://")
+	credentials := afterScheme[:strings.LastIndex(afterScheme, "@")+1]
+	parsed, err := url.Parse(text)
+	switch {
+	case strings.ContainsAny(credentials, "/?#"), err != nil && credentials != "":
+		return nil, errors.New("expected http://:TOKEN@HOST:PORT with a percent-encoded token, such as %2F for /")
+	case err != nil, parsed.Host == "", parsed.Scheme != "http" && parsed.Scheme != "https":
+		return nil, errors.New("expected http://HOST:PORT or https://HOST:PORT")
+	}
+	return parsed, nil
 }
 
 // Submit posts block and returns once it is certified. A refusal by the
 // producer is a *[SubmitError].
+//
+// After any error, calling Submit again with the same bytes repeats the
+// Idempotency-Key, so the block is not added twice. After a success, the same
+// bytes are a new block.
 func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
-	return s.SubmitStream(ctx, bytes.NewReader(block), int64(len(block)))
+	key := getIdempotencyKey(ctx, s.retryKeys.takeKey(block))
+	receipt, err := s.SubmitStream(WithIdempotencyKey(ctx, key), bytes.NewReader(block), int64(len(block)))
+	if err != nil && !isKeyConflict(err) {
+		s.retryKeys.storeKey(block, key)
+	}
+	return receipt, err
 }
 
 // SubmitStream is like Submit for a block of length bytes read from body. A
-// length of -1 means unknown.
+// length of -1 means unknown. To repeat a call's key, use [WithIdempotencyKey].
 func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int64) (Receipt, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, body)
 	if err != nil {
@@ -86,6 +112,11 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	}
 	request.ContentLength = length
 	request.Header.Set("Content-Type", "application/octet-stream")
+	request.Header.Set("Idempotency-Key", getIdempotencyKey(ctx, ""))
+	if s.credentials != nil {
+		password, _ := s.credentials.Password()
+		request.SetBasicAuth(s.credentials.Username(), password)
+	}
 	if s.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.options.Token)
 	}
@@ -99,7 +130,7 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 		return Receipt{}, fmt.Errorf("read the producer's reply: %w", err)
 	}
 	if response.StatusCode == http.StatusNotFound {
-		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", request.URL.Redacted())
+		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", s.endpoint)
 	}
 	return parseSubmitReply(response.StatusCode, response.Header.Get("Dasnet-Header"), content)
 }

@@ -36,7 +36,7 @@ func newGetCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.hasLength = command.Flags().Changed("length")
-			ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
+			ctx, cancel := applyTimeoutFlag(command.Context(), options.timeout)
 			defer cancel()
 			data, err := options.readData(ctx, progress.NewLine(command.ErrOrStderr()))
 			if errors.Is(err, context.DeadlineExceeded) {
@@ -56,7 +56,8 @@ func newGetCommand() *cobra.Command {
 	flags.Var(&options.offset, "offset", "offset of the range in `BYTES`, such as 4096 or 64KiB")
 	flags.Var(&options.length, "length", "length of the range in `BYTES`")
 	flags.Lookup("length").DefValue = "to the end of the block"
-	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "limit for the whole read")
+	registerDurationFlag(command, &options.timeout, "timeout",
+		"limit for the whole read; with 0 it continues while data arrives")
 	command.MarkFlagsOneRequired("height", "header-hash")
 	command.MarkFlagsMutuallyExclusive("height", "header-hash")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("network"), command.MarkFlagRequired("output")))

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/node/lightapi"
@@ -11,7 +9,7 @@ import (
 
 func newLightCommand() *cobra.Command {
 	var flags nodeFlags
-	var retention time.Duration
+	retention := light.DefaultRetention
 	command := &cobra.Command{
 		Use:   "light --network FILE --data-dir DIR",
 		Short: "Run a light node, which samples every block and serves its verdicts over HTTP",
@@ -28,6 +26,6 @@ func newLightCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	command.Flags().DurationVar(&retention, "retention", light.DefaultRetention, "how long verdicts and retained cells are kept")
+	registerDurationFlag(command, &retention, "retention", "how long verdicts and retained cells are kept")
 	return command
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func newProducerCommand() *cobra.Command {
-	var options producer.Options
+	options := producer.Options{CertifyTimeout: producer.DefaultCertifyTimeout}
 	var tokenFile string
 	maxPending := tomlfile.Size(producer.DefaultMaxPendingBytes)
 	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks",
@@ -24,7 +24,7 @@ func newProducerCommand() *cobra.Command {
 			return producer.Run(ctx, runtime, options)
 		})
 	registerTokenFileFlag(command, &tokenFile)
-	command.Flags().DurationVar(&options.CertifyTimeout, "certify-timeout", producer.DefaultCertifyTimeout,
+	registerDurationFlag(command, &options.CertifyTimeout, "certify-timeout",
 		"time after which an uncertified submission gets 503; its dispersal continues")
 	command.Flags().Var(&maxPending, "max-pending", "total `SIZE` of uncertified blocks above which submissions get 503")
 	return command

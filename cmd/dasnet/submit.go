@@ -1,9 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -11,11 +17,15 @@ import (
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/progress"
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer"
 )
 
+// submitIdleTimeout ends a submission that neither sends a byte nor gets a reply for that long.
+const submitIdleTimeout = 2 * time.Minute
+
 func newSubmitCommand() *cobra.Command {
-	var producerURL, tokenFile string
+	var producerURL, tokenFile, idempotencyKey string
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "submit --producer URL FILE",
@@ -31,9 +41,14 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("no reply within --timeout %s", timeout))
+			key := cmp.Or(idempotencyKey, rand.Text())
+			ctx, cancel := applyTimeoutFlag(client.WithIdempotencyKey(command.Context(), key), timeout)
 			defer cancel()
-			receipt, err := submitFile(ctx, submitter, arguments[0], progress.NewLine(command.ErrOrStderr()))
+			line := progress.NewLine(command.ErrOrStderr())
+			receipt, err := submitFile(ctx, submitter, arguments[0], max(timeout, submitIdleTimeout), line)
+			if isOutcomeUnknown(err) {
+				return fmt.Errorf("%w\nto retry without adding the block twice, add --idempotency-key %q", err, key)
+			}
 			if err != nil {
 				return err
 			}
@@ -41,13 +56,35 @@ func newSubmitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&producerURL, "producer", "", "`URL` of the producer's HTTP API (required)")
-	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "limit for the upload and the certification together")
+	registerDurationFlag(command, &timeout, "timeout",
+		"limit for the upload and the certification together; with 0, only 2m without progress end it")
+	command.Flags().StringVar(&idempotencyKey, "idempotency-key", "",
+		"`KEY` under which repeated submissions get the first receipt (default: random)")
 	registerTokenFileFlag(command, &tokenFile)
 	cobra.CheckErr(command.MarkFlagRequired("producer"))
 	return command
 }
 
-func submitFile(ctx context.Context, submitter *client.Submitter, path string, line *progress.Line) (receipt client.Receipt, err error) {
+// isOutcomeUnknown reports whether the producer may have accepted the block despite err.
+func isOutcomeUnknown(err error) bool {
+	if refusal, isRefusal := errors.AsType[*client.SubmitError](err); isRefusal {
+		return refusal.StatusCode >= http.StatusInternalServerError
+	}
+	_, isTransportError := errors.AsType[*url.Error](err)
+	return isTransportError
+}
+
+// progressWriter calls its function on each write and discards the data.
+type progressWriter func()
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
+}
+
+func submitFile(
+	ctx context.Context, submitter *client.Submitter, path string, idleTimeout time.Duration, line *progress.Line,
+) (receipt client.Receipt, err error) {
 	defer line.Clear()
 	file, length := os.Stdin, int64(-1)
 	if path != "-" {
@@ -64,5 +101,9 @@ func submitFile(ctx context.Context, submitter *client.Submitter, path string, l
 			length = info.Size()
 		}
 	}
-	return submitter.SubmitStream(ctx, line.TrackUpload(file, "waiting for the certificate"), length)
+	idleErr := fmt.Errorf("no progress and no reply for %s", idleTimeout)
+	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, idleTimeout, idleErr)
+	defer cancel()
+	body := io.TeeReader(line.TrackUpload(file, "waiting for the certificate"), progressWriter(recordProgress))
+	return submitter.SubmitStream(ctx, body, length)
 }

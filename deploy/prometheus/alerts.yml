@@ -40,6 +40,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Blocks get no certificate; more than a third of the storage nodes may be down"
+      - alert: DasnetProducerDiskFailing
+        expr: increase(dasnet_dropped_total{reason="api_disk"}[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses blocks because it cannot write to its disk"
+
+  - name: dasnet-gateway
+    rules:
+      - alert: DasnetGatewayBlockMissing
+        expr: increase(dasnet_gateway_request_duration_seconds_count{code="404"}[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} answers 404, which is fatal to an OP node if it lasts"
 
   - name: dasnet-storage
     rules:
@@ -80,9 +93,26 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} light nodes"
+      - alert: DasnetCertificateExpiring
+        expr: dasnet_relay_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 7 days; renew it and reload"
 
   - name: dasnet-light
     rules:
+      - alert: DasnetLightHeadFrozen
+        # An idle network does not fire it: another node must have had a higher head a minute ago.
+        expr: >
+          max by (job) (
+            dasnet_ledger_head offset 1m or dasnet_producer_certified_height offset 1m or dasnet_light_head offset 1m
+          ) > on (job) group_right dasnet_light_head
+          and changes(dasnet_light_head[2m]) == 0
+          and dasnet_ready == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is ready, but its head does not follow the network"
       - alert: DasnetVerdictsStalled
         expr: delta(dasnet_light_head[2m]) > 0 unless ignoring (status) increase(dasnet_light_verdicts_total{status="available"}[2m]) > 0
         for: 1m

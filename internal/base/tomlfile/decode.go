@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -15,19 +16,27 @@ import (
 
 // Decode parses data into target, a pointer to a struct. Fields absent from data
 // keep their values. A key that target does not declare is an error that names
-// the key and its line. data is UTF-8, or UTF-8 or UTF-16 with a byte order
-// mark, with LF or CRLF line endings.
+// the key and its line. data may have any form that DecodeText accepts.
 func Decode(data []byte, target any) error {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text, err := DecodeText(data)
 	if err != nil {
-		return fmt.Errorf("convert text to UTF-8: %w", err)
+		return err
 	}
-	// The parser accepts CRLF, but would keep the CR inside multi-line strings.
-	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
-	return describeError(toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target))
+	decoder := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface()
+	return describeError(decoder.Decode(target), text)
 }
 
-func describeError(err error) error {
+// DecodeText returns a text file as UTF-8 with LF line endings. data is UTF-8,
+// or UTF-8 or UTF-16 with a byte order mark, with LF or CRLF line endings.
+func DecodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, fmt.Errorf("convert text to UTF-8: %w", err)
+	}
+	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), nil
+}
+
+func describeError(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		descriptions := make([]string, len(unknown.Errors))
 		for i := range unknown.Errors {
@@ -37,11 +46,33 @@ func describeError(err error) error {
 		return errors.New(strings.Join(descriptions, "; "))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
+		line, column := invalid.Position()
+		message := correctCharacter(err.Error(), bytes.Split(text, []byte("\n"))[line-1][column-1:])
 		if key := invalid.Key(); len(key) > 0 {
-			return fmt.Errorf("line %d: key %q: %w", line, strings.Join(key, "."), err)
+			return fmt.Errorf("line %d: key %q: %s", line, strings.Join(key, "."), message)
 		}
-		return fmt.Errorf("line %d: %w", line, err)
+		return fmt.Errorf("line %d: %s", line, message)
 	}
 	return err
+}
+
+// correctCharacter makes message name the non-ASCII character at the start of remainder. The
+// parser names only its first byte, as if that were a character, or no character at all.
+func correctCharacter(message string, remainder []byte) string {
+	remainder = bytes.TrimPrefix(remainder, []byte(`\`))
+	if len(remainder) == 0 || remainder[0] < utf8.RuneSelf {
+		return message
+	}
+	character, size := utf8.DecodeRune(remainder)
+	name := fmt.Sprintf("%#U", character)
+	switch {
+	case size == 1:
+		name = fmt.Sprintf("byte %#x (save the file as UTF-8)", remainder[0])
+	case strings.TrimSpace(string(character)) == "":
+		name += " (replace it with an ordinary space)"
+	}
+	if firstByteName := fmt.Sprintf("%#U", remainder[0]); strings.Contains(message, firstByteName) {
+		return strings.Replace(message, firstByteName, name, 1)
+	}
+	return message + ": found " + name
 }

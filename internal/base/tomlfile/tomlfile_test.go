@@ -43,6 +43,9 @@ func TestDecodeErrorNamesLineAndCause(t *testing.T) {
 		"size = '-1'":                        {"invalid size"},
 		"[table]\ninterval = '5'":            {"line 2", `invalid duration "5"`},
 		"name = 'a'\nname = 'b'":             {"line 2", "name"},
+		"size = -1":                          {"line 1", "invalid size"},
+		"[table]\ninterval = 5":              {"line 2", `invalid duration "5"`},
+		"[table.interval]\nunit = 's'":       {"invalid duration"},
 		"\n\nname = 7":                       {"line 3", "name"},
 	} {
 		err := Decode([]byte(text), new(document))
@@ -50,6 +53,24 @@ func TestDecodeErrorNamesLineAndCause(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("Decode(%q) returned %v, expected it to contain %q", text, err, expected)
 			}
+		}
+	}
+}
+
+func TestDecodeErrorNamesCharacterOfFile(t *testing.T) {
+	for text, expected := range map[string]string{
+		"name =\u00a0'a'":       "U+00A0 (replace it with an ordinary space)",
+		"name\u00a0= 'a'":       "U+00A0",
+		"# é\n\u00a0name = 'a'": "U+00A0",
+		"name = 'é'\u00a0":      "U+00A0",
+		"name = “a”":            "U+201C '“'",
+		`name = "\“"`:           "U+201C '“'",
+		"name = 'caf\xe9'":      "byte 0xe9 (save the file as UTF-8)",
+		"name = \x93a\x94":      "byte 0x93",
+	} {
+		err := Decode([]byte(text), new(document))
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.ContainsAny(err.Error(), "Ââ") {
+			t.Errorf("Decode(%q) returned %v, expected it to name only %s", text, err, expected)
 		}
 	}
 }

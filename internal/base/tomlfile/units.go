@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 // Size is a non-negative byte count, written as "8MiB", "1.5 MB" or "4096".
@@ -47,9 +49,28 @@ func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
+// UnmarshalTOML parses a TOML string or number as Set does.
+func (s *Size) UnmarshalTOML(value []byte) error { return setFromTOML(value, s.Set) }
+
+// setFromTOML passes an encoded TOML value to set. The decoder itself would
+// store a bare integer unchecked, and a duration without a unit as nanoseconds.
+func setFromTOML(value []byte, set func(text string) error) error {
+	var document struct{ Value any }
+	if err := toml.Unmarshal(append([]byte("Value = "), value...), &document); err != nil {
+		return set(string(value)) // A table, whose text is not a slice of the document.
+	}
+	text := fmt.Sprint(document.Value)
+	if number, isFloat := document.Value.(float64); isFloat {
+		text = strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	if err := set(text); err != nil {
+		return unstable.NewParserError(value, "%s", err) // The decoder adds the line of value.
+	}
+	return nil
+}
+
 // Duration is a time.Duration whose text may begin with a whole number of
 // 24-hour days: "250ms", "-1h30m", "7d", "1d12h".
-// The TOML decoder stores a bare integer as nanoseconds, so callers enforce a minimum.
 // *Duration is a flag.Value and a pflag.Value.
 type Duration time.Duration
 
@@ -107,3 +128,6 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error { return d.Set(string(text)) }
+
+// UnmarshalTOML parses a TOML string or number as Set does.
+func (d *Duration) UnmarshalTOML(value []byte) error { return setFromTOML(value, d.Set) }

@@ -52,6 +52,8 @@ func NewHandler(fetcher *retrieval.Fetcher, metrics prometheus.Registerer) http.
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})
 	metrics.MustRegister(durations)
+	// An alert sees the first 404 only as an increase from an existing sample.
+	durations.WithLabelValues(strconv.Itoa(http.StatusNotFound))
 	return promhttp.InstrumentHandlerDuration(durations, newHandler(fetcher))
 }
 

@@ -21,6 +21,8 @@ type apiError struct {
 
 func (e *apiError) Error() string { return e.message }
 
+func (e *apiError) getDropReason() string { return "api_" + e.reason }
+
 var (
 	errEmpty        = &apiError{http.StatusBadRequest, "empty", "block is empty"}
 	errBody         = &apiError{http.StatusBadRequest, "body", "request body ended"}
@@ -144,7 +146,7 @@ func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error)
 	if !found {
 		class = errUnavailable
 	}
-	p.runtime.CountDrop("api_" + class.reason)
+	p.runtime.CountDrop(class.getDropReason())
 	if class == errDisk {
 		p.runtime.Logger.Error("refused a submission", "error", err)
 	}

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"os"
 	"strings"
+
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 )
 
 // TokenVariable is the environment variable that may hold the bearer token.
@@ -20,10 +22,13 @@ func LoadToken(path string) (string, error) {
 	source, token := TokenVariable, os.Getenv(TokenVariable)
 	if path != "" {
 		content, err := os.ReadFile(path)
+		if err == nil {
+			content, err = tomlfile.DecodeText(content)
+		}
 		if err != nil {
 			return "", fmt.Errorf("read token file: %w", err)
 		}
-		source, token = "token file "+path, strings.TrimPrefix(string(content), "\ufeff")
+		source, token = "token file "+path, string(content)
 	}
 	token = strings.TrimSpace(token)
 	if path != "" && token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {

@@ -58,7 +58,10 @@ func TestLoadToken(t *testing.T) {
 		t.Errorf("token is %q and error is %v", token, err)
 	}
 	path := filepath.Join(t.TempDir(), "token")
-	for content, expected := range map[string]string{"secret\n": "secret", "\ufeffsecret\r\n": "secret", "\n": "", "two words": ""} {
+	for content, expected := range map[string]string{
+		"\xff\xfek\x00\r\x00\n\x00": "k", // UTF-16, as PowerShell writes it
+		"secret\n":                  "secret", "\ufeffsecret\r\n": "secret", "\n": "", "two words": "",
+	} {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -153,6 +153,9 @@ func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
 func (r *Runtime) CountDrop(reason string) { r.httpServer.CountDrop(reason) }
 
+// InitializeDropCount exports dasnet_dropped_total for reason from 0, so that an alert sees its first increase.
+func (r *Runtime) InitializeDropCount(reason string) { r.httpServer.drops.WithLabelValues(reason) }
+
 // ObserveStage adds duration to dasnet_stage_seconds. stage must be a constant.
 func (r *Runtime) ObserveStage(stage string, duration time.Duration) {
 	r.stages.WithLabelValues(stage).Observe(duration.Seconds())

@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/client"
+)
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestErrorsOmitTokenInURL(t *testing.T) {
+	refuseConnection := func(*http.Request) (*http.Response, error) { return nil, errors.New("connection refused") }
+	options := client.SubmitterOptions{HTTPClient: &http.Client{Transport: transportFunc(refuseConnection)}}
+	for _, prefix := range []string{"http://:", "http://", "ftp://:", ":"} {
+		for _, token := range []string{
+			"secret", "secret/secret", "1/secret", "1?secret", "1#secret", "secret%zz", "a@secret/b", "secret://secret",
+		} {
+			submitter, err := client.NewSubmitter(prefix+token+"@127.0.0.1:1", options)
+			if err == nil {
+				_, err = submitter.Submit(t.Context(), []byte("block"))
+			}
+			if err == nil || strings.Contains(err.Error(), "secret") {
+				t.Errorf("credentials %q: error is %v, expected one without the token", prefix+token, err)
+			}
+		}
+	}
+}
+
+func TestTokenInURLAuthenticates(t *testing.T) {
+	address := strings.Replace(producerURL, "://", "://:"+producerToken+"@", 1)
+	submitter := requireValue(client.NewSubmitter(address, client.SubmitterOptions{}))
+	if _, err := submitter.Submit(t.Context(), []byte("block")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRetryAfterLostReplyGetsFirstReceipt(t *testing.T) {
+	const data = "block whose reply is lost"
+	previousHeight := submitBlock("previous").Height
+	dropsReply := true
+	sendRequest := func(request *http.Request) (*http.Response, error) {
+		response, err := http.DefaultTransport.RoundTrip(request)
+		if err == nil && dropsReply {
+			return nil, errors.Join(errors.New("timeout"), response.Body.Close())
+		}
+		return response, err
+	}
+	httpClient := &http.Client{Transport: transportFunc(sendRequest)}
+	options := client.SubmitterOptions{Token: producerToken, HTTPClient: httpClient}
+	submitter := requireValue(client.NewSubmitter(producerURL, options))
+	if _, err := submitter.Submit(t.Context(), []byte(data)); err == nil {
+		t.Fatal("the first submission succeeded although its reply was dropped")
+	}
+	dropsReply = false
+	for _, expectedHeight := range []uint64{previousHeight + 1, previousHeight + 2} {
+		if receipt, err := submitter.Submit(t.Context(), []byte(data)); receipt.Height != expectedHeight {
+			t.Errorf("height is %d with error %v, expected %d", receipt.Height, err, expectedHeight)
+		}
+	}
+}
+
+func TestExplicitKeyIsSharedBetweenSubmitters(t *testing.T) {
+	ctx := client.WithIdempotencyKey(t.Context(), "batch 7")
+	first := requireValue(newSubmitter(producerToken).Submit(ctx, []byte("batch")))
+	repeated, err := newSubmitter(producerToken).SubmitStream(ctx, strings.NewReader("batch"), -1)
+	if repeated != first {
+		t.Errorf("height is %d with error %v, expected %d", repeated.Height, err, first.Height)
+	}
+}
