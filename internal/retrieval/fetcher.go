@@ -1,6 +1,7 @@
 package retrieval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,13 +15,8 @@ import (
 )
 
 const (
-	// A request times out after baseTimeout plus the time that its reply takes
-	// at minTransferRate bytes per second. Hedging starts much earlier: the
-	// timeout only decides when a read fails.
-	baseTimeout     = 3 * time.Second
-	minTransferRate = 24 << 10
-	minBusyBackoff  = 5 * time.Millisecond
-	maxBusyBackoff  = 200 * time.Millisecond
+	minBusyBackoff = 5 * time.Millisecond
+	maxBusyBackoff = 200 * time.Millisecond
 )
 
 // Options configures a Fetcher.
@@ -80,11 +76,7 @@ type response struct {
 // server's health. A server repeats only shard transfers: its other requests go
 // to many peers, which could multiply them by claiming to be busy.
 func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request, maxReplySize int) response {
-	timeout := baseTimeout
-	if r.kind >= KindReadRootList {
-		timeout += time.Duration(maxReplySize) * time.Second / minTransferRate
-	}
-	requestCtx, cancel := context.WithTimeout(ctx, timeout)
+	requestCtx, cancel := withRequestTimeout(ctx, f.getTimeout(r.kind, maxReplySize))
 	defer cancel()
 	start, payload := time.Now(), r.encode()
 	reply, err := f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
@@ -96,6 +88,9 @@ func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request
 		case <-time.After(backoff + rand.N(backoff)):
 			reply, err = f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
 		}
+	}
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(requestCtx), err)
 	}
 	switch {
 	case err == nil:

@@ -71,7 +71,7 @@ func (f *Fetcher) fetchRootList(ctx context.Context, h header.Header) (roots *sq
 // fetchShards passes shards to accept together with the root list, which it
 // fetches in parallel.
 func (f *Fetcher) fetchShards(ctx context.Context, h header.Header, usableShards uint32, requiredCount int, accept func(*square.RootList, int, []byte) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(withReadActivity(ctx))
 	defer cancel()
 	var rootFetch errgroup.Group
 	var roots *square.RootList
@@ -195,5 +195,5 @@ func (f *Fetcher) fetchCells(ctx context.Context, h header.Header, cells cellRan
 		}
 		return err
 	}
-	return data, f.runShardJob(ctx, job)
+	return data, f.runShardJob(withReadActivity(ctx), job)
 }

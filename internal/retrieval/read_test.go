@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -176,6 +177,32 @@ func TestFetchBlockTakesTwoRoundTrips(t *testing.T) {
 		if elapsed := time.Since(start); elapsed != 2*roundTripTime {
 			t.Errorf("read took %v of simulated time, expected %v", elapsed, 2*roundTripTime)
 		}
+	})
+}
+
+// tricklingRequester reports one byte of each shard per second and never completes it.
+type tricklingRequester struct{ transport.Requester }
+
+func (r tricklingRequester) Request(
+	ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int,
+) ([]byte, error) {
+	if kind != retrieval.KindReadShard {
+		return r.Requester.Request(ctx, to, kind, payload, maxReplySize)
+	}
+	for timing.Sleep(ctx, time.Second) {
+		transport.GetReplyProgress(ctx)(1)
+	}
+	return nil, ctx.Err()
+}
+
+func TestTricklingServersDoNotProlongRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		fetcher := retrieval.NewFetcher(tricklingRequester{cluster}, cluster.Network, retrieval.Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := fetcher.FetchBlock(ctx, cluster.AddBlock(1, []byte("block")))
+		requireErrorClass(t, err, retrieval.ErrUnavailable)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -36,6 +37,9 @@ func DecodeText(data []byte) ([]byte, error) {
 	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), nil
 }
 
+// fieldPattern matches the Go field in the decoder's message for a value of the wrong type.
+var fieldPattern = regexp.MustCompile(`into struct field .+ of type`)
+
 func describeError(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		descriptions := make([]string, len(unknown.Errors))
@@ -48,6 +52,7 @@ func describeError(err error, text []byte) error {
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := invalid.Position()
 		message := correctCharacter(err.Error(), bytes.Split(text, []byte("\n"))[line-1][column-1:])
+		message = fieldPattern.ReplaceAllString(message, "as a value of type")
 		if key := invalid.Key(); len(key) > 0 {
 			return fmt.Errorf("line %d: key %q: %s", line, strings.Join(key, "."), message)
 		}

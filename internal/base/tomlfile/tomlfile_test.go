@@ -46,7 +46,7 @@ func TestDecodeErrorNamesLineAndCause(t *testing.T) {
 		"size = -1":                          {"line 1", "invalid size"},
 		"[table]\ninterval = 5":              {"line 2", `invalid duration "5"`},
 		"[table.interval]\nunit = 's'":       {"invalid duration"},
-		"\n\nname = 7":                       {"line 3", "name"},
+		"\n\nname = 7":                       {"line 3", "name", "integer as a value of type string"},
 	} {
 		err := Decode([]byte(text), new(document))
 		for _, expected := range expectedParts {

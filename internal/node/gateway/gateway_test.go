@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -156,6 +157,20 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 		requireDownload(t, server, path, 1<<30, data)
 		if elapsed := time.Since(start); elapsed > 3*time.Second {
 			t.Errorf("read behind stalled clients took %v, expected at most 3s", elapsed)
+		}
+	})
+}
+
+func TestReadOverSlowLinksSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const megabit, recordSize = 1_000_000 / 8, 64 << 10
+		cluster := retrievaltest.NewCluster(t, 12)
+		server := servicetest.NewMemoryServer(t, newMux(cluster))
+		for length, downlinkRate := range map[int]rate.Limit{8 << 20: 2 * megabit, 1 << 20: megabit} {
+			cluster.Downlink = rate.NewLimiter(downlinkRate, recordSize)
+			data := retrievaltest.GenerateData(1, length)
+			height := uint64(length >> 20)
+			requireDownload(t, server, formatPath(height, cluster.AddBlock(height, data).Hash()), megabit, data)
 		}
 	})
 }

@@ -10,7 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -44,6 +48,8 @@ type Cluster struct {
 	Storage, Servers []roster.NodeID
 	// ReplyBytes counts the bytes of all replies.
 	ReplyBytes atomic.Int64
+	// Downlink, if set before the first request, limits the bytes of all replies together.
+	Downlink *rate.Limiter
 
 	t      testing.TB
 	meshes map[roster.NodeID]handlerMesh
@@ -181,5 +187,22 @@ func (c *Cluster) Request(ctx context.Context, to roster.NodeID, kind transport.
 		reply[len(reply)-1] ^= 1
 	}
 	c.ReplyBytes.Add(int64(len(reply)))
+	if c.Downlink != nil && err == nil {
+		err = c.transferReply(ctx, reply)
+	}
 	return reply, err
+}
+
+// transferReply reports progress in units of the burst size of Downlink, as a link does per record.
+func (c *Cluster) transferReply(ctx context.Context, reply []byte) error {
+	const packetSize = 4 << 10
+	for record := range slices.Chunk(reply, c.Downlink.Burst()) {
+		for packet := range slices.Chunk(record, packetSize) {
+			if !timing.Sleep(ctx, c.Downlink.ReserveN(time.Now(), len(packet)).Delay()) {
+				return ctx.Err()
+			}
+		}
+		transport.GetReplyProgress(ctx)(len(record))
+	}
+	return nil
 }
