@@ -26,6 +26,8 @@ hides most of the fsync, so that even early writeback's gain is within the noise
 
 ## A lost disk
 
+The skip chosen here was later removed: see [heights-after-a-lost-disk.md](heights-after-a-lost-disk.md).
+
 A producer with an empty disk asks a quorum for the highest header, but a node that is down may know a higher one.
 
 | Option | Result |
