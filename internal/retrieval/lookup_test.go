@@ -92,7 +92,8 @@ func TestFindLatestRequiresQuorum(t *testing.T) {
 		for pausedCount := range 3 {
 			cluster.SetFault(retrievaltest.FaultPaused, cluster.Storage[:pausedCount]...)
 			latest, err := cluster.NewFetcher().FindLatest(t.Context())
-			if err != nil || latest.Certified.Header != certified || latest.Signed != signed || latest.ReportedHead != 7 {
+			if err != nil || latest.Certified.Header != certified || latest.Signed != signed ||
+				latest.ReportedHead != 7 {
 				t.Errorf("with %d paused nodes, result is %+v and error is %v", pausedCount, latest, err)
 			}
 		}

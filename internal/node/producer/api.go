@@ -31,8 +31,8 @@ var (
 	errForbidden    = &apiError{http.StatusForbidden, "forbidden", "request refused"}
 	errNotFound     = &apiError{http.StatusNotFound, "not_found", "not found"}
 	errTooLarge     = &apiError{http.StatusRequestEntityTooLarge, "too_large", "block is too large"}
-	errKeyReused    = &apiError{http.StatusUnprocessableEntity, "key_reused", "the Idempotency-Key belongs to another block"}
-	errRateLimit    = &apiError{http.StatusServiceUnavailable, "rate_limit", "submissions exceed the network's rate limit"}
+	errKeyReused    = &apiError{http.StatusUnprocessableEntity, "key_reused", "Idempotency-Key names another block"}
+	errRateLimit    = &apiError{http.StatusServiceUnavailable, "rate_limit", "the network's rate limit is exceeded"}
 	errOverloaded   = &apiError{http.StatusServiceUnavailable, "overloaded", "producer is overloaded"}
 	errTimeout      = &apiError{http.StatusServiceUnavailable, "timeout", "block was not certified in time"}
 	errDisk         = &apiError{http.StatusServiceUnavailable, "disk", "cannot persist the block"}

@@ -55,7 +55,9 @@ func (p *pacer) drainTokens(lastSignedAt time.Time) {
 func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delay := max(getRefillDelay(p.blockTokens, p.queuedCount+1), getRefillDelay(p.byteTokens, p.queuedBytes+blockLength))
+	blockDelay := getRefillDelay(p.blockTokens, p.queuedCount+1)
+	byteDelay := getRefillDelay(p.byteTokens, p.queuedBytes+blockLength)
+	delay := max(blockDelay, byteDelay)
 	if delay > maxDelay {
 		err := fmt.Errorf("%w (one block per %s and %d bytes per second): no height was assigned, "+
 			"because the block would wait %s behind %d others, and the limit is %s",

@@ -156,7 +156,8 @@ func (p *producer) runPruner(ctx context.Context) error {
 		updates := p.pending.takeFileUpdates()
 		for index, update := range updates {
 			if err := p.store.replaceBlock(update.block.file, update.encodedReceipt); err != nil {
-				p.runtime.Logger.Warn("cannot delete a finished block", "height", update.block.file.Height, "error", err)
+				p.runtime.Logger.Warn("cannot delete a finished block",
+					"height", update.block.file.Height, "error", err)
 				p.pending.returnFileUpdates(updates[index:])
 				break
 			}

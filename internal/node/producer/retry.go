@@ -111,7 +111,8 @@ func (p *producer) abandonHeight(block *pendingBlock, cause error) {
 
 func (p *producer) retryBlock(block *pendingBlock) {
 	if extended := p.loadSquare(block); extended != nil {
-		p.runtime.Logger.Warn("dispersing an uncertified block again", "height", block.file.Height, "attempt", block.attemptCount)
+		p.runtime.Logger.Warn("dispersing an uncertified block again",
+			"height", block.file.Height, "attempt", block.attemptCount)
 		p.sender.Disperse(block.header, extended, block.attemptCount)
 		extended.Release()
 	}
@@ -130,7 +131,8 @@ func (p *producer) loadSquare(block *pendingBlock) *square.Square {
 	}
 	if extended, err := square.Extend(data); err == nil {
 		if p.computeBlockID(block.file.Height, extended.Commitment()) == block.file.blockID {
-			p.pending.setHeader(block, header.Sign(p.runtime.Network, p.runtime.Key, block.file.Height, extended.Commitment()))
+			signed := header.Sign(p.runtime.Network, p.runtime.Key, block.file.Height, extended.Commitment())
+			p.pending.setHeader(block, signed)
 			return extended
 		}
 		extended.Release()

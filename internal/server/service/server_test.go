@@ -116,7 +116,8 @@ func TestStalledRequestsAreBoundedAndOthersAreServed(t *testing.T) {
 		"UnfinishedHead": "GET / HTTP/1.1\r\nHost: test\r\n",
 		"UnsentBody":     "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 1\r\n\r\n",
 	} {
-		for address, limit := range map[string]int{"192.0.2.1": maxWaitingCountPerSource, "127.0.0.1": maxWaitingCount} {
+		limits := map[string]int{"192.0.2.1": maxWaitingCountPerSource, "127.0.0.1": maxWaitingCount}
+		for address, limit := range limits {
 			t.Run(name+"From"+address, func(t *testing.T) {
 				runServerTest(t, 16000, func(t *testing.T, s *memoryServer) {
 					start := time.Now()
