@@ -25,13 +25,26 @@ func OpenDirectoryStore(path string) (*DirectoryStore, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("open light node store: %w", err)
 	}
-	lock := flock.New(filepath.Join(path, ".lock"))
-	if isLocked, err := lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("lock light node store %s: %w", path, err)
-	} else if !isLocked {
-		return nil, fmt.Errorf("light node store %s is already in use", path)
+	store := &DirectoryStore{path: path, lock: flock.New(filepath.Join(path, ".lock"))}
+	if err := store.acquireLock(); err != nil {
+		return nil, err
 	}
-	return &DirectoryStore{path, lock}, nil
+	return store, nil
+}
+
+// acquireLock locks the directory, and removes the temporary files that a killed process left in it.
+func (s *DirectoryStore) acquireLock() error {
+	isLocked, err := s.lock.TryLock()
+	if err != nil {
+		return fmt.Errorf("lock light node store %s: %w", s.path, err)
+	}
+	if !isLocked {
+		return fmt.Errorf("light node store %s is already in use", s.path)
+	}
+	if err := atomicfile.RemoveTemporaryFiles(s.path); err != nil {
+		return errors.Join(err, s.Close())
+	}
+	return nil
 }
 
 // Close releases the directory. Call it after Node.Close. It is idempotent.
@@ -58,7 +71,7 @@ func (s *DirectoryStore) List() ([]string, error) {
 	entries, err := os.ReadDir(s.path)
 	var keys []string
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") { // The lock, or the temporary file of an interrupted Put.
+		if !strings.HasPrefix(entry.Name(), ".") { // Keys have no dot, unlike the lock file.
 			keys = append(keys, entry.Name())
 		}
 	}

@@ -1,19 +1,11 @@
 package light
 
 import (
-	"crypto/rand"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/sampler"
-)
-
-const (
-	secretKey, networkKey = "secret", "network"
-	storeVersion          = 1
 )
 
 // Store is a node's key-value storage. Keys consist of at most 32 lower-case
@@ -36,39 +28,6 @@ func applyWrite(store Store, write sampler.Write) error {
 		return store.Delete(write.Key)
 	}
 	return store.Put(write.Key, write.Value)
-}
-
-// loadSecret binds a new store to network and gives it a secret, before any cell is requested.
-func loadSecret(store Store, network *Network) (sampler.Secret, error) {
-	networkID, err := loadOrInitialize(store, networkKey, network.ID)
-	if err != nil {
-		return sampler.Secret{}, err
-	}
-	if networkID != network.ID {
-		return sampler.Secret{}, fmt.Errorf("store belongs to network %x, not to network %q (%x)", networkID, network.Name, network.ID)
-	}
-	return loadOrInitialize(store, secretKey, generateSecret())
-}
-
-func generateSecret() (secret [32]byte) {
-	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
-	return secret
-}
-
-func loadOrInitialize(store Store, key string, initial [32]byte) ([32]byte, error) {
-	encoded, err := store.Get(key)
-	if err == nil && encoded == nil {
-		encoded = append([]byte{storeVersion}, initial[:]...)
-		err = store.Put(key, encoded)
-	}
-	reader := wire.NewReader(encoded)
-	reader.Fail(err)
-	reader.ExpectVersion(storeVersion)
-	value := reader.ReadHash()
-	if err := reader.Finish(); err != nil {
-		return value, fmt.Errorf("store key %q: %w", key, err)
-	}
-	return value, nil
 }
 
 type memoryStore struct {

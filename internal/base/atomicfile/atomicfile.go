@@ -1,6 +1,7 @@
 // Package atomicfile writes files so that a crash leaves either the previous
 // content or the complete new content. Temporary files are created beside the
-// destination and named ".<name>.<random>.tmp"; a crash may leave one behind.
+// destination and named ".<name>.<random>.tmp". A crash may leave one behind,
+// so a store calls RemoveTemporaryFiles when it opens.
 package atomicfile
 
 import (
@@ -9,8 +10,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 )
+
+// temporaryNamePattern matches the names that writeTemporaryFile creates.
+var temporaryNamePattern = regexp.MustCompile(`^\..+\.[0-9]+\.tmp$`)
 
 // Write replaces the file at path with data and sets its permissions to perm,
 // ignoring the umask. The content and the directory entry are durable on return.
@@ -50,6 +55,21 @@ func SyncDirectory(directory string) error {
 		return err
 	}
 	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// RemoveTemporaryFiles deletes the temporary files of interrupted writes in directory, but not in
+// its subdirectories. The caller must exclude concurrent writes, such as by holding a lock.
+func RemoveTemporaryFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && temporaryNamePattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("remove temporary files: %w", err)
+	}
+	return nil
 }
 
 func writeTemporaryFile(path string, data []byte, perm fs.FileMode) (string, error) {

@@ -76,3 +76,15 @@ func TestConcurrentWritersNeverExposePartialContent(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRemoveTemporaryFilesKeepsOtherFiles(t *testing.T) {
+	for _, name := range []string{"file", ".lock", "file.1.tmp", ".notes.old.tmp"} {
+		path := filepath.Join(t.TempDir(), name)
+		_, err := writeTemporaryFile(path, []byte("interrupted"), 0o600)
+		err = errors.Join(err, Write(path, []byte("complete"), 0o600), RemoveTemporaryFiles(filepath.Dir(path)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireSingleFile(t, path, "complete", 0o600)
+	}
+}

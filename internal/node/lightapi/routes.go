@@ -44,7 +44,7 @@ func registerRoutes(mux *http.ServeMux, node *light.Node) {
 func (a api) serveVerdict(writer http.ResponseWriter, request *http.Request) {
 	verdict, err := a.findVerdict(request)
 	if err != nil {
-		service.WriteJSON(writer, http.StatusBadRequest, map[string]string{"error": err.Error()})
+		service.WriteError(writer, http.StatusBadRequest, err)
 		return
 	}
 	service.WriteJSON(writer, http.StatusOK, newVerdictReply(verdict))
@@ -55,10 +55,14 @@ func (a api) findVerdict(request *http.Request) (light.Verdict, error) {
 	if err != nil {
 		return light.Verdict{}, fmt.Errorf("height %q is not an unsigned 64-bit integer", request.PathValue("height"))
 	}
-	if !request.URL.Query().Has("header_hash") {
+	query, err := service.ParseQuery(request, "header_hash")
+	if err != nil {
+		return light.Verdict{}, err
+	}
+	if !query.Has("header_hash") {
 		return a.node.GetVerdict(height), nil
 	}
-	hash, err := light.ParseHash(request.URL.Query().Get("header_hash"))
+	hash, err := light.ParseHash(query.Get("header_hash"))
 	if err != nil {
 		return light.Verdict{}, fmt.Errorf("header_hash: %w", err)
 	}
@@ -74,7 +78,8 @@ func (a api) findVerdict(request *http.Request) (light.Verdict, error) {
 func (a api) streamVerdicts(writer http.ResponseWriter, request *http.Request) {
 	verdicts, controller := a.node.Subscribe(request.Context()), http.NewResponseController(writer)
 	writer.Header().Set("Content-Type", "text/event-stream")
-	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Cache-Control", "no-store, no-transform")
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx otherwise holds events until its buffer is full.
 	for event := ": connected"; ; {
 		_ = controller.SetWriteDeadline(time.Now().Add(keepAliveInterval))
 		if _, err := fmt.Fprintf(writer, "%s\n\n", event); err != nil || controller.Flush() != nil {

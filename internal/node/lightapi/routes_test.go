@@ -33,6 +33,9 @@ func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
 		if !strings.Contains(stream.Body.String(), "\n\ndata: "+available) || stream.Header().Get("Content-Type") != "text/event-stream" {
 			t.Errorf("event stream = %q with headers %v", stream.Body, stream.Header())
 		}
+		if buffering := stream.Header().Get("X-Accel-Buffering"); buffering != "no" {
+			t.Errorf("X-Accel-Buffering = %q, expected no, without which nginx buffers the stream", buffering)
+		}
 		for _, test := range []struct {
 			path       string
 			statusCode int
@@ -46,6 +49,10 @@ func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
 			{"/v1/verdicts/0", 200, `"status":"unknown"`},
 			{"/v1/verdicts/-1", 400, `height \"-1\"`},
 			{"/v1/verdicts/1?header_hash=xyz", 400, "header_hash"},
+			{"/v1/verdicts/1?header_hash=" + strings.Repeat("ab", 32) + ";", 400, "malformed query"},
+			{"/v1/verdicts/1?header_hash=%zz", 400, "malformed query"},
+			{"/v1/verdicts/1?header_hash=" + hash + "&header_hash=" + strings.Repeat("ab", 32), 400, "occurs 2 times"},
+			{"/v1/verdicts/1?headerhash=" + strings.Repeat("ab", 32), 400, "unknown query parameter"},
 			{"/v1/status", 200, `{"head":1,"first_height":1,"available_through":1,`},
 		} {
 			recorder := httptest.NewRecorder()

@@ -47,6 +47,9 @@ func LockDirectory(path string) (*DirectoryLock, error) {
 	if !locked {
 		return nil, fmt.Errorf("data directory %s is already in use by another process", path)
 	}
+	if err := atomicfile.RemoveTemporaryFiles(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	return &DirectoryLock{path: path, file: file}, nil
 }
 
