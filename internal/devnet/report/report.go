@@ -28,6 +28,7 @@ type Report struct {
 	WorstBlockP99    Milliseconds `json:"worst_block_p99_ms"`
 	// VerdictsByBehavior pools the blocks that should become available, by their behavior or label.
 	VerdictsByBehavior map[string]Distribution `json:"verdicts_by_behavior"`
+	Throughput         Throughput              `json:"throughput"`
 
 	Rejections  Distribution `json:"rejections"`
 	Reads       Distribution `json:"reads"` // a failed read is infinite
@@ -110,6 +111,7 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	observations, lights := tally.ListObservations()
 	result.addVerdicts(observations, lights)
 	result.addVerdictsByBehavior(observations, lights)
+	result.Throughput = measureThroughput(observations, lights, result.Run.Interval)
 	result.addReads(history.Select[history.Read](recorded))
 	result.addSources(recorded)
 	result.CatchUp = measureCatchUp(observations, lights, result.Run.Retention)

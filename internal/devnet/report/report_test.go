@@ -136,3 +136,10 @@ func TestResidentMemoryIncludesPeaksBetweenSamples(t *testing.T) {
 	builder.Add(history.ResourceSample{Node: relay, ResidentBytes: 5, PeakResidentBytes: 9})
 	expectEqual(t, "MaxResidentBytes", buildReport(t, builder).Roles["relay"].MaxResidentBytes, 9)
 }
+
+func TestThroughputRunsToTheLastVerdict(t *testing.T) {
+	builder := historytest.NewBuilder(100)
+	builder.AddVerdicts(builder.SubmitHonest(builder.Lights[:49]...), history.StatusAvailable, 200*time.Second, 49)
+	expectEqual(t, "Throughput", buildReport(t, builder).Throughput,
+		Throughput{VerdictsPerSecond: 0.25, Distribution: Distribution{Count: 50, P50: 500, P99: 200_000, Max: 200_000}})
+}
