@@ -12,9 +12,14 @@ import (
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
 
-func postBlock(t *testing.T, server *servicetest.MemoryServer, body io.Reader) {
+func postBlock(t *testing.T, server *servicetest.MemoryServer, body io.Reader, length int64) {
 	t.Helper()
-	response, err := server.Client.Post("http://127.0.0.1/v1/blocks", "", body)
+	request, err := http.NewRequest(http.MethodPost, "http://127.0.0.1/v1/blocks", body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.ContentLength = length
+	response, err := server.Client.Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +42,7 @@ func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
 		for range stalledCount {
 			startStalledUpload(server)
 		}
-		postBlock(t, server, strings.NewReader("block"))
+		postBlock(t, server, strings.NewReader("x"), 1)
 		time.Sleep(time.Minute) // The remaining stalled uploads time out.
 		f.requireIdle()
 	})
@@ -48,6 +53,6 @@ func TestSlowUploadSucceeds(t *testing.T) {
 		const bytesPerSecond = 1_000_000 / 8
 		f.Network.MaxBlockSize = 8 << 20
 		body := servicetest.NewSlowReader(strings.NewReader(strings.Repeat("x", 8<<20)), bytesPerSecond)
-		postBlock(t, servicetest.NewMemoryServer(t, f.producer.runtime.Mux), body)
+		postBlock(t, servicetest.NewMemoryServer(t, f.producer.runtime.Mux), body, 8<<20)
 	})
 }
