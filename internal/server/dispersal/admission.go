@@ -62,11 +62,12 @@ func (e *RefusalError) Error() string {
 type admission struct {
 	network *roster.Network
 	ledger  *ledger.Ledger
+	blocks  *blockLimiter
 
-	// mutex serializes verification, so copies of one fact that arrive on
-	// several links are verified once.
-	mutex      sync.Mutex
-	relayHeads []uint64 // the head that each relay last reported
+	// mutex is not held during verification, so no header waits for that of another.
+	mutex         sync.Mutex
+	verifications map[header.Hash]chan struct{} // see lockHeader
+	relayHeads    []uint64                      // the head that each relay last reported
 
 	// Each bucket refills at one token per MinBlockInterval.
 	firstHeaderTokens *rate.Limiter // the first header of a height near the head
@@ -75,10 +76,11 @@ type admission struct {
 	otherTokens       *rate.Limiter
 }
 
-func newAdmission(network *roster.Network, records *ledger.Ledger) *admission {
+func newAdmission(network *roster.Network, role roster.Role, records *ledger.Ledger) *admission {
 	newBucket := func() *rate.Limiter { return rate.NewLimiter(rate.Every(network.MinBlockInterval), headerBurst) }
 	return &admission{
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
+		blocks: newBlockLimiter(network, role, records), verifications: make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
 	}
 }
@@ -91,8 +93,7 @@ func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, er
 	if stored, missing := a.findMissingFacts(hash, c.record.Flags()); missing == 0 {
 		return stored, 0, nil
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.lockHeader(hash)()
 	stored, missing := a.findMissingFacts(hash, c.record.Flags())
 	if missing == 0 {
 		return stored, 0, nil
@@ -107,21 +108,61 @@ func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, er
 			c.record.JointCertificate = stored.JointCertificate
 		}
 	}
-	tokens, reason := a.checkLimits(c, hash, missing)
-	if reason != "" {
-		return ledger.Record{}, 0, &RefusalError{Height: c.record.Header.Height, Reason: reason}
+	if err := a.enforceLimits(c, hash, missing, false); err != nil {
+		return ledger.Record{}, 0, err
 	}
 	if err := a.verifyFacts(c, hash, missing); err != nil {
 		return ledger.Record{}, 0, fmt.Errorf("header at height %d: %w", c.record.Header.Height, err)
 	}
-	if tokens != nil {
-		tokens.Allow()
+	if err := a.enforceLimits(c, hash, missing, true); err != nil {
+		return ledger.Record{}, 0, err
 	}
 	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
 	if err != nil {
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
 	return stored, added, err
+}
+
+// lockHeader serializes the admissions for one header, so that copies of a fact
+// that arrive on several links are verified once.
+func (a *admission) lockHeader(hash header.Hash) (unlock func()) {
+	done := make(chan struct{})
+	a.mutex.Lock()
+	previous := a.verifications[hash]
+	a.verifications[hash] = done
+	a.mutex.Unlock()
+	if previous != nil {
+		<-previous
+	}
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.verifications[hash] == done {
+			delete(a.verifications, hash)
+		}
+		close(done)
+	}
+}
+
+// enforceLimits returns a *RefusalError if the missing facts exceed a limit.
+// Only verified facts take tokens.
+func (a *admission) enforceLimits(c candidate, hash header.Hash, missing ledger.Flags, isVerified bool) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	tokens, reason := a.checkLimits(c, hash, missing)
+	// Every light node downloads a fraud proof, so it counts like its block.
+	needsBlockTokens := isVerified && missing.Has(ledger.FlagRejected) && c.origin == originGossip
+	if reason == "" && needsBlockTokens && !a.blocks.admitBlock(c.record.Header, len(c.fraudProof)) {
+		reason = "block_rate_limit"
+	}
+	if reason != "" {
+		return &RefusalError{Height: c.record.Header.Height, Reason: reason}
+	}
+	if tokens != nil && isVerified {
+		tokens.Allow()
+	}
+	return nil
 }
 
 func (a *admission) findMissingFacts(hash header.Hash, offered ledger.Flags) (ledger.Record, ledger.Flags) {

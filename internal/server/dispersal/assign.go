@@ -29,6 +29,14 @@ func getRowShare(network *roster.Network, geometry square.Geometry) int {
 	return (geometry.K + network.Quorum() - 1) / network.Quorum()
 }
 
+// getGuaranteedRowCount returns the number of half-rows that a broadcast over
+// forwarderCount storage nodes delivers even if a third of the roster fails.
+// A server that holds fewer is late, and repair would only duplicate rows in transit.
+func getGuaranteedRowCount(network *roster.Network, geometry square.Geometry, forwarderCount int) int {
+	share, faultCount := getRowShare(network, geometry), len(network.Storage)-network.Quorum()
+	return max(0, min(getPushedRowCount(geometry), forwarderCount*share)-faultCount*share)
+}
+
 // sendRows queues encoded half-rows, which must stay unmodified, to each node.
 func sendRows(runtime *service.Runtime, nodes []roster.NodeID, blockHeader header.Header, flags RowFlags, rows [][]byte) {
 	prefix, messageSize := encodeBlockPrefix(blockHeader, flags), forwardedMessageSize

@@ -14,7 +14,11 @@ import (
 
 const (
 	blockCacheLifetime = 60 * time.Second
-	maxCachedCount     = 1024
+	// In a burst, a storage node keeps its blocks and decoders within
+	// maxStorageBufferBytes by dropping blocks after minBlockLifetime.
+	minBlockLifetime      = 30 * time.Second
+	maxStorageBufferBytes = 176 << 20
+	maxCachedCount        = 1024
 	// maxRecentBytes holds the largest blocks at one per 4 s for blockCacheLifetime.
 	maxRecentBytes = 16 * square.MaxBlockLength
 	// Blocks fetched for old heights have their own budgets, so that repair and
@@ -139,13 +143,31 @@ func (c *blockCache) expireBlocks(now time.Time) {
 	}
 }
 
-// reclaimBuffers lets the download of a block at height reuse the memory of
-// expired blocks and of the squares of lower heights.
-func (c *blockCache) reclaimBuffers(height uint64) {
+// reclaimBuffers lets the decoder of a block at height reuse the memory of expired
+// blocks and of the squares of lower heights. blockBytes is the size of all blocks
+// that are being decoded.
+func (c *blockCache) reclaimBuffers(height uint64, blockBytes int) {
 	isLower := func(block *cachedBlock) bool { return block.header.Height < height }
 	c.releaseSquareIf(&c.idle, isLower)
 	c.releaseSquareIf(&c.pinned, isLower)
-	c.expireBlocks(time.Now())
+	now := time.Now()
+	if !c.pinsNewest {
+		c.shortenLifetimes(now, maxStorageBufferBytes-decoderBufferCount*blockBytes)
+	}
+	c.expireBlocks(now)
+}
+
+// shortenLifetimes marks the oldest blocks as expired until the others fit in
+// maxBytes, but none that is younger than minBlockLifetime.
+func (c *blockCache) shortenLifetimes(now time.Time, maxBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, block := range slices.Backward(c.blocks) {
+		maxBytes -= block.header.Commitment.Geometry().QuadrantSize()
+		if age := c.lifetime - block.expiry.Sub(now); maxBytes < 0 && age >= minBlockLifetime {
+			block.expiry = time.Time{}
+		}
+	}
 }
 
 var firstReservation sync.Once

@@ -49,10 +49,10 @@ func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
 	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
 		cache := newBlockCache(role, nil, blockCacheLifetime)
 		block := addUniformBlock(t, cache, 1)
-		if cache.reclaimBuffers(1); block.extended == nil {
+		if cache.reclaimBuffers(1, 0); block.extended == nil {
 			t.Errorf("%v: a download at the same height released the square", role)
 		}
-		if cache.reclaimBuffers(2); block.extended != nil {
+		if cache.reclaimBuffers(2, 0); block.extended != nil {
 			t.Errorf("%v: a download at the next height did not release the square", role)
 		}
 		addUniformBlock(t, cache, 2)
@@ -69,7 +69,7 @@ func TestOnlyTheFirstSampledSquaresOutliveTheNextHeight(t *testing.T) {
 		for range 2 {
 			replica.GetRecentBlock(block.hash, 1000)
 		}
-		replica.cache.reclaimBuffers(block.header.Height + 1)
+		replica.cache.reclaimBuffers(block.header.Height+1, 0)
 		if isKept := block.extended != nil; isKept != (value < maxSampledCount) {
 			t.Errorf("square %d is kept: %t", value, isKept)
 		}
@@ -93,5 +93,27 @@ func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 	}
 	if _, err := expired.acquireSquare(cache.extensionSlots); err == nil {
 		t.Error("an expired block returned a square")
+	}
+}
+
+func TestBurstDisplacesOnlyOldBlocksOfAStorageNode(t *testing.T) {
+	const blockSize = 8 << 20
+	for role, expectedCounts := range map[roster.Role][]int{
+		roster.RoleStorage: {15, 15, 13, 10, 8},
+		roster.RoleRelay:   {15, 15, 15, 15, 15},
+	} {
+		cache := newBlockCache(role, nil, blockCacheLifetime)
+		for index := range 15 {
+			cache.blocks = append(cache.blocks, &cachedBlock{
+				header: header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
+				expiry: time.Now().Add(time.Duration(index+1) * 4 * time.Second),
+			})
+		}
+		for index, expected := range expectedCounts {
+			cache.reclaimBuffers(1, (index+1)*blockSize)
+			if len(cache.blocks) != expected {
+				t.Errorf("%v with %d decoders keeps %d blocks, expected %d", role, index+1, len(cache.blocks), expected)
+			}
+		}
 	}
 }

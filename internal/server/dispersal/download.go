@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -18,6 +19,8 @@ type download struct {
 	hash     header.Hash
 	geometry square.Geometry
 	start    time.Time
+	// guaranteedRowCount is the result of getGuaranteedRowCount for a whole broadcast.
+	guaranteedRowCount int
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -25,6 +28,9 @@ type download struct {
 	unavailable chan struct{} // closed when pulling first fails
 	done        chan struct{} // closed when the goroutine ends
 	isAccepted  bool          // OnBlock has returned; read after done
+
+	// The results of Replica.admitDownload so far.
+	isAdmitted, wasRefused atomic.Bool
 
 	// decoderMutex is held for reading to add or read rows, and for writing to
 	// decode or release. It is taken before mutex.
@@ -53,6 +59,7 @@ type progress struct {
 	lastData       time.Time // latest new row or cell, initially the start
 	lastPush       time.Time // latest new row that was not pulled
 	lastBroadcast  time.Time // latest new row of the producer's first broadcast
+	guaranteedTime time.Time // when rowCount reached guaranteedRowCount
 	decodableTime  time.Time // when rowCount reached K
 	repairDeadline time.Time // when the producer should have repaired the first stall
 
@@ -89,13 +96,14 @@ func (p progress) isEvictable() bool {
 	return !p.isSealed && (p.isStalled || p.isRepeated || !p.hasData())
 }
 
-func newDownload(ctx context.Context, blockHeader header.Header) *download {
+func newDownload(ctx context.Context, network *roster.Network, blockHeader header.Header) *download {
 	d := &download{
 		header: blockHeader, hash: blockHeader.Hash(), geometry: blockHeader.Commitment.Geometry(), start: time.Now(),
 		wake: make(chan struct{}, 1), unavailable: make(chan struct{}), done: make(chan struct{}),
 		claimExpiries: make(map[int]time.Time),
 	}
 	d.lastData = d.start
+	d.guaranteedRowCount = getGuaranteedRowCount(network, d.geometry, len(network.Storage))
 	d.ctx, d.cancel = context.WithCancel(ctx)
 	return d
 }
@@ -181,11 +189,14 @@ func (d *download) recordRow(rowIndex int, source delivery) {
 	if source == deliveryBroadcast {
 		d.lastBroadcast = d.lastData
 	}
+	if d.rowCount == max(1, d.guaranteedRowCount) {
+		d.guaranteedTime = d.lastData
+	}
 	if d.rowCount == d.geometry.K {
 		d.decodableTime = d.lastData
 	}
-	// The first row shortens the stall deadline; later ones only extend it.
-	if d.rowCount == 1 || d.rowCount == d.geometry.K || d.systematicCount == d.geometry.K || d.isStalled {
+	// Other rows only extend the stall deadline.
+	if d.rowCount == max(1, d.guaranteedRowCount) || d.rowCount == d.geometry.K || d.systematicCount == d.geometry.K || d.isStalled {
 		sendSignal(d.wake)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -24,6 +25,7 @@ const (
 	decoderIdleLifetime = 2 * time.Minute
 
 	maxConcurrentDecodes = 2
+	maxFinishedCount     = 8
 
 	// Pull rounds that are unlikely to succeed share this rate, per second.
 	backgroundRoundRate  = 1
@@ -34,7 +36,9 @@ var errNoDecoder = errors.New("no decoder is available")
 
 // downloadTable holds the blocks in progress and the budgets that they share.
 type downloadTable struct {
-	stall            *stallEstimator
+	stall *stallEstimator
+	// reclaimBuffers precedes each new decoder; see blockCache.reclaimBuffers.
+	reclaimBuffers   func(height uint64, blockBytes int)
 	backgroundRounds *rate.Limiter
 	// Decoding from loose cells may fail, so it has its own slot and cannot delay
 	// a block that has K rows.
@@ -43,10 +47,12 @@ type downloadTable struct {
 	mutex     sync.RWMutex // taken after download.decoderMutex and before download.mutex
 	downloads map[header.Hash]*download
 	reserved  []*download // those with a decoder, oldest first
+	finished  []*download // the last maxFinishedCount that had a decoder
 }
 
-func newDownloadTable() *downloadTable {
+func newDownloadTable(reclaimBuffers func(height uint64, blockBytes int)) *downloadTable {
 	return &downloadTable{
+		reclaimBuffers:   reclaimBuffers,
 		stall:            newStallEstimator(),
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
 		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
@@ -72,7 +78,9 @@ func (t *downloadTable) countDownloads() int {
 // nil if isFinished, which it calls under the table's mutex so that a download
 // that has just ended is not started again. A full table cancels the download
 // that has been without data for longest.
-func (t *downloadTable) addDownload(ctx context.Context, blockHeader header.Header, isFinished func() bool) (d *download, isNew bool) {
+func (t *downloadTable) addDownload(
+	ctx context.Context, network *roster.Network, blockHeader header.Header, isFinished func() bool,
+) (d *download, isNew bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if d = t.downloads[blockHeader.Hash()]; d != nil || isFinished() {
@@ -83,7 +91,7 @@ func (t *downloadTable) addDownload(ctx context.Context, blockHeader header.Head
 		victim.cancel()
 		delete(t.downloads, victim.hash)
 	}
-	d = newDownload(ctx, blockHeader)
+	d = newDownload(ctx, network, blockHeader)
 	t.downloads[d.hash] = d
 	return d, true
 }
@@ -152,6 +160,7 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	if d.decoder != nil || d.ctx.Err() != nil {
 		return nil, nil
 	}
+	t.reclaimBuffers(d.header.Height, t.sumBlockBytes()+d.geometry.QuadrantSize())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totalBytes := d.getDecoderSize()
@@ -168,6 +177,30 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 		t.reserved = append(t.reserved, d)
 	}
 	return nil, err
+}
+
+// sumBlockBytes returns the padded size of the blocks that have a decoder.
+func (t *downloadTable) sumBlockBytes() (blockBytes int) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, d := range t.reserved {
+		blockBytes += d.geometry.QuadrantSize()
+	}
+	return blockBytes
+}
+
+// findLastBroadcast returns when a new row of a broadcast at or below maxHeight
+// last arrived, and the number of such broadcasts that were active after start.
+func (t *downloadTable) findLastBroadcast(maxHeight uint64, start time.Time) (last time.Time, broadcastCount int) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, d := range slices.Concat(t.reserved, t.finished) {
+		if lastRow := d.getProgress().lastBroadcast; d.header.Height <= maxHeight && lastRow.After(start) {
+			last = selectLaterTime(last, lastRow)
+			broadcastCount++
+		}
+	}
+	return last, broadcastCount
 }
 
 // releaseDecoder discards the cells that d has collected.
@@ -190,6 +223,7 @@ func (t *downloadTable) releaseDecoderLocked(d *download) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.reserved = slices.DeleteFunc(t.reserved, func(other *download) bool { return other == d })
+	t.finished = append(t.finished[max(0, len(t.finished)+1-maxFinishedCount):], d)
 }
 
 func (t *downloadTable) expireDecoders(now time.Time) {

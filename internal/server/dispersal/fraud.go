@@ -108,7 +108,7 @@ func (r *Replica) pullFraudProof(hash header.Hash) {
 func (r *Replica) handleFraudRequest(from roster.NodeID, hash header.Hash) {
 	proof, hasProof := r.ledger.GetFraudProof(hash)
 	if record, found := r.ledger.Get(hash); found && hasProof {
-		r.runtime.Mesh.Send(from, KindFraudProof, transport.PriorityLow, encodeBlockPrefix(record.Header, 0), proof)
+		r.runtime.Mesh.Send(from, KindFraudProof, transport.PriorityHigh, encodeBlockPrefix(record.Header, 0), proof)
 	}
 }
 

@@ -46,8 +46,13 @@ type cluster struct {
 }
 
 func runCluster(t *testing.T, storageCount int, test func(*testing.T, *cluster)) {
+	runConfiguredCluster(t, storageCount, func(*roster.Network) {}, test)
+}
+
+func runConfiguredCluster(t *testing.T, storageCount int, configure func(*roster.Network), test func(*testing.T, *cluster)) {
 	network, keys := rostertest.NewNetwork(t, storageCount, 6)
 	network.Retention = 2 * time.Minute
+	configure(network)
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, network: network, keys: keys, hub: transporttest.NewHub(network), certified: make(chan header.Header, 64)}
 		t.Cleanup(func() { // Emulated links deliver their data even after both ends have closed.

@@ -41,6 +41,9 @@ func (r *Replica) pullFromPeer(d *download, peer roster.NodeID) {
 		r.runtime.CountDrop("invalid_reply")
 		return
 	}
+	if holdings == (Holdings{}) || !r.admitDownload(d) {
+		return
+	}
 	if holdings.HasShards {
 		d.updateState(func() { d.hasStoredShards = true })
 	}

@@ -36,7 +36,7 @@ func (r *Replica) newPushHandler(addData func(*download, BlockMessage) error) tr
 			}
 			d = r.startDownload(record)
 		}
-		if d == nil || d.ctx.Err() != nil {
+		if d == nil || d.ctx.Err() != nil || !r.admitDownload(d) {
 			return nil
 		}
 		return addData(d, message)

@@ -83,13 +83,13 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		events:     events,
 		ledger:     records,
 		peers:      newPeerSet(runtime.Mesh, runtime.Network),
-		admission:  newAdmission(runtime.Network, records),
+		admission:  newAdmission(runtime.Network, runtime.Self.Role, records),
 		cache:      newBlockCache(runtime.Self.Role, records, runtime.Network.Retention),
-		downloads:  newDownloadTable(),
 		fetches:    newFetchTable(runtime),
 		fraudPulls: newFraudPullTable(),
 		syncState:  newSyncState(records.Head()),
 	}
+	r.downloads = newDownloadTable(r.cache.reclaimBuffers)
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}

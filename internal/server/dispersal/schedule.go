@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -20,6 +22,8 @@ const (
 	// maxTimeoutExtensions bounds how often arriving rows extend a timeout, so a
 	// peer cannot delay a block by sending rows slowly.
 	maxTimeoutExtensions = 4
+	// maxBacklogDelay bounds how long the rows of other blocks postpone a block's first pull.
+	maxBacklogDelay = 8 * time.Second
 	// repairHopCount counts the stall report, the assignment and the forwarding.
 	// The stall timeout is at least the duration of one hop.
 	repairHopCount = 3
@@ -59,12 +63,11 @@ type scheduler struct {
 // startDownload returns the download of record's block, or nil if the block is
 // cached or rejected.
 func (r *Replica) startDownload(record ledger.Record) *download {
-	d, isNew := r.downloads.addDownload(r.ctx, record.Header, func() bool {
+	d, isNew := r.downloads.addDownload(r.ctx, r.runtime.Network, record.Header, func() bool {
 		hash := record.Header.Hash()
 		return r.cache.getBlock(hash) != nil || r.isRejected(hash)
 	})
 	if isNew {
-		r.cache.reclaimBuffers(record.Header.Height)
 		d.updateState(func() { d.isRepeated = record.Verified })
 		r.startTask((&scheduler{replica: r, download: d}).runDownload)
 	}
@@ -76,6 +79,10 @@ func (s *scheduler) runDownload() {
 	defer close(d.done)
 	defer s.replica.downloads.removeDownload(d)
 	for d.ctx.Err() == nil {
+		if d.wasRefused.Load() && !s.replica.admitDownload(d) {
+			timing.WaitForTick(d.ctx, rateLimitRetryInterval)
+			continue
+		}
 		state, now := d.getProgress(), time.Now()
 		if state.isStalled {
 			s.replica.startPulls(d, d.takeNewHolders())
@@ -95,11 +102,11 @@ func (s *scheduler) runDownload() {
 	}
 }
 
-// waitForStall postpones the first pull round once if the timer fired late: the
-// process was not running, so its sockets may hold unread rows.
+// waitForStall postpones the pull round if the timer fired late: the process was
+// not running, so its sockets may hold unread rows.
 func (s *scheduler) waitForStall(pullTime time.Time) {
 	waitForSignal(s.download.ctx, s.download.wake, time.Until(pullTime))
-	if lateness := time.Since(pullTime); lateness > 0 && s.pullBackoff.IsZero() {
+	if lateness := time.Since(pullTime); lateness > 0 && !pullTime.Equal(s.pullBackoff) {
 		s.pullBackoff = time.Now().Add(min(lateness, s.getStallTimeout()))
 	}
 }
@@ -135,7 +142,7 @@ func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDeco
 }
 
 func (s *scheduler) getPullTime(state progress) time.Time {
-	d, timeout := s.download, s.getStallTimeout()
+	timeout := s.getStallTimeout()
 	var pullTime time.Time
 	switch {
 	case !s.lastRound.IsZero():
@@ -144,15 +151,34 @@ func (s *scheduler) getPullTime(state progress) time.Time {
 		}
 		ceiling := min(max(s.lastRound.Sub(state.lastData)/8, minPullCeiling), maxPullCeiling)
 		pullTime = s.lastRound.Add(min(timeout<<min(max(s.idleRoundCount-1, 0), 16), ceiling))
+		pullTime = selectLaterTime(pullTime, state.lastBroadcast.Add(timeout))
 	case state.isStalled: // Anti-entropy found a broadcast that this node missed.
-	case !state.hasData(): // The rows need one more hop than the header.
-		pullTime = d.start.Add(2 * timeout)
-	case s.replica.downloads.stall.hasLinkFailedSince(d.start.Add(-timeout)):
-		pullTime = getIdleDeadline(d.start, selectLaterTime(d.start, state.lastData.Add(timeout/shortTimeoutDivisor-timeout)), timeout)
 	default:
-		pullTime = getIdleDeadline(d.start, state.lastData, timeout)
+		pullTime = s.getStallTime(state, timeout)
 	}
 	return selectLaterTime(pullTime, s.pullBackoff)
+}
+
+// getStallTime returns when the broadcast counts as stalled. That depends on the
+// time without any new row, not on the block's age, so a backlog causes no repair.
+func (s *scheduler) getStallTime(state progress, timeout time.Duration) time.Time {
+	d, downloads := s.download, s.replica.downloads
+	if state.guaranteedTime.IsZero() {
+		// The rows need one more hop than the header, and follow those of lower heights.
+		lastRow, _ := downloads.findLastBroadcast(d.header.Height, d.start)
+		lastData := selectLaterTime(lastRow, state.lastData)
+		return d.start.Add(min(lastData.Sub(d.start)+2*timeout, maxBacklogDelay))
+	}
+	// Faulty forwarders may hold the remaining rows, so each concurrent broadcast extends the wait by a bounded time.
+	lastRow, broadcastCount := downloads.findLastBroadcast(header.MaxHeight, d.start)
+	maxWait := maxTimeoutExtensions * timeout * time.Duration(max(1, broadcastCount))
+	maxWait = max(maxWait, state.guaranteedTime.Sub(d.start))
+	idleTimeout := timeout
+	if downloads.stall.hasLinkFailedSince(d.start.Add(-timeout)) {
+		idleTimeout /= shortTimeoutDivisor
+	}
+	wait := selectLaterTime(lastRow, state.lastData).Sub(state.guaranteedTime) + idleTimeout
+	return selectLaterTime(state.guaranteedTime.Add(min(wait, maxWait)), d.start.Add(timeout))
 }
 
 // runPullRound reports the stall to the producer and probes a sample of peers.

@@ -44,6 +44,8 @@ type outgoingBlock struct {
 	rows       [][]byte              // encoded half-rows by index; nil after eviction
 	skipCounts map[roster.NodeID]int // reports still to skip
 
+	guaranteedRowCount int // of the first broadcast; see getGuaranteedRowCount
+
 	// The remaining fields are reset by each attempt.
 	isRetry         bool
 	reportCounts    map[roster.NodeID]int // a node's nth report belongs to round n
@@ -71,7 +73,8 @@ func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, at
 	block, hasRows := s.beginAttempt(blockHeader, attempt > 0)
 	s.peers.sendControl(s.peers.listConnected(), KindRecord, EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: &shardRoots}))
 	if attempt == 0 || !hasRows {
-		s.retainRows(block, assignRows(s.runtime, selectForwarders(s.peers, s.getLatest().Certificate), blockHeader, extended, 0))
+		forwarders := selectForwarders(s.peers, s.getLatest().Certificate)
+		s.retainRows(block, assignRows(s.runtime, forwarders, blockHeader, extended, 0), len(forwarders))
 	}
 	rootList := EncodeRootList(blockHeader, extended.RootList())
 	for _, node := range s.peers.sampleEachRole(rootListFanout) {
@@ -128,10 +131,11 @@ func (s *Sender) beginAttempt(blockHeader header.Header, isRetry bool) (block *o
 }
 
 // retainRows keeps rows for repair, and evicts those of the oldest blocks.
-func (s *Sender) retainRows(block *outgoingBlock, rows [][]byte) {
+func (s *Sender) retainRows(block *outgoingBlock, rows [][]byte, forwarderCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block.rows = rows
+	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, block.header.Commitment.Geometry(), forwarderCount)
 	totalBytes := 0
 	for _, retained := range slices.Backward(s.blocks) {
 		totalBytes += len(retained.rows) * retained.header.Commitment.Geometry().EncodedHalfRowSize()
@@ -152,6 +156,9 @@ func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 	defer s.mutex.Unlock()
 	if index := s.findIndexLocked(hash); index >= 0 {
 		block := s.blocks[index]
+		if !block.isRetry && heldRows.Count() < block.guaranteedRowCount {
+			return nil
+		}
 		block.reportCounts[from]++
 		if block.skipCounts[from] > 0 {
 			block.skipCounts[from]--
