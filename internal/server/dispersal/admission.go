@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -252,6 +253,10 @@ func (a *admission) getHeightLimit(c candidate) uint64 {
 		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow)
 	case head == 0 && relayHead == 0 && !c.fromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
+	case head == 0 && relayHead == 0:
+		return a.ledger.FindHeightBelow(math.MaxUint64) + header.HeightWindow
+	case c.origin == originLocal:
+		return max(head, relayHead) + header.HeightWindow/2 // The producer continues above offered headers.
 	default:
 		return max(head, relayHead) + header.HeightWindow
 	}

@@ -100,3 +100,20 @@ func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
 		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)
 	})
 }
+
+func TestProducerCanContinueAboveOfferedHeaders(t *testing.T) {
+	for _, hasHead := range []bool{false, true} {
+		runCluster(t, 6, func(_ *testing.T, c *cluster) {
+			if hasHead {
+				c.commitBlock(1, smallBlockLength)
+			}
+			relay := c.nodes[6]
+			for height := uint64(2); height <= 40; height++ {
+				_ = relay.OfferHeader(c.signHeader(height, 0)) // The highest ones may be refused.
+			}
+			synctest.Wait()
+			nextHeight := relay.ledger.FindHeightBelow(header.MaxHeight) + 1
+			c.waitForBlocks(c.disperseBlocks(nextHeight, 1, smallBlockLength), time.Second)
+		})
+	}
+}

@@ -146,6 +146,7 @@ func TestRepeatedStallReportsOfOneNodeDoNotTakeEveryRepair(t *testing.T) {
 		c.hub.Partition([]roster.NodeID{producerID})
 		block := c.newBlock(1, smallBlockLength)
 		for attempt, nodeIndex := range []int{0, 0, 1} {
+			time.Sleep(maxRenewalDelay)
 			c.sender.Disperse(block.header, block.extended, attempt)
 			requireNoError(t, c.sender.handleStallReport(c.nodes[nodeIndex].runtime.Self, EncodeRowSelection(block.hash, new(RowSet))))
 			if rowCount := c.sender.blocks[0].reassignedCount; (rowCount == 0) != (attempt == 1) {

@@ -54,6 +54,7 @@ type progress struct {
 	systematicCount int // rows with an index below K
 	cellCount       int // loose cells, duplicates included
 	version         int // changes with every addition to the decoder
+	emptyProbeCount int // probes answered by a peer that holds nothing
 	attemptCount    int // announcements that reset the backoff
 
 	lastData       time.Time // latest new row or cell, initially the start

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
@@ -187,4 +188,20 @@ func TestNewHeaderWaitsNeitherForSamplesNorForOldHeights(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("the header's handler is blocked")
 	}
+}
+
+func TestEarlyRetriesOfALateBlockReassignNoRows(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.hub.SetConditions(transporttest.Conditions{BitsPerSecond: 2e6})
+		block := c.newBlock(1, largeBlockLength)
+		for attempt := range 4 {
+			c.sender.Disperse(block.header, block.extended, attempt)
+			requireNoError(t, c.sender.handleStallReport(c.nodes[attempt].runtime.Self, EncodeRowSelection(block.hash, new(RowSet))))
+			synctest.Wait()
+			if rowCount := c.sender.blocks[0].reassignedCount; rowCount != 0 {
+				t.Fatalf("attempt %d reassigned %d rows that are in transit", attempt, rowCount)
+			}
+		}
+		c.waitForNodes("verified", 20*time.Second, block.isVerifiedBy)
+	})
 }

@@ -41,7 +41,11 @@ func (r *Replica) pullFromPeer(d *download, peer roster.NodeID) {
 		r.runtime.CountDrop("invalid_reply")
 		return
 	}
-	if holdings == (Holdings{}) || !r.admitDownload(d) {
+	if holdings == (Holdings{}) {
+		d.updateState(func() { d.emptyProbeCount++ })
+		return
+	}
+	if !r.admitDownload(d) {
 		return
 	}
 	if holdings.HasShards {

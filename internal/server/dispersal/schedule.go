@@ -37,6 +37,8 @@ const (
 	// A block is unavailable after this many pull rounds, and this long, without data.
 	unavailableRoundCount = 3
 	unavailableDelay      = 1500 * time.Millisecond
+	// lostBlockTimeout replaces the stall timeout between those rounds; see isProbablyLost.
+	lostBlockTimeout = 100 * time.Millisecond
 
 	// The interval between pull rounds doubles up to a ceiling, which is an
 	// eighth of the time without data, within these limits.
@@ -149,14 +151,31 @@ func (s *scheduler) getPullTime(state progress) time.Time {
 		if state.version != s.roundProgress.version || state.attemptCount != s.roundProgress.attemptCount {
 			s.idleRoundCount = 0
 		}
+		if s.isProbablyLost(state) {
+			timeout = min(timeout, lostBlockTimeout)
+		}
 		ceiling := min(max(s.lastRound.Sub(state.lastData)/8, minPullCeiling), maxPullCeiling)
 		pullTime = s.lastRound.Add(min(timeout<<min(max(s.idleRoundCount-1, 0), 16), ceiling))
 		pullTime = selectLaterTime(pullTime, state.lastBroadcast.Add(timeout))
+		if s.idleRoundCount == unavailableRoundCount && s.isProbablyLost(state) {
+			pullTime = selectLaterTime(pullTime, state.lastData.Add(unavailableDelay))
+		}
 	case state.isStalled: // Anti-entropy found a broadcast that this node missed.
 	default:
 		pullTime = s.getStallTime(state, timeout)
 	}
 	return selectLaterTime(pullTime, s.pullBackoff)
+}
+
+// isProbablyLost reports whether no broadcast is expected and no probed peer
+// holds anything, until the block is reported as unavailable.
+func (s *scheduler) isProbablyLost(state progress) bool {
+	d := s.download
+	if d.isAdmitted.Load() || state.emptyProbeCount < probesPerRole || isClosed(d.unavailable) {
+		return false
+	}
+	record, _ := s.replica.ledger.Get(d.hash)
+	return record.Certificate != nil || record.ShardRoots == nil
 }
 
 // getStallTime returns when the broadcast counts as stalled. That depends on the

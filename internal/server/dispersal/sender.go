@@ -3,6 +3,7 @@ package dispersal
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -23,6 +24,11 @@ const (
 	// skippedReportCount reports of a node get no rows after one that did. Otherwise
 	// nodes that report first but never forward would get the rows of every round.
 	skippedReportCount = 2
+
+	// While no link has changed, a block's rows are more likely late than lost. A retry
+	// renews their repair budget only after a delay that doubles within these limits.
+	minRenewalDelay = 8 * time.Second
+	maxRenewalDelay = 32 * time.Second
 )
 
 // Sender is the producer's side of dispersal. It is safe for concurrent use and
@@ -46,7 +52,9 @@ type outgoingBlock struct {
 
 	guaranteedRowCount int // of the first broadcast; see getGuaranteedRowCount
 
-	// The remaining fields are reset by each attempt.
+	// The remaining fields are reset by each attempt from renewalTime on.
+	renewalTime     time.Time
+	renewalDelay    time.Duration
 	isRetry         bool
 	reportCounts    map[roster.NodeID]int // a node's nth report belongs to round n
 	reassignedRound []int                 // by row index; 0 if never reassigned
@@ -99,8 +107,15 @@ func (s *Sender) getLatest() ledger.Record {
 }
 
 func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
-	if latest := s.getLatest(); connected && latest.Certificate != nil {
-		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(latest))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if connected && s.latest.Certificate != nil {
+		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.latest))
+	}
+	if peer.Role == roster.RoleStorage {
+		for _, block := range s.blocks {
+			block.renewalTime = time.Time{}
+		}
 	}
 }
 
@@ -115,17 +130,24 @@ func (s *Sender) beginAttempt(blockHeader header.Header, isRetry bool) (block *o
 		header:          blockHeader,
 		hash:            blockHeader.Hash(),
 		isRetry:         isRetry,
+		renewalDelay:    minRenewalDelay,
 		skipCounts:      make(map[roster.NodeID]int),
 		reportCounts:    make(map[roster.NodeID]int),
 		reassignedRound: make([]int, getPushedRowCount(blockHeader.Commitment.Geometry())),
 	}
 	if index := s.findIndexLocked(block.hash); index >= 0 {
-		block.rows, block.skipCounts = s.blocks[index].rows, s.blocks[index].skipCounts
+		previous := s.blocks[index]
+		if time.Now().Before(previous.renewalTime) {
+			return previous, true
+		}
+		block.rows, block.skipCounts = previous.rows, previous.skipCounts
+		block.renewalDelay = min(2*previous.renewalDelay, maxRenewalDelay)
 		s.blocks = slices.Delete(s.blocks, index, index+1)
 	} else if len(s.blocks) == maxOutgoingBlockCount {
 		s.runtime.CountDrop("outgoing_block_limit")
 		s.blocks = slices.Delete(s.blocks, 0, 1)
 	}
+	block.renewalTime = time.Now().Add(block.renewalDelay)
 	s.blocks = append(s.blocks, block)
 	return block, block.rows != nil
 }

@@ -36,7 +36,7 @@ const (
 )
 
 // maxCallCounts is the number of calls that a relay holds, by header class.
-var maxCallCounts = [classCount]int{classCertified: 12, classOffered: 12, classUncertified: 4}
+var maxCallCounts = [classCount]int{classCertified: 32, classOffered: 32, classUncertified: 4}
 
 // call is a relay's state for one header. Pool.lock guards the fields from status on.
 type call struct {

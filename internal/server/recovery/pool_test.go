@@ -55,15 +55,15 @@ func TestRelayRefusesUnauthorizedCalls(t *testing.T) {
 func TestRelayBoundsConcurrentCalls(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		admittedCount := 0
-		for height := uint64(1); height <= 30; height++ {
+		for height := uint64(1); height <= 50; height++ {
 			reply, err := sendCall(cluster, cluster.Storage[0], cluster.NewBlock(height, 0).Header)
 			cluster.RequireNoError(err)
 			if reply.Status != recovery.CallBusy {
 				admittedCount++
 			}
 		}
-		if admittedCount != 12 {
-			t.Errorf("%d calls admitted, expected 12", admittedCount)
+		if admittedCount != 32 {
+			t.Errorf("%d calls admitted, expected 32", admittedCount)
 		}
 	})
 }

@@ -43,6 +43,7 @@ type Recoverer struct {
 
 	lock             sync.Mutex
 	jobs             map[header.Hash]*job
+	extraSlotCount   int          // see adjustSlots
 	finished         []Status     // the last maxFinishedCount, oldest first
 	recentCollectors []*collector // the last maxBitmapCount, oldest first
 }
@@ -111,6 +112,9 @@ func (r *Recoverer) FinishRecovery(hash header.Hash, state State) {
 	if entry == nil {
 		return
 	}
+	if entry.isInRound() {
+		r.adjustSlots(time.Since(entry.roundStartTime))
+	}
 	entry.state = state
 	status := r.describeJob(entry)
 	status.FinishedAt = time.Now()
@@ -124,6 +128,9 @@ func (r *Recoverer) removeJob(entry *job) {
 		entry.cancelAttempt()
 	}
 	delete(r.jobs, entry.hash)
+	if len(r.jobs) == 0 {
+		r.extraSlotCount = 0
+	}
 	r.wakeScheduler()
 }
 

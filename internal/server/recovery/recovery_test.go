@@ -137,3 +137,23 @@ func TestCellsOfMisencodedBlockYieldFraudProof(t *testing.T) {
 		waitForState(cluster, block, recovery.StateRejected)
 	})
 }
+
+func TestSeventyLostBlocksAreRecoveredNewestFirstWithinThirtySeconds(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		var blocks []storagetest.Block
+		for height := uint64(1); height <= 70; height++ {
+			blocks = append(blocks, cluster.CertifyBlock(height))
+			cluster.RetainCells(blocks[height-1], 65)
+			time.Sleep(cluster.Network.MinBlockInterval)
+		}
+		destroyCopies(cluster)
+		start, timeout := time.Now(), 10*time.Second
+		for _, block := range slices.Backward(blocks) {
+			cluster.WaitForCustody(block, cluster.Storage[0])
+			if elapsed := time.Since(start); elapsed > timeout {
+				t.Fatalf("height %d took %v of simulated time, expected at most %v", block.Header.Height, elapsed, timeout)
+			}
+			timeout = 30 * time.Second
+		}
+	})
+}

@@ -21,6 +21,13 @@ const (
 
 	// A block of largeBlockLength bytes or more occupies two slots of its class.
 	largeBlockLength = 4 << 20
+
+	// The cost of a recovery grows with the number of light nodes, which storage nodes
+	// do not know. Each round that succeeds within fastRoundDuration, most of which is
+	// spent on timers, therefore adds extraSlotStep slots, and each slower one removes as many.
+	fastRoundDuration = 6 * time.Second
+	extraSlotStep     = 2
+	maxExtraSlotCount = 14
 )
 
 // slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
@@ -79,7 +86,7 @@ func computeScheduleDelay(jobs map[header.Hash]*job, now time.Time) time.Duratio
 // selectJobs splits the due jobs into those that get a slot and the rest. A
 // running attempt keeps its slot. Then come jobs with fewer failures, so that
 // withheld blocks rotate, and one header of every height before a second of any.
-func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*job) {
+func selectJobs(jobs map[header.Hash]*job, extraSlotCount int, now time.Time) (selected, waiting []*job) {
 	var due []*job
 	for _, entry := range jobs {
 		if !entry.dueTime.After(now) {
@@ -97,6 +104,8 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 	slices.SortStableFunc(due, func(left, right *job) int { return cmp.Compare(penalties[left], penalties[right]) })
 
 	freeSlots := slotCounts
+	freeSlots[classCertified] += extraSlotCount
+	freeSlots[classOffered] += extraSlotCount
 	for _, entry := range due {
 		slotCount := 1
 		if entry.header.Commitment.BlockLength >= largeBlockLength {
@@ -114,7 +123,7 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 // advanceJobs requires r.lock, as do the functions below.
 func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 	now := time.Now()
-	selected, waiting := selectJobs(r.jobs, now)
+	selected, waiting := selectJobs(r.jobs, r.extraSlotCount, now)
 	for _, entry := range waiting {
 		if entry.state == StateStandby {
 			entry.state = StateQueued
@@ -131,6 +140,15 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 		case slices.Contains(entry.listCollectors(now), r.runtime.Self):
 			r.startAttempt(ctx, entry, attempts)
 		}
+	}
+}
+
+// adjustSlots accounts for a round that succeeded after duration.
+func (r *Recoverer) adjustSlots(duration time.Duration) {
+	if duration < fastRoundDuration {
+		r.extraSlotCount = min(r.extraSlotCount+extraSlotStep, maxExtraSlotCount)
+	} else {
+		r.extraSlotCount = max(r.extraSlotCount-extraSlotStep, 0)
 	}
 }
 

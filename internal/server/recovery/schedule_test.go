@@ -21,7 +21,7 @@ func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 		}
 		jobs[entry.header.Hash()] = entry
 	}
-	selected, _ := selectJobs(jobs, time.Now())
+	selected, _ := selectJobs(jobs, 0, time.Now())
 	var heights []uint64
 	for _, entry := range selected {
 		heights = append(heights, entry.header.Height)
