@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cloudflare/circl/ecc/bls12381"
+	"github.com/cloudflare/circl/ecc/bls12381" //nolint:staticcheck // Deprecated only for not being post-quantum.
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/crypto/bls"
@@ -48,7 +48,7 @@ func TestStorageAndRelayQuorumsAreCountedSeparately(t *testing.T) {
 		"2 relay signers, expected at least 3":   f.encodeJointCertificate(t, 10, 2),
 		"5 storage signers, expected at least 6": f.encodeJointCertificate(t, 5, 6),
 		"signature is invalid":                   append(slices.Clone(f.certificate), 0b111),
-		"relay signer index 6 out of range":      append(f.encodeJointCertificate(t, 6, 2)[:len(f.certificate)], 0b1000011),
+		"relay signer index 6 out of range":      append(slices.Clone(f.certificate), 0b1000011),
 	} {
 		expectErrorText(t, certificate.VerifyJoint(f.network, hash), expected)
 	}
@@ -63,7 +63,9 @@ func TestJointCertificateNeedsRelayKeys(t *testing.T) {
 }
 
 // signRelayVotes returns one vote per relay, of which those with an even index are invalid if hasInvalidVotes.
-func signRelayVotes(network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hasInvalidVotes bool) []header.Vote {
+func signRelayVotes(
+	network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hasInvalidVotes bool,
+) []header.Vote {
 	var votes []header.Vote
 	for _, id := range network.ListNodes(roster.RoleRelay) {
 		var signedHash header.Hash
@@ -120,9 +122,13 @@ func verifyWithCircl(t *testing.T, network *roster.Network, hash header.Hash, ce
 func TestSecondBLSLibraryAcceptsCertificates(t *testing.T) {
 	f := newFixture(t)
 	hash := f.header.Hash()
-	for _, certificate := range []header.Certificate{f.certificate, headertest.CertifyJoint(t, f.network, f.keys, hash)} {
-		if !verifyWithCircl(t, f.network, hash, certificate) || verifyWithCircl(t, f.network, header.Hash{}, certificate) {
-			t.Errorf("circl refuses certificate %x, or accepts it for another hash", certificate)
+	joint := headertest.CertifyJoint(t, f.network, f.keys, hash)
+	for _, certificate := range []header.Certificate{f.certificate, joint} {
+		if !verifyWithCircl(t, f.network, hash, certificate) {
+			t.Errorf("circl refuses certificate %x", certificate)
+		}
+		if verifyWithCircl(t, f.network, header.Hash{}, certificate) {
+			t.Errorf("circl accepts certificate %x for another hash", certificate)
 		}
 	}
 }

@@ -88,7 +88,8 @@ func (m Member) lacksBLSKey() bool { return m.BLSKey == nil }
 
 func (m Member) requireRelayKey() error {
 	if m.Role == RoleRelay && m.lacksBLSKey() {
-		return errors.New("bls_key is required for role relay; regenerate the member file with " + regenerateMemberCommand)
+		return errors.New("bls_key is required for role relay; regenerate the member file with " +
+			regenerateMemberCommand)
 	}
 	return nil
 }

@@ -213,7 +213,8 @@ func (n *Network) buildKeySet(role Role) (*bls.KeySet, error) {
 	}
 	set, err := bls.NewKeySet(keys)
 	if invalid, ok := errors.AsType[*bls.PossessionError](err); ok {
-		return nil, fmt.Errorf("%s (%s): bls_proof: %w", NodeID{role, invalid.Index}, members[invalid.Index].Address, err)
+		id := NodeID{role, invalid.Index}
+		return nil, fmt.Errorf("%s (%s): bls_proof: %w", id, members[invalid.Index].Address, err)
 	}
 	return set, err
 }

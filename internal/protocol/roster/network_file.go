@@ -81,7 +81,8 @@ func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 func refuseRelayKeys(relays []Member) error {
 	for index, relay := range relays {
 		if relay.BLSKey != nil {
-			return fmt.Errorf("%s: bls_key requires \"version = %d\"", NodeID{RoleRelay, index}, publicFileVersions.current)
+			return fmt.Errorf("%s: bls_key requires \"version = %d\"",
+				NodeID{RoleRelay, index}, publicFileVersions.current)
 		}
 	}
 	return nil
@@ -97,7 +98,8 @@ func (f *networkFile) copyRateLimits(network *Network) {
 		statedInterval := time.Duration(getOrDefault(f.MinBlockInterval, 0))
 		defaults = Parameters{MaxBlockSize: network.MaxBlockSize, MinBlockInterval: statedInterval}.WithVersion3Limits()
 	}
-	network.MinBlockInterval = time.Duration(getOrDefault(f.MinBlockInterval, tomlfile.Duration(defaults.MinBlockInterval)))
+	interval := getOrDefault(f.MinBlockInterval, tomlfile.Duration(defaults.MinBlockInterval))
+	network.MinBlockInterval = time.Duration(interval)
 	network.BurstBlockCount = getOrDefault(f.BurstBlockCount, defaults.BurstBlockCount)
 	network.MaxBytesPerSecond = int64(getOrDefault(f.MaxBytesPerSecond, tomlfile.Size(defaults.MaxBytesPerSecond)))
 	network.BurstSize = int64(getOrDefault(f.BurstSize, tomlfile.Size(defaults.BurstSize)))

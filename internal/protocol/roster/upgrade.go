@@ -89,7 +89,8 @@ func (n *Network) matchVersion3Member(member Member) (NodeID, error) {
 	case member.Address != listed.Address:
 		return id, fmt.Errorf("the member file of %s has address %q, expected %q", id, member.Address, listed.Address)
 	case member.LightURL != listed.LightURL:
-		return id, fmt.Errorf("the member file of %s has light_url %q, expected %q", id, member.LightURL, listed.LightURL)
+		return id, fmt.Errorf("the member file of %s has light_url %q, expected %q",
+			id, member.LightURL, listed.LightURL)
 	case newMemberTable(member) != newMemberTable(listed):
 		return id, fmt.Errorf("the member file of %s has other public keys than the network file", id)
 	}

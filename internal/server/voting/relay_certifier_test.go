@@ -133,7 +133,8 @@ func TestHalfOfTheRelaysCertifyWithoutAnyTimeout(t *testing.T) {
 		c.startRelays(c.Relays[0])
 		records := c.relays[c.Relays[0]].replica.Ledger()
 		if record, _ := records.Get(block.Hash); record.JointCertificate == nil || records.JointHead() != 1 {
-			t.Errorf("after a restart, JointCertificate is %x and JointHead %d", record.JointCertificate, records.JointHead())
+			t.Errorf("after a restart, JointCertificate is %x and JointHead %d",
+				record.JointCertificate, records.JointHead())
 		}
 	})
 }

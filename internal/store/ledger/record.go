@@ -19,7 +19,8 @@ const (
 	checksumSize  = 4
 
 	// MaxRecordSize is the largest number of bytes that Record.Append adds.
-	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize + 2 + header.MaxJointCertificateSize
+	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize +
+		2 + header.MaxJointCertificateSize
 )
 
 // Flags is the set of facts that a node knows about one header. Facts are only
