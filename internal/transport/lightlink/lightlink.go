@@ -127,7 +127,8 @@ func (c *encryptedConn) Write(message []byte) error {
 	buffer := bufferpool.Get(min(len(message), chunkSize) + noisecipher.TagSize)
 	defer buffer.Release()
 	for offset := 0; offset <= len(message); offset += chunkSize {
-		ciphertext, err := c.sendCipher.Encrypt(buffer.Bytes[:0], nil, message[offset:min(offset+chunkSize, len(message))])
+		chunk := message[offset:min(offset+chunkSize, len(message))]
+		ciphertext, err := c.sendCipher.Encrypt(buffer.Bytes[:0], nil, chunk)
 		if err == nil {
 			err = c.socket.writeMessage(ciphertext)
 		}

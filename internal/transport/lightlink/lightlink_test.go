@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"go.uber.org/goleak"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -124,7 +125,9 @@ func TestMessagesOfEverySizeArriveWithBothCiphers(t *testing.T) {
 		client, server := relay.connect(t)
 		requireErrorText(t, client.Write(make([]byte, MaxUplinkSize+1)), "exceeds the limit")
 		requireErrorText(t, server.Write(make([]byte, MaxDownlinkSize+1)), "exceeds the limit")
-		for _, size := range []int{0, 1, 18_000, initialReadSize - 16, chunkSize - 1, chunkSize, chunkSize + 1, MaxUplinkSize} {
+		for _, size := range []int{
+			0, 1, 18_000, initialReadSize - 16, chunkSize - 1, chunkSize, chunkSize + 1, MaxUplinkSize,
+		} {
 			requireTransfer(t, client, server, size)
 			requireTransfer(t, server, client, size)
 		}
@@ -177,9 +180,9 @@ func TestFragmentsAreJoinedAndPingsAnswered(t *testing.T) {
 		t.Fatalf("Read returned %q and error %v", message, err)
 	}
 	for _, expected := range []string{"before", "between"} {
-		frame, err := ws.ReadFrame(getStream(client).conn)
-		if err != nil || frame.Header.OpCode != ws.OpPong || string(frame.Payload) != expected {
-			t.Errorf("received %+v and error %v, expected a pong with %q", frame, err, expected)
+		frames, err := wsutil.ReadServerMessage(getStream(client).conn, nil)
+		if err != nil || frames[0].OpCode != ws.OpPong || string(frames[0].Payload) != expected {
+			t.Errorf("received %+v and error %v, expected a pong with %q", frames, err, expected)
 		}
 	}
 }
@@ -243,7 +246,8 @@ func TestDialTimesOutOnSilentRelay(t *testing.T) {
 		// The relay reads the request, so writeTimeout cannot end the dial in place of handshakeTimeout.
 		client, server := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, server) }()
-		_, err := Dial(t.Context(), relay.network, 0, func(context.Context, string, string) (net.Conn, error) { return client, nil })
+		dial := func(context.Context, string, string) (net.Conn, error) { return client, nil }
+		_, err := Dial(t.Context(), relay.network, 0, dial)
 		requireError(t, err, context.DeadlineExceeded)
 	})
 }

@@ -152,10 +152,12 @@ func TestBrowserOfAnyOriginReceivesAnswerAsMessage(t *testing.T) {
 		relay := startTCPRelay(t, withRetryTime(retryAfter))
 		conn, input, _, err := browser.Dial(t.Context(), relay.getUndecryptableURL())
 		requireError(t, err, nil)
-		frame, err := ws.ReadFrame(input)
+		var answer messageBuffer
+		socket := &nativeSocket{input: input, side: ws.StateClientSide}
+		err = socket.readMessage(&answer, maxAnswerSize)
 		requireError(t, errors.Join(err, conn.Close()), nil)
-		if !bytes.Equal(frame.Payload, expected) {
-			t.Errorf("answer is %x, expected %x", frame.Payload, expected)
+		if !bytes.Equal(answer.data, expected) {
+			t.Errorf("answer is %x, expected %x", answer.data, expected)
 		}
 	}
 }

@@ -109,7 +109,8 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 
 		prologue := slices.Concat([]byte("dasnet light link"), []byte{4, vector.cipherID}, vectorDigest, repeatByte(1))
 		relay, err := noise.NewHandshakeState(noise.Config{
-			CipherSuite: noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256), Pattern: noise.HandshakeNK,
+			CipherSuite:   noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256),
+			Pattern:       noise.HandshakeNK,
 			Prologue:      prologue,
 			StaticKeypair: getVectorLinkKey(t), Random: bytes.NewReader(repeatByte(4)),
 		})
