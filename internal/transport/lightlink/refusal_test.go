@@ -45,7 +45,7 @@ func TestDialNamesTheDifferenceBetweenNetworkFiles(t *testing.T) {
 		return 0
 	}))
 	for expected, modify := range map[string]func(*roster.Network){
-		"another network id":                      func(n *roster.Network) { n.ID[0] ^= 1 },
+		"another network ID":                      func(n *roster.Network) { n.ID[0] ^= 1 },
 		"epoch 1, and the local file has epoch 2": func(n *roster.Network) { n.Epoch++ },
 		"6 relays, and the local file has 5":      func(n *roster.Network) { n.Relays = n.Relays[:5] },
 		"other storage keys":                      func(n *roster.Network) { n.Storage[0] = n.Storage[1] },
