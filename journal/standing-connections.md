@@ -100,7 +100,8 @@ in normal operation, where A shows it to 12.
   notice takes 0.18 s with TLS.
 - The part of a failover that delays verdicts costs 9 ms instead of 104 to 276 ms, and one round trip instead of at least three.
 
-A was chosen for those three, and because it needs no beacons, tokens, clock estimation or second transport. Its expensive events,
+A was chosen before these measurements. Its case rests on those three points, and on needing no beacons, tokens, clock estimation
+or second transport; it does not rest on total cost. Its expensive events,
 the start, the wake-up and the replacement, can be paced. Pacing has its own price: a dial cost 0.31 ms in a saturated relay and
 0.60 ms when dials were spread over 20 s.
 
