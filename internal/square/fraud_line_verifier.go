@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
@@ -26,7 +26,7 @@ var lineVerifierPool = sync.Pool{New: func() any { return new(lineVerifier) }}
 
 func verifyLineProof(reader *wire.Reader, g Geometry, commitment Commitment) error {
 	v := lineVerifierPool.Get().(*lineVerifier)
-	line := buffer.GetScratch(2 * g.HalfRowSize())
+	line := bufferpool.GetExact(2 * g.HalfRowSize())
 	defer func() {
 		v.claim.path = nil // It aliases the proof.
 		lineVerifierPool.Put(v)

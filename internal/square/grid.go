@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/parallel"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
@@ -38,8 +38,8 @@ func (r row) getCell(g Geometry, column int) []byte {
 
 // newScratchRow returns a row with the given left half. Its other parts are
 // uninitialized and valid until the caller releases the scratch buffer.
-func newScratchRow(g Geometry, left []byte) (row, *buffer.Scratch) {
-	scratch := buffer.GetScratch(g.HalfRowSize() + 2*g.Width()*hashSize)
+func newScratchRow(g Geometry, left []byte) (row, *bufferpool.Buffer) {
+	scratch := bufferpool.GetExact(g.HalfRowSize() + 2*g.Width()*hashSize)
 	right, hashes := scratch.Bytes[:g.HalfRowSize()], treehash.AsHashes(scratch.Bytes[g.HalfRowSize():])
 	return row{left: left, right: right, tree: tree{leaves: hashes[:g.Width()], interior: hashes[g.Width():]}}, scratch
 }
@@ -64,9 +64,9 @@ type plane struct {
 
 func allocatePlane(g Geometry) plane {
 	return plane{
-		upper:  buffer.Allocate(g.QuadrantSize()),
-		lower:  buffer.Allocate(g.QuadrantSize()),
-		hashes: treehash.AsHashes(buffer.Allocate(g.Width() * g.Width() * hashSize)),
+		upper:  bufferpool.Allocate(g.QuadrantSize()),
+		lower:  bufferpool.Allocate(g.QuadrantSize()),
+		hashes: treehash.AsHashes(bufferpool.Allocate(g.Width() * g.Width() * hashSize)),
 	}
 }
 
@@ -80,9 +80,9 @@ func (p *plane) getHalfRows(g Geometry, firstRow, rowCount int) []byte {
 }
 
 func (p *plane) recycle() {
-	buffer.Recycle(p.upper)
-	buffer.Recycle(p.lower)
-	buffer.Recycle(treehash.AsBytes(p.hashes))
+	bufferpool.Recycle(p.upper)
+	bufferpool.Recycle(p.lower)
+	bufferpool.Recycle(treehash.AsBytes(p.hashes))
 	*p = plane{}
 }
 
@@ -174,7 +174,7 @@ func (g *grid) repairLeftHalves(present []bool) (consistent bool) {
 func (g *grid) computeRoots(hashRow func(rowIndex int) Hash) *RootList {
 	width := g.Width()
 	roots := &RootList{Rows: make([]Hash, width), Columns: make([]Hash, width)}
-	scratch := buffer.GetScratch(ShardCount * width * hashSize)
+	scratch := bufferpool.GetExact(ShardCount * width * hashSize)
 	defer scratch.Release()
 	shardNodes := treehash.AsHashes(scratch.Bytes)
 	parallel.RunTasks(ShardCount, func(shardIndex int) {
@@ -190,7 +190,7 @@ func (g *grid) computeRoots(hashRow func(rowIndex int) Hash) *RootList {
 
 // hashColumns sets roots[c] to the root over column c of the row-major matrix.
 func (g Geometry) hashColumns(roots, matrix []Hash) {
-	scratch := buffer.GetScratch(g.lineDepth() * g.Width() * hashSize)
+	scratch := bufferpool.GetExact(g.lineDepth() * g.Width() * hashSize)
 	defer scratch.Release()
 	reduceColumns(roots, matrix, treehash.AsHashes(scratch.Bytes))
 }

@@ -1,8 +1,8 @@
 package square
 
 import (
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
@@ -38,7 +38,7 @@ func appendMultiproof(dst []byte, indices []int, paths [][]Hash) []byte {
 
 // computeMultiproofRoot reads a multiproof for at least one leaf of a tree of depth levels. It overwrites indices and nodes.
 func computeMultiproofRoot(reader *wire.Reader, indices []int, nodes []Hash, depth int) Hash {
-	scratch := buffer.GetScratch(2 * len(nodes) * hashSize)
+	scratch := bufferpool.GetExact(2 * len(nodes) * hashSize)
 	defer scratch.Release()
 	children := treehash.AsHashes(scratch.Bytes)
 	for range depth {

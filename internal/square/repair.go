@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/parallel"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 )
 
@@ -115,7 +115,7 @@ func (d *Decoder) repairRows() (mismatch bool) {
 		if sources == nil {
 			return
 		}
-		line := buffer.GetScratch(len(partial.cells))
+		line := bufferpool.GetExact(len(partial.cells))
 		defer line.Release()
 		copy(line.Bytes, partial.cells)
 		erasure.RepairLine(line.Bytes, sources)
@@ -159,7 +159,7 @@ func (d *Decoder) useColumn(column int, use func(cells []byte, nodes tree)) {
 	if present == nil {
 		return
 	}
-	line := buffer.GetScratch(2 * g.HalfRowSize())
+	line := bufferpool.GetExact(2 * g.HalfRowSize())
 	defer line.Release()
 	for rowIndex := range present {
 		if present[rowIndex] {

@@ -3,15 +3,15 @@ package square
 import (
 	"cmp"
 
-	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 // RowSampler computes samples from the left halves of rows. It keeps the last
 // row extended and hashed, so samples in order of their rows cost each row once.
 type RowSampler struct {
 	geometry  Geometry
-	scratch   *buffer.Scratch
-	halfRow   *buffer.Scratch
+	scratch   *bufferpool.Buffer
+	halfRow   *bufferpool.Buffer
 	row       row
 	rowIndex  int // -1 if no row is loaded.
 	shardTree tree
@@ -19,7 +19,7 @@ type RowSampler struct {
 
 // NewRowSampler returns a sampler without a row. The caller must call Release.
 func NewRowSampler(g Geometry) *RowSampler {
-	s := &RowSampler{geometry: g, halfRow: buffer.GetScratch(g.HalfRowSize()), rowIndex: -1}
+	s := &RowSampler{geometry: g, halfRow: bufferpool.GetExact(g.HalfRowSize()), rowIndex: -1}
 	s.row, s.scratch = newScratchRow(g, s.halfRow.Bytes)
 	return s
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
@@ -70,7 +70,7 @@ func VerifySamples(g Geometry, checks []SampleCheck) {
 
 // verifySampleBatch verifies 1 to sampleBatchSize samples of valid shape.
 func verifySampleBatch(g Geometry, batch []*SampleCheck) {
-	cells := buffer.GetScratch(len(batch) * g.CellSize)
+	cells := bufferpool.GetExact(len(batch) * g.CellSize)
 	defer cells.Release()
 	for lane, check := range batch {
 		copy(g.getCell(cells.Bytes, lane), check.Sample)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/parallel"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/square/erasure"
 )
 
@@ -89,7 +89,7 @@ func ExtendCells(block []byte) (Geometry, []byte, error) {
 	}
 	leftHalves := extendColumns(g, block)
 	defer leftHalves.release()
-	cells := buffer.Allocate(2 * g.Width() * g.HalfRowSize())
+	cells := bufferpool.Allocate(2 * g.Width() * g.HalfRowSize())
 	for rowIndex := range g.Width() {
 		fullRow := getChunk(cells, rowIndex, 2*g.HalfRowSize())
 		copy(fullRow, leftHalves.getLeft(rowIndex))
@@ -130,11 +130,16 @@ func (s *Square) Block() []byte { return s.getGrid().base.upper[:s.geometry.Bloc
 // AppendBlock appends the original block to dst.
 func (s *Square) AppendBlock(dst []byte) []byte { return append(dst, s.Block()...) }
 
-// AppendShard appends the left halves of the rows of a shard to dst.
-func (s *Square) AppendShard(dst []byte, shardIndex int) []byte {
+// Shard returns the left halves of the rows of a shard. It aliases s: it is read-only, and valid until Release.
+func (s *Square) Shard(shardIndex int) []byte {
 	assertIndex("shardIndex", shardIndex, ShardCount)
 	g := s.geometry
-	return append(dst, s.getGrid().base.getHalfRows(g, shardIndex*g.RowsPerShard(), g.RowsPerShard())...)
+	return s.getGrid().base.getHalfRows(g, shardIndex*g.RowsPerShard(), g.RowsPerShard())
+}
+
+// AppendShard appends the left halves of the rows of a shard to dst.
+func (s *Square) AppendShard(dst []byte, shardIndex int) []byte {
+	return append(dst, s.Shard(shardIndex)...)
 }
 
 // HalfRow returns the left half of a row with its proof. Data aliases s: it is
@@ -177,7 +182,7 @@ func (s *Square) Release() {
 }
 
 // ExtractBlock releases s and returns the original block, which the caller owns
-// and may pass to buffer.Recycle. It copies only if a Decoder or another Square
+// and may pass to bufferpool.Recycle. It copies only if a Decoder or another Square
 // shares the memory of s.
 func (s *Square) ExtractBlock() []byte {
 	defer s.Release()

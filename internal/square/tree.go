@@ -3,7 +3,7 @@ package square
 import (
 	"math/bits"
 
-	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/square/treehash"
 )
 
@@ -46,7 +46,7 @@ func buildTree(leaves []Hash) tree {
 
 // computeLeafPath returns the siblings from leaf leafIndex up to the root over leaves.
 func computeLeafPath(leaves []Hash, leafIndex int) []Hash {
-	scratch := buffer.GetScratch(len(leaves) * hashSize)
+	scratch := bufferpool.GetExact(len(leaves) * hashSize)
 	defer scratch.Release()
 	t := tree{leaves: leaves, interior: treehash.AsHashes(scratch.Bytes)}
 	t.hashInterior()

@@ -1,5 +1,6 @@
-// Package bufferpool recycles byte buffers in power-of-two size classes, so
-// that a connection holds a large buffer only while it transfers data.
+// Package bufferpool recycles byte buffers. Get and GetExact serve short-lived
+// buffers from power-of-two size classes. Allocate serves the large, long-lived
+// buffers of blocks from a bounded list.
 package bufferpool
 
 import (
@@ -27,9 +28,17 @@ func Get(size int) *Buffer {
 		return &Buffer{Bytes: make([]byte, size)}
 	}
 	if buffer, ok := pools[class].Get().(*Buffer); ok {
+		buffer.Bytes = buffer.Bytes[:cap(buffer.Bytes)]
 		return buffer
 	}
 	return &Buffer{Bytes: make([]byte, 1<<class)}
+}
+
+// GetExact returns a buffer of exactly size bytes.
+func GetExact(size int) *Buffer {
+	buffer := Get(size)
+	buffer.Bytes = buffer.Bytes[:size]
+	return buffer
 }
 
 // Release recycles b, which the caller must not use afterwards. A nil b is
@@ -38,7 +47,7 @@ func (b *Buffer) Release() {
 	if b == nil {
 		return
 	}
-	if class := getClass(len(b.Bytes)); class <= maxClass {
+	if class := getClass(cap(b.Bytes)); class <= maxClass {
 		pools[class].Put(b)
 	}
 }

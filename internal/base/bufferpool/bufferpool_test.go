@@ -13,3 +13,14 @@ func TestGetRoundsUpToItsSizeClass(t *testing.T) {
 		}
 	}
 }
+
+func TestExactBufferRegainsItsLengthForTheNextUser(t *testing.T) {
+	exact := GetExact(3000)
+	if len(exact.Bytes) != 3000 {
+		t.Fatalf("length %d, expected 3000", len(exact.Bytes))
+	}
+	exact.Release()
+	if length := len(Get(4000).Bytes); length != 4096 {
+		t.Errorf("length %d, expected 4096", length)
+	}
+}

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 // uploadChunkSize is the unit in which received bytes are passed to the file writer.
@@ -31,7 +31,7 @@ type upload struct {
 	pending     *pendingSet
 	key         keyDigest
 	lease       *service.Lease
-	scratch     *buffer.Scratch
+	scratch     *bufferpool.Buffer
 	data        []byte // the received prefix of scratch
 	path        string
 	isCommitted bool // whether a pendingBlock owns the file and the lease
@@ -89,7 +89,7 @@ func (u *upload) growBuffer(ctx context.Context, capacity int) error {
 		return err
 	}
 	// The previous scratch is not recycled, because queued chunks may alias it.
-	u.scratch = buffer.GetScratch(capacity + 1)
+	u.scratch = bufferpool.GetExact(capacity + 1)
 	u.data = append(u.scratch.Bytes[:0:capacity+1], u.data...)
 	return nil
 }

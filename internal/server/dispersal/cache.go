@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/square/buffer"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -179,7 +179,7 @@ func (c *blockCache) reserveFirstBuffers(maxBlockSize int) {
 		count = squareBufferCount
 	}
 	if maxBlockSize >= expectedBlockSize {
-		firstReservation.Do(func() { buffer.Reserve(expectedBlockSize, count) })
+		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, count) })
 	}
 }
 
@@ -197,7 +197,7 @@ func (c *blockCache) reserveBuffers(now time.Time) {
 		}
 	}
 	c.mutex.RUnlock()
-	buffer.Reserve(size, count)
+	bufferpool.Reserve(size, count)
 }
 
 func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool {

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 // cachedBlock is a verified block. It has an extended square only while in use.
@@ -49,8 +49,8 @@ func (b *cachedBlock) getDataLocked() []byte {
 func (b *cachedBlock) recycleData() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	buffer.Recycle(b.data)
-	buffer.Recycle(b.parity)
+	bufferpool.Recycle(b.data)
+	bufferpool.Recycle(b.parity)
 	b.data, b.parity = nil, nil
 }
 

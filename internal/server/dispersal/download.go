@@ -54,7 +54,7 @@ type progress struct {
 	systematicCount int // rows with an index below K
 	cellCount       int // loose cells, duplicates included
 	version         int // changes with every addition to the decoder
-	emptyProbeCount int // probes answered by a peer that holds nothing
+	emptyProbeCount int // probes that found nothing, or that the rate limit suppressed
 	attemptCount    int // announcements that reset the backoff
 
 	lastData       time.Time // latest new row or cell, initially the start

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/square/buffer"
 )
 
 const (
@@ -87,7 +87,7 @@ func (r RecentBlock) AppendSample(dst []byte, shardIndex, cellIndex int) []byte 
 // LoadRow loads one row of the block into sampler.
 func (r RecentBlock) LoadRow(sampler *square.RowSampler, rowIndex int) error {
 	geometry := r.block.header.Commitment.Geometry()
-	scratch := buffer.GetScratch(geometry.HalfRowSize())
+	scratch := bufferpool.GetExact(geometry.HalfRowSize())
 	defer scratch.Release()
 	appendRows := r.block.appendSystematicRows
 	if rowIndex >= geometry.K {
@@ -119,7 +119,7 @@ func (b *cachedBlock) expireParity(now time.Time) (isExpired bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isExpired = now.After(b.samplingExpiry); isExpired {
-		buffer.Recycle(b.parity)
+		bufferpool.Recycle(b.parity)
 		b.parity = nil
 	}
 	return isExpired

@@ -226,6 +226,7 @@ func (s *scheduler) runPullRound(state progress) {
 	s.idleRoundCount++
 	if isBackground && !r.downloads.backgroundRounds.Allow() {
 		r.runtime.CountDrop("pull_rate_limit")
+		d.updateState(func() { d.emptyProbeCount += probeCount })
 	} else if state.rowCount < d.geometry.K {
 		r.metrics.pullRounds.Inc()
 		r.startPulls(d, r.peers.sampleEachRole(probeCount))

@@ -3,7 +3,7 @@ package erasure
 import (
 	"sync"
 
-	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 // Element i of a codeword is the value of a polynomial of degree below k at
@@ -34,7 +34,7 @@ func (p *Pattern) repairWithFFT(elements Codeword) bool {
 
 // repairHalf computes one half of the codeword from the other, which starts at index firstSource and is complete.
 func (p *Pattern) repairHalf(elements Codeword, firstSource, sourceCoset, targetCoset int) bool {
-	scratch := buffer.GetScratch(p.k * elements.Size)
+	scratch := bufferpool.GetExact(p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
 	for offset := range p.k {
@@ -53,7 +53,7 @@ func (p *Pattern) repairHalf(elements Codeword, firstSource, sourceCoset, target
 // repairErasures recovers the codeword polynomial f. The locator L vanishes at
 // the erased points, so f*L is known everywhere, and f = (f*L)'/L' at them.
 func (p *Pattern) repairErasures(elements Codeword) bool {
-	scratch := buffer.GetScratch(2 * p.k * elements.Size)
+	scratch := bufferpool.GetExact(2 * p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
 	var multiplier []byte

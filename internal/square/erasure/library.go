@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"github.com/baltra/dasnet/internal/square/buffer"
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 // libraryCodec is a library encoder with a reusable argument slice.
@@ -58,7 +58,7 @@ func encodeWithLibrary(k int, parity, data []byte) {
 func (p *Pattern) repairWithLibrary(elements Codeword) bool {
 	codec := getLibraryCodec(p.k)
 	defer codec.release()
-	scratch := buffer.GetScratch(p.k * elements.Size)
+	scratch := bufferpool.GetExact(p.k * elements.Size)
 	defer scratch.Release()
 	surplus := newContiguousElements(scratch.Bytes, elements.Size)
 	for index := range codec.shards {

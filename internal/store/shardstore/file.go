@@ -11,12 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// acquireBuffer returns size bytes of scratch space that are valid until release is called.
-func acquireBuffer(size int) (scratch []byte, release func()) {
-	buffer := bufferpool.Get(size)
-	return buffer.Bytes[:size], buffer.Release
-}
-
 // blockFile is an open block file with valid metadata.
 type blockFile struct {
 	*os.File
@@ -61,8 +55,9 @@ func (f blockFile) readRange(destination []byte, offset int64) error {
 
 func (f blockFile) readRootList() (*square.RootList, error) {
 	geometry := f.header.Commitment.Geometry()
-	buffer, release := acquireBuffer(geometry.RootListSize())
-	defer release()
+	scratch := bufferpool.GetExact(geometry.RootListSize())
+	defer scratch.Release()
+	buffer := scratch.Bytes
 	if err := f.readRange(buffer, metadataSize); err != nil {
 		return nil, err
 	}
@@ -82,8 +77,9 @@ func (f blockFile) readShard(destination []byte, shardIndex int) error {
 
 // findCorruptShards reads every stored shard. The error joins the failures.
 func (f blockFile) findCorruptShards() (shardIndices []int, err error) {
-	buffer, release := acquireBuffer(f.header.Commitment.Geometry().ShardSize())
-	defer release()
+	scratch := bufferpool.GetExact(f.header.Commitment.Geometry().ShardSize())
+	defer scratch.Release()
+	buffer := scratch.Bytes
 	for shardIndex := range f.shards {
 		if !f.hasShard(shardIndex) {
 			continue

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -74,8 +75,9 @@ func (s *Store) LoadRow(sampler *square.RowSampler, blockHeader header.Header, r
 	}
 	shardIndex := rowIndex / geometry.RowsPerShard()
 	return s.readShardFile(blockHeader, shardIndex, func(file blockFile, roots *square.RootList) error {
-		halfRow, release := acquireBuffer(geometry.HalfRowSize())
-		defer release()
+		scratch := bufferpool.GetExact(geometry.HalfRowSize())
+		defer scratch.Release()
+		halfRow := scratch.Bytes
 		rowOffset := int64(rowIndex % geometry.RowsPerShard() * geometry.HalfRowSize())
 		if err := file.readRange(halfRow, file.getShardOffset(shardIndex)+rowOffset); err != nil {
 			return err

@@ -19,11 +19,7 @@ import (
 // PutSquare stores the header, the root list and the given shards of a verified
 // square. Shards already in the block's file are kept.
 func (s *Store) PutSquare(blockHeader header.Header, extended *square.Square, shardIndices []int) error {
-	buffer, release := acquireBuffer(extended.Geometry().ShardSize())
-	defer release()
-	return s.putBlock(blockHeader, extended.RootList(), shardIndices, func(shardIndex int) []byte {
-		return extended.AppendShard(buffer[:0], shardIndex)
-	})
+	return s.putBlock(blockHeader, extended.RootList(), shardIndices, extended.Shard)
 }
 
 // PutShard adds one verified shard to the block's file.

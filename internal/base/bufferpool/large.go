@@ -1,9 +1,6 @@
-// Package buffer recycles the large buffers of squares and the scratch space
-// of their computations. The content of a returned buffer is unspecified.
-package buffer
+package bufferpool
 
 import (
-	"math/bits"
 	"os"
 	"slices"
 	"sync"
@@ -28,7 +25,7 @@ type freeList struct {
 
 var sharedFreeList freeList
 
-// Allocate returns a buffer of size bytes.
+// Allocate returns size bytes with arbitrary content, for data that lives as long as a block.
 func Allocate(size int) []byte {
 	if recycled := sharedFreeList.take(size); recycled != nil {
 		return recycled
@@ -98,23 +95,3 @@ func (l *freeList) remove(index int) {
 	l.byteCount -= len(l.buffers[index])
 	l.buffers = slices.Delete(l.buffers, index, index+1)
 }
-
-// Scratch is a short-lived buffer.
-type Scratch struct{ Bytes []byte }
-
-// scratchPools[n] holds buffers of capacity 1<<n.
-var scratchPools [32]sync.Pool
-
-// GetScratch returns a Scratch of size bytes. size must be positive.
-func GetScratch(size int) *Scratch {
-	sizeClass := bits.Len(uint(size - 1))
-	scratch, ok := scratchPools[sizeClass].Get().(*Scratch)
-	if !ok {
-		scratch = &Scratch{Bytes: make([]byte, 1<<sizeClass)}
-	}
-	scratch.Bytes = scratch.Bytes[:size]
-	return scratch
-}
-
-// Release returns s to its pool and invalidates s.Bytes.
-func (s *Scratch) Release() { scratchPools[bits.Len(uint(cap(s.Bytes)-1))].Put(s) }
