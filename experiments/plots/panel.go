@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
@@ -15,13 +16,15 @@ import (
 )
 
 const (
+	fontStyle = "font-family:Liberation Serif"
+
 	panelWidth  = 18 * vg.Centimeter
 	panelHeight = 8 * vg.Centimeter
 	padding     = 4 * vg.Millimeter
 	// These are multiples of a panel's largest finite value: where infinite
 	// values are drawn, and the space above them for each line of the legend.
-	infinityLevel    = 1.15
-	legendLineHeight = 0.1
+	infinityLevel    = 1.5
+	legendLineHeight = 0.15
 )
 
 // series is one line. A Y value may be +Inf.
@@ -72,6 +75,7 @@ func (p *panel) buildPlot() (*plot.Plot, error) {
 	result.Y.Min, result.Y.Max = 0, infinityY+legendLineHeight*maxFinite*float64(len(p.lines))
 	result.Y.Tick.Marker = plot.ConstantTicks(ticks)
 	result.Legend.Top = true
+	result.Legend.Padding = vg.Millimeter
 	result.Add(plotter.NewGrid())
 	var labelsAndPoints []any
 	for _, line := range p.lines {
@@ -104,6 +108,11 @@ func writeSVG(output io.Writer, panels []panel) error {
 	for index, row := range plot.Align(rows, tiles, canvas) {
 		rows[index][0].Draw(row[0])
 	}
-	_, err := image.WriteTo(output)
+	var content strings.Builder
+	if _, err := image.WriteTo(&content); err != nil {
+		return err
+	}
+	// Few browsers have the library's font. Times has the same metrics.
+	_, err := io.WriteString(output, strings.ReplaceAll(content.String(), fontStyle, fontStyle+",Times,serif"))
 	return err
 }

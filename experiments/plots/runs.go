@@ -80,8 +80,8 @@ func buildBlockPanels(runs []run) []panel {
 func buildCapacityPanels(runs []run) []panel {
 	const xLabel = "Offered light nodes"
 	throughput := panel{xLabel: xLabel, yLabel: "Verdicts per second"}
-	deliveredLatency := panel{xLabel: xLabel, yLabel: "p99 of delivered verdicts (s)"}
-	worstLatency := panel{xLabel: xLabel, yLabel: "Worst block's p99, all nodes (s)"}
+	deliveredLatency := panel{xLabel: xLabel, yLabel: "Delivered p99 (s)"}
+	worstLatency := panel{xLabel: xLabel, yLabel: "Worst block's p99 (s)"}
 	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(a.Run.LightCount, b.Run.LightCount) })
 	for _, run := range runs {
 		lightCount := float64(run.Run.LightCount)
