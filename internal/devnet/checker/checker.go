@@ -38,6 +38,7 @@ var definitions = []definition{
 	{history.CheckNoBlockLost, checkNoBlockLost, hasNoLimit},
 	{history.CheckNoBlockMissed, checkNoBlockMissed, hasNoLimit},
 	{history.CheckLatency, checkLatency, hasLatencyLimit},
+	{history.CheckMaxLatency, checkMaxLatency, hasMaxLatencyLimit},
 	{history.CheckCatchUp, checkCatchUp, hasCatchUpLimit},
 	{history.CheckMemory, checkMemory, hasMemoryLimit},
 	{history.CheckFlatResources, checkFlatResources, hasNoLimit},

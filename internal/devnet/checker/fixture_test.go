@@ -35,7 +35,7 @@ func newFixture() *fixture {
 		f.Run.Required = append(f.Run.Required, check.name)
 	}
 	f.Run.Limits = history.Limits{
-		VerdictP99: 4 * second, CatchUpNewest: 2 * second, CatchUpAll: 30 * second,
+		VerdictP99: 4 * second, VerdictMax: 20 * second, CatchUpNewest: 2 * second, CatchUpAll: 30 * second,
 		ResidentBytes: map[string]int64{history.RoleStorage: 300 << 20},
 	}
 	f.honest = f.SubmitHonest(f.Lights...)

@@ -57,6 +57,13 @@ func checkNoBlockMissed(in *input, found *finding) {
 	found.setEvidence(verdictCount > 0, "no light node owed a verdict", "%d verdicts were owed", verdictCount)
 }
 
+// listTimedBlocks returns the honest blocks that have latencies.
+func (in *input) listTimedBlocks() []block {
+	return slices.DeleteFunc(slices.Clone(in.blocks), func(b block) bool {
+		return !b.IsHonest() || b.summary.InFlight || b.summary.LightNodes == 0
+	})
+}
+
 // getLatencyLimit returns the bound on the p99 of an honest block, or 0 if it has none.
 func (in *input) getLatencyLimit(block block) time.Duration {
 	if block.Delayed {
@@ -76,10 +83,7 @@ func checkLatency(in *input, found *finding) {
 	blockCount, exemptCount := 0, 0
 	var worst report.Milliseconds
 	var limitOfWorst time.Duration
-	for _, block := range in.blocks {
-		if !block.IsHonest() || block.summary.InFlight || block.summary.LightNodes == 0 {
-			continue
-		}
+	for _, block := range in.listTimedBlocks() {
 		limit := in.getLatencyLimit(block)
 		if limit == 0 {
 			exemptCount++
@@ -97,6 +101,30 @@ func checkLatency(in *input, found *finding) {
 	exemptions := fmt.Sprintf("%d blocks exempt", exemptCount)
 	found.setEvidence(blockCount > 0, "no honest block is under a latency limit; "+exemptions,
 		"worst p99 of %d blocks %s, limit %s; %s", blockCount, worst, limitOfWorst, exemptions)
+}
+
+func hasMaxLatencyLimit(in *input) bool { return in.run.Limits.VerdictMax > 0 }
+
+// checkMaxLatency validates the declared bound on the slowest online node of each honest block.
+func checkMaxLatency(in *input, found *finding) {
+	limit := in.run.Limits.VerdictMax
+	blockCount, exemptCount := 0, 0
+	var worst report.Milliseconds
+	for _, block := range in.listTimedBlocks() {
+		if limit == 0 || block.Delayed {
+			exemptCount++
+			continue
+		}
+		blockCount++
+		slowest := block.summary.VerdictMax
+		worst = max(worst, slowest)
+		if in.exceedsLimit(slowest, limit) {
+			found.addViolation("the slowest verdict on %s is %s with clock error %s, limit %s",
+				block, slowest, in.report.ClockError, limit)
+		}
+	}
+	found.setEvidence(blockCount > 0, "no honest block has a limit on its slowest verdict",
+		"slowest verdict on %d blocks %s, limit %s; %d blocks exempt", blockCount, worst, limit, exemptCount)
 }
 
 func hasCatchUpLimit(in *input) bool {

@@ -149,6 +149,16 @@ var mutations = map[history.Check][]mutation{
 		}},
 		{"silent node", "infinite", func(f *fixture) { f.removeVerdict(f.honest, 5) }},
 	},
+	history.CheckMaxLatency: {
+		{"one slow node above the p99", "21000 ms", func(f *fixture) {
+			for light := history.LightID(100); light < 200; light++ {
+				f.SetOnline(historytest.Start, true, light)
+				f.AddVerdicts(f.honest, available, second, light)
+			}
+			f.replaceVerdict(f.honest, available, 21*second, 5)
+		}},
+		{"silent node", "infinite", func(f *fixture) { f.removeVerdict(f.honest, 5) }},
+	},
 	history.CheckCatchUp: {
 		{"newest late", "newest block is 3000 ms", func(f *fixture) { f.replaceVerdict(f.backlogNew, available, 13*second, pausedLight) }},
 		{"backlog late", "backlog is 31000 ms", func(f *fixture) { f.replaceVerdict(f.backlogOld, available, 101*second, pausedLight) }},

@@ -55,6 +55,7 @@ const (
 	CheckNoBlockMissed Check = "no-block-missed"
 	CheckFlatResources Check = "flat-resources"
 	CheckLatency       Check = "latency"
+	CheckMaxLatency    Check = "max-latency"
 	CheckCatchUp       Check = "catch-up"
 	CheckMemory        Check = "memory"
 )
@@ -63,6 +64,8 @@ const (
 type Limits struct {
 	// VerdictP99 bounds the p99 of every honest block that is not Delayed.
 	VerdictP99 time.Duration `json:"verdict_p99_ns,omitzero"`
+	// VerdictMax bounds the slowest online node on the same blocks.
+	VerdictMax time.Duration `json:"verdict_max_ns,omitzero"`
 	// CatchUpNewest and CatchUpAll bound the time from a light node's return
 	// to its verdict on the newest block of its backlog, and on all of them.
 	CatchUpNewest time.Duration `json:"catch_up_newest_ns,omitzero"`

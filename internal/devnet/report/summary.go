@@ -142,8 +142,8 @@ func (r *Report) writeChecks(table io.Writer) {
 func (r *Report) formatHeadline() string {
 	line := "verdict p99 not measured: no honest block with online light nodes"
 	if r.VerdictCount > 0 {
-		line = fmt.Sprintf("verdict p99 %s over %d verdicts on honest blocks (worst block %d: %s)",
-			r.VerdictP99, r.VerdictCount, r.WorstBlockHeight, r.WorstBlockP99)
+		line = fmt.Sprintf("verdict p99 %s over %d verdicts on honest blocks (worst block %s: %s)",
+			r.VerdictP99, r.VerdictCount, Block{Height: r.WorstBlockHeight}.formatHeight(), r.WorstBlockP99)
 	}
 	if len(r.Run.Labels) > 0 {
 		line += " [" + strings.Join(r.Run.Labels, ", ") + "]"

@@ -64,7 +64,7 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 		Limits: history.Limits{
 			VerdictP99: time.Duration(limits.GetVerdictP99()), MinPooledVerdicts: limits.MinPooledVerdicts,
 			CatchUpNewest: time.Duration(limits.CatchUpNewest), CatchUpAll: time.Duration(limits.CatchUpAll),
-			ResidentBytes: map[string]int64{},
+			VerdictMax: time.Duration(limits.VerdictMax), ResidentBytes: map[string]int64{},
 		},
 	}
 	if runPlan.ShareSignatureChecks {

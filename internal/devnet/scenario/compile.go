@@ -80,6 +80,7 @@ func (scenario *Scenario) validateSettings() error {
 		checkRange("retention", network.Retention, Duration(time.Second), maxDuration),
 		checkDuration("settle", scenario.Settle),
 		checkDuration("limits.verdict_p99", scenario.Limits.GetVerdictP99()),
+		checkDuration("limits.verdict_max", scenario.Limits.VerdictMax),
 	)
 }
 

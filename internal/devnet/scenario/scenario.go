@@ -63,6 +63,7 @@ type RateLimits struct {
 type Limits struct {
 	// VerdictP99 is nil if the file omits it. An explicit zero also removes the limits of single blocks.
 	VerdictP99        *Duration `toml:"verdict_p99" json:"verdict_p99,omitempty"`
+	VerdictMax        Duration  `toml:"verdict_max" json:"verdict_max,omitempty"`
 	CatchUpNewest     Duration  `toml:"catch_up_newest" json:"catch_up_newest,omitempty"`
 	CatchUpAll        Duration  `toml:"catch_up_all" json:"catch_up_all,omitempty"`
 	MinPooledVerdicts int       `toml:"min_pooled_verdicts" json:"min_pooled_verdicts,omitempty"`
