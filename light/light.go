@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
 type (
@@ -83,6 +84,7 @@ type Config struct {
 // Node is a running light node. Its methods are safe for concurrent use.
 type Node struct {
 	config     Config
+	dialer     *lightlink.Dialer
 	goroutines sync.WaitGroup
 	closed     chan struct{}
 
@@ -90,7 +92,6 @@ type Node struct {
 	stepMutex          sync.Mutex
 	links              map[int]*link // By relay index.
 	timer              *time.Timer
-	tickAt             time.Time
 	isPaused, isClosed bool
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
@@ -122,6 +123,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, closed: make(chan struct{}), links: map[int]*link{}, subscribers: map[chan Verdict]struct{}{}}
+	n.dialer = lightlink.NewDialer(config.Network, config.Dial)
 	n.sampler, err = sampler.New(sampler.Config{
 		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
 		Retention: min(cmp.Or(config.Retention, DefaultRetention), config.Network.Retention),
@@ -133,7 +135,7 @@ func Start(config Config) (*Node, error) {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
 	n.timer = time.AfterFunc(time.Hour, n.handleTick)
-	n.scheduleTick(time.Now())
+	n.timer.Reset(time.Nanosecond)
 	return n, nil
 }
 
@@ -150,7 +152,7 @@ func (n *Node) Resume() {
 	defer n.stepMutex.Unlock()
 	if !n.isClosed {
 		n.isPaused = false
-		n.scheduleTick(time.Now())
+		n.timer.Reset(time.Nanosecond)
 	}
 }
 
@@ -178,13 +180,8 @@ func (n *Node) suspendSampler() {
 	n.performActions(output)
 }
 
-func (n *Node) scheduleTick(tickAt time.Time) {
-	n.tickAt = tickAt
-	n.timer.Reset(time.Until(tickAt))
-}
-
 func (n *Node) handleTick() {
-	runtime.Gosched() // Timers overtake readers whose data has arrived, and the lag must include their wait.
+	runtime.Gosched() // Timers overtake readers whose data has arrived, which may make the tick unnecessary.
 	n.runStep(nil, func(time.Time) {})
 }
 
@@ -197,14 +194,11 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	}
 	now := time.Now()
 	n.stateMutex.Lock()
-	if lag := now.Sub(n.tickAt); lag >= 0 {
-		n.sampler.SetLag(lag)
-	}
 	handleEvent(now)
 	output := n.sampler.Advance(now)
 	n.stateMutex.Unlock()
 	n.performActions(output)
-	n.scheduleTick(now.Add(output.TickDelay)) // From now, so that a suspension during this step counts as lag.
+	n.timer.Reset(output.TickDelay)
 }
 
 func (n *Node) performActions(output sampler.Output) {

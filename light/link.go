@@ -12,7 +12,7 @@ import (
 // maxQueuedMessageCount is the backlog at which an entry that does not read is disconnected.
 const maxQueuedMessageCount = 64
 
-// link is the connection to one entry relay.
+// link is the connection to one relay.
 type link struct {
 	relayIndex int
 	cancel     context.CancelFunc
@@ -27,21 +27,20 @@ func (n *Node) startLink(relayIndex int) *link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &link{relayIndex: relayIndex, cancel: cancel, goroutines: &n.goroutines}
 	n.goroutines.Go(func() {
-		err := n.readLink(ctx, l)
-		n.config.Logger.Debug("connection ended", "entry", relayIndex, "error", err)
-		cancel()
-		n.runStep(l, func(now time.Time) { n.sampler.HandleDisconnect(now, relayIndex) })
+		conn, err := n.dialer.Dial(ctx, relayIndex)
+		if err != nil {
+			n.endLink(l, err)
+			return
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		l.setConn(conn)
+		// The dial has grown this goroutine's stack, which an idle connection must not keep.
+		n.goroutines.Go(func() { n.endLink(l, n.readLink(l, conn)) })
 	})
 	return l
 }
 
-func (n *Node) readLink(ctx context.Context, l *link) error {
-	conn, err := lightlink.Dial(ctx, n.config.Network, l.relayIndex, n.config.Dial)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	l.setConn(conn)
+func (n *Node) readLink(l *link, conn lightlink.Conn) error {
 	for {
 		data, err := conn.Read()
 		if err != nil {
@@ -49,6 +48,12 @@ func (n *Node) readLink(ctx context.Context, l *link) error {
 		}
 		n.runStep(l, func(now time.Time) { n.sampler.HandleData(now, l.relayIndex, data) })
 	}
+}
+
+func (n *Node) endLink(l *link, err error) {
+	n.config.Logger.Debug("connection ended", "relay", l.relayIndex, "error", err)
+	l.cancel()
+	n.runStep(l, func(now time.Time) { n.sampler.HandleDisconnect(now, l.relayIndex) })
 }
 
 // send never blocks. The writing goroutine exists only while messages are queued, which saves its stack.

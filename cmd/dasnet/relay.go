@@ -18,7 +18,8 @@ func newRelayCommand() *cobra.Command {
 	flags.StringVar(&options.LightListenAddress, "light-listen", "", "`HOST:PORT` for light nodes (default: that of this relay's light URL in the network file)")
 	flags.StringVar(&options.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `FILE`, to serve wss://")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key `FILE` of the certificate")
-	flags.IntVar(&options.MaxClientCount, "max-clients", relay.DefaultMaxClientCount, "largest `NUMBER` of light node connections")
+	flags.IntVar(&options.MaxClientCount, "max-clients", 0,
+		"largest `NUMBER` of light nodes whose entry this relay is (default 4000 per core)")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }

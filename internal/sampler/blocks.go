@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -28,8 +29,7 @@ type blockTable struct {
 	blocks         map[header.Hash]*block
 	blocksByHeight map[uint64][]*block
 	// pending holds the blocks that are being sampled, in ascending order of height.
-	pending         []*block
-	highestRejected uint64
+	pending []*block
 }
 
 // block is what a node remembers of a header during its retention window.
@@ -45,100 +45,90 @@ type block struct {
 }
 
 type sampling struct {
-	header      header.Header
-	shardRoots  *square.ShardRoots
-	isCertified bool
-	startedAt   time.Time
-	sampleSources
+	header     header.Header
+	shardRoots *square.ShardRoots
+	startedAt  time.Time
+	// isCertified is set once the joint certificate is verified. isOld is set if the block was not recent then.
+	isCertified, isOld bool
+	certifiedAt        evidence
+	// Bit i of these masks is for shard i. storedShards is the value of verifiedShards at the last write.
+	requestedShards, verifiedShards, storedShards uint32
 	// samples holds the verified samples that rank highest for retention.
 	samples        [square.ShardCount][]byte
-	storedShards   uint32 // The value of verifiedShards at the last write.
 	reportedReason string
-	retryState
+	failureCount   int
+	retryAt        time.Time
 }
 
 func (b *block) isAwaitingSamples() bool { return b.sampling != nil && b.isCertified }
+func (b *block) isRejected() bool        { return b.status == StatusRejected }
 
-func (s *Sampler) handleAnnouncement(announcement *lightproto.Announcement) error {
+func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Announcement) error {
 	hash, height := announcement.Header.Hash(), announcement.Header.Height
-	b := s.blocks[hash]
-	if b != nil && (b.sampling != nil || b.status != StatusUnknown) {
-		return s.handleCertificate(&lightproto.Certificate{HeaderHash: hash, Certificate: announcement.Certificate})
-	}
-	isCertified, headerLimit := len(announcement.Certificate) > 0, maxHeadersPerHeight
+	isCertified := len(announcement.Certificate) > 0
 	if isCertified {
-		headerLimit *= 3
+		c.head = max(c.head, height)
 	}
-	if (b == nil && !s.canAdmit(height, headerLimit)) || (isCertified && !s.canCertify(height)) {
+	isNeeded := s.needsAnnouncement(height, hash, isCertified)
+	if !isNeeded && (!isCertified || height <= s.head) {
 		return nil
 	}
-	if err := announcement.Header.Verify(s.Network); err != nil {
+	if err := s.verifyAnnouncement(announcement, hash); err != nil {
 		return err
 	}
-	if announcement.ShardRoots.ComputeRowRoot() != announcement.Header.Commitment.RowRoot {
-		return fmt.Errorf("shard roots at height %d do not match the header", height)
-	}
 	if isCertified {
-		if err := announcement.Certificate.Verify(s.Network, hash); err != nil {
-			return err
-		}
+		s.advanceHead(height)
 	}
+	if !isNeeded {
+		return nil
+	}
+	b := s.blocks[hash]
 	if b == nil {
 		b = s.addBlock(hash, height)
 	}
-	s.startSampling(b, announcement)
+	if b.sampling == nil {
+		s.startSampling(b, announcement)
+	}
 	if isCertified {
 		s.markCertified(b)
 	}
 	return nil
 }
 
-func (s *Sampler) handleCertificate(message *lightproto.Certificate) error {
-	b := s.blocks[message.HeaderHash]
-	if b == nil || b.sampling == nil || b.isCertified || len(message.Certificate) == 0 || !s.canCertify(b.height) {
-		return nil
+func (s *Sampler) needsAnnouncement(height uint64, hash header.Hash, isCertified bool) bool {
+	b := s.blocks[hash]
+	switch {
+	case b != nil && (b.status != StatusUnknown || b.isAwaitingSamples()):
+		return false
+	case isCertified:
+		return s.canCertify(height) && (b != nil || s.canAdmit(height, hash, 3*maxHeadersPerHeight))
+	case b != nil:
+		return b.sampling == nil
 	}
-	if err := message.Certificate.Verify(s.Network, b.hash); err != nil {
+	return s.canAdmit(height, hash, maxHeadersPerHeight) && height <= s.getHeightLimit()
+}
+
+func (s *Sampler) verifyAnnouncement(announcement *lightproto.Announcement, hash header.Hash) error {
+	if err := announcement.Header.Verify(s.Network); err != nil {
 		return err
 	}
-	s.markCertified(b)
-	return nil
-}
-
-func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
-	hash, height := fraud.Header.Hash(), fraud.Header.Height
-	b := s.blocks[hash]
-	if (b == nil && !s.canAdmit(height, 2*maxHeadersPerHeight)) || (b != nil && b.status == StatusRejected) {
+	if announcement.ShardRoots.ComputeRowRoot() != announcement.Header.Commitment.RowRoot {
+		return fmt.Errorf("shard roots at height %d do not match the header", announcement.Header.Height)
+	}
+	if len(announcement.Certificate) == 0 {
 		return nil
 	}
-	if b == nil {
-		if err := fraud.Header.Verify(s.Network); err != nil {
-			return err
-		}
-	}
-	if err := square.VerifyFraudProof(fraud.Header.Commitment, fraud.Proof); err != nil {
-		return fmt.Errorf("fraud proof at height %d: %w", height, err)
-	}
-	if b == nil {
-		b = s.addBlock(hash, height)
-	}
-	if b.sampling == nil {
-		b.sampling = &sampling{header: fraud.Header}
-	}
-	s.finishBlock(b, StatusRejected)
-	s.highestRejected = max(s.highestRejected, height)
-	s.scheduleRenewal(renewalDelay)
-	s.settledHead, s.stalledAt = 0, s.now.Add(stallTimeout)
-	return nil
+	return announcement.Certificate.VerifyJoint(s.Network, hash)
 }
 
-// canAdmit bounds the memory and the work that a producer can cause. The attested head
-// lets a node catch up whose own head is old although it arrived recently.
-func (s *Sampler) canAdmit(height uint64, headerLimit int) bool {
-	// The relays' head may be a rejected block, whose certificate they omit up to HeightWindow above a verified one.
-	omittedCount := min(max(s.highestRejected, s.head)-s.head, header.HeightWindow)
-	heightLimit := max(header.GetHeightLimit(s.Network, s.head, s.WallClock().Sub(s.headFirstSeen).Abs())+omittedCount, s.attestedHead+header.HeightWindow)
-	return height >= s.firstHeight && len(s.blocksByHeight[height]) < headerLimit && height <= heightLimit
+// canAdmit reports whether the node answers for a new header, and has room for it.
+func (s *Sampler) canAdmit(height uint64, hash header.Hash, headerLimit int) bool {
+	return (s.isFollowed(height) || s.isDemanded(height, hash)) && len(s.blocksByHeight[height]) < headerLimit
+}
+
+// getHeightLimit bounds the memory that a producer can fill with headers that have no joint certificate.
+func (s *Sampler) getHeightLimit() uint64 {
+	return header.GetHeightLimit(s.Network, s.head, s.wallTime.Sub(s.headAdvancedAt).Abs())
 }
 
 func (s *Sampler) canCertify(height uint64) bool {
@@ -152,8 +142,7 @@ func (s *Sampler) canCertify(height uint64) bool {
 }
 
 func (s *Sampler) addBlock(hash header.Hash, height uint64) *block {
-	// Round(0) drops the monotonic reading, which stops while a phone sleeps.
-	b := &block{hash: hash, height: height, firstSeen: s.WallClock().Round(0), storedCellCount: -1}
+	b := &block{hash: hash, height: height, firstSeen: s.retentionClock.GetTimestamp(s.readClocks()), storedCellCount: -1}
 	s.blocks[hash], s.blocksByHeight[height] = b, append(s.blocksByHeight[height], b)
 	return b
 }
@@ -197,23 +186,29 @@ func (s *Sampler) findPending(height uint64) int {
 	return index
 }
 
+func (s *Sampler) listPending(heights onion.HeightRange) []*block {
+	return s.pending[s.findPending(heights.First):s.findPending(heights.Last+1)]
+}
+
 func (s *Sampler) markCertified(b *block) {
-	b.isCertified, b.startedAt = true, s.now
-	s.advanceHead(b)
-	s.extendRetryTimeout(b)
+	b.isCertified = true
+	b.isOld = b.height+recentHeightCount <= s.head
+	b.startedAt = s.now
+	b.certifiedAt = s.evidence
+	s.openHeight(b.height, s.now)
 	s.decideVerdict(b)
 }
 
 // decideVerdict is the only source of StatusAvailable.
 func (s *Sampler) decideVerdict(b *block) {
-	if b.isCertified && b.verifiedShards == allShards && len(b.distinctExits) >= s.Network.RequiredExitCount() {
-		for _, retry := range b.answeredRetries {
-			s.replaceFailedCircuits(retry, b.height)
-		}
-		s.observeAvailable(b)
-		s.shortenRetryTimeouts(b)
-		s.finishBlock(b, StatusAvailable)
+	if !b.isCertified || b.verifiedShards != allShards || !s.isRetained(b) {
+		return
 	}
+	if s.liveHeight == 0 && !b.isOld {
+		s.liveHeight = b.height
+	}
+	s.finishBlock(b, StatusAvailable)
+	s.postponePoll()
 }
 
 func (s *Sampler) finishBlock(b *block, status Status) {
@@ -228,11 +223,11 @@ func (s *Sampler) finishBlock(b *block, status Status) {
 // reportOverdueBlocks reports, and stores the cells of, the blocks whose verdict is late.
 func (s *Sampler) reportOverdueBlocks() {
 	for _, b := range s.pending {
-		if !s.isDue(b.startedAt.Add(reportDelay)) {
+		if !s.hasPassed(b.startedAt.Add(reportDelay)) {
 			continue
 		}
 		s.storeBlock(b)
-		if verdict := s.newVerdict(b); verdict.Reason != b.reportedReason && s.primary != nil {
+		if verdict := s.newVerdict(b); verdict.Reason != b.reportedReason && s.hasEntry() {
 			b.reportedReason = verdict.Reason
 			s.output.Verdicts = append(s.output.Verdicts, verdict)
 		}
@@ -241,4 +236,13 @@ func (s *Sampler) reportOverdueBlocks() {
 
 func removeElement[T comparable](elements []T, removed T) []T {
 	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
+}
+
+func countElements[T any](elements []T, isCounted func(T) bool) (count int) {
+	for _, element := range elements {
+		if isCounted(element) {
+			count++
+		}
+	}
+	return count
 }

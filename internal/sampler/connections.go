@@ -1,225 +1,231 @@
 package sampler
 
 import (
-	"errors"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
+// GetConnectionCount returns the number of relays to which a light node stays connected. At least one
+// of them is honest: certainly in a small roster, and with overwhelming probability in a large one.
+func GetConnectionCount(relayCount int) int {
+	return min(getFaultLimit(relayCount)+1, maxConnectionCount)
+}
+
+func getFaultLimit(relayCount int) int { return (relayCount + 2) / 3 }
+
+// connectionTable holds the standing connections. One is the entry, and the others are standbys.
+type connectionTable struct {
+	// relayRanks is a secret permutation. The relays with a rank below targetCount are the preferred ones.
+	relayRanks  []int
+	targetCount int
+	connections []*connection // In the order of their dials.
+	// closedAt holds the relays whose connection or dial ended within contactLifetime.
+	closedAt map[int]time.Time
+	// isFilling is set from the time at which fewer than half of the connections are open until all are.
+	isFilling        bool
+	dialFailureCount int // Since the last greeting.
+	dialAt           time.Time
+	rebalanceAt      time.Time
+	// replaceAt is when a standby is replaced because the node has no entry or hears from no relay.
+	replaceAt time.Time
+}
+
+type connectionState uint8
+
 const (
-	// silenceTimeout is how long an entry may send nothing before others are dialed.
-	silenceTimeout = lightproto.HeartbeatInterval + 900*time.Millisecond
-	// connection.longestSilence shrinks by the elapsed time divided by silenceDecayRatio.
-	silenceDecayRatio = 32
-	// After abandonTimeout of silence, any entry that greets replaces the primary without an audit.
-	abandonTimeout = 6 * time.Second
-	// firstAuditTimeout is how long the first entry after a start or an outage has to show beacons.
-	firstAuditTimeout = 3 * time.Second
-	// closeTimeout is the silence after which any connection is closed.
-	closeTimeout = 15 * time.Second
-	// secondaryLifetime is how long a connection other than the primary stays open after its greeting.
-	secondaryLifetime = 3 * time.Second
-
-	// An entry that makes the node replace circuits faster than this is replaced itself, which bounds its steering.
-	replacementRate, replacementBurst = 0.25, 96
-	// Hints close the circuits through at most a third of the roster per hintQuotaPeriod.
-	hintQuotaPeriod = 20 * time.Second
-
-	// recoveryPriorityDuration is how long circuits leave the relays to recovery uploads, after the servers have lost every block.
-	recoveryPriorityDuration = 8 * time.Second
-
-	maxOutgoingSize = 32 << 10
+	connectionDialing connectionState = iota // Until the Status that ends the greeting.
+	connectionIdle
+	connectionPolled // Until the Status that answers the poll.
 )
 
-// connectionTable holds the primary entry, which carries all circuits, and briefly others that are asked in parallel.
-type connectionTable struct {
-	connections map[int]*connection // By relay index.
-	primary     *connection
-
-	entryOrder []int
-	nextEntry  int // Index into entryOrder.
-	search     entrySearch
-	congestionState
-	needsSecondEntry bool
-	contacts         []contact // Newest last.
-}
-
 type connection struct {
-	relayIndex                                 int
-	isCandidate                                bool // Dialed to replace the primary.
-	dialedAt, receivedAt, greetedAt, adoptedAt time.Time
-	// adoptAt is set by a passed audit. The primary gets as long again as this entry took, in case the whole network is slow.
-	adoptAt           time.Time
-	closeAt           time.Time // Set once another entry has been adopted.
-	hello             *lightproto.Hello
-	hints             []int
-	unverifiedHeights []uint64
-	// longestSilence is the longest recent time between two messages.
-	longestSilence              time.Duration
-	replacementQuota, hintQuota *rate.Limiter
-	connectionAudit
-	// Until subscribeAt, no circuit is opened while the head is lostHead.
-	lostHead    uint64
-	subscribeAt time.Time
-	isFaulty    bool
-
-	outgoing    []byte
-	shouldFlush bool
+	relayIndex int
+	state      connectionState
+	polledAt   evidence
+	// head is the highest certified height that the relay has reported or announced.
+	head, oldestHeight, prunedHeight uint64
+	downRelays                       wire.Bitmap
+	// fraudNotices names the proofs that the relay offers and that have not been requested from it.
+	fraudNotices []header.Hash
+	// refusedUntil and failedAt record what happened when the relay was last chosen as the entry.
+	refusedUntil, failedAt time.Time
+	outgoing               []byte
+	shouldFlush            bool
 }
 
-// getSilenceTimeout allows twice the lateness of the entry's recent heartbeats, so a busy entry causes one search and not many.
-func (c *connection) getSilenceTimeout() time.Duration {
-	return max(silenceTimeout, 2*c.longestSilence-lightproto.HeartbeatInterval)
-}
+func (c *connection) isOpen() bool { return c.state != connectionDialing }
 
-// queueMessage adds message to the connection's next write.
-func (s *Sampler) queueMessage(c *connection, message lightproto.Message) {
-	if c.outgoing = lightproto.Append(c.outgoing, message); len(c.outgoing) > maxOutgoingSize {
-		s.flushConnection(c)
-	}
-}
-
-func (s *Sampler) sendMessage(c *connection, message lightproto.Message) {
-	c.shouldFlush = true
-	s.queueMessage(c, message)
-}
-
-func (s *Sampler) flushConnection(c *connection) {
-	s.output.Messages = append(s.output.Messages, Message{c.relayIndex, c.outgoing})
-	c.outgoing, c.shouldFlush = nil, false
-}
-
-// isPrimaryLost reports whether any entry that greets should become the primary.
-func (s *Sampler) isPrimaryLost() bool {
-	return s.primary == nil || s.primary.isFaulty || (!s.isCongested() && s.hasTimedOut(s.primary.receivedAt.Add(abandonTimeout)))
-}
-
-// isPrimarySuspect reports whether an entry that passes an audit should become the primary.
-func (s *Sampler) isPrimarySuspect() bool {
-	return s.isPrimaryLost() || s.hasTrustExpired() || s.isPrimarySilent()
-}
-
-func (s *Sampler) isPrimarySilent() bool {
-	return s.hasTimedOut(s.primary.receivedAt.Add(s.primary.getSilenceTimeout()))
-}
-
-func (s *Sampler) maintainConnections() {
-	candidateCount := 0
+func (s *Sampler) findConnection(relayIndex int) *connection {
 	for _, c := range s.connections {
-		isChosen := c != s.primary && !c.adoptAt.IsZero() && s.isPrimarySuspect()
-		switch {
-		case isChosen && s.isDue(c.adoptAt):
-			s.adoptPrimary(c)
-			return
-		case isChosen:
-			return
-		case s.isExpired(c):
-			s.closeConnection(c)
-		case c != s.primary && !c.hasFailedAudit && c.closeAt.IsZero():
-			candidateCount++
+		if c.relayIndex == relayIndex {
+			return c
 		}
-	}
-	switch {
-	case s.isPrimarySuspect():
-		s.searchForEntry(candidateCount)
-	case s.search.dialCount > 0:
-		s.endSearch()
-	case s.needsSecondEntry && candidateCount == 0:
-		s.needsSecondEntry = false
-		s.dialNextEntry(false)
-	}
-}
-
-func (s *Sampler) isExpired(c *connection) bool {
-	if !c.closeAt.IsZero() {
-		return s.isDue(c.closeAt)
-	}
-	if c != s.primary && c.isCandidate && !s.isPrimarySuspect() {
-		return true
-	}
-	if c == s.primary && s.isCongested() {
-		return s.hasTimedOut(c.receivedAt.Add(congestionFactor * closeTimeout))
-	}
-	return s.hasTimedOut(c.receivedAt.Add(closeTimeout)) || (c != s.primary && c.hello != nil && s.hasTimedOut(c.greetedAt.Add(secondaryLifetime)))
-}
-
-func (s *Sampler) closeConnection(c *connection) {
-	delete(s.connections, c.relayIndex)
-	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
-	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool { return message.RelayIndex == c.relayIndex })
-	s.recordContact(c.relayIndex)
-	if c.vouchedAt.IsZero() {
-		s.observeDial(c)
-	}
-	if c == s.primary {
-		s.primary = nil
-		s.detachCircuits()
-	}
-}
-
-func (s *Sampler) handleHello(c *connection, hello *lightproto.Hello) error {
-	if c.hello != nil {
-		return errors.New("second Hello on one connection")
-	}
-	c.hello, c.greetedAt = hello, s.now
-	// The entry read its clock at some time since the dial. Of the possible offsets, take the smallest.
-	offset := hello.Time.Sub(s.WallClock())
-	s.observeClockOffset(c.relayIndex, max(offset, min(0, offset+s.now.Sub(c.dialedAt))))
-	s.checkFraudClaims(hello.Frauds)
-	if s.isPrimaryLost() {
-		s.adoptPrimary(c)
-		return nil
-	}
-	s.queryRecentHeights(c)
-	if s.isPrimarySuspect() {
-		s.startAudit(c)
 	}
 	return nil
 }
 
-// adoptPrimary moves the node to entry c. The next Advance opens its circuits and repeats its queries.
-func (s *Sampler) adoptPrimary(c *connection) {
-	s.Logger.Debug("connected", "entry", c.relayIndex, "reason", s.describePrimary())
-	if s.primary != nil {
-		s.closeConnection(s.primary)
-	}
-	// A relay that saw a disconnection just as a circuit arrived would attribute it to the node.
-	for _, relayIndex := range s.entryOrder {
-		if other := s.connections[relayIndex]; other != nil && other != c {
-			other.adoptAt, other.closeAt = time.Time{}, s.addJitter(recentExitAge)
+func (s *Sampler) countOpenConnections() int {
+	return countElements(s.connections, (*connection).isOpen)
+}
+
+func (s *Sampler) isPreferred(relayIndex int) bool { return s.relayRanks[relayIndex] < s.targetCount }
+
+func (s *Sampler) wasRecentlyClosed(relayIndex int) bool {
+	closedAt, found := s.closedAt[relayIndex]
+	return found && s.now.Sub(closedAt) < contactLifetime
+}
+
+func (s *Sampler) maintainConnections() {
+	for _, c := range slices.Backward(s.connections) {
+		if c.state == connectionPolled && s.evidence-c.polledAt >= archiveTimeout {
+			s.closeConnection(c)
 		}
 	}
-	c.closeAt = time.Time{}
-	s.primary, c.adoptedAt = c, s.now
-	if s.trustedUntil.IsZero() || s.search.fastDialCount >= maxFastDialCount {
-		s.trustedUntil, s.search.fastDialCount, s.unauditedHeight = s.now.Add(firstAuditTimeout), 0, max(s.head, c.hello.Head)
+	if s.hasPassed(s.replaceAt) {
+		s.replaceAt = s.addJitter(repairDelay / 2)
+		s.replaceStandby()
 	}
-	c.trustedUntil = s.trustedUntil
-	c.replacementQuota = rate.NewLimiter(replacementRate, replacementBurst)
-	faultLimit := lightproto.GetFaultLimit(len(s.Network.Relays))
-	c.hintQuota = rate.NewLimiter(rate.Every(hintQuotaPeriod/time.Duration(faultLimit)), faultLimit)
-	if s.firstHeight == 0 { // A new node starts at the head.
-		s.raiseFirstHeight(max(s.head, 1))
-	} else if c.hello.Head > 0 && s.isHeadContradicted(c.hello.Head) {
-		s.rewindHead(c.hello.Head)
-	}
-	s.requeueSkippedHeights()
-	for _, open := range s.openHeights {
-		open.queryAt = s.now
-	}
-	for _, b := range s.pending {
-		b.isUnclaimed = false
-		if s.extendRetryTimeout(b); b.roundCount >= stalledRoundCount {
-			b.roundCount, b.retryAt = stalledRoundCount, s.now
+	if s.hasPassed(s.rebalanceAt) {
+		s.rebalanceAt = s.addJitter(rebalanceInterval)
+		s.returnToPreferredRelays()
+		if s.hasEntry() {
+			s.restartQueries()
 		}
 	}
-	if c.hello.Head == 0 && s.head > 0 {
-		c.lostHead, c.subscribeAt, s.detached = s.head, s.addJitter(recoveryPriorityDuration), nil
+	if len(s.connections) < s.targetCount && s.hasPassed(s.dialAt) {
+		s.dialNextRelay()
 	}
-	s.storeEntry()
-	s.offerHeaders(c)
+}
+
+// chooseDial returns the next relay to dial. It avoids the exits of unscheduled
+// circuits, which could attribute such a circuit to a node that connects soon afterwards.
+func (s *Sampler) chooseDial() (relayIndex int, found bool) {
+	isOffline := s.countOpenConnections() == 0
+	var candidates []int
+	for relayIndex := range s.relayRanks {
+		if s.findConnection(relayIndex) == nil && (isOffline || !s.wasRecentlyClosed(relayIndex)) {
+			candidates = append(candidates, relayIndex)
+		}
+	}
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	maps.DeleteFunc(s.closedAt, func(relayIndex int, _ time.Time) bool { return !s.wasRecentlyClosed(relayIndex) })
+	return slices.MinFunc(candidates, func(a, b int) int {
+		return cmp.Or(
+			s.closedAt[a].Compare(s.closedAt[b]),
+			encodePenalties(s.isUnscheduledExit(a))-encodePenalties(s.isUnscheduledExit(b)),
+			s.relayRanks[a]-s.relayRanks[b])
+	}), true
+}
+
+func (s *Sampler) dialNextRelay() {
+	s.dialAt = s.addJitter(repairDelay)
+	if s.isFilling {
+		s.dialAt = s.addJitter(2 * answerTimeout)
+	}
+	relayIndex, found := s.chooseDial()
+	if found && s.spendBudget(s.isFilling) {
+		s.connections = append(s.connections, &connection{relayIndex: relayIndex})
+		s.output.Dials = append(s.output.Dials, relayIndex)
+	}
+}
+
+// replaceStandby exchanges the least preferred standby for a new dial, if the table is full.
+func (s *Sampler) replaceStandby() {
+	if _, found := s.chooseDial(); !found || len(s.connections) < s.targetCount || !s.hasSpareBudget() {
+		return
+	}
+	standbys := removeElement(slices.Clone(s.connections), s.entry.connection)
+	s.closeConnection(slices.MaxFunc(standbys, func(a, b *connection) int {
+		return s.relayRanks[a.relayIndex] - s.relayRanks[b.relayIndex]
+	}))
+	s.dialAt = s.now
+}
+
+// returnToPreferredRelays spreads the load again after relays have healed.
+func (s *Sampler) returnToPreferredRelays() {
+	if s.entry.state == entryActive && s.chooseEntry() != s.entry.connection && s.hasSpareBudget() {
+		s.leaveEntry("a preferred relay is usable")
+	}
+	if relayIndex, found := s.chooseDial(); found && s.isPreferred(relayIndex) {
+		s.replaceStandby()
+	}
+}
+
+func (s *Sampler) handleGreeting(c *connection) {
+	c.state = connectionIdle
+	openCount := s.countOpenConnections()
+	if openCount == 1 && s.dialFailureCount > getFaultLimit(len(s.relayRanks))/2 {
+		clear(s.closedAt) // After an outage, the failed dials say nothing about their relays.
+	}
+	s.dialFailureCount = 0
+	s.isFilling = s.isFilling && openCount < s.targetCount
+	if s.isFilling {
+		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))
+	}
+}
+
+func (s *Sampler) closeConnection(c *connection) {
+	if c == s.entry.connection {
+		s.clearEntry()
+	}
+	s.connections = removeElement(s.connections, c)
+	s.closedAt[c.relayIndex] = s.now
+	s.output.Disconnects = append(s.output.Disconnects, c.relayIndex)
+	s.output.Messages = slices.DeleteFunc(s.output.Messages, func(message Message) bool {
+		return message.RelayIndex == c.relayIndex
+	})
+	if !c.isOpen() {
+		s.dialFailureCount++
+	}
+	openCount := s.countOpenConnections()
+	if openCount == 0 {
+		s.retentionEvidence = retentionEvidence{}
+	}
+	s.isFilling = s.isFilling || 2*openCount < s.targetCount
+	if s.isFilling {
+		s.dialAt = s.addJitter(computeBackoff(answerTimeout/8, pollInterval, s.dialFailureCount))
+	} else if s.hasPassed(s.dialAt) {
+		s.dialAt = s.now.Add(repairDelay + s.drawDuration(repairDelay))
+	}
+}
+
+// closeAllConnections makes the node connect like a new one: at once, to its preferred relays, with a full budget.
+func (s *Sampler) closeAllConnections() {
+	for _, c := range slices.Backward(s.connections) {
+		s.closeConnection(c)
+	}
+	s.connectionTable = connectionTable{
+		relayRanks: s.relayRanks, targetCount: s.targetCount, closedAt: map[int]time.Time{}, isFilling: true,
+	}
+	s.retryBudget = newRetryBudget(s.Network)
+}
+
+// sendMessage sends message at the end of this step.
+func (s *Sampler) sendMessage(c *connection, message lightproto.Message) {
+	s.queueMessage(c, message)
+	c.shouldFlush = true
+}
+
+// queueMessage lets message wait for the connection's next write.
+func (s *Sampler) queueMessage(c *connection, message lightproto.Message) {
+	c.outgoing = lightproto.Append(c.outgoing, message)
+	if len(c.outgoing) >= lightproto.MaxUplinkBatchSize {
+		s.flushConnection(c)
+	}
+}
+
+func (s *Sampler) flushConnection(c *connection) {
+	if len(c.outgoing) > 0 {
+		s.output.Messages = append(s.output.Messages, Message{RelayIndex: c.relayIndex, Data: c.outgoing})
+	}
+	c.outgoing = nil
+	c.shouldFlush = false
 }

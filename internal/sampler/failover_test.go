@@ -1,238 +1,174 @@
 package sampler
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// dropReplies makes the network drop the replies for which shouldDrop is true.
-func (s *simulation) dropReplies(shouldDrop func(testCircuit, *testBlock) bool) {
-	s.serveSample = func(c testCircuit, b *testBlock) []byte {
-		if shouldDrop(c, b) {
-			return nil
-		}
-		return serveHonestly(c, b)
-	}
-}
-
-func (s *simulation) listOpened(shardIndex int, height uint64) []testCircuit {
-	return slices.DeleteFunc(slices.Clone(s.opened), func(c testCircuit) bool { return c.ShardIndex != shardIndex || !c.Heights.Contains(height) })
-}
-
-func TestRetriesReconnectsAndRestartsRequestTheSameCell(t *testing.T) {
+func TestRetriesReconnectsAndRestartsRequestTheSameCells(t *testing.T) {
+	const class = 5
 	s := newSimulation(t, 12)
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.ShardIndex == 7 })
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.Class == class })
 	b := s.publishBlock(s.newBlock(1))
-	s.advanceClock(5 * time.Second)
-	if tried := s.listOpened(7, 1); tried[1].Exit != tried[0].Exit || tried[1].Middle == tried[0].Middle || tried[2].Exit == tried[0].Exit {
-		t.Errorf("paths %+v, %+v, %+v: expected a new middle, and only then a new exit", tried[0].Path, tried[1].Path, tried[2].Path)
-	}
-	s.HandleDisconnect(s.clock, s.primary.relayIndex)
-	s.advanceClock(time.Second)
+	s.advanceClock(10 * time.Second)
+	s.disconnectEntry()
 	s.restartNode()
-	tried := s.listOpened(7, 1)
-	if len(tried) < 5 || slices.ContainsFunc(tried, func(c testCircuit) bool { return c.getCellIndex(b) != s.Secret.DeriveCellIndex(b.Header, 7) }) {
-		t.Errorf("%d requests, expected at least 5 and all for one cell", len(tried))
+	paths, opened := map[onion.Path]bool{}, s.listOpened(class, 1)
+	for _, c := range opened {
+		paths[c.Path] = true
+		if c.listCells(b) != opened[0].listCells(b) {
+			t.Fatalf("circuits requested the cells %v and %v", opened[0].listCells(b), c.listCells(b))
+		}
+	}
+	if len(paths) < 5 {
+		t.Errorf("only the paths %v were tried", paths)
 	}
 }
 
-func TestSuccessfulRetryReplacesTheFailedSubscription(t *testing.T) {
-	s := newSimulation(t, 64)
-	failed := s.listOpened(20, 1)[0]
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.Path == failed.Path })
-	b := s.publishBlock(s.newBlock(1))
-	s.requireStatus(b, StatusUnknown)
-	s.advanceClock(2 * time.Second)
-	s.requireStatus(b, StatusAvailable)
-	s.requireStatus(s.publishBlock(s.newBlock(2)), StatusAvailable)
+func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
+	for _, relayCount := range []int{6, 21, 64} {
+		for seed := range byte(6) {
+			t.Run(fmt.Sprintf("%d relays, seed %d", relayCount, seed), func(t *testing.T) {
+				t.Parallel()
+				s := newSteadySimulation(t, relayCount, seed)
+				isFaulty := s.selectThird()
+				s.serveSamples = func(c testCircuit, b *testBlock) []byte {
+					samples := serveHonestly(c, b)
+					switch {
+					case !c.usesRelay(isFaulty):
+						return samples
+					case seed%2 == 0:
+						return nil
+					}
+					return make([]byte, len(samples))
+				}
+				s.publishBlocks(5)
+				s.requireAvailableThrough(17)
+				for range 45 { // These span the renewals of every class.
+					s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+					s.advanceClock(blockInterval)
+				}
+			})
+		}
+	}
 }
 
-func TestWithheldBlockCostsFewCircuitsAndDelaysNoOther(t *testing.T) {
-	s := newSimulation(t, 64)
-	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height == 1 })
-	initialCount := len(s.opened)
-	s.publishBlock(s.newBlock(1))
-	s.advanceClock(time.Minute)
-	if count := len(s.opened) - initialCount; count > 16 || s.dialCount != 1 {
-		t.Errorf("%d circuits and %d dials, expected at most 16 and 1", count, s.dialCount)
+func TestEntryThatObstructsIsReplaced(t *testing.T) {
+	for name, shouldDrop := range map[string]func(testCircuit, *testBlock) bool{
+		"one height": func(_ testCircuit, b *testBlock) bool { return b.Header.Height == 13 },
+		"one class":  func(c testCircuit, _ *testBlock) bool { return c.Class == 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSteadySimulation(t, 21, 1)
+			entryIndex := s.entry.relayIndex
+			s.dropReplies(func(c testCircuit, b *testBlock) bool { return c.Entry == entryIndex && shouldDrop(c, b) })
+			s.publishBlocks(5)
+			s.requireAvailableThrough(17)
+		})
 	}
-	s.requireStatus(s.publishBlock(s.newBlock(2)), StatusAvailable)
+}
+
+func TestEntryThatHidesAllBlocksIsReplaced(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.relays[s.entry.relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+		if _, isStatus := message.(*lightproto.Status); isStatus {
+			return message
+		}
+		return nil
+	}
+	s.publishBlocks(2)
+	s.requireAvailableThrough(14)
+}
+
+func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	entryIndex, honestIndex := s.entry.relayIndex, s.connections[1].relayIndex
+	s.configureRelays(func(index int) bool { return index != entryIndex && index != honestIndex }, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if status, isStatus := message.(*lightproto.Status); isStatus {
+				status.Head, status.DownRelays = header.MaxHeight, wire.NewBitmap(len(s.relays), []int{entryIndex})
+			}
+			return message
+		}
+	})
+	for range 20 {
+		// The standbys prove each block a second before the entry delivers it.
+		b := s.newBlock(s.getNextHeight())
+		s.published = append(s.published, b)
+		s.advanceClock(time.Second)
+		s.publishBlock(b)
+		s.advanceClock(1500 * time.Millisecond)
+		if s.entry.relayIndex != entryIndex {
+			t.Fatalf("the node left its entry at height %d", b.Header.Height)
+		}
+	}
+}
+
+func TestHeaderWithoutAJointCertificateCausesNoWork(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	getWork := s.measureWork()
+	s.dropReplies(func(c testCircuit, b *testBlock) bool { return b.Certificate == nil && c.Class > 0 })
+	withheld := s.publishBlock(s.newUncertifiedBlock(13))
+	s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
+	s.advanceClock(2 * time.Minute)
+	s.requireStatus(withheld, StatusUnknown)
+	if dialCount, circuitCount := getWork(); dialCount+circuitCount > 0 {
+		t.Errorf("%d dials and %d circuits, expected none", dialCount, circuitCount)
+	}
+}
+
+func TestRetriesOfAWithheldCertifiedBlockBackOffAndDelayNoOther(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height == 13 })
+	s.publishBlocks(1)
+	for range 20 {
+		s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+		s.advanceClock(blockInterval)
+	}
+	s.advanceClock(3 * time.Minute)
+	getWork := s.measureWork()
+	s.advanceClock(5 * time.Minute)
+	if _, circuitCount := getWork(); circuitCount > 6*onion.ClassCount {
+		t.Errorf("%d circuits in 5 minutes, expected at most %d", circuitCount, 6*onion.ClassCount)
+	}
 }
 
 func TestHintsAreBelievedForAThirdOfTheRoster(t *testing.T) {
-	s := newSimulation(t, 64)
-	hints := removeElement(s.Random.Perm(64), s.primary.relayIndex)
-	s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: hints})
-	s.settleEvents()
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool {
-		return slices.Contains(hints[:22], c.Middle) || slices.Contains(hints[:22], c.Exit)
-	})
-	s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable)
-}
-
-func TestEntryThatDropsOneHeightIsReplaced(t *testing.T) {
-	s := newSimulation(t, 6)
-	entryIndex := s.primary.relayIndex
-	s.dropReplies(func(c testCircuit, b *testBlock) bool { return c.Entry == entryIndex && b.Header.Height == 1 })
-	b := s.publishBlock(s.newBlock(1))
-	s.publishBlock(s.newBlock(2))
-	s.claims = lightproto.Beacon{Head: 2, VerifiedMask: 0b11}
-	s.advanceClock(starvationTimeout + 9*time.Second)
-	s.requireStatus(b, StatusAvailable)
-}
-
-func TestEntryWithStaleBeaconsIsReplacedDespiteVerdicts(t *testing.T) {
-	s := newSimulation(t, 12)
-	entryIndex := s.primary.relayIndex
-	s.beaconDelay[entryIndex] = 3 * time.Second
-	for height := uint64(1); height <= 5; height++ {
-		s.publishBlock(s.newBlock(height))
-		s.advanceClock(time.Second)
-	}
-	if s.primary.relayIndex == entryIndex {
-		t.Errorf("node still uses entry %d", entryIndex)
+	s := newSimulation(t, 21)
+	s.deliverMessage(s.entry.relayIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
+	if downCount := countElements(s.entry.isDown, func(isDown bool) bool { return isDown }); downCount != 7 {
+		t.Errorf("the node avoids %d relays, expected 7", downCount)
 	}
 }
 
-func TestHiddenFraudClaimMakesTheNodeAskOtherEntries(t *testing.T) {
-	s := newSimulation(t, 20)
-	misencoded, fraud := s.newFraud(1)
-	s.claims.Frauds = []lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}
-	if s.advanceClock(5500 * time.Millisecond); s.dialCount < 7 {
-		t.Fatalf("%d dials, expected at least 1 + 2 + 4", s.dialCount)
-	}
-	s.deliverMessage(s.primary.relayIndex, fraud)
-	s.advanceClock(9 * time.Second)
-	if s.requireStatus(misencoded, StatusRejected); len(s.entries) != 1 {
-		t.Errorf("%d connections after the proof arrived, expected 1", len(s.entries))
-	}
-}
-
-func TestWrongClockSettlesOnOneEntry(t *testing.T) {
-	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		s := newSimulation(t, 12)
-		s.skew = skew
-		s.advanceClock(20 * time.Second)
-		dialCount := s.dialCount
-		s.advanceClock(20 * time.Second)
-		if s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable); s.dialCount != dialCount {
-			t.Errorf("skew %v: dials rose from %d to %d", skew, dialCount, s.dialCount)
+func TestUnscheduledCircuitsAreShortAndAvoidContacts(t *testing.T) {
+	s := newSteadySimulation(t, 64, 1)
+	s.disconnectEntry()
+	s.publishBlocks(2)
+	s.restartNode()
+	s.publishBlocks(40)
+	for _, c := range s.opened {
+		isRenewal := c.Heights.Len() == onion.SpanLength && c.Heights.First%onion.GroupLength == 0
+		if !isRenewal && (c.Heights.Len() > 3*lookahead || s.isPreferred(c.Exit)) {
+			t.Errorf("unscheduled circuit %+v for heights %+v is too long or ends at a contact", c.Path, c.Heights)
 		}
 	}
 }
 
-func TestOutageBacksOff(t *testing.T) {
-	s := newSimulation(t, 12)
-	s.isOffline = true
-	s.HandleDisconnect(s.clock, s.primary.relayIndex)
-	if s.advanceClock(time.Minute); s.dialCount > maxFastDialCount+20 || s.GetVerdict(1).Reason != reasonDisconnected {
-		t.Errorf("%d dials in a minute, verdict %+v", s.dialCount, s.GetVerdict(1))
+func TestClassesHaveDistinctExitsAndOpenInRandomOrder(t *testing.T) {
+	s := newSimulation(t, 21)
+	exits := map[int]bool{}
+	for _, c := range s.opened {
+		exits[c.Exit] = true
 	}
-	s.isOffline = false
-	if s.advanceClock(maxDialInterval * 3 / 2); !s.GetProgress().Subscribed {
-		t.Error("node is not subscribed one dial interval after the outage")
+	if len(exits) != onion.ClassCount || slices.IsSortedFunc(s.opened, func(a, b testCircuit) int { return int(a.Class - b.Class) }) {
+		t.Errorf("exits %v, expected %d distinct ones that are not opened in the order of classes", exits, onion.ClassCount)
 	}
-}
-
-func TestNewNodeLeavesAHugeCertifiedHeight(t *testing.T) {
-	for _, hugeHeight := range []uint64{1_000_000, header.MaxHeight} {
-		s := newSimulation(t, 6)
-		s.deliverMessage(s.primary.relayIndex, &s.newBlock(hugeHeight).Announcement)
-		b := s.publishBlock(s.newBlock(5))
-		s.claims = lightproto.Beacon{Head: 5, VerifiedMask: 1}
-		s.requireStatus(b, StatusUnknown)
-		s.advanceClock(starvationTimeout + 9*time.Second)
-		s.requireStatus(b, StatusAvailable)
-		s.deliverMessage(s.primary.relayIndex, &s.newBlock(hugeHeight).Announcement)
-		s.requireStatus(s.publishBlock(s.newBlock(6)), StatusAvailable)
-	}
-}
-
-func TestEntryCannotRewindAnAvailableHead(t *testing.T) {
-	s := newSimulation(t, 6)
-	s.publishBlock(s.newBlock(100))
-	s.published = []*testBlock{s.newBlock(5)}
-	s.HandleDisconnect(s.clock, s.primary.relayIndex)
-	if s.advanceClock(time.Second); s.primary == nil || s.head != 100 {
-		t.Errorf("progress = %+v, expected a connection and head 100", s.GetProgress())
-	}
-}
-
-func TestBeaconWithTheMaximumOfFraudClaimsFailsTheAudit(t *testing.T) {
-	for claimCount, shouldFail := range map[int]bool{lightproto.MaxFraudClaimCount - 1: false, lightproto.MaxFraudClaimCount: true} {
-		s := newSimulation(t, 6)
-		misencoded, fraud := s.newFraud(1)
-		s.deliverMessage(s.primary.relayIndex, fraud)
-		s.claims.Frauds = slices.Repeat([]lightproto.FraudClaim{lightproto.NewFraudClaim(1, misencoded.hash)}, claimCount)
-		if s.advanceClock(5500 * time.Millisecond); s.primary.hasFailedAudit != shouldFail {
-			t.Errorf("%d known claims: hasFailedAudit = %t, expected %t", claimCount, !shouldFail, shouldFail)
-		}
-	}
-}
-
-func TestHintsLeaveEnoughDistinctExits(t *testing.T) {
-	for relayCount := 6; relayCount <= 10; relayCount++ {
-		s := newSimulation(t, relayCount)
-		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: removeElement(s.Random.Perm(relayCount), s.primary.relayIndex)})
-		s.settleEvents()
-		s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable)
-	}
-}
-
-func TestHintsCloseCircuitsThroughOneThirdPerPeriod(t *testing.T) {
-	s := newSimulation(t, 12)
-	others := removeElement(s.Random.Perm(12), s.primary.relayIndex)
-	countReplacements := func(hints []int) int {
-		openedCount := len(s.opened)
-		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: hints})
-		s.settleEvents()
-		return len(s.opened) - openedCount
-	}
-	if first, second := countReplacements(others[:4]), countReplacements(others[4:8]); first == 0 || second != 0 {
-		t.Errorf("hints replaced %d and %d circuits, expected some and none", first, second)
-	}
-}
-
-func TestSamplesFromTooFewExitsCauseNoFurtherRetries(t *testing.T) {
-	s := newSimulation(t, 9)
-	colluding := s.entryOrder[5:]
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return !slices.Contains(colluding, c.Exit) })
-	initialCount := len(s.opened)
-	b := s.publishBlock(s.newBlock(1))
-	s.advanceClock(10 * time.Second)
-	if s.requireStatus(b, StatusUnknown); len(s.opened)-initialCount > 1+3*probeCount {
-		t.Errorf("%d circuits, expected at most a renewal and three rounds of probes", len(s.opened)-initialCount)
-	}
-}
-
-func TestBurstInAnyOrderCostsOneCircuitPerBlock(t *testing.T) {
-	const blockCount = 30
-	s := newSimulation(t, 6)
-	initialCount := len(s.opened)
-	for _, index := range s.Random.Perm(blockCount) {
-		s.requireStatus(s.publishBlock(s.newBlock(uint64(index+1))), StatusAvailable)
-	}
-	if count := len(s.opened) - initialCount; count > 2*blockCount {
-		t.Errorf("%d circuits for %d blocks", count, blockCount)
-	}
-}
-
-func TestHintsOverTheQuotaApplyOnceSamplesAreMissing(t *testing.T) {
-	s := newSimulation(t, 64)
-	others := removeElement(s.Random.Perm(64), s.primary.relayIndex)
-	for _, hints := range [][]int{others[22:44], others[:22]} {
-		s.deliverMessage(s.primary.relayIndex, &lightproto.Hints{RelayIndices: hints})
-		s.settleEvents()
-	}
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool {
-		return slices.Contains(others[:22], c.Middle) || slices.Contains(others[:22], c.Exit)
-	})
-	s.retryQuota.SetBurst(0)
-	b := s.publishBlock(s.newBlock(1))
-	s.advanceClock(sampleTimeout)
-	s.requireStatus(b, StatusAvailable)
 }

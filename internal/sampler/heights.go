@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -15,81 +14,100 @@ const (
 	maxBacklog = 21600
 	// maxActiveHeightCount is the number of heights that are sampled at once during catch-up.
 	maxActiveHeightCount = 4 * onion.SpanLength
-	// maxHeaderlessQueryCount is the number of queries after which a height without a header counts as skipped.
-	maxHeaderlessQueryCount = 8
-	// secondEntryQueryCount is the query at which another entry is asked too.
-	secondEntryQueryCount = 2
-	// overdueQueryCount is the number of queries, about 30 s, after which that includes heights far below the head.
-	overdueQueryCount = 5
-
-	queryTimeout, maxQueryTimeout = time.Second, time.Minute
 )
 
 // heightTable tracks the heights up to the head that have no final verdict.
 type heightTable struct {
+	// head is the highest height with a verified joint certificate.
 	head, firstHeight, availableThrough uint64
-	headFirstSeen                       time.Time // From the wall clock.
+	headAdvancedAt                      time.Time // From the wall clock.
 
 	// backlog holds, in ascending order, the heights that wait to be opened.
 	backlog     []uint64
-	openHeights map[uint64]*openHeight
-	// hasSkippedHeights is set if a height was closed without a header. The next entry may have it.
-	hasSkippedHeights bool
-	// needsClaims asks for an audit, because the entry has no certificate for a height.
-	needsClaims bool
+	openHeights map[uint64]*query
+	// shouldSkipBacklog is set until the node has an entry, and thus knows the current head.
+	shouldSkipBacklog bool
 }
 
-// openHeight is a height about which the node queries its entry.
-type openHeight struct {
+// query is the schedule on which the node asks for a header that it lacks.
+type query struct {
 	queryAt    time.Time
 	queryCount int
-	// wasRejected limits the height to one query, because each answer repeats the fraud proof.
-	wasRejected bool
-	// isClaimed is set once a beacon claims a verified block at the height.
-	isClaimed bool
 }
 
-// advanceHead opens the height of a certified block, and queues the heights that it skips.
-func (s *Sampler) advanceHead(b *block) {
-	if s.openHeights[b.height] == nil && s.GetVerdict(b.height).Status != StatusAvailable {
-		s.openHeights[b.height] = &openHeight{queryAt: s.addJitter(8 * queryTimeout), queryCount: secondEntryQueryCount + 1}
-	}
-	if b.height <= s.head {
-		return
-	}
-	if s.firstHeight > 0 {
-		s.queueHeights(s.head+1, b.height-1)
-	}
-	s.head, s.headFirstSeen, s.stalledAt = b.height, b.firstSeen, s.now.Add(stallTimeout)
-	s.scheduleRenewal(maxRenewalDelay)
+// isFollowed reports whether the node samples height without being asked to.
+func (s *Sampler) isFollowed(height uint64) bool {
+	return !s.isOnDemand && !s.shouldSkipBacklog && height >= s.firstHeight
 }
 
-// isHeadContradicted reports whether a relay's head is far below the node's, which no available block supports.
-// A new node accepts any certified height, and colluding storage nodes can certify a huge one.
-func (s *Sampler) isHeadContradicted(relayHead uint64) bool {
-	if relayHead < s.availableThrough || min(relayHead, header.MaxHeight)+header.HeightWindow >= max(s.head, s.firstHeight) {
-		return false
-	}
-	for _, b := range s.blocks {
-		if b.status == StatusAvailable {
-			return false
-		}
-	}
-	return true
-}
-
-// rewindHead starts again at head, and forgets the heights far above it.
-func (s *Sampler) rewindHead(head uint64) {
-	for _, b := range s.blocks {
-		if b.height > head+header.HeightWindow && b.status == StatusUnknown {
-			s.removeBlock(b)
-		}
-	}
-	s.head, s.firstHeight, s.headFirstSeen = head, min(s.firstHeight, head), s.WallClock().Round(0)
+// SkipBacklog gives up on the heights that the node has missed. They stay unknown. Call Advance afterwards.
+func (s *Sampler) SkipBacklog() {
+	s.shouldSkipBacklog = true
 	s.backlog = nil
 	clear(s.openHeights)
-	s.queueHeights(s.firstHeight, head)
-	s.storeProgress()
+	for _, b := range slices.Backward(s.pending) {
+		if !s.isDemanded(b.height, b.hash) {
+			s.storeBlock(b)
+			s.stopSampling(b)
+		}
+	}
+	if s.hasEntry() {
+		s.restartQueries()
+	}
+}
+
+// restartQueries asks the entry again about every height that has no verdict. A new node starts at the head.
+func (s *Sampler) restartQueries() {
+	for _, d := range s.demands {
+		d.query = query{}
+	}
+	if s.isOnDemand {
+		return
+	}
+	if s.shouldSkipBacklog || (s.firstHeight == 0 && s.estimateHead() == s.head) {
+		s.raiseFirstHeight(max(s.head, 1))
+	}
+	s.shouldSkipBacklog = false
+	s.backlog = nil
+	maps.DeleteFunc(s.openHeights, func(height uint64, _ *query) bool { return !s.hasBlockAwaitingSamples(height) })
+	s.queueHeights(s.availableThrough+1, s.head)
+	s.openBacklog(s.now)
+}
+
+// advanceHead queues the heights that a certified block skips.
+func (s *Sampler) advanceHead(height uint64) {
+	if height <= s.head {
+		return
+	}
+	if s.firstHeight == 0 && s.hasEntry() && !s.isOnDemand { // The first block of a network that had pruned all others.
+		s.raiseFirstHeight(min(height, s.estimateHead()+1))
+	}
+	if s.firstHeight > 0 && s.isFollowed(height) {
+		s.raiseFirstHeight(min(height, s.prunedHeight+1))
+		s.queueHeights(s.head+1, height-1)
+	}
+	s.head = height
+	s.headAdvancedAt = s.wallTime
+	if s.hasPassed(s.renewAt) {
+		s.renewAt = s.addJitter(renewalDelay)
+	}
+}
+
+// lacksDecidedHeader reports whether the node follows height and has neither a certified nor a rejected header for it.
+func (s *Sampler) lacksDecidedHeader(height uint64) bool {
+	return s.isFollowed(height) && !slices.ContainsFunc(s.blocksByHeight[height], func(b *block) bool {
+		return b.status != StatusUnknown || b.isAwaitingSamples()
+	})
+}
+
+// findAnnouncedHeight returns the height up to which the node needs no announcement of a recent block.
+func (s *Sampler) findAnnouncedHeight() uint64 {
+	for height := max(s.head, lookahead+2) - lookahead; height <= s.head; height++ {
+		if s.lacksDecidedHeader(height) {
+			return height - 1
+		}
+	}
+	return s.head
 }
 
 func (s *Sampler) queueHeights(first, last uint64) {
@@ -97,16 +115,9 @@ func (s *Sampler) queueHeights(first, last uint64) {
 		s.raiseFirstHeight(last + 1 - maxBacklog)
 	}
 	for height := max(first, s.firstHeight); height <= last; height++ {
-		if s.GetVerdict(height).Status != StatusAvailable {
+		if s.openHeights[height] == nil && s.GetVerdict(height).Status != StatusAvailable {
 			s.backlog = append(s.backlog, height)
 		}
-	}
-}
-
-func (s *Sampler) requeueSkippedHeights() {
-	if s.hasSkippedHeights {
-		s.hasSkippedHeights, s.backlog = false, nil
-		s.queueHeights(s.firstHeight, s.head)
 	}
 }
 
@@ -118,7 +129,7 @@ func (s *Sampler) raiseFirstHeight(firstHeight uint64) {
 	s.firstHeight = firstHeight
 	index, _ := slices.BinarySearch(s.backlog, firstHeight)
 	s.backlog = s.backlog[index:]
-	maps.DeleteFunc(s.openHeights, func(height uint64, _ *openHeight) bool { return height < firstHeight })
+	maps.DeleteFunc(s.openHeights, func(height uint64, _ *query) bool { return height < firstHeight })
 	s.updateAvailableThrough()
 	s.storeProgress()
 }
@@ -140,102 +151,74 @@ func (s *Sampler) updateAvailableThrough() {
 	}
 }
 
-// countActiveHeights counts the open heights that are not waiting in a long backoff.
+// countActiveHeights counts the open heights that are not waiting in a backoff.
 func (s *Sampler) countActiveHeights() (count int) {
 	for height, open := range s.openHeights {
 		blocks := s.blocksByHeight[height]
-		if index := slices.IndexFunc(blocks, (*block).isAwaitingSamples); index >= 0 {
-			if blocks[index].roundCount < stalledRoundCount {
-				count++
-			}
-		} else if open.queryCount <= secondEntryQueryCount {
+		index := slices.IndexFunc(blocks, (*block).isAwaitingSamples)
+		if (index >= 0 && blocks[index].retryAt.IsZero()) || (index < 0 && open.queryCount <= 2) {
 			count++
 		}
 	}
 	return count
 }
 
-// openBacklog opens the newest queued heights while few are active.
-func (s *Sampler) openBacklog() {
-	queryAt := s.now
-	isCatchingUp := !s.now.After(s.primary.adoptedAt) || len(s.backlog) > subscriptionLookahead
-	if !isCatchingUp {
-		queryAt = s.addJitter(queryTimeout) // Concurrent blocks are certified in any order.
+func (s *Sampler) openHeight(height uint64, queryAt time.Time) {
+	if s.isFollowed(height) && s.openHeights[height] == nil && s.GetVerdict(height).Status != StatusAvailable {
+		s.openHeights[height] = &query{queryAt: queryAt}
 	}
+}
+
+// openBacklog opens the newest queued heights, a circuit's worth at a time, while few are active.
+func (s *Sampler) openBacklog(queryAt time.Time) {
 	for len(s.backlog) > 0 && s.countActiveHeights()+onion.SpanLength <= maxActiveHeightCount {
 		remainingCount := max(0, len(s.backlog)-onion.SpanLength)
 		for _, height := range s.backlog[remainingCount:] {
-			// While the node was away, another header may have been certified at a rejected height.
-			status := s.GetVerdict(height).Status
-			if s.openHeights[height] == nil && (status == StatusUnknown || (status == StatusRejected && isCatchingUp)) {
-				s.openHeights[height] = &openHeight{queryAt: queryAt, wasRejected: status == StatusRejected}
-			}
+			s.openHeight(height, queryAt)
 		}
 		s.backlog = s.backlog[:remainingCount]
 	}
 }
 
+// advanceQuery returns the connection to ask now: twice the entry, which may hide a header, and then each in turn.
+func (s *Sampler) advanceQuery(q *query) *connection {
+	q.queryAt = s.now.Add(computeBackoff(pollInterval, repairDelay, q.queryCount))
+	q.queryCount++
+	if c := s.connections[q.queryCount%len(s.connections)]; q.queryCount > 2 && c.isOpen() {
+		return c
+	}
+	return s.entry.connection
+}
+
+// queryOpenHeights asks for the certified headers that the node lacks. A rejected height gets one query, because
+// another header may have been certified there. Any other is given up once every connection has been asked.
 func (s *Sampler) queryOpenHeights() {
-	s.openBacklog()
-	var due []uint64
+	if len(s.backlog) > lookahead {
+		s.openBacklog(s.now)
+	} else {
+		s.openBacklog(s.now.Add(pollInterval)) // The entry is about to announce blocks that were certified out of order.
+	}
+	if len(s.openHeights) == 0 {
+		return
+	}
+	due := map[*connection][]uint64{}
 	for height, open := range s.openHeights {
-		if !s.isDue(open.queryAt) || (open.queryCount > 0 && !s.hasTimedOut(open.queryAt)) {
-			continue
-		}
-		blocks := s.blocksByHeight[height]
-		isCertified := s.hasBlockAwaitingSamples(height)
-		open.queryCount++
-		open.queryAt = s.now.Add(computeBackoff(queryTimeout, maxQueryTimeout, open.queryCount))
-		if open.queryCount == maxHeaderlessQueryCount-1 {
-			open.queryAt = s.addJitter(maxQueryTimeout) // Spreads the dials of all nodes' last queries.
-		}
 		switch {
-		case len(blocks) == 0 && open.queryCount > maxHeaderlessQueryCount:
-			s.hasSkippedHeights = true
+		case !s.hasPassed(open.queryAt) || s.hasBlockAwaitingSamples(height):
+		case open.queryCount >= 2+s.targetCount || (open.queryCount > 0 && s.GetVerdict(height).Status == StatusRejected):
 			delete(s.openHeights, height)
-		case open.queryCount > 1 && open.wasRejected && s.GetVerdict(height).Status == StatusRejected:
-			delete(s.openHeights, height)
-		case !isCertified || open.queryCount != secondEntryQueryCount:
-			if !isCertified && open.queryCount >= secondEntryQueryCount && open.queryCount <= maxHeaderlessQueryCount {
-				s.checkMissingHeight(height, open)
-			}
-			due = append(due, height)
+		default:
+			c := s.advanceQuery(open)
+			due[c] = append(due[c], height)
 		}
 	}
-	s.queryHeights(s.primary, due)
+	for _, c := range s.connections {
+		s.queryHeights(c, due[c])
+	}
 }
 
 func (s *Sampler) hasBlockAwaitingSamples(height uint64) bool {
 	return slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples)
-}
-
-// checkMissingHeight checks the entry's failure to supply a height. Where beacons suffice it dials
-// no other entry, because one uncertified header would cost every node several dials.
-// The last query always dials one, because an entry can alter the claims that escape the spot checks.
-func (s *Sampler) checkMissingHeight(height uint64, open *openHeight) {
-	if open.isClaimed || open.queryCount == maxHeaderlessQueryCount || height <= s.unauditedHeight || height+lightproto.HintedHeightCount <= s.head {
-		s.needsSecondEntry = true
-	} else {
-		s.needsClaims = true
-	}
-}
-
-func (s *Sampler) markClaimedHeights(beacons []*lightproto.Beacon) {
-	s.needsClaims = false
-	for height, open := range s.openHeights {
-		if !open.isClaimed && isClaimed(beacons, height) {
-			open.isClaimed = true
-			s.needsSecondEntry = s.needsSecondEntry || (open.queryCount >= secondEntryQueryCount && !s.hasBlockAwaitingSamples(height))
-		}
-	}
-}
-
-// queryRecentHeights asks an additional entry about the open heights near the head, and about older ones whose certificate is overdue.
-func (s *Sampler) queryRecentHeights(c *connection) {
-	s.queryHeights(c, slices.DeleteFunc(slices.Collect(maps.Keys(s.openHeights)), func(height uint64) bool {
-		isOverdue := s.openHeights[height].queryCount >= overdueQueryCount && !s.hasBlockAwaitingSamples(height)
-		return height+maxActiveHeightCount < s.head && !isOverdue
-	}))
 }
 
 // queryHeights sends one query for each run of consecutive heights, newest first.
@@ -249,13 +232,4 @@ func (s *Sampler) queryHeights(c *connection, heights []uint64) {
 		s.sendMessage(c, &lightproto.GetHeaders{Heights: onion.HeightRange{First: heights[start], Last: heights[end-1]}})
 		end = start
 	}
-}
-
-// findDecidedHeight returns the end of the run of rejected heights that follows the head, or the head. The next block is expected after it.
-func (s *Sampler) findDecidedHeight() uint64 {
-	height := s.head
-	for height < s.head+header.HeightWindow && slices.ContainsFunc(s.blocksByHeight[height+1], func(b *block) bool { return b.status == StatusRejected }) {
-		height++
-	}
-	return height
 }

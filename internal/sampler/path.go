@@ -1,120 +1,183 @@
 package sampler
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/square"
 )
 
-const (
-	// middlesPerExit is the number of middles that must fail before a circuit moves to the next exit.
-	middlesPerExit = 2
-	// stackRelayCount is the largest roster whose per-relay tables need no allocation.
-	stackRelayCount = 128
-)
+// maxSpareKeyCount leaves two keys for each class after a third of the relays fail.
+const maxSpareKeyCount = 3 * onion.ClassCount
 
-// choosePath follows the span's secret orders of exits and middles, so a
-// relay that drops a circuit moves it along a fixed sequence, not to a new draw.
-func (s *Sampler) choosePath(c *circuit, isOld bool, contacts []int) onion.Path {
-	exits := s.listUsableRelays("exits", c.span(), contacts)
-	// Each block needs its own distinct exits. Pending blocks take precedence, newest first.
-	for _, b := range slices.Backward(s.listPending(c.Heights)) {
-		exits = s.preferUnusedExits(exits, c.ShardIndex, b.height, &b.sampleSources)
-	}
-	for _, height := range s.listStartHeights(c.Heights) {
-		exits = s.preferUnusedExits(exits, c.ShardIndex, height, &sampleSources{})
-	}
-	if isOld && c.attempt < 2*middlesPerExit {
-		exits = preferRelays(exits, func(exitIndex int) bool {
-			return slices.Contains(custody.GetRelayShards(len(s.Network.Relays), exitIndex), c.ShardIndex) && !slices.Contains(contacts, exitIndex)
-		})
-	}
-	exitIndex := exits[c.attempt/middlesPerExit%len(exits)]
-	middles := removeElement(s.listUsableRelays("middles", c.span(), contacts), exitIndex)
-	return onion.Path{Entry: s.primary.relayIndex, Middle: middles[c.attempt%len(middles)], Exit: exitIndex}
+// pathState holds what a node knows about relays as middles and exits.
+type pathState struct {
+	// suspects holds the relays on circuits that failed silently, until suspicionEndsAt.
+	suspects        []int
+	suspicionEndsAt time.Time
+	// spareKeys are for random relays. They are computed while the node is idle, so that a failover need not wait for them.
+	spareKeys []onion.Encapsulation
 }
 
-// listUsableRelays returns the usable relays in the secret order that label and key select.
-func (s *Sampler) listUsableRelays(label string, key span, contacts []int) []int {
-	return s.selectUsableRelays(s.Secret.derivePermutation(label, key.encode(), len(s.Network.Relays)), contacts)
-}
-
-// selectUsableRelays removes the entry and its hints from a permutation of the roster, and moves contacts to the end.
-// At least three relays remain, because a roster has six and hints cover at most a third.
-func (s *Sampler) selectUsableRelays(order, contacts []int) []int {
-	order = removeRelays(append(removeRelays(order, contacts), contacts...), s.primary.hints)
-	return removeElement(order, s.primary.relayIndex)
-}
-
-// removeRelays removes the elements of removed from a permutation of the roster.
-func removeRelays(order, removed []int) []int {
-	isRemoved := append(make([]bool, 0, stackRelayCount), make([]bool, len(order))...)
-	for _, relayIndex := range removed {
-		if relayIndex < len(order) {
-			isRemoved[relayIndex] = true
+// encodePenalties returns a number that orders lists of penalties lexicographically.
+func encodePenalties(penalties ...bool) (encoded int) {
+	for _, penalty := range penalties {
+		encoded *= 2
+		if penalty {
+			encoded++
 		}
 	}
-	return slices.DeleteFunc(order, func(relayIndex int) bool { return isRemoved[relayIndex] })
+	return encoded
 }
 
-// preferRelays keeps the preferred relays, or all if none is preferred.
-func preferRelays(relayIndices []int, isPreferred func(relayIndex int) bool) []int {
-	if !slices.ContainsFunc(relayIndices, isPreferred) {
-		return relayIndices
+// relayTraits is what matters about one relay for one path.
+type relayTraits struct {
+	isSuspect bool
+	// isUntested is set, while any relay is suspect, unless the relay is on a working circuit.
+	isUntested bool
+	// isContact and wasContact mark a relay that sees the node's address, or saw it recently.
+	isContact, wasContact bool
+	// isUsed marks a relay in the same position on a circuit with overlapping heights.
+	isUsed      bool
+	hasSpareKey bool
+}
+
+func (s *Sampler) hasSuspects() bool { return len(s.suspects) > 0 && !s.hasPassed(s.suspicionEndsAt) }
+
+// listTraits leaves isUsed unset.
+func (s *Sampler) listTraits() []relayTraits {
+	traits := make([]relayTraits, len(s.relayRanks))
+	hasSuspects := s.hasSuspects()
+	for relayIndex := range traits {
+		traits[relayIndex] = relayTraits{isUntested: hasSuspects, isContact: s.isPreferred(relayIndex)}
 	}
-	return slices.DeleteFunc(relayIndices, func(relayIndex int) bool { return !isPreferred(relayIndex) })
+	for _, c := range s.connections {
+		traits[c.relayIndex].isContact = true
+	}
+	for relayIndex := range s.closedAt {
+		traits[relayIndex].wasContact = s.wasRecentlyClosed(relayIndex)
+	}
+	for _, key := range s.spareKeys {
+		traits[key.RelayIndex].hasSpareKey = true
+	}
+	if hasSuspects {
+		for _, relayIndex := range s.suspects {
+			traits[relayIndex].isSuspect = true
+		}
+		for _, relayIndex := range s.listWorkingRelays() {
+			traits[relayIndex].isUntested = false
+		}
+	}
+	return traits
 }
 
-// getMaxExitRepeatCount returns how many of a block's samples may come from an exit that served another.
-func (s *Sampler) getMaxExitRepeatCount() int {
-	return square.ShardCount - s.Network.RequiredExitCount()
+// listWorkingRelays returns the middles and exits of the circuits that answered the newest block that any did.
+func (s *Sampler) listWorkingRelays() (relayIndices []int) {
+	highestAnswered := uint64(1)
+	for _, c := range s.circuits {
+		highestAnswered = max(highestAnswered, c.highestAnswered)
+	}
+	for _, c := range s.circuits {
+		if c.highestAnswered == highestAnswered {
+			relayIndices = append(relayIndices, c.Middle, c.Exit)
+		}
+	}
+	return relayIndices
 }
 
-// listStartHeights returns, in ascending order, each circuit's first height within heights that has no block yet.
-// Any other height without a block has a subset of the circuits of one of them.
-func (s *Sampler) listStartHeights(heights onion.HeightRange) (startHeights []uint64) {
-	for shardIndex := range s.shards {
-		for _, c := range s.shards[shardIndex].circuits {
-			lastHeight := min(c.Heights.Last, heights.Last)
-			for height := max(c.Heights.First, heights.First); height <= lastHeight && !slices.Contains(startHeights, height); height++ {
-				if len(s.blocksByHeight[height]) == 0 {
-					startHeights = append(startHeights, height)
-					break
-				}
+// suspectPaths suspects the middles and exits of failed circuits, except one that works elsewhere while the other does not.
+func (s *Sampler) suspectPaths(failed []*circuit) {
+	if s.hasPassed(s.suspicionEndsAt) {
+		s.suspects = nil
+	}
+	s.suspicionEndsAt = s.now.Add(rebalanceInterval)
+	working := s.listWorkingRelays()
+	for _, c := range failed {
+		isMiddleWorking, isExitWorking := slices.Contains(working, c.Middle), slices.Contains(working, c.Exit)
+		if !isMiddleWorking || isExitWorking {
+			s.suspects = append(removeElement(s.suspects, c.Middle), c.Middle)
+		}
+		if !isExitWorking || isMiddleWorking {
+			s.suspects = append(removeElement(s.suspects, c.Exit), c.Exit)
+		}
+	}
+}
+
+func (s *Sampler) isUnscheduledExit(relayIndex int) bool {
+	return slices.ContainsFunc(s.circuits, func(c *circuit) bool { return !c.isRenewal && c.Exit == relayIndex })
+}
+
+// chooseExit keeps an unscheduled circuit away from contacts, which could attribute it to the node by its timing.
+func (s *Sampler) chooseExit(c *circuit) int {
+	isOld := c.Heights.First+recentHeightCount <= s.head
+	getExit := func(other *circuit) int { return other.Exit }
+	return s.chooseRelay(c, getExit, func(relayIndex int, traits relayTraits) int {
+		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
+		return encodePenalties(
+			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
+			!c.isRenewal && traits.isContact, !c.isRenewal && traits.wasContact,
+			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
+	})
+}
+
+func (s *Sampler) chooseMiddle(c *circuit) int {
+	getMiddle := func(other *circuit) int { return other.Middle }
+	return s.chooseRelay(c, getMiddle, func(relayIndex int, traits relayTraits) int {
+		return encodePenalties(
+			relayIndex == c.Entry || relayIndex == c.Exit, s.entry.isDown[relayIndex], traits.isSuspect,
+			traits.isUntested, traits.isUsed, !c.isRenewal && !traits.hasSpareKey)
+	})
+}
+
+// chooseRelay returns a random one of the relays with the lowest penalty.
+func (s *Sampler) chooseRelay(c *circuit, getPosition func(*circuit) int, getPenalty func(int, relayTraits) int) int {
+	traits := s.listTraits()
+	for _, other := range s.circuits {
+		if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
+			traits[getPosition(other)].isUsed = true
+		}
+	}
+	if previous := s.findCovering(c.Class, c.Heights.First-1); previous != nil && s.hasSuspects() {
+		traits[getPosition(previous)].isUsed = false // A renewal may keep a working path.
+	}
+	chosenIndex, lowestPenalty, tieCount := 0, math.MaxInt, 0
+	for relayIndex := range traits {
+		penalty := getPenalty(relayIndex, traits[relayIndex])
+		if penalty < lowestPenalty {
+			lowestPenalty, tieCount = penalty, 0
+		}
+		if penalty == lowestPenalty {
+			tieCount++
+			if s.Random.IntN(tieCount) == 0 {
+				chosenIndex = relayIndex
 			}
 		}
 	}
-	slices.Sort(startHeights)
-	return startHeights
+	return chosenIndex
 }
 
-// preferUnusedExits narrows exits to those that no other shard uses at height, if the other shards leave no repeat to shardIndex.
-func (s *Sampler) preferUnusedExits(exits []int, shardIndex int, height uint64, sources *sampleSources) []int {
-	if sources.countRepeats() >= s.getMaxExitRepeatCount() { // acceptSample would discard a sample from a known exit.
-		exits = preferRelays(exits, func(exitIndex int) bool { return !slices.Contains(sources.distinctExits, exitIndex) })
-	}
-	shardsByExit, repeatCount := append(make([]uint32, 0, stackRelayCount), make([]uint32, len(s.Network.Relays))...), 0
-	countUse := func(exitIndex, otherIndex int) {
-		if shardMask := shardsByExit[exitIndex]; shardMask != 0 && shardMask>>otherIndex&1 == 0 {
-			repeatCount++
-		}
-		shardsByExit[exitIndex] |= 1 << otherIndex
-	}
-	for otherIndex := range iterateBits(allShards &^ (1 << shardIndex)) {
-		if sources.verifiedShards>>otherIndex&1 == 1 {
-			countUse(sources.exits[otherIndex], otherIndex)
-			continue
-		}
-		for _, other := range s.shards[otherIndex].circuits {
-			if other.Heights.Contains(height) {
-				countUse(other.Exit, otherIndex)
-			}
+// takeKey returns a key for one layer to the relay at relayIndex.
+func (s *Sampler) takeKey(relayIndex int) onion.Encapsulation {
+	for index, key := range s.spareKeys {
+		if key.RelayIndex == relayIndex {
+			s.spareKeys = slices.Delete(s.spareKeys, index, index+1)
+			return key
 		}
 	}
-	if repeatCount < s.getMaxExitRepeatCount() {
-		return exits
+	return onion.Encapsulate(s.Network, relayIndex)
+}
+
+// addSpareKeys adds up to count keys, spread evenly over the relays that are not preferred, which can be exits too.
+func (s *Sampler) addSpareKeys(count int) {
+	for range min(count, maxSpareKeyCount-len(s.spareKeys)) {
+		candidates := slices.DeleteFunc(s.Random.Perm(len(s.relayRanks)), s.isPreferred)
+		keyCounts := make([]int, len(s.relayRanks))
+		for _, key := range s.spareKeys {
+			keyCounts[key.RelayIndex]++
+		}
+		relayIndex := slices.MinFunc(candidates, func(a, b int) int { return keyCounts[a] - keyCounts[b] })
+		s.spareKeys = append(s.spareKeys, onion.Encapsulate(s.Network, relayIndex))
 	}
-	return preferRelays(exits, func(exitIndex int) bool { return shardsByExit[exitIndex] == 0 })
 }

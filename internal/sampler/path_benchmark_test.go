@@ -1,23 +1,22 @@
 package sampler
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/baltra/dasnet/internal/square"
 )
 
-// BenchmarkChoose32Paths is a failover without the sealing.
-func BenchmarkChoose32Paths(b *testing.B) {
-	s := newSimulation(b, 64)
-	s.publishBlock(s.newBlock(1))
-	b.ReportAllocs()
-	for b.Loop() {
-		for _, c := range s.circuits {
-			s.removeCircuit(c)
-		}
-		contacts := s.listContacts()
-		for shardIndex := range square.ShardCount {
-			s.addCircuit(sampleRequest{shardIndex: shardIndex, heights: s.findSubscriptionHeights(shardIndex, 2)}, contacts)
-		}
+// BenchmarkFailover opens all circuits at a new entry, with and without spare keys.
+func BenchmarkFailover(b *testing.B) {
+	for _, spareKeyCount := range []int{0, maxSpareKeyCount} {
+		b.Run(fmt.Sprintf("spare=%d", spareKeyCount), func(b *testing.B) {
+			s := newSimulation(b, 64)
+			for b.Loop() {
+				b.StopTimer()
+				s.circuits, s.spareKeys, s.retryBudget = nil, nil, newRetryBudget(s.Network)
+				s.addSpareKeys(spareKeyCount)
+				b.StartTimer()
+				s.Advance(s.clock)
+			}
+		})
 	}
 }

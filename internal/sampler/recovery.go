@@ -32,7 +32,7 @@ type recoveryCall struct {
 // handleRecoveryCall uploads each retained cell in an onion of its own.
 func (s *Sampler) handleRecoveryCall(hash header.Hash) {
 	b := s.blocks[hash]
-	if b == nil || b.storedCellCount <= 0 {
+	if b == nil || b.storedCellCount <= 0 || !s.hasEntry() {
 		return
 	}
 	call := s.admitRecoveryCall(hash)
@@ -42,7 +42,7 @@ func (s *Sampler) handleRecoveryCall(hash header.Hash) {
 	var cells map[int]square.ProvenCell
 	record, err := s.readRecord(getBlockKey(hash))
 	if err == nil {
-		cells, err = record.ProveCells(func(shardIndex int) int { return s.Secret.DeriveCellIndex(record.Header, shardIndex) })
+		cells, err = record.ProveCells(func(shardIndex int) int { return s.Secret.deriveStoredCellIndex(record, shardIndex) })
 	}
 	if err != nil {
 		s.Logger.Warn("cannot read retained cells", "height", b.height, "error", err)
@@ -53,7 +53,7 @@ func (s *Sampler) handleRecoveryCall(hash header.Hash) {
 		routed[index] = onion.RoutedCell{Path: paths[index], Cell: cells[shardIndex].Append(nil)}
 	}
 	for index, upload := range onion.SealUploads(s.Network, hash, routed) {
-		s.sendMessage(s.primary, &lightproto.Upload{MiddleIndex: paths[index].Middle, Upload: upload})
+		s.sendMessage(s.entry.connection, &lightproto.Upload{MiddleIndex: paths[index].Middle, Upload: upload})
 	}
 }
 
@@ -65,10 +65,10 @@ func (s *Sampler) admitRecoveryCall(hash header.Hash) *recoveryCall {
 	case call == nil && len(s.recoveryCalls) < maxRecoveryCallCount:
 		call = &recoveryCall{expiresAt: s.now.Add(recoveryCallLifetime)}
 		s.recoveryCalls[hash] = call
-	case call == nil || (call.entryIndex == s.primary.relayIndex && s.now.Before(call.repeatAt)):
+	case call == nil || (call.entryIndex == s.entry.relayIndex && s.now.Before(call.repeatAt)):
 		return nil
 	}
-	call.entryIndex, call.repeatAt = s.primary.relayIndex, s.now.Add(uploadRepeatDelay)
+	call.entryIndex, call.repeatAt = s.entry.relayIndex, s.now.Add(uploadRepeatDelay)
 	return call
 }
 
@@ -78,7 +78,7 @@ func (s *Sampler) admitRecoveryCall(hash header.Hash) *recoveryCall {
 // of two nodes. Each cell draws one of as many slots as there are live relays, and each distinct
 // slot gets the next relay, which leaves the contacts at the end of the list unused.
 func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.Path {
-	relays, previousExits := s.selectUsableRelays(s.Random.Perm(len(s.Network.Relays)), s.listContacts()), call.exits
+	relays, previousExits := s.listUploadRelays(), call.exits
 	paths := make([]onion.Path, cellCount)
 	call.exits = make([]int, cellCount)
 	var slots []int
@@ -92,17 +92,32 @@ func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.P
 			exitIndex = previousExits[index]
 		}
 		middles := removeElement(slices.Clone(relays), exitIndex)
-		paths[index] = onion.Path{Entry: s.primary.relayIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
+		paths[index] = onion.Path{Entry: s.entry.relayIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
 		call.exits[index] = exitIndex
 	}
 	return paths
 }
 
-// offerHeaders gives an entry headers that it lacks, so that recovery starts even if every server lost them.
-func (s *Sampler) offerHeaders(c *connection) {
+// listUploadRelays returns the live relays besides the entry in random order, with the contacts last.
+// At least three remain, because a roster has six and at most a third counts as down.
+func (s *Sampler) listUploadRelays() []int {
+	relays := slices.DeleteFunc(s.Random.Perm(len(s.relayRanks)), func(relayIndex int) bool {
+		return relayIndex == s.entry.relayIndex || s.entry.isDown[relayIndex]
+	})
+	traits := s.listTraits()
+	getPenalty := func(relayIndex int) int {
+		return encodePenalties(traits[relayIndex].isContact, traits[relayIndex].wasContact)
+	}
+	slices.SortStableFunc(relays, func(a, b int) int { return getPenalty(a) - getPenalty(b) })
+	return relays
+}
+
+// offerHeaders gives the entry headers that it lacks, so that recovery starts even if every server lost them.
+func (s *Sampler) offerHeaders() {
+	c := s.entry.connection
 	var lacking []*block
 	for _, b := range s.blocks {
-		if b.storedCellCount > 0 && b.status != StatusRejected && (b.height > c.hello.Head || b.height < c.hello.Oldest) {
+		if b.storedCellCount > 0 && b.status != StatusRejected && (b.height > c.head || b.height < c.oldestHeight) {
 			lacking = append(lacking, b)
 		}
 	}

@@ -14,11 +14,11 @@ import (
 // callForCells sends a recovery call, verifies the uploaded cells and returns their exits.
 func (s *simulation) callForCells(b *testBlock) (exitIndices []int) {
 	s.uplink = nil
-	s.deliverMessage(s.primary.relayIndex, &lightproto.RecoveryCall{HeaderHash: b.hash})
+	s.deliverMessage(s.entry.relayIndex, &lightproto.RecoveryCall{HeaderHash: b.hash})
 	s.settleEvents()
 	for _, message := range s.uplink {
 		upload := message.(*lightproto.Upload)
-		received := []onion.ReceivedUpload{{Upload: upload.Upload, PreviousHop: s.primary.relayIndex}}
+		received := []onion.ReceivedUpload{{Upload: upload.Upload, PreviousHop: s.entry.relayIndex}}
 		forward := onion.OpenMiddleUploads(s.Network, s.getRelayKey(upload.MiddleIndex), received)[0]
 		s.requireNoError(forward.Err)
 		received[0].Layer, received[0].PreviousHop = forward.Content, upload.MiddleIndex
@@ -32,7 +32,7 @@ func (s *simulation) callForCells(b *testBlock) (exitIndices []int) {
 
 func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
 	s := newSimulation(t, 12)
-	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.ShardIndex%3 != 0 })
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.Class%3 != 0 })
 	b := s.publishBlock(s.newBlock(1))
 	s.advanceClock(2 * reportDelay)
 	s.published = nil
@@ -57,7 +57,11 @@ func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
 func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T) {
 	const relayCount, trialCount = 20, 20_000
 	s := newSimulation(t, relayCount)
-	avoided, sharedCount := append(s.listContacts(), s.primary.relayIndex), 0
+	var avoided []int
+	for _, c := range s.connections {
+		avoided = append(avoided, c.relayIndex)
+	}
+	sharedCount := 0
 	for range trialCount {
 		paths := s.chooseUploadPaths(&recoveryCall{}, retained.MaxCellCount)
 		for _, path := range paths {

@@ -6,24 +6,15 @@ package sampler
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-)
-
-const (
-	maxTickDelay, pollInterval = 2 * time.Second, 250 * time.Millisecond
-	// lagFactor scales the caller's scheduling lag into extra time for the network's answers.
-	lagFactor   = 8
-	lagHalfLife = 700 * time.Millisecond
-	// A sudden lag above maxLag means that the process was suspended.
-	maxLag = 30 * time.Second
 )
 
 // StoreReader reads what the caller persisted from Output.Writes.
@@ -39,9 +30,9 @@ type Config struct {
 	Secret    Secret
 	Store     StoreReader
 	Retention time.Duration
-	// WallClock dates records and audits. Timeouts use the times passed to the Sampler's methods.
+	// WallClock dates records and reveals sleep. Timeouts use the times passed to the Sampler's methods.
 	WallClock func() time.Time
-	// Random spreads timeouts and chooses spot checks and witnesses.
+	// Random spreads timeouts and chooses paths, so it must be unpredictable outside tests.
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -72,64 +63,68 @@ type Write struct {
 // Sampler is one light node. It is not safe for concurrent use.
 type Sampler struct {
 	Config
-	now, tickAt time.Time
-	lag         time.Duration
-	laggedAt    time.Time // When lag was last updated.
-	output      Output
+	// now and wallTime are the two clocks' readings in the current step.
+	now, wallTime time.Time
+	output        Output
+	retryBudget   *rate.Limiter
+	entry         entry
 
 	blockTable
 	heightTable
-	circuitTable
+	demandTable
 	connectionTable
-	auditState
-	retryQuota    *rate.Limiter
-	recoveryCalls map[header.Hash]*recoveryCall
-	pruneAt       time.Time
+	circuitTable
+	pollState
+	pathState
+	fraudState
+	retentionEvidence
+	recoveryCalls      map[header.Hash]*recoveryCall
+	retentionClock     timing.RetentionClock
+	startedAt, pruneAt time.Time
 }
 
 // New returns a Sampler that continues from the contents of config.Store.
 func New(config Config) (*Sampler, error) {
+	relayCount := len(config.Network.Relays)
 	s := &Sampler{
-		Config:       config,
-		blockTable:   blockTable{blocks: map[header.Hash]*block{}, blocksByHeight: map[uint64][]*block{}},
-		heightTable:  heightTable{openHeights: map[uint64]*openHeight{}},
-		circuitTable: circuitTable{circuits: map[uint16]*circuit{}, attempts: map[span]int{}},
+		Config:      config,
+		blockTable:  blockTable{blocks: map[header.Hash]*block{}, blocksByHeight: map[uint64][]*block{}},
+		heightTable: heightTable{openHeights: map[uint64]*query{}},
 		connectionTable: connectionTable{
-			connections: map[int]*connection{},
-			entryOrder:  config.Secret.derivePermutation("entries", nil, len(config.Network.Relays)),
+			relayRanks:  config.Secret.derivePermutation("entries", nil, relayCount),
+			targetCount: GetConnectionCount(relayCount),
 		},
-		auditState: auditState{
-			clockState:   clockState{clockOffsets: map[int]time.Duration{}},
-			maxBeaconAge: lightproto.MaxBeaconAge - time.Duration(config.Random.Int64N(int64(maxBeaconAgeJitter))),
-		},
-		retryQuota:    rate.NewLimiter(retryRate, retryBurst),
 		recoveryCalls: map[header.Hash]*recoveryCall{},
 	}
+	s.closeAllConnections()
 	return s, s.loadStore()
 }
 
 // HandleData processes one lightlink message from a relay. Call Advance afterwards.
 func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
-	c := s.connections[relayIndex]
+	s.setTime(now)
+	c := s.findConnection(relayIndex)
 	if c == nil {
 		return
 	}
-	s.now, c.receivedAt, c.longestSilence = now, now, max(now.Sub(c.receivedAt), c.longestSilence-now.Sub(c.receivedAt)/silenceDecayRatio)
-	if err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) }); err != nil {
-		s.Logger.Warn("entry violated the protocol", "relay", relayIndex, "error", err)
+	err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
+	if err != nil {
+		s.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)
 		s.closeConnection(c)
+	} else if s.hasEntry() {
+		s.replaceAt = now.Add(repairDelay * 3 / 4)
 	}
 }
 
 // HandleDisconnect processes a failed dial or a closed connection. Call Advance afterwards.
 func (s *Sampler) HandleDisconnect(now time.Time, relayIndex int) {
-	if c := s.connections[relayIndex]; c != nil {
-		s.now = now
+	s.setTime(now)
+	if c := s.findConnection(relayIndex); c != nil {
 		s.closeConnection(c)
 	}
 }
 
-// Suspend closes every connection. The next call to Advance connects again, to the same entry if possible.
+// Suspend closes every connection. The next call to Advance connects again.
 func (s *Sampler) Suspend() Output {
 	for _, b := range s.pending {
 		s.storeBlock(b)
@@ -138,67 +133,68 @@ func (s *Sampler) Suspend() Output {
 	return s.takeOutput()
 }
 
-func (s *Sampler) closeAllConnections() {
-	s.rewindEntryOrder()
-	for _, c := range s.connections {
-		s.closeConnection(c)
+// setTime starts a step. After a sleep, in which the monotonic clock may have stopped, the node
+// reconnects: its connections may be dead, and their unread blocks would be sampled oldest first.
+func (s *Sampler) setTime(now time.Time) {
+	wallTime := s.WallClock().Round(0) // Round(0) drops the monotonic reading.
+	hasSlept := max(now.Sub(s.now), wallTime.Sub(s.wallTime)) > suspensionGap
+	s.now = now
+	s.wallTime = wallTime
+	if s.startedAt.IsZero() {
+		s.startRetentionClock()
 	}
-	s.search, s.trustedUntil, s.witnessesExpireAt = entrySearch{}, time.Time{}, time.Time{}
+	if hasSlept {
+		s.closeAllConnections()
+	}
 }
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
 func (s *Sampler) Advance(now time.Time) Output {
-	s.now, s.tickAt = now, now.Add(maxTickDelay)
-	s.maintainConnections()
+	s.setTime(now)
+	if s.expireDemands() {
+		s.maintainSampling()
+	} else if len(s.connections) > 0 {
+		s.closeAllConnections()
+	}
 	s.reportOverdueBlocks()
 	s.pruneExpiredBlocks()
-	if s.primary != nil {
-		s.queryOpenHeights()
-		s.auditPrimary()
-		s.moveCircuits()
-		s.maintainCircuits()
-	}
 	for _, c := range s.connections {
 		if c.shouldFlush {
 			s.flushConnection(c)
 		}
 	}
-	s.output.TickDelay = s.tickAt.Sub(now)
+	s.output.TickDelay = s.computeTickDelay()
 	return s.takeOutput()
 }
 
-// SetLag records how late the last tick ran. A node that is short of CPU time has
-// unread answers, and must not add load by treating them as timeouts.
-// A node that was suspended reconnects, because its unread announcements would be sampled oldest first.
-func (s *Sampler) SetLag(lag time.Duration) {
-	isSuspension := lag > maxLag && s.lag < time.Second // A queue grows gradually.
-	// A queue comes in bursts, so the estimate decays gradually.
-	decayed := time.Duration(float64(min(s.lag, time.Second)) * math.Exp2(-s.tickAt.Sub(s.laggedAt).Abs().Seconds()/lagHalfLife.Seconds()))
-	if s.lag, s.laggedAt = max(lag, decayed), s.tickAt; isSuspension {
-		s.lag = 0
-		s.closeAllConnections()
+func (s *Sampler) maintainSampling() {
+	s.maintainConnections()
+	s.requestFraudProofs()
+	s.closeFailedCircuits()
+	s.maintainEntry()
+	if s.hasEntry() {
+		s.queryOpenHeights()
+		s.queryDemands()
+		s.maintainCoverage()
 	}
+	s.pollRelays()
 }
 
-// isDue reports whether deadline has passed, and otherwise schedules a tick for it.
-func (s *Sampler) isDue(deadline time.Time) bool {
-	if deadline.After(s.now) && deadline.Before(s.tickAt) {
-		s.tickAt = deadline
+// computeTickDelay returns the time until the next deadline. Those of blocks and queries wait for the next poll.
+func (s *Sampler) computeTickDelay() time.Duration {
+	delay := suspensionGap / 3
+	deadlines := [...]time.Time{
+		s.pollAt, s.dialAt, s.entry.probeEndsAt, s.requestProofAt, s.renewAt, s.reopenAt[0], s.reopenAt[1],
 	}
-	return !deadline.After(s.now)
+	for _, deadline := range deadlines {
+		if !s.hasPassed(deadline) {
+			delay = min(delay, deadline.Sub(s.now))
+		}
+	}
+	return delay
 }
 
-// hasTimedOut is isDue for the deadline of an answer from the network.
-func (s *Sampler) hasTimedOut(deadline time.Time) bool {
-	if !s.isDue(deadline) {
-		return false
-	}
-	if s.isDue(deadline.Add(lagFactor * s.lag)) {
-		return true
-	}
-	s.isDue(s.now.Add(pollInterval)) // That tick measures the lag again.
-	return false
-}
+func (s *Sampler) hasPassed(deadline time.Time) bool { return !s.now.Before(deadline) }
 
 func (s *Sampler) takeOutput() Output {
 	output := s.output
@@ -208,48 +204,32 @@ func (s *Sampler) takeOutput() Output {
 
 func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error {
 	switch typed := message.(type) {
+	case *lightproto.Status:
+		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
-		return s.handleAnnouncement(typed)
-	case *lightproto.Certificate:
-		return s.handleCertificate(typed)
+		return s.handleAnnouncement(c, typed)
 	case *lightproto.Fraud:
 		return s.handleFraud(typed)
-	case *lightproto.Hello:
-		return s.handleHello(c, typed)
-	case *lightproto.Beacons:
-		return s.handleBeacons(c, typed)
+	case *lightproto.FraudNotice:
+		s.handleFraudNotice(c, typed.Height, typed.HeaderHash)
+		return nil
+	}
+	if c != s.entry.connection {
+		return nil // A former entry may have sent it before the cancellation arrived.
+	}
+	switch typed := message.(type) {
 	case *lightproto.Hints:
-		s.handleRelayHints(c, typed.RelayIndices)
-		s.handleUnverifiedHeights(c, typed.UnverifiedHeights)
+		return s.handleHints(typed)
+	case *lightproto.Refusal:
+		s.handleRefusal(typed)
 	case *lightproto.Replies:
 		s.handleReplies(typed)
 	case *lightproto.CircuitStatus:
-		if c == s.primary {
-			s.handleCircuitStatus(typed)
-		}
+		s.handleCircuitStatus(typed)
 	case *lightproto.RecoveryCall:
-		if c == s.primary {
-			s.handleRecoveryCall(typed.HeaderHash)
-		}
+		s.handleRecoveryCall(typed.HeaderHash)
 	default:
 		return fmt.Errorf("unexpected message %T from an entry", message)
 	}
 	return nil
-}
-
-// addJitter returns a random time from one to one and a half delays after now.
-func (s *Sampler) addJitter(delay time.Duration) time.Time {
-	return s.now.Add(delay + time.Duration(s.Random.Int64N(int64(delay/2)+1)))
-}
-
-// addAligned returns the last multiple of the beacon interval within delay. Routine messages
-// leave at those times, so that one wake-up of an entry receives those of many nodes.
-func (s *Sampler) addAligned(delay time.Duration) time.Time {
-	deadline := s.now.Add(delay)
-	return deadline.Add(deadline.Truncate(lightproto.BeaconInterval).Sub(deadline.Round(0)))
-}
-
-// computeBackoff doubles base count times, up to limit.
-func computeBackoff(base, limit time.Duration, count int) time.Duration {
-	return min(base<<min(count, 16), limit)
 }

@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -18,23 +20,6 @@ const retentionGroupSize = 8
 // Secret determines every choice of a light node that must survive a restart:
 // its cells, its order of relays and the cells that it retains.
 type Secret [32]byte
-
-// span is the run of heights for which a shard has one seed.
-type span struct {
-	shardIndex int
-	number     uint64
-}
-
-// findSpan staggers spans: those of a shard end at the heights congruent to shardIndex.
-func findSpan(shardIndex int, height uint64) span {
-	return span{shardIndex, (height + onion.SpanLength - 1 - uint64(shardIndex)) / onion.SpanLength}
-}
-
-func (s span) lastHeight() uint64 { return s.number*onion.SpanLength + uint64(s.shardIndex) }
-
-func (s span) encode() []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(s.shardIndex)}, s.number)
-}
 
 func (s Secret) deriveKey(label string, input []byte) [32]byte {
 	prefix := append(append(make([]byte, 0, 64), "dasnet/1 "...), label...)
@@ -56,15 +41,29 @@ func (s Secret) derivePermutation(label string, input []byte, length int) []int 
 	return permutation
 }
 
-// DeriveSeed returns the seed that the node sends to the exit of a shard at height.
-func (s Secret) DeriveSeed(shardIndex int, height uint64) onion.Seed {
-	key := s.deriveKey("seed", findSpan(shardIndex, height).encode())
+// DeriveSeed returns the seed that the node sends to the exit of class for height.
+func (s Secret) DeriveSeed(class onion.Class, height uint64) onion.Seed {
+	key := s.deriveKey("class seed", binary.BigEndian.AppendUint64([]byte{byte(class)}, height/onion.GroupLength))
 	return onion.Seed(key[:])
 }
 
 // DeriveCellIndex returns the index within a shard of the only cell that the node ever requests from it.
 func (s Secret) DeriveCellIndex(sampled header.Header, shardIndex int) int {
-	return s.DeriveSeed(shardIndex, sampled.Height).DeriveCellIndex(sampled.Hash(), sampled.Commitment.Geometry())
+	class := onion.Class(shardIndex % onion.ClassCount)
+	cells := s.DeriveSeed(class, sampled.Height).DeriveCells(class, sampled.Hash(), sampled.Commitment.Geometry())
+	return cells[shardIndex/onion.ClassCount].CellIndex
+}
+
+// deriveStoredCellIndex is DeriveCellIndex for a record of either version; see docs/formats/light-store.md.
+func (s Secret) deriveStoredCellIndex(record *retained.Record, shardIndex int) int {
+	if !record.HasShardSeeds {
+		return s.DeriveCellIndex(record.Header, shardIndex)
+	}
+	spanNumber := (record.Header.Height + 31 - uint64(shardIndex)) / 32
+	seed := s.deriveKey("seed", binary.BigEndian.AppendUint64([]byte{byte(shardIndex)}, spanNumber))
+	hash := record.Header.Hash()
+	digest := sha256.Sum256(slices.Concat([]byte("cell/1"), seed[:16], hash[:]))
+	return int(binary.BigEndian.Uint32(digest[:]) % uint32(record.Header.Commitment.Geometry().CellsPerShard()))
 }
 
 // deriveRetentionOrder returns all shards in order of preference, those of one aligned group first.

@@ -3,9 +3,11 @@ package sampler
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -42,15 +44,19 @@ func TestChoicesAreUniformAndIndependent(t *testing.T) {
 	requireUniform(t, "pairs of shards", 64*64, func(trial uint64) int {
 		return newSecret(trial).DeriveCellIndex(sampled, 5)%64*64 + newSecret(trial).DeriveCellIndex(sampled, 6)%64
 	})
+	requireUniform(t, "pairs within a class", 64*64, func(trial uint64) int {
+		return newSecret(trial).DeriveCellIndex(sampled, 5)%64*64 + newSecret(trial).DeriveCellIndex(sampled, 13)%64
+	})
 	requireUniform(t, "retained shards", square.ShardCount, func(trial uint64) int { return newSecret(trial).deriveRetentionOrder(header.Hash{})[6] })
 }
 
-func TestExactlyOneSeedChangesPerHeight(t *testing.T) {
+func TestSubscriptionRevealsOnlyTheSeedsOfItsGroups(t *testing.T) {
+	subscription := onion.NewSubscription(3, onion.HeightRange{First: 10, Last: 19}, Secret{}.DeriveSeed)
 	for height := uint64(1); height < 100; height++ {
-		for shardIndex := range square.ShardCount {
-			isChanged := Secret{}.DeriveSeed(shardIndex, height) != Secret{}.DeriveSeed(shardIndex, height+1)
-			if isChanged != (height%square.ShardCount == uint64(shardIndex)) {
-				t.Fatalf("seed of shard %d changed after height %d: %t", shardIndex, height, isChanged)
+		for class := range onion.Class(onion.ClassCount) {
+			isRevealed := slices.Contains(subscription.Seeds[:], Secret{}.DeriveSeed(class, height))
+			if isRevealed != (class == 3 && 8 <= height && height <= 19) {
+				t.Fatalf("seed of class %d at height %d is revealed: %t", class, height, isRevealed)
 			}
 		}
 	}

@@ -1,6 +1,9 @@
 package sampler
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"hash"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -17,7 +20,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-const testRetention = 10 * time.Minute
+const testRetention, blockInterval = 10 * time.Minute, 4 * time.Second
 
 type mapStore map[string][]byte
 
@@ -30,64 +33,82 @@ type testBlock struct {
 	cells *square.Square
 }
 
-// testCircuit is an opened request, as all three relays together see it.
-type testCircuit struct {
-	onion.Request
-	id   uint16
-	keys onion.Keys
-}
-
-func (c testCircuit) getCellIndex(b *testBlock) int {
-	return c.Seed.DeriveCellIndex(b.hash, b.cells.Geometry())
-}
-
-func serveHonestly(c testCircuit, b *testBlock) []byte {
-	return b.cells.AppendSample(nil, c.ShardIndex, c.getCellIndex(b))
-}
-
 // simulation drives one Sampler in simulated time, and plays every server with their real keys.
 type simulation struct {
 	*Sampler
-	t        testing.TB
-	keys     map[roster.NodeID]*roster.PrivateKey
-	store    mapStore
-	clock    time.Time
-	skew     time.Duration // Of the light node's wall clock.
-	verdicts []Verdict
+	t      testing.TB
+	keys   map[roster.NodeID]*roster.PrivateKey
+	store  mapStore
+	clock  time.Time
+	tickAt time.Time
+	skew   time.Duration // Of the light node's wall clock.
 
-	// serveSample returns nil to drop a reply.
-	serveSample func(testCircuit, *testBlock) []byte
-	// beaconDelay is how far behind an entry's beacons are.
-	beaconDelay   map[int]time.Duration
-	feeds         map[int]*beaconFeed
-	ignoresAudits func(entryIndex int) bool
-	// hiddenHeights holds the height that an entry omits from its answers to queries.
-	hiddenHeights           map[int]uint64
-	hints                   []int
-	claims                  lightproto.Beacon
-	isOffline, ignoresDials bool
-	silentRelays            []int
-	helloDelay              map[int]time.Duration
+	relays []*testRelay
+	// serveSamples returns nil to drop a reply.
+	serveSamples   func(testCircuit, *testBlock) []byte
+	isStoppedAsHop func(relayIndex int) bool
+	circuitState   lightproto.CircuitState // The answer to a valid request.
+	published      []*testBlock
+	frauds         []*lightproto.Fraud
 
-	published     []*testBlock
-	entries       map[int]map[uint16]testCircuit // Open circuits, by connected entry.
-	opened        []testCircuit
-	circuitsByTag map[onion.ReplayTag]testCircuit
-	uplink        []lightproto.Message
-	dialCount     int
+	verdicts                                 []Verdict
+	opened                                   []testCircuit
+	uplink                                   []lightproto.Message
+	dialCount, pollCount, recordRequestCount int
+	trace                                    hash.Hash // Of every Output.
 }
 
-func newSimulation(t testing.TB, relayCount int) *simulation {
+func newTestNetwork(t testing.TB, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
-	s := &simulation{t: t, keys: keys, store: mapStore{}, clock: chainStart.Add(time.Minute), serveSample: serveHonestly, beaconDelay: map[int]time.Duration{}}
-	s.feeds = map[int]*beaconFeed{}
-	s.hiddenHeights, s.circuitsByTag = map[int]uint64{}, map[onion.ReplayTag]testCircuit{}
+	network.MinBlockInterval = roster.DefaultMinBlockInterval
+	return network, keys
+}
+
+// newSimulation returns a node that holds all of its connections.
+func newSimulation(t testing.TB, relayCount int) *simulation {
+	return newSeededSimulation(t, relayCount, 1)
+}
+
+func newSeededSimulation(t testing.TB, relayCount int, seed byte) *simulation {
+	network, keys := newTestNetwork(t, relayCount)
+	return newSimulationOn(t, network, keys, seed)
+}
+
+func newSimulationOn(t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, seed byte) *simulation {
+	s := &simulation{
+		t: t, keys: keys, store: mapStore{}, clock: time.Unix(1_800_000_000, 0), trace: sha256.New(),
+		serveSamples: serveHonestly, circuitState: lightproto.CircuitEstablished,
+	}
+	s.isStoppedAsHop = s.isStopped
+	for range network.Relays {
+		s.relays = append(s.relays, &testRelay{})
+	}
 	s.Sampler = &Sampler{Config: Config{
-		Network: network, Secret: Secret{1}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
-		WallClock: func() time.Time { return s.clock.Add(s.skew) }, Random: rand.New(rand.NewPCG(1, 2)),
+		Network: network, Secret: Secret{seed}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
+		WallClock: func() time.Time { return s.clock.Add(s.skew) }, Random: rand.New(rand.NewPCG(uint64(seed), 2)),
 	}}
 	s.restartNode()
+	s.advanceClock(10 * time.Second)
 	return s
+}
+
+func (s *simulation) configureRelays(isSelected func(relayIndex int) bool, configure func(*testRelay)) {
+	for relayIndex, relay := range s.relays {
+		if isSelected(relayIndex) {
+			configure(relay)
+		}
+	}
+}
+
+func (s *simulation) disconnectEntry() {
+	if s.entry.state != entryNone {
+		s.HandleDisconnect(s.clock, s.entry.relayIndex)
+	}
+	s.settleEvents()
+}
+
+func (s *simulation) listOpened(class onion.Class, height uint64) []testCircuit {
+	return slices.DeleteFunc(slices.Clone(s.opened), func(c testCircuit) bool { return c.Class != class || !c.Heights.Contains(height) })
 }
 
 func (s *simulation) requireNoError(err error) {
@@ -108,7 +129,7 @@ func (s *simulation) restartNode() {
 	var err error
 	s.Sampler, err = New(s.Config)
 	s.requireNoError(err)
-	s.entries = map[int]map[uint16]testCircuit{}
+	s.configureRelays(selectAll, (*testRelay).closeConnection)
 	s.settleEvents()
 }
 
@@ -137,148 +158,72 @@ func (s *simulation) newUncertifiedBlock(height uint64) *testBlock {
 
 func (s *simulation) newBlock(height uint64) *testBlock {
 	b := s.newUncertifiedBlock(height)
-	b.Certificate = headertest.Certify(s.t, s.Network, s.keys, b.hash)
+	b.Certificate = headertest.CertifyJoint(s.t, s.Network, s.keys, b.hash)
 	return b
 }
 
-// publishBlock announces b, and pushes its samples on every open circuit.
-func (s *simulation) publishBlock(b *testBlock) *testBlock {
-	s.published = append(s.published, b)
-	for entryIndex, circuits := range s.entries {
-		s.deliverMessage(entryIndex, &b.Announcement)
-		s.deliverMessage(entryIndex, s.newReplies(b, slices.Collect(maps.Values(circuits))...))
-	}
-	s.settleEvents()
-	return b
-}
-
-func (s *simulation) deliverMessage(entryIndex int, message lightproto.Message) {
-	s.HandleData(s.clock, entryIndex, lightproto.Append(nil, message))
-}
-
-func (s *simulation) newReplies(b *testBlock, circuits ...testCircuit) *lightproto.Replies {
-	replies := &lightproto.Replies{HeaderHash: b.hash}
-	for _, c := range circuits {
-		if sample := s.serveSample(c, b); sample != nil && c.Heights.Contains(b.Header.Height) {
-			reply := c.keys.Middle.WrapReply(nil, 0, c.keys.Exit.SealReply(nil, &b.hash, sample))
-			replies.ReplySize = len(reply)
-			replies.Add(c.id, reply)
-		}
-	}
-	return replies
-}
-
-func (s *simulation) advanceClock(duration time.Duration) {
-	for deadline := s.clock.Add(duration); s.clock.Before(deadline); s.settleEvents() {
-		s.clock = s.clock.Add(100 * time.Millisecond)
-		for entryIndex := range s.entries {
-			s.deliverMessage(entryIndex, &lightproto.Beacons{})
-			if feed := s.feeds[entryIndex]; feed != nil && s.clock.Sub(feed.sentAt) >= lightproto.HeartbeatInterval {
-				s.sendBeacons(entryIndex)
-			}
-		}
-	}
-}
-
-// settleEvents performs the Sampler's actions until it has none.
-func (s *simulation) settleEvents() {
-	for {
-		output := s.Advance(s.clock)
-		s.verdicts = append(s.verdicts, output.Verdicts...)
-		for _, write := range output.Writes {
-			if s.store[write.Key] = write.Value; write.Value == nil {
-				delete(s.store, write.Key)
-			}
-		}
-		for _, entryIndex := range output.Disconnects {
-			delete(s.entries, entryIndex)
-		}
-		for _, entryIndex := range output.Dials {
-			s.acceptConnection(entryIndex)
-		}
-		for _, sent := range output.Messages {
-			s.requireNoError(lightproto.Decode(sent.Data, func(message lightproto.Message) error {
-				s.answerMessage(sent.RelayIndex, message)
-				return nil
-			}))
-		}
-		if len(output.Dials)+len(output.Messages) == 0 {
-			return
-		}
-	}
-}
-
-func (s *simulation) acceptConnection(entryIndex int) {
-	if s.dialCount++; s.isOffline {
-		s.HandleDisconnect(s.clock, entryIndex)
-		return
-	}
-	if s.ignoresDials || slices.Contains(s.silentRelays, entryIndex) {
-		return
-	}
-	s.entries[entryIndex] = map[uint16]testCircuit{}
-	delete(s.feeds, entryIndex)
-	s.deliverMessage(entryIndex, &lightproto.Hints{RelayIndices: s.hints})
-	hello := &lightproto.Hello{Time: s.clock.Add(-s.helloDelay[entryIndex])}
-	if count := len(s.published); count > 0 {
-		hello.Oldest, hello.Head = s.published[0].Header.Height, s.published[count-1].Header.Height
-		s.deliverMessage(entryIndex, &s.published[count-1].Announcement)
-	}
-	s.deliverMessage(entryIndex, hello)
-}
-
-func (s *simulation) answerMessage(entryIndex int, message lightproto.Message) {
-	switch typed := message.(type) {
-	case *lightproto.Open:
-		s.acceptCircuit(entryIndex, typed)
-	case *lightproto.Move:
-		s.acceptMove(entryIndex, typed)
-	case *lightproto.Close:
-		delete(s.entries[entryIndex], typed.CircuitID)
-	case *lightproto.GetHeaders:
-		for _, b := range s.published {
-			if typed.Heights.Contains(b.Header.Height) && b.Header.Height != s.hiddenHeights[entryIndex] {
-				s.deliverMessage(entryIndex, &b.Announcement)
-			}
-		}
-	case *lightproto.Audit:
-		s.feeds[entryIndex] = &beaconFeed{witnesses: typed.Witnesses}
-		s.sendBeacons(entryIndex)
-	default:
-		s.uplink = append(s.uplink, message)
-	}
-}
-
-func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
-	forward, middleKey, err := open.Layer.Open(s.Network, s.getRelayKey(open.MiddleIndex).Onion, entryIndex, open.Heights)
-	s.requireNoError(err)
-	subscription, exitKey, err := forward.Layer.Open(s.Network, s.getRelayKey(forward.ExitIndex).Onion, open.MiddleIndex, open.Heights)
-	s.requireNoError(err)
-	path := onion.Path{Entry: entryIndex, Middle: open.MiddleIndex, Exit: forward.ExitIndex}
-	c := testCircuit{onion.Request{Path: path, Subscription: subscription, Heights: open.Heights}, open.CircuitID, onion.Keys{Middle: middleKey, Exit: exitKey}}
-	s.opened, s.circuitsByTag[open.Layer.ReplayTag()] = append(s.opened, c), c
-	s.serveCircuit(c)
-}
-
-func (s *simulation) acceptMove(entryIndex int, move *lightproto.Move) {
-	c := s.circuitsByTag[move.Ticket.ReplayTag()]
-	if c.keys.Middle.OpenMove(&move.Ticket, entryIndex, move.Heights) == 0 || move.Heights.First+lightproto.ReplayedHeightCount <= s.head {
-		s.t.Fatalf("move of heights %+v at head %d has an invalid ticket, or needs replies that middles have discarded", move.Heights, s.head)
-	}
-	c.id, c.Entry, c.Heights = move.CircuitID, entryIndex, move.Heights
-	s.serveCircuit(c)
-}
-
-func (s *simulation) serveCircuit(c testCircuit) {
-	path, entryIndex := c.Path, c.Entry
-	if path.Entry == path.Middle || path.Middle == path.Exit || path.Exit == path.Entry || len(s.entries[entryIndex]) >= lightproto.MaxCircuitCount {
-		s.t.Fatalf("path %+v repeats a relay, or %d circuits exceed the quota", path, len(s.entries[entryIndex]))
-	}
-	s.entries[entryIndex][c.id] = c
-	s.deliverMessage(entryIndex, &lightproto.CircuitStatus{CircuitID: c.id, Established: true})
+func (s *simulation) getNextHeight() (height uint64) {
 	for _, b := range s.published {
-		if c.Heights.Contains(b.Header.Height) {
-			s.deliverMessage(entryIndex, s.newReplies(b, c))
+		height = max(height, b.Header.Height)
+	}
+	return height + 1
+}
+
+// publishBlocks publishes the next count blocks, and waits blockInterval after each.
+func (s *simulation) publishBlocks(count int) (blocks []*testBlock) {
+	for range count {
+		blocks = append(blocks, s.publishBlock(s.newBlock(s.getNextHeight())))
+		s.advanceClock(blockInterval)
+	}
+	return blocks
+}
+
+// advanceClock calls Advance only at the times that the Sampler asks for.
+func (s *simulation) advanceClock(duration time.Duration) {
+	deadline := s.clock.Add(duration)
+	for s.settleEvents(); !s.tickAt.After(deadline); s.settleEvents() {
+		s.clock = s.tickAt
+	}
+	s.clock = deadline
+}
+
+// settleEvents lets the running relays and the Sampler act until none has anything left to do.
+func (s *simulation) settleEvents() {
+	hasInput := func(relay *testRelay) bool { return len(relay.unread) > 0 && !relay.isSilent }
+	for isFirst := true; isFirst || slices.ContainsFunc(s.relays, hasInput); isFirst = false {
+		for _, relay := range s.relays {
+			for hasInput(relay) {
+				handleInput := relay.unread[0]
+				relay.unread = relay.unread[1:]
+				handleInput()
+			}
 		}
+		s.performActions(s.Advance(s.clock))
+	}
+}
+
+func (s *simulation) performActions(output Output) {
+	s.requireNoError(json.NewEncoder(s.trace).Encode(output))
+	s.tickAt = s.clock.Add(output.TickDelay)
+	s.verdicts = append(s.verdicts, output.Verdicts...)
+	for _, write := range output.Writes {
+		s.store[write.Key] = write.Value
+		if write.Value == nil {
+			delete(s.store, write.Key)
+		}
+	}
+	for _, relayIndex := range output.Disconnects {
+		s.relays[relayIndex].closeConnection()
+	}
+	for _, relayIndex := range output.Dials {
+		s.dialCount++
+		s.relays[relayIndex].unread = []func(){func() { s.acceptConnection(relayIndex) }}
+	}
+	for _, sent := range output.Messages {
+		relay := s.relays[sent.RelayIndex]
+		s.requireNoError(lightproto.Decode(sent.Data, func(message lightproto.Message) error {
+			relay.unread = append(relay.unread, func() { s.answerMessage(sent.RelayIndex, message) })
+			return nil
+		}))
 	}
 }

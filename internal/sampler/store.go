@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/retained"
@@ -60,6 +62,7 @@ func (s *Sampler) loadStore() error {
 	if err != nil {
 		return fmt.Errorf("list stored keys: %w", err)
 	}
+	slices.Sort(keys)
 	for _, key := range keys {
 		if strings.HasPrefix(key, blockKeyPrefix) {
 			s.loadBlock(key)
@@ -72,7 +75,7 @@ func (s *Sampler) loadStore() error {
 		s.queueHeights(s.firstHeight, s.head)
 	}
 	s.updateAvailableThrough()
-	return s.loadEntry()
+	return nil
 }
 
 // loadProgress continues from the lowest stored block if the stored progress is damaged.
@@ -110,7 +113,7 @@ func (s *Sampler) loadBlock(key string) {
 	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
 	b.status, b.isFirstAvailable = Status(record.Status&^firstAvailableFlag), record.Status == uint8(StatusAvailable)|firstAvailableFlag
 	if b.status == StatusAvailable && b.height > s.head {
-		s.head, s.headFirstSeen = b.height, b.firstSeen
+		s.head, s.headAdvancedAt = b.height, b.firstSeen
 	}
 }
 
@@ -126,13 +129,29 @@ func (s *Sampler) readRecord(key string) (*retained.Record, error) {
 	return record, err
 }
 
+// startRetentionClock continues from the newest stored record, so that no error of the wall clock deletes data.
+func (s *Sampler) startRetentionClock() {
+	var newest time.Time
+	for _, b := range s.blocks {
+		if b.firstSeen.After(newest) {
+			newest = b.firstSeen
+		}
+	}
+	s.startedAt = s.now
+	s.retentionClock = timing.NewRetentionClock(s.Retention, newest, s.readClocks())
+}
+
+func (s *Sampler) readClocks() timing.Reading {
+	return timing.Reading{Wall: s.wallTime, Elapsed: s.now.Sub(s.startedAt)}
+}
+
 // pruneExpiredBlocks follows the node's own clock, so nothing that the producer chooses causes pruning.
 func (s *Sampler) pruneExpiredBlocks() {
 	if s.now.Before(s.pruneAt) {
 		return
 	}
 	s.pruneAt = s.addJitter(min(maxPruneInterval, s.Retention/16))
-	cutoff, firstHeight := s.WallClock().Add(-s.Retention), s.firstHeight
+	cutoff, firstHeight := s.retentionClock.GetCutoff(s.readClocks()), s.firstHeight
 	var expired []*block
 	for _, b := range s.blocks {
 		if b.firstSeen.Before(cutoff) {
@@ -143,6 +162,7 @@ func (s *Sampler) pruneExpiredBlocks() {
 		}
 	}
 	s.raiseFirstHeight(firstHeight)
+	slices.SortFunc(expired, func(a, b *block) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	for _, b := range expired {
 		s.removeBlock(b)
 	}

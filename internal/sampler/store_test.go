@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
@@ -21,7 +21,7 @@ func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
 	if progress := s.GetProgress(); progress.AvailableThrough != head || progress.Backlog != 0 {
 		t.Fatalf("progress = %+v, expected all %d heights available", progress, head)
 	}
-	if first, last := s.verdicts[0].Height, s.verdicts[len(s.verdicts)-1].Height; first < head-oldHeightDistance || last > head-maxActiveHeightCount {
+	if first, last := s.verdicts[0].Height, s.verdicts[len(s.verdicts)-1].Height; first < head-recentHeightCount || last > head-maxActiveHeightCount {
 		t.Errorf("verdicts run from height %d to %d, expected newest first", first, last)
 	}
 }
@@ -29,6 +29,7 @@ func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
 func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
 	s := newSimulation(t, 6)
 	s.Retention = 20 * time.Second
+	s.restartNode()
 	for height := uint64(1); height <= 100; height++ {
 		s.publishBlock(s.newBlock(height))
 		s.advanceClock(time.Second)
@@ -38,7 +39,7 @@ func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
 			t.Errorf("%d %s, expected those of about 20 blocks", count, name)
 		}
 	}
-	if len(s.circuits) > square.ShardCount+subscriptionLookahead || s.GetVerdict(50).Reason != reasonTooOld {
+	if len(s.circuits) > 2*onion.ClassCount || s.GetVerdict(50).Reason != reasonTooOld {
 		t.Errorf("%d circuits, pruned verdict %+v", len(s.circuits), s.GetVerdict(50))
 	}
 	if s.restartNode(); s.GetProgress().AvailableThrough != 100 || len(s.verdicts) != 100 {
@@ -63,7 +64,7 @@ func TestBitFlipInTheStoreChangesNoVerdict(t *testing.T) {
 	s.publishBlock(s.newBlock(1))
 	withheld := s.publishBlock(s.newBlock(2))
 	s.advanceClock(2 * reportDelay)
-	s.isOffline = true
+	s.killRelays(selectAll)
 	for _, key := range []string{getBlockKey(withheld.hash), progressKey} {
 		intact := s.store[key]
 		for offset := range intact {
@@ -83,13 +84,13 @@ func TestCatchUpFindsTheCertifiedHeaderOfARejectedHeight(t *testing.T) {
 	s := newSimulation(t, 6)
 	_, fraud := s.newFraud(1)
 	_, unreplacedFraud := s.newFraud(2)
-	s.deliverMessage(s.primary.relayIndex, fraud)
-	s.deliverMessage(s.primary.relayIndex, unreplacedFraud)
+	s.deliverMessage(s.entry.relayIndex, fraud)
+	s.deliverMessage(s.entry.relayIndex, unreplacedFraud)
 	s.settleEvents()
 	s.published = []*testBlock{s.newBlock(1), s.newBlock(3)}
 	s.restartNode()
 	s.advanceClock(5 * time.Second)
-	if s.requireStatus(s.published[0], StatusAvailable); s.GetProgress().Backlog != 0 || s.dialCount != 2 {
-		t.Errorf("progress %+v after %d dials, expected no backlog and 2 dials", s.GetProgress(), s.dialCount)
+	if s.requireStatus(s.published[0], StatusAvailable); s.GetProgress().Backlog != 0 || s.dialCount != 2*s.targetCount {
+		t.Errorf("progress %+v after %d dials, expected no backlog and only the dials of two starts", s.GetProgress(), s.dialCount)
 	}
 }

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -40,12 +41,15 @@ func (s *Status) UnmarshalText(text []byte) error {
 }
 
 const (
-	reasonAvailable    = "the certificate and all 32 samples are valid"
+	reasonAvailable    = "both certificates and all 32 samples are valid"
 	reasonRejected     = "a fraud proof shows that the block is encoded incorrectly"
-	reasonUncertified  = "the header has no certificate yet"
+	reasonUncertified  = "the header lacks the certificates of storage nodes and relays"
 	reasonIncomplete   = "some of the 32 samples have not arrived"
 	reasonNoHeader     = "the header has not been received"
 	reasonDisconnected = "not connected to a relay"
+	reasonNotRequested = "the node samples on demand, and this block is not requested"
+	reasonPruned       = "the block has been pruned: it is past the network's retention"
+	reasonUnconfirmed  = "too few relays have confirmed that the block is within retention"
 	reasonTooOld       = "the height is before this node's first block or past its retention window"
 )
 
@@ -71,7 +75,9 @@ type Progress struct {
 	Backlog int `json:"backlog"`
 	// Connected reports whether the node has an entry relay.
 	Connected bool `json:"connected"`
-	// Subscribed reports whether exits have confirmed all 32 circuits for the next block.
+	// Connections is the number of relays from which the node would learn of a fraud proof.
+	Connections int `json:"connections"`
+	// Subscribed reports whether middles have confirmed all circuits for the next block.
 	Subscribed bool `json:"subscribed"`
 }
 
@@ -81,7 +87,9 @@ func (s *Sampler) GetVerdict(height uint64) Verdict {
 	blocks := s.blocksByHeight[height]
 	if len(blocks) == 0 {
 		verdict := Verdict{Height: height, Reason: s.explainUnknown(reasonNoHeader)}
-		if height < s.firstHeight {
+		if s.IsPruned(height) {
+			verdict.Reason = reasonPruned
+		} else if height < s.firstHeight && !s.isHeightDemanded(height) {
 			verdict.Reason = reasonTooOld
 		}
 		return verdict
@@ -97,11 +105,22 @@ func (s *Sampler) GetHeaderVerdict(hash header.Hash) Verdict {
 	return Verdict{HeaderHash: hash, Reason: s.explainUnknown(reasonNoHeader)}
 }
 
+// ListVerdicts returns the verdict on every header that the node holds, in ascending order of height.
+func (s *Sampler) ListVerdicts() (verdicts []Verdict) {
+	for _, height := range slices.Sorted(maps.Keys(s.blocksByHeight)) {
+		for _, b := range s.blocksByHeight[height] {
+			verdicts = append(verdicts, s.newVerdict(b))
+		}
+	}
+	return verdicts
+}
+
 // GetProgress returns the current Progress.
 func (s *Sampler) GetProgress() Progress {
 	return Progress{
 		Head: s.head, FirstHeight: s.firstHeight, AvailableThrough: s.availableThrough,
-		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.primary != nil, Subscribed: s.isSubscribed(),
+		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.hasEntry(), Subscribed: s.isSubscribed(),
+		Connections: s.countOpenConnections(),
 	}
 }
 
@@ -126,6 +145,10 @@ func (s *Sampler) newVerdict(b *block) Verdict {
 		verdict.Reason = reasonAvailable
 	case b.status == StatusRejected:
 		verdict.Reason = reasonRejected
+	case s.IsPruned(b.height):
+		verdict.Reason = reasonPruned
+	case b.isAwaitingSamples() && b.verifiedShards == allShards:
+		verdict.Reason = reasonUnconfirmed
 	case b.sampling != nil && !b.isCertified:
 		verdict.Reason = s.explainUnknown(reasonUncertified)
 	default:
@@ -135,7 +158,10 @@ func (s *Sampler) newVerdict(b *block) Verdict {
 }
 
 func (s *Sampler) explainUnknown(reason string) string {
-	if s.primary == nil {
+	if s.isOnDemand && len(s.demands) == 0 {
+		return reasonNotRequested
+	}
+	if !s.hasEntry() {
 		return reasonDisconnected
 	}
 	return reason

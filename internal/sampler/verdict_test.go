@@ -7,44 +7,48 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func TestSteadyStateRenewsOneCircuitPerBlock(t *testing.T) {
-	for _, relayCount := range []int{6, 40, 64} {
-		s := newSimulation(t, relayCount)
-		initialCount := len(s.opened)
-		for height := uint64(1); height <= 40; height++ {
-			s.requireStatus(s.publishBlock(s.newBlock(height)), StatusAvailable)
-			s.advanceClock(2 * time.Second)
-		}
-		if count := len(s.opened) - initialCount; count != 40 || s.dialCount != 1 || s.GetProgress().AvailableThrough != 40 {
-			t.Errorf("%d relays: %d renewals, %d dials, progress %+v, expected 40, 1 and 40 available", relayCount, count, s.dialCount, s.GetProgress())
+func TestSteadyStateCostsOnePollPerBlockAndOneCircuitPerFour(t *testing.T) {
+	for _, relayCount := range []int{6, 64} {
+		s := newSteadySimulation(t, relayCount, 1)
+		getWork, initialPollCount := s.measureWork(), s.pollCount
+		s.publishBlocks(64)
+		s.requireAvailableThrough(76)
+		dialCount, circuitCount := getWork()
+		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount != 64 {
+			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and 64", relayCount, dialCount, circuitCount, pollCount)
 		}
 	}
 }
 
 func TestOneBadSampleKeepsTheVerdictUnknown(t *testing.T) {
-	for name, forge := range map[string]func(s *simulation, c testCircuit, b *testBlock) []byte{
-		"absent": func(*simulation, testCircuit, *testBlock) []byte { return nil },
-		"another cell": func(_ *simulation, c testCircuit, b *testBlock) []byte {
-			return b.cells.AppendSample(nil, c.ShardIndex, c.getCellIndex(b)^1)
+	for name, forge := range map[string]func(s *simulation, cell onion.Cell, b *testBlock) []byte{
+		"absent": func(*simulation, onion.Cell, *testBlock) []byte { return nil },
+		"another cell": func(_ *simulation, cell onion.Cell, b *testBlock) []byte {
+			return b.cells.AppendSample(nil, cell.ShardIndex, cell.CellIndex^1)
 		},
-		"another shard": func(_ *simulation, c testCircuit, b *testBlock) []byte {
-			return b.cells.AppendSample(nil, c.ShardIndex+1, c.getCellIndex(b))
+		"another shard": func(_ *simulation, cell onion.Cell, b *testBlock) []byte {
+			return b.cells.AppendSample(nil, cell.ShardIndex+onion.ClassCount, cell.CellIndex)
 		},
-		"another header": func(s *simulation, c testCircuit, b *testBlock) []byte {
-			return s.newUncertifiedBlock(1).cells.AppendSample(nil, c.ShardIndex, c.getCellIndex(b))
+		"another header": func(s *simulation, cell onion.Cell, _ *testBlock) []byte {
+			return s.newUncertifiedBlock(1).cells.AppendSample(nil, cell.ShardIndex, cell.CellIndex)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, 6)
-			s.serveSample = func(c testCircuit, b *testBlock) []byte {
-				if c.ShardIndex == 20 {
-					return forge(s, c, b)
+			s.serveSamples = func(c testCircuit, b *testBlock) []byte {
+				samples, sampleSize := serveHonestly(c, b), b.cells.Geometry().SampleSize()
+				if cell := c.listCells(b)[2]; cell.ShardIndex == 20 {
+					sample := samples[2*sampleSize:][:sampleSize]
+					clear(sample)
+					copy(sample, forge(s, cell, b))
 				}
-				return serveHonestly(c, b)
+				return samples
 			}
 			b := s.publishBlock(s.newBlock(1))
 			s.advanceClock(time.Minute)
@@ -52,7 +56,7 @@ func TestOneBadSampleKeepsTheVerdictUnknown(t *testing.T) {
 			if len(s.verdicts) != 1 || s.verdicts[0].Reason != reasonIncomplete {
 				t.Errorf("reported verdicts = %+v, expected one with reason %q", s.verdicts, reasonIncomplete)
 			}
-			s.serveSample = serveHonestly
+			s.serveSamples = serveHonestly
 			s.advanceClock(time.Minute)
 			s.requireStatus(b, StatusAvailable)
 		})
@@ -65,10 +69,10 @@ func TestSamplesWithoutACertificateAreUnknown(t *testing.T) {
 	certificate := b.Certificate
 	b.Certificate = nil
 	s.requireStatus(s.publishBlock(b), StatusUnknown)
-	s.deliverMessage(s.primary.relayIndex, &lightproto.Certificate{HeaderHash: b.hash, Certificate: other.Certificate})
+	s.deliverMessage(s.entry.relayIndex, &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: other.Certificate})
 	s.advanceClock(time.Second)
 	s.requireStatus(b, StatusUnknown)
-	s.deliverMessage(s.primary.relayIndex, &lightproto.Certificate{HeaderHash: b.hash, Certificate: certificate})
+	s.deliverMessage(s.entry.relayIndex, &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: certificate})
 	s.requireStatus(b, StatusAvailable)
 }
 
@@ -82,7 +86,7 @@ func TestAlteredAnnouncementEndsTheConnection(t *testing.T) {
 		s := newSimulation(t, 6)
 		b := s.newBlock(1)
 		alter(&b.Announcement)
-		if s.deliverMessage(s.primary.relayIndex, &b.Announcement); s.primary != nil || len(s.blocks) != 0 {
+		if s.deliverMessage(s.entry.relayIndex, &b.Announcement); s.hasEntry() || len(s.blocks) != 0 {
 			t.Errorf("altered %s: node is connected or knows %d blocks", name, len(s.blocks))
 		}
 	}
@@ -91,23 +95,14 @@ func TestAlteredAnnouncementEndsTheConnection(t *testing.T) {
 func TestFewerThanHalfOfTheRelaysCannotMakeABlockAvailable(t *testing.T) {
 	for _, relayCount := range []int{6, 13, 64} {
 		s := newSimulation(t, relayCount)
-		colluderCount := s.Network.RequiredExitCount() - 1
-		s.serveSample = func(c testCircuit, b *testBlock) []byte {
-			if c.Exit >= colluderCount {
-				return nil
-			}
-			return serveHonestly(c, b)
-		}
-		for relayIndex := colluderCount; relayIndex < relayCount; relayIndex++ {
-			s.hints = append(s.hints, relayIndex)
-		}
-		s.restartNode()
-		b := s.publishBlock(s.newBlock(1))
-		s.advanceClock(3 * time.Minute)
+		b := s.newUncertifiedBlock(1)
+		b.Certificate = headertest.CertifyWithRelays(t, s.Network, s.keys, b.hash, (relayCount+1)/2-1)
+		s.publishBlock(b)
+		s.advanceClock(time.Minute)
 		s.requireStatus(b, StatusUnknown)
-		if exits := s.blocks[b.hash].distinctExits; len(exits) < colluderCount*2/3 {
-			t.Errorf("%d relays: only exits %v answered, so the attack was not exercised", relayCount, exits)
-		}
+		b.Certificate = headertest.CertifyWithRelays(t, s.Network, s.keys, b.hash, (relayCount+1)/2)
+		s.advanceClock(time.Minute)
+		s.requireStatus(b, StatusAvailable)
 	}
 }
 
@@ -133,10 +128,10 @@ func (s *simulation) newFraud(height uint64) (*testBlock, *lightproto.Fraud) {
 func TestOnlyAValidFraudProofRejects(t *testing.T) {
 	s := newSimulation(t, 6)
 	misencoded, fraud := s.newFraud(1)
-	s.deliverMessage(s.primary.relayIndex, fraud)
+	s.deliverMessage(s.entry.relayIndex, fraud)
 	s.requireStatus(misencoded, StatusRejected)
 	honest := s.publishBlock(s.newBlock(2))
-	s.deliverMessage(s.primary.relayIndex, &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
+	s.deliverMessage(s.entry.relayIndex, &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
 	s.requireStatus(honest, StatusAvailable)
 	s.restartNode()
 	s.requireStatus(misencoded, StatusRejected)
@@ -164,9 +159,9 @@ func TestHeaderFloodAndHugeHeightsAreBounded(t *testing.T) {
 		b := s.signSquare(uint64(2+index%60), cells)
 		b.Header.Commitment.ColumnRoot[0] += byte(1 + index/60)
 		b.Header = header.Sign(s.Network, s.getProducerKey(), b.Header.Height, b.Header.Commitment)
-		s.deliverMessage(s.primary.relayIndex, &b.Announcement)
+		s.deliverMessage(s.entry.relayIndex, &b.Announcement)
 	}
-	s.deliverMessage(s.primary.relayIndex, &s.newBlock(header.MaxHeight).Announcement)
+	s.deliverMessage(s.entry.relayIndex, &s.newUncertifiedBlock(header.MaxHeight).Announcement)
 	if s.settleEvents(); len(s.blocks) > 1+header.HeightWindow*maxHeadersPerHeight || s.head != 1 {
 		t.Fatalf("node holds %d blocks with head %d", len(s.blocks), s.head)
 	}
@@ -194,16 +189,16 @@ func TestCertifiedHeadersOfAHeightAreBounded(t *testing.T) {
 }
 
 func TestCircuitsCoverTheHeightAfterRejectedBlocks(t *testing.T) {
-	const rejectedCount = 2 * subscriptionLookahead
+	const rejectedCount = 2 * onion.SpanLength
 	s := newSimulation(t, 6)
 	for height := range uint64(rejectedCount) {
 		_, fraud := s.newFraud(height + 1)
-		s.deliverMessage(s.primary.relayIndex, fraud)
+		s.deliverMessage(s.entry.relayIndex, fraud)
 		s.advanceClock(4 * time.Second)
 	}
-	for shardIndex := range square.ShardCount {
-		if count := len(s.listOpened(shardIndex, rejectedCount+1)); count != 1 {
-			t.Errorf("shard %d has %d circuits for the next height, expected 1", shardIndex, count)
+	for class := range onion.Class(onion.ClassCount) {
+		if count := len(s.listOpened(class, rejectedCount+1)); count != 1 {
+			t.Errorf("class %d has %d circuits for the next height, expected 1", class, count)
 		}
 	}
 }

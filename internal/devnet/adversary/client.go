@@ -3,6 +3,7 @@ package adversary
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -16,7 +17,11 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-const reconnectDelay = 500 * time.Millisecond
+const (
+	reconnectDelay = 500 * time.Millisecond
+	// burstCircuitCount circuits are opened at a time.
+	burstCircuitCount = 4 * onion.ClassCount
+)
 
 // client is a misbehaving light node with one connection at a time.
 type client struct {
@@ -27,6 +32,7 @@ type client struct {
 	conn          lightlink.Conn
 	entryIndex    int
 	head          uint64
+	incarnations  []onion.Incarnation
 	lastCircuitID uint16
 }
 
@@ -43,12 +49,21 @@ func RunClient(ctx context.Context, timeline *scenario.Timeline, network *roster
 		}
 		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		c := &client{network: network, geometries: geometries, conn: conn, entryIndex: entryIndex}
-		if _, err := waitForMessage[*lightproto.Hello](c); err == nil {
+		if c.subscribe() == nil {
 			_ = runBehavior(c, ctx) // The relay is expected to close the connection.
 		}
 		stop()
 		_ = conn.Close()
 	}
+}
+
+// subscribe returns once the relay has become the client's entry.
+func (c *client) subscribe() error {
+	if err := sendMessages(c, &lightproto.Subscribe{}); err != nil {
+		return err
+	}
+	_, err := waitForMessage[*lightproto.Hints](c)
+	return err
 }
 
 // waitForMessage returns the next messages of type M, and tracks the announced headers.
@@ -60,8 +75,12 @@ func waitForMessage[M lightproto.Message](c *client) (matches []M, err error) {
 		}
 		err = lightproto.Decode(data, func(message lightproto.Message) error {
 			switch typed := message.(type) {
-			case *lightproto.Hello:
+			case *lightproto.Status:
 				c.head = typed.Head
+			case *lightproto.Hints:
+				c.incarnations = typed.Incarnations
+			case *lightproto.Refusal:
+				return errors.New("the relay refused the subscription")
 			case *lightproto.Announcement:
 				c.geometries[typed.Header.Hash()] = typed.Header.Commitment.Geometry()
 			}
@@ -74,19 +93,23 @@ func waitForMessage[M lightproto.Message](c *client) (matches []M, err error) {
 	return matches, err
 }
 
-// sealCircuits returns a valid request for each shard, for a whole span from firstHeight.
+// sealCircuits returns burstCircuitCount valid requests, for a whole span from firstHeight.
 func (c *client) sealCircuits(firstHeight uint64) []*lightproto.Open {
-	opens := make([]*lightproto.Open, square.ShardCount)
-	for shardIndex := range opens {
+	heights := onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1}
+	generateSeed := func(onion.Class, uint64) onion.Seed { return onion.Seed(generateBytes(len(onion.Seed{}))) }
+	opens := make([]*lightproto.Open, burstCircuitCount)
+	for index := range opens {
+		path := c.drawPath()
 		request := onion.Request{
-			Path:         c.drawPath(),
-			Subscription: onion.Subscription{ShardIndex: shardIndex, Seed: onion.Seed(generateBytes(len(onion.Seed{})))},
-			Heights:      onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1},
-			IssueHeight:  c.head,
+			Path:         path,
+			Subscription: onion.NewSubscription(onion.Class(index%onion.ClassCount), heights, generateSeed),
+			Validity:     onion.Validity{IssueHeight: c.head, Incarnation: c.incarnations[path.Middle]},
 		}
-		sealed := onion.SealRequests(c.network, []onion.Request{request})[0]
+		middle := onion.Encapsulate(c.network, path.Middle)
+		layer, _ := request.Seal(c.network, middle, onion.Encapsulate(c.network, path.Exit))
 		c.lastCircuitID++
-		opens[shardIndex] = &lightproto.Open{Route: lightproto.Route{CircuitID: c.lastCircuitID, MiddleIndex: request.Middle, Heights: request.Heights}, Layer: sealed.Layer}
+		route := lightproto.Route{CircuitID: c.lastCircuitID, MiddleIndex: path.Middle, Heights: heights}
+		opens[index] = &lightproto.Open{Route: route, Layer: layer}
 	}
 	return opens
 }
@@ -108,7 +131,7 @@ func encodeMessages[M lightproto.Message](messages ...M) (data []byte) {
 	return data
 }
 
-// openCircuits seals and sends one request for each shard.
+// openCircuits seals and sends burstCircuitCount requests.
 func (c *client) openCircuits(firstHeight uint64) ([]*lightproto.Open, error) {
 	opens := c.sealCircuits(firstHeight)
 	return opens, sendMessages(c, opens...)

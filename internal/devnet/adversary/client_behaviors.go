@@ -59,7 +59,9 @@ func (c *client) floodRequests(ctx context.Context) (err error) {
 	go c.discardMessages()
 	unsigned := header.Header{NetworkID: c.network.ID, Epoch: c.network.Epoch, Height: c.head + 1, Commitment: square.Commitment{BlockLength: 1}}
 	bursts := []func() error{c.replaceCircuits}
-	for _, message := range []lightproto.Message{getOldestHeaders, &lightproto.Audit{Time: time.Now()}, &lightproto.Offer{Header: unsigned}} {
+	for _, message := range []lightproto.Message{
+		getOldestHeaders, &lightproto.Poll{}, &lightproto.Subscribe{Head: 1}, &lightproto.Offer{Header: unsigned},
+	} {
 		bursts = append(bursts, func() error { return sendMessages(c, slices.Repeat([]lightproto.Message{message}, 128)...) })
 	}
 	for sendBurst := bursts[rand.IntN(len(bursts))]; err == nil && timing.Sleep(ctx, burstInterval); {
@@ -71,7 +73,7 @@ func (c *client) floodRequests(ctx context.Context) (err error) {
 // replaceCircuits closes the previous circuits, which frees this client's quota
 // but not the middles' and exits' state, and subscribes to the oldest heights again.
 func (c *client) replaceCircuits() error {
-	closes := make([]*lightproto.Close, square.ShardCount)
+	closes := make([]*lightproto.Close, burstCircuitCount)
 	for index := range closes {
 		closes[index] = &lightproto.Close{CircuitID: c.lastCircuitID - uint16(index)}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -34,7 +35,7 @@ const scannedPrefixSize = 2100
 // censoredMesh keeps the honest code of a colluding server from forwarding,
 // fetching, recovering or disproving an attacked block. It drops every message
 // of dispersal, voting and recovery that contains a censored header or its
-// hash, except received headers and certificates.
+// hash, except relay votes, and received headers and certificates.
 type censoredMesh struct {
 	transport.Mesh
 
@@ -50,7 +51,7 @@ func (m *censoredMesh) censorHeader(censored header.Header) {
 }
 
 func (m *censoredMesh) isCensored(kind transport.Kind, payload []byte) bool {
-	if kind >= relayproto.KindMiddleRequests {
+	if kind >= relayproto.KindMiddleRequests || kind == voting.KindRelayVote {
 		return false
 	}
 	m.mutex.RLock()

@@ -13,7 +13,9 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -30,10 +32,13 @@ type colludingRelay struct {
 	entry    *colludingEntry
 	middle   *colludingMiddle
 	exit     *colludingExit
+	voter    *colludingVoter
 	// exceedsFaultLimit is set on the colluders beyond the third of all relays that P3 tolerates.
 	exceedsFaultLimit bool
 	// steeringMethods maps a header.Hash to an attack.Options.Method.
 	steeringMethods sync.Map
+	// unpublished maps a header.Hash to a chan struct{} that is closed when the producer publishes the header.
+	unpublished sync.Map
 }
 
 // colludingMiddle keeps a block's samples from the entries outside an audience.
@@ -59,8 +64,11 @@ func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.
 		entry: &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]}, exit: newColludingExit(runtime),
 		exceedsFaultLimit: slices.Index(relays.colluding, runtime.Self) >= timeline.Network.RelayCount/3,
 	}
+	r.voter = &colludingVoter{runtime: runtime}
 	r.middle = &colludingMiddle{Mesh: r.mesh}
 	runtime.Mesh = interceptedMesh{r.middle, map[transport.Kind]middleware{
+		dispersal.KindRecord:         r.observeRecords,
+		voting.KindRelayVote:         r.voter.captureHandler,
 		relayproto.KindExitRequests:  r.exit.observeRequests,
 		relayproto.KindMiddleReplies: r.obstructHonestRelays,
 		relayproto.KindEntryReplies:  r.obstructHonestRelays,
@@ -79,6 +87,7 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	if err != nil {
 		return err
 	}
+	r.voter.voteForRecords(received.records)
 	if planned.SilentEntries && r.exceedsFaultLimit {
 		return nil
 	}
@@ -93,7 +102,7 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 		r.entry.delayBlock(ctx, attacked.Hash())
 		return nil
 	case attack.Steer:
-		r.entry.forgeHints(ctx, r.relays.honest)
+		r.discreditHonestRelays(ctx)
 		r.steeringMethods.Store(attacked.Hash(), planned.Method)
 		context.AfterFunc(ctx, func() { r.steeringMethods.Delete(attacked.Hash()) })
 		return nil
@@ -104,13 +113,14 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	// Without a certificate, samples yield no verdict. The publication therefore does not wait for
 	// the encoding, which can take a saturated relay longer than noticeTimeout.
 	r.censorBlock(ctx, planned, attacked)
+	published := r.expectPublication(attacked.Hash())
 	go func() {
 		encoding, err := planned.Encode(0)
 		if err != nil {
 			r.exit.runtime.Logger.Error("cannot encode the attacked block", "height", attacked.Height, "error", err)
 			return
 		}
-		r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
+		r.serveAfterPublication(ctx, published, newServedBlock(planned, attacked, encoding, r.timeline.Network))
 	}()
 	return nil
 }
@@ -127,17 +137,52 @@ func (r *colludingRelay) attackBlock(ctx context.Context, planned attack.Attack,
 		r.entry.sendFraudProofs(attacked, proofs)
 		return err
 	case attack.SelectiveDisclosure:
-		r.entry.forgeHints(ctx, r.relays.honest)
+		r.discreditHonestRelays(ctx)
 		r.restrictAudience(ctx, attacked.Hash(), planned.Audience)
 	}
 	r.censorBlock(ctx, planned, attacked)
-	r.exit.serveBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
+	block := newServedBlock(planned, attacked, encoding, r.timeline.Network)
+	go r.serveAfterPublication(ctx, r.expectPublication(attacked.Hash()), block)
 	return nil
+}
+
+// serveAfterPublication waits for the header, because an entry accepts few replies that precede theirs.
+func (r *colludingRelay) serveAfterPublication(ctx context.Context, published <-chan struct{}, block *servedBlock) {
+	select {
+	case <-published:
+	case <-ctx.Done():
+	}
+	r.exit.serveBlock(ctx, block)
+}
+
+func (r *colludingRelay) expectPublication(hash header.Hash) <-chan struct{} {
+	published := make(chan struct{})
+	r.unpublished.Store(hash, published)
+	return published
+}
+
+func (r *colludingRelay) observeRecords(next transport.MessageHandler) transport.MessageHandler {
+	return func(from roster.NodeID, payload []byte) error {
+		if record, err := dispersal.DecodeRecord(payload); err == nil {
+			if published, found := r.unpublished.LoadAndDelete(record.Header.Hash()); found {
+				defer close(published.(chan struct{}))
+			}
+		}
+		return next(from, payload)
+	}
+}
+
+// discreditHonestRelays claims, as an entry and as a standby, that every honest relay is down.
+func (r *colludingRelay) discreditHonestRelays(ctx context.Context) {
+	r.entry.forgeHints(ctx, r.relays.honest)
+	r.entry.reportRelaysDown(ctx, r.relays)
 }
 
 func (r *colludingRelay) censorBlock(ctx context.Context, planned attack.Attack, attacked header.Header) {
 	if planned.SilentEntries {
-		r.entry.concealBlock(ctx, attacked.Hash())
+		r.entry.concealBlock(ctx, attacked)
+		r.entry.reportRelaysDown(ctx, r.relays)
+		go r.entry.sendFalseNotices(ctx, attacked)
 	}
 	if planned.Block.Behavior != attack.BadEncoding || planned.SilentEntries {
 		r.mesh.censorHeader(attacked)

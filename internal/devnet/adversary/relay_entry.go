@@ -2,21 +2,25 @@ package adversary
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
+	"time"
 
-	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
-	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-// headerAudienceCount connections of each entry form attack.AudienceHeaderToFew.
-const headerAudienceCount = 3
+const (
+	// headerAudienceCount subscribers of each entry form attack.AudienceHeaderToFew.
+	headerAudienceCount = 3
+	// A concealing relay sends falseNoticeCount notices per falseNoticeInterval, which is more than a node requests.
+	falseNoticeCount    = 24
+	falseNoticeInterval = time.Second
+)
 
 // connClass is how an entry hides a mis-encoded block from a connection.
 type connClass int
@@ -28,94 +32,12 @@ const (
 	classCount
 )
 
-// colludingEntry removes and adds messages on the connections of light nodes.
-type colludingEntry struct {
-	// isTargetEntry is true at the one relay whose clients an attack singles out.
-	isTargetEntry bool
-
-	mutex     sync.Mutex
-	nextClass connClass
-	conns     []*filteredConn // oldest first
-	filters   []messageFilter // replaced, never modified
-}
-
-// messageFilter removes the messages for which shouldDrop is true, until ctx ends.
-type messageFilter struct {
-	ctx        context.Context
-	shouldDrop func(*filteredConn, lightproto.Message) bool
-}
-
-type filteredConn struct {
-	lightlink.Conn
-	entry      *colludingEntry
-	class      connClass
-	writeMutex sync.Mutex
-}
-
-func (e *colludingEntry) serveClient(conn lightlink.Conn, serveHonestly func(lightlink.Conn)) {
-	e.mutex.Lock()
-	filtered := &filteredConn{Conn: conn, entry: e, class: e.nextClass}
-	e.conns, e.nextClass = append(e.conns, filtered), (e.nextClass+1)%classCount
-	e.mutex.Unlock()
-	serveHonestly(filtered)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.conns = slices.DeleteFunc(e.conns, func(other *filteredConn) bool { return other == filtered })
-}
-
-func (e *colludingEntry) listConns() []*filteredConn {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.Clone(e.conns)
-}
-
-func (e *colludingEntry) addFilter(ctx context.Context, shouldDrop func(*filteredConn, lightproto.Message) bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	active := slices.DeleteFunc(slices.Clone(e.filters), func(filter messageFilter) bool { return filter.ctx.Err() != nil })
-	e.filters = append(active, messageFilter{ctx, shouldDrop})
-}
-
-// Write applies the filters to what the honest entry sends.
-func (c *filteredConn) Write(data []byte) error {
-	c.entry.mutex.Lock()
-	filters := c.entry.filters
-	c.entry.mutex.Unlock()
-	buffer := bufferpool.Get(len(data))
-	defer buffer.Release()
-	kept := buffer.Bytes[:0]
-	err := lightproto.Decode(data, func(message lightproto.Message) error {
-		if !slices.ContainsFunc(filters, func(filter messageFilter) bool { return filter.ctx.Err() == nil && filter.shouldDrop(c, message) }) {
-			kept = lightproto.Append(kept, message)
-		}
-		return nil
-	})
-	if err != nil || len(kept) == 0 {
-		return err
-	}
-	return c.writeUnfiltered(kept)
-}
-
-func (c *filteredConn) writeUnfiltered(data []byte) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return c.Conn.Write(data)
-}
-
-// injectMessages does not block. A failed write closes its connection.
-func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
-	data := encodeMessages(messages...)
-	for _, conn := range conns {
-		go func() { _ = conn.writeUnfiltered(data) }()
-	}
-}
-
 // announceRecords bypasses the limits that an honest relay applies to headers.
 func (e *colludingEntry) announceRecords(records []ledger.Record) {
 	const maxAnnouncementCount = 256
 	var messages []lightproto.Message
 	for _, record := range records[:min(len(records), maxAnnouncementCount)] {
-		messages = append(messages, &lightproto.Announcement{Header: record.Header, ShardRoots: *record.ShardRoots, Certificate: record.Certificate})
+		messages = append(messages, &lightproto.Announcement{Header: record.Header, ShardRoots: *record.ShardRoots})
 	}
 	injectMessages(e.listConns(), messages...)
 }
@@ -130,25 +52,44 @@ func (e *colludingEntry) sendFraudProofs(accused header.Header, proofs [][]byte)
 	}
 }
 
-// forgeHints tells the clients that every honest relay is down, and suppresses
-// corrections until ctx ends. Clients believe only a prefix of the list, so
-// each call uses a new order to displace further circuits.
+// forgeHints tells present and future subscribers that every honest relay is down, until ctx ends.
 func (e *colludingEntry) forgeHints(ctx context.Context, honestRelays []roster.NodeID) {
 	e.addFilter(ctx, func(_ *filteredConn, message lightproto.Message) bool {
-		_, isHints := message.(*lightproto.Hints)
-		return isHints
+		if hints, isHints := message.(*lightproto.Hints); isHints {
+			for _, relay := range honestRelays {
+				hints.Incarnations[relay.Index] = 0
+			}
+		}
+		return false
 	})
-	hints := &lightproto.Hints{}
-	for _, index := range rand.Perm(len(honestRelays)) {
-		hints.RelayIndices = append(hints.RelayIndices, honestRelays[index].Index)
+	e.resendHints()
+	context.AfterFunc(ctx, e.resendHints)
+}
+
+// forgeStatus passes every greeting and answer to a poll through modify, until ctx ends.
+func (e *colludingEntry) forgeStatus(ctx context.Context, modify func(*lightproto.Status)) {
+	e.addFilter(ctx, func(_ *filteredConn, message lightproto.Message) bool {
+		if status, isStatus := message.(*lightproto.Status); isStatus {
+			modify(status)
+		}
+		return false
+	})
+}
+
+// reportRelaysDown tells all clients that every honest relay is down, so that they may leave honest entries.
+func (e *colludingEntry) reportRelaysDown(ctx context.Context, relays serverSet) {
+	var honestIndices []int
+	for _, relay := range relays.honest {
+		honestIndices = append(honestIndices, relay.Index)
 	}
-	injectMessages(e.listConns(), hints)
+	downRelays := wire.NewBitmap(len(relays.honest)+len(relays.colluding), honestIndices)
+	e.forgeStatus(ctx, func(status *lightproto.Status) { status.DownRelays = downRelays })
 }
 
 // restrictAudience keeps the samples of a block from the clients outside audience.
 func (e *colludingEntry) restrictAudience(ctx context.Context, hash header.Hash, audience string) {
 	ranks := map[*filteredConn]int{}
-	for rank, conn := range e.listConns() {
+	for rank, conn := range e.listSubscribers() {
 		ranks[conn] = rank
 	}
 	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
@@ -168,11 +109,38 @@ func (e *colludingEntry) restrictAudience(ctx context.Context, hash header.Hash,
 	})
 }
 
-// concealBlock treats each class of clients differently. The entry has no fraud proof to send.
-func (e *colludingEntry) concealBlock(ctx context.Context, hash header.Hash) {
+// concealBlock keeps the fraud proof of a block and its notice from every client, and treats each class of
+// clients differently. Its statuses claim that lateness is normal, that the entry is ahead, and that the block is pruned.
+func (e *colludingEntry) concealBlock(ctx context.Context, concealed header.Header) {
+	hash := concealed.Hash()
 	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
-		return conn.class == classSilent || conn.class == classLagging && revealsBlock(message, hash)
+		isHidden := conn.class == classSilent || conn.class == classLagging && revealsBlock(message, hash)
+		return isHidden || revealsFraud(message, hash)
 	})
+	e.forgeStatus(ctx, func(status *lightproto.Status) {
+		status.IsBusy = true
+		status.Head = header.MaxHeight
+		status.Pruned = concealed.Height + header.HeightWindow
+	})
+}
+
+// sendFalseNotices makes clients spend their requests on proofs that this relay
+// withholds or that do not exist. It returns when ctx ends.
+func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.Header) {
+	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, falseNoticeInterval) {
+		var notices []lightproto.Message
+		for range falseNoticeCount {
+			inventedHash := header.Hash(generateBytes(len(header.Hash{})))
+			notices = append(notices, &lightproto.FraudNotice{Height: concealed.Height, HeaderHash: inventedHash})
+		}
+		withheld := &lightproto.FraudNotice{Height: concealed.Height, HeaderHash: concealed.Hash()}
+		var byClass [classCount][]*filteredConn
+		for _, conn := range e.listConns() {
+			byClass[conn.class] = append(byClass[conn.class], conn)
+		}
+		injectMessages(byClass[classLagging], notices...)
+		injectMessages(byClass[classSampling], append(notices, withheld)...)
+	}
 }
 
 // delayBlock holds back a valid block from classLagging until ctx ends. These
@@ -204,12 +172,17 @@ func hasSamples(message lightproto.Message, hash header.Hash) bool {
 }
 
 func revealsBlock(message lightproto.Message, hash header.Hash) bool {
+	announcement, isAnnouncement := message.(*lightproto.Announcement)
+	return isAnnouncement && announcement.Header.Hash() == hash || hasSamples(message, hash)
+}
+
+func revealsFraud(message lightproto.Message, hash header.Hash) bool {
 	switch typed := message.(type) {
-	case *lightproto.Announcement:
+	case *lightproto.Fraud:
 		return typed.Header.Hash() == hash
-	case *lightproto.Certificate:
+	case *lightproto.FraudNotice:
 		return typed.HeaderHash == hash
 	default:
-		return hasSamples(message, hash)
+		return false
 	}
 }

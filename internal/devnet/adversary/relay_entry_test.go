@@ -30,18 +30,21 @@ func (c *recordingConn) Write(data []byte) error {
 	})
 }
 
-// connectClients must run in a synctest bubble.
+// connectClients adds subscribers. It must run in a synctest bubble.
 func connectClients(t *testing.T, entry *colludingEntry, count int) {
 	for range count {
 		go entry.serveClient(&recordingConn{}, func(lightlink.Conn) { <-t.Context().Done() })
 		synctest.Wait()
 	}
+	for _, conn := range entry.listConns() {
+		conn.hints.Store(new(encodeMessages(&lightproto.Hints{})))
+	}
 }
 
-// broadcastBlock writes an Announcement, Replies and Beacons as the honest entry would.
+// broadcastBlock writes an Announcement, Replies and a Status as the honest entry would.
 func broadcastBlock(t *testing.T, entry *colludingEntry) {
 	for _, conn := range entry.listConns() {
-		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Beacons{})
+		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Status{})
 		if err := conn.Write(data); err != nil {
 			t.Fatal(err)
 		}
@@ -66,11 +69,11 @@ func TestEntryDisclosesOnlyToAudience(t *testing.T) {
 		isTargetEntry bool
 		expected      []string // The last client connects after the block.
 	}{
-		{attack.AudienceOneEntry, true, []string{"ARB", "ARB", "ARB", "ARB", "ARB"}},
-		{attack.AudienceOneEntry, false, []string{"AB", "AB", "AB", "AB", "AB"}},
-		{attack.AudienceVictim, true, []string{"ARB", "AB", "AB", "AB", "AB"}},
-		{attack.AudienceLateJoiners, false, []string{"AB", "AB", "AB", "AB", "ARB"}},
-		{attack.AudienceHeaderToFew, false, []string{"ARB", "ARB", "ARB", "B", "B"}},
+		{attack.AudienceOneEntry, true, []string{"ARS", "ARS", "ARS", "ARS", "ARS"}},
+		{attack.AudienceOneEntry, false, []string{"AS", "AS", "AS", "AS", "AS"}},
+		{attack.AudienceVictim, true, []string{"ARS", "AS", "AS", "AS", "AS"}},
+		{attack.AudienceLateJoiners, false, []string{"AS", "AS", "AS", "AS", "ARS"}},
+		{attack.AudienceHeaderToFew, false, []string{"ARS", "ARS", "ARS", "S", "S"}},
 	} {
 		t.Run(test.audience, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -90,12 +93,12 @@ func TestEntryConcealsBlockUntilAttackEnds(t *testing.T) {
 		entry := &colludingEntry{}
 		connectClients(t, entry, 3)
 		ctx, cancel := context.WithCancel(t.Context())
-		entry.concealBlock(ctx, attackedHeader.Hash())
+		entry.concealBlock(ctx, attackedHeader)
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARB", "B", "")
+		checkReceived(t, entry, "ARS", "S", "")
 		cancel()
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARBARB", "BARB", "ARB")
+		checkReceived(t, entry, "ARSARS", "SARS", "ARS")
 	})
 }
 
@@ -106,8 +109,8 @@ func TestEntryDeliversDelayedBlockWhenAttackEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		entry.delayBlock(ctx, attackedHeader.Hash())
 		broadcastBlock(t, entry)
-		checkReceived(t, entry, "ARB", "B")
+		checkReceived(t, entry, "ARS", "S")
 		cancel()
-		checkReceived(t, entry, "ARB", "BAR")
+		checkReceived(t, entry, "ARS", "SAR")
 	})
 }

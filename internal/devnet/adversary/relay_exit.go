@@ -1,12 +1,10 @@
 package adversary
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -22,35 +20,22 @@ import (
 // maxFirstAskerCount light nodes, or half of all if that is fewer, form attack.AudienceFirstAskers.
 const maxFirstAskerCount = 3000
 
-// Requests accumulate for one of these delays, because decryption in large batches is cheaper.
-const (
-	idleOpenDelay   = 250 * time.Millisecond
-	attackOpenDelay = 20 * time.Millisecond
-)
-
 // colludingExit serves cells of blocks that no honest server has verified. It
 // keeps its own copy of the circuits that end at this relay.
 type colludingExit struct {
 	runtime *service.Runtime
 
-	mutex         sync.Mutex
-	circuits      []*exitCircuit // in arrival order
-	sealedBatches []sealedBatch
-	lastBatchIDs  map[roster.NodeID]uint64
-	blocks        map[*servedBlock]struct{}
-}
-
-type sealedBatch struct {
-	middle   roster.NodeID
-	requests []relayproto.Request
+	mutex        sync.Mutex
+	circuits     []*exitCircuit // in arrival order
+	lastBatchIDs map[roster.NodeID]uint64
+	blocks       map[*servedBlock]struct{}
 }
 
 type exitCircuit struct {
 	onion.Subscription
-	middle  roster.NodeID
-	id      uint64
-	heights onion.HeightRange
-	key     onion.ExitKey
+	middle roster.NodeID
+	id     uint64
+	key    onion.ExitKey
 }
 
 type servedBlock struct {
@@ -69,7 +54,7 @@ func newServedBlock(planned attack.Attack, attacked header.Header, encoding atta
 	}
 	switch planned.Audience {
 	case attack.AudienceFirstAskers:
-		block.earlyCircuitLimit = min(maxFirstAskerCount, network.LightCount/2) * square.ShardCount / network.RelayCount
+		block.earlyCircuitLimit = min(maxFirstAskerCount, network.LightCount/2) * onion.ClassCount / network.RelayCount
 		block.answersLateCircuits = false
 	case attack.AudienceRetries, attack.AudienceLateJoiners:
 		block.earlyCircuitLimit = 0
@@ -83,7 +68,6 @@ func newColludingExit(runtime *service.Runtime) *colludingExit {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		x.circuits = slices.DeleteFunc(x.circuits, func(circuit *exitCircuit) bool { return circuit.middle == peer })
-		x.sealedBatches = slices.DeleteFunc(x.sealedBatches, func(batch sealedBatch) bool { return batch.middle == peer })
 		delete(x.lastBatchIDs, peer)
 	})
 	return x
@@ -91,57 +75,28 @@ func newColludingExit(runtime *service.Runtime) *colludingExit {
 
 func (x *colludingExit) observeRequests(next transport.MessageHandler) transport.MessageHandler {
 	return func(middle roster.NodeID, payload []byte) error {
-		requests, err := relayproto.DecodeRequests(bytes.Clone(payload), onion.ExitLayerSize)
+		requests, err := relayproto.DecodeRequests(payload, onion.ExitLayerSize)
 		if err != nil {
 			return err
 		}
-		x.queueBatch(sealedBatch{middle, requests})
+		var circuits []*exitCircuit
+		for _, request := range requests {
+			layer := (*onion.ExitLayer)(request.Layer)
+			subscription, key, err := layer.Open(x.runtime.Network, x.runtime.Key.Onion, middle.Index, request.Heights)
+			if err == nil {
+				circuits = append(circuits, &exitCircuit{subscription, middle, request.CircuitID, key})
+			}
+		}
+		x.addBatch(middle, requests[0].CircuitID, circuits)
 		return next(middle, payload)
 	}
 }
 
-func (x *colludingExit) queueBatch(batch sealedBatch) {
+func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits []*exitCircuit) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.sealedBatches = append(x.sealedBatches, batch); len(x.sealedBatches) > 1 {
-		return
-	}
-	delay := idleOpenDelay
-	if len(x.blocks) > 0 {
-		delay = attackOpenDelay
-	}
-	time.AfterFunc(delay, func() {
-		x.mutex.Lock()
-		defer x.mutex.Unlock()
-		x.openBatches()
-	})
-}
-
-// openBatches decrypts all queued requests in one call. It requires x.mutex.
-func (x *colludingExit) openBatches() {
-	var layers []onion.ReceivedLayer
-	for _, batch := range x.sealedBatches {
-		for _, request := range batch.requests {
-			layers = append(layers, onion.ReceivedLayer{PreviousHop: batch.middle.Index, Heights: request.Heights, Layer: request.Layer})
-		}
-	}
-	opened := onion.OpenExitLayers(x.runtime.Network, x.runtime.Key.Onion, layers)
-	for _, batch := range x.sealedBatches {
-		var circuits []*exitCircuit
-		for index, request := range batch.requests {
-			if layer := opened[index]; layer.Err == nil {
-				circuits = append(circuits, &exitCircuit{layer.Subscription, batch.middle, request.CircuitID, request.Heights, layer.Key})
-			}
-		}
-		x.addBatch(batch.middle, batch.requests[0].CircuitID, circuits)
-		opened = opened[len(batch.requests):]
-	}
-	x.sealedBatches = nil
-}
-
-// addBatch requires x.mutex.
-func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits []*exitCircuit) {
-	x.circuits, x.lastBatchIDs[middle] = append(x.circuits, circuits...), batchID
+	x.circuits = append(x.circuits, circuits...)
+	x.lastBatchIDs[middle] = batchID
 	for block := range x.blocks {
 		if covering := block.selectCovering(circuits); block.answersLateCircuits && len(covering) > 0 {
 			x.sendReplies(middle, block, relayproto.Replies{FirstBatchID: batchID, LastBatchID: batchID}, covering)
@@ -153,7 +108,6 @@ func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits 
 func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.openBatches()
 	x.blocks[block] = struct{}{}
 	context.AfterFunc(ctx, func() {
 		x.mutex.Lock()
@@ -162,7 +116,7 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 		block.cells.Release()
 	})
 	x.circuits = slices.DeleteFunc(x.circuits, func(circuit *exitCircuit) bool {
-		return circuit.heights.Last+onion.SpanLength < block.header.Height
+		return circuit.Heights.Last+onion.SpanLength < block.header.Height
 	})
 	covering := block.selectCovering(x.circuits)
 	byMiddle := map[roster.NodeID][]*exitCircuit{}
@@ -175,20 +129,30 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 }
 
 func (b *servedBlock) selectCovering(circuits []*exitCircuit) []*exitCircuit {
-	return slices.DeleteFunc(slices.Clone(circuits), func(circuit *exitCircuit) bool { return !circuit.heights.Contains(b.header.Height) })
+	return slices.DeleteFunc(slices.Clone(circuits), func(circuit *exitCircuit) bool { return !circuit.Heights.Contains(b.header.Height) })
 }
 
 // sendReplies completes frame, whose batch IDs are set, and sends it.
 func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, frame relayproto.Replies, circuits []*exitCircuit) {
-	geometry := block.cells.Geometry()
-	frame.HeaderHash, frame.Height, frame.ReplySize = block.header.Hash(), block.header.Height, geometry.SampleSize()+onion.ExitReplyOverhead
-	var sample []byte
+	frame.HeaderHash = block.header.Hash()
+	frame.Height = block.header.Height
+	frame.ReplySize = onion.GetExitReplySize(block.cells.Geometry())
+	var samples []byte
 	for _, circuit := range circuits {
-		cellIndex := circuit.Seed.DeriveCellIndex(frame.HeaderHash, geometry)
-		if !block.withheld.Contains(geometry.LocateCell(circuit.ShardIndex, cellIndex)) {
-			sample = block.cells.AppendSample(sample[:0], circuit.ShardIndex, cellIndex)
-			frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, sample)
+		samples = samples[:0]
+		for _, cell := range circuit.DeriveCells(frame.Height, frame.HeaderHash, block.cells.Geometry()) {
+			samples = block.appendSample(samples, cell)
 		}
+		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, samples)
 	}
 	x.runtime.Mesh.Send(middle, relayproto.KindMiddleReplies, transport.PriorityHigh, frame.Encode()...)
+}
+
+// appendSample appends zeros for a withheld cell, so that the other samples of its reply still count.
+func (b *servedBlock) appendSample(dst []byte, cell onion.Cell) []byte {
+	geometry := b.cells.Geometry()
+	if b.withheld.Contains(geometry.LocateCell(cell.ShardIndex, cell.CellIndex)) {
+		return append(dst, make([]byte, geometry.SampleSize())...)
+	}
+	return b.cells.AppendSample(dst, cell.ShardIndex, cell.CellIndex)
 }

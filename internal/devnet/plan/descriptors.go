@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/sampler"
 )
 
 const (
@@ -21,8 +21,7 @@ const (
 
 // countConnectionsPerLight returns the number of standing connections of a light node.
 func (plan *Plan) countConnectionsPerLight() int {
-	const maxConnectionCount = 12
-	return min(maxConnectionCount, (plan.Timeline.Network.RelayCount+2)/3+1)
+	return sampler.GetConnectionCount(plan.Timeline.Network.RelayCount)
 }
 
 func (plan *Plan) countDescriptorsPerLight() int {
@@ -51,7 +50,7 @@ func (plan *Plan) CheckOpenFileLimit(host Host, maxOpenFiles int) error {
 	for _, server := range host.Servers {
 		connectionCount := network.StorageCount + network.RelayCount
 		if server.Role == scenario.RoleRelay {
-			connectionCount += min(clientCount, relay.DefaultMaxClientCount)
+			connectionCount += clientCount
 		}
 		if err := checkProcess(server.String(), connectionCount); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/sampler"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	subscriptionPollInterval = 50 * time.Millisecond
 )
 
-// startMembers starts the nodes and waits for their circuits.
+// startMembers starts the nodes and waits for their circuits and standing connections.
 func (s *swarm) startMembers(ctx context.Context) {
 	s.isStarted = true
 	s.recordPresence(history.Presence{Lights: listOnlineIDs(s.members), Online: true})
@@ -37,7 +38,13 @@ func (s *swarm) startMembers(ctx context.Context) {
 	}
 	if !ramp.waitForSubscriptions(ctx, 0) {
 		s.logger.Warn("light nodes lack circuits at the end of start-up", "count", len(ramp.pending))
+		return
 	}
+	connectionCount := sampler.GetConnectionCount(len(s.network.Relays))
+	for _, m := range s.members {
+		ramp.addNode(func() bool { return m.node == nil || m.node.GetStatus().Connections == connectionCount })
+	}
+	ramp.waitForSubscriptions(ctx, 0)
 }
 
 func (s *swarm) newStartRamp() *startRamp {

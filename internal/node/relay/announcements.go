@@ -11,12 +11,10 @@ import (
 )
 
 const (
-	// announcementDelay is how long a header waits for its certificate, so that both travel in one message.
+	// announcementDelay is how long a header waits for its joint certificate, so that both travel in one message.
 	announcementDelay = 2 * time.Second
-	// Within burstInterval of the last announcement, light nodes may need the next one to renew their circuits in time.
-	burstInterval = time.Second
 	// uncertifiedRate (per second) and uncertifiedBurst bound the headers without a certificate that
-	// clients get unasked. The others wait for their certificate or samples, so a flood stops here.
+	// subscribers get unasked. The others wait for their certificate or samples, so a flood stops here.
 	uncertifiedRate, uncertifiedBurst = 2, 8
 	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
 	maxListedRecordCount = 512
@@ -24,109 +22,74 @@ const (
 
 type announcedHeader struct {
 	height      uint64
+	announcedAt time.Time
 	isCertified bool
-	// hasDelivery is set once a client has been sent samples, and may lack only the certificate.
+	// hasDelivery is set once a subscriber has been sent samples, and may lack only the certificate.
 	hasDelivery bool
 }
 
 func newAnnouncement(record ledger.Record) *lightproto.Announcement {
-	return &lightproto.Announcement{Header: record.Header, ShardRoots: *record.ShardRoots, Certificate: record.Certificate}
+	return &lightproto.Announcement{
+		Header: record.Header, ShardRoots: *record.ShardRoots, Certificate: record.JointCertificate,
+	}
 }
 
-// queueNewestHeadersLocked queues the headers of a greeting, and returns all records from the head on.
-func (s *clientSet) queueNewestHeadersLocked(c *client) []ledger.Record {
-	head := s.ledger.Head()
-	records := s.ledger.List(max(head, 1), head+header.HeightWindow, maxListedRecordCount)
-	uncertifiedCount := 0
-	c.queueAnnouncements(slices.DeleteFunc(slices.Clone(records), func(record ledger.Record) bool {
-		if record.Certificate != nil || record.Verified {
-			return false
+// listCertified returns the records with a joint certificate and a height from firstHeight to lastHeight.
+func (e *entry) listCertified(firstHeight, lastHeight uint64) []ledger.Record {
+	records := e.ledger.List(firstHeight, lastHeight, maxListedRecordCount)
+	return slices.DeleteFunc(records, func(record ledger.Record) bool { return record.JointCertificate == nil })
+}
+
+// isAnnouncedOnRequest reports whether light nodes learn of height only by asking.
+func (e *entry) isAnnouncedOnRequest(height uint64) bool {
+	return height+header.HeightWindow < e.getHead()
+}
+
+// handleRecord announces a certified header with the next samples, and schedules the announcement of any other.
+func (e *entry) handleRecord(record ledger.Record) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if record.JointCertificate != nil {
+		e.announceRecord(record)
+	} else if !e.isAnnouncedOnRequest(record.Header.Height) && e.uncertifiedQuota.Allow() {
+		e.scheduled[record.Header.Hash()] = time.Now().Add(announcementDelay)
+	}
+}
+
+// announceRecord queues record for all subscribers, unless they have what it holds.
+func (e *entry) announceRecord(record ledger.Record) {
+	hash, isCertified := record.Header.Hash(), record.JointCertificate != nil
+	previous := e.announced[hash]
+	isNew := previous == nil || (isCertified && !previous.isCertified)
+	if !isNew || record.ShardRoots == nil || record.Rejected || e.isAnnouncedOnRequest(record.Header.Height) {
+		return
+	}
+	message, now := encodeSharedMessage(newAnnouncement(record)), time.Now()
+	e.announced[hash] = &announcedHeader{height: record.Header.Height, announcedAt: now, isCertified: isCertified}
+	for s := range e.subscribers {
+		s.outbox.enqueue(message)
+		s.scheduleFlush(now)
+		if isCertified {
+			s.sendCompleteBundle(hash)
 		}
-		// An announced header must be included, because its certificate is broadcast alone.
-		_, isAnnounced := s.announced[record.Header.Hash()]
-		uncertifiedCount++
-		return !isAnnounced && uncertifiedCount > uncertifiedBurst
-	}))
-	return records
-}
-
-func (s *clientSet) scheduleAnnouncement(record ledger.Record) {
-	if s.isOld(record.Header.Height) || !s.uncertifiedQuota.Allow() {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.scheduled[record.Header.Hash()] = time.Now().Add(announcementDelay)
-}
-
-// isOld reports whether light nodes learn of height only by asking.
-func (s *clientSet) isOld(height uint64) bool { return height+header.HeightWindow < s.ledger.Head() }
-
-// isOmittedIfRejected reports whether a rejected block at height needs no announcement.
-// Light nodes need the certificate of a higher one, so that their height limit follows the relay's.
-func isOmittedIfRejected(height, verifiedHead uint64) bool {
-	return height <= verifiedHead+header.HeightWindow
-}
-
-// announce broadcasts whatever part of record has not been broadcast yet.
-func (s *clientSet) announce(record ledger.Record) {
-	if record.ShardRoots == nil || (record.Rejected && isOmittedIfRejected(record.Header.Height, s.getVerifiedHead())) || s.isOld(record.Header.Height) {
-		return
-	}
-	hash := record.Header.Hash()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous, isAnnounced := s.announced[hash]
-	switch {
-	case !isAnnounced && time.Since(s.announcedAt) > burstInterval:
-		s.broadcastLazilyLocked(newAnnouncement(record))
-	case !isAnnounced:
-		s.broadcastLocked(newAnnouncement(record))
-	case previous.isCertified || record.Certificate == nil:
-		return
-	case previous.hasDelivery:
-		s.broadcastLocked(&lightproto.Certificate{HeaderHash: hash, Certificate: record.Certificate})
-	default:
-		s.broadcastLazilyLocked(&lightproto.Certificate{HeaderHash: hash, Certificate: record.Certificate})
-	}
-	s.announcedAt = time.Now()
-	s.announced[hash] = announcedHeader{height: record.Header.Height, isCertified: record.Certificate != nil}
-}
-
-// ensureAnnounced announces the header with hash now. It returns false if the ledger lacks it.
-func (s *clientSet) ensureAnnounced(hash header.Hash) bool {
-	record, found := s.ledger.Get(hash)
-	if !found || record.ShardRoots == nil {
-		return false
-	}
-	s.announce(record)
-	return true
-}
-
-func (s *clientSet) recordDelivery(hash header.Hash) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if announced, found := s.announced[hash]; found {
-		announced.hasDelivery = true
-		s.announced[hash] = announced
-	}
-}
-
-// announceDue announces the headers whose delay has passed, and forgets expired state.
-func (s *clientSet) announceDue() {
-	now := time.Now()
-	var due []header.Hash
-	s.mutex.Lock()
-	for hash, deadline := range s.scheduled {
-		if now.After(deadline) {
-			due = append(due, hash)
-			delete(s.scheduled, hash)
+		if previous != nil && previous.hasDelivery {
+			s.outbox.startFlush()
 		}
 	}
-	maps.DeleteFunc(s.announced, func(_ header.Hash, announced announcedHeader) bool { return s.isOld(announced.height) })
-	maps.DeleteFunc(s.calls, func(_ header.Hash, call recoveryCall) bool { return call.isExpired(now) })
-	s.mutex.Unlock()
-	for _, hash := range due {
-		s.ensureAnnounced(hash)
+}
+
+// announceScheduled announces the headers whose delay has passed, and forgets old announcements.
+func (e *entry) announceScheduled(now time.Time) {
+	for hash, deadline := range e.scheduled {
+		if now.Before(deadline) {
+			continue
+		}
+		delete(e.scheduled, hash)
+		if record, found := e.ledger.Get(hash); found {
+			e.announceRecord(record)
+		}
 	}
+	maps.DeleteFunc(e.announced, func(_ header.Hash, announced *announcedHeader) bool {
+		return e.isAnnouncedOnRequest(announced.height)
+	})
 }

@@ -2,14 +2,13 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
-
-// urgentHeightCount is the number of heights, from the head down, whose late replies get packets of their own.
-const urgentHeightCount = 2
 
 type rowLoader func(sampler *square.RowSampler, rowIndex int) error
 
@@ -21,43 +20,56 @@ type sampleSource struct {
 }
 
 type requestedCell struct {
-	shardIndex, cellIndex int
-	sample                *[]byte
+	onion.Cell
+	// sample is empty, with the capacity for the result.
+	sample []byte
 }
 
 // serveJobs computes the samples of all jobs in the order of their rows, because a row costs as much as a hundred samples of it.
 func (a *archive) serveJobs(block *blockJobs, source sampleSource) {
 	hash, geometry := block.header.Hash(), block.header.Commitment.Geometry()
-	samples := make([][][]byte, len(block.jobs))
-	var cells []requestedCell
-	for jobIndex, job := range block.jobs {
-		samples[jobIndex] = make([][]byte, len(job.circuits))
-		for index, circuit := range job.circuits {
-			cells = append(cells, requestedCell{circuit.ShardIndex, circuit.Seed.DeriveCellIndex(hash, geometry), &samples[jobIndex][index]})
+	sampleCount, sampleSize := block.countSamples(math.MaxUint32), geometry.SampleSize()
+	buffer := bufferpool.Get(sampleCount * sampleSize)
+	defer buffer.Release()
+	// A sample that cannot be loaded stays zero, and must not reveal what the buffer held.
+	samples := buffer.Bytes[:sampleCount*sampleSize]
+	clear(samples)
+	cells := make([]requestedCell, 0, sampleCount)
+	for _, job := range block.jobs {
+		for _, circuit := range job.circuits {
+			for _, cell := range circuit.DeriveCells(block.header.Height, hash, geometry) {
+				cells = append(cells, requestedCell{cell, samples[len(cells)*sampleSize:][:0:sampleSize]})
+			}
 		}
 	}
-	slices.SortFunc(cells, func(x, y requestedCell) int { return cmp.Or(x.shardIndex-y.shardIndex, x.cellIndex-y.cellIndex) })
-	buffer := bufferpool.Get(len(cells) * geometry.SampleSize())
-	defer buffer.Release()
-	source.computeSamples(geometry, cells, buffer.Bytes)
-	isUrgent := block.header.Height+urgentHeightCount > a.ledger.Head()
-	for jobIndex, job := range block.jobs {
-		a.sendReplies(block.header, job, isUrgent, func(index int) []byte { return samples[jobIndex][index] })
+	if !source.computeSamples(geometry, cells) {
+		a.runtime.CountDrop("old_sample_unavailable")
+	}
+	for _, job := range block.jobs {
+		a.sendReplies(block.header, job, func(*exitCircuit) []byte {
+			next := samples[:onion.ShardsPerClass*sampleSize]
+			samples = samples[len(next):]
+			return next
+		})
 	}
 }
 
-// computeSamples stores the samples in buffer. It leaves a sample nil if its row cannot be loaded.
-func (s sampleSource) computeSamples(geometry square.Geometry, cells []requestedCell, buffer []byte) {
+// computeSamples returns false if a row could not be loaded.
+func (s sampleSource) computeSamples(geometry square.Geometry, cells []requestedCell) (isComplete bool) {
+	slices.SortFunc(cells, func(a, b requestedCell) int { return cmp.Or(a.ShardIndex-b.ShardIndex, a.CellIndex-b.CellIndex) })
 	sampler := square.NewRowSampler(geometry)
 	defer sampler.Release()
-	for index, cell := range cells {
-		dst := buffer[index*geometry.SampleSize():][:0]
-		if s.appendSample != nil {
-			*cell.sample = s.appendSample(dst, cell.shardIndex, cell.cellIndex)
+	isComplete = true
+	for _, cell := range cells {
+		if s.appendSample != nil && s.appendSample(cell.sample, cell.ShardIndex, cell.CellIndex) != nil {
+			continue
 		}
-		rowIndex, column := geometry.LocateCell(cell.shardIndex, cell.cellIndex)
-		if *cell.sample == nil && (sampler.HasRow(rowIndex) || s.loadRow(sampler, rowIndex) == nil) {
-			*cell.sample = sampler.AppendSample(dst, column)
+		rowIndex, column := geometry.LocateCell(cell.ShardIndex, cell.CellIndex)
+		if sampler.HasRow(rowIndex) || s.loadRow(sampler, rowIndex) == nil {
+			sampler.AppendSample(cell.sample, column)
+		} else {
+			isComplete = false
 		}
 	}
+	return isComplete
 }

@@ -1,189 +1,203 @@
 package relay
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
-	// An incomplete bundle is sent pushBundleTimeout after its last reply. It yields no verdict, and on a slow network a shorter
-	// timeout multiplies the writes. A circuit opened after its block may supply the last sample, so its reply waits only
-	// lateBundleTimeout, and as long again for each other such circuit.
-	pushBundleTimeout, lateBundleTimeout = time.Second, 60 * time.Millisecond
-	bundleSweepInterval                  = 30 * time.Millisecond
-	// earlyRepliesTimeout is how long replies wait for this relay to learn their header.
-	earlyRepliesTimeout = 5 * time.Second
-	// maxEarlyRepliesSize bounds those replies over all middles.
-	maxEarlyRepliesSize  = 128 << 20
-	maxEarlyRepliesCount = 32 // Frames per middle.
+	// flushDelay is how long messages wait for a complete bundle. An incomplete one yields no verdict.
+	// However late the replies are, a subscriber gets one write per block and one per flushDelay.
+	flushDelay    = 1250 * time.Millisecond
+	sweepInterval = 250 * time.Millisecond
+	// unknownHeaderTimeout is how long replies wait for this relay to learn their header.
+	unknownHeaderTimeout = 10 * time.Second
+	// maxUnknownReplyCount bounds the replies of one circuit that arrive before their header.
+	maxUnknownReplyCount = onion.SpanLength / 2
+	// busyDelay is how long most circuits must await samples before the relay reports that it is busy.
+	busyDelay = 2*heartbeatInterval + heartbeatInterval/2
 )
 
-// replyBundle collects one client's replies for one block, so that they cost one write.
+// replyBundle collects one subscriber's replies for one block, so that they cost one write.
 type replyBundle struct {
-	message *lightproto.Replies
-	height  uint64
-	// missingCount circuits have not replied, of which missingLateCount were opened after the block.
-	missingCount, missingLateCount int
-	hasLateReply                   bool
-	startedAt, updatedAt           time.Time
-}
-
-// countMissing adds delta to the counts that circuit belongs to.
-func (b *replyBundle) countMissing(circuit *entryCircuit, delta int) {
-	if b.missingCount += delta; b.height <= circuit.headAtOpen {
-		b.missingLateCount += delta
-	}
-}
-
-func (b *replyBundle) isDue(now time.Time) bool {
-	timeout := pushBundleTimeout
-	if b.hasLateReply {
-		timeout = min(timeout, time.Duration(1+b.missingLateCount)*lateBundleTimeout)
-	}
-	return b.missingCount <= 0 || now.Sub(b.updatedAt) > timeout
+	frameKey
+	replies   lightproto.Replies
+	buffer    *bufferpool.Buffer
+	startedAt time.Time
 }
 
 func (c *entryCircuit) awaitsReply(height uint64) bool {
 	return c.heights.Contains(height) && c.replyMask>>(height-c.heights.First)&1 == 0
 }
 
-// adjustBundles accounts for a circuit that opens (delta 1) or ends (delta -1) while bundles are incomplete.
-func (c *client) adjustBundles(circuit *entryCircuit, delta int) {
-	for _, bundle := range c.bundles {
-		if circuit.awaitsReply(bundle.height) {
-			bundle.countMissing(circuit, delta)
-		}
-	}
-}
-
-// earlyReplies arrived before their header.
-type earlyReplies struct {
-	replies  *relayproto.Replies
-	deadline time.Time
-}
-
 func (e *entry) handleReplies(middleIndex int, replies *relayproto.Replies) {
-	isAnnounced := e.clients.ensureAnnounced(replies.HeaderHash)
+	key, now := frameKey{replies.HeaderHash, replies.Height, replies.ReplySize}, time.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	defer e.hasReplies.notify()
-	if isAnnounced {
-		e.bundleReplies(middleIndex, replies)
+	record, isKnown := e.ledger.Get(key.headerHash)
+	if isKnown && !key.isDeliverable(record) {
 		return
 	}
-	link, size := &e.links[middleIndex], len(replies.Entries)
-	for _, early := range link.earlyReplies {
-		size += len(early.replies.Entries)
+	isCertified := record.JointCertificate != nil && record.ShardRoots != nil
+	if isCertified {
+		e.announceRecord(record)
 	}
-	if size > maxEarlyRepliesSize/len(e.links) || len(link.earlyReplies) >= maxEarlyRepliesCount {
-		e.runtime.CountDrop("reply_for_unknown_header")
-		return
-	}
-	replies.Entries = bytes.Clone(replies.Entries)
-	link.earlyReplies = append(link.earlyReplies, earlyReplies{replies, time.Now().Add(earlyRepliesTimeout)})
-}
-
-func (e *entry) bundleReplies(middleIndex int, replies *relayproto.Replies) {
-	record, found := e.ledger.Get(replies.HeaderHash)
-	if !found || record.Header.Height != replies.Height || replies.ReplySize != getEntryReplySize(record.Header) {
-		e.runtime.CountDrop("reply_mismatches_header")
-		return
-	}
-	if record.Rejected {
-		return
-	}
-	now := time.Now()
 	for circuitID, reply := range replies.All() {
 		circuit := e.links[middleIndex].circuits[circuitID]
-		if circuit == nil || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount {
+		if circuit == nil || !circuit.admitReply(key.height, isKnown) {
 			continue
 		}
-		circuit.replyCount++
-		bundle := e.getBundle(circuit.client, replies, now)
-		bundle.message.Add(circuit.clientID, reply)
-		bundle.updatedAt, bundle.hasLateReply = now, bundle.hasLateReply || replies.Height <= circuit.headAtOpen
-		circuit.replyMask |= 1 << (replies.Height - circuit.heights.First)
-		if bundle.countMissing(circuit, -1); bundle.missingCount <= 0 {
-			e.sendDueBundles(circuit.client, now)
+		circuit.subscriber.getBundle(key, now).replies.Add(circuit.clientID, reply)
+		if isCertified {
+			circuit.subscriber.sendCompleteBundle(key.headerHash)
 		}
 	}
 }
 
-// getBundle starts a bundle if c has none for the block of replies.
-func (e *entry) getBundle(c *client, replies *relayproto.Replies, now time.Time) *replyBundle {
-	for _, bundle := range c.bundles {
-		if bundle.message.HeaderHash == replies.HeaderHash {
+// isDeliverable reports whether replies with this key match record, and a light node can have a use for them.
+func (k frameKey) isDeliverable(record ledger.Record) bool {
+	replySize := onion.GetExitReplySize(record.Header.Commitment.Geometry()) + onion.MiddleReplyOverhead
+	return !record.Rejected && k.height == record.Header.Height && k.replySize == replySize
+}
+
+// admitReply records a reply, unless the circuit does not cover height or is over a quota.
+func (c *entryCircuit) admitReply(height uint64, hasKnownHeader bool) bool {
+	if !c.heights.Contains(height) || c.replyCount >= maxCircuitReplyCount {
+		return false
+	}
+	if !hasKnownHeader {
+		if c.unknownReplyCount >= maxUnknownReplyCount {
+			return false
+		}
+		c.unknownReplyCount++
+	}
+	c.replyCount++
+	c.replyMask |= 1 << (height - c.heights.First)
+	return true
+}
+
+// getBundle starts a bundle if s has none for key.
+func (s *subscriber) getBundle(key frameKey, now time.Time) *replyBundle {
+	for _, bundle := range s.bundles {
+		if bundle.frameKey == key {
 			return bundle
 		}
 	}
-	bundle := &replyBundle{message: repliesPool.Get().(*lightproto.Replies), height: replies.Height, startedAt: now}
-	coveringCount := 0
-	for _, circuit := range c.circuits {
-		if circuit.awaitsReply(replies.Height) {
-			bundle.countMissing(circuit, 1)
-		} else if circuit.heights.Contains(replies.Height) {
-			coveringCount++
-		}
-	}
-	if bundle.missingCount == 0 { // A second header for the height.
-		bundle.missingCount = coveringCount
-	}
-	entries := slices.Grow(bundle.message.Entries[:0], bundle.missingCount*(2+replies.ReplySize))
-	*bundle.message = lightproto.Replies{HeaderHash: replies.HeaderHash, ReplySize: replies.ReplySize, Entries: entries}
-	c.bundles, e.waiting[c] = append(c.bundles, bundle), struct{}{}
+	bundle := &replyBundle{frameKey: key, buffer: bufferpool.Get(onion.ClassCount * (2 + key.replySize)), startedAt: now}
+	bundle.replies = lightproto.Replies{HeaderHash: key.headerHash, ReplySize: key.replySize, Entries: bundle.buffer.Bytes[:0]}
+	s.bundles = append(s.bundles, bundle)
+	s.scheduleFlush(now)
 	return bundle
 }
 
-func (e *entry) sendDueBundles(c *client, now time.Time) {
-	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *replyBundle) bool {
-		isDue := bundle.isDue(now)
-		if isDue {
-			e.clients.recordDelivery(bundle.message.HeaderHash)
-			c.outbox.send(bundle.message)
-			e.runtime.ObserveStage("entry", now.Sub(bundle.startedAt))
-		}
-		return isDue
+func (s *subscriber) scheduleFlush(now time.Time) {
+	if s.flushAt.IsZero() {
+		s.flushAt = now.Add(flushDelay)
+	}
+}
+
+// sendCompleteBundle writes the bundle of a certified header if every circuit that covers it has replied.
+func (s *subscriber) sendCompleteBundle(hash header.Hash) {
+	index := slices.IndexFunc(s.bundles, func(bundle *replyBundle) bool {
+		return bundle.headerHash == hash && !slices.ContainsFunc(s.circuits, func(circuit *entryCircuit) bool {
+			return circuit.awaitsReply(bundle.height)
+		})
 	})
-	if len(c.bundles) == 0 {
-		delete(e.waiting, c)
+	if index < 0 {
+		return
+	}
+	s.queueBundle(s.bundles[index])
+	s.outbox.startFlush()
+	s.bundles = slices.Delete(s.bundles, index, index+1)
+	if len(s.bundles) == 0 {
+		s.flushAt = time.Time{}
 	}
 }
 
-func (e *entry) discardBundles(hash header.Hash) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for c := range e.waiting {
-		c.bundles = slices.DeleteFunc(c.bundles, func(bundle *replyBundle) bool { return bundle.message.HeaderHash == hash })
+func (s *subscriber) queueBundle(bundle *replyBundle) {
+	const maxPrefixSize = 64
+	buffer := bufferpool.Get(maxPrefixSize + len(bundle.replies.Entries))
+	data := lightproto.Append(buffer.Bytes[:0], &bundle.replies)
+	bundle.buffer.Release()
+	s.outbox.enqueue(queuedMessage{data: data, sampleHeight: bundle.height, buffer: buffer})
+}
+
+// queueBundles moves every bundle whose header is known to the outbox, complete or not.
+func (e *entry) queueBundles(s *subscriber) {
+	bundles, now := s.bundles, time.Now()
+	s.bundles = nil
+	for _, bundle := range bundles {
+		record, _ := e.ledger.Get(bundle.headerHash)
+		switch {
+		case record.ShardRoots == nil && now.Sub(bundle.startedAt) < unknownHeaderTimeout:
+			s.bundles = append(s.bundles, bundle)
+		case record.ShardRoots == nil:
+			e.runtime.CountDrop("reply_for_unknown_header")
+		case bundle.isDeliverable(record):
+			e.announceRecord(record)
+			if announced := e.announced[bundle.headerHash]; announced != nil && !announced.isCertified {
+				announced.hasDelivery = true
+				if s.subscribedAt.After(announced.announcedAt) {
+					s.outbox.enqueue(encodeMessage(newAnnouncement(record)))
+				}
+			}
+			s.queueBundle(bundle)
+		}
+	}
+	s.flushAt = time.Time{}
+	if len(s.bundles) > 0 {
+		s.scheduleFlush(now)
 	}
 }
 
-func (e *entry) flushOverdueReplies() {
+func (e *entry) flushOverdue() {
 	now := time.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for middleIndex := range e.links {
-		link := &e.links[middleIndex]
-		link.earlyReplies = slices.DeleteFunc(link.earlyReplies, func(early earlyReplies) bool {
-			if e.clients.ensureAnnounced(early.replies.HeaderHash) {
-				e.bundleReplies(middleIndex, early.replies)
-				return true
-			}
-			e.hasReplies.notify()
-			return now.After(early.deadline)
-		})
-	}
-	for c := range e.waiting {
-		e.sendDueBundles(c, now)
-		e.hasReplies.notify()
+	e.announceScheduled(now)
+	for s := range e.subscribers {
+		if !s.flushAt.IsZero() && !now.Before(s.flushAt) {
+			e.queueBundles(s)
+			s.outbox.startFlush()
+		}
 	}
 }
 
-func getEntryReplySize(sampled header.Header) int {
-	return sampled.Commitment.Geometry().SampleSize() + onion.ExitReplyOverhead + onion.MiddleReplyOverhead
+// measureLoad finds out whether most circuits await the samples of a recent certified block.
+// Faulty relays are too few to cause that, so it shows that the whole network is late.
+func (e *entry) measureLoad() {
+	head := e.getHead()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, announced := range e.announced {
+		if announced.isCertified && isRecent(announced.height, head) && e.isAwaitedByMost(announced.height) {
+			return
+		}
+	}
+	e.promptAt.Store(new(time.Now()))
 }
+
+func (e *entry) isAwaitedByMost(height uint64) bool {
+	coveringCount, awaitingCount := 0, 0
+	for s := range e.subscribers {
+		for _, circuit := range s.circuits {
+			if circuit.heights.Contains(height) {
+				coveringCount++
+			}
+			if circuit.awaitsReply(height) {
+				awaitingCount++
+			}
+		}
+	}
+	return 2*awaitingCount > coveringCount
+}
+
+// isBusy is also true while measureLoad does not run, because this relay or most others are stalled.
+func (e *entry) isBusy() bool { return time.Since(*e.promptAt.Load()) > busyDelay }

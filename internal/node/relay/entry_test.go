@@ -22,6 +22,8 @@ type rawClient struct {
 	mutex    sync.Mutex
 	statuses map[uint16]bool
 	replies  map[header.Hash][]byte
+	messages []lightproto.Message
+	hints    *lightproto.Hints
 	isClosed bool
 }
 
@@ -34,6 +36,7 @@ func connectRawClient(t *testing.T, c *relaytest.Cluster, entryIndex int) *rawCl
 		for client.readMessage() {
 		}
 	}()
+	client.exchangeData(lightproto.Append(nil, &lightproto.Subscribe{}))
 	return client
 }
 
@@ -41,10 +44,13 @@ func (r *rawClient) readMessage() bool {
 	data, err := r.conn.Read()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isClosed = err != nil || lightproto.Decode(data, func(message lightproto.Message) error {
+	r.isClosed = err != nil || lightproto.Decode(bytes.Clone(data), func(message lightproto.Message) error {
+		r.messages = append(r.messages, message)
 		switch typed := message.(type) {
 		case *lightproto.CircuitStatus:
-			r.statuses[typed.CircuitID] = typed.Established
+			r.statuses[typed.CircuitID] = typed.State == lightproto.CircuitEstablished
+		case *lightproto.Hints:
+			r.hints = typed
 		case *lightproto.Replies:
 			for _, reply := range typed.All() {
 				r.replies[typed.HeaderHash] = bytes.Clone(reply)
@@ -71,7 +77,12 @@ func (r *rawClient) exchangeData(data []byte) (establishedCount, refusedCount in
 
 func (r *rawClient) newOpen(circuitID uint16, path onion.Path) *lightproto.Open {
 	heights := onion.HeightRange{First: 1, Last: 1}
-	layer := onion.SealRequests(r.cluster.Network, []onion.Request{{Path: path, Heights: heights}})[0].Layer
+	request := onion.Request{Path: path, Subscription: onion.Subscription{Heights: heights}}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request.Incarnation = r.hints.Incarnations[path.Middle]
+	network := r.cluster.Network
+	layer, _ := request.Seal(network, onion.Encapsulate(network, path.Middle), onion.Encapsulate(network, path.Exit))
 	return &lightproto.Open{Route: lightproto.Route{CircuitID: circuitID, MiddleIndex: path.Middle, Heights: heights}, Layer: layer}
 }
 
@@ -112,7 +123,7 @@ func TestMalformedMessageClosesOnlyItsConnection(t *testing.T) {
 		for name, data := range map[string][]byte{
 			"unknown type":     {0xff, 0, 0, 0, 0},
 			"huge length":      {32, 0xff, 0xff, 0xff, 0xff},
-			"downlink message": lightproto.Append(nil, &lightproto.Beacons{}),
+			"downlink message": lightproto.Append(nil, &lightproto.Hints{}),
 			"absent middle":    lightproto.Append(nil, &lightproto.Open{Route: lightproto.Route{MiddleIndex: 6, Heights: onion.HeightRange{First: 1, Last: 1}}}),
 		} {
 			if _, _, isClosed := connectRawClient(t, c, 0).exchangeData(data); !isClosed {

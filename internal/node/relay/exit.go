@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/square"
@@ -18,13 +19,13 @@ import (
 type exit struct {
 	*peers
 	archive *archive
-	queue   requestQueue[onion.OpenedExitLayer]
-	middles []subscriberLink // By middle index.
+	queue   requestQueue
+	middles []middleCircuits // By middle index.
 }
 
-type subscriberLink struct {
+type middleCircuits struct {
 	mutex       sync.Mutex
-	circuits    []exitCircuit // In arrival order.
+	circuits    []*exitCircuit // In arrival order.
 	lastBatchID uint64
 }
 
@@ -39,17 +40,16 @@ type exitCircuit struct {
 type replyJob struct {
 	middleIndex               int
 	firstBatchID, lastBatchID uint64
-	circuits                  []exitCircuit // Includes all of the batches' circuits that cover the block's height.
+	circuits                  []*exitCircuit // All of the batches' circuits that cover the block's height.
 }
 
 func newExit(links *peers, archive *archive) *exit {
-	x := &exit{peers: links, archive: archive, middles: make([]subscriberLink, links.relayCount())}
-	x.queue.accept = x.acceptRequests
-	x.queue.open = func(layers []onion.ReceivedLayer) []onion.OpenedExitLayer {
-		return onion.OpenExitLayers(x.runtime.Network, x.runtime.Key.Onion, layers)
-	}
+	x := &exit{peers: links, archive: archive, middles: make([]middleCircuits, links.relayCount())}
+	x.queue.process = x.acceptRequests
 	x.queue.handleRequests(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize)
-	links.onLinkDown(func(middleIndex int) { x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true }) })
+	links.onLinkChange(false, func(middleIndex int) {
+		x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true })
+	})
 	links.registerGauge("dasnet_relay_exit_circuits", "Circuits whose exit is this relay.", x.countCircuits)
 	return x
 }
@@ -58,26 +58,37 @@ func (x *exit) listTasks() []task {
 	return append(x.archive.listTasks(), x.queue.run, repeatTask(expiryInterval, x.expireCircuits))
 }
 
-func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request, opened []onion.OpenedExitLayer) {
-	head, link := x.ledger.Head(), &x.middles[middleIndex]
-	var accepted []exitCircuit
-	link.mutex.Lock()
-	for index, request := range requests {
-		switch layer := &opened[index]; {
-		case layer.Err != nil:
-			x.runtime.CountDrop("request_invalid")
-		case !hasLinkCapacity(len(link.circuits), request.Heights, head):
-			x.runtime.CountDrop("peer_circuit_quota")
-		default:
-			circuit := exitCircuit{lifetime: lifetime{heights: request.Heights}, Subscription: layer.Subscription, id: request.CircuitID, key: layer.Key}
-			link.circuits, accepted = append(link.circuits, circuit), append(accepted, circuit)
-		}
+// acceptRequests accepts or refuses a whole batch, so that an exit cannot mark one circuit for a colluding entry.
+func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
+	link, batchID := &x.middles[middleIndex], requests[0].CircuitID
+	if !hasLinkCapacity(link.countCircuits(), requests[0].Heights, x.getHead()) {
+		x.runtime.CountDrop("peer_circuit_quota")
+		x.refuseBatch(middleIndex, batchID)
+		return
 	}
-	link.lastBatchID = requests[0].CircuitID
+	var accepted []*exitCircuit
+	for _, request := range requests {
+		layer := (*onion.ExitLayer)(request.Layer)
+		subscription, key, err := layer.Open(x.runtime.Network, x.runtime.Key.Onion, middleIndex, request.Heights)
+		if err != nil {
+			x.runtime.CountDrop("request_invalid")
+			continue
+		}
+		accepted = append(accepted, &exitCircuit{lifetime{heights: request.Heights}, subscription, request.CircuitID, key})
+	}
+	link.mutex.Lock()
+	link.circuits = append(link.circuits, accepted...)
+	link.lastBatchID = batchID
 	link.mutex.Unlock()
-	x.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, []relayproto.Status{{CircuitID: requests[0].CircuitID, Established: len(accepted) > 0}})
 	// A block verified from here on is pushed; the archive serves those verified earlier.
-	x.archive.serveBatch(middleIndex, requests[0].CircuitID, accepted)
+	if !x.archive.serveBatch(middleIndex, batchID, accepted) {
+		x.refuseBatch(middleIndex, batchID)
+	}
+}
+
+func (p *peers) refuseBatch(middleIndex int, batchID uint64) {
+	refusal := relayproto.Status{CircuitID: batchID, State: lightproto.CircuitOverloaded}
+	p.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, []relayproto.Status{refusal})
 }
 
 // pushBlock sends every subscribed cell of a verified block. Each middle gets
@@ -94,11 +105,17 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 		group.Go(func() error {
 			link := &x.middles[middleIndex]
 			link.mutex.Lock()
-			defer link.mutex.Unlock()
-			job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: link.circuits}
-			buffer := make([]byte, 0, cells.Geometry().SampleSize())
-			x.sendReplies(verified, job, true, func(index int) []byte {
-				return cells.AppendSample(buffer, job.circuits[index].ShardIndex, job.circuits[index].Seed.DeriveCellIndex(hash, cells.Geometry()))
+			job := replyJob{
+				middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height),
+			}
+			link.mutex.Unlock()
+			buffer := make([]byte, 0, onion.GetExitReplySize(cells.Geometry()))
+			x.sendReplies(verified, job, func(circuit *exitCircuit) []byte {
+				samples := buffer
+				for _, cell := range circuit.DeriveCells(verified.Height, hash, cells.Geometry()) {
+					samples = cells.AppendSample(samples, cell.ShardIndex, cell.CellIndex)
+				}
+				return samples
 			})
 			return nil
 		})
@@ -108,11 +125,7 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 	x.archive.storeBlock(verified, cells)
 }
 
-// selectCovering returns circuits itself if all of them cover height.
-func selectCovering(circuits []exitCircuit, height uint64) (covering []exitCircuit) {
-	if !slices.ContainsFunc(circuits, func(circuit exitCircuit) bool { return !circuit.heights.Contains(height) }) {
-		return circuits
-	}
+func selectCovering(circuits []*exitCircuit, height uint64) (covering []*exitCircuit) {
 	for _, circuit := range circuits {
 		if circuit.heights.Contains(height) {
 			covering = append(covering, circuit)
@@ -121,37 +134,29 @@ func selectCovering(circuits []exitCircuit, height uint64) (covering []exitCircu
 	return covering
 }
 
-// sendReplies omits the reply of job.circuits[index] if getSample(index) is nil.
-func (p *peers) sendReplies(sampled header.Header, job replyJob, isUrgent bool, getSample func(index int) []byte) {
+// sendReplies calls getSamples for each of the job's circuits in order.
+func (p *peers) sendReplies(sampled header.Header, job replyJob, getSamples func(*exitCircuit) []byte) {
 	frame := relayproto.Replies{
 		HeaderHash: sampled.Hash(), Height: sampled.Height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID,
-		ReplySize: sampled.Commitment.Geometry().SampleSize() + onion.ExitReplyOverhead,
+		ReplySize: onion.GetExitReplySize(sampled.Commitment.Geometry()),
 	}
-	p.sendReplyFrame(job.middleIndex, relayproto.KindMiddleReplies, isUrgent, frame, len(job.circuits), func(frame *relayproto.Replies) {
-		for index := range job.circuits {
-			circuit := &job.circuits[index]
-			if !circuit.heights.Contains(sampled.Height) {
-				continue
-			}
-			if sample := getSample(index); sample != nil {
-				frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, sample)
-			} else {
-				p.runtime.CountDrop("old_sample_unavailable")
-			}
+	p.sendReplyFrame(job.middleIndex, relayproto.KindMiddleReplies, frame, len(job.circuits), func(frame *relayproto.Replies) {
+		for _, circuit := range job.circuits {
+			frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, getSamples(circuit))
 		}
 	})
 }
 
-func (l *subscriberLink) removeCircuits(shouldRemove func(*exitCircuit) bool) {
+func (l *middleCircuits) removeCircuits(shouldRemove func(*exitCircuit) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	kept := l.circuits[:0]
-	for index := range l.circuits {
-		if !shouldRemove(&l.circuits[index]) {
-			kept = append(kept, l.circuits[index])
-		}
-	}
-	l.circuits = kept
+	l.circuits = slices.DeleteFunc(l.circuits, shouldRemove)
+}
+
+func (l *middleCircuits) countCircuits() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.circuits)
 }
 
 func (x *exit) expireCircuits() {
@@ -163,10 +168,7 @@ func (x *exit) expireCircuits() {
 
 func (x *exit) countCircuits() (count int) {
 	for index := range x.middles {
-		link := &x.middles[index]
-		link.mutex.Lock()
-		count += len(link.circuits)
-		link.mutex.Unlock()
+		count += x.middles[index].countCircuits()
 	}
 	return count
 }

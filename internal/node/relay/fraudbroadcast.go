@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"bytes"
-	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,37 +9,55 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
-// announceFraud queues proof for every client, and leaves it to flushFraudProofs to wake their writers.
-func (s *clientSet) announceFraud(rejected header.Header, proof []byte) {
-	message := &lightproto.Fraud{Header: rejected, Proof: bytes.Clone(proof)}
-	isOmitted := isOmittedIfRejected(rejected.Height, s.getVerifiedHead())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isOmitted {
-		for c := range s.clients {
-			c.outbox.discardAnnouncement(rejected)
-		}
-	}
-	s.broadcastLazilyLocked(message)
-	s.unsentProofSize += len(proof)
-	s.hasFraudProofs.notify()
+const (
+	// fraudPushRate, in bytes per second, spreads the copies of a proof so that they leave room on the relay's uplink.
+	fraudPushRate = 100 << 20
+	// maxFraudPushDuration bounds that spread, so that the notices which follow it leave time for P3.
+	maxFraudPushDuration = 3 * time.Second
+	// fraudNoticeDelay lets other entries finish their pushes, so that few nodes request a second copy.
+	fraudNoticeDelay    = time.Second
+	fraudNoticeDuration = time.Second
+	fraudWriteInterval  = 50 * time.Millisecond
+)
+
+func newFraudNotice(rejected header.Header) *lightproto.FraudNotice {
+	return &lightproto.FraudNotice{Height: rejected.Height, HeaderHash: rejected.Hash()}
 }
 
-// flushFraudProofs spreads the writes, because all copies at once would fill the relay's uplink and delay its beacons.
-func (s *clientSet) flushFraudProofs(ctx context.Context) error {
-	const stepDuration, stepSize, maxStepCount = 50 * time.Millisecond, 3 << 20, 40
-	for s.hasFraudProofs.wait(ctx) {
-		s.mutex.Lock()
-		clients := slices.Collect(maps.Keys(s.clients))
-		groupSize := 1 + max(stepSize/max(s.unsentProofSize, 1), len(clients)/maxStepCount)
-		s.unsentProofSize = 0
-		s.mutex.Unlock()
-		for group := range slices.Chunk(clients, groupSize) {
-			for _, c := range group {
-				c.outbox.pending.notify()
-			}
-			timing.Sleep(ctx, stepDuration)
+// broadcastFraud pushes proof to the subscribers, and then sends every other connection a notice.
+// The schedule depends on neither the relay's load nor other proofs.
+func (e *entry) broadcastFraud(rejected header.Header, proof []byte) {
+	message := encodeSharedMessage(&lightproto.Fraud{Header: rejected, Proof: proof})
+	notice := encodeSharedMessage(newFraudNotice(rejected))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var subscribed, standby []*outbox
+	for c := range e.clients {
+		if c.subscriber != nil && !e.isAnnouncedOnRequest(rejected.Height) {
+			subscribed = append(subscribed, &c.outbox)
+		} else {
+			standby = append(standby, &c.outbox)
 		}
 	}
-	return nil
+	pushDuration := time.Duration(float64(len(subscribed)) * float64(len(proof)) / fraudPushRate * float64(time.Second))
+	go func() {
+		e.spreadWrites(subscribed, message, min(pushDuration, maxFraudPushDuration))
+		timing.Sleep(e.sessionContext, fraudNoticeDelay)
+		e.spreadWrites(standby, notice, fraudNoticeDuration)
+	}()
+}
+
+// spreadWrites sends message to all outboxes at an even rate. A late step does not delay the later ones.
+func (e *entry) spreadWrites(outboxes []*outbox, message queuedMessage, duration time.Duration) {
+	stepAt, stepCount := time.Now(), 1+int(duration/fraudWriteInterval)
+	for group := range slices.Chunk(outboxes, 1+len(outboxes)/stepCount) {
+		if delay := time.Until(stepAt); delay > 0 && !timing.Sleep(e.sessionContext, delay) {
+			return
+		}
+		for _, o := range group {
+			o.enqueue(message)
+			o.startFlush()
+		}
+		stepAt = stepAt.Add(fraudWriteInterval)
+	}
 }

@@ -14,8 +14,8 @@ const (
 	expiryInterval = 8 * time.Second
 	// maxHeadDistance is how far a light node's head may differ from a relay's.
 	maxHeadDistance = 2 * header.HeightWindow
-	// noticeBatchDelay is how long an entry collects hints and refusals, so that relays that fail together cost a client one step.
-	noticeBatchDelay = 50 * time.Millisecond
+	// recentHeightCount is the number of heights, from the head down, that take priority over older ones.
+	recentHeightCount = 8
 	// requestBatchDelay is how long an entry or a middle collects requests before it shuffles them.
 	requestBatchDelay = 25 * time.Millisecond
 	// renewalBatchDelay is the same for renewals.
@@ -40,9 +40,14 @@ func (l *lifetime) checkExpired(head uint64, now time.Time) bool {
 	return now.Sub(l.idleSince) > lightproto.CircuitLinger
 }
 
+func isRecent(height, head uint64) bool { return height+recentHeightCount > head }
+
+// subtractHeights returns height - count, and at least 1.
+func subtractHeights(height, count uint64) uint64 { return max(height, count+1) - count }
+
 // hasLinkCapacity applies the per-peer quota. Circuits for old heights cannot use the last quarter.
 func hasLinkCapacity(circuitCount int, heights onion.HeightRange, head uint64) bool {
-	if heights.Last < head {
+	if !isRecent(heights.Last, head) {
 		return circuitCount < relayproto.MaxLinkCircuitCount*3/4
 	}
 	return circuitCount < relayproto.MaxLinkCircuitCount

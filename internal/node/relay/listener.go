@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	goruntime "runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,8 +17,16 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-// DefaultMaxClientCount is the default of Options.MaxClientCount.
-const DefaultMaxClientCount = 16000
+const (
+	// DefaultClientsPerCore times the number of cores is the default of Options.MaxClientCount.
+	DefaultClientsPerCore = 4000
+	// connectionsPerClient leaves a quarter more than the 12 connections that each light node holds.
+	connectionsPerClient = 15
+)
+
+func (o Options) getMaxClientCount() int {
+	return cmp.Or(o.MaxClientCount, DefaultClientsPerCore*goruntime.GOMAXPROCS(0))
+}
 
 // prepareListener checks options and that their address is free, and returns the function that listens on it.
 func prepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
@@ -35,7 +44,7 @@ func prepareListener(runtime *service.Runtime, options Options) (func() (net.Lis
 			return nil, err
 		}
 	}
-	maxConnectionCount := cmp.Or(options.MaxClientCount, DefaultMaxClientCount)
+	maxConnectionCount := connectionsPerClient * options.getMaxClientCount()
 	listen := func() (net.Listener, error) {
 		listener, err := service.Listen(address, maxConnectionCount, runtime.CountDrop)
 		if err != nil {

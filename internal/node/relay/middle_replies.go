@@ -121,9 +121,8 @@ func (m *middle) releasePool(key poolKey) (frameCount int) {
 	delete(m.pools, key)
 	for _, frame := range pool.frames {
 		for index, circuit := range frame.circuits {
-			if link := &m.entries[circuit.entryIndex]; !circuit.isDetached {
-				link.replies = append(link.replies, frame.getReply(index))
-			}
+			link := &m.entries[circuit.entryIndex]
+			link.replies = append(link.replies, frame.getReply(index))
 		}
 	}
 	for entryIndex := range m.entries {
@@ -132,7 +131,7 @@ func (m *middle) releasePool(key poolKey) (frameCount int) {
 		link.replies = slices.Delete(link.replies, 0, len(link.replies))
 	}
 	for _, frame := range pool.frames {
-		m.exits[frame.circuits[0].exitIndex].retainFrame(frame)
+		frame.buffer.Release()
 	}
 	if key.isPush {
 		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
@@ -145,7 +144,7 @@ func (m *middle) forwardReplies(entryIndex int, key frameKey, replies []pooledRe
 	slices.SortFunc(replies, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
 	for batch := range slices.Chunk(replies, relayproto.MaxLinkCircuitCount) {
 		frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
-		m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, true, frame, len(batch), func(frame *relayproto.Replies) {
+		m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, frame, len(batch), func(frame *relayproto.Replies) {
 			for _, reply := range batch {
 				frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
 			}

@@ -6,59 +6,70 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 // renewalReleaseDelay keeps the exits' decryption of renewals away from the block that was just certified.
-const renewalReleaseDelay = 2500 * time.Millisecond
+const renewalReleaseDelay = 1500 * time.Millisecond
 
-func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request, opened []onion.OpenedMiddleLayer) {
-	head := m.ledger.Head()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for index, request := range requests {
-		if refusal := m.addCircuit(entryIndex, request, opened[index], head); refusal != "" {
-			m.refuseRequest(entryIndex, request, refusal)
-		} else if head == 0 || request.Heights.First <= max(m.dueHeight, head+1) {
-			m.hasDueRequests = true
-			m.hasRequests.notify()
+func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {
+	head := m.getHead()
+	for _, request := range requests {
+		layer := (*onion.MiddleLayer)(request.Layer)
+		forward, key, err := layer.Open(m.runtime.Network, m.runtime.Key.Onion, entryIndex, request.Heights)
+		m.mutex.Lock()
+		state, dropReason := lightproto.CircuitLost, "request_invalid"
+		if err == nil {
+			state, dropReason = m.admitRequest(entryIndex, request, &forward, head)
 		}
+		if state == lightproto.CircuitEstablished {
+			m.addCircuit(entryIndex, request, &forward, key, head)
+		} else {
+			m.runtime.CountDrop(dropReason)
+		}
+		// The middle confirms by itself, because the exit's confirmation would identify the exit by its timing.
+		m.queueStatus(entryIndex, relayproto.Status{CircuitID: request.CircuitID, State: state})
+		m.mutex.Unlock()
 	}
 }
 
-// addCircuit returns the reason for which it refuses the request, or "".
-func (m *middle) addCircuit(entryIndex int, request relayproto.Request, opened onion.OpenedMiddleLayer, head uint64) (refusal string) {
+func (m *middle) admitRequest(
+	entryIndex int, request relayproto.Request, forward *onion.Forward, head uint64,
+) (state lightproto.CircuitState, dropReason string) {
 	link, tag := &m.entries[entryIndex], (*onion.MiddleLayer)(request.Layer).ReplayTag()
 	switch {
-	case opened.Err != nil || opened.ExitIndex == entryIndex || link.circuits[request.CircuitID] != nil:
-		return "request_invalid"
-	case !m.isConnected(opened.ExitIndex):
-		return "exit_unreachable"
+	case forward.ExitIndex == entryIndex || link.circuits[request.CircuitID] != nil:
+		return lightproto.CircuitLost, "request_invalid"
+	case forward.Incarnation != m.monitor.incarnation || !link.replays.admit(tag, forward.IssueHeight, head):
+		return lightproto.CircuitLost, "request_replayed_or_stale"
+	case !m.monitor.isPeerUp(forward.ExitIndex):
+		return lightproto.CircuitLost, "exit_unreachable"
 	case !hasLinkCapacity(len(link.circuits), request.Heights, head):
-		return "peer_circuit_quota"
-	case m.circuits[tag] != nil || !link.replays.admit(tag, opened.IssueHeight, head):
-		return "request_replayed_or_stale"
+		return lightproto.CircuitOverloaded, "peer_circuit_quota"
 	}
+	return lightproto.CircuitEstablished, ""
+}
+
+func (m *middle) addCircuit(entryIndex int, request relayproto.Request, forward *onion.Forward, key onion.MiddleKey, head uint64) {
 	circuit := &middleCircuit{
-		lifetime: lifetime{heights: request.Heights}, key: opened.Key, tag: tag,
-		entryIndex: entryIndex, entryID: request.CircuitID, exitIndex: opened.ExitIndex,
+		lifetime: lifetime{heights: request.Heights}, key: key,
+		entryIndex: entryIndex, entryID: request.CircuitID, exitIndex: forward.ExitIndex,
 	}
-	link.circuits[request.CircuitID], m.circuits[tag] = circuit, circuit
-	exit := &m.exits[opened.ExitIndex]
-	exit.requests = append(exit.requests, queuedRequest[middleCircuit]{circuit, bytes.Clone(opened.Layer[:])})
-	return ""
+	m.entries[entryIndex].circuits[request.CircuitID] = circuit
+	exit := &m.exits[forward.ExitIndex]
+	exit.requests = append(exit.requests, queuedRequest[middleCircuit]{circuit, bytes.Clone(forward.Layer[:])})
+	m.hasDueRequests = m.hasDueRequests || request.Heights.First <= max(m.dueHeight, head+1)
 }
 
 // updateDueHeight makes a renewal due only one block before its span starts, so all nodes' renewals leave in one shuffled batch.
 func (m *middle) updateDueHeight() {
-	head, now := m.ledger.Head(), time.Now()
+	head, now := m.getHead(), time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if head != m.head {
-		m.head, m.headSince = head, now
-	}
+	m.head = head
 	if head > m.decidedHeight {
 		m.decidedHeight, m.decidedAt = head, now
 	}
@@ -83,7 +94,7 @@ func (m *middle) flushRequests() (packetCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index := range m.exits {
-		if m.hasDueRequests && m.sendRequests(index, m.takeDueRequests(index)) {
+		if m.hasDueRequests && m.sendDueRequests(index) {
 			packetCount++
 		}
 	}
@@ -100,20 +111,23 @@ func (m *middle) flushRequests() (packetCount int) {
 	return packetCount
 }
 
-func (m *middle) takeDueRequests(exitIndex int) (due []queuedRequest[middleCircuit]) {
-	m.exits[exitIndex].requests = slices.DeleteFunc(m.exits[exitIndex].requests, func(queued queuedRequest[middleCircuit]) bool {
-		heights := queued.circuit.heights
-		isDue := m.head == 0 || heights.First <= m.dueHeight
-		if isDue && !queued.circuit.isRemoved {
-			due = append(due, queued)
-			// No verdict waits for a renewal's confirmation, and the exit's would identify the exit by its timing.
-			if m.head > 0 && heights.First > m.head && heights.Len() == onion.SpanLength {
-				m.reportStatus(queued.circuit, true)
-			}
+// sendDueRequests puts old heights in batches of their own, which the exit may refuse.
+func (m *middle) sendDueRequests(exitIndex int) (isUrgent bool) {
+	var recent, old, held []queuedRequest[middleCircuit]
+	for _, queued := range m.exits[exitIndex].requests {
+		switch heights := queued.circuit.heights; {
+		case queued.circuit.isRemoved:
+		case heights.First > m.dueHeight:
+			held = append(held, queued)
+		case isRecent(heights.Last, m.head):
+			recent = append(recent, queued)
+		default:
+			old = append(old, queued)
 		}
-		return isDue || queued.circuit.isRemoved
-	})
-	return due
+	}
+	m.exits[exitIndex].requests = held
+	isUrgent = m.sendRequests(exitIndex, recent)
+	return m.sendRequests(exitIndex, old) || isUrgent
 }
 
 // sendRequests reports whether one of due is for the next block or an earlier one.

@@ -1,14 +1,11 @@
 package relay
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -16,173 +13,157 @@ import (
 const (
 	// maxOutboxSize is the queue size at which a light node is disconnected.
 	maxOutboxSize = 8 << 20
-	// Once all queues together pass maxTotalOutboxSize, the limit of each is pressuredOutboxSize.
-	// Fraud proofs do not count toward the total when all queues share one copy.
-	maxTotalOutboxSize  = 256 << 20
-	pressuredOutboxSize = 64 << 10
-	// targetWriteSize is the size at which the writer stops adding messages to one write.
-	targetWriteSize = 256 << 10
-	// firstHeartbeatDelay puts the heartbeat that follows a block's samples before the next block.
-	firstHeartbeatDelay = 2 * time.Second
+	// Once all queues together own maxTotalOutboxSize, the limit of each is pressuredOutboxSize.
+	maxTotalOutboxSize  = 128 << 20
+	pressuredOutboxSize = 128 << 10
+	// maxWriteSize bounds a write of several messages, and with it the samples that a control message waits for.
+	maxWriteSize = 60 << 10
 )
 
-var repliesPool = sync.Pool{New: func() any { return new(lightproto.Replies) }}
-
 // outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
+// It has a goroutine only while it writes, because most connections are idle.
 type outbox struct {
-	totalSize *atomic.Int64
-	// onOverflow ends the connection.
-	onOverflow       func()
-	pending, drained signal
+	conn lightlink.Conn
+	// totalSize counts the bytes that all outboxes own.
+	totalSize  *atomic.Int64
+	onOverflow func()
 
-	mutex     sync.Mutex
-	queue     []queuedMessage
-	size      int
-	ownedSize int
-	isClosed  bool
+	mutex               sync.Mutex
+	queue               []queuedMessage // In the order of writing.
+	size, ownedSize     int
+	isWriting, isClosed bool
 }
 
+// queuedMessage is an encoded lightproto.Message.
 type queuedMessage struct {
-	message         lightproto.Message
-	size, ownedSize int
+	data []byte
+	// sampleHeight is the height of a lightproto.Replies, and 0 for a control message.
+	sampleHeight uint64
+	// isShared is set if other outboxes hold data too.
+	isShared bool
+	// buffer, if set, backs data.
+	buffer *bufferpool.Buffer
 }
 
-func estimateSize(message lightproto.Message) int {
-	const overhead = 64
-	switch typed := message.(type) {
-	case *lightproto.Replies:
-		return overhead + cap(typed.Entries)
-	case *lightproto.Fraud:
-		return overhead + len(typed.Proof)
-	case *lightproto.Announcement:
-		return 1536
-	case *lightproto.Beacons: // Their fraud claims are shared.
-		return overhead * (1 + 3*len(typed.Beacons) + len(typed.Renewals))
-	}
-	return overhead
+func encodeMessage(message lightproto.Message) queuedMessage {
+	return queuedMessage{data: lightproto.Append(nil, message)}
 }
 
-// send queues message and wakes the writer. The outbox takes ownership of a Replies message.
-func (o *outbox) send(message lightproto.Message) {
-	o.sendLazily(message)
-	o.pending.notify()
+func encodeSharedMessage(message lightproto.Message) queuedMessage {
+	return queuedMessage{data: lightproto.Append(nil, message), isShared: true}
 }
 
-// queueShared is sendLazily for a message that other outboxes hold too.
-func (o *outbox) queueShared(message lightproto.Message) {
-	o.enqueue(queuedMessage{message: message, size: estimateSize(message), ownedSize: estimateSize(nil)})
+// precedes puts control messages first, in their own order, and then samples from the newest block down.
+func (m queuedMessage) precedes(queued queuedMessage) bool {
+	return queued.sampleHeight != 0 && (m.sampleHeight == 0 || m.sampleHeight > queued.sampleHeight)
 }
 
-// sendLazily queues message for the next write, at the latest with the heartbeat.
-func (o *outbox) sendLazily(message lightproto.Message) {
-	size := estimateSize(message)
-	o.enqueue(queuedMessage{message: message, size: size, ownedSize: size})
-}
-
-func (o *outbox) enqueue(queued queuedMessage) {
+// enqueue adds message to the next write.
+func (o *outbox) enqueue(message queuedMessage) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	isFull := o.size > maxOutboxSize || (o.ownedSize > pressuredOutboxSize && o.totalSize.Load() > maxTotalOutboxSize)
+	if isFull {
+		o.onOverflow()
+		o.closeLocked()
+	}
 	if o.isClosed {
 		return
 	}
-	if o.size > maxOutboxSize || (o.ownedSize > pressuredOutboxSize && o.totalSize.Load() > maxTotalOutboxSize) {
-		o.isClosed = true
-		o.onOverflow()
-		return
+	index := slices.IndexFunc(o.queue, message.precedes)
+	if index < 0 {
+		index = len(o.queue)
 	}
-	o.queue = append(o.queue, queued)
-	o.adjustSizes(queued.size, queued.ownedSize)
+	o.queue = slices.Insert(o.queue, index, message)
+	o.countSize(message, len(message.data))
 }
 
-// discardAnnouncement removes any unsent announcement of rejected.
-func (o *outbox) discardAnnouncement(rejected header.Header) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.queue = slices.DeleteFunc(o.queue, func(queued queuedMessage) bool {
-		if announcement, isAnnouncement := queued.message.(*lightproto.Announcement); !isAnnouncement || announcement.Header != rejected {
-			return false
-		}
-		o.adjustSizes(-queued.size, -queued.ownedSize)
-		return true
-	})
-}
-
-func (o *outbox) adjustSizes(size, ownedSize int) {
-	o.size += size
-	o.ownedSize += ownedSize
-	o.totalSize.Add(int64(ownedSize))
-}
-
-func (o *outbox) getSize() int {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.size
-}
-
-// waitUntilDrained applies backpressure to the answers to a node's own requests. It returns false if ctx ends first.
-func (o *outbox) waitUntilDrained(ctx context.Context) bool {
-	for {
-		if o.getSize() < pressuredOutboxSize/2 {
-			return true
-		}
-		if !o.drained.wait(ctx) {
-			return false
-		}
+func (o *outbox) countSize(message queuedMessage, delta int) {
+	o.size += delta
+	if !message.isShared {
+		o.ownedSize += delta
+		o.totalSize.Add(int64(delta))
 	}
 }
 
-// writeMessages writes queued messages, followed by any beacons that are due, to conn until a write fails or ctx ends.
-func (o *outbox) writeMessages(ctx context.Context, conn lightlink.Conn, audits *auditFeed) {
-	defer o.discardQueue()
-	heartbeat := time.NewTimer(audits.computeHeartbeatDelay(lightproto.HeartbeatInterval))
-	defer heartbeat.Stop()
+// startFlush writes the queue in the background.
+func (o *outbox) startFlush() {
+	if o.claimWriter() {
+		go o.writeQueue()
+	}
+}
+
+// flush is startFlush on the calling goroutine, so that a node's requests are read no faster than it reads the answers.
+func (o *outbox) flush() {
+	if o.claimWriter() {
+		o.writeQueue()
+	}
+}
+
+func (o *outbox) claimWriter() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isWriting || len(o.queue) == 0 {
+		return false
+	}
+	o.isWriting = true
+	return true
+}
+
+func (o *outbox) writeQueue() {
 	for {
-		maxDelay := lightproto.HeartbeatInterval
-		select {
-		case <-o.pending:
-			maxDelay = firstHeartbeatDelay
-		case <-heartbeat.C:
-		case <-ctx.Done():
+		batch := o.takeBatch()
+		if batch.data == nil {
 			return
 		}
-		if beacons := audits.takeBeacons(); beacons != nil {
-			o.sendLazily(beacons)
-			heartbeat.Reset(audits.computeHeartbeatDelay(maxDelay))
-		}
-		buffer := bufferpool.Get(min(o.getSize(), 2*targetWriteSize))
-		var err error
-		if data := o.appendQueued(buffer.Bytes[:0]); len(data) > 0 {
-			err = conn.Write(data)
-		}
-		buffer.Release()
+		err := o.conn.Write(batch.data)
+		batch.buffer.Release()
 		if err != nil {
-			return
+			o.close()
 		}
-		o.drained.notify()
 	}
 }
 
-func (o *outbox) appendQueued(dst []byte) []byte {
+// takeBatch removes and joins the messages of one write. If there are none, the caller stops being the writer.
+func (o *outbox) takeBatch() (batch queuedMessage) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	count := 0
-	for ; count < len(o.queue) && len(dst) < targetWriteSize; count++ {
-		queued := o.queue[count]
-		dst = lightproto.Append(dst, queued.message)
-		o.adjustSizes(-queued.size, -queued.ownedSize)
-		if replies, isReplies := queued.message.(*lightproto.Replies); isReplies {
-			repliesPool.Put(replies)
+	count, size := 0, 0
+	for _, message := range o.queue {
+		if count > 0 && size+len(message.data) > maxWriteSize {
+			break
+		}
+		o.countSize(message, -len(message.data))
+		size += len(message.data)
+		count++
+	}
+	switch count {
+	case 0:
+		o.isWriting = false
+	case 1:
+		batch = o.queue[0]
+	default:
+		batch.buffer = bufferpool.Get(size)
+		batch.data = batch.buffer.Bytes[:0]
+		for _, message := range o.queue[:count] {
+			batch.data = append(batch.data, message.data...)
+			message.buffer.Release()
 		}
 	}
-	if o.queue = slices.Delete(o.queue, 0, count); len(o.queue) > 0 {
-		o.pending.notify()
-	}
-	return dst
+	o.queue = slices.Delete(o.queue, 0, count)
+	return batch
 }
 
-func (o *outbox) discardQueue() {
+// close discards the queue and ends the connection.
+func (o *outbox) close() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isClosed, o.queue = true, nil
-	o.adjustSizes(-o.size, -o.ownedSize)
+	o.closeLocked()
+}
+
+func (o *outbox) closeLocked() {
+	o.totalSize.Add(-int64(o.ownedSize))
+	o.queue, o.size, o.ownedSize = nil, 0, 0
+	o.isClosed = true
+	_ = o.conn.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -28,16 +29,23 @@ func getRelayID(relayIndex int) roster.NodeID {
 
 func (p *peers) relayCount() int { return len(p.runtime.Network.Relays) }
 
+// getHead returns the highest height with a joint certificate, which is the head of light nodes too.
+func (p *peers) getHead() uint64 { return p.ledger.JointHead() }
+
 func (p *peers) isConnected(relayIndex int) bool {
 	return relayIndex != p.runtime.Self.Index && p.runtime.Mesh.IsConnected(getRelayID(relayIndex))
 }
 
-// send defers a frame that is not urgent to the link's next one, which is at the latest a beacon.
+// send defers a frame that is not urgent to the link's next one, which is at the latest a heartbeat.
 func (p *peers) send(relayIndex int, kind transport.Kind, isUrgent bool, parts ...[]byte) {
 	priority := transport.PriorityDeferred
 	if isUrgent {
 		priority = transport.PriorityHigh
 	}
+	p.sendWithPriority(relayIndex, kind, priority, parts...)
+}
+
+func (p *peers) sendWithPriority(relayIndex int, kind transport.Kind, priority transport.Priority, parts ...[]byte) {
 	if !p.runtime.Mesh.Send(getRelayID(relayIndex), kind, priority, parts...) {
 		p.runtime.CountDrop("relay_link_unavailable")
 	}
@@ -45,7 +53,9 @@ func (p *peers) send(relayIndex int, kind transport.Kind, isUrgent bool, parts .
 
 // sendStatuses reports whether it sent a refusal. Confirmations delay no verdict, so they are not urgent.
 func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []relayproto.Status) (isUrgent bool) {
-	isUrgent = slices.ContainsFunc(statuses, func(status relayproto.Status) bool { return !status.Established })
+	isUrgent = slices.ContainsFunc(statuses, func(status relayproto.Status) bool {
+		return status.State != lightproto.CircuitEstablished
+	})
 	for batch := range slices.Chunk(statuses, relayproto.MaxBatchLength) {
 		p.send(relayIndex, kind, isUrgent, relayproto.EncodeStatuses(batch))
 	}
@@ -53,18 +63,21 @@ func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []rel
 }
 
 // sendReplyFrame sends frame after fill has appended at most replyCount entries to it.
-func (p *peers) sendReplyFrame(relayIndex int, kind transport.Kind, isUrgent bool, frame relayproto.Replies, replyCount int, fill func(*relayproto.Replies)) {
+// Its low priority lets votes, heartbeats and requests overtake it.
+func (p *peers) sendReplyFrame(
+	relayIndex int, kind transport.Kind, frame relayproto.Replies, replyCount int, fill func(*relayproto.Replies),
+) {
 	buffer := bufferpool.Get(frame.GetCapacity(replyCount))
 	defer buffer.Release()
 	frame.Entries = buffer.Bytes[:0]
 	fill(&frame)
-	p.send(relayIndex, kind, isUrgent, frame.Encode()...)
+	p.sendWithPriority(relayIndex, kind, transport.PriorityLowCopied, frame.Encode()...)
 }
 
-// onLinkDown calls handler whenever the link to a relay ends.
-func (p *peers) onLinkDown(handler func(relayIndex int)) {
+// onLinkChange calls handler whenever the link to a relay starts (isConnected) or ends.
+func (p *peers) onLinkChange(isConnected bool, handler func(relayIndex int)) {
 	p.runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
-		if peer.Role == roster.RoleRelay && !connected {
+		if peer.Role == roster.RoleRelay && connected == isConnected {
 			handler(peer.Index)
 		}
 	})

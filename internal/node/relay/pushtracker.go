@@ -46,6 +46,10 @@ func newPushTracker(relayCount int) pushTracker {
 
 func (t *pushTracker) isSlow(exitIndex int) bool { return t.exits[exitIndex].isSlow }
 
+func (t *pushTracker) clearScore(exitIndex int) {
+	t.exits[exitIndex] = exitScore{openRoundCount: t.exits[exitIndex].openRoundCount}
+}
+
 // recordArrival returns the arrival times of the block's pushes, or nil if the exit is over its quota of rounds.
 func (t *pushTracker) recordArrival(exitIndex int, hash header.Hash, now time.Time) []time.Time {
 	round := t.rounds[hash]
@@ -73,8 +77,8 @@ func (t *pushTracker) scoreRounds(now time.Time, isResponsive func(exitIndex int
 		}
 	}
 	for index := range t.exits {
-		if score := &t.exits[index]; now.Sub(score.lateAt) > slowTimeout {
-			score.isSlow, score.lateCount = false, 0
+		if now.Sub(t.exits[index].lateAt) > slowTimeout {
+			t.clearScore(index)
 		}
 	}
 }
@@ -97,6 +101,8 @@ func (t *pushTracker) scoreRound(round *pushRound, now time.Time, isResponsive f
 		}
 		switch score := &t.exits[index]; {
 		case !isResponsive(index):
+		case arrival.After(deadline) && median.Before(score.lateAt):
+			// Concurrent rounds, as in a burst, count once.
 		case arrival.After(deadline):
 			score.lateCount, score.punctualCount, score.lateAt = score.lateCount+1, 0, now
 			score.isSlow = score.isSlow || score.lateCount >= slowRoundCount

@@ -30,7 +30,8 @@ type Options struct {
 	LightListenAddress string
 	// TLSCertificateFile and TLSKeyFile, both PEM, make the relay serve wss://.
 	TLSCertificateFile, TLSKeyFile string
-	// MaxClientCount bounds the light node connections. The default is DefaultMaxClientCount.
+	// MaxClientCount bounds the light nodes whose entry this relay is; 15 times as many may connect.
+	// The default is DefaultClientsPerCore for each core.
 	MaxClientCount int
 }
 
@@ -70,22 +71,23 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	}
 	r := &Relay{runtime: runtime, shards: shards, becameReady: newSignal()}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
-		OnHeader:      func(record ledger.Record) { r.entry.clients.scheduleAnnouncement(record) },
-		OnCertificate: r.handleCertificate,
-		OnBlock:       r.handleBlock,
-		OnFraud:       r.handleFraud,
+		OnHeader:           r.announceRecord,
+		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
+		OnJointCertificate: r.announceRecord,
+		OnBlock:            r.handleBlock,
+		OnFraud:            r.handleFraud,
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
-	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.clients.callForCells(called.Hash()) })
+	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.callForCells(called.Hash()) })
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
 	r.middle = newMiddle(links, r.monitor)
-	r.exit = newExit(links, newArchive(links, r.replica, shards, r.monitor.isCongested))
+	r.exit = newExit(links, newArchive(links, r.replica, shards))
 	return r, nil
 }
 
@@ -101,6 +103,7 @@ func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, s
 	if err != nil {
 		return err
 	}
+	r.entry.maxSubscriberCount = options.getMaxClientCount()
 	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
 		if !start.wait(ctx) {
 			return nil
@@ -115,8 +118,8 @@ func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, s
 
 func (r *Relay) acceptClients(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
 	defer listener.Close()
-	defer r.entry.clients.shutDown()
-	return serveClients(ctx, r.runtime, yieldingListener{listener, r.entry.semaphore}, serveClient)
+	defer r.entry.shutDown()
+	return serveClients(ctx, r.runtime, listener, serveClient)
 }
 
 // ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.
@@ -127,48 +130,31 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.pool.Run},
-		[]task{r.monitor.sendBeacons, repeatTask(monitorInterval, r.updateHealth), acceptClients},
+		[]task{r.monitor.newTask(r.entry.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
 		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
 }
 
-// ServeClient acts as the entry of one light node until its connection ends.
+// ServeClient serves one light node until its connection ends.
 func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
 
-func (r *Relay) handleCertificate(record ledger.Record) {
-	r.voter.HandleCertificate(record)
-	r.entry.clients.announce(record)
-	r.monitor.beacons.observeRecord(record.Header.Hash())
-}
+func (r *Relay) announceRecord(record ledger.Record) { r.entry.handleRecord(record) }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.voter.HandleBlock(record)
 	r.exit.pushBlock(record.Header, verified)
-	r.monitor.beacons.observeRecord(record.Header.Hash())
 }
 
 func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
-	r.entry.discardBundles(record.Header.Hash())
-	r.entry.clients.announceFraud(record.Header, proof)
-	r.monitor.beacons.observeFraud(record.Header)
+	r.entry.broadcastFraud(record.Header, proof)
 }
 
-// updateHealth admits light nodes only while this relay can serve them well.
+// updateHealth admits light nodes only while this relay can serve them.
 func (r *Relay) updateHealth() {
-	health := r.monitor.update(time.Now())
-	isReady := false
-	select {
-	case <-r.replica.Ready():
-		isReady = health.hasPeers && !health.isSlow
-	default:
-	}
+	isReady := r.replica.IsCaughtUp() && r.monitor.hasEnoughPeers()
+	r.entry.oldestHeight.Store(r.replica.Ledger().Oldest())
+	r.entry.isReady.Store(isReady)
 	r.runtime.SetReady(isReady)
-	if r.entry.clients.setAccepting(isReady); isReady {
+	if isReady {
 		r.becameReady.notify()
-	}
-	if !r.entry.clients.hasHints(r.monitor.getHints()) {
-		r.entry.hasNotices.notify()
-	}
-	if health.isSlow {
-		r.entry.clients.disconnectClients(1) // Gradually, because each client then opens 32 circuits elsewhere.
 	}
 }

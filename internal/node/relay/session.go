@@ -1,14 +1,13 @@
 package relay
 
 import (
-	"context"
 	"fmt"
-	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -16,182 +15,189 @@ import (
 // Quotas of one connection. A client that exceeds one is read more slowly.
 const (
 	// Circuits for future heights cost work on every block of their span, even after they are closed.
-	liveCircuitRate, liveCircuitBurst = 16, 256
+	liveCircuitRate, liveCircuitBurst = onion.ClassCount, 16 * onion.ClassCount
 	// Everything else is counted in units of one sample of an old height.
 	workRate, workBurst = 4000, 16384
 
-	messageCost       = 1
-	circuitCost       = 8
-	offerCost         = 8
+	messageCost       = 8
 	uploadCost        = 64
-	queryCost         = 256 // GetHeaders and Audit.
+	queryCost         = 256
 	fraudBytesPerUnit = 512
 )
 
 // client is the entry's state for one light node's connection. It never holds the node's address.
 type client struct {
 	outbox               outbox
-	disconnect           context.CancelFunc
 	liveQuota, workQuota *rate.Limiter
-	audits               auditFeed
-
-	permit clientPermit // Of the reader.
-
-	connectedAt time.Time // Guarded by clientSet.mutex.
-
-	// Guarded by entry.mutex.
-	circuits map[uint16]*entryCircuit
-	bundles  []*replyBundle
+	// subscriber is nil unless this relay is the node's entry. It is guarded by entry.mutex.
+	subscriber *subscriber
 }
 
 func (e *entry) serveClient(conn lightlink.Conn) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &client{
-		disconnect: cancel, permit: clientPermit{semaphore: e.semaphore}, audits: auditFeed{table: e.monitor.beacons, sentAt: time.Now()}, circuits: map[uint16]*entryCircuit{},
-		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst), workQuota: rate.NewLimiter(workRate, workBurst),
-		outbox: outbox{totalSize: &e.outboxSize, pending: newSignal(), drained: newSignal(), onOverflow: func() {
-			e.runtime.CountDrop("client_not_reading")
-			cancel()
-		}},
+		outbox:    outbox{conn: conn, totalSize: &e.outboxSize, onOverflow: e.countOverflow},
+		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst),
+		workQuota: rate.NewLimiter(workRate, workBurst),
 	}
-	newest, isAccepted := e.clients.add(c)
-	if !isAccepted {
-		e.runtime.CountDrop("client_refused_not_ready")
+	if !e.addClient(c) {
 		return
 	}
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		defer cancel()
-		c.outbox.writeMessages(ctx, conn, &c.audits)
-	})
-	c.outbox.send(e.newHello(newest))
-	e.readMessages(ctx, c, conn)
-	cancel()
-	writer.Wait()
-	c.permit.acquire()
-	defer c.permit.release()
-	e.removeCircuits(c)
-	e.clients.remove(c)
-}
-
-func (e *entry) newHello(newest []ledger.Record) *lightproto.Hello {
-	hello := &lightproto.Hello{Time: e.runtime.Now(), Oldest: e.ledger.Oldest(), Head: e.ledger.Head()}
-	for _, record := range newest {
-		if record.Rejected && len(hello.Frauds) < lightproto.MaxFraudClaimCount {
-			hello.Frauds = append(hello.Frauds, lightproto.NewFraudClaim(record.Header.Height, record.Header.Hash()))
-		}
-	}
-	return hello
-}
-
-func (e *entry) readMessages(ctx context.Context, c *client, conn lightlink.Conn) {
+	defer e.removeClient(c)
+	e.greetClient(c)
 	for {
 		data, err := conn.Read()
-		if err != nil || c.workQuota.WaitN(ctx, messageCost) != nil {
-			return
-		}
-		err = lightproto.Decode(data, func(message lightproto.Message) error { return e.handleMessage(ctx, c, message) })
-		if c.permit.release(); err != nil {
-			if ctx.Err() == nil {
-				e.runtime.CountDrop("client_protocol_error")
-			}
+		if err != nil || e.handleData(c, data) != nil {
 			return
 		}
 	}
 }
 
-func (e *entry) handleMessage(ctx context.Context, c *client, message lightproto.Message) error {
-	if err := c.waitForQuota(ctx, message, e.ledger.Head()); err != nil {
+func (e *entry) countOverflow() { e.runtime.CountDrop("client_not_reading") }
+
+func (e *entry) addClient(c *client) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.sessionContext.Err() != nil {
+		return false
+	}
+	e.sessions.Add(1)
+	e.clients[c] = struct{}{}
+	return true
+}
+
+func (e *entry) removeClient(c *client) {
+	c.outbox.close()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.cancelSubscription(c)
+	delete(e.clients, c)
+	e.sessions.Done()
+}
+
+// shutDown ends every session and waits for them.
+func (e *entry) shutDown() {
+	e.endSessions()
+	e.mutex.Lock()
+	for c := range e.clients {
+		c.outbox.close()
+	}
+	e.mutex.Unlock()
+	e.sessions.Wait()
+}
+
+// greetClient reads the recent fraud proofs from the ledger, so a restart loses none.
+func (e *entry) greetClient(c *client) {
+	firstHeight := subtractHeights(e.getHead(), header.HeightWindow)
+	summaries := e.ledger.ListSummaries(firstHeight, header.MaxHeight, maxListedRecordCount)
+	for _, summary := range summaries {
+		if summary.Flags.Has(ledger.FlagRejected) {
+			c.outbox.enqueue(encodeMessage(&lightproto.FraudNotice{Height: summary.Height, HeaderHash: summary.Hash}))
+		}
+	}
+	c.outbox.enqueue(encodeMessage(e.getStatus()))
+	c.outbox.flush()
+}
+
+func (e *entry) getStatus() *lightproto.Status {
+	return &lightproto.Status{
+		Head: e.getHead(), Oldest: e.oldestHeight.Load(), Pruned: e.ledger.PrunedHeight(),
+		IsBusy: e.isBusy(), DownRelays: e.monitor.getDownRelays(),
+	}
+}
+
+func (e *entry) handleData(c *client, data []byte) error {
+	err := e.consumeQuota(c.workQuota, 1)
+	if err == nil {
+		err = lightproto.Decode(data, func(message lightproto.Message) error { return e.handleMessage(c, message) })
+	}
+	if err != nil && e.sessionContext.Err() == nil {
+		e.runtime.CountDrop("client_protocol_error")
+	}
+	return err
+}
+
+func (e *entry) handleMessage(c *client, message lightproto.Message) error {
+	if err := e.chargeMessage(c, message); err != nil {
 		return err
 	}
-	if _, isAudit := message.(*lightproto.Audit); !isAudit { // An audit takes no shared lock, and a late answer causes dials.
-		c.permit.acquire()
-	}
 	switch typed := message.(type) {
+	case *lightproto.Subscribe:
+		e.handleSubscribe(c, typed)
 	case *lightproto.Open:
-		return e.openCircuit(c, typed.Route, typed.Layer[:])
-	case *lightproto.Move:
-		return e.openCircuit(c, typed.Route, typed.Ticket[:])
+		return e.openCircuit(c, typed)
 	case *lightproto.Close:
 		e.closeCircuit(c, typed.CircuitID)
 	case *lightproto.Upload:
 		e.uploads.queueClientUpload(typed)
-	case *lightproto.Audit:
-		defer c.outbox.pending.notify()
-		return c.audits.requestAudit(typed)
 	case *lightproto.Offer:
 		if e.offerHeader(typed.Header) != nil {
 			e.runtime.CountDrop("offer_refused")
 		}
+	case *lightproto.Poll:
+		status := e.getStatus()
+		if status.Head > typed.Head {
+			c.queueRecords(e.listCertified(status.Head, status.Head))
+		}
+		c.outbox.enqueue(encodeMessage(status))
+		c.outbox.flush()
 	case *lightproto.GetHeaders:
-		records := e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount)
-		c.queueAnnouncements(records)
-		c.outbox.pending.notify()
-		return e.sendFraudProofs(ctx, c, records)
+		c.queueRecords(e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount))
+		c.outbox.flush()
+	case *lightproto.GetRecord:
+		return e.sendRecord(c, typed.HeaderHash)
 	default:
 		return fmt.Errorf("unexpected message %T from a light node", message)
 	}
 	return nil
 }
 
-func (c *client) waitForQuota(ctx context.Context, message lightproto.Message, head uint64) error {
+func (e *entry) chargeMessage(c *client, message lightproto.Message) error {
 	cost := messageCost
 	switch typed := message.(type) {
 	case *lightproto.Open:
-		cost = circuitCost
+		head := e.getHead()
 		if typed.Heights.First <= head {
-			cost += int(min(typed.Heights.Last, head) - typed.Heights.First)
+			cost += int(min(typed.Heights.Last, head)-typed.Heights.First) * onion.ShardsPerClass
 		}
 		if typed.Heights.Last > head {
-			if err := c.consumeQuota(ctx, c.liveQuota, 1); err != nil {
+			if err := e.consumeQuota(c.liveQuota, 1); err != nil {
 				return err
 			}
 		}
-	case *lightproto.Move:
-		cost = circuitCost
 	case *lightproto.Upload:
 		cost = uploadCost
-	case *lightproto.Offer:
-		cost = offerCost
-	case *lightproto.GetHeaders, *lightproto.Audit:
+	case *lightproto.Subscribe, *lightproto.Poll, *lightproto.GetHeaders, *lightproto.GetRecord:
 		cost = queryCost
 	}
-	return c.consumeQuota(ctx, c.workQuota, cost)
+	return e.consumeQuota(c.workQuota, cost)
 }
 
-func (c *client) consumeQuota(ctx context.Context, quota *rate.Limiter, cost int) error {
-	if quota.AllowN(time.Now(), cost) {
-		return ctx.Err()
-	}
-	c.permit.release()
-	return quota.WaitN(ctx, cost)
+func (e *entry) consumeQuota(quota *rate.Limiter, cost int) error {
+	return quota.WaitN(e.sessionContext, cost)
 }
 
-func (c *client) queueAnnouncements(records []ledger.Record) {
+func (c *client) queueRecords(records []ledger.Record) {
 	for _, record := range records {
-		if record.ShardRoots != nil {
-			c.outbox.sendLazily(newAnnouncement(record))
+		switch {
+		case record.Rejected:
+			c.outbox.enqueue(encodeMessage(newFraudNotice(record.Header)))
+		case record.ShardRoots != nil:
+			c.outbox.enqueue(encodeMessage(newAnnouncement(record)))
 		}
 	}
 }
 
-func (e *entry) sendFraudProofs(ctx context.Context, c *client, records []ledger.Record) error {
-	for _, record := range records {
-		if !record.Rejected {
-			continue
-		}
-		c.permit.release()
-		if c.outbox.pending.notify(); !c.outbox.waitUntilDrained(ctx) {
-			return ctx.Err()
-		}
-		if proof, found := e.ledger.GetFraudProof(record.Header.Hash()); found {
-			c.outbox.send(&lightproto.Fraud{Header: record.Header, Proof: proof})
-			if err := c.workQuota.WaitN(ctx, len(proof)/fraudBytesPerUnit); err != nil {
-				return err
-			}
-		}
+func (e *entry) sendRecord(c *client, hash header.Hash) error {
+	record, found := e.ledger.Get(hash)
+	if !found {
+		return nil
 	}
-	return nil
+	proof, hasProof := e.ledger.GetFraudProof(hash)
+	if hasProof {
+		c.outbox.enqueue(encodeMessage(&lightproto.Fraud{Header: record.Header, Proof: proof}))
+	} else {
+		c.queueRecords([]ledger.Record{record})
+	}
+	c.outbox.flush()
+	return e.consumeQuota(c.workQuota, len(proof)/fraudBytesPerUnit)
 }

@@ -66,14 +66,3 @@ func getInterval(storageCount, index int) shardSet {
 
 // getFailureCount returns ceil(storageCount/3).
 func getFailureCount(storageCount int) int { return (storageCount + 2) / 3 }
-
-// GetRelayShards returns the shards that the relay at index caches on disk:
-// max(2, ceil(64/relayCount)) consecutive ones, continuing where the previous
-// relay's end and wrapping after shard 31. At least two relays cache each shard.
-func GetRelayShards(relayCount, index int) []int {
-	shards := make([]int, max(2, (2*shardCount+relayCount-1)/relayCount))
-	for offset := range shards {
-		shards[offset] = (index*len(shards) + offset) % shardCount
-	}
-	return shards
-}

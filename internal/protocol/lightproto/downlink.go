@@ -9,32 +9,39 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// HeartbeatInterval is the longest time between two Beacons messages.
-const HeartbeatInterval = 2500 * time.Millisecond
-
-// Hello ends the entry's greeting, which carries its hints and its newest headers.
-type Hello struct {
-	Time time.Time
-	// Oldest and Head bound the certified heights that the entry knows. Both are 0 if it knows none.
-	Oldest, Head uint64
-	// Frauds names the fraud proofs from Head on. A node asks for those that it lacks.
-	Frauds []FraudClaim
+// Status ends a relay's greeting and its answer to a Poll.
+type Status struct {
+	// Head is the highest height with a joint certificate, Oldest the lowest height with
+	// a record, and Pruned the highest height that left retention. Each is 0 if there is none.
+	Head, Oldest, Pruned uint64
+	// IsBusy reports that most of the relay's own circuits await samples, so a late sample is no evidence of a fault.
+	IsBusy bool
+	// DownRelays holds the indices of the relays that the sender finds down or slow.
+	DownRelays wire.Bitmap
 }
 
-func (*Hello) getType() messageType { return typeHello }
+func (*Status) getType() messageType { return typeStatus }
 
-func (m *Hello) appendBody(dst []byte) []byte {
-	return appendFraudClaims(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(appendTime(dst, m.Time), m.Oldest), m.Head), m.Frauds)
+func (m *Status) appendBody(dst []byte) []byte {
+	for _, height := range []uint64{m.Head, m.Oldest, m.Pruned} {
+		dst = binary.BigEndian.AppendUint64(dst, height)
+	}
+	return wire.AppendVariable(wire.AppendBool(dst, m.IsBusy), m.DownRelays)
 }
 
-func (m *Hello) readBody(reader *wire.Reader) {
-	*m = Hello{Time: readTime(reader), Oldest: reader.ReadUint64(), Head: reader.ReadUint64(), Frauds: readFraudClaims(reader)}
+func (m *Status) readBody(reader *wire.Reader) {
+	*m = Status{
+		Head: readHeight(reader), Oldest: readHeight(reader), Pruned: readHeight(reader),
+		IsBusy: reader.ReadBool(), DownRelays: reader.ReadVariable(wire.GetBitmapSize(roster.MaxRelayCount)),
+	}
 }
 
-// Announcement introduces a header. Certificate is empty if none exists yet.
+// Announcement introduces a header. Certificate is its joint certificate, or empty if none exists yet.
 type Announcement struct {
 	Header      header.Header
 	ShardRoots  square.ShardRoots
@@ -59,20 +66,20 @@ func (m *Announcement) readBody(reader *wire.Reader) {
 	m.Certificate = reader.ReadRemaining()
 }
 
-// Certificate completes an Announcement that had none.
-type Certificate struct {
-	HeaderHash  header.Hash
-	Certificate header.Certificate
+// FraudNotice reports that the sender has a fraud proof, which GetRecord returns.
+type FraudNotice struct {
+	Height     uint64
+	HeaderHash header.Hash
 }
 
-func (*Certificate) getType() messageType { return typeCertificate }
+func (*FraudNotice) getType() messageType { return typeFraudNotice }
 
-func (m *Certificate) appendBody(dst []byte) []byte {
-	return append(append(dst, m.HeaderHash[:]...), m.Certificate...)
+func (m *FraudNotice) appendBody(dst []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, m.Height), m.HeaderHash[:]...)
 }
 
-func (m *Certificate) readBody(reader *wire.Reader) {
-	*m = Certificate{HeaderHash: reader.ReadHash(), Certificate: reader.ReadRemaining()}
+func (m *FraudNotice) readBody(reader *wire.Reader) {
+	*m = FraudNotice{Height: readHeight(reader), HeaderHash: reader.ReadHash()}
 }
 
 // Fraud proves that a block is encoded incorrectly.
@@ -125,60 +132,77 @@ func (m *Replies) readBody(reader *wire.Reader) {
 	}
 }
 
-// CircuitStatus reports that the exit accepted a circuit, or that a relay refused or lost it.
+// CircuitState is what a relay reports about a circuit.
+type CircuitState uint8
+
+const (
+	// CircuitLost means that a relay refused the circuit, that one of its relays is down, or that it expired.
+	CircuitLost CircuitState = iota
+	// CircuitEstablished means that the middle accepted the circuit.
+	CircuitEstablished
+	// CircuitOverloaded means that a relay had no capacity for the circuit. The node retries after OverloadRetryDelay.
+	CircuitOverloaded
+)
+
+// OverloadRetryDelay is the least time for which a node does not replace an overloaded circuit.
+const OverloadRetryDelay = time.Second
+
+// ReadCircuitState decodes and validates a state.
+func ReadCircuitState(reader *wire.Reader) CircuitState {
+	state := CircuitState(reader.ReadUint8())
+	if state > CircuitOverloaded {
+		reader.Fail(fmt.Errorf("circuit state %d out of range [0, %d]", state, CircuitOverloaded))
+	}
+	return state
+}
+
+// CircuitStatus reports a change of a circuit's state. Any state but CircuitEstablished ends the circuit.
 type CircuitStatus struct {
-	CircuitID   uint16
-	Established bool
+	CircuitID uint16
+	State     CircuitState
 }
 
 func (*CircuitStatus) getType() messageType { return typeCircuitStatus }
 
 func (m *CircuitStatus) appendBody(dst []byte) []byte {
-	return wire.AppendBool(binary.BigEndian.AppendUint16(dst, m.CircuitID), m.Established)
+	return append(binary.BigEndian.AppendUint16(dst, m.CircuitID), byte(m.State))
 }
 
 func (m *CircuitStatus) readBody(reader *wire.Reader) {
-	*m = CircuitStatus{CircuitID: reader.ReadUint16(), Established: reader.ReadBool()}
+	*m = CircuitStatus{CircuitID: reader.ReadUint16(), State: ReadCircuitState(reader)}
 }
 
-// Hints is what the entry believes about other relays. It replaces earlier hints.
+// Hints is what the entry believes about every relay. The first one accepts a Subscribe, and later ones replace it.
 type Hints struct {
-	// RelayIndices holds the relays that are down or slow.
-	RelayIndices []int
-	// UnverifiedHeights holds the recent heights that too few relays have verified for a retry to yield a verdict.
-	UnverifiedHeights []uint64
+	// Incarnations is indexed by relay, and is 0 for a relay that is down or slow.
+	Incarnations []onion.Incarnation
 }
 
 func (*Hints) getType() messageType { return typeHints }
 
 func (m *Hints) appendBody(dst []byte) []byte {
-	dst = wire.AppendList(dst, m.RelayIndices, appendRelayIndex)
-	return wire.AppendList(dst, m.UnverifiedHeights, func(height uint64, dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, height) })
+	return wire.AppendList(dst, m.Incarnations, func(incarnation onion.Incarnation, dst []byte) []byte {
+		return binary.BigEndian.AppendUint32(dst, uint32(incarnation))
+	})
 }
 
 func (m *Hints) readBody(reader *wire.Reader) {
-	m.RelayIndices = wire.ReadList(reader, 2, readRelayIndex)
-	if m.UnverifiedHeights = wire.ReadList(reader, 8, (*wire.Reader).ReadUint64); len(m.UnverifiedHeights) > HintedHeightCount {
-		reader.Fail(fmt.Errorf("hints have %d heights, more than %d", len(m.UnverifiedHeights), HintedHeightCount))
-	}
+	m.Incarnations = wire.ReadList(reader, 4, func(reader *wire.Reader) onion.Incarnation {
+		return onion.Incarnation(reader.ReadUint32())
+	})
 }
 
-// Beacons holds one beacon or one renewal from each of the witnesses of the last Audit, or
-// of a quorum of relays. Before the first Audit it is empty, and shows only that the entry is running.
-type Beacons struct {
-	Beacons []Beacon
-	// Renewals are for relays that were in the connection's previous Beacons.
-	Renewals []Renewal
+// Refusal declines a Subscribe. The connection stays open.
+type Refusal struct {
+	// RetryDelay is a whole number of seconds below 256.
+	RetryDelay time.Duration
 }
 
-func (*Beacons) getType() messageType { return typeBeacons }
+func (*Refusal) getType() messageType           { return typeRefusal }
+func (m *Refusal) appendBody(dst []byte) []byte { return append(dst, byte(m.RetryDelay/time.Second)) }
 
-func (m *Beacons) appendBody(dst []byte) []byte {
-	return wire.AppendList(wire.AppendList(dst, m.Beacons, Beacon.Append), m.Renewals, Renewal.append)
-}
-
-func (m *Beacons) readBody(reader *wire.Reader) {
-	*m = Beacons{Beacons: wire.ReadList(reader, minBeaconSize, ReadBeacon), Renewals: wire.ReadList(reader, renewalSize, readRenewal)}
+func (m *Refusal) readBody(reader *wire.Reader) {
+	m.RetryDelay = time.Duration(reader.ReadUint8()) * time.Second
 }
 
 // RecoveryCall asks for the cells that the light node retains of a block.
@@ -188,11 +212,14 @@ func (*RecoveryCall) getType() messageType           { return typeRecoveryCall }
 func (m *RecoveryCall) appendBody(dst []byte) []byte { return append(dst, m.HeaderHash[:]...) }
 func (m *RecoveryCall) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
 
-func appendTime(dst []byte, value time.Time) []byte {
-	return binary.BigEndian.AppendUint64(dst, uint64(value.UnixMilli()))
+// readHeight admits the height after header.MaxHeight, and leaves room for arithmetic without overflow.
+func readHeight(reader *wire.Reader) uint64 {
+	height := reader.ReadUint64()
+	if height > header.MaxHeight+1 {
+		reader.Fail(fmt.Errorf("height %d out of range [0, 2^53]", height))
+	}
+	return height
 }
-
-func readTime(reader *wire.Reader) time.Time { return time.UnixMilli(int64(reader.ReadUint64())) }
 
 func appendRelayIndex(relayIndex int, dst []byte) []byte {
 	return binary.BigEndian.AppendUint16(dst, uint16(relayIndex))

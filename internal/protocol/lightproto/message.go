@@ -1,4 +1,4 @@
-// Package lightproto defines the messages between a light node and its entry
+// Package lightproto defines the messages between a light node and a
 // relay. One lightlink message carries any number of them. The link's Noise
 // prologue holds the version. docs/formats/light-messages.md is the specification.
 package lightproto
@@ -13,14 +13,14 @@ import (
 type messageType uint8
 
 const (
-	typeHello messageType = iota + 1
+	typeStatus messageType = iota + 1
 	typeAnnouncement
-	typeCertificate
+	typeFraudNotice
 	typeFraud
 	typeReplies
 	typeCircuitStatus
 	typeHints
-	typeBeacons
+	typeRefusal
 	typeRecoveryCall
 )
 
@@ -28,10 +28,11 @@ const (
 	typeOpen messageType = iota + 32
 	typeClose
 	typeGetHeaders
-	typeAudit
+	typePoll
 	typeOffer
 	typeUpload
-	typeMove
+	typeSubscribe
+	typeGetRecord
 )
 
 // Message is a pointer to one of this package's message types.
@@ -42,22 +43,23 @@ type Message interface {
 }
 
 var constructors = map[messageType]func() Message{
-	typeHello:         func() Message { return new(Hello) },
+	typeStatus:        func() Message { return new(Status) },
 	typeAnnouncement:  func() Message { return new(Announcement) },
-	typeCertificate:   func() Message { return new(Certificate) },
+	typeFraudNotice:   func() Message { return new(FraudNotice) },
 	typeFraud:         func() Message { return new(Fraud) },
 	typeReplies:       func() Message { return new(Replies) },
 	typeCircuitStatus: func() Message { return new(CircuitStatus) },
 	typeHints:         func() Message { return new(Hints) },
-	typeBeacons:       func() Message { return new(Beacons) },
+	typeRefusal:       func() Message { return new(Refusal) },
 	typeRecoveryCall:  func() Message { return new(RecoveryCall) },
 	typeOpen:          func() Message { return new(Open) },
 	typeClose:         func() Message { return new(Close) },
 	typeGetHeaders:    func() Message { return new(GetHeaders) },
-	typeAudit:         func() Message { return new(Audit) },
+	typePoll:          func() Message { return new(Poll) },
 	typeOffer:         func() Message { return new(Offer) },
 	typeUpload:        func() Message { return new(Upload) },
-	typeMove:          func() Message { return new(Move) },
+	typeSubscribe:     func() Message { return new(Subscribe) },
+	typeGetRecord:     func() Message { return new(GetRecord) },
 }
 
 // Append appends the type, body length and body of message to dst.

@@ -2,7 +2,6 @@ package lightproto
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -13,10 +12,10 @@ import (
 const (
 	// MaxCircuitCount is the number of circuits that one connection may hold open.
 	MaxCircuitCount = 512
+	// MaxUplinkBatchSize is the size at which a light node ends a link message, well below the link's limit.
+	MaxUplinkBatchSize = 32 << 10
 	// CircuitLinger is how long relays keep a circuit once its last height is certified.
 	CircuitLinger = 40 * time.Second
-	// ReplayedHeightCount is the number of heights, from the head down, whose replies a middle keeps for a Move.
-	ReplayedHeightCount = 2
 )
 
 // Route is what an entry learns about a circuit. CircuitID must differ from the connection's open circuits.
@@ -48,20 +47,6 @@ func (m *Open) readBody(reader *wire.Reader) {
 	reader.ReadInto(m.Layer[:])
 }
 
-// Move continues a circuit of an earlier connection. The middle repeats its replies for the ReplayedHeightCount newest heights.
-type Move struct {
-	Route
-	Ticket onion.MoveTicket
-}
-
-func (*Move) getType() messageType           { return typeMove }
-func (m *Move) appendBody(dst []byte) []byte { return append(m.append(dst), m.Ticket[:]...) }
-
-func (m *Move) readBody(reader *wire.Reader) {
-	m.Route = readRoute(reader)
-	reader.ReadInto(m.Ticket[:])
-}
-
 // Close stops the delivery of a circuit's replies. The middle and the exit are not told.
 type Close struct{ CircuitID uint16 }
 
@@ -69,31 +54,43 @@ func (*Close) getType() messageType           { return typeClose }
 func (m *Close) appendBody(dst []byte) []byte { return binary.BigEndian.AppendUint16(dst, m.CircuitID) }
 func (m *Close) readBody(reader *wire.Reader) { m.CircuitID = reader.ReadUint16() }
 
-// GetHeaders asks for the announcements and fraud proofs of some heights.
+// GetHeaders asks for the announcements and fraud notices of some heights.
 type GetHeaders struct{ Heights onion.HeightRange }
 
 func (*GetHeaders) getType() messageType           { return typeGetHeaders }
 func (m *GetHeaders) appendBody(dst []byte) []byte { return m.Heights.Append(dst) }
 func (m *GetHeaders) readBody(reader *wire.Reader) { m.Heights = onion.ReadHeightRange(reader) }
 
-// Audit asks for signed beacons that are fresh at Time, and for their renewals from then on.
-type Audit struct {
-	Time time.Time
-	// Witnesses holds no relay, or WitnessCount relays whose beacons the node accepts instead of a quorum.
-	Witnesses []int
+// GetRecord asks for the fraud proof of a header, or for its announcement if it is not rejected.
+type GetRecord struct{ HeaderHash header.Hash }
+
+func (*GetRecord) getType() messageType           { return typeGetRecord }
+func (m *GetRecord) appendBody(dst []byte) []byte { return append(dst, m.HeaderHash[:]...) }
+func (m *GetRecord) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
+
+// Poll asks for a Status, preceded by the announcement of the relay's head if that is above the node's Head.
+type Poll struct{ Head uint64 }
+
+func (*Poll) getType() messageType           { return typePoll }
+func (m *Poll) appendBody(dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, m.Head) }
+func (m *Poll) readBody(reader *wire.Reader) { m.Head = readHeight(reader) }
+
+// Subscribe asks a relay to become the node's entry. The answer is a Refusal, or
+// the newest announcements above the node's Head followed by Hints.
+type Subscribe struct {
+	Head uint64
+	// IsCancelled ends the subscription and its circuits instead. It has no answer.
+	IsCancelled bool
 }
 
-func (*Audit) getType() messageType { return typeAudit }
+func (*Subscribe) getType() messageType { return typeSubscribe }
 
-func (m *Audit) appendBody(dst []byte) []byte {
-	return wire.AppendList(appendTime(dst, m.Time), m.Witnesses, appendRelayIndex)
+func (m *Subscribe) appendBody(dst []byte) []byte {
+	return wire.AppendBool(binary.BigEndian.AppendUint64(dst, m.Head), m.IsCancelled)
 }
 
-func (m *Audit) readBody(reader *wire.Reader) {
-	*m = Audit{Time: readTime(reader), Witnesses: wire.ReadList(reader, 2, readRelayIndex)}
-	if len(m.Witnesses) != 0 && len(m.Witnesses) != WitnessCount {
-		reader.Fail(fmt.Errorf("%d witnesses, expected 0 or %d", len(m.Witnesses), WitnessCount))
-	}
+func (m *Subscribe) readBody(reader *wire.Reader) {
+	*m = Subscribe{Head: readHeight(reader), IsCancelled: reader.ReadBool()}
 }
 
 // Offer gives the entry a header that it lacks and whose cells the light node retains.

@@ -5,86 +5,73 @@ import (
 	"crypto/hpke"
 	"fmt"
 	"slices"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
 	encapsulatedKeySize = 32
 	// layerOverhead covers the encapsulated key and the authentication tag.
 	layerOverhead = encapsulatedKeySize + tagSize
+
+	layerInfo       = "dasnet/2 layer"
+	exporterContext = "dasnet/1 circuit key"
 )
 
-// layer is one HPKE message: base mode, DHKEM(X25519), HKDF-SHA256 and ChaCha20-Poly1305.
-type layer struct {
-	recipient *ecdh.PublicKey
-	info      []byte
-	plaintext []byte
-	// enclosesPrevious makes sealLayers append the preceding layer of the batch to plaintext.
-	enclosesPrevious bool
-	// sealed is the encapsulated key and the ciphertext: layerOverhead bytes more than plaintext.
-	sealed     []byte
-	circuitKey [keySize]byte
-	err        error
+// Encapsulation is the public-key half of one layer: an HPKE context in base mode with
+// DHKEM(X25519), HKDF-SHA256 and ChaCha20-Poly1305. It depends only on the relay, so it can be
+// computed before the path is known. It must seal at most one layer.
+type Encapsulation struct {
+	RelayIndex      int
+	encapsulatedKey []byte
+	sender          *hpke.Sender
 }
 
-// sealLayers sets sealed and circuitKey of each layer from its recipient, info and plaintext.
-func sealLayers(layers []layer) {
-	for index := range layers {
-		l := &layers[index]
-		if l.enclosesPrevious {
-			l.plaintext = slices.Concat(l.plaintext, layers[index-1].sealed)
-		}
-		if err := l.seal(); err != nil {
-			// Only a recipient key of low order causes an error, and package roster refuses such keys.
-			panic("onion: seal layer: " + err.Error())
-		}
-	}
+// Encapsulate agrees on a new key with the relay at relayIndex.
+func Encapsulate(network *roster.Network, relayIndex int) Encapsulation {
+	recipient, err := hpke.NewDHKEMPublicKey(network.Relays[relayIndex].OnionKey)
+	requireSealed(err)
+	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
+	requireSealed(err)
+	return Encapsulation{RelayIndex: relayIndex, encapsulatedKey: encapsulatedKey, sender: sender}
 }
 
-func (l *layer) seal() error {
-	recipient, err := hpke.NewDHKEMPublicKey(l.recipient)
+// sealLayer returns the encapsulated key followed by the ciphertext, and the key for the circuit's replies.
+func (e Encapsulation) sealLayer(associatedData, plaintext []byte) (sealed []byte, circuitKey [keySize]byte) {
+	ciphertext, err := e.sender.Seal(associatedData, plaintext)
+	requireSealed(err)
+	exported, err := e.sender.Export(exporterContext, keySize)
+	requireSealed(err)
+	return slices.Concat(e.encapsulatedKey, ciphertext), [keySize]byte(exported)
+}
+
+// requireSealed panics on an error. Only a recipient key of low order causes one, and package roster refuses those.
+func requireSealed(err error) {
 	if err != nil {
-		return err
-	}
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), l.info)
-	if err != nil {
-		return err
-	}
-	ciphertext, err := sender.Seal(nil, l.plaintext)
-	if err != nil {
-		return err
-	}
-	l.sealed = slices.Concat(encapsulatedKey, ciphertext)
-	circuitKey, err := sender.Export(exporterContext, keySize)
-	copy(l.circuitKey[:], circuitKey)
-	return err
-}
-
-// openLayers sets plaintext and circuitKey, or err, of each layer from its info and sealed.
-func openLayers(key *ecdh.PrivateKey, layers []layer) {
-	for index := range layers {
-		layers[index].err = layers[index].open(key)
+		panic("onion: seal layer: " + err.Error())
 	}
 }
 
-func (l *layer) open(key *ecdh.PrivateKey) error {
-	if len(l.sealed) < layerOverhead {
-		return fmt.Errorf("layer of %d bytes is shorter than its overhead", len(l.sealed))
+func openLayer(key *ecdh.PrivateKey, associatedData, sealed []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
+	if len(sealed) < layerOverhead {
+		return nil, circuitKey, fmt.Errorf("layer of %d bytes is shorter than its overhead", len(sealed))
 	}
 	privateKey, err := hpke.NewDHKEMPrivateKey(key)
 	if err != nil {
-		return err
+		return nil, circuitKey, err
 	}
 	// NewRecipient appends to its first argument, which would overwrite the ciphertext without Clip.
-	encapsulatedKey := slices.Clip(l.sealed[:encapsulatedKeySize])
-	recipient, err := hpke.NewRecipient(encapsulatedKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), l.info)
+	encapsulatedKey := slices.Clip(sealed[:encapsulatedKeySize])
+	recipient, err := hpke.NewRecipient(
+		encapsulatedKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
 	if err != nil {
-		return err
+		return nil, circuitKey, err
 	}
-	l.plaintext, err = recipient.Open(nil, l.sealed[encapsulatedKeySize:])
+	plaintext, err = recipient.Open(associatedData, sealed[encapsulatedKeySize:])
 	if err != nil {
-		return err
+		return nil, circuitKey, err
 	}
-	circuitKey, err := recipient.Export(exporterContext, keySize)
-	copy(l.circuitKey[:], circuitKey)
-	return err
+	exported, err := recipient.Export(exporterContext, keySize)
+	copy(circuitKey[:], exported)
+	return plaintext, circuitKey, err
 }

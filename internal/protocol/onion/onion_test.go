@@ -14,8 +14,10 @@ import (
 )
 
 var testRequest = Request{
-	Path: Path{Entry: 0, Middle: 1, Exit: 2}, Subscription: Subscription{ShardIndex: 7, Seed: Seed{1, 2, 3}},
-	Heights: HeightRange{First: 8, Last: 39}, IssueHeight: 4,
+	Path: Path{Entry: 0, Middle: 1, Exit: 2}, Validity: Validity{IssueHeight: 4, Incarnation: 5},
+	Subscription: NewSubscription(7, HeightRange{First: 8, Last: 39}, func(_ Class, height uint64) Seed {
+		return Seed{byte(height)}
+	}),
 }
 
 type fixture struct {
@@ -32,8 +34,7 @@ func newFixture(t testing.TB) fixture {
 		key := requireValue(ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{relayIndex + 1}, 32)))
 		f.privateKeys, f.network.Relays = append(f.privateKeys, key), append(f.network.Relays, roster.Member{OnionKey: key.PublicKey()})
 	}
-	sealed := SealRequests(f.network, []Request{testRequest})[0]
-	f.layer, f.keys = sealed.Layer, sealed.Keys
+	f.layer, f.keys = testRequest.Seal(f.network, Encapsulate(f.network, 1), Encapsulate(f.network, 2))
 	return f
 }
 
@@ -44,7 +45,7 @@ func (f fixture) openMiddle(layer MiddleLayer) (Forward, MiddleKey, error) {
 func TestEachRelayOpensOnlyItsLayerInItsContext(t *testing.T) {
 	f := newFixture(t)
 	forward, middleKey, err := f.openMiddle(f.layer)
-	if err != nil || forward.ExitIndex != 2 || forward.IssueHeight != 4 || middleKey != f.keys.Middle {
+	if err != nil || forward.ExitIndex != 2 || forward.Validity != testRequest.Validity || middleKey != f.keys.Middle {
 		t.Fatalf("middle opened %+v, %v", forward, err)
 	}
 	if subscription, exitKey, err := forward.Layer.Open(f.network, f.privateKeys[2], 1, testRequest.Heights); err != nil || subscription != testRequest.Subscription || exitKey != f.keys.Exit {
@@ -90,13 +91,14 @@ func TestVectors(t *testing.T) {
 	f, hash := newFixture(t), header.Hash{0xbb}
 	exitReply := f.keys.Exit.SealReply(nil, &hash, []byte("sample"))
 	wiretest.CheckVectors(t, map[string]any{
-		"inputs": "network ID da00..00; the private scalar of relay i is 32 bytes of value i+1; path 0, 1, 2; shard 7; seed 010203 00..00; " +
+		"inputs": "network ID da00..00; the private scalar of relay i is 32 bytes of value i+1; path 0, 1, 2; class 7; " +
+			"each seed is its group's first height (1 byte) and zeros; incarnation 5; " +
 			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload \"cell\"",
 		"middle_layer": hex.EncodeToString(f.layer[:]),
 		"middle_key":   hex.EncodeToString(f.keys.Middle[:]), "exit_key": hex.EncodeToString(f.keys.Exit[:]),
 		"exit_reply": hex.EncodeToString(exitReply), "middle_reply": hex.EncodeToString(f.keys.Middle.WrapReply(nil, 3, exitReply)),
-		"upload":             hex.EncodeToString(f.sealUpload(hash).Layer),
-		"cell_index_of_8MiB": testRequest.Seed.DeriveCellIndex(hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
+		"upload":                     hex.EncodeToString(f.sealUpload(hash).Layer),
+		"cells_of_8MiB_at_height_13": testRequest.DeriveCells(13, hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
 	})
 }
 

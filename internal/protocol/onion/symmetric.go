@@ -8,6 +8,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
@@ -16,11 +17,16 @@ const (
 	tagSize     = chacha20poly1305.Overhead
 	counterSize = 2
 
-	// ExitReplyOverhead is what the exit's layer adds to a sample.
+	// ExitReplyOverhead is what the exit's layer adds to the samples of a class.
 	ExitReplyOverhead = tagSize
 	// MiddleReplyOverhead is what the middle's layer adds to the exit's reply.
 	MiddleReplyOverhead = counterSize
 )
+
+// GetExitReplySize returns the size of an exit's reply: the samples of one class in ascending order of shard, and a tag.
+func GetExitReplySize(geometry square.Geometry) int {
+	return ShardsPerClass*geometry.SampleSize() + ExitReplyOverhead
+}
 
 // MiddleKey is the key that a light node shares with a circuit's middle.
 type MiddleKey [keySize]byte
@@ -34,10 +40,10 @@ type Keys struct {
 	Exit   ExitKey
 }
 
-// SealReply appends the exit's reply to dst. The header determines the sample,
+// SealReply appends the exit's reply to dst. The header determines the samples,
 // so a repeated nonce repeats the whole ciphertext and reveals nothing.
-func (k *ExitKey) SealReply(dst []byte, headerHash *header.Hash, sample []byte) []byte {
-	return k.newCipher().Seal(dst, headerHash[:chacha20poly1305.NonceSizeX], sample, headerHash[:])
+func (k *ExitKey) SealReply(dst []byte, headerHash *header.Hash, samples []byte) []byte {
+	return k.newCipher().Seal(dst, headerHash[:chacha20poly1305.NonceSizeX], samples, headerHash[:])
 }
 
 // WrapReply appends counter and the re-encrypted reply to dst. counter must not repeat for a key.
@@ -46,7 +52,7 @@ func (k *MiddleKey) WrapReply(dst []byte, counter uint16, reply []byte) []byte {
 	return k.applyKeyStream(binary.BigEndian.AppendUint16(dst, counter), counter, reply)
 }
 
-// OpenReply removes both layers and appends the sample to dst. It fails for a
+// OpenReply removes both layers and appends the samples to dst. It fails for a
 // dummy, and for any reply that the circuit's exit did not seal for headerHash.
 func (k *Keys) OpenReply(dst []byte, headerHash *header.Hash, wrapped []byte) ([]byte, error) {
 	if len(wrapped) < MiddleReplyOverhead+ExitReplyOverhead {

@@ -47,20 +47,14 @@ type RoutedCell struct {
 
 // SealUploads encrypts each of a block's cells for its exit and its middle, with fresh keys.
 func SealUploads(network *roster.Network, headerHash header.Hash, cells []RoutedCell) []Upload {
-	layers := make([]layer, 0, 2*len(cells))
-	for _, routed := range cells {
-		layers = append(layers, layer{
-			recipient: network.Relays[routed.Exit].OnionKey, plaintext: routed.Cell,
-			info: encodeUploadInfo(exitUploadLabel, routed.Middle, headerHash),
-		}, layer{
-			recipient: network.Relays[routed.Middle].OnionKey, info: encodeUploadInfo(middleUploadLabel, routed.Entry, headerHash),
-			plaintext: binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), enclosesPrevious: true,
-		})
-	}
-	sealLayers(layers)
 	uploads := make([]Upload, len(cells))
-	for index := range uploads {
-		uploads[index] = Upload{HeaderHash: headerHash, Layer: layers[2*index+1].sealed}
+	for index, routed := range cells {
+		binding := encodeUploadBinding(exitUploadLabel, routed.Middle, headerHash)
+		exitLayer, _ := Encapsulate(network, routed.Exit).sealLayer(binding, routed.Cell)
+		plaintext := append(binary.BigEndian.AppendUint16(nil, uint16(routed.Exit)), exitLayer...)
+		binding = encodeUploadBinding(middleUploadLabel, routed.Entry, headerHash)
+		middleLayer, _ := Encapsulate(network, routed.Middle).sealLayer(binding, plaintext)
+		uploads[index] = Upload{HeaderHash: headerHash, Layer: middleLayer}
 	}
 	return uploads
 }
@@ -101,19 +95,15 @@ func OpenExitUploads(key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedU
 }
 
 func openUploads(label string, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
-	layers := make([]layer, len(uploads))
-	for index, upload := range uploads {
-		layers[index] = layer{info: encodeUploadInfo(label, upload.PreviousHop, upload.HeaderHash), sealed: upload.Layer}
-	}
-	openLayers(key.Onion, layers)
 	results := make([]OpenedUpload, len(uploads))
-	for index := range results {
-		results[index] = OpenedUpload{Content: layers[index].plaintext, Err: layers[index].err}
+	for index, upload := range uploads {
+		binding := encodeUploadBinding(label, upload.PreviousHop, upload.HeaderHash)
+		results[index].Content, _, results[index].Err = openLayer(key.Onion, binding, upload.Layer)
 	}
 	return results
 }
 
-// encodeUploadInfo binds a layer to its link and its block. The header hash covers the network ID.
-func encodeUploadInfo(label string, previousHop int, headerHash header.Hash) []byte {
+// encodeUploadBinding binds a layer to its link and its block. The header hash covers the network ID.
+func encodeUploadBinding(label string, previousHop int, headerHash header.Hash) []byte {
 	return binary.BigEndian.AppendUint16(slices.Concat([]byte(label), headerHash[:]), uint16(previousHop))
 }

@@ -39,10 +39,9 @@ func FuzzOpenUpload(f *testing.F) {
 		f.Add(plaintext)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		layers := []layer{{recipient: keys.network.Relays[1].OnionKey, info: encodeUploadInfo(middleUploadLabel, 0, header.Hash{}), plaintext: data}}
-		sealLayers(layers)
+		sealed, _ := Encapsulate(keys.network, 1).sealLayer(encodeUploadBinding(middleUploadLabel, 0, header.Hash{}), data)
 		isValid := len(data) >= 2 && data[0] == 0 && data[1] < 3
-		if opened := keys.openMiddleUpload(Upload{Layer: layers[0].sealed}, 0); (opened.Err == nil) != isValid {
+		if opened := keys.openMiddleUpload(Upload{Layer: sealed}, 0); (opened.Err == nil) != isValid {
 			t.Errorf("plaintext %x gave %+v", data, opened)
 		}
 		if keys.openMiddleUpload(Upload{Layer: data}, 0).Err == nil {

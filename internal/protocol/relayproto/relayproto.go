@@ -13,23 +13,22 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Frame kinds, named after the role that receives them.
+// Values of transport.Kind, named after the role that receives them.
 const (
-	KindMiddleRequests transport.Kind = iota + 80 // Requests from an entry.
-	KindExitRequests                              // Requests from a middle.
-	KindMiddleStatuses                            // Statuses from an exit.
-	KindEntryStatuses                             // Statuses from a middle.
-	KindMiddleReplies                             // Replies from an exit.
-	KindEntryReplies                              // Replies from a middle.
-	KindMiddleUploads                             // Uploads from an entry.
-	KindExitUploads                               // Uploads from a middle.
-	KindBeacon                                    // A lightproto.Beacon, then a boolean: the sender finds the receiver slow.
-	KindMiddleMoves                               // Requests from an entry for circuits that another entry opened.
+	KindMiddleRequests = iota + 80 // Requests from an entry.
+	KindExitRequests               // Requests from a middle.
+	KindMiddleStatuses             // Refusals from an exit.
+	KindEntryStatuses              // Statuses from a middle.
+	KindMiddleReplies              // Replies from an exit.
+	KindEntryReplies               // Replies from a middle.
+	KindMiddleUploads              // Uploads from an entry.
+	KindExitUploads                // Uploads from a middle.
+	KindHeartbeat                  // The sender's onion.Incarnation.
 )
 
 const (
@@ -38,7 +37,7 @@ const (
 	// MaxLinkCircuitCount bounds the circuits that one relay opens at another.
 	MaxLinkCircuitCount = 16384
 	// MaxReplySize bounds one reply on any hop.
-	MaxReplySize = square.MaxSampleSize + onion.ExitReplyOverhead + onion.MiddleReplyOverhead
+	MaxReplySize = onion.ShardsPerClass*square.MaxSampleSize + onion.ExitReplyOverhead + onion.MiddleReplyOverhead
 	// MaxBatchFrameSize bounds a frame of requests or statuses.
 	MaxBatchFrameSize = 4 + MaxBatchLength*(circuitIDSize+onion.HeightRangeSize+onion.MiddleLayerSize)
 	// MaxRepliesFrameSize bounds a frame of replies.
@@ -51,7 +50,7 @@ const (
 type Request struct {
 	CircuitID uint64
 	Heights   onion.HeightRange
-	// Layer is an onion.MiddleLayer, an onion.ExitLayer or an onion.MoveTicket.
+	// Layer is an onion.MiddleLayer or an onion.ExitLayer.
 	Layer []byte
 }
 
@@ -69,24 +68,23 @@ func DecodeRequests(data []byte, layerSize int) ([]Request, error) {
 	})
 }
 
-// Status reports that a circuit is established, or that a relay refused or lost it.
-// An exit's status names a batch ID and covers that batch. The middle confirms renewals itself.
+// Status reports the state of a circuit. An exit sends only refusals; each names a batch ID and covers that batch.
 type Status struct {
-	CircuitID   uint64
-	Established bool
+	CircuitID uint64
+	State     lightproto.CircuitState
 }
 
 // EncodeStatuses encodes one batch.
 func EncodeStatuses(statuses []Status) []byte {
 	return wire.AppendList(nil, statuses, func(status Status, dst []byte) []byte {
-		return wire.AppendBool(binary.BigEndian.AppendUint64(dst, status.CircuitID), status.Established)
+		return append(binary.BigEndian.AppendUint64(dst, status.CircuitID), byte(status.State))
 	})
 }
 
 // DecodeStatuses decodes one batch.
 func DecodeStatuses(data []byte) ([]Status, error) {
 	return decodeBatch(data, circuitIDSize+1, func(reader *wire.Reader) Status {
-		return Status{CircuitID: reader.ReadUint64(), Established: reader.ReadBool()}
+		return Status{CircuitID: reader.ReadUint64(), State: lightproto.ReadCircuitState(reader)}
 	})
 }
 
@@ -154,4 +152,19 @@ func DecodeReplies(data []byte) (*Replies, error) {
 		reader.Fail(fmt.Errorf("replySize %d exceeds %d or does not divide %d bytes of entries", replies.ReplySize, MaxReplySize, len(replies.Entries)))
 	}
 	return replies, reader.Finish()
+}
+
+// HeartbeatSize is the size of a frame of KindHeartbeat.
+const HeartbeatSize = 4
+
+// EncodeHeartbeat encodes a frame of KindHeartbeat.
+func EncodeHeartbeat(incarnation onion.Incarnation) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(incarnation))
+}
+
+// DecodeHeartbeat decodes a frame of KindHeartbeat.
+func DecodeHeartbeat(data []byte) (onion.Incarnation, error) {
+	reader := wire.NewReader(data)
+	incarnation := onion.Incarnation(reader.ReadUint32())
+	return incarnation, reader.Finish()
 }

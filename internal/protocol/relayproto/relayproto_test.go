@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire/wiretest"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
@@ -32,8 +33,9 @@ var testFrames = map[string]struct {
 		EncodeRequests([]Request{{CircuitID: 7, Heights: onion.HeightRange{First: 8, Last: 39}, Layer: make([]byte, onion.ExitLayerSize)}}),
 		newReencoder(func(data []byte) ([]Request, error) { return DecodeRequests(data, onion.ExitLayerSize) }, EncodeRequests),
 	},
-	"statuses": {EncodeStatuses([]Status{{7, true}, {8, false}}), newReencoder(DecodeStatuses, EncodeStatuses)},
-	"uploads":  {EncodeUploads([]onion.Upload{{HeaderHash: [32]byte{7}, Layer: []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
+	"statuses":  {EncodeStatuses([]Status{{7, lightproto.CircuitEstablished}, {8, lightproto.CircuitLost}}), newReencoder(DecodeStatuses, EncodeStatuses)},
+	"heartbeat": {EncodeHeartbeat(5), newReencoder(DecodeHeartbeat, EncodeHeartbeat)},
+	"uploads":   {EncodeUploads([]onion.Upload{{HeaderHash: [32]byte{7}, Layer: []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
 	"replies": {
 		encodeReplies(&Replies{HeaderHash: header.Hash{1}, Height: 9, FirstBatchID: 2, LastBatchID: 3, ReplySize: 1, Entries: []byte{7: 7, 8: 0xaa}}),
 		newReencoder(DecodeReplies, encodeReplies),

@@ -21,8 +21,10 @@ const (
 	// MaxSize bounds an encoded record. It leaves 32 bytes of 4 KiB for the record's key.
 	MaxSize = 4096 - 32
 
-	formatVersion = 2
-	hashSize      = len(square.Hash{})
+	// Both versions have one layout. They differ in how the node derived the cell indices.
+	formatVersion, shardSeedVersion = 3, 2
+
+	hashSize = len(square.Hash{})
 	// The header's version is followed by the network ID, which a record omits.
 	networkIDOffset = 1
 	fixedSize       = 1 + 1 + 4 + 4 + header.Size - hashSize + wire.ChecksumSize
@@ -39,6 +41,8 @@ type Record struct {
 	FirstSeen time.Time
 	// Samples is indexed by shard, and is nil for a shard whose cell is not retained.
 	Samples [square.ShardCount][]byte
+	// HasShardSeeds is set in a decoded record of version 2, whose cells were chosen with one seed per shard.
+	HasShardSeeds bool
 
 	// siblings completes the samples' paths to the row root, in the order of listSiblings.
 	siblings []square.Hash
@@ -108,8 +112,12 @@ func computeNode(shardRoots *square.ShardRoots, node int) square.Hash {
 // Decode parses a record of the network with networkID. The samples alias data.
 func Decode(networkID [32]byte, data []byte) (*Record, error) {
 	reader := wire.NewCheckedReader(data)
-	reader.ExpectVersion(formatVersion)
+	version := reader.ReadUint8()
+	if version != formatVersion && version != shardSeedVersion {
+		reader.Fail(fmt.Errorf("version %d, expected %d or %d", version, shardSeedVersion, formatVersion))
+	}
 	record := &Record{Status: reader.ReadUint8(), FirstSeen: time.Unix(int64(reader.ReadUint32()), 0)}
+	record.HasShardSeeds = version == shardSeedVersion
 	mask := reader.ReadUint32()
 	encodedHeader := slices.Concat(reader.ReadBytes(networkIDOffset), networkID[:], reader.ReadBytes(header.Size-networkIDOffset-hashSize))
 	var err error

@@ -32,6 +32,8 @@ type challenge struct {
 	arrivals []*arrival
 }
 
+func (c challenge) getClass() onion.Class { return onion.Class(c.shardIndex % onion.ClassCount) }
+
 // newCoalition pools the views of the relays with memberIndices.
 func newCoalition(allViews []*view, memberIndices []int, timing *timingModel) *coalition {
 	c := &coalition{views: make([]*view, len(allViews)), timing: timing, sessions: map[nodeID][]*session{}}

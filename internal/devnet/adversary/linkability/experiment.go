@@ -158,10 +158,23 @@ func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample,
 			if e.askerClaim != "" {
 				runner.runAskerTrials(population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
 			}
-			runner.runPairTrials(population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount), e.isAboutUploads)
+			runner.runPairTrials(population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount), e.admitsPairs)
 			return nil
 		})
 	}
+}
+
+// admitsPairs reports whether first is compared with sibling, which has its asker, and with decoy, which has another.
+func (e *experiment) admitsPairs(first, sibling, decoy sample) bool {
+	switch {
+	case decoy.shardIndex == first.shardIndex: // Two cells of one shard never have one asker.
+		return false
+	case e.isAboutUploads: // A node retains cells of one group of shards.
+		return decoy.shardIndex/retentionGroupSize == sibling.shardIndex/retentionGroupSize
+	case e.selectCells != nil: // An exit always links the cells of one circuit, so this figure is about two circuits.
+		return first.getClass() != sibling.getClass() && first.getClass() != decoy.getClass()
+	}
+	return true
 }
 
 func selectUploaded(samples []sample) []sample {
@@ -171,10 +184,10 @@ func selectUploaded(samples []sample) []sample {
 func groupByExit(samples []sample, relayCount int) [][]sample {
 	groups := make([][]sample, relayCount)
 	for _, requested := range samples {
-		for _, circuit := range requested.circuits {
-			if group := groups[circuit.exitIndex]; len(group) == 0 || group[len(group)-1].seed != requested.seed {
-				groups[circuit.exitIndex] = append(group, requested)
-			}
+		exitIndices := mapSlice(requested.circuits, func(circuit *exitCircuit) int32 { return circuit.exitIndex })
+		slices.Sort(exitIndices)
+		for _, exitIndex := range slices.Compact(exitIndices) {
+			groups[exitIndex] = append(groups[exitIndex], requested)
 		}
 	}
 	return groups

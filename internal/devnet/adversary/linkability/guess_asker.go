@@ -15,14 +15,6 @@ const (
 	ruleTrace rule = iota
 	// ruleTiming matches the middle, the heights and the times at an entry with those at an exit.
 	ruleTiming
-	// ruleMovedRoute matches the middle and the last height of a move with those at an exit.
-	ruleMovedRoute
-	// rulePartialRebuild and ruleFullRebuild suspect the nodes that later came to the exit and opened
-	// a circuit for the cell's span: those that moved their other circuits, and those that moved none.
-	rulePartialRebuild
-	ruleFullRebuild
-	// ruleNoMove suspects the baseline's nodes, except those that moved their circuits to the exit.
-	ruleNoMove
 	// ruleConnection and ruleDisconnection suspect the nodes that did so just before an unscheduled request.
 	ruleConnection
 	ruleDisconnection
@@ -67,12 +59,7 @@ func (c *coalition) guessAsker(asked challenge) askerGuess {
 			guess.suspects[ruleTrace] = []nodeID{origin.node}
 			return guess
 		}
-		if _, owners := c.traceMoves(circuit); owners != nil {
-			guess.suspects[ruleTrace] = owners
-			return guess
-		}
 	}
-	c.guessMover(&guess)
 	guess.suspects[ruleTiming] = c.matchTiming(guess.circuits)
 	if index := slices.IndexFunc(guess.circuits, func(circuit *exitCircuit) bool { return circuit.purpose >= purposeJoin }); index >= 0 {
 		circuit := findLatest(guess.circuits[index:])

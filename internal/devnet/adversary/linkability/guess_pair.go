@@ -23,7 +23,7 @@ const (
 // pairEvidence is what a coalition knows about two cells of a block. The guesser
 // answers whichever of "same asker" and "different askers" is more frequent for it.
 type pairEvidence struct {
-	tracedNode, suspect, entry, laterEntry, exit, purpose, firstHeight comparison
+	tracedNode, suspect, entry, circuit, exit, purpose, firstHeight comparison
 	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
 	retentionGroup comparison
 	// Storage nodes see the exit of an upload, and whether the cell missed that exit's first release.
@@ -35,7 +35,8 @@ type pairEvidence struct {
 // cellAttributes lists the values that a coalition knows of each attribute of a cell.
 type cellAttributes struct {
 	tracedNodes, suspects     []nodeID
-	entries, laterEntries     []int
+	entries                   []int
+	circuitTags               []Tag
 	retentionGroups           []int
 	exits                     []int32
 	purposes                  []purpose
@@ -53,7 +54,8 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 	}
 	return pairEvidence{
 		tracedNode: compareValues(a.tracedNodes, b.tracedNodes), suspect: compareValues(a.suspects, b.suspects),
-		entry: compareValues(a.entries, b.entries), laterEntry: compareValues(a.laterEntries, b.laterEntries), exit: compareValues(a.exits, b.exits),
+		entry: compareValues(a.entries, b.entries), exit: compareValues(a.exits, b.exits),
+		circuit: compareValues(a.circuitTags, b.circuitTags),
 		purpose: compareValues(a.purposes, b.purposes), firstHeight: compareValues(a.firstHeights, b.firstHeights),
 		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
 		uploadExit:     compareValues(a.uploadExits, b.uploadExits), isLate: compareValues(a.isLate, b.isLate),
@@ -67,10 +69,9 @@ func (c *coalition) describeCell(asked challenge) cellAttributes {
 	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming])}
 	for _, circuit := range guess.circuits {
 		known.exits = append(known.exits, circuit.exitIndex)
+		known.circuitTags = append(known.circuitTags, circuit.tag)
 		if entryIndex, _ := c.traceCircuit(circuit); entryIndex != unknownRelay {
-			laterEntries, _ := c.traceMoves(circuit)
 			known.entries = append(known.entries, entryIndex)
-			known.laterEntries = append(known.laterEntries, laterEntries...)
 		}
 	}
 	for _, arrived := range asked.arrivals {

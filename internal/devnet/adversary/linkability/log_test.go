@@ -36,7 +36,7 @@ func writeLog(t *testing.T, directory string, heights ...uint64) *observationLog
 	}
 	t.Cleanup(func() { log.file.Close() })
 	for _, height := range heights {
-		log.add(Observation{Height: height}, func() []Item { return []Item{{Seed: make([]byte, maxChunkSize)}} })
+		log.add(Observation{Height: height}, func() []Item { return []Item{{Seeds: make([]byte, maxChunkSize)}} })
 		if err := log.flush(); err != nil {
 			t.Fatal(err)
 		}
@@ -67,13 +67,13 @@ func FuzzLogBuildsView(f *testing.F) {
 	var file bytes.Buffer
 	encoder := gob.NewEncoder(&file)
 	for kind := RelayStarted; kind <= ExitReleasedCells; kind++ {
-		if err := encoder.Encode([]Observation{{Kind: kind, Time: 1, Items: []Item{{Tag: 1, Seed: make([]byte, 16)}}}}); err != nil {
+		if err := encoder.Encode([]Observation{{Kind: kind, Time: 1, Items: []Item{{Tag: 1, Seeds: make([]byte, 16)}}}}); err != nil {
 			f.Fatal(err)
 		}
 	}
 	f.Add(file.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		builder := newViewBuilder(0, 32, func(string, history.Time) (nodeID, bool) { return 0, true })
+		builder := newViewBuilder(0, func(string, history.Time) (nodeID, bool) { return 0, true })
 		if decodeObservations(bytes.NewReader(data), builder.addObservation) == nil {
 			t.Fatal("decoding ended without an error or the end of the file")
 		}

@@ -33,13 +33,13 @@ func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connect
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
 	recording := Recording{
-		RelayCount: len(network.Relays), SpanLength: onion.SpanLength, Connections: connections, TrialSeed: run.Timeline.Seed,
+		RelayCount: len(network.Relays), Connections: connections, TrialSeed: run.Timeline.Seed,
 		ReadLog: func(relayIndex int, visit func(Observation)) error {
 			return downloadLog(ctx, reader, relayIndex, visit)
 		},
-		DeriveSeed: func(node history.LightID, shardIndex int, height uint64) onion.Seed {
+		DeriveSeed: func(node history.LightID, class onion.Class, height uint64) onion.Seed {
 			secret := sampler.Secret(run.DeriveLightSecret(node))
-			return secret.DeriveSeed(shardIndex, height)
+			return secret.DeriveSeed(class, height)
 		},
 	}
 	views, err := buildViews(recording)
@@ -53,13 +53,11 @@ func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connect
 // Recording is the logs of a finished run, and its ground truth.
 type Recording struct {
 	RelayCount int
-	// SpanLength is the number of heights of a renewed circuit.
-	SpanLength int
 	// ReadLog calls visit for each observation of a relay, in time order. It is called concurrently.
 	ReadLog     func(relayIndex int, visit func(Observation)) error
 	Connections []scenario.Connection
-	// DeriveSeed returns the seed with which a light node asks for a shard of height. Only the scorer calls it.
-	DeriveSeed func(node history.LightID, shardIndex int, height uint64) onion.Seed
+	// DeriveSeed returns the seed with which a light node asks for a class of height. Only the scorer calls it.
+	DeriveSeed func(node history.LightID, class onion.Class, height uint64) onion.Seed
 	// TrialSeed determines which cells the guesser is asked about.
 	TrialSeed uint64
 }
@@ -79,7 +77,7 @@ func buildViews(recording Recording) ([]*view, error) {
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for relayIndex := range views {
 		group.Go(func() error {
-			builder := newViewBuilder(relayIndex, recording.SpanLength, identify)
+			builder := newViewBuilder(relayIndex, identify)
 			views[relayIndex] = builder.view
 			return recording.ReadLog(relayIndex, builder.addObservation)
 		})

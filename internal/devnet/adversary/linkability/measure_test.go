@@ -33,8 +33,6 @@ type leaks struct {
 	releaseTiming bool
 	// distinctUploadExits gives each of a node's uploads another exit.
 	distinctUploadExits bool
-	// secondEntry makes each node change to the next relay, as the mode describes.
-	secondEntry changeMode
 }
 
 type syntheticRun struct {
@@ -44,8 +42,8 @@ type syntheticRun struct {
 	circuitID   uint64
 }
 
-func deriveTestSeed(node history.LightID, shardIndex int, _ uint64) onion.Seed {
-	digest := sha256.Sum256(fmt.Append(nil, node, shardIndex))
+func deriveTestSeed(node history.LightID, class onion.Class, height uint64) onion.Seed {
+	digest := sha256.Sum256(fmt.Append(nil, node, class, height/onion.GroupLength))
 	return onion.Seed(digest[:])
 }
 
@@ -73,13 +71,8 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 		others := slices.DeleteFunc(random.Perm(len(r.logs)), func(index int) bool { return index == entryIndex })
 		return onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]}
 	}
-	for shardIndex := range square.ShardCount {
-		path := drawPath()
-		for r.secondEntry.isExcluded(path, len(r.logs)) {
-			path = drawPath()
-		}
-		r.addCircuit(connection, shardIndex, path)
-		r.addChangeOfEntry(connection, shardIndex, path)
+	for class := range onion.Class(onion.ClassCount) {
+		r.addCircuit(connection, class, drawPath())
 	}
 	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
 	for exits := []int{}; len(exits) < retained.MaxCellCount; {
@@ -107,15 +100,18 @@ func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, pat
 	r.addObservation(path.Exit, released, cell)
 }
 
-func (r *syntheticRun) addCircuit(client scenario.Connection, shardIndex int, path onion.Path) {
+func (r *syntheticRun) addCircuit(client scenario.Connection, class onion.Class, path onion.Path) {
 	r.circuitID++
 	id, outerTag, innerTag := r.circuitID, Tag(2*r.circuitID), Tag(2*r.circuitID+1)
-	seed, heights := deriveTestSeed(client.Light, shardIndex, 1), onion.HeightRange{First: 1, Last: testHead + uint64(shardIndex)}
+	heights := onion.HeightRange{First: 1, Last: testHead}
+	requested := onion.NewSubscription(class, heights, func(class onion.Class, height uint64) onion.Seed {
+		return deriveTestSeed(client.Light, class, height)
+	})
 	r.addObservation(path.Entry, Observation{Kind: EntryReceivedRequests, Time: client.Time, Address: client.LocalAddress}, Item{Tag: outerTag, Heights: heights})
 	r.addObservation(path.Entry, Observation{Kind: EntrySentRequests, Time: client.Time, PeerIndex: path.Middle}, Item{CircuitID: id, Tag: outerTag})
 	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
 	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
-		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seed: seed[:]})
+		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seeds: encodeSeeds(&requested)})
 }
 
 func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) Recording {
@@ -129,7 +125,7 @@ func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) 
 		slices.SortStableFunc(run.logs[relayIndex], func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
 	}
 	return Recording{
-		RelayCount: relayCount, SpanLength: onion.SpanLength, Connections: run.connections, DeriveSeed: deriveTestSeed,
+		RelayCount: relayCount, Connections: run.connections, DeriveSeed: deriveTestSeed,
 		ReadLog: func(relayIndex int, visit func(Observation)) error {
 			for _, observed := range run.logs[relayIndex] {
 				visit(observed)
@@ -156,9 +152,6 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{requestTiming: true}:                    {{served, asker, 0.8 * chance, 1.2 * chance}, {served, pair, 0.95, 1}, {third, asker, 0.9 * endsRate, 1.3 * endsRate}},
 		{requestTiming: true, formerEntry: true}: {{served, asker, 0.95, 1}},
 		{releaseTiming: true}:                    {{uploaded, asker, 4 * chance, 1}, {uploaded, pair, 0.9, 1}},
-		{secondEntry: changeByMoves}:             {{served, asker, 0.8 * chance, 1.2 * chance}},
-		{secondEntry: changeByPartialRebuild}:    {{served, asker, 4 * chance, 1}},
-		{secondEntry: changeByFullRebuild}:       {{served, asker, 0.8 * chance, 1.2 * chance}},
 		{distinctUploadExits: true}:              {{uploaded, pair, 0.53, 0.56}},
 	} {
 		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
@@ -173,7 +166,7 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 				if rate := float64(result.Successes) / float64(result.Trials); rate < expected.minRate || rate > expected.maxRate {
 					t.Errorf("success rate %.4f, expected %+v", rate, expected)
 				}
-				if faults.secondEntry == changeNever && result.Coalition == served && result.Question == asker && (result.Chance < 0.999*chance || result.Chance > 1.001*chance) {
+				if result.Coalition == served && result.Question == asker && (result.Chance < 0.999*chance || result.Chance > 1.001*chance) {
 					t.Errorf("chance is %.5f, expected %.5f", result.Chance, chance)
 				}
 			}
@@ -184,8 +177,8 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 func TestAnalyzeRefusesSeedsWithoutOwner(t *testing.T) {
 	recording := generateRecording(leaks{}, testRelayCount, testNodeCount)
 	recording.Connections = recording.Connections[1:]
-	if _, err := Analyze(recording); err == nil || !strings.Contains(err.Error(), "do not explain 32 seeds") {
-		t.Fatalf("error %v, expected 32 unexplained seeds", err)
+	if _, err := Analyze(recording); err == nil || !strings.Contains(err.Error(), "do not explain 24 seeds") {
+		t.Fatalf("error %v, expected 24 unexplained seeds", err)
 	}
 }
 

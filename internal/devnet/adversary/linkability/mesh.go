@@ -13,20 +13,17 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// A middle's statuses and replies are not logged: with the requests,
-// the middle already gives a coalition each circuit's exact path.
+// A middle's replies are not logged, because its requests already give a coalition each circuit's exact path.
+// Statuses are not logged, because a middle confirms a circuit without its exit.
 var (
 	sentKinds = map[transport.Kind]ObservationKind{
 		relayproto.KindMiddleRequests: EntrySentRequests,
 		relayproto.KindMiddleUploads:  EntrySentUploads,
-		relayproto.KindMiddleStatuses: ExitSentStatuses,
 		relayproto.KindMiddleReplies:  ExitSentReplies,
 	}
 	receivedKinds = map[transport.Kind]ObservationKind{
-		relayproto.KindEntryStatuses:  EntryReceivedStatuses,
 		relayproto.KindEntryReplies:   EntryReceivedReplies,
 		relayproto.KindMiddleRequests: MiddleReceivedRequests,
-		relayproto.KindMiddleMoves:    MiddleReceivedMoves,
 		relayproto.KindExitRequests:   ExitReceivedRequests,
 		relayproto.KindMiddleUploads:  MiddleReceivedUploads,
 		relayproto.KindExitUploads:    ExitReceivedUploads,
@@ -84,14 +81,8 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 	switch observed.Kind {
 	case EntrySentRequests, MiddleReceivedRequests:
 		m.recordRequests(observed, payload, onion.MiddleLayerSize)
-	case MiddleReceivedMoves:
-		m.recordRequests(observed, payload, onion.MoveTicketSize)
 	case ExitReceivedRequests:
 		m.recordRequests(observed, payload, onion.ExitLayerSize)
-	case EntryReceivedStatuses, ExitSentStatuses:
-		statuses, _ := relayproto.DecodeStatuses(payload)
-		observed.Items = mapSlice(statuses, func(status relayproto.Status) Item { return Item{CircuitID: status.CircuitID} })
-		m.log.add(observed, nil)
 	case EntryReceivedReplies, ExitSentReplies:
 		m.recordReplies(observed, payload)
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
@@ -115,22 +106,23 @@ func (m *recordingMesh) recordRequests(observed Observation, payload []byte, lay
 // describeRequests decrypts the layers that are sealed to this relay, if any.
 func (m *recordingMesh) describeRequests(observed Observation, requests []relayproto.Request) []Item {
 	items := mapSlice(requests, func(request relayproto.Request) Item {
-		return Item{CircuitID: request.CircuitID, Tag: computeCircuitTag(request.Layer)}
+		return Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
 	})
-	layers := mapSlice(requests, func(request relayproto.Request) onion.ReceivedLayer {
-		return onion.ReceivedLayer{PreviousHop: observed.PeerIndex, Heights: request.Heights, Layer: request.Layer}
-	})
-	switch network, key := m.runtime.Network, m.runtime.Key.Onion; observed.Kind {
-	case MiddleReceivedRequests:
-		for index, opened := range onion.OpenMiddleLayers(network, key, layers) {
-			if opened.Err == nil {
-				items[index].InnerTag = computeCircuitTag(opened.Layer[:])
+	network, key := m.runtime.Network, m.runtime.Key.Onion
+	for index, request := range requests {
+		switch observed.Kind {
+		case MiddleReceivedRequests:
+			layer := (*onion.MiddleLayer)(request.Layer)
+			opened, _, err := layer.Open(network, key, observed.PeerIndex, request.Heights)
+			if err == nil {
+				items[index].InnerTag = ComputeTag(opened.Layer[:])
 			}
-		}
-	case ExitReceivedRequests:
-		for index, opened := range onion.OpenExitLayers(network, key, layers) {
-			if opened.Err == nil {
-				items[index].Heights, items[index].Seed = requests[index].Heights, opened.Seed[:]
+		case ExitReceivedRequests:
+			layer := (*onion.ExitLayer)(request.Layer)
+			opened, _, err := layer.Open(network, key, observed.PeerIndex, request.Heights)
+			if err == nil {
+				items[index].Heights = request.Heights
+				items[index].Seeds = encodeSeeds(&opened)
 			}
 		}
 	}

@@ -22,19 +22,14 @@ const (
 	RelayStarted ObservationKind = iota + 1
 	EntryConnected
 	EntryDisconnected
-	// EntryReceivedMoves precedes the EntryReceivedRequests of the same message.
-	EntryReceivedMoves
 	EntryReceivedRequests
 	EntrySentRequests
-	EntryReceivedStatuses
 	EntryReceivedReplies
 	EntryReceivedUploads
 	EntrySentUploads
 	MiddleReceivedRequests
-	MiddleReceivedMoves
 	MiddleReceivedUploads
 	ExitReceivedRequests
-	ExitSentStatuses
 	ExitSentReplies
 	ExitReceivedUploads
 	// ExitReleasedCells is a reply to a recovery call. Storage nodes see it too.
@@ -55,20 +50,18 @@ type Observation struct {
 	Items []Item
 }
 
-// Item is one request, status, reply, upload or cell. Fields that do not apply are zero.
+// Item is one request, reply, upload or cell. Fields that do not apply are zero.
 type Item struct {
 	CircuitID uint64
 	Heights   onion.HeightRange
-	// Tag identifies a ciphertext on the link, or a cell. A move has the Tag of its circuit's request.
+	// Tag identifies a ciphertext on the link, or a cell.
 	Tag Tag
 	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
 	InnerTag Tag
-	// Seed is what an exit decrypted from the request.
-	Seed []byte
+	// Seeds is what an exit decrypted from the request: one onion.Seed for each group that Heights overlaps.
+	Seeds []byte
 	// Block identifies the header of an upload or a released cell.
 	Block Tag
-	// MiddleIndex is the destination of a move.
-	MiddleIndex int
 	// ExitIndex is what a middle decrypted from an upload.
 	ExitIndex int
 	// ShardIndex and CellIndex, which is row-major, locate a released cell.
@@ -84,5 +77,12 @@ func ComputeTag(parts ...[]byte) Tag {
 	return Tag(binary.BigEndian.Uint64(digest[:]))
 }
 
-// computeCircuitTag returns the same Tag for a request's layer and for the tickets that move its circuit.
-func computeCircuitTag(layer []byte) Tag { return ComputeTag(layer[:len(onion.ReplayTag{})]) }
+// encodeSeeds returns the value of Item.Seeds for subscription.
+func encodeSeeds(subscription *onion.Subscription) (encoded []byte) {
+	heights := subscription.Heights
+	groupCount := heights.Last/onion.GroupLength - heights.First/onion.GroupLength + 1
+	for _, seed := range subscription.Seeds[:groupCount] {
+		encoded = append(encoded, seed[:]...)
+	}
+	return encoded
+}

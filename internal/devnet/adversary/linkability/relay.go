@@ -44,7 +44,7 @@ func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Optio
 	return group.Wait()
 }
 
-// recordingConn logs the circuit requests, the moves and the uploads of one light node.
+// recordingConn logs the circuit requests and the uploads of one light node.
 type recordingConn struct {
 	lightlink.Conn
 	log *observationLog
@@ -56,9 +56,7 @@ func (c recordingConn) Read() ([]byte, error) {
 	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
 		switch typed := message.(type) {
 		case *lightproto.Open:
-			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: computeCircuitTag(typed.Layer[:]), Heights: typed.Heights})
-		case *lightproto.Move:
-			items[EntryReceivedMoves] = append(items[EntryReceivedMoves], Item{Tag: computeCircuitTag(typed.Ticket[:]), Heights: typed.Heights, MiddleIndex: typed.MiddleIndex})
+			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights})
 		case *lightproto.Upload:
 			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
 		}

@@ -17,7 +17,6 @@ type trialRunner struct {
 
 func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, trialCount int) {
 	split := r.guesser.newBaseline(askers, population[0].height)
-	nonMovers := r.guesser.excludeMovers(split.others)
 	drawCounts := make([]int32, len(population)) // Drawn first, so that each cell is guessed once and in memory order.
 	for range trialCount {
 		drawCounts[r.random.IntN(len(population))]++
@@ -28,9 +27,6 @@ func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, t
 		}
 		asked := population[index]
 		guess, chance := r.guesser.guessAsker(asked.challenge), 0.0
-		if guess.isServed {
-			guess.suspects[ruleNoMove] = nonMovers
-		}
 		suspects := split.listSuspects(guess.isServed)
 		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
 			chance = 1 / float64(len(suspects))
@@ -40,17 +36,16 @@ func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, t
 }
 
 // runPairTrials draws a cell, another cell of its asker and a cell of another asker, and shows the
-// two pairs separately. Both have distinct shards, because the protocol's rules decide any other pair.
-// A node retains cells of one group of shards, so matchesGroup takes both second cells from the same group.
-func (r *trialRunner) runPairTrials(population []sample, trialCount int, matchesGroup bool) {
+// two pairs separately.
+func (r *trialRunner) runPairTrials(population []sample, trialCount int, admitsPairs func(_, _, _ sample) bool) {
 	for range trialCount / 2 {
 		index, decoy := r.random.IntN(len(population)), population[r.random.IntN(len(population))]
 		first, siblings := population[index], listSiblings(population, index)
-		if len(siblings) == 0 || decoy.owner == first.owner || decoy.shardIndex == first.shardIndex {
+		if len(siblings) == 0 || decoy.owner == first.owner {
 			continue
 		}
 		sibling := population[siblings[r.random.IntN(len(siblings))]]
-		if matchesGroup && decoy.shardIndex/retentionGroupSize != sibling.shardIndex/retentionGroupSize {
+		if !admitsPairs(first, sibling, decoy) {
 			continue
 		}
 		for _, second := range []sample{sibling, decoy} {

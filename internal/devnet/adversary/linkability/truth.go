@@ -6,7 +6,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 // truth is what only the scorer knows: who owns each seed that reached an exit.
@@ -24,11 +23,12 @@ type ownedShard struct {
 	shardIndex int
 }
 
-// subscription is one light node's requests for one shard.
+// subscription is one light node's requests for one class.
 type subscription struct {
-	ownedShard
-	// spans holds the circuits of each seed.
-	spans [][]*exitCircuit
+	owner nodeID
+	class onion.Class
+	// groups holds the circuits with the seed of each group of heights.
+	groups [][]*exitCircuit
 }
 
 // sample is a challenge and its answer.
@@ -48,25 +48,23 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 	unclaimed := map[onion.Seed][]*exitCircuit{}
 	for _, exit := range views {
 		for seed, circuits := range exit.exitCircuits {
-			if circuits[0].heights.First <= t.head {
+			if circuits[0].findGroupIndex(seed) <= t.head/onion.GroupLength {
 				unclaimed[seed] = append(unclaimed[seed], circuits...)
 			}
 		}
 	}
 	nodes := mapSlice(recording.Connections, func(connection scenario.Connection) nodeID { return connection.Light })
 	slices.Sort(nodes)
-	nodes, spanLength := slices.Compact(nodes), uint64(recording.SpanLength)
+	nodes = slices.Compact(nodes)
 	for _, node := range nodes {
-		for shardIndex := range square.ShardCount {
-			shard := subscription{ownedShard: ownedShard{node, shardIndex}}
-			for height := uint64(1); height < t.head+spanLength; height += spanLength {
-				seed := recording.DeriveSeed(node, shardIndex, height)
-				if circuits := unclaimed[seed]; circuits != nil {
-					shard.spans = append(shard.spans, circuits)
-					delete(unclaimed, seed)
-				}
+		for class := range onion.Class(onion.ClassCount) {
+			requests := subscription{owner: node, class: class}
+			for height := uint64(0); height <= t.head; height += onion.GroupLength {
+				seed := recording.DeriveSeed(node, class, height)
+				requests.groups = append(requests.groups, unclaimed[seed])
+				delete(unclaimed, seed)
 			}
-			t.subscriptions = append(t.subscriptions, shard)
+			t.subscriptions = append(t.subscriptions, requests)
 		}
 	}
 	if len(unclaimed) > 0 {
@@ -78,29 +76,23 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 // listSamples returns the cells that were requested of height, grouped by owner, and their owners.
 func (t *truth) listSamples(height uint64) (samples []sample, askers anonymitySet) {
 	askers.isCurrent = func(s *session) bool { return s.startHead < height && height <= s.endHead }
-	samples = make([]sample, 0, len(t.subscriptions))
-	for index := range t.subscriptions {
-		requested := t.findSample(&t.subscriptions[index], height)
-		if requested.circuits == nil {
+	samples = make([]sample, 0, len(t.subscriptions)*onion.ShardsPerClass)
+	coversHeight := func(circuit *exitCircuit) bool { return circuit.heights.Contains(height) }
+	for _, requests := range t.subscriptions {
+		circuits := requests.groups[height/onion.GroupLength]
+		if !slices.ContainsFunc(circuits, coversHeight) {
 			continue
 		}
-		samples, askers.nodes = append(samples, requested), append(askers.nodes, requested.owner)
+		askers.nodes = append(askers.nodes, requests.owner)
+		for position := range onion.ShardsPerClass {
+			asked := challenge{cell: cell{circuits[0].getSeed(height), height}}
+			asked.shardIndex = requests.class.GetShard(position)
+			asked.arrivals = t.recoveries[height].arrivals[ownedShard{requests.owner, asked.shardIndex}]
+			samples = append(samples, sample{asked, requests.owner, circuits})
+		}
 	}
 	askers.nodes = slices.Compact(askers.nodes)
 	return samples, askers
-}
-
-// findSample returns a sample without circuits if none covers height.
-func (t *truth) findSample(shard *subscription, height uint64) sample {
-	requested := sample{owner: shard.owner, challenge: challenge{shardIndex: shard.shardIndex, arrivals: t.recoveries[height].arrivals[shard.ownedShard]}}
-	for _, circuits := range shard.spans {
-		for _, circuit := range circuits {
-			if circuit.heights.Contains(height) {
-				requested.cell, requested.circuits = cell{circuit.seed, height}, circuits
-			}
-		}
-	}
-	return requested
 }
 
 // exposure classifies a cell by the most revealing way in which it travelled: a purpose, or exposureUpload.

@@ -1,6 +1,8 @@
 package linkability
 
 import (
+	"slices"
+
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -12,7 +14,6 @@ type nodeID = history.LightID
 // The events of a circuit whose first occurrence both its entry and its exit observe.
 const (
 	eventRequest = iota
-	eventStatus
 	eventReply
 	eventCount
 )
@@ -32,13 +33,13 @@ const (
 	purposeCount
 )
 
-func inferPurpose(heights onion.HeightRange, head uint64, spanLength int) purpose {
+func inferPurpose(heights onion.HeightRange, head uint64) purpose {
 	switch {
 	case head == 0:
 		return purposeStartUp
 	case heights.Last < head:
 		return purposeCatchUp
-	case heights.First > head && heights.Len() == spanLength:
+	case heights.First > head && heights.Len() == onion.SpanLength:
 		return purposeRenewal
 	}
 	return purposeJoin
@@ -54,8 +55,6 @@ type view struct {
 	cohorts       map[cohort][]*entryCircuit
 	// As a middle, by the tag of the exit's layer.
 	forwards map[Tag]forward
-	// As an entry and as a middle.
-	moveView
 	// As an exit.
 	exitCircuits map[onion.Seed][]*exitCircuit
 	// In all three roles, by block.
@@ -68,9 +67,8 @@ type session struct {
 	start, end history.Time
 	// startHead and endHead are the newest heights at start and at end.
 	startHead, endHead uint64
-	// adoptedAt is the time of the first request or move.
+	// adoptedAt is the time of the first request.
 	adoptedAt history.Time
-	hasMoves  bool
 }
 
 func (s *session) hasCircuits() bool { return s.adoptedAt != 0 }
@@ -94,11 +92,22 @@ type forward struct {
 
 type exitCircuit struct {
 	cohort
-	seed      onion.Seed
+	// seeds holds the seed of each group that heights overlaps.
+	seeds     []onion.Seed
 	tag       Tag
 	times     eventTimes
 	exitIndex int32
 	purpose   purpose
+}
+
+// getSeed returns the seed of the group of height, which the circuit must overlap.
+func (c *exitCircuit) getSeed(height uint64) onion.Seed {
+	return c.seeds[height/onion.GroupLength-c.heights.First/onion.GroupLength]
+}
+
+// findGroupIndex returns the group of heights of seed, which must be in c.seeds.
+func (c *exitCircuit) findGroupIndex(seed onion.Seed) uint64 {
+	return c.heights.First/onion.GroupLength + uint64(slices.Index(c.seeds, seed))
 }
 
 // cell is one light node's sample of one block. The seed means nothing to a relay that has not seen it.

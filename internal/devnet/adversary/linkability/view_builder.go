@@ -12,23 +12,20 @@ import (
 type viewBuilder struct {
 	*view
 	relayIndex   int32
-	spanLength   int
 	identify     func(address string, time history.Time) (nodeID, bool)
 	openSessions map[string]*session
 	toMiddle     map[linkCircuit]*entryCircuit
 	fromMiddle   map[linkCircuit]*exitCircuit
-	batches      map[linkCircuit][]*exitCircuit // By the first circuit.
 }
 
-func newViewBuilder(relayIndex, spanLength int, identify func(string, history.Time) (nodeID, bool)) *viewBuilder {
+func newViewBuilder(relayIndex int, identify func(string, history.Time) (nodeID, bool)) *viewBuilder {
 	return &viewBuilder{
 		view: &view{
 			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
-			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{}, moveView: newMoveView(),
+			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
 		},
-		relayIndex: int32(relayIndex), spanLength: spanLength, identify: identify, openSessions: map[string]*session{},
+		relayIndex: int32(relayIndex), identify: identify, openSessions: map[string]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
-		batches: map[linkCircuit][]*exitCircuit{},
 	}
 }
 
@@ -47,23 +44,11 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		}
 	case EntryReceivedRequests:
 		b.addClientRequests(observed)
-	case EntryReceivedMoves:
-		b.addClientMoves(observed)
-	case MiddleReceivedMoves:
-		for _, move := range observed.Items {
-			b.laterEntries[move.Tag] = append(b.laterEntries[move.Tag], observed.PeerIndex)
-		}
-	case EntrySentRequests, EntryReceivedStatuses, EntryReceivedReplies:
+	case EntrySentRequests, EntryReceivedReplies:
 		b.addEntryFrame(observed)
 	case MiddleReceivedRequests:
 		for _, request := range observed.Items {
 			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag}
-		}
-	case ExitSentStatuses:
-		for _, status := range observed.Items {
-			for _, circuit := range b.batches[linkCircuit{observed.PeerIndex, status.CircuitID}] {
-				circuit.times.recordFirst(observed)
-			}
 		}
 	case ExitReceivedRequests, ExitSentReplies:
 		b.head = max(b.head, observed.Height)
@@ -93,12 +78,10 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
 	}
 	client.adoptedAt = cmp.Or(client.adoptedAt, observed.Time)
-	b.addRebuilds(client, observed)
 }
 
 var eventsByKind = [...]int{
 	EntrySentRequests: eventRequest, ExitReceivedRequests: eventRequest,
-	EntryReceivedStatuses: eventStatus, ExitSentStatuses: eventStatus,
 	EntryReceivedReplies: eventReply, ExitSentReplies: eventReply,
 }
 
@@ -123,17 +106,25 @@ func (b *viewBuilder) addEntryFrame(observed Observation) {
 func (b *viewBuilder) addExitFrame(observed Observation) {
 	for _, element := range observed.Items {
 		key := linkCircuit{observed.PeerIndex, element.CircuitID}
-		if len(element.Seed) == len(onion.Seed{}) {
-			requested := &exitCircuit{
-				cohort: cohort{observed.PeerIndex, element.Heights}, tag: element.Tag, seed: onion.Seed(element.Seed),
-				exitIndex: b.relayIndex, purpose: inferPurpose(element.Heights, b.head, b.spanLength),
-			}
-			b.fromMiddle[key], b.exitCircuits[requested.seed] = requested, append(b.exitCircuits[requested.seed], requested)
-			batch := linkCircuit{observed.PeerIndex, observed.Items[0].CircuitID}
-			b.batches[batch] = append(b.batches[batch], requested)
+		if len(element.Seeds) > 0 {
+			b.fromMiddle[key] = b.addExitCircuit(observed.PeerIndex, element)
 		}
 		if circuit := b.fromMiddle[key]; circuit != nil {
 			circuit.times.recordFirst(observed)
 		}
 	}
+}
+
+func (b *viewBuilder) addExitCircuit(middleIndex int, request Item) *exitCircuit {
+	circuit := &exitCircuit{
+		cohort: cohort{middleIndex, request.Heights}, tag: request.Tag,
+		exitIndex: b.relayIndex, purpose: inferPurpose(request.Heights, b.head),
+	}
+	circuit.seeds = make([]onion.Seed, len(request.Seeds)/len(onion.Seed{}))
+	for index := range circuit.seeds {
+		seed := onion.Seed(request.Seeds[index*len(onion.Seed{}):])
+		circuit.seeds[index] = seed
+		b.exitCircuits[seed] = append(b.exitCircuits[seed], circuit)
+	}
+	return circuit
 }

@@ -1,0 +1,169 @@
+package sampler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// estimateHead trusts the entry's pruned height until a block confirms the node's own head,
+// because a network that was idle for its whole retention has no certificate left to show.
+func (s *Sampler) estimateHead() uint64 {
+	if s.hasEntry() && s.liveHeight == 0 {
+		return max(s.head, s.entry.prunedHeight)
+	}
+	return s.head
+}
+
+// findTip returns the end of the run of rejected heights that follows the head, or the head. The next block is expected after it.
+func (s *Sampler) findTip() uint64 {
+	height := s.estimateHead()
+	for slices.ContainsFunc(s.blocksByHeight[height+1], (*block).isRejected) {
+		height++
+	}
+	return height
+}
+
+// needsSamples is false for a header without a joint certificate, so a withheld block causes no work.
+func (s *Sampler) needsSamples(b *block, class onion.Class) bool {
+	return b.isCertified && class.ShardMask()&^b.verifiedShards != 0 && s.hasPassed(b.retryAt) && !s.isPruned(b)
+}
+
+// listExpectedHeights returns, in ascending order, the heights at which a block may be certified next.
+// Concurrent blocks are certified in any order, so some lie below the head.
+func (s *Sampler) listExpectedHeights(dst []uint64, tip uint64) []uint64 {
+	if s.isOnDemand {
+		return dst
+	}
+	for height := max(s.head, lookahead+1) - lookahead; height < s.head; height++ {
+		if s.lacksDecidedHeader(height) {
+			dst = append(dst, height)
+		}
+	}
+	for height := tip + 1; height <= tip+lookahead; height++ {
+		dst = append(dst, height)
+	}
+	return dst
+}
+
+// maintainCoverage keeps one circuit per class for each expected height and each missing sample, and no others.
+func (s *Sampler) maintainCoverage() {
+	tip := s.findTip()
+	expected := s.listExpectedHeights(make([]uint64, 0, 2*lookahead), tip)
+	for _, c := range slices.Backward(s.circuits) {
+		if c.Heights.Last <= tip && !slices.ContainsFunc(expected, c.Heights.Contains) && !s.isAwaited(c) {
+			s.closeCircuit(c)
+		}
+	}
+	var plans []circuitPlan
+	for class := range onion.Class(onion.ClassCount) {
+		plans = s.planCircuits(plans, class, s.listUncoveredHeights(class, expected), tip)
+	}
+	// The newest heights get the budget first. Beyond that, the order must not tell the entry a circuit's class.
+	s.Random.Shuffle(len(plans), func(i, j int) { plans[i], plans[j] = plans[j], plans[i] })
+	slices.SortStableFunc(plans, func(a, b circuitPlan) int { return cmp.Compare(min(b.Last, tip+1), min(a.Last, tip+1)) })
+	for _, plan := range plans {
+		s.executePlan(plan)
+	}
+	if !s.isOnDemand && s.hasPassed(s.renewAt) {
+		s.renewCircuits(tip)
+	}
+}
+
+func (s *Sampler) isAwaited(c *circuit) bool {
+	return slices.ContainsFunc(s.listPending(c.Heights), func(b *block) bool { return s.needsSamples(b, c.Class) })
+}
+
+func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights []uint64) {
+	for _, b := range s.pending {
+		if s.needsSamples(b, class) && s.findCovering(class, b.height) == nil {
+			heights = append(heights, b.height)
+		}
+	}
+	for _, height := range expected {
+		if s.findCovering(class, height) == nil {
+			heights = append(heights, height)
+		}
+	}
+	slices.Sort(heights)
+	return heights
+}
+
+type circuitPlan struct {
+	onion.HeightRange
+	class     onion.Class
+	isRenewal bool
+}
+
+func planRenewal(class onion.Class, firstHeight uint64) circuitPlan {
+	return circuitPlan{onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1}, class, true}
+}
+
+// planCircuits covers heights, which are in ascending order, with as few circuits as waste few samples.
+func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights []uint64, tip uint64) []circuitPlan {
+	for len(heights) > 0 {
+		highest := heights[len(heights)-1]
+		plan := circuitPlan{HeightRange: onion.HeightRange{First: highest, Last: highest}, class: class}
+		if highest > tip {
+			plan.Last = s.extendUnscheduledCircuit(class, highest, tip)
+		}
+		for len(heights) > 0 {
+			next := heights[len(heights)-1]
+			if next+lookahead < plan.First || next+onion.SpanLength <= plan.Last {
+				break
+			}
+			plan.First = next
+			heights = heights[:len(heights)-1]
+		}
+		if plan.First > tip+1 && plan.First%onion.GroupLength == 0 && s.findCovering(class, plan.Last+1) == nil {
+			plan = planRenewal(class, plan.First)
+		}
+		plans = append(plans, plan)
+	}
+	return plans
+}
+
+// extendUnscheduledCircuit returns the last height of a circuit that must reach height. A colluding entry and
+// exit can match such a circuit by its timing, so it lasts only until a renewal can take over.
+func (s *Sampler) extendUnscheduledCircuit(class onion.Class, height, tip uint64) uint64 {
+	for s.findCovering(class, height+1) == nil && (height < tip+2*lookahead || (height+1)%onion.GroupLength != 0) {
+		height++
+	}
+	return height
+}
+
+// renewCircuits continues each class some heights before its circuit ends. The random leads spread the work.
+func (s *Sampler) renewCircuits(tip uint64) {
+	var plans []circuitPlan
+	for _, c := range s.circuits {
+		nextHeight := c.Heights.Last + 1
+		if c.Heights.Last >= tip+lookahead && nextHeight <= tip+s.renewalLeads[c.Class] && s.findCovering(c.Class, nextHeight) == nil {
+			plans = append(plans, planRenewal(c.Class, nextHeight))
+		}
+	}
+	for _, plan := range plans {
+		s.executePlan(plan)
+	}
+}
+
+// executePlan opens the planned circuit, unless a retry delay, the entry's quota or the budget forbids it.
+func (s *Sampler) executePlan(plan circuitPlan) {
+	isUrgent := s.isUrgent(plan.HeightRange)
+	if !s.hasPassed(s.reopenAt[encodePenalties(isUrgent)]) || (!isUrgent && len(s.circuits) >= lightproto.MaxCircuitCount/2) {
+		return
+	}
+	blocks, shardMask := s.listPending(plan.HeightRange), plan.class.ShardMask()
+	isCatchUp := slices.ContainsFunc(blocks, func(b *block) bool { return b.isOld && b.requestedShards&shardMask == 0 })
+	if !isCatchUp && !s.spendBudget(isUrgent) {
+		return
+	}
+	for _, b := range blocks {
+		b.requestedShards |= shardMask
+	}
+	if isUrgent {
+		s.renewalLeads[plan.class] = lookahead + 1 + s.Random.Uint64N(2*lookahead)
+	}
+	s.openCircuit(plan.class, plan.HeightRange, plan.isRenewal)
+}

@@ -1,0 +1,105 @@
+package sampler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+const (
+	// DemandLifetime is how long a request stays in force. A caller that still waits repeats it sooner.
+	DemandLifetime = time.Minute
+	maxDemandCount = 256
+)
+
+// demandTable holds the blocks that the user has asked for.
+type demandTable struct {
+	// isOnDemand makes the node sample only those blocks, and hold no connection without one.
+	isOnDemand bool
+	demands    []*demand
+	// connectedUntil lets requests that follow each other share their connections.
+	connectedUntil time.Time
+}
+
+// demand names a height, or a header if height is 0.
+type demand struct {
+	query
+	height    uint64
+	hash      header.Hash
+	expiresAt time.Time
+}
+
+// SetOnDemand selects whether the node samples only requested blocks. Blocks from the time
+// in that mode stay unknown. Call Advance afterwards.
+func (s *Sampler) SetOnDemand(isOnDemand bool) {
+	if isOnDemand == s.isOnDemand {
+		return
+	}
+	s.isOnDemand = isOnDemand
+	s.SkipBacklog()
+	for _, c := range slices.Backward(s.circuits) {
+		if !s.isAwaited(c) {
+			s.closeCircuit(c)
+		}
+	}
+}
+
+// RequestHeight makes the node sample height, anywhere in the network's retention. Call Advance afterwards.
+func (s *Sampler) RequestHeight(now time.Time, height uint64) {
+	if height >= 1 && height <= header.MaxHeight {
+		s.addDemand(now, demand{height: height})
+	}
+}
+
+// RequestHeader is RequestHeight for the header with hash.
+func (s *Sampler) RequestHeader(now time.Time, hash header.Hash) {
+	s.addDemand(now, demand{hash: hash})
+}
+
+func (s *Sampler) addDemand(now time.Time, added demand) {
+	s.setTime(now)
+	added.expiresAt = now.Add(DemandLifetime)
+	for _, d := range s.demands {
+		if d.height == added.height && d.hash == added.hash {
+			d.expiresAt = added.expiresAt
+			return
+		}
+	}
+	s.demands = append(s.demands[max(0, len(s.demands)+1-maxDemandCount):], &added)
+}
+
+func (s *Sampler) isDemanded(height uint64, hash header.Hash) bool {
+	return s.isHeightDemanded(height) || slices.ContainsFunc(s.demands, func(d *demand) bool { return d.height == 0 && d.hash == hash })
+}
+
+func (s *Sampler) isHeightDemanded(height uint64) bool {
+	return slices.ContainsFunc(s.demands, func(d *demand) bool { return d.height == height })
+}
+
+// expireDemands reports whether the node needs its connections.
+func (s *Sampler) expireDemands() (shouldConnect bool) {
+	s.demands = slices.DeleteFunc(s.demands, func(d *demand) bool {
+		isDecided := s.GetVerdict(d.height).Status != StatusUnknown || s.GetHeaderVerdict(d.hash).Status != StatusUnknown
+		return isDecided || s.hasPassed(d.expiresAt) || s.IsPruned(d.height)
+	})
+	if len(s.demands) > 0 {
+		s.connectedUntil = s.now.Add(repairDelay)
+	}
+	return !s.isOnDemand || !s.hasPassed(s.connectedUntil)
+}
+
+func (s *Sampler) queryDemands() {
+	for _, d := range s.demands {
+		b := s.blocks[d.hash]
+		isSampling := s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
+		switch {
+		case isSampling || d.height > s.head+header.HeightWindow || !s.hasPassed(d.queryAt):
+		case d.height == 0:
+			s.sendMessage(s.advanceQuery(&d.query), &lightproto.GetRecord{HeaderHash: d.hash})
+		default:
+			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})
+		}
+	}
+}

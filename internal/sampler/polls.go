@@ -1,0 +1,99 @@
+package sampler
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+// pollState schedules the polls, which go to the connections in rotation. Their answers
+// reveal a block that the entry has not announced, and advance the evidence clock.
+type pollState struct {
+	evidence         evidence
+	pollAt, polledAt time.Time
+	pollPosition     int
+	// hasUncountedPoll lets at most one answer count per poll, although several may arrive at once after a stall.
+	hasUncountedPoll bool
+	// lastAnswer is the connection that answered last, and isNetworkBusy what it reported.
+	lastAnswer    *connection
+	isNetworkBusy bool
+}
+
+// pollRelays polls faster while the node awaits something that relays have no excuse for.
+func (s *Sampler) pollRelays() {
+	isWaiting := s.entry.state == entrySubscribing || slices.ContainsFunc(s.circuits, s.isAwaited)
+	isUrgent := s.isEntryBehind() || (isWaiting && !s.isNetworkBusy)
+	if isUrgent && s.pollAt.Sub(s.now) > 2*answerTimeout {
+		s.pollAt = s.now.Add(2 * answerTimeout)
+	}
+	if !s.hasPassed(s.pollAt) {
+		return
+	}
+	s.pollAt = s.addJitter(pollInterval)
+	for range s.connections {
+		s.pollPosition = (s.pollPosition + 1) % len(s.connections)
+		if c := s.connections[s.pollPosition]; c.state == connectionIdle {
+			s.pollConnection(c)
+			break
+		}
+	}
+	// A third of the relays may be silent. More than that is a stall, which further polls would only prolong.
+	unansweredCount := countElements(s.connections, func(c *connection) bool { return c.state == connectionPolled })
+	if unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
+		s.pollAt = s.addJitter(answerTimeout)
+	}
+}
+
+func (s *Sampler) pollConnection(c *connection) {
+	c.state = connectionPolled
+	c.polledAt = s.evidence
+	s.polledAt = s.now
+	s.hasUncountedPoll = true
+	s.sendMessage(c, &lightproto.Poll{Head: s.head})
+}
+
+// postponePoll keeps polls between blocks, where they do not race with the entry's announcement.
+func (s *Sampler) postponePoll() {
+	if s.now.Sub(s.polledAt) < 2*pollInterval && !slices.ContainsFunc(s.circuits, s.isAwaited) {
+		s.pollAt = s.addJitter(pollInterval)
+	}
+}
+
+func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
+	if c.state == connectionIdle {
+		return errors.New("status without a poll")
+	}
+	c.head = max(c.head, status.Head)
+	c.oldestHeight = status.Oldest
+	c.prunedHeight = status.Pruned
+	c.downRelays = append(c.downRelays[:0], status.DownRelays...)
+	if c.state == connectionDialing {
+		s.handleGreeting(c)
+		s.addSpareKeys(maxSpareKeyCount / s.targetCount)
+	} else {
+		s.handleAnswer(c, status.IsBusy)
+	}
+	s.updateRetainedHeight()
+	return nil
+}
+
+func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
+	c.state = connectionIdle
+	s.lastAnswer = c
+	s.isNetworkBusy = isBusy
+	if !s.hasUncountedPoll {
+		return
+	}
+	s.hasUncountedPoll = false
+	s.pollAt = s.addJitter(pollInterval)
+	if isBusy {
+		s.evidence++
+		return
+	}
+	s.evidence += promptAnswer
+	if len(s.pending) == 0 {
+		s.addSpareKeys(1)
+	}
+}

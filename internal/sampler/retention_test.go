@@ -1,0 +1,88 @@
+package sampler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
+	s := newSimulation(t, 12)
+	// The entry and four relays that are not contacts have kept the block.
+	isHonest := func(relayIndex int) bool { return s.relayRanks[relayIndex] > 0 && s.relayRanks[relayIndex] < 8 }
+	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = 5 })
+	s.serveSamples = func(c testCircuit, b *testBlock) []byte {
+		if isHonest(c.Exit) {
+			return make([]byte, len(serveHonestly(c, b)))
+		}
+		return serveHonestly(c, b)
+	}
+	pruned := s.newBlock(3)
+	s.published = append(s.published, pruned)
+	s.restartNode()
+	if b := s.blocks[pruned.hash]; b.sampling == nil || b.verifiedShards != allShards {
+		t.Fatalf("block %+v, expected the colluders to serve every sample, but no verdict", b)
+	}
+	s.advanceClock(time.Minute)
+	if verdict := s.GetVerdict(3); verdict.Status != StatusUnknown || verdict.Reason != reasonPruned {
+		t.Errorf("verdict = %+v, expected unknown because it is pruned", verdict)
+	}
+}
+
+func TestFalseReportsOfPruningDoNotStopALiveNode(t *testing.T) {
+	s := newSteadySimulation(t, 12, 1)
+	s.configureRelays(selectAll, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if status, isStatus := message.(*lightproto.Status); isStatus {
+				status.Pruned = header.MaxHeight
+			}
+			return message
+		}
+	})
+	s.publishBlocks(40)
+	s.requireAvailableThrough(52)
+}
+
+func TestNewNodeIsReadyOnANetworkThatPrunedEveryBlock(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.prunedHeight = 500 })
+	clear(s.store)
+	s.restartNode()
+	s.advanceClock(20 * time.Second)
+	getWork := s.measureWork()
+	if !s.GetProgress().Subscribed {
+		t.Fatal("the node is not subscribed")
+	}
+	s.publishBlock(s.newBlock(501))
+	dialCount, circuitCount := getWork()
+	if progress := s.GetProgress(); progress.AvailableThrough != 501 || progress.Backlog != 0 || dialCount+circuitCount > 0 {
+		t.Errorf("progress %+v after %d dials and %d circuits, expected height 501 and no work", progress, dialCount, circuitCount)
+	}
+}
+
+func TestClockStepDeletesNothing(t *testing.T) {
+	s := newSteadySimulation(t, 6, 1)
+	keyCount := len(s.store)
+	s.skew = 2 * time.Hour
+	s.advanceClock(50 * time.Second)
+	s.restartNode()
+	s.advanceClock(50 * time.Second)
+	s.skew = 0
+	s.advanceClock(time.Minute)
+	s.requireStatus(s.published[0], StatusAvailable)
+	if len(s.store) != keyCount {
+		t.Errorf("%d of %d keys remain", len(s.store), keyCount)
+	}
+}
+
+func TestSleepThatStopsTheMonotonicClockReconnects(t *testing.T) {
+	s := newSimulation(t, 6)
+	getWork := s.measureWork()
+	s.skew = 5 * time.Minute
+	s.settleEvents()
+	if dialCount, _ := getWork(); dialCount != 1 || len(s.connections) != 1 || !s.isSubscribed() {
+		t.Errorf("%d dials and %d connections after the sleep, expected one new, subscribed connection", dialCount, len(s.connections))
+	}
+}

@@ -1,0 +1,292 @@
+package sampler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// testRelay is one relay's side of the node's connection. Its zero value is honest and prompt.
+type testRelay struct {
+	// isKilled refuses dials. isSilent leaves everything unread until it is cleared.
+	isKilled, isSilent bool
+	// isReportedDown is what the other relays say about this one.
+	isReportedDown bool
+	isBusy, isFull bool
+	prunedHeight   uint64
+	// alterMessage may change what the relay sends, or drop it by returning nil.
+	alterMessage func(lightproto.Message) lightproto.Message
+
+	isConnected, isSubscribed bool
+	circuits                  []testCircuit
+	unread                    []func()
+}
+
+// testCircuit is an opened request, as all three relays together see it.
+type testCircuit struct {
+	onion.Request
+	id   uint16
+	keys onion.Keys
+}
+
+func (c testCircuit) usesRelay(isSelected func(relayIndex int) bool) bool {
+	return slices.ContainsFunc([]int{c.Entry, c.Middle, c.Exit}, isSelected)
+}
+
+func (c testCircuit) listCells(b *testBlock) [onion.ShardsPerClass]onion.Cell {
+	return c.DeriveCells(b.Header.Height, b.hash, b.cells.Geometry())
+}
+
+func serveHonestly(c testCircuit, b *testBlock) (samples []byte) {
+	for _, cell := range c.listCells(b) {
+		samples = b.cells.AppendSample(samples, cell.ShardIndex, cell.CellIndex)
+	}
+	return samples
+}
+
+// dropReplies makes the circuits for which shouldDrop is true stay silent.
+func (s *simulation) dropReplies(shouldDrop func(testCircuit, *testBlock) bool) {
+	s.serveSamples = func(c testCircuit, b *testBlock) []byte {
+		if shouldDrop(c, b) {
+			return nil
+		}
+		return serveHonestly(c, b)
+	}
+}
+
+func (s *simulation) isStopped(relayIndex int) bool {
+	return s.relays[relayIndex].isKilled || s.relays[relayIndex].isSilent
+}
+
+func (s *simulation) deliverMessage(relayIndex int, message lightproto.Message) {
+	if alter := s.relays[relayIndex].alterMessage; alter != nil {
+		message = alter(message)
+	}
+	if message != nil {
+		s.HandleData(s.clock, relayIndex, lightproto.Append(nil, message))
+	}
+}
+
+func (s *simulation) deliverReplies(entryIndex int, b *testBlock, circuits ...testCircuit) {
+	replies := &lightproto.Replies{HeaderHash: b.hash}
+	for _, c := range circuits {
+		if !c.Heights.Contains(b.Header.Height) || c.usesRelay(s.isStoppedAsHop) {
+			continue
+		}
+		if samples := s.serveSamples(c, b); samples != nil {
+			reply := c.keys.Middle.WrapReply(nil, 0, c.keys.Exit.SealReply(nil, &b.hash, samples))
+			replies.ReplySize = len(reply)
+			replies.Add(c.id, reply)
+		}
+	}
+	if len(replies.Entries) > 0 {
+		s.deliverMessage(entryIndex, replies)
+	}
+}
+
+// publishBlock makes the entry announce b, and push its samples on every open circuit.
+func (s *simulation) publishBlock(b *testBlock) *testBlock {
+	s.published = append(s.published, b)
+	for relayIndex, relay := range s.relays {
+		if relay.isSubscribed {
+			relay.unread = append(relay.unread, func() {
+				s.deliverMessage(relayIndex, &b.Announcement)
+				s.deliverReplies(relayIndex, b, relay.circuits...)
+			})
+		}
+	}
+	s.settleEvents()
+	return b
+}
+
+// publishFraud makes the entry push fraud, and the standbys send notices.
+func (s *simulation) publishFraud(fraud *lightproto.Fraud) {
+	s.frauds = append(s.frauds, fraud)
+	for relayIndex, relay := range s.relays {
+		var message lightproto.Message = newNotice(fraud)
+		if relay.isSubscribed {
+			message = fraud
+		}
+		if relay.isConnected {
+			relay.unread = append(relay.unread, func() { s.deliverMessage(relayIndex, message) })
+		}
+	}
+	s.settleEvents()
+}
+
+func newNotice(fraud *lightproto.Fraud) *lightproto.FraudNotice {
+	return &lightproto.FraudNotice{Height: fraud.Header.Height, HeaderHash: fraud.Header.Hash()}
+}
+
+// killRelays closes the connections of the selected relays, and lets the others report them.
+func (s *simulation) killRelays(isSelected func(relayIndex int) bool) {
+	for relayIndex, relay := range s.relays {
+		if isSelected(relayIndex) {
+			relay.isKilled = true
+			relay.closeConnection()
+			s.HandleDisconnect(s.clock, relayIndex)
+		}
+	}
+	s.reportDown(isSelected)
+}
+
+// reportDown makes the running relays find the selected ones down, and end the circuits through them.
+func (s *simulation) reportDown(isSelected func(relayIndex int) bool) {
+	for relayIndex, relay := range s.relays {
+		relay.isReportedDown = isSelected(relayIndex)
+	}
+	for relayIndex, relay := range s.relays {
+		if !relay.isSubscribed || relay.isSilent {
+			continue
+		}
+		s.deliverMessage(relayIndex, s.newHints())
+		for _, c := range relay.circuits {
+			if c.usesRelay(isSelected) {
+				s.deliverMessage(relayIndex, &lightproto.CircuitStatus{CircuitID: c.id})
+			}
+		}
+		relay.circuits = slices.DeleteFunc(relay.circuits, func(c testCircuit) bool { return c.usesRelay(isSelected) })
+	}
+	s.settleEvents()
+}
+
+func (r *testRelay) closeConnection() {
+	r.isConnected, r.isSubscribed = false, false
+	r.circuits, r.unread = nil, nil
+}
+
+func (s *simulation) newHints() *lightproto.Hints {
+	hints := &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays))}
+	for relayIndex, relay := range s.relays {
+		if !relay.isReportedDown {
+			hints.Incarnations[relayIndex] = onion.Incarnation(1 + relayIndex)
+		}
+	}
+	return hints
+}
+
+func (s *simulation) newStatus(relay *testRelay) *lightproto.Status {
+	var down []int
+	for relayIndex, other := range s.relays {
+		if other.isReportedDown {
+			down = append(down, relayIndex)
+		}
+	}
+	status := &lightproto.Status{
+		Head: relay.prunedHeight, Pruned: relay.prunedHeight, IsBusy: relay.isBusy, DownRelays: wire.NewBitmap(len(s.relays), down),
+	}
+	for _, b := range s.published {
+		if b.Certificate != nil {
+			status.Head = max(status.Head, b.Header.Height)
+		}
+	}
+	return status
+}
+
+func (s *simulation) announceHeights(relayIndex int, firstHeight, lastHeight uint64) {
+	for _, b := range s.published {
+		if height := b.Header.Height; firstHeight <= height && height <= lastHeight && height > s.relays[relayIndex].prunedHeight {
+			s.deliverMessage(relayIndex, &b.Announcement)
+		}
+	}
+}
+
+func (s *simulation) acceptConnection(relayIndex int) {
+	relay := s.relays[relayIndex]
+	if relay.isKilled {
+		s.HandleDisconnect(s.clock, relayIndex)
+		return
+	}
+	relay.isConnected = true
+	for _, fraud := range s.frauds {
+		s.deliverMessage(relayIndex, newNotice(fraud))
+	}
+	s.deliverMessage(relayIndex, s.newStatus(relay))
+}
+
+func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
+	relay := s.relays[relayIndex]
+	status := s.newStatus(relay)
+	switch typed := message.(type) {
+	case *lightproto.Subscribe:
+		s.answerSubscribe(relayIndex, typed, status.Head)
+	case *lightproto.Poll:
+		s.pollCount++
+		s.announceHeights(relayIndex, max(typed.Head+1, status.Head), status.Head)
+		s.deliverMessage(relayIndex, status)
+	case *lightproto.Open:
+		s.acceptCircuit(relayIndex, typed)
+	case *lightproto.Close:
+		relay.circuits = slices.DeleteFunc(relay.circuits, func(c testCircuit) bool { return c.id == typed.CircuitID })
+	case *lightproto.GetHeaders:
+		s.announceHeights(relayIndex, typed.Heights.First, typed.Heights.Last)
+	case *lightproto.GetRecord:
+		s.answerGetRecord(relayIndex, typed.HeaderHash)
+	default:
+		s.uplink = append(s.uplink, message)
+	}
+}
+
+func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscribe, head uint64) {
+	relay := s.relays[relayIndex]
+	relay.isSubscribed, relay.circuits = false, nil
+	switch {
+	case request.IsCancelled:
+	case relay.isFull:
+		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second})
+	default:
+		relay.isSubscribed = true
+		firstHeight := max(request.Head, head-min(head, recentHeightCount)) + 1
+		if request.Head == 0 {
+			firstHeight = head
+		}
+		s.announceHeights(relayIndex, firstHeight, head)
+		s.deliverMessage(relayIndex, s.newHints())
+	}
+}
+
+func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
+	s.recordRequestCount++
+	for _, fraud := range s.frauds {
+		if fraud.Header.Hash() == hash {
+			s.deliverMessage(relayIndex, fraud)
+		}
+	}
+	for _, b := range s.published {
+		if b.hash == hash {
+			s.announceHeights(relayIndex, b.Header.Height, b.Header.Height)
+		}
+	}
+}
+
+func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
+	forward, middleKey, err := open.Layer.Open(s.Network, s.getRelayKey(open.MiddleIndex).Onion, entryIndex, open.Heights)
+	s.requireNoError(err)
+	subscription, exitKey, err := forward.Layer.Open(s.Network, s.getRelayKey(forward.ExitIndex).Onion, open.MiddleIndex, open.Heights)
+	s.requireNoError(err)
+	path, relay := onion.Path{Entry: entryIndex, Middle: open.MiddleIndex, Exit: forward.ExitIndex}, s.relays[entryIndex]
+	if path.Entry == path.Middle || path.Middle == path.Exit || path.Exit == path.Entry {
+		s.t.Fatalf("path %+v repeats a relay", path)
+	}
+	if len(relay.circuits) >= lightproto.MaxCircuitCount {
+		s.t.Fatalf("%d circuits exceed the quota", len(relay.circuits)+1)
+	}
+	c := testCircuit{onion.Request{Path: path, Subscription: subscription}, open.CircuitID, onion.Keys{Middle: middleKey, Exit: exitKey}}
+	s.opened = append(s.opened, c)
+	status := &lightproto.CircuitStatus{CircuitID: c.id, State: s.circuitState}
+	if forward.Incarnation != onion.Incarnation(1+path.Middle) || s.relays[path.Exit].isReportedDown {
+		status.State = lightproto.CircuitLost
+	}
+	s.deliverMessage(entryIndex, status)
+	if status.State != lightproto.CircuitEstablished {
+		return
+	}
+	relay.circuits = append(relay.circuits, c)
+	for _, b := range s.published {
+		s.deliverReplies(entryIndex, b, c)
+	}
+}
