@@ -130,7 +130,12 @@ linters:
             - github.com/baltra/dasnet/client
             - github.com/baltra/dasnet/light
         level-7-devnet:
-          files: ["$all", "!$test", "!${config-path}/cmd/**", "!${config-path}/internal/devnet/**"]
+          files:
+            - $all
+            - "!$test"
+            - "!${config-path}/cmd/**"
+            - "!${config-path}/experiments/**" # a separate module of measurements
+            - "!${config-path}/internal/devnet/**"
           list-mode: lax
           deny:
             - pkg: github.com/baltra/dasnet/internal/devnet

@@ -74,7 +74,8 @@ func (f *requestFlags) register(command *cobra.Command) {
 		"verify identical signatures once per process of light nodes, which understates their CPU time")
 	flags.StringArrayVar(&f.request.Environment, "env", nil, "set `ROLE:NAME=value` in the environment of a role's processes, such as swarm:GOGC=200 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("blocks", "no-load")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.ListBuiltInNames(), cobra.ShellCompDirectiveDefault)))
+	completions := cobra.FixedCompletions(scenario.ListBuiltInNames(), cobra.ShellCompDirectiveDefault)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", completions))
 }
 
 func (f *requestFlags) getRequest(command *cobra.Command) runner.Request {

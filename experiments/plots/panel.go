@@ -103,7 +103,8 @@ func writeSVG(output io.Writer, panels []panel) error {
 	canvas.SetColor(rows[0][0].BackgroundColor)
 	canvas.Fill(canvas.Path())
 	tiles := draw.Tiles{
-		Rows: len(rows), Cols: 1, PadY: padding, PadTop: padding, PadBottom: padding, PadLeft: padding, PadRight: padding,
+		Rows: len(rows), Cols: 1,
+		PadY: padding, PadTop: padding, PadBottom: padding, PadLeft: padding, PadRight: padding,
 	}
 	for index, row := range plot.Align(rows, tiles, canvas) {
 		rows[index][0].Draw(row[0])

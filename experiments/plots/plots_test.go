@@ -72,7 +72,9 @@ func TestInvalidArgumentsNameTheCause(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expected, arguments := range map[string][]string{
-		"usage:": {"pie", "new=" + path}, "has no label": {"blocks", "a.json"}, "is not a report": {"blocks", "new=" + path},
+		"usage:":          {"pie", "new=" + path},
+		"has no label":    {"blocks", "a.json"},
+		"is not a report": {"blocks", "new=" + path},
 	} {
 		if err := writeFigure(new(strings.Builder), arguments); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected it to contain %q", err, expected)

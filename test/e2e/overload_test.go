@@ -29,7 +29,8 @@ func TestLatenessMissesNoBlockAndCausesBoundedWork(t *testing.T) {
 			if limit := int64(test.maxDialsPerNode * result.Run.LightCount); result.LightDialCount > limit {
 				t.Errorf("light nodes dialed %d times, expected at most %d", result.LightDialCount, limit)
 			}
-			if cost := result.LightNodePerBlock; cost.DownloadBytes > maxDownloadBytes || cost.UploadBytes > maxUploadBytes {
+			cost := result.LightNodePerBlock
+			if cost.DownloadBytes > maxDownloadBytes || cost.UploadBytes > maxUploadBytes {
 				t.Errorf("a light node's cost per block is %+v, expected at most %d B down and %d B up",
 					cost, maxDownloadBytes, maxUploadBytes)
 			}

@@ -30,7 +30,8 @@ func TestLabelDoesNotHideSlowBlock(t *testing.T) {
 	t.Parallel()
 	path := writeTestFile(t, "labeled.toml", labeledPauseScenario)
 	result := launchDevnet(t, t.TempDir(), withSmallNetwork("--scenario", path)...).waitForFailedReport("latency")
-	if block := result.Blocks[0]; block.Behavior != "paused" || result.VerdictCount != 20 || result.WorstBlockP99 < 3000 {
+	block := result.Blocks[0]
+	if block.Behavior != "paused" || result.VerdictCount != 20 || result.WorstBlockP99 < 3000 {
 		t.Errorf("worst p99 %v over %d verdicts, expected that of %v", result.WorstBlockP99, result.VerdictCount, block)
 	}
 }

@@ -23,7 +23,8 @@ func checkRetractions(in *input, found *finding) {
 		availableAt := block.GetVerdict(lights[id]).FirstAvailable
 		isRetained := block.IsRetained(unknownAt, in.run.Retention)
 		isBetween := func(rollback history.Time) bool { return availableAt <= rollback && rollback <= unknownAt }
-		return availableAt != 0 && availableAt < unknownAt && isRetained && !slices.ContainsFunc(rollbacks[id], isBetween)
+		wasAvailable := availableAt != 0 && availableAt < unknownAt
+		return wasAvailable && isRetained && !slices.ContainsFunc(rollbacks[id], isBetween)
 	}
 	losses := history.Select[history.LostVerdicts](in.history)
 	for _, block := range in.blocks {
@@ -41,7 +42,7 @@ func checkRetractions(in *input, found *finding) {
 			}
 		}
 		if ids := slices.Sorted(maps.Keys(reasons)); len(ids) > 0 {
-			found.addViolation("%d light nodes, such as node %d, reported %s available and then unknown (%q) within retention",
+			found.addViolation("%d light nodes, such as node %d, reported retained %s available and then unknown: %s",
 				len(ids), ids[0], block, reasons[ids[0]])
 		}
 	}

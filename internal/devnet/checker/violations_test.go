@@ -101,7 +101,9 @@ var mutations = map[history.Check][]mutation{
 	history.CheckVerdicts: {
 		{"honest block rejected", "rejected correctly encoded", func(f *fixture) { f.replaceVerdict(f.honest, rejected, second, 5) }},
 		{"withheld block rejected", "rejected correctly encoded", func(f *fixture) { f.replaceVerdict(f.withheld, rejected, second, 5) }},
-		{"available, then unknown", "and then unknown", func(f *fixture) { f.AddVerdicts(f.honest, unknown, 9*second, 5) }},
+		{"available, then unknown", "and then unknown", func(f *fixture) {
+			f.AddVerdicts(f.honest, unknown, 9*second, 5)
+		}},
 		{"available, unknown and available again", "and then unknown", func(f *fixture) { f.restartLight(5, false) }},
 		{"deleted verdict", "the verdict was deleted", func(f *fixture) { f.loseVerdict(5) }},
 		{"available, then rejected", "both available", func(f *fixture) { f.AddVerdicts(f.misencoded, available, second, 5) }},

@@ -140,23 +140,25 @@ func TestLoadCorrectsClocksAndBoundsTheirError(t *testing.T) {
 func TestPacketHeldByPartitionDoesNotCountAsClockDrift(t *testing.T) {
 	const ms = time.Millisecond
 	for name, test := range map[string]struct {
-		laterProbes []history.Event
-		expected    time.Duration
+		offset, outbound, inbound time.Duration
+		hasFastNeighbor           bool
+		expected                  time.Duration
 	}{
-		"request held after a drift of 5 ms": {
-			[]history.Event{newProbe("reference", 5*ms, 3480*ms, ms), newProbe("reference", 5*ms, 2*ms, 2*ms)}, 7 * ms,
-		},
-		"reply held after a drift of -5 ms": {
-			[]history.Event{newProbe("reference", -5*ms, 2*ms, 2*ms), newProbe("reference", -5*ms, ms, 3480*ms)}, 7 * ms,
-		},
-		"clock step of 3 s": {
-			[]history.Event{newProbe("reference", 3000*ms, 900*ms, ms), newProbe("reference", 3000*ms, 2*ms, 2*ms)}, 3002 * ms,
-		},
-		"slow probe that no other probe explains": {[]history.Event{newProbe("reference", 5*ms, 3480*ms, ms)}, 3485 * ms},
+		"request held after a drift":              {5 * ms, 3480 * ms, ms, true, 7 * ms},
+		"reply held after a drift":                {-5 * ms, ms, 3480 * ms, true, 7 * ms},
+		"clock step":                              {3000 * ms, 900 * ms, ms, true, 3002 * ms},
+		"slow probe that no other probe explains": {5 * ms, 3480 * ms, ms, false, 3485 * ms},
 	} {
+		probes := []history.Event{
+			newProbe("reference", 0, ms, ms),
+			newProbe("reference", test.offset, test.outbound, test.inbound),
+		}
+		if test.hasFastNeighbor {
+			probes = append(probes, newProbe("reference", test.offset, 2*ms, 2*ms))
+		}
 		directory := t.TempDir()
 		historytest.WriteFile(t, directory, "reference", []history.Event{history.Run{Time: start}}, nil)
-		historytest.WriteFile(t, directory, "partitioned", append(test.laterProbes, newProbe("reference", 0, ms, ms)), nil)
+		historytest.WriteFile(t, directory, "partitioned", probes, nil)
 		if clock := historytest.Load(t, directory).Clocks[0]; clock.Error != test.expected {
 			t.Errorf("%s: clock %+v, expected an error of %v", name, clock, test.expected)
 		}

@@ -61,7 +61,8 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 	plan.Hosts = make([]Host, len(specs))
 	candidates := map[scenario.Role][]*Host{}
 	for index, spec := range specs {
-		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address, MaxOpenFiles: cmp.Or(spec.MaxOpenFiles, localLimit)}
+		maxOpenFiles := cmp.Or(spec.MaxOpenFiles, localLimit)
+		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address, MaxOpenFiles: maxOpenFiles}
 		for _, role := range append([]scenario.Role{RoleReader}, scenario.Roles...) {
 			if len(spec.Roles) == 0 || slices.Contains(spec.Roles, role) {
 				candidates[role] = append(candidates[role], &plan.Hosts[index])

@@ -43,7 +43,8 @@ func (plan *Plan) CheckOpenFileLimit(host Host, maxOpenFiles int) error {
 			return nil
 		}
 		return fmt.Errorf("%s on host %s needs %d open files for %d connections, but the limit is %d; "+
-			"raise the hard limit (ulimit -Hn) or use fewer nodes", name, host.Name, requiredCount, connectionCount, maxOpenFiles)
+			"raise the hard limit (ulimit -Hn) or use fewer nodes",
+			name, host.Name, requiredCount, connectionCount, maxOpenFiles)
 	}
 	network := plan.Timeline.Network
 	clientCount := network.LightCount * plan.countConnectionsPerLight() / (network.RelayCount * 2 / 3)

@@ -86,7 +86,8 @@ func TestOOMKillRequiresSignalAndRisenKernelCounter(t *testing.T) {
 }
 
 func TestUsageOfPausedProcessIncludesFreedMemory(t *testing.T) {
-	const script = `value=$(head -c 20000000 /dev/zero | tr '\0' x); unset value; echo freed; sleep 60 >/dev/null 2>&1; :`
+	const script = `value=$(head -c 20000000 /dev/zero | tr '\0' x); unset value
+		echo freed; sleep 60 >/dev/null 2>&1; :`
 	group, started, waitForLog := startScript(t, script)
 	defer group.Close()
 	waitForLog("freed")

@@ -31,7 +31,8 @@ func TestRelayCPUComparesEachFaultWithTheWarmFaultFreeWindow(t *testing.T) {
 	builder.Add(history.Fault{Time: getTime(17), Action: "kill", Group: "failed"},
 		history.Fault{Time: getTime(18), Action: "kill", Churn: true},
 		history.Fault{Time: getTime(30), Action: "restart"}) // Its window outlasts the load.
-	expectEqual(t, "RelayCPU", fmt.Sprint(buildReport(t, builder).RelayCPU), "{10 12000 ms [{17000 ms kill failed 15 1.5}]}")
+	expectEqual(t, "RelayCPU", fmt.Sprint(buildReport(t, builder).RelayCPU),
+		"{10 12000 ms [{17000 ms kill failed 15 1.5}]}")
 
 	builder.Add(history.Fault{Time: getTime(7), Action: "pause"})
 	expectEqual(t, "faults without a fault-free window", len(buildReport(t, builder).RelayCPU.Faults), 0)

@@ -108,7 +108,8 @@ func TestHeadlineCoversWarmUpAndLabeledAndDelayedBlocks(t *testing.T) {
 			builder.AddVerdicts(block, history.StatusAvailable, latency, builder.Lights...)
 		}
 		builder.Submit("delay-delivery", history.ExpectAvailable)
-		expected := fmt.Sprintf("verdict p99 12000 ms over 6 verdicts on honest blocks (worst block %d: 12000 ms)", slowIndex+1)
+		expected := fmt.Sprintf("verdict p99 12000 ms over 6 verdicts on honest blocks (worst block %d: 12000 ms)",
+			slowIndex+1)
 		expectEqual(t, "headline", buildReport(t, builder).formatHeadline(), expected)
 	}
 }
@@ -140,6 +141,7 @@ func TestResidentMemoryIncludesPeaksBetweenSamples(t *testing.T) {
 func TestThroughputRunsToTheLastVerdict(t *testing.T) {
 	builder := historytest.NewBuilder(100)
 	builder.AddVerdicts(builder.SubmitHonest(builder.Lights[:49]...), history.StatusAvailable, 200*time.Second, 49)
-	expectEqual(t, "Throughput", buildReport(t, builder).Throughput,
-		Throughput{VerdictsPerSecond: 0.25, Distribution: Distribution{Count: 50, P50: 500, P99: 200_000, Max: 200_000}})
+	throughput := buildReport(t, builder).Throughput
+	expectEqual(t, "verdicts per second", throughput.VerdictsPerSecond, 0.25)
+	expectEqual(t, "latencies", throughput.Distribution, Distribution{Count: 50, P50: 500, P99: 200_000, Max: 200_000})
 }

@@ -55,7 +55,8 @@ func Load(nameOrPath string) (*Scenario, error) {
 		content, err = os.ReadFile(nameOrPath)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("scenario %q is neither a file nor one of: %s", nameOrPath, strings.Join(ListBuiltInNames(), ", "))
+		return nil, fmt.Errorf("scenario %q is neither a file nor one of: %s",
+			nameOrPath, strings.Join(ListBuiltInNames(), ", "))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
@@ -75,7 +76,8 @@ func ParseWithBase(content []byte) (*Scenario, error) {
 		return parsed, err
 	}
 	if !slices.Contains(ListBuiltInNames(), parsed.Extends) {
-		return nil, fmt.Errorf("extends %q, expected one of: %s", parsed.Extends, strings.Join(ListBuiltInNames(), ", "))
+		return nil, fmt.Errorf("extends %q, expected one of: %s",
+			parsed.Extends, strings.Join(ListBuiltInNames(), ", "))
 	}
 	base, err := Load(parsed.Extends)
 	if err != nil {

@@ -102,7 +102,8 @@ func (r *startRamp) waitForSubscriptions(ctx context.Context, maxPendingCount in
 			lastProgress = time.Now()
 		}
 		isPastDeadline := !r.deadline.IsZero() && time.Now().After(r.deadline)
-		if isPastDeadline || time.Since(lastProgress) >= subscriptionTimeout || !timing.Sleep(ctx, subscriptionPollInterval) {
+		isStalled := time.Since(lastProgress) >= subscriptionTimeout
+		if isPastDeadline || isStalled || !timing.Sleep(ctx, subscriptionPollInterval) {
 			return false
 		}
 	}

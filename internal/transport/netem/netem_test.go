@@ -252,7 +252,8 @@ func TestIdleDelayedConnectionHoldsLittleHeap(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
-	emulator := newEmulatorWithRules(netem.Rules{Default: netem.Link{Receive: netem.Direction{Delay: time.Millisecond}}})
+	link := netem.Link{Receive: netem.Direction{Delay: time.Millisecond}}
+	emulator := newEmulatorWithRules(netem.Rules{Default: link})
 	initialBytes := readHeapBytes()
 	for range connectionCount {
 		client, server := connectTCP(t, emulator.WrapDial(nil))
