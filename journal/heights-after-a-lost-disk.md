@@ -52,5 +52,6 @@ With 6 storage nodes and 6 relays as processes, one run each:
 The first row appears only if the offers arrive within the storage nodes' catch-up margin. A first attempt waited 3 s
 after the restart and did not reproduce it.
 
-Open: if light nodes return uncertified headers up to the servers' limit of 32 above their head, and none of those blocks can
-be recovered, no height is both free and accepted. The producer cannot resolve that alone.
+With 40 old blocks instead of 10, that was not enough. The offers filled heights 2 to 33, the servers' whole window, and
+the producer's height 34 was refused on every retry. No height was both free and accepted, so the fix is on the servers: an offered
+header may use only half of the window. Four runs of four then gave a receipt within 12.5 s, at height 16 or 18.
