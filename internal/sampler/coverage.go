@@ -97,8 +97,11 @@ type circuitPlan struct {
 	isRenewal bool
 }
 
+// planRenewal ends a circuit at a height that depends on its class alone. If the heights depended on
+// when a node joined, exits could answer all circuits of one cohort and no others.
 func planRenewal(class onion.Class, firstHeight uint64) circuitPlan {
-	return circuitPlan{onion.HeightRange{First: firstHeight, Last: firstHeight + onion.SpanLength - 1}, class, true}
+	spanOffset := (firstHeight - uint64(class)*onion.GroupLength) % onion.SpanLength
+	return circuitPlan{onion.HeightRange{First: firstHeight, Last: firstHeight - spanOffset + onion.SpanLength - 1}, class, true}
 }
 
 // planCircuits covers heights, which are in ascending order, with as few circuits as waste few samples.
@@ -117,7 +120,7 @@ func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights [
 			plan.First = next
 			heights = heights[:len(heights)-1]
 		}
-		if plan.First > tip+1 && plan.First%onion.GroupLength == 0 && s.findCovering(class, plan.Last+1) == nil {
+		if plan.First > tip+1 && plan.First%onion.GroupLength == 0 {
 			plan = planRenewal(class, plan.First)
 		}
 		plans = append(plans, plan)

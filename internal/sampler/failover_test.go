@@ -155,7 +155,7 @@ func TestUnscheduledCircuitsAreShortAndAvoidContacts(t *testing.T) {
 	s.restartNode()
 	s.publishBlocks(40)
 	for _, c := range s.opened {
-		isRenewal := c.Heights.Len() == onion.SpanLength && c.Heights.First%onion.GroupLength == 0
+		isRenewal := c.Heights.First%4 == 0 && (c.Heights.Last+1)%32 == 4*uint64(c.Class)
 		if !isRenewal && (c.Heights.Len() > 3*lookahead || s.isPreferred(c.Exit)) {
 			t.Errorf("unscheduled circuit %+v for heights %+v is too long or ends at a contact", c.Path, c.Heights)
 		}
@@ -170,5 +170,18 @@ func TestClassesHaveDistinctExitsAndOpenInRandomOrder(t *testing.T) {
 	}
 	if len(exits) != onion.ClassCount || slices.IsSortedFunc(s.opened, func(a, b testCircuit) int { return int(a.Class - b.Class) }) {
 		t.Errorf("exits %v, expected %d distinct ones that are not opened in the order of classes", exits, onion.ClassCount)
+	}
+}
+
+func TestRenewedCircuitsDoNotRevealWhenTheNodeJoined(t *testing.T) {
+	early, late := newSimulation(t, 12), newSimulation(t, 12)
+	late.publishBlocks(13)
+	late.restartNode()
+	late.publishBlocks(47)
+	early.publishBlocks(60)
+	for class := range onion.Class(onion.ClassCount) {
+		if a, b := early.findCovering(class, 61).Heights, late.findCovering(class, 61).Heights; a != b {
+			t.Errorf("class %d has the heights %v at one node and %v at the other", class, a, b)
+		}
 	}
 }

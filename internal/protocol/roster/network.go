@@ -288,7 +288,3 @@ func (n *Network) Quorum() int { return len(n.Storage) - (len(n.Storage)+2)/3 }
 
 // RelayQuorum returns the number of relay votes in a joint certificate: ceil(r/2) of r relays.
 func (n *Network) RelayQuorum() int { return (len(n.Relays) + 1) / 2 }
-
-// RequiredExitCount returns the number of distinct exits that must serve a light
-// node's samples of a recent block: min(32, ceil(relays/2)).
-func (n *Network) RequiredExitCount() int { return min(32, (len(n.Relays)+1)/2) }
