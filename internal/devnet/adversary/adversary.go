@@ -37,10 +37,13 @@ func Validate(timeline *scenario.Timeline) error {
 		}
 	}
 	accepted := map[scenario.Role][]string{
-		scenario.RoleRelay: {linkability.Behavior},
+		scenario.RoleRelay: {attack.Obstruct, linkability.Behavior, attack.Steer},
 		scenario.RoleLight: slices.Sorted(maps.Keys(clientBehaviors)),
 	}
 	for _, group := range timeline.Groups {
+		if _, err := attack.NewInterference(group); err != nil {
+			return fmt.Errorf("group %q: %w", group.Name, err)
+		}
 		for role := range group.Nodes {
 			needsBehavior := role == scenario.RoleLight && group.Collude
 			if (group.Behavior != "" || needsBehavior) && !slices.Contains(accepted[role], group.Behavior) {
@@ -58,7 +61,7 @@ func RunServer(ctx context.Context, runtime *service.Runtime, config Config) err
 		return runProducer(ctx, runtime, config)
 	case runtime.Self.Role == roster.RoleStorage:
 		return runStorage(ctx, runtime)
-	case findBehavior(config.Timeline, convertNodeID(runtime.Self)) == linkability.Behavior:
+	case !isColluding(config.Timeline, runtime.Self):
 		return linkability.RunRelay(ctx, runtime, relay.Options{}, config.LogDirectory)
 	default:
 		return runRelay(ctx, runtime, config.Timeline)
@@ -69,14 +72,21 @@ func convertNodeID(id roster.NodeID) scenario.Node {
 	return scenario.Node{Role: scenario.Role(id.Role.String()), Index: id.Index}
 }
 
-// findBehavior returns the behavior of the first of node's groups that has one.
-func findBehavior(timeline *scenario.Timeline, node scenario.Node) string {
+// findActiveGroup returns the first of node's groups whose behavior departs from the protocol, or the zero value.
+func findActiveGroup(timeline *scenario.Timeline, node scenario.Node) scenario.Group {
 	for _, group := range timeline.ListGroups(node) {
-		if group.Behavior != "" {
-			return group.Behavior
+		if group.Behavior != "" && group.Behavior != linkability.Behavior {
+			return group
 		}
 	}
-	return ""
+	return scenario.Group{}
+}
+
+// isColluding is false for a relay that only records.
+func isColluding(timeline *scenario.Timeline, id roster.NodeID) bool {
+	node := convertNodeID(id)
+	return findActiveGroup(timeline, node).Behavior != "" ||
+		slices.ContainsFunc(timeline.ListGroups(node), func(group scenario.Group) bool { return group.Collude })
 }
 
 // serverSet divides the servers of one role. Both lists are in roster order.
@@ -84,7 +94,7 @@ type serverSet struct{ honest, colluding []roster.NodeID }
 
 func newServerSet(network *roster.Network, timeline *scenario.Timeline, role roster.Role) (set serverSet) {
 	for _, id := range network.ListNodes(role) {
-		if timeline.IsMalicious(convertNodeID(id)) {
+		if isColluding(timeline, id) {
 			set.colluding = append(set.colluding, id)
 		} else {
 			set.honest = append(set.honest, id)

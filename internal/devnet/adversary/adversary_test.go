@@ -65,6 +65,8 @@ func TestValidateNamesInvalidValue(t *testing.T) {
 		`block = [{behavior = "huge-height", options = {height = 0}}]`:    `height 0 out of range`,
 		`group = [{name = "a", role = "storage", behavior = "flood"}]`:    `unknown behavior "flood" for role storage`,
 		`group = [{name = "a", role = "light", collude = true}]`:          `unknown behavior "" for role light`,
+
+		`group = [{name = "a", role = "relay", behavior = "obstruct", options = {share = 2}}]`: `share 2 out of range`,
 	} {
 		parsed, err := scenario.Parse([]byte(content))
 		if err != nil {

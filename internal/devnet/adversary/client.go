@@ -39,7 +39,8 @@ type client struct {
 // RunClient runs the behavior of a malicious light node of a validated
 // timeline. It reconnects to a random relay after every error, until ctx ends.
 func RunClient(ctx context.Context, timeline *scenario.Timeline, network *roster.Network, lightIndex int, dial lightlink.DialFunc) {
-	runBehavior := clientBehaviors[findBehavior(timeline, scenario.Node{Role: scenario.RoleLight, Index: lightIndex})]
+	group := findActiveGroup(timeline, scenario.Node{Role: scenario.RoleLight, Index: lightIndex})
+	runBehavior := clientBehaviors[group.Behavior]
 	geometries := map[header.Hash]square.Geometry{}
 	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, reconnectDelay) {
 		entryIndex := rand.IntN(len(network.Relays))

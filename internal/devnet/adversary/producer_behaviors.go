@@ -32,7 +32,7 @@ func (p *publication) publishBlock(ctx context.Context) error {
 	switch p.Block.Behavior {
 	case attack.Withhold:
 		return p.withholdBlock(ctx)
-	case attack.WithholdAllCollude, attack.SelectiveDisclosure:
+	case attack.WithholdAllCollude, attack.SelectiveDisclosure, attack.PartialDisclosure:
 		_, err := p.announceBlock(ctx, 0) // Only colluding exits serve cells.
 		return err
 	case attack.BadEncoding, attack.HugeHeight:
@@ -96,10 +96,8 @@ func (p *publication) discloseBlock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows := block.ListRows(attack.CellSet{})
-	if p.HideRoots {
-		rows = rows[:len(rows)/2+1] // The proofs of further rows would open their roots.
-	} else {
+	rows, includesRoots := p.SelectDisclosedRows(block.Encoding)
+	if includesRoots {
 		p.sendMessage(ctx, p.recipients, dispersal.KindRootList, dispersal.EncodeRootList(block.Header, block.Roots))
 	}
 	p.discloseRows(ctx, block.Header, rows)

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -70,6 +71,7 @@ func (p *publication) signBlock(variant byte) (signedBlock, error) {
 	submission := history.Submission{
 		Sequence: p.Block.Index, Variant: int(variant), Scheduled: history.FromTime(p.scheduled),
 		Behavior: p.Block.Label, Expected: p.Block.Expect, Delayed: p.Block.Delayed,
+		Honest: p.Block.Behavior == scenario.BehaviorHonest, VerdictP99Limit: time.Duration(p.Block.VerdictP99),
 		Size: signed.Commitment.BlockLength, Digest: history.ComputeDigest(encoding.Square.AppendBlock(nil)),
 		Height: signed.Height, Header: history.Hash(signed.Hash()),
 	}

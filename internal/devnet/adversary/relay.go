@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -20,11 +20,8 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-// steeringDelay is long enough for a light node to replace the delayed circuits.
-const steeringDelay = 3 * time.Second
-
-// colludingRelay runs an honest relay, and changes its traffic only for the
-// blocks that the producer attacks.
+// colludingRelay runs an honest relay, and changes its traffic for the
+// blocks that the producer attacks, or as the behavior of its group says.
 type colludingRelay struct {
 	timeline *scenario.Timeline
 	relays   serverSet
@@ -33,46 +30,60 @@ type colludingRelay struct {
 	middle   *colludingMiddle
 	exit     *colludingExit
 	voter    *colludingVoter
+	steering *steering
 	// exceedsFaultLimit is set on the colluders beyond the third of all relays that P3 tolerates.
 	exceedsFaultLimit bool
-	// steeringMethods maps a header.Hash to an attack.Options.Method.
-	steeringMethods sync.Map
 	// unpublished maps a header.Hash to a chan struct{} that is closed when the producer publishes the header.
 	unpublished sync.Map
 }
 
-// colludingMiddle keeps a block's samples from the entries outside an audience.
-type colludingMiddle struct {
-	transport.Mesh
-	// audiences maps a header.Hash to a []roster.NodeID of entries.
-	audiences sync.Map
-}
-
-func (m *colludingMiddle) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
-	if kind == relayproto.KindEntryReplies { // The frame starts with the header hash.
-		if entries, found := m.audiences.Load(header.Hash(parts[0])); found && !slices.Contains(entries.([]roster.NodeID), to) {
-			return true
-		}
-	}
-	return m.Mesh.Send(to, kind, priority, parts...)
-}
-
-func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline) error {
+// newColludingRelay wraps runtime.Mesh.
+func newColludingRelay(runtime *service.Runtime, timeline *scenario.Timeline) *colludingRelay {
 	relays := newServerSet(runtime.Network, timeline, roster.RoleRelay)
+	mesh := &censoredMesh{Mesh: runtime.Mesh}
 	r := &colludingRelay{
-		timeline: timeline, relays: relays, mesh: &censoredMesh{Mesh: runtime.Mesh},
-		entry: &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]}, exit: newColludingExit(runtime),
+		timeline:          timeline,
+		relays:            relays,
+		mesh:              mesh,
+		entry:             &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]},
+		middle:            &colludingMiddle{Mesh: mesh},
+		exit:              newColludingExit(runtime),
+		voter:             &colludingVoter{runtime: runtime},
+		steering:          &steering{colluders: relays.colluding},
 		exceedsFaultLimit: slices.Index(relays.colluding, runtime.Self) >= timeline.Network.RelayCount/3,
 	}
-	r.voter = &colludingVoter{runtime: runtime}
-	r.middle = &colludingMiddle{Mesh: r.mesh}
 	runtime.Mesh = interceptedMesh{r.middle, map[transport.Kind]middleware{
 		dispersal.KindRecord:         r.observeRecords,
 		voting.KindRelayVote:         r.voter.captureHandler,
 		relayproto.KindExitRequests:  r.exit.observeRequests,
-		relayproto.KindMiddleReplies: r.obstructHonestRelays,
-		relayproto.KindEntryReplies:  r.obstructHonestRelays,
+		relayproto.KindMiddleReplies: r.steering.filterReplies,
+		relayproto.KindEntryReplies:  r.steering.filterReplies,
 	}}
+	return r
+}
+
+// startInterference applies the behavior of the relay's group until ctx ends.
+func (r *colludingRelay) startInterference(ctx context.Context, runtime *service.Runtime) error {
+	interference, err := attack.NewInterference(findActiveGroup(r.timeline, convertNodeID(runtime.Self)))
+	switch interference.Behavior {
+	case attack.Obstruct:
+		runtime.Mesh = newObstructingMesh(runtime.Mesh, interference)
+		r.entry.forgeStatus(ctx, func(status *lightproto.Status) { status.IsBusy = true }) // Slows nodes' timeouts.
+	case attack.Steer:
+		r.steering.defaultMethod = interference.Method
+	}
+	if interference.FalseHints {
+		r.discreditHonestRelays(ctx)
+	}
+	return err
+}
+
+func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline) error {
+	r := newColludingRelay(runtime, timeline)
+	if err := r.startInterference(ctx, runtime); err != nil {
+		return err
+	}
+	extendRetention(runtime, timeline)
 	handleNotices(r.mesh, func(received notice) ([]byte, error) { return nil, r.startAttack(ctx, received) })
 	honest, err := relay.New(runtime)
 	if err != nil {
@@ -103,8 +114,7 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 		return nil
 	case attack.Steer:
 		r.discreditHonestRelays(ctx)
-		r.steeringMethods.Store(attacked.Hash(), planned.Method)
-		context.AfterFunc(ctx, func() { r.steeringMethods.Delete(attacked.Hash()) })
+		r.steering.steerBlock(ctx, attacked.Hash(), planned.Method)
 		return nil
 	}
 	if planned.Block.Behavior != attack.BadEncoding || received.records[0].Certificate != nil {
@@ -136,6 +146,9 @@ func (r *colludingRelay) attackBlock(ctx context.Context, planned attack.Attack,
 		proofs, err := planned.ForgeFraudProofs(encoding)
 		r.entry.sendFraudProofs(attacked, proofs)
 		return err
+	case attack.OfferPruned:
+		go r.offerPrunedBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
+		return nil
 	case attack.SelectiveDisclosure:
 		r.discreditHonestRelays(ctx)
 		r.restrictAudience(ctx, attacked.Hash(), planned.Audience)
@@ -184,7 +197,9 @@ func (r *colludingRelay) censorBlock(ctx context.Context, planned attack.Attack,
 		r.entry.reportRelaysDown(ctx, r.relays)
 		go r.entry.sendFalseNotices(ctx, attacked)
 	}
-	if planned.Block.Behavior != attack.BadEncoding || planned.SilentEntries {
+	// These two behaviors test the spread of a fraud proof, and recovery.
+	isForwarded := planned.Block.Behavior == attack.BadEncoding || planned.Block.Behavior == attack.PartialDisclosure
+	if !isForwarded || planned.SilentEntries {
 		r.mesh.censorHeader(attacked)
 	}
 }
@@ -198,24 +213,4 @@ func (r *colludingRelay) restrictAudience(ctx context.Context, hash header.Hash,
 		r.middle.audiences.Store(hash, r.relays.colluding)
 	}
 	context.AfterFunc(ctx, func() { r.middle.audiences.Delete(hash) })
-}
-
-// obstructHonestRelays drops or delays the replies that arrive from honest
-// exits and middles, so that only circuits through colluders appear to work.
-func (r *colludingRelay) obstructHonestRelays(next transport.MessageHandler) transport.MessageHandler {
-	return func(from roster.NodeID, payload []byte) error {
-		replies, err := relayproto.DecodeReplies(payload)
-		if err != nil {
-			return err
-		}
-		method, isSteered := r.steeringMethods.Load(replies.HeaderHash)
-		if !isSteered || slices.Contains(r.relays.colluding, from) {
-			return next(from, payload)
-		}
-		if method == attack.MethodDelay {
-			delayed := bytes.Clone(payload)
-			time.AfterFunc(steeringDelay, func() { _ = next(from, delayed) }) // The frame decoded above.
-		}
-		return nil
-	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -21,10 +23,12 @@ var attackedHeader = header.Header{Height: 7, Commitment: square.Commitment{Bloc
 type recordingConn struct {
 	lightlink.Conn
 	initials string
+	last     lightproto.Message
 }
 
 func (c *recordingConn) Write(data []byte) error {
-	return lightproto.Decode(data, func(message lightproto.Message) error {
+	return lightproto.Decode(slices.Clone(data), func(message lightproto.Message) error {
+		c.last = message
 		c.initials += strings.TrimPrefix(fmt.Sprintf("%T", message), "*lightproto.")[:1]
 		return nil
 	})
@@ -44,10 +48,15 @@ func connectClients(t *testing.T, entry *colludingEntry, count int) {
 // broadcastBlock writes an Announcement, Replies and a Status as the honest entry would.
 func broadcastBlock(t *testing.T, entry *colludingEntry) {
 	for _, conn := range entry.listConns() {
-		data := encodeMessages[lightproto.Message](&lightproto.Announcement{Header: attackedHeader}, &lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Status{})
-		if err := conn.Write(data); err != nil {
-			t.Fatal(err)
-		}
+		writeMessages(t, conn, &lightproto.Announcement{Header: attackedHeader},
+			&lightproto.Replies{HeaderHash: attackedHeader.Hash()}, &lightproto.Status{})
+	}
+}
+
+func writeMessages(t *testing.T, conn *filteredConn, messages ...lightproto.Message) {
+	t.Helper()
+	if err := conn.Write(encodeMessages(messages...)); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -112,5 +121,44 @@ func TestEntryDeliversDelayedBlockWhenAttackEnds(t *testing.T) {
 		checkReceived(t, entry, "ARS", "S")
 		cancel()
 		checkReceived(t, entry, "ARS", "SAR")
+	})
+}
+
+func TestEntryConcealsOnlyTheAttackedFraud(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 1)
+		entry.concealBlock(t.Context(), attackedHeader)
+		conn := entry.listConns()[0]
+		writeMessages(t, conn,
+			&lightproto.Fraud{Header: attackedHeader}, &lightproto.FraudNotice{HeaderHash: attackedHeader.Hash()},
+			&lightproto.FraudNotice{}, &lightproto.Status{})
+		checkReceived(t, entry, "FS")
+		status := conn.Conn.(*recordingConn).last.(*lightproto.Status)
+		if !status.IsBusy || min(status.Head, status.Pruned) <= attackedHeader.Height {
+			t.Errorf("status %+v, expected IsBusy and heights above %d", status, attackedHeader.Height)
+		}
+	})
+}
+
+func TestEntryForgesHintsUntilAttackEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 1)
+		conn := entry.listConns()[0]
+		checkHints := func(expected ...onion.Incarnation) {
+			t.Helper()
+			synctest.Wait()
+			hints := conn.Conn.(*recordingConn).last.(*lightproto.Hints)
+			if !slices.Equal(hints.Incarnations, expected) {
+				t.Errorf("incarnations %v, expected %v", hints.Incarnations, expected)
+			}
+		}
+		writeMessages(t, conn, &lightproto.Hints{Incarnations: []onion.Incarnation{7, 8}})
+		ctx, cancel := context.WithCancel(t.Context())
+		entry.forgeHints(ctx, []roster.NodeID{{Role: roster.RoleRelay, Index: 1}})
+		checkHints(7, 0)
+		cancel()
+		checkHints(7, 8)
 	})
 }

@@ -1,24 +1,17 @@
 package adversary
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
-	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
-
-// maxFirstAskerCount light nodes, or half of all if that is fewer, form attack.AudienceFirstAskers.
-const maxFirstAskerCount = 3000
 
 // colludingExit serves cells of blocks that no honest server has verified. It
 // keeps its own copy of the circuits that end at this relay.
@@ -36,30 +29,6 @@ type exitCircuit struct {
 	middle roster.NodeID
 	id     uint64
 	key    onion.ExitKey
-}
-
-type servedBlock struct {
-	header   header.Header
-	cells    *square.Square
-	withheld attack.CellSet
-	// earlyCircuitLimit is the number of circuits from before the block that are answered.
-	earlyCircuitLimit   int
-	answersLateCircuits bool
-}
-
-func newServedBlock(planned attack.Attack, attacked header.Header, encoding attack.Encoding, network scenario.Network) *servedBlock {
-	block := &servedBlock{
-		header: attacked, cells: encoding.Square, withheld: planned.SelectWithheldCells(encoding.Square.Geometry()),
-		earlyCircuitLimit: math.MaxInt, answersLateCircuits: true,
-	}
-	switch planned.Audience {
-	case attack.AudienceFirstAskers:
-		block.earlyCircuitLimit = min(maxFirstAskerCount, network.LightCount/2) * onion.ClassCount / network.RelayCount
-		block.answersLateCircuits = false
-	case attack.AudienceRetries, attack.AudienceLateJoiners:
-		block.earlyCircuitLimit = 0
-	}
-	return block
 }
 
 func newColludingExit(runtime *service.Runtime) *colludingExit {
@@ -118,9 +87,8 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 	x.circuits = slices.DeleteFunc(x.circuits, func(circuit *exitCircuit) bool {
 		return circuit.Heights.Last+onion.SpanLength < block.header.Height
 	})
-	covering := block.selectCovering(x.circuits)
 	byMiddle := map[roster.NodeID][]*exitCircuit{}
-	for _, circuit := range covering[:min(len(covering), block.earlyCircuitLimit)] {
+	for _, circuit := range block.selectAnswered(block.selectCovering(x.circuits)) {
 		byMiddle[circuit.middle] = append(byMiddle[circuit.middle], circuit)
 	}
 	for middle, lastBatchID := range x.lastBatchIDs {
@@ -128,15 +96,12 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 	}
 }
 
-func (b *servedBlock) selectCovering(circuits []*exitCircuit) []*exitCircuit {
-	return slices.DeleteFunc(slices.Clone(circuits), func(circuit *exitCircuit) bool { return !circuit.Heights.Contains(b.header.Height) })
-}
-
 // sendReplies completes frame, whose batch IDs are set, and sends it.
 func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, frame relayproto.Replies, circuits []*exitCircuit) {
 	frame.HeaderHash = block.header.Hash()
 	frame.Height = block.header.Height
 	frame.ReplySize = onion.GetExitReplySize(block.cells.Geometry())
+	slices.SortFunc(circuits, func(a, b *exitCircuit) int { return cmp.Compare(a.id, b.id) })
 	var samples []byte
 	for _, circuit := range circuits {
 		samples = samples[:0]
@@ -146,13 +111,4 @@ func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, fr
 		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, samples)
 	}
 	x.runtime.Mesh.Send(middle, relayproto.KindMiddleReplies, transport.PriorityHigh, frame.Encode()...)
-}
-
-// appendSample appends zeros for a withheld cell, so that the other samples of its reply still count.
-func (b *servedBlock) appendSample(dst []byte, cell onion.Cell) []byte {
-	geometry := b.cells.Geometry()
-	if b.withheld.Contains(geometry.LocateCell(cell.ShardIndex, cell.CellIndex)) {
-		return append(dst, make([]byte, geometry.SampleSize())...)
-	}
-	return b.cells.AppendSample(dst, cell.ShardIndex, cell.CellIndex)
 }

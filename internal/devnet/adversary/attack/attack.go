@@ -22,6 +22,8 @@ const (
 	Withhold            = "withhold"
 	WithholdAllCollude  = "withhold-all-collude"
 	SelectiveDisclosure = "selective-disclosure"
+	PartialDisclosure   = "partial-disclosure"
+	OfferPruned         = "offer-pruned"
 	Steer               = "steer"
 	DelayDelivery       = "delay-delivery"
 	BadEncoding         = "bad-encoding"
@@ -42,12 +44,14 @@ const (
 	AudienceHeaderToFew = "header-to-few"
 )
 
-// Values of Options.Release and Options.Method.
+// Values of Options.Release, Options.Method and Options.Circuits.
 const (
-	ReleaseCell  = "cell"
-	ReleaseBlock = "block"
-	MethodDrop   = "drop"
-	MethodDelay  = "delay"
+	ReleaseCell    = "cell"
+	ReleaseBlock   = "block"
+	MethodDrop     = "drop"
+	MethodDelay    = "delay"
+	CircuitsFirst  = "first"
+	CircuitsRandom = "random"
 )
 
 const defaultDuration = 12 * time.Second // Exceeds the deadline of P3.
@@ -61,6 +65,9 @@ type Options struct {
 	Audience string            `toml:"audience"`
 	Method   string            `toml:"method"`
 	Defect   string            `toml:"defect"`
+	Circuits string            `toml:"circuits"`
+	// Disclosure is the number of cells that light nodes may retain, relative to the number that rebuilds the block.
+	Disclosure scenario.Fraction `toml:"disclosure"`
 	// Quadrant locates a wrong cell: 0 to 3 in row-major order.
 	Quadrant      int  `toml:"quadrant"`
 	HideRoots     bool `toml:"hide_roots"`
@@ -71,31 +78,37 @@ type Options struct {
 	Height uint64 `toml:"height"`
 }
 
-// behavior is the correct outcome of an attack and its options. A nil value
-// list accepts any value of the option's type.
+// optionValues holds the accepted values of each option. A nil list accepts any value of the option's type.
+type optionValues map[string][]string
+
+// behavior is the correct outcome of an attack, and its options besides "duration".
 type behavior struct {
 	expected history.Expectation
-	options  map[string][]string
+	options  optionValues
 }
 
 var behaviors = map[string]behavior{
 	scenario.BehaviorHonest: {history.ExpectAvailable, nil},
-	Withhold: {history.ExpectUnknown, map[string][]string{
+	Withhold: {history.ExpectUnknown, optionValues{
 		"pattern": {patternMinimal, patternRows, patternAll}, "release": {ReleaseCell, ReleaseBlock},
 	}},
-	WithholdAllCollude: {history.ExpectSamplingOnly, map[string][]string{"pattern": {patternMinimal, patternRandom}}},
-	SelectiveDisclosure: {history.ExpectRebuildable, map[string][]string{"audience": {
+	WithholdAllCollude: {history.ExpectSamplingOnly, optionValues{"pattern": {patternMinimal, patternRandom}}},
+	SelectiveDisclosure: {history.ExpectRebuildable, optionValues{"audience": {
 		AudienceEveryone, AudienceFirstAskers, AudienceOneEntry, AudienceVictim, AudienceRetries, AudienceLateJoiners, AudienceHeaderToFew,
 	}}},
-	Steer: {history.ExpectRebuildable, map[string][]string{"method": {MethodDrop, MethodDelay}}},
-	BadEncoding: {history.ExpectRejected, map[string][]string{
-		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding},
+	PartialDisclosure: {history.ExpectUnknown, optionValues{
+		"circuits": {CircuitsFirst, CircuitsRandom}, "disclosure": nil,
+	}},
+	OfferPruned: {history.ExpectUnknown, nil},
+	Steer:       {history.ExpectRebuildable, optionValues{"method": {MethodDrop, MethodDelay}}},
+	BadEncoding: {history.ExpectRejected, optionValues{
+		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding, defectSubtree},
 		"quadrant": {"0", "1", "2", "3"}, "hide_roots": nil, "silent_entries": nil,
 	}},
 	DelayDelivery:    {history.ExpectAvailable, nil},
 	ForgedFraudProof: {history.ExpectAvailable, nil},
-	Equivocate:       {history.ExpectRebuildable, map[string][]string{"split": nil}},
-	HugeHeight:       {history.ExpectRebuildable, map[string][]string{"height": nil}},
+	Equivocate:       {history.ExpectRebuildable, optionValues{"split": nil}},
+	HugeHeight:       {history.ExpectRebuildable, optionValues{"height": nil}},
 	HeaderFlood:      {history.ExpectNeverAvailable, nil},
 }
 
@@ -116,11 +129,16 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 	if !found {
 		return Attack{}, fmt.Errorf("unknown behavior %q, expected one of %v", block.Behavior, slices.Sorted(maps.Keys(behaviors)))
 	}
-	options := Options{Duration: scenario.Duration(defaultDuration), Split: 0.5, Height: uint64(blockIndex + 1)}
+	options := Options{
+		Duration: scenario.Duration(defaultDuration), Method: MethodDrop, Disclosure: 0.9, Split: 0.5,
+		Height: uint64(blockIndex + 1),
+	}
 	if block.Behavior == HugeHeight {
 		options.Height = header.MaxHeight
 	}
-	if err := cmp.Or(definition.checkOptions(block), block.Options.Decode(&options)); err != nil {
+	accepted := optionValues{"duration": nil}
+	maps.Copy(accepted, definition.options)
+	if err := cmp.Or(accepted.checkOptions(block.Behavior, block.Options), block.Options.Decode(&options)); err != nil {
 		return Attack{}, err
 	}
 	if options.Height == 0 || options.Height > header.MaxHeight {
@@ -133,11 +151,11 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 	return Attack{Options: options, Block: block, timeline: timeline}, nil
 }
 
-func (b behavior) checkOptions(block scenario.Block) error {
-	for name, value := range block.Options {
-		accepted, found := b.options[name]
-		if !found && name != "duration" {
-			return fmt.Errorf("behavior %q does not accept option %q", block.Behavior, name)
+func (v optionValues) checkOptions(behaviorName string, options scenario.Options) error {
+	for name, value := range options {
+		accepted, found := v[name]
+		if !found {
+			return fmt.Errorf("behavior %q does not accept option %q", behaviorName, name)
 		}
 		if accepted != nil && !slices.Contains(accepted, fmt.Sprint(value)) {
 			return fmt.Errorf("option %q has value %v, expected one of %v", name, value, accepted)

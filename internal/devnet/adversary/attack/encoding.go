@@ -13,7 +13,12 @@ const (
 	defectRowRoot    = "row-root"
 	defectColumnRoot = "column-root"
 	defectPadding    = "padding"
+	// defectSubtree is a wrong root of row 0, below the largest unopened subtree that a fraud proof can cover.
+	defectSubtree = "subtree"
 )
+
+// maxSubtreeLeafCount leaf hashes, 1 MiB, are the most that fit in a fraud proof.
+const maxSubtreeLeafCount = 32 << 10
 
 // Encoding is a square and the roots that the producer commits to. They differ
 // from the square's own roots if the defect is a wrong root.
@@ -39,6 +44,8 @@ func (a Attack) Encode(variant byte) (Encoding, error) {
 	switch lineIndex := a.newRandom().IntN(len(roots.Rows)); a.Defect {
 	case defectRowRoot:
 		roots.Rows[lineIndex][0] ^= 1
+	case defectSubtree:
+		roots.Rows[0][0] ^= 1
 	case defectColumnRoot:
 		roots.Columns[lineIndex][0] ^= 1
 	}
@@ -55,7 +62,7 @@ func (a Attack) extendWithDefect(data []byte) (*square.Square, error) {
 	}
 	random, rowSize := a.newRandom(), geometry.Width()*geometry.CellSize
 	switch a.Defect {
-	case defectRowRoot, defectColumnRoot:
+	case defectRowRoot, defectColumnRoot, defectSubtree:
 	case defectRow:
 		// A constant is a codeword, so the row stays valid and every column breaks.
 		row := cells[random.IntN(geometry.Width())*rowSize:][:rowSize]
@@ -84,6 +91,21 @@ func extendWithPadding(data []byte) (*square.Square, error) {
 		return nil, err
 	}
 	return square.CommitCells(geometry, cells), nil
+}
+
+// SelectDisclosedRows returns the rows that the producer sends of a block, and whether it sends the root list.
+func (a Attack) SelectDisclosedRows(encoding Encoding) (rows []square.HalfRow, includesRoots bool) {
+	rows = encoding.ListRows(CellSet{})
+	geometry := encoding.Square.Geometry()
+	// The proofs of further rows would open their roots.
+	switch {
+	case a.Defect == defectSubtree:
+		return rows[min(geometry.K/2, maxSubtreeLeafCount/geometry.Width()):][:geometry.K+1], false
+	case a.HideRoots:
+		return rows[:geometry.K+1], false
+	default:
+		return rows, true
+	}
 }
 
 // ComputeCommitment returns the commitment to e.Roots.
