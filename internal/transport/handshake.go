@@ -81,7 +81,7 @@ func (c credentials) acceptSession(ctx context.Context, conn net.Conn) (*session
 
 // openSession runs exchange on conn, and closes conn if it fails.
 func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
-	conn = configureSocket(conn)
+	configureSocket(conn)
 	s := &session{conn: conn, records: newRecordReader(conn), windowSize: computeWindowSize(c.network)}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{

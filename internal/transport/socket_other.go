@@ -4,5 +4,5 @@ package transport
 
 import "net"
 
-// configureSocket returns conn: the socket options are specific to Linux.
-func configureSocket(conn net.Conn) net.Conn { return conn }
+// configureSocket does nothing: the socket options are specific to Linux.
+func configureSocket(net.Conn) {}

@@ -4,8 +4,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-
-	"github.com/baltra/dasnet/internal/base/hugepage"
 )
 
 const (
@@ -30,25 +28,19 @@ func Allocate(size int) []byte {
 	if recycled := sharedFreeList.take(size); recycled != nil {
 		return recycled
 	}
-	return allocateNew(size)
+	return make([]byte, size)
 }
 
 // Reserve writes new buffers until count of size bytes are free, so that their
 // page faults do not delay the callers of Allocate.
 func Reserve(size, count int) {
 	for range count - sharedFreeList.countBuffers(size) {
-		reserved := allocateNew(size)
+		reserved := make([]byte, size)
 		for offset := 0; offset < size; offset += os.Getpagesize() { // Unlike clear, this can be preempted.
 			reserved[offset] = 0
 		}
 		Recycle(reserved)
 	}
-}
-
-func allocateNew(size int) []byte {
-	allocated := make([]byte, size)
-	hugepage.Advise(allocated)
-	return allocated
 }
 
 // Recycle takes ownership of the whole capacity of buffer, which may be nil.

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/base/rawsocket"
 	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -40,7 +39,7 @@ func (m *member) newDialFunc() netem.DialFunc {
 		if err := s.connections.recordConnection(dialTime, id, conn); err != nil {
 			s.recordFailure(m, err)
 		}
-		return m.dialer.trackConn(rawsocket.WrapConn(conn)), nil
+		return m.dialer.trackConn(conn), nil
 	}
 	if s.isEmulated {
 		return s.injector.GetEndpoint(m.Node).WrapDial(dial)

@@ -33,8 +33,6 @@ const (
 	MetricStoredRecords = "dasnet_swarm_stored_records"
 )
 
-const expectedHeapSize = 2047 << 20
-
 // Config selects one swarm of a plan.
 type Config struct {
 	Plan             *plan.Plan
@@ -65,7 +63,6 @@ type swarm struct {
 
 // Run runs the swarm until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
-	service.ConfigureHeap(expectedHeapSize)
 	s := &swarm{Config: config, isEmulated: conditions.AffectsLinks(config.Plan.Timeline)}
 	if s.host, s.share, err = s.Plan.FindSwarm(s.SwarmIndex); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -173,12 +174,12 @@ func (c *blockCache) shortenLifetimes(now time.Time, maxBytes int) {
 var firstReservation sync.Once
 
 // reserveFirstBuffers prepares the memory of a process's first block.
-func (c *blockCache) reserveFirstBuffers(maxBlockSize int) {
-	count := decoderBufferCount
-	if c.pinsNewest {
-		count = squareBufferCount
+func reserveFirstBuffers(runtime *service.Runtime) {
+	count := squareBufferCount
+	if runtime.Self.Role == roster.RoleStorage {
+		count = decoderBufferCount
 	}
-	if maxBlockSize >= expectedBlockSize {
+	if runtime.Network.MaxBlockSize >= expectedBlockSize {
 		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, count) })
 	}
 }

@@ -95,6 +95,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp}
+	reserveFirstBuffers(runtime)
 	r.registerMetrics()
 	r.registerHandlers(runtime.Mesh)
 	return r, nil
@@ -145,7 +146,6 @@ func (r *Replica) Run(ctx context.Context) error {
 
 // runMaintenance compares tips with two peers and manages the memory of blocks.
 func (r *Replica) runMaintenance() {
-	r.cache.reserveFirstBuffers(r.runtime.Network.MaxBlockSize)
 	for timing.WaitForTick(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
@@ -153,7 +153,6 @@ func (r *Replica) runMaintenance() {
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now())
 		if r.downloads.countDownloads() == 0 {
-			service.CollectGarbageIfDue()
 			r.cache.reserveBuffers(time.Now())
 		}
 	}

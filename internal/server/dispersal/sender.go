@@ -66,6 +66,7 @@ type outgoingBlock struct {
 // reader goroutine.
 func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
 	s := &Sender{runtime: runtime, peers: newPeerSet(runtime.Mesh, runtime.Network), onCertificate: onCertificate}
+	reserveFirstBuffers(runtime)
 	runtime.Mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, s.handleRecord)
 	runtime.Mesh.Handle(KindStallReport, hashMessageSize+len(RowSet{}), s.handleStallReport)
 	runtime.Mesh.OnLinkChange(s.handleLinkChange)

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/baltra/dasnet/internal/base/netsource"
-	"github.com/baltra/dasnet/internal/base/rawsocket"
 )
 
 // One public address may hold 1/sourceShareDivisor of a listener's connections, and at least
@@ -77,7 +76,7 @@ func (l *quotaListener) Accept() (net.Conn, error) {
 		refusal := l.acquireSlot(source)
 		if refusal == "" {
 			socket := conn.(tcpSocket)
-			return &quotaConn{Conn: rawsocket.WrapConn(conn), tcpSocket: socket, listener: l, source: source}, nil
+			return &quotaConn{Conn: conn, tcpSocket: socket, listener: l, source: source}, nil
 		}
 		l.countDrop(refusal)
 		_ = conn.Close()

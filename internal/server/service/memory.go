@@ -2,70 +2,18 @@ package service
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
-	"sync"
-	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/base/hugepage"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// A heap is mostly a server's cached blocks or a swarm's records, which cost nothing
-// to scan but which the default GOGC would match with garbage. The allocation between
-// two collections is therefore proportional to the memory that they scan.
-const (
-	headroomPerScannedByte = 3
-	minHeadroomBytes       = 24 << 20
-	// Between blocks a collection delays nothing, so it starts earlier.
-	idleHeadroomPerScannedByte = 2
-	minIdleHeadroomBytes       = 3 << 20
+// gcPercents replace the default GOGC of 100. A server's heap is mostly block data, which costs
+// nothing to scan but which the default would match with garbage. See journal/runtime-tuning.md.
+var gcPercents = map[roster.Role]int{roster.RoleProducer: 25, roster.RoleStorage: 10, roster.RoleRelay: 20}
 
-	// minHeapBytes is the least size to which the runtime applies the percentage.
-	minHeapBytes   = 4 << 20
-	serverHeapSize = 512 << 20
-)
-
-var (
-	configureHeapOnce sync.Once
-	// idleHeapGoal is 0 if the collector has its own settings.
-	idleHeapGoal atomic.Uint64
-)
-
-// ConfigureHeap requests huge pages for expectedSize bytes and, unless GOGC is set,
-// controls the collector's targets. Only the first call of a process has an effect.
-func ConfigureHeap(expectedSize int) {
-	configureHeapOnce.Do(func() {
-		hugepage.AdviseHeap(expectedSize)
-		if os.Getenv("GOGC") == "" {
-			updateGCTargets()
-		}
-	})
-}
-
-// readHeapSizes returns the live and scanned bytes of the last collection, and the bytes in use now.
-func readHeapSizes() (liveBytes, scannedBytes, usedBytes uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-}
-
-// CollectGarbageIfDue may run a collection. Call it when no block is in progress.
-func CollectGarbageIfDue() {
-	if _, _, usedBytes := readHeapSizes(); idleHeapGoal.Load() > 0 && usedBytes > idleHeapGoal.Load() {
-		runtime.GC()
+// configureCollector applies gcPercents unless GOGC is set.
+func configureCollector(role roster.Role) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercents[role])
 	}
-}
-
-// updateGCTargets sets the collector's targets now and after every collection.
-func updateGCTargets() {
-	liveBytes, scannedBytes, _ := readHeapSizes()
-	idleHeapGoal.Store(liveBytes + max(minIdleHeadroomBytes, idleHeadroomPerScannedByte*scannedBytes))
-	debug.SetGCPercent(computeGCPercent(liveBytes, scannedBytes))
-	runtime.AddCleanup(new(*byte), func(struct{}) { updateGCTargets() }, struct{}{})
-}
-
-func computeGCPercent(liveBytes, scannedBytes uint64) int {
-	headroomBytes := max(minHeadroomBytes, headroomPerScannedByte*scannedBytes)
-	return int(max(1, 100*headroomBytes/max(liveBytes, minHeapBytes)))
 }

@@ -71,7 +71,7 @@ type Runtime struct {
 // the data directory and binds the ports. It sets the process's garbage
 // collection target unless GOGC is set. The caller must call Close.
 func Open(config Config, role roster.Role) (*Runtime, error) {
-	ConfigureHeap(serverHeapSize)
+	configureCollector(role)
 	return OpenWithMesh(config, role, nil)
 }
 
