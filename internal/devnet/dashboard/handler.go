@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/report"
@@ -35,7 +36,9 @@ type Node struct {
 // Sources supplies the page's data. All fields are required, and the functions
 // are called concurrently.
 type Sources struct {
-	Tally     *report.Tally
+	Tally *report.Tally
+	// HasLoad is false if the devnet submits no blocks by itself.
+	HasLoad   bool
 	ListNodes func() []Node
 	// FindHeader returns the header with the given hash.
 	FindHeader func(context.Context, header.Hash) (header.Header, error)
@@ -44,35 +47,55 @@ type Sources struct {
 	ListCellIndices func(history.LightID, header.Header) [square.ShardCount]int
 	// FindWithheldCells returns a test for the cells that the scenario's producer withheld from a block.
 	FindWithheldCells func(header.Header) func(rowIndex, columnIndex int) bool
+	// FindDefect returns how the scenario's producer mis-encoded a block, or nil if it did not.
+	FindDefect func(header.Header) (*Defect, error)
 }
 
-// NewHandler returns the handler of the page and its JSON routes. It refuses
-// requests for hosts other than loopback, which prevents DNS rebinding.
-func NewHandler(sources Sources) http.Handler {
-	squares := &squareSource{Sources: sources}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /", serveStaticFile)
-	mux.HandleFunc("GET /api/squares/{header_hash}", squares.serveSquare)
-	mux.HandleFunc("GET /api/blocks", func(writer http.ResponseWriter, _ *http.Request) {
-		service.WriteJSON(writer, http.StatusOK, blocksReply{sources.Tally.GetRun(), sources.Tally.ListBlocks(recentBlockCount)})
+// Handler serves the page and its JSON routes.
+type Handler struct {
+	sources  Sources
+	mux      *http.ServeMux
+	snapshot atomic.Pointer[snapshot] // nil until Freeze
+	square   squareCache
+}
+
+// NewHandler returns a Handler that reads from sources.
+func NewHandler(sources Sources) *Handler {
+	h := &Handler{sources: sources, mux: http.NewServeMux()}
+	h.mux.HandleFunc("GET /", serveStaticFile)
+	h.mux.HandleFunc("GET /api/squares/{header_hash}", h.serveSquare)
+	h.mux.HandleFunc("GET /api/blocks", h.serveBlocks)
+	h.mux.HandleFunc("GET /api/nodes", func(writer http.ResponseWriter, request *http.Request) {
+		service.WriteJSON(writer, http.StatusOK, h.listNodeHealth(request.Context()))
 	})
-	mux.HandleFunc("GET /api/nodes", func(writer http.ResponseWriter, request *http.Request) {
-		service.WriteJSON(writer, http.StatusOK, queryNodes(request.Context(), sources.ListNodes(), probeHealth))
-	})
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			http.Error(writer, "the dashboard serves only loopback host names", http.StatusForbidden)
-			return
-		}
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
-		writer.Header().Set("Cache-Control", "no-store")
-		mux.ServeHTTP(writer, request)
-	})
+	return h
+}
+
+// ServeHTTP refuses requests for hosts other than loopback, which prevents DNS rebinding.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		http.Error(writer, "the dashboard serves only loopback host names", http.StatusForbidden)
+		return
+	}
+	writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+	writer.Header().Set("Cache-Control", "no-store")
+	h.mux.ServeHTTP(writer, request)
 }
 
 type blocksReply struct {
-	Run    history.Run    `json:"run"`
-	Blocks []report.Block `json:"blocks"`
+	Run      history.Run    `json:"run"`
+	HasLoad  bool           `json:"has_load"`
+	HasEnded bool           `json:"has_ended"`
+	Blocks   []report.Block `json:"blocks"`
+}
+
+func (h *Handler) serveBlocks(writer http.ResponseWriter, _ *http.Request) {
+	service.WriteJSON(writer, http.StatusOK, blocksReply{
+		Run:      h.sources.Tally.GetRun(),
+		HasLoad:  h.sources.HasLoad,
+		HasEnded: h.snapshot.Load() != nil,
+		Blocks:   h.sources.Tally.ListBlocks(recentBlockCount),
+	})
 }
 
 func serveStaticFile(writer http.ResponseWriter, request *http.Request) {

@@ -22,7 +22,7 @@ import (
 var testHeader = header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}
 
 // newTestHandler returns a handler in which light node i samples column i.
-func newTestHandler(tally *report.Tally, nodes ...Node) http.Handler {
+func newTestHandler(tally *report.Tally, nodes ...Node) *Handler {
 	return NewHandler(Sources{
 		Tally:     tally,
 		ListNodes: func() []Node { return nodes },
@@ -41,6 +41,7 @@ func newTestHandler(tally *report.Tally, nodes ...Node) http.Handler {
 		FindWithheldCells: func(header.Header) func(int, int) bool {
 			return func(rowIndex, columnIndex int) bool { return rowIndex == 0 && columnIndex < 2 }
 		},
+		FindDefect: func(header.Header) (*Defect, error) { return nil, nil },
 	})
 }
 

@@ -25,32 +25,30 @@ type squareReply struct {
 	Cells    []byte `json:"cells"` // the flags of each cell, row-major
 	// Recoveries counts storage nodes by the state of their recovery.
 	Recoveries map[string]int `json:"recoveries"`
+	Defect     *Defect        `json:"defect"`
 }
 
-// squareSource builds squareReply values. It caches the sampled cells of the
-// last header asked for, which cost 32 hashes per light node.
-type squareSource struct {
-	Sources
-
+// squareCache holds the cells of the last header asked for, which cost 32 hashes per light node.
+type squareCache struct {
 	mutex    sync.Mutex
 	header   header.Header
+	defect   *Defect
 	cells    []byte                   // flagSampled and flagWithheld for each cell of header; nil at first
 	included map[history.LightID]bool // the nodes whose cells are in sampled
 }
 
-func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Request) {
+func (h *Handler) serveSquare(writer http.ResponseWriter, request *http.Request) {
 	hash, err := header.ParseHash(request.PathValue("header_hash"))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	ctx, nodes := request.Context(), s.ListNodes()
-	reply, err := s.getSampledSquare(ctx, hash)
+	reply, err := h.getSampledSquare(request.Context(), hash)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusNotFound)
 		return
 	}
-	for _, recovery := range fetchRecoveries(ctx, nodes, hash) {
+	for _, recovery := range h.listRecoveries(request.Context(), hash) {
 		markRecoveredCells(reply.Cells, recovery.Bitmap)
 		if recovery.State != "" {
 			reply.Recoveries[recovery.State]++
@@ -61,36 +59,57 @@ func (s *squareSource) serveSquare(writer http.ResponseWriter, request *http.Req
 
 // getSampledSquare marks the withheld cells and those of the light nodes that reported on hash.
 // The caller owns the reply.
-func (s *squareSource) getSampledSquare(ctx context.Context, hash header.Hash) (squareReply, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.cells == nil || s.header.Hash() != hash {
-		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-		defer cancel()
-		found, err := s.FindHeader(ctx, hash)
-		if err != nil {
-			return squareReply{}, fmt.Errorf("find header %s: %w", hash, err)
-		}
-		width := found.Commitment.Geometry().Width()
-		s.header, s.cells, s.included = found, make([]byte, width*width), make(map[history.LightID]bool)
-		isWithheld := s.FindWithheldCells(found)
-		for index := range s.cells {
-			if isWithheld(index/width, index%width) {
-				s.cells[index] = flagWithheld
-			}
+func (h *Handler) getSampledSquare(ctx context.Context, hash header.Hash) (squareReply, error) {
+	cache := &h.square
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.cells == nil || cache.header.Hash() != hash {
+		if err := h.loadSquare(ctx, hash); err != nil {
+			return squareReply{}, fmt.Errorf("header %s: %w", hash, err)
 		}
 	}
-	geometry := s.header.Commitment.Geometry()
-	for _, light := range s.Tally.ListReporters(history.Hash(hash)) {
-		if s.included[light] {
+	geometry := cache.header.Commitment.Geometry()
+	for _, light := range h.sources.Tally.ListReporters(history.Hash(hash)) {
+		if cache.included[light] {
 			continue
 		}
-		s.included[light] = true
-		for shardIndex, cellIndex := range s.ListCellIndices(light, s.header) {
-			s.cells[shardIndex*geometry.CellsPerShard()+cellIndex] |= flagSampled
+		cache.included[light] = true
+		for shardIndex, cellIndex := range h.sources.ListCellIndices(light, cache.header) {
+			cache.cells[shardIndex*geometry.CellsPerShard()+cellIndex] |= flagSampled
 		}
 	}
-	return squareReply{geometry.Width(), geometry.CellSize, slices.Clone(s.cells), make(map[string]int)}, nil
+	return squareReply{
+		Width:      geometry.Width(),
+		CellSize:   geometry.CellSize,
+		Cells:      slices.Clone(cache.cells),
+		Recoveries: make(map[string]int),
+		Defect:     cache.defect,
+	}, nil
+}
+
+// loadSquare replaces the cached square with that of hash, without sampled cells. It requires the cache's mutex.
+func (h *Handler) loadSquare(ctx context.Context, hash header.Hash) error {
+	found, err := h.findHeader(ctx, hash)
+	if err != nil {
+		return err
+	}
+	defect, err := h.sources.FindDefect(found)
+	if err != nil {
+		return err
+	}
+	width := found.Commitment.Geometry().Width()
+	cells := make([]byte, width*width)
+	isWithheld := h.sources.FindWithheldCells(found)
+	for index := range cells {
+		if isWithheld(index/width, index%width) {
+			cells[index] = flagWithheld
+		}
+	}
+	h.square.header = found
+	h.square.defect = defect
+	h.square.cells = cells
+	h.square.included = make(map[history.LightID]bool)
+	return nil
 }
 
 // markRecoveredCells sets flagRecovered on the cells in bitmap, unless that has the wrong length.

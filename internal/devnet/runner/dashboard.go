@@ -1,7 +1,13 @@
 package runner
 
 import (
-	"net/http"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"golang.org/x/term"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/dashboard"
@@ -9,21 +15,62 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func (r *runner) newDashboard() http.Handler {
+// finalPage is the live page of a run whose nodes have stopped.
+type finalPage struct {
+	address string
+	handler *dashboard.Handler // nil unless the run reached its end
+}
+
+// serveUntilSignal binds the page's address again, and serves it until ctx ends.
+func (p *finalPage) serveUntilSignal(ctx context.Context, output io.Writer) error {
+	if p == nil || p.handler == nil || ctx.Err() != nil {
+		return nil
+	}
+	listener, err := service.Listen(p.address, minStatusConnectionCount, func(string) {})
+	if err != nil {
+		return fmt.Errorf("serve the live page: %w", err)
+	}
+	fmt.Fprintf(output, "the nodes have stopped; the live page stays at http://%s/ until Ctrl-C\n", p.address)
+	return service.RunHTTPServer(ctx, service.NewServer(p.handler, slog.Default()), listener)
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// saveFinalPage fills r.finalPage, if that is set. It needs running nodes.
+func (r *runner) saveFinalPage(ctx context.Context) {
+	if r.finalPage == nil {
+		return
+	}
+	handler := r.newDashboard()
+	handler.Freeze(ctx)
+	*r.finalPage = finalPage{address: r.host.GetListenAddress(r.host.StatusPort), handler: handler}
+}
+
+func (r *runner) newDashboard() *dashboard.Handler {
 	var nodes []dashboard.Node
 	for _, n := range r.listNodes() {
 		isMalicious := r.timeline.IsMalicious(scenario.Node{Role: scenario.Role(n.Role), Index: n.Index})
 		nodes = append(nodes, dashboard.Node{Role: n.Role, Index: n.Index, HTTP: n.HTTP, Colluding: isMalicious})
 	}
 	return dashboard.NewHandler(dashboard.Sources{
-		Tally:             r.tally,
-		ListNodes:         func() []dashboard.Node { return nodes },
-		FindHeader:        r.reader.FindSignedHeader,
-		ListCellIndices:   r.listCellIndices,
-		FindWithheldCells: r.findWithheldCells,
+		Tally:           r.tally,
+		HasLoad:         r.Plan.SteadyLoad || len(r.timeline.Blocks) > 0,
+		ListNodes:       func() []dashboard.Node { return nodes },
+		FindHeader:      r.reader.FindSignedHeader,
+		ListCellIndices: r.listCellIndices,
+		FindWithheldCells: func(signed header.Header) func(rowIndex, columnIndex int) bool {
+			return r.findHeaderAttack(signed).SelectWithheldCells(signed.Commitment.Geometry()).Contains
+		},
+		FindDefect: func(signed header.Header) (*dashboard.Defect, error) {
+			return dashboard.LocateDefect(r.findHeaderAttack(signed))
+		},
 	})
 }
 
@@ -35,12 +82,13 @@ func (r *runner) listCellIndices(id history.LightID, sampled header.Header) (cel
 	return cellIndices
 }
 
-func (r *runner) findWithheldCells(signed header.Header) func(rowIndex, columnIndex int) bool {
+// findHeaderAttack is findAttack for the block with the header signed.
+func (r *runner) findHeaderAttack(signed header.Header) attack.Attack {
 	hash := history.Hash(signed.Hash())
-	for _, block := range r.listBlocks() {
+	for _, block := range r.tally.ListBlocks(0) {
 		if block.HeaderHash == hash {
-			return r.findAttack(block).SelectWithheldCells(signed.Commitment.Geometry()).Contains
+			return r.findAttack(block)
 		}
 	}
-	return attack.CellSet{}.Contains
+	return attack.Attack{}
 }

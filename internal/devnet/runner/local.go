@@ -28,7 +28,8 @@ type LocalConfig struct {
 }
 
 // RunLocal runs a whole devnet on loopback, checks its history and prints the
-// summary. It returns an error if a check is violated.
+// summary. It returns an error if a check is violated. After a scenario in a
+// terminal, it serves the live page until ctx ends.
 func RunLocal(ctx context.Context, config LocalConfig) (err error) {
 	if _, _, err := config.compileTimeline(nil); err != nil {
 		return err
@@ -53,16 +54,21 @@ func RunLocal(ctx context.Context, config LocalConfig) (err error) {
 		return err
 	}
 	defer lock.Close()
-	if err = config.runNetwork(ctx); errors.Is(err, errStartupInterrupted) {
+	var page *finalPage
+	if config.Scenario != "" && isTerminal(config.Output) {
+		page = new(finalPage)
+	}
+	if err = config.runNetwork(ctx, page); errors.Is(err, errStartupInterrupted) {
 		_, err = fmt.Fprintln(config.Output, "verdict p99 not measured:", err)
 		return err
 	} else if err != nil {
 		return err
 	}
-	return config.checkHistory()
+	err = config.checkHistory()
+	return errors.Join(err, page.serveUntilSignal(ctx, config.Output))
 }
 
-func (config LocalConfig) runNetwork(ctx context.Context) error {
+func (config LocalConfig) runNetwork(ctx context.Context, page *finalPage) error {
 	previous, err := plan.Load(config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -89,7 +95,7 @@ func (config LocalConfig) runNetwork(ctx context.Context) error {
 	network := timeline.Network
 	fmt.Fprintf(config.Output, "%s %d storage nodes, %d relays and %d light nodes in %s\n", verb, network.StorageCount, network.RelayCount, network.LightCount, localPlan.Directory)
 	return runShare(ctx, Config{
-		Plan: localPlan, HostName: host.Name, Output: config.Output,
+		Plan: localPlan, HostName: host.Name, Output: config.Output, finalPage: page,
 		DataDirectory: localPlan.Directory, HistoryDirectory: filepath.Join(localPlan.Directory, history.DirectoryName),
 	})
 }

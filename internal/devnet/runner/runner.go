@@ -34,6 +34,8 @@ type Config struct {
 	// Start is time zero of the timeline. The zero Start means as soon as every node is ready.
 	Start  plan.Start
 	Output io.Writer
+	// finalPage, if not nil, receives the live page at the end of the run.
+	finalPage *finalPage
 }
 
 type runner struct {
@@ -133,6 +135,7 @@ func runShare(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	r.runTimeline(ctx)
+	r.saveFinalPage(ctx)
 	return nil
 }
 

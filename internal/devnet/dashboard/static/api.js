@@ -4,6 +4,8 @@
  * @typedef {object} Block
  * @property {number} height 0 until the producer has assigned one
  * @property {string} [header_hash]
+ * @property {number} sequence -1 for a block that the devnet did not submit
+ * @property {boolean} honest
  * @property {number} variant
  * @property {number} size_bytes
  * @property {string} behavior
@@ -47,6 +49,22 @@
  * @property {number} cell_size
  * @property {Uint8Array} cells the flags of each cell, row-major
  * @property {Record<string, number>} recoveries storage nodes by recovery state
+ * @property {Defect | null} defect
+ */
+
+/**
+ * @typedef {object} Defect
+ * @property {"cell" | "row" | "row-root" | "column-root" | "padding"} kind
+ * @property {number | null} row
+ * @property {number | null} column
+ */
+
+/**
+ * @typedef {object} BlockList
+ * @property {Run} run
+ * @property {boolean} has_load
+ * @property {boolean} has_ended
+ * @property {Block[]} blocks the recent blocks, oldest first
  */
 
 const requestTimeoutMs = 15000;
@@ -58,7 +76,7 @@ async function fetchJson(route) {
   return response.json();
 }
 
-/** @returns {Promise<{run: Run, blocks: Block[]}>} the recent blocks, oldest first */
+/** @returns {Promise<BlockList>} */
 export function fetchBlocks() {
   return fetchJson("api/blocks");
 }

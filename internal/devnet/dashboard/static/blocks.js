@@ -86,7 +86,7 @@ function createRow(block) {
     createElement("td", "optional", share),
     ...statuses.map((status) => createElement("td", block[status] ? "" : "note", formatNumber(block[status]))),
     createElement("td", "optional", formatLatency(block.verdict_p50_ms)),
-    createElement("td", "", formatLatency(block.verdict_p99_ms)),
+    createElement("td", "wide-only", formatLatency(block.verdict_p99_ms)),
   );
   if (block.error) row.title = block.error;
   return row;

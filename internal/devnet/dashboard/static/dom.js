@@ -27,16 +27,43 @@ export function createElement(tag, className, ...children) {
  * @param {(Node | string)[]} children
  */
 export function updateChildren(id, ...children) {
-  const parent = getElement(id);
-  /** @type {Node[]} */
-  const obsolete = [...parent.childNodes];
+  patchChildren(getElement(id), children);
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {(Node | string)[]} children
+ */
+function patchChildren(parent, children) {
+  /** @type {Set<Node>} */
+  const obsolete = new Set(parent.childNodes);
   const nodes = children.map((child) => {
     const node = typeof child === "string" ? document.createTextNode(child) : child;
-    const index = obsolete.findIndex((existing) => existing.isEqualNode(node));
-    return (index >= 0 && obsolete.splice(index, 1)[0]) || node;
+    const reused = reuseNode([...obsolete], node);
+    obsolete.delete(reused);
+    return reused;
   });
   for (const node of obsolete) parent.removeChild(node);
   nodes.forEach((node, index) => {
     if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
   });
+}
+
+/**
+ * Returns the candidate that shows the same block, updated to match `node`, or else an equal candidate, or else `node`.
+ * @param {Node[]} candidates
+ * @param {Node} node
+ */
+function reuseNode(candidates, node) {
+  if (!(node instanceof HTMLElement && node.dataset.headerHash)) {
+    return candidates.find((candidate) => candidate.isEqualNode(node)) ?? node;
+  }
+  const existing = candidates
+    .filter((candidate) => candidate instanceof HTMLElement)
+    .find((candidate) => candidate.dataset.headerHash === node.dataset.headerHash);
+  if (!existing) return node;
+  existing.className = node.className;
+  existing.title = node.title;
+  patchChildren(existing, [...node.childNodes]);
+  return existing;
 }

@@ -1,6 +1,6 @@
 // Polls the devnet and tracks the selected block.
 
-/** @import { Block, Run } from "./api.js" */
+/** @import { Block, BlockList, Square } from "./api.js" */
 import { fetchBlocks, fetchNodes, fetchSquare } from "./api.js";
 import { renderBlocks } from "./blocks.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
@@ -10,7 +10,14 @@ import { initializeSquare, renderSquare } from "./square.js";
 
 /** @type {Block[]} */
 let blocks = [];
-let connected = false;
+/** Whether the square shows the newest block even if an older one was attacked. */
+let isFollowingNewest = false;
+
+/**
+ * The last square received for each listed header hash, which stays on display after the devnet has stopped.
+ * @type {Map<string, Square>}
+ */
+const squares = new Map();
 
 /**
  * The block that the user selected. It stays after it has left the recent blocks.
@@ -18,27 +25,44 @@ let connected = false;
  */
 let pinnedBlock;
 
+/** Returns the newest attacked block, and prefers one whose attack is still in effect. */
+function findAttackedBlock() {
+  const attacked = blocks.filter((block) => !block.honest && block.sequence >= 0 && block.header_hash);
+  return attacked.findLast((block) => block.available === 0) ?? attacked.at(-1);
+}
+
+function findNewestSquareBlock() {
+  return blocks.findLast((block) => block.header_hash);
+}
+
 function getSelectedBlock() {
-  return pinnedBlock ?? blocks.findLast((block) => block.reporting > 0);
+  return pinnedBlock ?? (isFollowingNewest ? undefined : findAttackedBlock()) ?? findNewestSquareBlock();
 }
 
 /** @param {string | undefined} headerHash undefined follows the newest block */
 function selectBlock(headerHash) {
   pinnedBlock = headerHash ? blocks.find((block) => block.header_hash === headerHash) : undefined;
-  getElement("follow").hidden = !pinnedBlock;
-  renderBlocks(blocks, getSelectedBlock());
-  renderFigures(getSelectedBlock());
+  isFollowingNewest = !headerHash;
+  renderSelection();
   refreshSquare();
 }
 
-/** @param {Run} run */
-function renderNetwork(run) {
+function renderSelection() {
+  const selected = getSelectedBlock();
+  getElement("follow").hidden = !pinnedBlock && selected === findNewestSquareBlock();
+  renderBlocks(blocks, selected);
+}
+
+/** @param {BlockList} blockList */
+function renderNetwork({ run, has_load }) {
   const parts = [
     run.scenario && `scenario ${run.scenario}`,
     `${run.storage_count} storage nodes`,
     `${run.relay_count} relays`,
     `${formatNumber(run.light_count)} light nodes`,
-    `${formatSize(run.block_size_bytes)} every ${formatLatency(run.interval_ns / 1e6)}`,
+    has_load
+      ? `${formatSize(run.block_size_bytes)} every ${formatLatency(run.interval_ns / 1e6)}`
+      : "no load: only the blocks that you submit",
     ...(run.labels ?? []),
   ];
   updateChildren("network", parts.filter(Boolean).join(" · "));
@@ -47,7 +71,7 @@ function renderNetwork(run) {
 /** @param {Block | undefined} block */
 function renderFigures(block) {
   const figures = {
-    [pinnedBlock ? "Selected block" : "Newest block"]: block && formatHeight(block),
+    "Newest block": block && formatHeight(block),
     "Light nodes online": block && formatNumber(block.light_nodes),
     Available: block && formatNumber(block.available),
     Unknown: block && formatNumber(block.unknown),
@@ -60,28 +84,36 @@ function renderFigures(block) {
   updateChildren("figures", ...cards);
 }
 
+/**
+ * @param {string} colorClass
+ * @param {string} text
+ */
+function renderConnection(colorClass, text) {
+  updateChildren("connection", createElement("i", colorClass), text);
+}
+
 async function refreshBlocks() {
   const reply = await fetchBlocks().catch(() => undefined);
-  connected = reply !== undefined;
-  updateChildren(
-    "connection",
-    createElement("i", connected ? "available" : "rejected"),
-    connected ? "Live" : "Disconnected: showing the last data",
-  );
-  if (!reply) return;
+  if (!reply) return renderConnection("rejected", "Disconnected: showing the last data");
+  if (reply.has_ended) renderConnection("unknown", "Run ended: showing its final state");
+  else renderConnection("available", "Live");
   blocks = reply.blocks;
   pinnedBlock &&= blocks.find((block) => block.header_hash === pinnedBlock?.header_hash) ?? pinnedBlock;
-  renderNetwork(reply.run);
-  renderFigures(getSelectedBlock());
-  renderBlocks(blocks, getSelectedBlock());
+  for (const headerHash of squares.keys()) {
+    if (![pinnedBlock, ...blocks].some((block) => block?.header_hash === headerHash)) squares.delete(headerHash);
+  }
+  renderNetwork(reply);
+  renderFigures(blocks.findLast((block) => block.height > 0 || block.error));
+  renderSelection();
 }
 
 async function refreshSquare() {
   const headerHash = getSelectedBlock()?.header_hash;
   if (!headerHash) return;
   const square = await fetchSquare(headerHash).catch(() => undefined);
+  if (square) squares.set(headerHash, square);
   const block = getSelectedBlock();
-  if (block?.header_hash === headerHash) renderSquare(block, square);
+  if (block?.header_hash === headerHash) renderSquare(block, squares.get(headerHash));
 }
 
 async function refreshNodes() {
@@ -109,5 +141,5 @@ document.addEventListener("click", ({ target }) => {
   if (selectable instanceof HTMLElement) selectBlock(selectable.dataset.headerHash);
 });
 startPolling(refreshBlocks, 500);
-startPolling(async () => connected && refreshSquare(), 1000);
+startPolling(refreshSquare, 1000);
 startPolling(refreshNodes, 2000);

@@ -1,7 +1,7 @@
 // Node health, grouped by role.
 
 /** @import { NodeHealth } from "./api.js" */
-import { createElement, updateChildren } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 
 const roleTitles = { producer: "Producer", storage: "Storage nodes", relay: "Relays", swarm: "Light node swarms" };
 
@@ -19,6 +19,18 @@ export function renderNodes(nodes) {
     return createElement("div", "", heading, createElement("ul", "", ...members.map(createNodeItem)));
   });
   updateChildren("nodes", ...groups);
+  renderOutage(nodes);
+}
+
+/** @param {NodeHealth[]} nodes */
+function renderOutage(nodes) {
+  const sentences = Object.entries(roleTitles).flatMap(([role, title]) => {
+    const members = nodes.filter((node) => node.role === role);
+    const downCount = members.filter((node) => node.health === "down").length;
+    return downCount > 0 ? [`${title}: ${downCount} of ${members.length} down.`] : [];
+  });
+  updateChildren("outage", sentences.join(" "));
+  getElement("outage").hidden = sentences.length === 0;
 }
 
 /** @param {NodeHealth} node */

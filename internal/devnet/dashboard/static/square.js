@@ -1,6 +1,6 @@
 // The extended square of one block, one canvas pixel per cell.
 
-/** @import { Block, Square } from "./api.js" */
+/** @import { Block, Defect, Square } from "./api.js" */
 import { getElement, updateChildren } from "./dom.js";
 import { formatCounts, formatHeight, formatLatency, formatNumber, formatSize, noValue } from "./format.js";
 
@@ -39,7 +39,7 @@ export function renderSquare(block, square) {
   const summary = [
     square
       ? `${square.width} × ${square.width} cells of ${formatSize(square.cell_size)}`
-      : "No server returned this header",
+      : "The square could not be loaded",
     block.size_bytes > 0 && `${formatSize(block.size_bytes)} block`,
     `header ${block.header_hash?.slice(0, 12)}`,
   ];
@@ -57,7 +57,45 @@ export function renderSquare(block, square) {
   updateChildren("square-details", details.filter(Boolean).join(" "));
   for (const { name, mask } of layers)
     updateChildren(`count-${name}`, square ? formatCoverage(square.cells, mask) : noValue);
+  renderRejection(block, square?.defect);
+  markBadLine("bad-row", square?.defect?.row);
+  markBadLine("bad-column", square?.defect?.column);
   drawCells();
+}
+
+/**
+ * @param {Block} block
+ * @param {Defect | null | undefined} defect
+ */
+function renderRejection(block, defect) {
+  const sentences = [
+    block.rejected > 0 && "Rejected: a fraud proof shows that the block is encoded incorrectly.",
+    defect && describeDefect(defect),
+  ].filter(Boolean);
+  updateChildren("rejection", sentences.join(" "));
+  getElement("rejection").hidden = sentences.length === 0;
+}
+
+/** @param {Defect} defect */
+function describeDefect({ kind, row, column }) {
+  return {
+    cell: `The producer changed one cell, so row ${row} and column ${column} do not match their parity.`,
+    row: `The producer changed all of row ${row}, so no column matches its parity.`,
+    "row-root": `The producer committed to a wrong root for row ${row}.`,
+    "column-root": `The producer committed to a wrong root for column ${column}.`,
+    padding: `The producer put non-zero padding in row ${row}, column ${column}.`,
+  }[kind];
+}
+
+/**
+ * @param {string} id
+ * @param {number | null | undefined} lineIndex
+ */
+function markBadLine(id, lineIndex) {
+  const marker = getElement(id);
+  marker.hidden = typeof lineIndex !== "number";
+  marker.style.setProperty("--line-index", `${lineIndex}`);
+  marker.style.setProperty("--line-size", `${100 / (displayedSquare?.width ?? 1)}%`);
 }
 
 /**
