@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs, builds, lints and tests the browser package.
-# Requires go, Node.js 20, openssl, and Chromium on PATH or in $CHROMIUM.
+# Requires go, Node.js 20, openssl, script (util-linux), and Chromium and Firefox on PATH or in $CHROMIUM and $FIREFOX.
 set -euo pipefail
 cd "$(dirname "$0")"
 

@@ -1,68 +1,18 @@
 import { LightNode } from "@dasnet/light";
+import { showBlocks } from "./blocks.js";
+import { getElement, getInput, showError } from "./dom.js";
+import { initializePaymentForm } from "./payment.js";
 
-/** @import { Verdict } from "@dasnet/light" */
-
-const MAX_ROW_COUNT = 20;
 const REFRESH_INTERVAL_MS = 1000;
-const CONFIRMATION_TEXT = { unknown: "Waiting", available: "Confirmed", rejected: "Refused" };
-
-/** @param {string} id */
-const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @param {string} id */
-const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
-
-// A withheld or rejected block has no certificate, so its height may exceed the node's head.
-let highestHeight = 0;
-let confirmation = new AbortController();
-
-/** @param {Error} error */
-function showError(error) {
-  if (error.name !== "AbortError") getElement("error").textContent = error.message;
-}
-
-/** @param {Verdict} verdict */
-function createRow({ height, headerHash, status, reason }) {
-  const row = document.createElement("tr");
-  row.insertCell().textContent = String(height);
-  row.insertCell().textContent = headerHash?.slice(0, 8) ?? "";
-  Object.assign(row.insertCell(), { textContent: status, className: status });
-  row.insertCell().textContent = reason;
-  return row;
-}
 
 /** @param {LightNode} node */
-async function showBlocks(node) {
-  const { connected, head, firstHeight, backlog } = await node.getStatus();
-  getElement("status").textContent =
-    `${connected ? "Connected" : "Not connected"}. Head: ${head}. Backlog: ${backlog}.`;
-  const heights = Array.from({ length: MAX_ROW_COUNT }, (_, index) => Math.max(head, highestHeight) - index);
-  const verdicts = heights
-    .filter((height) => height >= Math.max(1, firstHeight))
-    .map((height) => node.getVerdict(height));
-  getElement("verdicts").replaceChildren(...(await Promise.all(verdicts)).map(createRow));
-}
-
-/** @param {Verdict} verdict */
-function showConfirmation({ status, reason }) {
-  Object.assign(getElement("confirmation"), {
-    textContent: `${CONFIRMATION_TEXT[status]}: ${reason}`,
-    className: status,
-  });
-}
-
-/**
- * @param {LightNode} node
- * @param {string} block a height or a header hash
- */
-async function confirmPayment(node, block) {
-  confirmation.abort();
-  const { signal } = (confirmation = new AbortController());
-  if (block.length >= 64) {
-    showConfirmation(await node.getHeaderVerdict(block));
-    showConfirmation(await node.waitForHeader(block, { signal }));
-  } else {
-    showConfirmation(await node.getVerdict(Number(block)));
-    showConfirmation(await node.waitForHeight(Number(block), { signal }));
+async function refreshPeriodically(node) {
+  for (;;) {
+    const { connected, head, backlog } = await node.getStatus();
+    getElement("status").textContent =
+      `${connected ? "Connected" : "Not connected"}. Head: ${head}. Backlog: ${backlog}.`;
+    await showBlocks(node);
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }
 }
 
@@ -73,20 +23,20 @@ async function startWallet() {
   // Each devnet has a new ID, and a database belongs to one network.
   const node = await LightNode.start({ network, databaseName: `dasnet-${network.match(/^id\W+(\w+)/m)?.[1]}` });
 
-  const refresh = () => showBlocks(node).catch(showError);
-  node.subscribe(({ height }) => {
-    highestHeight = Math.max(highestHeight, height);
-    if (height === highestHeight) refresh();
-  });
-  refresh();
-  setInterval(refresh, REFRESH_INTERVAL_MS);
-
   getInput("paused").onchange = () => (getInput("paused").checked ? node.pause() : node.resume()).catch(showError);
-  getElement("payment").onsubmit = (event) => {
-    event.preventDefault();
-    confirmPayment(node, getInput("block").value).catch(showError);
-  };
+  initializePaymentForm(node);
   getElement("controls").removeAttribute("disabled");
+  refreshPeriodically(node).catch((error) => showFailure("The light node has stopped.", error));
 }
 
-startWallet().catch(showError);
+/**
+ * @param {string} summary
+ * @param {Error} error
+ */
+function showFailure(summary, error) {
+  getElement("status").textContent = summary;
+  getElement("controls").setAttribute("disabled", "");
+  showError(error);
+}
+
+startWallet().catch((error) => showFailure("The light node failed to start.", error));

@@ -1,24 +1,51 @@
-import type { Methods, WorkerMessage } from "./messages.js";
+import { WorkerHost } from "./host.js";
+import { acquireLock } from "./locks.js";
+import type { Call, ChannelMessage, Methods, Settings, StartParameters } from "./messages.js";
 import type { Verdict } from "./types.js";
 
 interface PendingCall {
+  call: Call;
   resolve(result: unknown): void;
   reject(reason: unknown): void;
 }
 
-/** Owns the worker and matches its replies to calls. */
+/** Sends calls to the shared worker, in whichever tab it runs, and repeats them when another tab takes over. */
 export class WorkerConnection {
   readonly verdictEvents = new EventTarget();
-  // Bundlers recognize this exact form of the Worker constructor.
-  readonly #worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-  readonly #pendingCalls = new Map<number, PendingCall>();
-  #nextId = 0;
-  #terminationCause: Error | undefined;
+  readonly #pendingCalls = new Map<string, PendingCall>();
+  readonly #termination = new AbortController();
+  readonly #clientId: string;
+  readonly #channel: BroadcastChannel;
+  #settings: Settings;
+  #host: WorkerHost;
 
-  constructor() {
-    this.#worker.onmessage = (event) => this.#handleMessage(event.data);
-    this.#worker.onerror = (event) =>
-      this.terminate(`the light node's worker failed: ${event.message ?? "cannot load its script"}`);
+  /** Resolves once a worker has applied `settings`. */
+  static async open(parameters: StartParameters, settings: Settings): Promise<WorkerConnection> {
+    const clientId = `dasnet-client:${crypto.randomUUID()}`;
+    const releaseClientLock = await acquireLock(clientId);
+    const connection = new WorkerConnection(clientId, parameters, settings);
+    connection.#termination.signal.addEventListener("abort", releaseClientLock);
+    await connection.updateSettings(settings);
+    return connection;
+  }
+
+  private constructor(clientId: string, parameters: StartParameters, settings: Settings) {
+    this.#clientId = clientId;
+    this.#settings = settings;
+    this.#channel = new BroadcastChannel(parameters.channelName);
+    this.#channel.onmessage = (event) => this.#handleMessage(event.data);
+
+    const createHost = () => new WorkerHost(parameters, (error) => this.#terminate(error));
+    this.#host = createHost();
+    // Freezing a background tab also freezes its worker, which would stall every other tab.
+    const { signal } = this.#termination;
+    globalThis.document?.addEventListener("freeze", () => this.#host.terminate(), { signal });
+    globalThis.document?.addEventListener("resume", () => (this.#host = createHost()), { signal });
+  }
+
+  async updateSettings(changes: Partial<Settings>): Promise<void> {
+    this.#settings = { ...this.#settings, ...changes };
+    await this.callMethod("configure", this.#settings);
   }
 
   async callMethod<Name extends keyof Methods>(
@@ -27,43 +54,53 @@ export class WorkerConnection {
     signal?: AbortSignal,
   ): Promise<Methods[Name][1]> {
     signal?.throwIfAborted();
-    if (this.#terminationCause) throw this.#terminationCause;
-    const id = this.#nextId++;
+    this.#termination.signal.throwIfAborted();
+    const call = this.#createCall(method, parameter);
     const cancelCall = () => {
-      this.#worker.postMessage({ id, method: "cancel" });
-      this.#pendingCalls.get(id)?.reject(signal?.reason);
+      this.#sendMessage({ type: "cancel", id: call.id });
+      this.#pendingCalls.get(call.id)?.reject(signal?.reason);
     };
     signal?.addEventListener("abort", cancelCall);
     try {
       return await new Promise((resolve, reject) => {
-        this.#pendingCalls.set(id, { resolve, reject });
-        this.#worker.postMessage({ id, method, parameter });
+        this.#pendingCalls.set(call.id, { call, resolve, reject });
+        this.#sendMessage(call);
       });
     } finally {
-      this.#pendingCalls.delete(id);
+      this.#pendingCalls.delete(call.id);
       signal?.removeEventListener("abort", cancelCall);
     }
   }
 
-  get isTerminated(): boolean {
-    return this.#terminationCause !== undefined;
+  /** Rejects pending and later calls, and stops the worker if this page runs it. */
+  close(): Promise<void> {
+    this.#terminate(new Error("the light node is closed"));
+    return this.#host.close();
   }
 
-  /** Stops the worker, and rejects pending and later calls with `message`. */
-  terminate(message: string): void {
-    this.#terminationCause ??= new Error(message);
-    this.#worker.terminate();
-    for (const call of this.#pendingCalls.values()) call.reject(this.#terminationCause);
+  #terminate(cause: Error): void {
+    this.#termination.abort(cause);
+    this.#channel.close();
+    for (const { reject } of this.#pendingCalls.values()) reject(cause);
   }
 
-  #handleMessage(message: WorkerMessage): void {
+  #createCall<Name extends keyof Methods>(method: Name, parameter: Methods[Name][0]): Call {
+    return { type: "call", id: crypto.randomUUID(), clientId: this.#clientId, method, parameter } as Call;
+  }
+
+  #sendMessage(message: ChannelMessage): void {
+    if (!this.#termination.signal.aborted) this.#channel.postMessage(message);
+  }
+
+  #handleMessage(message: ChannelMessage): void {
     switch (message.type) {
       case "result":
         return this.#pendingCalls.get(message.id)?.resolve(message.result);
       case "error":
         return this.#pendingCalls.get(message.id)?.reject(new Error(message.message));
-      case "exit":
-        return this.terminate("the light node exited unexpectedly; the console has its stack trace");
+      case "started":
+        this.#sendMessage(this.#createCall("configure", this.#settings));
+        return this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
       case "verdict":
         this.verdictEvents.dispatchEvent(new CustomEvent<Verdict>("verdict", { detail: message.verdict }));
     }

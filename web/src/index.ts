@@ -1,15 +1,21 @@
 import { WorkerConnection } from "./connection.js";
+import { PROTOCOL_VERSION } from "./messages.js";
 import type { LightNodeOptions, NodeStatus, Verdict, WaitOptions } from "./types.js";
 
 export type * from "./types.js";
 
-/** A dasnet light node that runs in a Web Worker and keeps its state in IndexedDB. */
+/**
+ * A dasnet light node that runs in a Web Worker and keeps its state in IndexedDB. All LightNode objects of an
+ * origin that have the same network file and database share one worker, also across tabs.
+ */
 export class LightNode {
-  readonly #connection = new WorkerConnection();
+  readonly #connection: WorkerConnection;
 
-  private constructor() {}
+  private constructor(connection: WorkerConnection) {
+    this.#connection = connection;
+  }
 
-  /** Starts a node. It resolves before the node has connected to a relay. */
+  /** Starts a node, or joins that of another tab. It resolves before the node has connected to a relay. */
   static async start(options: LightNodeOptions): Promise<LightNode> {
     if (!isSecureContext) throw new Error("the light node needs a page served from https:// or localhost");
     const { network, databaseName = "dasnet", retentionMs = 0 } = options;
@@ -18,14 +24,9 @@ export class LightNode {
     checkInteger("retentionMs", retentionMs);
     const wasmUrl = new URL(options.wasmUrl ?? new URL("./light.wasm", import.meta.url), location.href).href;
 
-    const node = new LightNode();
-    try {
-      await node.#connection.callMethod("start", { network, databaseName, retentionMs, wasmUrl });
-    } catch (error) {
-      node.#connection.terminate("the light node failed to start");
-      throw error;
-    }
-    return node;
+    const channelName = await computeChannelName(network, databaseName);
+    const parameters = { channelName, network, databaseName, retentionMs, wasmUrl };
+    return new LightNode(await WorkerConnection.open(parameters, { isPaused: false }));
   }
 
   /** Calls `listener` with each new verdict. Returns the function that unsubscribes. */
@@ -62,26 +63,26 @@ export class LightNode {
     return this.#connection.callMethod("getStatus", null);
   }
 
-  /** Stops all network traffic until `resume`. */
-  async pause(): Promise<void> {
-    await this.#connection.callMethod("pause", null);
+  /** Stops all network traffic until `resume`, once every LightNode that shares the worker is paused. */
+  pause(): Promise<void> {
+    return this.#connection.updateSettings({ isPaused: true });
   }
 
   /** Reconnects, and samples the newest block, then the missed ones. */
-  async resume(): Promise<void> {
-    await this.#connection.callMethod("resume", null);
+  resume(): Promise<void> {
+    return this.#connection.updateSettings({ isPaused: false });
   }
 
-  /** Stops the node, releases its database and rejects pending calls. It is idempotent. */
-  async close(): Promise<void> {
-    try {
-      await this.#connection.callMethod("close", null);
-    } catch (error) {
-      if (!this.#connection.isTerminated) throw error;
-    } finally {
-      this.#connection.terminate("the light node is closed");
-    }
+  /** Rejects pending calls. Closing the last LightNode stops the worker and releases its database. It is idempotent. */
+  close(): Promise<void> {
+    return this.#connection.close();
   }
+}
+
+/** The name covers the network file, so a tab never receives verdicts that rest on another root of trust. */
+async function computeChannelName(network: string, databaseName: string): Promise<string> {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(network));
+  return `dasnet-v${PROTOCOL_VERSION}:${btoa(String.fromCharCode(...new Uint8Array(digest)))}:${databaseName}`;
 }
 
 function checkInteger(name: string, value: number): void {

@@ -1,34 +1,51 @@
-// The messages between a LightNode and its worker.
+// The messages between LightNode objects, in any tab, and the one worker that they share.
 import type { NodeStatus, Verdict } from "./types.js";
 
+/** Part of the channel's name, so that tabs with incompatible messages never share a worker. */
+export const PROTOCOL_VERSION = 1;
+
+/** What one LightNode requires of the shared node. */
+export interface Settings {
+  isPaused: boolean;
+}
+
 export interface StartParameters {
+  /** Names the BroadcastChannel, and the Web Lock whose holder runs the worker. */
+  channelName: string;
   network: string;
   databaseName: string;
   retentionMs: number;
   wasmUrl: string;
 }
 
-/** The parameter and the result of each method. wasm/main.go implements them. */
+/** The parameter and the result of each method. All are idempotent. wasm/main.go implements them. */
 export interface Methods {
-  start: [StartParameters, null];
+  configure: [Settings, null];
   getVerdict: [number, Verdict];
   getHeaderVerdict: [string, Verdict];
   waitForHeight: [number, Verdict];
   waitForHeader: [string, Verdict];
   getStatus: [null, NodeStatus];
-  pause: [null, null];
-  resume: [null, null];
-  close: [null, null];
 }
 
+/** `clientId` names a Web Lock that the caller holds for as long as it exists. */
 export type Call = {
-  [Name in keyof Methods]: { id: number; method: Name; parameter: Methods[Name][0] };
+  [Name in keyof Methods]: { type: "call"; id: string; clientId: string; method: Name; parameter: Methods[Name][0] };
 }[keyof Methods];
 
-export type PageMessage = Call | { id: number; method: "cancel" };
-
-export type WorkerMessage =
-  | { type: "result"; id: number; result: unknown }
-  | { type: "error"; id: number; message: string }
+export type ChannelMessage =
+  | Call
+  | { type: "cancel"; id: string }
+  | { type: "result"; id: string; result: unknown }
+  | { type: "error"; id: string; message: string }
   | { type: "verdict"; verdict: Verdict }
-  | { type: "exit" };
+  /** A new worker has started, and knows no earlier call. */
+  | { type: "started" };
+
+/** From the page that runs the worker to that worker. */
+export type HostMessage = { type: "start"; parameters: StartParameters } | { type: "close" };
+
+/** The only message from a worker to its page. `error` is absent after a requested close. */
+export interface ExitMessage {
+  error?: string;
+}

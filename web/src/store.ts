@@ -1,66 +1,108 @@
+import { acquireLock } from "./locks.js";
+
 const SCHEMA_VERSION = 1;
 const OBJECT_STORE = "entries";
-// After a reload, the previous page's worker may hold the lock until the browser has terminated it.
+// The previous worker holds the lock until the browser has terminated it.
 const LOCK_TIMEOUT_MS = 5000;
+/** The keys without which the other records are meaningless (docs/formats/light-store.md). */
+const IDENTITY_KEYS = ["network", "secret"];
+
+type RequestFactory<Result> = (entries: IDBObjectStore) => IDBRequest<Result>;
 
 /** The Go package's Store on IndexedDB. Each method resolves when its transaction has committed. */
 export class Store {
-  private constructor(private readonly database: IDBDatabase) {}
+  /** The values of IDENTITY_KEYS, which a new database receives if the browser has deleted this one. */
+  readonly #identity = new Map<string, Uint8Array>();
+  #database: IDBDatabase;
+
+  private constructor(database: IDBDatabase) {
+    this.#database = database;
+  }
 
   /** Opens the database, and excludes other workers from it until this one terminates. */
   static async open(databaseName: string): Promise<Store> {
     await lockDatabase(databaseName);
-    return new Promise((resolve, reject) => {
-      const request = indexedDB.open(databaseName, SCHEMA_VERSION);
-      request.onupgradeneeded = () => request.result.createObjectStore(OBJECT_STORE);
-      request.onsuccess = () => resolve(new Store(request.result));
-      request.onerror = () => reject(request.error);
-    });
+    return new Store(await openDatabase(databaseName, new Map()));
   }
 
-  get(key: string): Promise<Uint8Array | undefined> {
-    return this.runTransaction("readonly", (entries) => entries.get(key));
+  async get(key: string): Promise<Uint8Array | undefined> {
+    const value = await this.#runRequest("readonly", (entries) => entries.get(key));
+    this.#recordIdentity(key, value);
+    return value;
   }
 
   async put(key: string, value: Uint8Array): Promise<void> {
-    await this.runTransaction("readwrite", (entries) => entries.put(value, key));
+    await this.#runRequest("readwrite", (entries) => entries.put(value, key));
+    this.#recordIdentity(key, value);
   }
 
   delete(key: string): Promise<void> {
-    return this.runTransaction("readwrite", (entries) => entries.delete(key));
+    return this.#runRequest("readwrite", (entries) => entries.delete(key));
   }
 
   /** Returns all keys, and their values in the same order. */
-  list(): Promise<[IDBValidKey[], Uint8Array[]]> {
-    return Promise.all([
-      this.runTransaction("readonly", (entries) => entries.getAllKeys()),
-      this.runTransaction("readonly", (entries) => entries.getAll()),
-    ]);
+  async list(): Promise<[IDBValidKey[], Uint8Array[]]> {
+    let keyRequest!: IDBRequest<IDBValidKey[]>;
+    const values = await this.#runRequest("readonly", (entries) => {
+      keyRequest = entries.getAllKeys();
+      return entries.getAll();
+    });
+    return [keyRequest.result, values];
   }
 
-  private runTransaction<Result>(
-    mode: IDBTransactionMode,
-    createRequest: (entries: IDBObjectStore) => IDBRequest<Result>,
-  ): Promise<Result> {
-    return new Promise((resolve, reject) => {
-      const transaction = this.database.transaction(OBJECT_STORE, mode, { durability: "strict" });
-      const request = createRequest(transaction.objectStore(OBJECT_STORE));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
-    });
+  #recordIdentity(key: string, value: Uint8Array | undefined): void {
+    if (value && IDENTITY_KEYS.includes(key)) this.#identity.set(key, value);
+  }
+
+  /** Retries once on a new connection, because the browser closes this one when it clears the site's data. */
+  async #runRequest<Result>(mode: IDBTransactionMode, createRequest: RequestFactory<Result>): Promise<Result> {
+    try {
+      return await runTransaction(this.#database, mode, createRequest);
+    } catch {
+      this.#database.close();
+      this.#database = await openDatabase(this.#database.name, this.#identity);
+      return runTransaction(this.#database, mode, createRequest);
+    }
   }
 }
 
-function lockDatabase(databaseName: string): Promise<void> {
+/** Opens the database, and creates it with `initialEntries` if it does not exist. */
+function openDatabase(databaseName: string, initialEntries: Map<string, Uint8Array>): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
-    const signal = AbortSignal.timeout(LOCK_TIMEOUT_MS);
-    const holdLock = () => new Promise<never>(() => resolve());
-    navigator.locks.request(`dasnet:${databaseName}`, { signal }, holdLock).catch((error) => {
-      reject(
-        signal.aborted
-          ? new Error(`database "${databaseName}" is in use by a light node in this or another tab`)
-          : error,
-      );
-    });
+    const request = indexedDB.open(databaseName, SCHEMA_VERSION);
+    request.onupgradeneeded = () => {
+      const entries = request.result.createObjectStore(OBJECT_STORE);
+      initialEntries.forEach((value, key) => entries.put(value, key));
+    };
+    request.onsuccess = () => {
+      // An open connection would block indexedDB.deleteDatabase.
+      request.result.onversionchange = () => request.result.close();
+      resolve(request.result);
+    };
+    request.onerror = () => reject(request.error);
+  });
+}
+
+function runTransaction<Result>(
+  database: IDBDatabase,
+  mode: IDBTransactionMode,
+  createRequest: RequestFactory<Result>,
+): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    const transaction = database.transaction(OBJECT_STORE, mode, { durability: "strict" });
+    const request = createRequest(transaction.objectStore(OBJECT_STORE));
+    transaction.oncomplete = () => resolve(request.result);
+    transaction.onabort = () => reject(transaction.error);
+  });
+}
+
+async function lockDatabase(databaseName: string): Promise<void> {
+  const signal = AbortSignal.timeout(LOCK_TIMEOUT_MS);
+  await acquireLock(`dasnet:${databaseName}`, signal).catch((error) => {
+    if (!signal.aborted) throw error;
+    throw new Error(
+      `database "${databaseName}" is in use by a light node with another network file or package version; ` +
+        "close its tab, or pass another databaseName",
+    );
   });
 }

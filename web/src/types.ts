@@ -30,9 +30,9 @@ export interface NodeStatus {
 export interface LightNodeOptions {
   /** The text of the network file. It is the root of trust, so ship it with the wallet. */
   network: string;
-  /** The IndexedDB database, which one node at a time may use, for one network. The default is "dasnet". */
+  /** The IndexedDB database, which belongs to one network. The default is "dasnet". */
   databaseName?: string;
-  /** How long verdicts and cells are kept. The default is one hour. */
+  /** How long verdicts and cells are kept, while this tab runs the worker. The default is one hour. */
   retentionMs?: number;
   /** The location of light.wasm. The default is beside this module. */
   wasmUrl?: string | URL;

@@ -1,46 +1,34 @@
-// Runs the Go light node and answers the calls of one WorkerConnection.
-import type { Call, PageMessage, StartParameters, WorkerMessage } from "./messages.js";
+// Starts and stops the Go light node on behalf of a WorkerHost.
+import type { ExitMessage, HostMessage, StartParameters } from "./messages.js";
+import { describeError, runProgram } from "./program.js";
+import { CallServer } from "./server.js";
 import { Store } from "./store.js";
 import type { Verdict } from "./types.js";
-import "./wasm_exec.js";
 
-/** Defined by wasm/main.go. */
-declare function callLightNode(method: string, parameter: unknown, signal: AbortSignal): Promise<unknown>;
+/** Undefined until the node has started. */
+let server: CallServer | undefined;
 
-const runningCalls = new Map<number, AbortController>();
-
-function sendMessage(message: WorkerMessage): void {
-  postMessage(message);
+function reportExit(error?: string): void {
+  postMessage({ error } satisfies ExitMessage);
 }
 
-async function runProgram(wasmUrl: string): Promise<void> {
-  const go = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(fetch(wasmUrl), go.importObject).catch((error) => {
-    throw new Error(`cannot load ${wasmUrl}: ${error.message}`);
-  });
-  void go.run(instance).finally(() => sendMessage({ type: "exit" }));
+async function startNode({ channelName, databaseName, wasmUrl, ...parameters }: StartParameters): Promise<void> {
+  const handleExit = () => reportExit("the light node exited unexpectedly; the console has its stack trace");
+  const [store] = await Promise.all([Store.open(databaseName), runProgram(wasmUrl, handleExit)]);
+  const onVerdict = (verdict: Verdict) => server?.sendMessage({ type: "verdict", verdict });
+  await callLightNode("start", { ...parameters, store, onVerdict });
+  server = new CallServer(channelName);
 }
 
-async function prepareStart({ databaseName, wasmUrl, ...parameters }: StartParameters) {
-  const [store] = await Promise.all([Store.open(databaseName), runProgram(wasmUrl)]);
-  const onVerdict = (verdict: Verdict) => sendMessage({ type: "verdict", verdict });
-  return { ...parameters, store, onVerdict };
-}
-
-async function answerCall({ id, method, parameter }: Call): Promise<void> {
-  const controller = new AbortController();
-  runningCalls.set(id, controller);
-  try {
-    const argument = method === "start" ? await prepareStart(parameter) : parameter;
-    sendMessage({ type: "result", id, result: await callLightNode(method, argument, controller.signal) });
-  } catch (error) {
-    sendMessage({ type: "error", id, message: error instanceof Error ? error.message : String(error) });
-  } finally {
-    runningCalls.delete(id);
+async function closeNode(): Promise<void> {
+  if (server) {
+    server.close();
+    await callLightNode("close", null);
   }
+  reportExit();
 }
 
-onmessage = ({ data }: MessageEvent<PageMessage>) => {
-  if (data.method === "cancel") runningCalls.get(data.id)?.abort();
-  else void answerCall(data);
+onmessage = ({ data }: MessageEvent<HostMessage>) => {
+  const task = data.type === "start" ? startNode(data.parameters) : closeNode();
+  task.catch((error) => reportExit(describeError(error)));
 };

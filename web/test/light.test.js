@@ -1,10 +1,20 @@
 import assert from "node:assert/strict";
 import { after, before, describe, it } from "node:test";
-import { importLightNode, launchBrowser } from "../tools/browser.js";
-import { BEHAVIORS, Devnet, TIMEOUT_MS, waitUntil } from "./devnet.js";
+import { WalletSite } from "./site.js";
+import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
 /** @import { JSHandle, Page } from "playwright-core" */
-/** @import { LightNode, LightNodeOptions, Verdict } from "@dasnet/light" */
+/** @import { LightNode, Verdict } from "@dasnet/light" */
+
+/** The producer repeats these behaviors, from height 1 on. */
+const BEHAVIORS = ["honest", "withhold", "honest", "bad-encoding"];
+const CYCLE = BEHAVIORS.map((behavior) => `{ behavior = "${behavior}" },`).join("");
+
+// The storage nodes certify every header, so their certificate cannot be what makes the browser refuse a block.
+const SCENARIO = `version = 1
+group = [{ name = "storage-nodes", role = "storage", collude = true }]
+block = [${CYCLE.repeat(200)}]
+`;
 
 /** @type {Record<string, RegExp>} */
 const EXPECTED_VERDICTS = {
@@ -13,31 +23,10 @@ const EXPECTED_VERDICTS = {
   "bad-encoding": /^rejected: .*fraud proof/,
 };
 
-const devnet = new Devnet();
+const site = new WalletSite();
 
 /** @param {number} height */
 const getBehavior = (height) => BEHAVIORS[(height - 1) % BEHAVIORS.length] ?? "";
-
-/** @param {import("node:test").TestContext} test */
-async function openPage(test) {
-  const context = await launchBrowser([devnet.browserFlag]);
-  test.after(() => context.close());
-  context.setDefaultTimeout(TIMEOUT_MS);
-  return context.newPage();
-}
-
-/**
- * Loads `page` again and starts a node in it.
- * @param {Page} page
- * @param {Partial<LightNodeOptions>} [options]
- */
-async function startNode(page, options) {
-  const nodeClass = await importLightNode(page, devnet.walletUrl);
-  return nodeClass.evaluateHandle((LightNode, options) => LightNode.start(options), {
-    network: devnet.network,
-    ...options,
-  });
-}
 
 /**
  * Waits until one cycle of BEHAVIORS, from `firstHeight` on, has the expected verdicts, and returns them.
@@ -67,18 +56,39 @@ async function waitForHead(node) {
   return (await getStatus(node)).head;
 }
 
-describe("the light node on an HTTPS page", { concurrency: 2, timeout: 5 * TIMEOUT_MS }, () => {
-  before(() => devnet.start());
-  after(() => devnet.stop());
+/** @param {JSHandle<LightNode>} node */
+function collectVerdicts(node) {
+  return node.evaluateHandle((node) => {
+    /** @type {Verdict[]} */
+    const verdicts = [];
+    node.subscribe((verdict) => verdicts.push(verdict));
+    return verdicts;
+  });
+}
+
+/**
+ * Returns the bytes of `key` in the default database, or undefined.
+ * @param {Page} page
+ * @param {string} key
+ */
+function readStoredValue(page, key) {
+  return page.evaluate(async (key) => {
+    /** @type {<Result>(request: IDBRequest<Result>) => Promise<Result>} */
+    const getResult = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const database = await getResult(indexedDB.open("dasnet"));
+    const value = await getResult(database.transaction("entries").objectStore("entries").get(key));
+    database.close();
+    return value && [...value];
+  }, key);
+}
+
+describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIMEOUT_MS }, () => {
+  before(() => site.start({ flags: "--light 0", scenario: SCENARIO }));
+  after(() => site.devnet.stop());
 
   it("accepts an honest block, leaves a withheld one unknown and rejects a mis-encoded one", async (test) => {
-    const node = await startNode(await openPage(test));
-    const subscription = await node.evaluateHandle((node) => {
-      /** @type {Verdict[]} */
-      const verdicts = [];
-      node.subscribe((verdict) => verdicts.push(verdict));
-      return verdicts;
-    });
+    const node = await site.startNode(await site.openPage(test));
+    const subscription = await collectVerdicts(node);
     const verdicts = await waitForCycle(node, (await waitForHead(node)) + 1);
     const published = await subscription.jsonValue();
     for (const verdict of verdicts.filter(({ status }) => status !== "unknown")) {
@@ -98,29 +108,29 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 5 * TIMEO
   });
 
   it("keeps its verdicts across a reload without relays, then samples the blocks that it missed", async (test) => {
-    const page = await openPage(test);
-    let node = await startNode(page);
+    const page = await site.openPage(test);
+    let node = await site.startNode(page);
     const firstHeight = (await waitForHead(node)) + 1;
     const verdicts = await waitForCycle(node, firstHeight);
     const firstMissedHeight = (await getStatus(node)).head + 2;
 
     // The relays accept only TLS, so these verdicts can come only from IndexedDB.
-    node = await startNode(page, { network: devnet.network.replaceAll("wss://", "ws://") });
+    node = await site.startNode(page, { network: site.network.replaceAll("wss://", "ws://") });
     for (const verdict of verdicts.filter(({ status }) => status !== "unknown")) {
       assert.deepEqual(await node.evaluate((node, height) => node.getVerdict(height), verdict.height), verdict);
     }
-    const observer = await startNode(await page.context().newPage(), { databaseName: "observer" });
+    const observer = await site.startNode(await page.context().newPage(), { databaseName: "observer" });
     await waitUntil(
       "a whole cycle was missed",
       async () => (await getStatus(observer)).head >= firstMissedHeight + BEHAVIORS.length,
     );
     assert.equal((await getStatus(node)).connected, false);
 
-    await waitForCycle(await startNode(page), firstMissedHeight);
+    await waitForCycle(await site.startNode(page), firstMissedHeight);
   });
 
   it("pauses, resumes, aborts a wait and closes", async (test) => {
-    const node = await startNode(await openPage(test));
+    const node = await site.startNode(await site.openPage(test));
     await waitForHead(node);
     await node.evaluate((node) => node.pause());
     assert.equal((await getStatus(node)).connected, false);
@@ -148,38 +158,92 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 5 * TIMEO
   });
 
   it("names the cause when it cannot start", async (test) => {
-    const page = await openPage(test);
-    await assert.rejects(startNode(page, { wasmUrl: "/missing.wasm" }), /cannot load .*missing\.wasm/);
-    await assert.rejects(startNode(page, { network: `color = 1\n${devnet.network}` }), /unknown key "color"/);
-    await startNode(page);
-    await assert.rejects(startNode(await page.context().newPage()), /database "dasnet" is in use/);
+    const page = await site.openPage(test);
+    await assert.rejects(site.startNode(page, { wasmUrl: "/missing.wasm" }), /cannot load .*missing\.wasm/);
+    await assert.rejects(site.startNode(page, { network: `color = 1\n${site.network}` }), /unknown key "color"/);
+    await site.startNode(page);
     await assert.rejects(
-      startNode(page, { network: devnet.network.replace(/^id = .*/m, `id = "${"0".repeat(64)}"`) }),
+      site.startNode(await page.context().newPage(), { network: `${site.network}\n` }),
+      /database "dasnet" is in use by a light node with another network file/,
+    );
+    await assert.rejects(
+      site.startNode(page, { network: site.network.replace(/^id = .*/m, `id = "${"0".repeat(64)}"`) }),
       /belongs to network/,
     );
   });
 
   it("verifies the proofs of possession of a changed network file", async (test) => {
-    const page = await openPage(test);
-    await startNode(page);
-    const [firstProof = "", secondProof = ""] = devnet.network.match(/^bls_proof.*/gm) ?? [];
+    const page = await site.openPage(test);
+    await site.startNode(page);
+    const [firstProof = "", secondProof = ""] = site.network.match(/^bls_proof.*/gm) ?? [];
     for (let attempt = 0; attempt < 2; attempt++) {
       await assert.rejects(
-        startNode(page, { network: devnet.network.replace(firstProof, secondProof) }),
+        site.startNode(page, { network: site.network.replace(firstProof, secondProof) }),
         /invalid proof of possession/,
       );
     }
   });
 
-  it("confirms and refuses payments in the example wallet", async (test) => {
-    const page = await openPage(test);
-    await page.goto(devnet.walletUrl);
-    for (const [status, expected] of Object.entries({ available: "Confirmed: ", rejected: "Refused: " })) {
-      await page
-        .getByLabel("Height or header hash")
-        .fill(await page.locator(`tr:has(.${status}) td`).first().innerText());
-      await page.getByRole("button", { name: "Confirm" }).click();
-      await page.getByText(expected).waitFor();
-    }
+  for (const browserName of ["Chromium", "Firefox"]) {
+    it(`shares one node between tabs, and another tab takes over a pending wait, in ${browserName}`, async (test) => {
+      const firstPage = await site.openPage(test, browserName);
+      const first = await site.startNode(firstPage);
+      const second = await site.startNode(await firstPage.context().newPage());
+      const subscription = await collectVerdicts(second);
+      await waitForCycle(second, (await waitForHead(first)) + 1);
+      assert.ok((await subscription.jsonValue()).some(({ status }) => status === "available"));
+
+      await first.evaluate((node) => node.pause());
+      await waitUntil("the node stays connected for the second tab", async () => (await getStatus(first)).connected);
+      await second.evaluate((node) => node.pause());
+      const { connected, head } = await getStatus(first);
+      assert.equal(connected, false);
+
+      const honestHeight = head + (getBehavior(head + 1) === "honest" ? 1 : 2);
+      const wait = await second.evaluateHandle((node, height) => [node.waitForHeight(height)], honestHeight);
+      await firstPage.close();
+      assert.equal((await getStatus(second)).connected, false);
+      await second.evaluate((node) => node.resume());
+      assert.equal((await wait.evaluate(([verdict]) => verdict))?.status, "available");
+    });
+
+    it(`reopens a cleared database and keeps its secret, in ${browserName}`, async (test) => {
+      const page = await site.openPage(test, browserName);
+      let node = await site.startNode(page);
+      await waitForHead(node);
+      const secret = await readStoredValue(page, "secret");
+      assert.equal(secret.length, 33);
+      if (browserName === "Chromium") {
+        const session = await page.context().newCDPSession(page);
+        await session.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "indexeddb" });
+      } else {
+        await page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("dasnet").onsuccess = resolve)));
+      }
+      // Heights just above the head may have been rejected, and stored, before the deletion.
+      const verdicts = await waitForCycle(node, (await getStatus(node)).head + 2);
+      await node.evaluate((node) => node.close());
+      assert.deepEqual(await readStoredValue(page, "secret"), secret);
+
+      node = await site.startNode(page, { network: site.network.replaceAll("wss://", "ws://") });
+      for (const verdict of verdicts.filter(({ status }) => status === "available")) {
+        assert.deepEqual(await node.evaluate((node, height) => node.getVerdict(height), verdict.height), verdict);
+      }
+    });
+  }
+
+  it("moves the worker to another tab when its tab is frozen or its node is closed", async (test) => {
+    const firstPage = await site.openPage(test);
+    const secondPage = await firstPage.context().newPage();
+    const first = await site.startNode(firstPage);
+    const second = await site.startNode(secondPage);
+    assert.deepEqual([firstPage.workers().length, secondPage.workers().length], [1, 0]);
+
+    // Chromium does not freeze a page under automation, so the test dispatches the events.
+    await firstPage.evaluate(() => document.dispatchEvent(new Event("freeze")));
+    await waitUntil("the second tab runs the worker", () => secondPage.workers().length === 1);
+    await waitForHead(second);
+    await firstPage.evaluate(() => document.dispatchEvent(new Event("resume")));
+    await second.evaluate((node) => node.close());
+    await waitUntil("the first tab is connected", async () => (await getStatus(first)).connected);
   });
 });

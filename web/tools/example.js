@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { resolve } from "node:path";
 import { createWalletHandler, listenOnLoopback } from "./server.js";
 
-const [networkArgument, port = "8080"] = process.argv.slice(2);
+const [networkArgument, port = "7490"] = process.argv.slice(2);
 // npm runs scripts in the package's directory, and passes the caller's in INIT_CWD.
 const networkFile = resolve(process.env.INIT_CWD ?? ".", networkArgument ?? "network.toml");
 if (!existsSync(networkFile)) {

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { resolve } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { brotliCompressSync, gzipSync } from "node:zlib";
-import { importLightNode, launchBrowser } from "./browser.js";
+import { importLightNode, launchChromium } from "./browser.js";
 import { createWalletHandler, listenOnLoopback } from "./server.js";
 
 const VISIT_COUNT = 3;
@@ -17,7 +17,7 @@ const networkFile = resolve(process.env.INIT_CWD ?? ".", process.argv[2] ?? "net
 const network = readFileSync(networkFile, "utf8");
 const blockCount = Number(process.argv[3] ?? 8);
 const walletUrl = `http://${await listenOnLoopback(createServer(createWalletHandler(networkFile)).unref())}`;
-const context = await launchBrowser();
+const context = await launchChromium();
 const page = await context.newPage();
 const session = await context.browser()?.newBrowserCDPSession();
 

@@ -17,7 +17,11 @@ import (
 func main() {
 	var b binding
 	js.Global().Set("callLightNode", js.FuncOf(func(_ js.Value, arguments []js.Value) any {
-		method, parameter, signal := arguments[0].String(), arguments[1], arguments[2]
+		method, parameter := arguments[0].String(), arguments[1]
+		signal := js.Global().Get("AbortController").New().Get("signal")
+		if len(arguments) > 2 {
+			signal = arguments[2]
+		}
 		return newPromise(signal, func(ctx context.Context) (any, error) { return b.callMethod(ctx, method, parameter) })
 	}))
 	select {}
@@ -48,10 +52,8 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 		return convertVerdict(verdict), err
 	case "getStatus":
 		result = convertStatus(b.node.GetStatus())
-	case "pause":
-		b.node.Pause()
-	case "resume":
-		b.node.Resume()
+	case "configure":
+		b.applySettings(parameter)
 	case "close":
 		b.node.Close()
 	default:
@@ -60,6 +62,16 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 	return result, err
 }
 
+// applySettings takes the interface Settings of ../src/messages.ts.
+func (b *binding) applySettings(settings js.Value) {
+	if settings.Get("isPaused").Bool() {
+		b.node.Pause()
+	} else {
+		b.node.Resume()
+	}
+}
+
+// startNode returns a paused node, because the settings of the tabs that share it are not yet known.
 func startNode(parameters js.Value) (*light.Node, error) {
 	store := newBrowserStore(parameters.Get("store"))
 	network, err := parseNetwork(store, []byte(parameters.Get("network").String()))
@@ -67,11 +79,15 @@ func startNode(parameters js.Value) (*light.Node, error) {
 		return nil, fmt.Errorf("network file: %w", err)
 	}
 	retentionMillis := min(int64(parameters.Get("retentionMs").Int()), network.Retention.Milliseconds())
-	return light.Start(light.Config{
+	node, err := light.Start(light.Config{
 		Network: network, Store: store, Retention: time.Duration(retentionMillis) * time.Millisecond,
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 		OnVerdict: func(verdict light.Verdict) { parameters.Call("onVerdict", convertVerdict(verdict)) },
 	})
+	if err == nil {
+		node.Pause()
+	}
+	return node, err
 }
 
 func convertVerdict(verdict light.Verdict) map[string]any {

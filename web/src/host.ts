@@ -1,0 +1,45 @@
+import type { ExitMessage, HostMessage, StartParameters } from "./messages.js";
+
+/** Runs the shared worker in this page, as soon as no other WorkerHost of the channel does. */
+export class WorkerHost {
+  readonly #termination = new AbortController();
+  readonly #exit: Promise<void>;
+  #worker: Worker | undefined;
+
+  constructor(parameters: StartParameters, handleFailure: (error: Error) => void) {
+    const { signal } = this.#termination;
+    this.#exit = navigator.locks
+      .request(parameters.channelName, { signal }, () => this.#runWorker(parameters))
+      .catch((error) => {
+        if (!signal.aborted) handleFailure(error);
+      });
+  }
+
+  /** Lets the worker finish its writes, then terminates it. */
+  close(): Promise<void> {
+    if (this.#worker) this.#worker.postMessage({ type: "close" } satisfies HostMessage);
+    else this.terminate();
+    return this.#exit;
+  }
+
+  /** Terminates the worker at once, or stops waiting to run it. */
+  terminate(): void {
+    this.#termination.abort();
+  }
+
+  async #runWorker(parameters: StartParameters): Promise<void> {
+    this.#termination.signal.throwIfAborted();
+    // Bundlers recognize this exact form of the Worker constructor.
+    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    this.#worker = worker;
+    const { error } = await new Promise<ExitMessage>((resolve) => {
+      this.#termination.signal.onabort = () => resolve({});
+      worker.onmessage = ({ data }) => resolve(data);
+      worker.onerror = ({ message = "cannot load its script" }) =>
+        resolve({ error: `the light node's worker failed: ${message}` });
+      worker.postMessage({ type: "start", parameters } satisfies HostMessage);
+    });
+    worker.terminate();
+    if (error !== undefined) throw new Error(error);
+  }
+}
