@@ -1,11 +1,9 @@
 package linkability
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
@@ -16,10 +14,11 @@ const unknownRelay = -1
 type coalition struct {
 	// views is indexed by relay, and nil for honest relays. members lists the others.
 	views, members []*view
-	timing         *timingModel
-	*connectionIndex
-	// sessions holds each node's connections to members.
-	sessions map[nodeID][]*session
+	model          *behaviorModel
+	*contactIndex
+	sessions sessionIndex
+	// nodesInPhase caches findNodesInPhase.
+	nodesInPhase sync.Map
 	// sendersByRoute caches listSendersToExit.
 	sendersByRoute sync.Map
 }
@@ -35,52 +34,39 @@ type challenge struct {
 func (c challenge) getClass() onion.Class { return onion.Class(c.shardIndex % onion.ClassCount) }
 
 // newCoalition pools the views of the relays with memberIndices.
-func newCoalition(allViews []*view, memberIndices []int, timing *timingModel) *coalition {
-	c := &coalition{views: make([]*view, len(allViews)), timing: timing, sessions: map[nodeID][]*session{}}
+func newCoalition(allViews []*view, memberIndices []int, model *behaviorModel) *coalition {
+	c := &coalition{views: make([]*view, len(allViews)), model: model}
 	for _, index := range memberIndices {
-		c.views[index], c.members = allViews[index], append(c.members, allViews[index])
-		for _, client := range allViews[index].sessions {
-			c.sessions[client.node] = append(c.sessions[client.node], client)
-		}
+		c.views[index] = allViews[index]
+		c.members = append(c.members, allViews[index])
 	}
-	c.connectionIndex = indexConnections(c.members)
+	c.contactIndex = indexContacts(c.members)
+	c.sessions = indexSessions(c.members)
 	return c
 }
 
-// connectionIndex holds when light nodes came and went.
-type connectionIndex struct {
-	connections, disconnections timeline
-	// departures lists nodes by the first height that they missed after a disconnection.
-	departures map[uint64][]nodeID
-}
-
-func indexConnections(views []*view) *connectionIndex {
-	sessions := slices.Concat(mapSlice(views, func(entry *view) []*session { return entry.sessions })...)
-	index := &connectionIndex{
-		connections:    newTimeline(sessions, func(s *session) history.Time { return s.start }),
-		disconnections: newTimeline(sessions, func(s *session) history.Time { return s.end }),
-		departures:     map[uint64][]nodeID{},
-	}
-	for _, ended := range sessions {
-		index.departures[ended.endHead+1] = append(index.departures[ended.endHead+1], ended.node)
-	}
-	return index
-}
-
-func newTimeline(sessions []*session, getTime func(*session) history.Time) (events timeline) {
-	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(getTime(a), getTime(b)) })
-	for _, sorted := range sessions {
-		events.add(getTime(sorted), sorted.node)
-	}
-	return events
-}
-
-// listCircuits returns the circuits that brought seed to a member. A retry repeats the seed.
-func (c *coalition) listCircuits(seed onion.Seed) (circuits []*exitCircuit) {
-	for _, member := range c.members {
-		circuits = append(circuits, member.exitCircuits[seed]...)
+// listCircuits returns the circuits that brought seed to a member, followed by those that other seeds link to them.
+// A circuit and its replacements repeat the seeds of the groups that both overlap, so all have one owner.
+func (c *coalition) listCircuits(seed onion.Seed) []*exitCircuit {
+	circuits := c.appendCircuits(nil, seed)
+	for index := 0; index < len(circuits); index++ {
+		for _, linkedSeed := range circuits[index].seeds {
+			circuits = c.appendCircuits(circuits, linkedSeed)
+		}
 	}
 	return circuits
+}
+
+// appendCircuits appends the circuits with seed that dst lacks.
+func (c *coalition) appendCircuits(dst []*exitCircuit, seed onion.Seed) []*exitCircuit {
+	for _, member := range c.members {
+		for _, circuit := range member.circuitsBySeed[seed] {
+			if !slices.Contains(dst, circuit) {
+				dst = append(dst, circuit)
+			}
+		}
+	}
+	return dst
 }
 
 // traceCircuit follows a circuit's ciphertexts back from its exit, up to the first honest relay.
@@ -123,7 +109,7 @@ func (c *coalition) newBaseline(candidates anonymitySet, height uint64) (split b
 	for _, node := range askers {
 		sessions := c.sessions[node]
 		switch {
-		case slices.ContainsFunc(sessions, func(s *session) bool { return s.hasCircuits() && candidates.isCurrent(s) }):
+		case slices.ContainsFunc(sessions, func(s *session) bool { return s.isSubscription && candidates.isCurrent(s) }):
 			split.clients = append(split.clients, node)
 		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
 			split.others = append(split.others, node)

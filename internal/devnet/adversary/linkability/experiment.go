@@ -18,7 +18,7 @@ const (
 	// has enough cells. A guesser without advantage then fails to exclude 1.25 x chance with probability 1e-9.
 	chanceSuccessCount = 1000
 	// claimedPairCount bounds the success rate on pairs within 0.6 percentage points, which excludes 52%.
-	// The rate is also published for defaultTrialCount pairs, which resolves the inevitable excess of about 1/(2 x relays^2).
+	// It applies to pairs of two classes. The rate on all pairs has an inherent excess, and is only bounded.
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
@@ -41,6 +41,8 @@ type experiment struct {
 	selectCells func(samples []sample, coalitionCount int) [][]sample
 	// isItemized adds the asker results of each exposure.
 	isItemized bool
+	// isAcrossClasses restricts pairs to the cells of two classes. An exit always links the cells of one circuit.
+	isAcrossClasses bool
 	// pairCount replaces defaultTrialCount.
 	pairCount int
 	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the block's holders.
@@ -59,45 +61,51 @@ func listExperiments(known *truth) []*experiment {
 			uploadClaim = measured
 		}
 	}
-	timing, relayCount := trainTimingModel(views), len(views)
-	singles := listCoalitions(views, 1, timing, false)
+	model, relayCount := trainBehaviorModel(views), len(views)
+	singles := listCoalitions(views, 1, model, false)
 	experiments := []*experiment{
-		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: unlinkable, pairCount: claimedPairCount, isItemized: true},
-		{name: "one relay, high precision", coalitions: singles, pairClaim: measured},
-		{name: "one relay, cells that it served", coalitions: singles, askerClaim: measured, pairClaim: measured, selectCells: groupByExit},
+		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: history.ClaimBounded, isItemized: true},
+		{
+			name: "one relay, cells of two classes", coalitions: singles,
+			pairClaim: unlinkable, pairCount: claimedPairCount, isAcrossClasses: true,
+		},
+		{
+			name: "one relay, cells that it served", coalitions: singles,
+			askerClaim: measured, pairClaim: measured, selectCells: groupByExit, isAcrossClasses: true,
+		},
 		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true},
-		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, timing, true), askerClaim: measured, pairClaim: measured},
+		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true), askerClaim: measured, pairClaim: measured},
 	}
 	sizes := mapSlice(colludingPercentages, func(percentage int) int { return int(math.Round(float64(percentage*relayCount) / 100)) })
 	for _, size := range slices.Compact(sizes) {
 		if size > 1 {
 			experiments = append(experiments, &experiment{
 				name:       fmt.Sprintf("%d of %d relays (%.0f%%)", size, relayCount, 100*float64(size)/float64(relayCount)),
-				coalitions: listCoalitions(views, size, timing, false), askerClaim: measured, pairClaim: measured, isItemized: true,
+				coalitions: listCoalitions(views, size, model, false), askerClaim: measured, pairClaim: measured, isItemized: true,
 			})
 		}
 	}
-	return append(experiments, &experiment{name: "all relays", coalitions: listCoalitions(views, relayCount, timing, false), askerClaim: control, pairClaim: control})
+	return append(experiments, &experiment{name: "all relays", coalitions: listCoalitions(views, relayCount, model, false), askerClaim: control, pairClaim: control})
 }
 
 // listCoalitions returns every distinct run of size consecutive relays, so that
 // all relays collude equally often. Coalition i starts at relay i.
-func listCoalitions(views []*view, size int, timing *timingModel, seesAllConnections bool) []*coalition {
+func listCoalitions(views []*view, size int, model *behaviorModel, seesAllConnections bool) []*coalition {
 	coalitions := make([]*coalition, len(views))
 	if size == len(views) {
 		coalitions = coalitions[:1]
 	}
-	var allConnections *connectionIndex
+	var allConnections *contactIndex
 	if seesAllConnections {
-		allConnections = indexConnections(views)
+		allConnections = indexContacts(views)
 	}
 	for first := range coalitions {
 		memberIndices := make([]int, size)
 		for offset := range memberIndices {
 			memberIndices[offset] = (first + offset) % len(views)
 		}
-		pooled := newCoalition(views, memberIndices, timing)
-		pooled.connectionIndex = cmp.Or(allConnections, pooled.connectionIndex)
+		pooled := newCoalition(views, memberIndices, model)
+		pooled.contactIndex = cmp.Or(allConnections, pooled.contactIndex)
 		coalitions[first] = pooled
 	}
 	return coalitions
@@ -171,7 +179,7 @@ func (e *experiment) admitsPairs(first, sibling, decoy sample) bool {
 		return false
 	case e.isAboutUploads: // A node retains cells of one group of shards.
 		return decoy.shardIndex/retentionGroupSize == sibling.shardIndex/retentionGroupSize
-	case e.selectCells != nil: // An exit always links the cells of one circuit, so this figure is about two circuits.
+	case e.isAcrossClasses:
 		return first.getClass() != sibling.getClass() && first.getClass() != decoy.getClass()
 	}
 	return true

@@ -24,6 +24,8 @@ const (
 // answers whichever of "same asker" and "different askers" is more frequent for it.
 type pairEvidence struct {
 	tracedNode, suspect, entry, circuit, exit, purpose, firstHeight comparison
+	// hasOneClass means that one node would request both cells through one circuit.
+	hasOneClass bool
 	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
 	retentionGroup comparison
 	// Storage nodes see the exit of an upload, and whether the cell missed that exit's first release.
@@ -53,7 +55,8 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 		return pairEvidence{tracedNode: traced}
 	}
 	return pairEvidence{
-		tracedNode: compareValues(a.tracedNodes, b.tracedNodes), suspect: compareValues(a.suspects, b.suspects),
+		hasOneClass: first.getClass() == second.getClass(),
+		tracedNode:  compareValues(a.tracedNodes, b.tracedNodes), suspect: compareValues(a.suspects, b.suspects),
 		entry: compareValues(a.entries, b.entries), exit: compareValues(a.exits, b.exits),
 		circuit: compareValues(a.circuitTags, b.circuitTags),
 		purpose: compareValues(a.purposes, b.purposes), firstHeight: compareValues(a.firstHeights, b.firstHeights),
@@ -65,7 +68,8 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 }
 
 func (c *coalition) describeCell(asked challenge) cellAttributes {
-	guess := c.guessAsker(asked)
+	guess := c.guessClient(asked.cell)
+	c.guessUploader(&guess, asked.arrivals)
 	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming])}
 	for _, circuit := range guess.circuits {
 		known.exits = append(known.exits, circuit.exitIndex)
@@ -85,9 +89,9 @@ func (c *coalition) describeCell(asked challenge) cellAttributes {
 		}
 	}
 	if len(guess.circuits) > 0 {
-		latest := findLatest(guess.circuits)
-		known.purposes, known.firstHeights = []purpose{latest.purpose}, []uint64{latest.heights.First}
-		known.requestTimes = []history.Time{latest.times[eventRequest]}
+		circuit := findMostRevealing(guess.circuits)
+		known.purposes, known.firstHeights = []purpose{circuit.purpose}, []uint64{circuit.heights.First}
+		known.requestTimes = []history.Time{circuit.times[eventRequest]}
 	}
 	return known
 }

@@ -1,7 +1,10 @@
 package linkability
 
 import (
+	"slices"
 	"time"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 const (
@@ -9,10 +12,18 @@ const (
 	minUploadDelay = 200 * time.Millisecond
 	// maxMiddleDelay is nearly the longest time from an entry's frame to the middle's.
 	maxMiddleDelay = 500 * time.Millisecond
+	// minAnswerDelay and maxAnswerDelay bound the time from a connection to the node's answer to a recovery call.
+	minAnswerDelay = 10 * time.Millisecond
+	maxAnswerDelay = 3 * time.Second
+	// standbyDialDelay is the typical time from an upload at its exit to its owner's next dial.
+	standbyDialDelay = 500 * time.Millisecond
 )
 
 // guessUploader adds the suspects of the rules that apply to a cell that storage nodes received.
 func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
+	if len(arrivals) == 0 {
+		return
+	}
 	first := arrivals[0]
 	// The clients of any one member are as likely as those of another.
 	if entry := c.members[first.tag%Tag(len(c.members))]; entry != c.views[first.exitIndex] && entry.recoveries[first.block] != nil {
@@ -34,9 +45,27 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 		}
 		guess.suspects[ruleUploadTiming] = append(guess.suspects[ruleUploadTiming], c.matchUploadTiming(arrived)...)
 		if arrived == first {
-			guess.suspects[ruleUploadConnection] = c.findRecentNodes(&c.connections, arrived.time.Add(-minUploadDelay-maxMiddleDelay))
+			guess.suspects[ruleUploadConnection] = c.findRecentNodes(&c.actions[actionConnect], arrived.time.Add(-minUploadDelay-maxMiddleDelay))
+			guess.suspects[ruleUploadStandby] = c.findRecentNodes(&c.actions[actionConnect], arrived.time.Add(standbyDialDelay))
 		}
 	}
+}
+
+// findRecentNodes returns the nodes with the last events before an upload reached
+// an exit. It omits the coalition's clients, whose uploads other rules find.
+func (c *coalition) findRecentNodes(events *timeline, arrival history.Time) (suspects []nodeID) {
+	const maxSuspectCount = 16
+	for window := 16 * minAnswerDelay; window < maxAnswerDelay && len(suspects) == 0; window *= 2 {
+		for _, node := range slices.Backward(events.listNodes(arrival.Add(-window), arrival.Add(-minAnswerDelay))) {
+			if len(suspects) == maxSuspectCount {
+				break
+			}
+			if !c.sessions.isSubscribed(node, arrival) {
+				suspects = append(suspects, node)
+			}
+		}
+	}
+	return suspects
 }
 
 // traceUpload follows an upload's ciphertexts back from its exit through a middle and an entry that collude.

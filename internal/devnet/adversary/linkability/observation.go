@@ -20,8 +20,12 @@ type ObservationKind uint8
 
 const (
 	RelayStarted ObservationKind = iota + 1
+	// EntryConnected, EntryDisconnected and EntryReceivedPoll also apply to standby connections.
 	EntryConnected
 	EntryDisconnected
+	EntryReceivedPoll
+	EntryReceivedSubscription
+	EntryReceivedCancellation
 	EntryReceivedRequests
 	EntrySentRequests
 	EntryReceivedReplies

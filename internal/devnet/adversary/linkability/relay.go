@@ -44,7 +44,7 @@ func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Optio
 	return group.Wait()
 }
 
-// recordingConn logs the circuit requests and the uploads of one light node.
+// recordingConn logs the polls, subscriptions, circuit requests and uploads of one light node.
 type recordingConn struct {
 	lightlink.Conn
 	log *observationLog
@@ -55,6 +55,14 @@ func (c recordingConn) Read() ([]byte, error) {
 	items := map[ObservationKind][]Item{}
 	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
 		switch typed := message.(type) {
+		case *lightproto.Poll:
+			c.log.add(Observation{Kind: EntryReceivedPoll, Address: c.RemoteAddress()}, nil)
+		case *lightproto.Subscribe:
+			observed := Observation{Kind: EntryReceivedSubscription, Address: c.RemoteAddress()}
+			if typed.IsCancelled {
+				observed.Kind = EntryReceivedCancellation
+			}
+			c.log.add(observed, nil)
 		case *lightproto.Open:
 			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights})
 		case *lightproto.Upload:

@@ -32,6 +32,7 @@ type askerEvidence struct {
 	hasSuspects [ruleCount]bool
 	purpose     purpose
 	isServed    bool
+	timingDoubt uint8
 }
 
 // askerOutcomes holds the outcome of each rule and, at index ruleCount, of the baseline.
@@ -62,7 +63,7 @@ type askerTally map[askerEvidence]*[foldCount][exposureCount]askerOutcomes
 
 // addTrials draws trialCount suspects for each rule. chance is the baseline's success probability.
 func (t askerTally) addTrials(random *rand.Rand, asked sample, guess *askerGuess, chance float64, trialCount int) {
-	evidence := askerEvidence{isServed: guess.isServed}
+	evidence := askerEvidence{isServed: guess.isServed, timingDoubt: guess.timingDoubt}
 	probabilities := [ruleCount + 1]float64{ruleCount: chance}
 	for applied, suspects := range &guess.suspects {
 		evidence.hasSuspects[applied] = len(suspects) > 0

@@ -1,8 +1,10 @@
 package linkability
 
 import (
+	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 )
@@ -24,6 +26,32 @@ func (t *timeline) listNodes(start, end history.Time) []nodeID {
 	return t.nodes[first:last]
 }
 
+// iterateNearest yields the events within maxDistance of center, the nearest first.
+func (t *timeline) iterateNearest(center history.Time, maxDistance time.Duration) iter.Seq[actionEvent] {
+	getDistance := func(index int) time.Duration {
+		if index < 0 || index >= len(t.times) {
+			return math.MaxInt64
+		}
+		return t.times[index].Sub(center).Abs()
+	}
+	return func(yield func(actionEvent) bool) {
+		later, _ := slices.BinarySearch(t.times, center)
+		earlier := later - 1
+		for {
+			index := later
+			if getDistance(earlier) < getDistance(later) {
+				index = earlier
+				earlier--
+			} else {
+				later++
+			}
+			if getDistance(index) > maxDistance || !yield(actionEvent{t.times[index], t.nodes[index]}) {
+				return
+			}
+		}
+	}
+}
+
 const (
 	// Delay buckets are logarithmic on both sides of zero, from 0.2 ms to 17 minutes.
 	bucketsPerOctave = 4
@@ -32,41 +60,8 @@ const (
 	minDensity = 1e-4
 )
 
-// timingModel holds the density of the delay between an event at a circuit's
-// entry and the same event at its exit, relative to that of a typical circuit.
-// An adversary learns these distributions from light nodes of its own; they say
-// nothing about any one circuit.
-type timingModel [purposeCount][eventCount]delayDensity
-
+// delayDensity holds the density of a delay by bucket, relative to that of a typical delay.
 type delayDensity [2 * sideBucketCount]float64
-
-// trainTimingModel uses every circuit of the run.
-func trainTimingModel(views []*view) *timingModel {
-	model, everyone := new(timingModel), coalition{views: views}
-	for _, exit := range views {
-		for _, circuits := range exit.exitCircuits {
-			for _, circuit := range circuits {
-				if _, origin := everyone.traceCircuit(circuit); origin != nil {
-					model.countDelays(origin, circuit)
-				}
-			}
-		}
-	}
-	for purposeIndex := range model {
-		for event := range eventCount {
-			model[purposeIndex][event].normalize()
-		}
-	}
-	return model
-}
-
-func (m *timingModel) countDelays(origin *entryCircuit, circuit *exitCircuit) {
-	for event, exitTime := range circuit.times {
-		if entryTime := origin.times[event]; entryTime != 0 && exitTime != 0 {
-			m[circuit.purpose][event][findBucket(exitTime-entryTime)]++
-		}
-	}
-}
 
 // findBucket returns an index below sideBucketCount for a delay that is not negative.
 func findBucket(delay history.Time) int {
@@ -92,16 +87,12 @@ func (d *delayDensity) normalize() {
 	}
 }
 
-// computeLikelihood returns how well the times of candidate explain those of circuit.
-func (m *timingModel) computeLikelihood(candidate *entryCircuit, circuit *exitCircuit) float64 {
-	likelihood := 1.0
-	for event, exitTime := range circuit.times {
-		switch entryTime := candidate.times[event]; {
-		case entryTime != 0 && exitTime != 0:
-			likelihood *= m[circuit.purpose][event][findBucket(exitTime-entryTime)]
-		case entryTime != 0 || exitTime != 0:
-			likelihood *= minDensity
-		}
+// findMode returns the lowest absolute delay of the bucket with the highest density.
+func (d *delayDensity) findMode() history.Time {
+	bucket := slices.Index(d[:], slices.Max(d[:]))
+	delay := history.Time(1000 * (math.Exp2(float64(bucket%sideBucketCount)/bucketsPerOctave) - 1))
+	if bucket >= sideBucketCount {
+		return -delay
 	}
-	return likelihood
+	return delay
 }

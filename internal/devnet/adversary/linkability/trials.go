@@ -21,12 +21,19 @@ func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, t
 	for range trialCount {
 		drawCounts[r.random.IntN(len(population))]++
 	}
+	var seedGuess askerGuess
+	var guessedCell cell
 	for index, drawCount := range drawCounts {
 		if drawCount == 0 {
 			continue
 		}
 		asked := population[index]
-		guess, chance := r.guesser.guessAsker(asked.challenge), 0.0
+		if asked.cell != guessedCell { // The samples of one seed are adjacent.
+			guessedCell = asked.cell
+			seedGuess = r.guesser.guessAsker(asked.cell)
+		}
+		guess, chance := seedGuess, 0.0
+		r.guesser.guessUploader(&guess, asked.arrivals)
 		suspects := split.listSuspects(guess.isServed)
 		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
 			chance = 1 / float64(len(suspects))

@@ -47,7 +47,7 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 	}
 	unclaimed := map[onion.Seed][]*exitCircuit{}
 	for _, exit := range views {
-		for seed, circuits := range exit.exitCircuits {
+		for seed, circuits := range exit.circuitsBySeed {
 			if circuits[0].findGroupIndex(seed) <= t.head/onion.GroupLength {
 				unclaimed[seed] = append(unclaimed[seed], circuits...)
 			}

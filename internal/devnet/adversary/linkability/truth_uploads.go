@@ -52,7 +52,7 @@ func listHolders(views []*view, first *arrival) anonymitySet {
 			holders = append(holders, seen.firstAnswers.nodes...)
 		}
 		for _, client := range entry.sessions {
-			if client.hasCircuits() && client.startHead < first.release.height {
+			if client.isSubscription && client.startHead < first.release.height {
 				hasSampled[client.node] = true
 			}
 			if isCurrent(client) {

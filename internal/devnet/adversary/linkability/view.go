@@ -37,7 +37,7 @@ func inferPurpose(heights onion.HeightRange, head uint64) purpose {
 	switch {
 	case head == 0:
 		return purposeStartUp
-	case heights.Last < head:
+	case heights.First+1 < head:
 		return purposeCatchUp
 	case heights.First > head && heights.Len() == onion.SpanLength:
 		return purposeRenewal
@@ -49,29 +49,32 @@ func inferPurpose(heights onion.HeightRange, head uint64) purpose {
 type view struct {
 	// head is the newest height that the relay has served.
 	head uint64
+	// As an entry or a standby, in time order.
+	sessions []*session
+	actions  [actionCount][]actionEvent
 	// As an entry.
-	sessions      []*session // In order of connection.
 	entryCircuits map[Tag]*entryCircuit
 	cohorts       map[cohort][]*entryCircuit
 	// As a middle, by the tag of the exit's layer.
 	forwards map[Tag]forward
 	// As an exit.
-	exitCircuits map[onion.Seed][]*exitCircuit
+	exitCircuits   []*exitCircuit
+	circuitsBySeed map[onion.Seed][]*exitCircuit
 	// In all three roles, by block.
 	recoveries map[Tag]*recoveryView
 }
 
-// session is one connection of a light node.
+// session is one connection of a light node, or the part of one during which the relay was the node's entry.
 type session struct {
-	node       nodeID
-	start, end history.Time
+	node           nodeID
+	relayIndex     int32
+	isSubscription bool
+	start, end     history.Time
 	// startHead and endHead are the newest heights at start and at end.
 	startHead, endHead uint64
-	// adoptedAt is the time of the first request.
-	adoptedAt history.Time
 }
 
-func (s *session) hasCircuits() bool { return s.adoptedAt != 0 }
+func (s *session) overlaps(start, end history.Time) bool { return s.start <= end && start < s.end }
 
 // cohort holds the fields of a circuit that are equal at its entry and its exit.
 type cohort struct {
@@ -80,9 +83,9 @@ type cohort struct {
 }
 
 type entryCircuit struct {
-	node    nodeID
-	heights onion.HeightRange
-	times   eventTimes
+	*session // The connection.
+	heights  onion.HeightRange
+	times    eventTimes
 }
 
 type forward struct {

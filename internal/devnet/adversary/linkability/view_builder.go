@@ -13,18 +13,23 @@ type viewBuilder struct {
 	*view
 	relayIndex   int32
 	identify     func(address string, time history.Time) (nodeID, bool)
-	openSessions map[string]*session
+	openSessions map[sessionKey]*session
 	toMiddle     map[linkCircuit]*entryCircuit
 	fromMiddle   map[linkCircuit]*exitCircuit
+}
+
+type sessionKey struct {
+	address        string
+	isSubscription bool
 }
 
 func newViewBuilder(relayIndex int, identify func(string, history.Time) (nodeID, bool)) *viewBuilder {
 	return &viewBuilder{
 		view: &view{
 			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
-			exitCircuits: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
+			circuitsBySeed: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
 		},
-		relayIndex: int32(relayIndex), identify: identify, openSessions: map[string]*session{},
+		relayIndex: int32(relayIndex), identify: identify, openSessions: map[sessionKey]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
 	}
 }
@@ -33,14 +38,26 @@ func (b *viewBuilder) addObservation(observed Observation) {
 	switch observed.Kind {
 	case EntryConnected:
 		if node, found := b.identify(observed.Address, observed.Time); found {
-			opened := &session{node: node, start: observed.Time, startHead: b.head, end: math.MaxInt64, endHead: math.MaxInt64}
-			b.sessions, b.openSessions[observed.Address] = append(b.sessions, opened), opened
+			b.openSession(sessionKey{observed.Address, false}, node, observed.Time)
+			b.addAction(actionConnect, observed)
 		}
 	case EntryDisconnected:
-		b.closeSession(observed.Address, observed.Time)
+		b.addAction(actionDisconnect, observed)
+		b.closeSession(sessionKey{observed.Address, true}, observed.Time)
+		b.closeSession(sessionKey{observed.Address, false}, observed.Time)
+	case EntryReceivedSubscription:
+		if client := b.findConnection(observed.Address); client != nil {
+			b.openSession(sessionKey{observed.Address, true}, client.node, observed.Time)
+			b.addAction(actionSubscribe, observed)
+		}
+	case EntryReceivedCancellation:
+		b.addAction(actionCancel, observed)
+		b.closeSession(sessionKey{observed.Address, true}, observed.Time)
+	case EntryReceivedPoll:
+		b.addAction(actionPoll, observed)
 	case RelayStarted:
-		for address := range b.openSessions {
-			b.closeSession(address, observed.Time)
+		for key := range b.openSessions {
+			b.closeSession(key, observed.Time)
 		}
 	case EntryReceivedRequests:
 		b.addClientRequests(observed)
@@ -62,22 +79,41 @@ func (b *viewBuilder) addObservation(observed Observation) {
 	}
 }
 
-func (b *viewBuilder) closeSession(address string, time history.Time) {
-	if closed := b.openSessions[address]; closed != nil {
+// findConnection returns nil for an unknown address.
+func (b *viewBuilder) findConnection(address string) *session {
+	return b.openSessions[sessionKey{address, false}]
+}
+
+func (b *viewBuilder) addAction(kind action, observed Observation) {
+	if client := b.findConnection(observed.Address); client != nil {
+		b.actions[kind] = append(b.actions[kind], actionEvent{observed.Time, client.node})
+	}
+}
+
+func (b *viewBuilder) openSession(key sessionKey, node nodeID, time history.Time) {
+	b.closeSession(key, time)
+	b.openSessions[key] = &session{
+		node: node, relayIndex: b.relayIndex, isSubscription: key.isSubscription,
+		start: time, startHead: b.head, end: math.MaxInt64, endHead: math.MaxInt64,
+	}
+	b.sessions = append(b.sessions, b.openSessions[key])
+}
+
+func (b *viewBuilder) closeSession(key sessionKey, time history.Time) {
+	if closed := b.openSessions[key]; closed != nil {
 		closed.end, closed.endHead = time, b.head
-		delete(b.openSessions, address)
+		delete(b.openSessions, key)
 	}
 }
 
 func (b *viewBuilder) addClientRequests(observed Observation) {
-	client := b.openSessions[observed.Address]
+	client := b.findConnection(observed.Address)
 	if client == nil {
 		return
 	}
 	for _, request := range observed.Items {
-		b.entryCircuits[request.Tag] = &entryCircuit{node: client.node, heights: request.Heights}
+		b.entryCircuits[request.Tag] = &entryCircuit{session: client, heights: request.Heights}
 	}
-	client.adoptedAt = cmp.Or(client.adoptedAt, observed.Time)
 }
 
 var eventsByKind = [...]int{
@@ -124,7 +160,8 @@ func (b *viewBuilder) addExitCircuit(middleIndex int, request Item) *exitCircuit
 	for index := range circuit.seeds {
 		seed := onion.Seed(request.Seeds[index*len(onion.Seed{}):])
 		circuit.seeds[index] = seed
-		b.exitCircuits[seed] = append(b.exitCircuits[seed], circuit)
+		b.circuitsBySeed[seed] = append(b.circuitsBySeed[seed], circuit)
 	}
+	b.exitCircuits = append(b.exitCircuits, circuit)
 	return circuit
 }

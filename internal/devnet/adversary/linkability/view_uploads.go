@@ -49,7 +49,7 @@ func (b *viewBuilder) getRecovery(block Tag) *recoveryView {
 
 // addClientUploads ignores an answer with more cells than a node retains, so that garbage provides no cover.
 func (b *viewBuilder) addClientUploads(observed Observation) {
-	client, tagsByBlock := b.openSessions[observed.Address], map[Tag][]Tag{}
+	client, tagsByBlock := b.findConnection(observed.Address), map[Tag][]Tag{}
 	for _, upload := range observed.Items {
 		tagsByBlock[upload.Block] = append(tagsByBlock[upload.Block], upload.Tag)
 	}

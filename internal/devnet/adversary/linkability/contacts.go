@@ -1,0 +1,93 @@
+package linkability
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// action is something that a light node does on a connection, where the relay sees its address.
+type action uint8
+
+const (
+	actionConnect action = iota
+	actionDisconnect
+	actionSubscribe
+	actionCancel
+	actionPoll
+	actionCount
+)
+
+// phaseCount is the number of groups in a span. Consecutive renewals start at groups that are congruent modulo it.
+const phaseCount = onion.SpanLength / onion.GroupLength
+
+func getPhase(height uint64) int { return int(height / onion.GroupLength % phaseCount) }
+
+type actionEvent struct {
+	time history.Time
+	node nodeID
+}
+
+// contactIndex holds what light nodes did on their connections to some relays, as clients or as standbys.
+type contactIndex struct {
+	actions [actionCount]timeline
+	// departures lists nodes by the first height that they missed after a disconnection.
+	departures map[uint64][]nodeID
+	// connectionsByPhase lists connections by the phase of their startHead.
+	connectionsByPhase [phaseCount][]*session
+}
+
+func indexContacts(views []*view) *contactIndex {
+	index := &contactIndex{departures: map[uint64][]nodeID{}}
+	for kind := range actionCount {
+		events := slices.Concat(mapSlice(views, func(relay *view) []actionEvent { return relay.actions[kind] })...)
+		slices.SortStableFunc(events, func(a, b actionEvent) int { return cmp.Compare(a.time, b.time) })
+		for _, event := range events {
+			index.actions[kind].add(event.time, event.node)
+		}
+	}
+	for _, relay := range views {
+		for _, connection := range relay.sessions {
+			if connection.isSubscription {
+				continue
+			}
+			missedHeight := connection.endHead + 1
+			index.departures[missedHeight] = append(index.departures[missedHeight], connection.node)
+			phase := getPhase(connection.startHead)
+			index.connectionsByPhase[phase] = append(index.connectionsByPhase[phase], connection)
+		}
+	}
+	for _, nodes := range index.departures {
+		slices.Sort(nodes)
+	}
+	return index
+}
+
+// sessionIndex holds each node's sessions with some relays.
+type sessionIndex map[nodeID][]*session
+
+func indexSessions(views []*view) sessionIndex {
+	index := sessionIndex{}
+	for _, relay := range views {
+		for _, client := range relay.sessions {
+			index[client.node] = append(index[client.node], client)
+		}
+	}
+	return index
+}
+
+// isSubscribed reports whether one of the relays was the entry of node at time.
+func (index sessionIndex) isSubscribed(node nodeID, time history.Time) bool {
+	return slices.ContainsFunc(index[node], func(s *session) bool { return s.isSubscription && s.overlaps(time, time) })
+}
+
+// isContactOfExit reports whether node was connected to the exit of circuit within maxActionDelay of its request.
+func (index sessionIndex) isContactOfExit(node nodeID, circuit *exitCircuit) bool {
+	requestTime := circuit.times[eventRequest]
+	start, end := requestTime.Add(-maxActionDelay), requestTime.Add(maxActionDelay)
+	return slices.ContainsFunc(index[node], func(s *session) bool {
+		return s.relayIndex == circuit.exitIndex && s.overlaps(start, end)
+	})
+}

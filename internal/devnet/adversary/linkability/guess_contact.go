@@ -1,0 +1,125 @@
+package linkability
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+const (
+	// maxActionDelay bounds the time between a request and the related actions, which may precede or follow it.
+	maxActionDelay = 8 * time.Second
+	// maxCandidateCount bounds the actions that are compared with one request.
+	maxCandidateCount = 64
+)
+
+// guessContact adds the suspects that the members' connections reveal. It needs no colluding entry.
+func (c *coalition) guessContact(guess *askerGuess) {
+	circuit := findMostRevealing(guess.circuits)
+	if circuit.purpose == purposeRenewal {
+		guess.suspects[rulePhase] = c.findNodesInPhase(circuit)
+		return
+	}
+	for kind := range actionCount {
+		guess.suspects[ruleAction+rule(kind)] = c.matchActions(circuit, kind, nil)
+	}
+	departed := c.findDepartedNodes(circuit)
+	if len(departed) > 0 {
+		guess.suspects[ruleDeparture] = departed
+		guess.suspects[ruleReturn] = c.matchActions(circuit, actionConnect, departed)
+	}
+}
+
+// matchActions returns the node whose actions of kind best explain the time of circuit's request. It omits the
+// members' clients, whose requests other rules find. eligible is sorted, and restricts the result unless it is nil.
+func (c *coalition) matchActions(circuit *exitCircuit, kind action, eligible []nodeID) (suspects []nodeID) {
+	type candidate struct {
+		node                    nodeID
+		logDensity, actionCount float64
+	}
+	var candidates []candidate
+	requestTime := circuit.times[eventRequest]
+	model := &c.model.purposes[circuit.purpose]
+	visitedCount := 0
+	for event := range c.actions[kind].iterateNearest(requestTime-model.typicalDelays[kind], maxActionDelay) {
+		if _, isEligible := slices.BinarySearch(eligible, event.node); eligible != nil && !isEligible {
+			continue
+		}
+		index := slices.IndexFunc(candidates, func(other candidate) bool { return other.node == event.node })
+		if index < 0 {
+			index = len(candidates)
+			candidates = append(candidates, candidate{node: event.node})
+		}
+		candidates[index].logDensity += math.Log(model.actionDelays[kind][findBucket(requestTime-event.time)])
+		candidates[index].actionCount++
+		visitedCount++
+		if visitedCount == maxCandidateCount {
+			break
+		}
+	}
+	bestScore := 0.0
+	for _, current := range candidates {
+		score := math.Exp(current.logDensity / current.actionCount)
+		if score <= bestScore || c.sessions.isSubscribed(current.node, requestTime) {
+			continue
+		}
+		score *= c.getOwnerWeight(current.node, circuit)
+		if score > bestScore {
+			suspects, bestScore = []nodeID{current.node}, score
+		}
+	}
+	return suspects
+}
+
+// getOwnerWeight is at most 1. It is lower for a contact of circuit's exit, as far as nodes avoid such exits.
+func (c *coalition) getOwnerWeight(node nodeID, circuit *exitCircuit) float64 {
+	if c.sessions.isContactOfExit(node, circuit) {
+		return c.model.purposes[circuit.purpose].contactWeight
+	}
+	return 1
+}
+
+// findDepartedNodes returns, in ascending order, the nodes whose first missed height is the lowest that circuit covers.
+func (c *coalition) findDepartedNodes(circuit *exitCircuit) []nodeID {
+	for height := circuit.heights.First; height <= circuit.heights.Last; height++ {
+		if nodes := c.departures[height]; len(nodes) > 0 {
+			return nodes
+		}
+	}
+	return nil
+}
+
+// renewalBatch is the renewals of one span at one exit.
+type renewalBatch struct {
+	exitIndex   int32
+	firstHeight uint64
+}
+
+// findNodesInPhase returns the standbys whose connection began at a height that leads to the span of renewal.
+// It returns the exit's own standbys only if there are no others.
+func (c *coalition) findNodesInPhase(renewal *exitCircuit) []nodeID {
+	batch := renewalBatch{renewal.exitIndex, renewal.heights.First}
+	if cached, found := c.nodesInPhase.Load(batch); found {
+		return cached.([]nodeID)
+	}
+	var suspects, contacts []nodeID
+	requestTime := renewal.times[eventRequest]
+	latestStart := batch.firstHeight - min(batch.firstHeight, c.model.renewalOffset)
+	for _, connection := range c.connectionsByPhase[getPhase(latestStart)] {
+		switch {
+		case connection.startHead >= latestStart+onion.GroupLength || !connection.overlaps(requestTime, requestTime):
+		case c.sessions.isSubscribed(connection.node, requestTime):
+		case c.sessions.isContactOfExit(connection.node, renewal):
+			contacts = append(contacts, connection.node)
+		default:
+			suspects = append(suspects, connection.node)
+		}
+	}
+	if len(suspects) == 0 {
+		suspects = contacts
+	}
+	c.nodesInPhase.Store(batch, suspects)
+	return suspects
+}
