@@ -13,7 +13,6 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -62,9 +61,9 @@ func RunServer(ctx context.Context, runtime *service.Runtime, config Config) err
 	case runtime.Self.Role == roster.RoleStorage:
 		return runStorage(ctx, runtime)
 	case !isColluding(config.Timeline, runtime.Self):
-		return linkability.RunRelay(ctx, runtime, relay.Options{}, config.LogDirectory)
+		return linkability.RunRelay(ctx, runtime, config.LogDirectory)
 	default:
-		return runRelay(ctx, runtime, config.Timeline)
+		return runRelay(ctx, runtime, config.Timeline, config.LogDirectory)
 	}
 }
 

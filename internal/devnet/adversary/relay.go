@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
+	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -78,7 +79,18 @@ func (r *colludingRelay) startInterference(ctx context.Context, runtime *service
 	return err
 }
 
-func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline) error {
+func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline, logDirectory string) error {
+	serve := func(ctx context.Context, honest *relay.Relay, serveClient func(lightlink.Conn)) error {
+		return honest.Serve(ctx, relay.Options{}, serveClient)
+	}
+	if linkability.IsRecorded(timeline) {
+		// The recorder is the innermost wrapper, so it also logs the frames that the attack drops on arrival.
+		recorder, err := linkability.NewRecorder(runtime, logDirectory)
+		if err != nil {
+			return err
+		}
+		serve = recorder.Serve
+	}
 	r := newColludingRelay(runtime, timeline)
 	if err := r.startInterference(ctx, runtime); err != nil {
 		return err
@@ -89,7 +101,7 @@ func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.
 	if err != nil {
 		return err
 	}
-	return honest.Serve(ctx, relay.Options{}, func(conn lightlink.Conn) { r.entry.serveClient(conn, honest.ServeClient) })
+	return serve(ctx, honest, func(conn lightlink.Conn) { r.entry.serveClient(conn, honest.ServeClient) })
 }
 
 // startAttack returns once the attack is in force. It lasts for its Duration.

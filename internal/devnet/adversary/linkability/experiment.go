@@ -52,16 +52,39 @@ type experiment struct {
 	runners []*trialRunner
 }
 
-// listExperiments returns the adversaries. Each includes the producer and all storage nodes.
-func listExperiments(known *truth) []*experiment {
-	const unlinkable, measured, control = history.ClaimUnlinkable, history.ClaimMeasured, history.ClaimControl
+// listExperiments returns the adversaries and the control. Each includes the producer and all storage nodes.
+func listExperiments(known *truth, colluderIndices []int) []*experiment {
+	views := known.views
+	model := trainBehaviorModel(views)
+	control := &experiment{
+		name: "all relays", coalitions: listCoalitions(views, len(views), model, false),
+		askerClaim: history.ClaimControl, pairClaim: history.ClaimControl,
+	}
+	if len(colluderIndices) == 0 {
+		return append(listPassiveExperiments(known, model), control)
+	}
+	active := newCoalitionExperiment([]*coalition{newCoalition(views, colluderIndices, model)})
+	active.name += ", active"
+	return []*experiment{active, control}
+}
+
+func newCoalitionExperiment(coalitions []*coalition) *experiment {
+	size, relayCount := len(coalitions[0].members), len(coalitions[0].views)
+	return &experiment{
+		name:       fmt.Sprintf("%d of %d relays (%.0f%%)", size, relayCount, 100*float64(size)/float64(relayCount)),
+		coalitions: coalitions, askerClaim: history.ClaimMeasured, pairClaim: history.ClaimMeasured, isItemized: true,
+	}
+}
+
+func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
+	const unlinkable, measured = history.ClaimUnlinkable, history.ClaimMeasured
 	views, uploadClaim := known.views, history.ClaimBounded
 	for _, recovered := range known.recoveries {
 		if len(recovered.holders.nodes) < minHolderCount {
 			uploadClaim = measured
 		}
 	}
-	model, relayCount := trainBehaviorModel(views), len(views)
+	relayCount := len(views)
 	singles := listCoalitions(views, 1, model, false)
 	experiments := []*experiment{
 		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: history.ClaimBounded, isItemized: true},
@@ -79,13 +102,10 @@ func listExperiments(known *truth) []*experiment {
 	sizes := mapSlice(colludingPercentages, func(percentage int) int { return int(math.Round(float64(percentage*relayCount) / 100)) })
 	for _, size := range slices.Compact(sizes) {
 		if size > 1 {
-			experiments = append(experiments, &experiment{
-				name:       fmt.Sprintf("%d of %d relays (%.0f%%)", size, relayCount, 100*float64(size)/float64(relayCount)),
-				coalitions: listCoalitions(views, size, model, false), askerClaim: measured, pairClaim: measured, isItemized: true,
-			})
+			experiments = append(experiments, newCoalitionExperiment(listCoalitions(views, size, model, false)))
 		}
 	}
-	return append(experiments, &experiment{name: "all relays", coalitions: listCoalitions(views, relayCount, model, false), askerClaim: control, pairClaim: control})
+	return experiments
 }
 
 // listCoalitions returns every distinct run of size consecutive relays, so that
@@ -112,8 +132,7 @@ func listCoalitions(views []*view, size int, model *behaviorModel, seesAllConnec
 }
 
 // runExperiments runs every experiment on every block.
-func runExperiments(known *truth, seed uint64) (results []history.Linkability) {
-	experiments := listExperiments(known)
+func runExperiments(known *truth, experiments []*experiment, seed uint64) (results []history.Linkability) {
 	for index, current := range experiments {
 		for first, guesser := range current.coalitions {
 			random := rand.New(rand.NewPCG(seed, uint64(index*len(known.views)+first)))

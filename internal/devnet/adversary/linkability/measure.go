@@ -42,6 +42,12 @@ func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connect
 			return secret.DeriveSeed(class, height)
 		},
 	}
+	for relayIndex := range network.Relays {
+		groups := run.Timeline.ListGroups(scenario.Node{Role: scenario.RoleRelay, Index: relayIndex})
+		if slices.ContainsFunc(groups, func(group scenario.Group) bool { return group.Collude }) {
+			recording.ColluderIndices = append(recording.ColluderIndices, relayIndex)
+		}
+	}
 	views, err := buildViews(recording)
 	if err != nil {
 		return nil, err
@@ -53,6 +59,8 @@ func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connect
 // Recording is the logs of a finished run, and its ground truth.
 type Recording struct {
 	RelayCount int
+	// ColluderIndices lists the relays that attacked during the run. If there are any, they are the only coalition.
+	ColluderIndices []int
 	// ReadLog calls visit for each observation of a relay, in time order. It is called concurrently.
 	ReadLog     func(relayIndex int, visit func(Observation)) error
 	Connections []scenario.Connection
@@ -90,7 +98,7 @@ func analyzeViews(views []*view, recording Recording) ([]history.Linkability, er
 	if err != nil {
 		return nil, err
 	}
-	return runExperiments(known, recording.TrialSeed), nil
+	return runExperiments(known, listExperiments(known, recording.ColluderIndices), recording.TrialSeed), nil
 }
 
 // addressIndex lists the connections from each socket address.

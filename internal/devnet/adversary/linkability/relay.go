@@ -18,30 +18,46 @@ import (
 // Behavior is the behavior of a scenario group whose relays call RunRelay.
 const Behavior = "record"
 
-// RunRelay runs the honest relay behind recording wrappers until ctx ends. The
-// log goes to logDirectory, which is this relay's own, and anyone may download it.
-func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, logDirectory string) error {
+// Recorder logs what one relay observes. Anyone may download the log.
+type Recorder struct{ log *observationLog }
+
+// NewRecorder replaces runtime.Mesh with a recording wrapper. logDirectory is this relay's own.
+func NewRecorder(runtime *service.Runtime, logDirectory string) (*Recorder, error) {
 	log, err := openLog(logDirectory)
 	if err != nil {
-		return fmt.Errorf("open observation log: %w", err)
+		return nil, fmt.Errorf("open observation log: %w", err)
 	}
 	log.add(Observation{Kind: RelayStarted}, nil)
 	runtime.Mesh.HandleRequest(kindReadLog, transport.RequestOptions{MaxSize: readRequestSize, Public: true}, log.handleRead)
 	runtime.Mesh = newRecordingMesh(runtime, log)
+	return &Recorder{log}, nil
+}
+
+// Serve is recorded.Serve with a recording wrapper around each connection. It closes the log when ctx ends.
+func (r *Recorder) Serve(ctx context.Context, recorded *relay.Relay, serveClient func(lightlink.Conn)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.log.run(ctx) })
+	group.Go(func() error {
+		return recorded.Serve(ctx, relay.Options{}, func(conn lightlink.Conn) {
+			r.log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
+			serveClient(recordingConn{conn, r.log})
+			r.log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
+		})
+	})
+	return group.Wait()
+}
+
+// RunRelay runs the honest relay behind a Recorder until ctx ends.
+func RunRelay(ctx context.Context, runtime *service.Runtime, logDirectory string) error {
+	recorder, err := NewRecorder(runtime, logDirectory)
+	if err != nil {
+		return err
+	}
 	honest, err := relay.New(runtime)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return log.run(ctx) })
-	group.Go(func() error {
-		return honest.Serve(ctx, options, func(conn lightlink.Conn) {
-			log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
-			honest.ServeClient(recordingConn{conn, log})
-			log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
-		})
-	})
-	return group.Wait()
+	return recorder.Serve(ctx, honest, honest.ServeClient)
 }
 
 // recordingConn logs the polls, subscriptions, circuit requests and uploads of one light node.
