@@ -11,6 +11,8 @@ save them, and both may cost anonymity.
 the light node checks each sample's bytes. A path of two relays has only the exit's layer. The clock is simulated (25 ms batches, links of 5 to 50 ms),
 and the devnet's guesser attacks the resulting logs. A span of 1 also subscribes ahead, so it adds no round trip.
 
+The figures below are from 680bb75, with 32 circuits per node. The program now builds 8, whose seeds last four heights at any span.
+
 ```sh
 cd experiments
 go run ./circuits -span 32 -path 3                                          # linkability

@@ -16,8 +16,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// sampleSize is the size of a cell of an 8 MiB block with its proof.
-const sampleSize = 544
+// replySize is the size of one class's cells of an 8 MiB block, with their proofs.
+const replySize = onion.ShardsPerClass * 544
 
 // stopwatch charges consecutive periods to counters.
 type stopwatch struct {
@@ -52,15 +52,15 @@ func (n *network) runCircuit(c *circuit) error {
 	if !c.isStartUp {
 		n.requestBytes.Add(int64(len(entryLayer)))
 	}
-	relayKeys.Exit, c.openedSeed = exitKey, subscription.Seed
+	relayKeys.Exit, c.openedSeeds = exitKey, linkability.EncodeSeeds(&subscription)
 	c.entryTag, c.exitTag = linkability.ComputeTag(entryLayer), linkability.ComputeTag(exitLayer[:])
 	return n.sendReplies(c, &lightKeys, &relayKeys)
 }
 
 // sendThroughMiddle is the product's request: a layer for the middle around a layer for the exit.
 func (n *network) sendThroughMiddle(request onion.Request, lightKeys, relayKeys *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
-	sealed := onion.SealRequests(n.roster, []onion.Request{request})[0]
-	layer, keys := sealed.Layer, sealed.Keys
+	middle, exit := onion.Encapsulate(n.roster, request.Middle), onion.Encapsulate(n.roster, request.Exit)
+	layer, keys := request.Seal(n.roster, middle, exit)
 	watch.chargeTime(&n.lightNanoseconds)
 	forward, middleKey, err := layer.Open(n.roster, n.keys[request.Middle].Onion, request.Entry, request.Heights)
 	*lightKeys, relayKeys.Middle = keys, middleKey
@@ -69,16 +69,21 @@ func (n *network) sendThroughMiddle(request onion.Request, lightKeys, relayKeys 
 
 // sendThroughEntry seals the exit's layer alone, which the entry forwards unchanged.
 func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Keys, watch *stopwatch) ([]byte, *onion.ExitLayer, error) {
-	info := binary.BigEndian.AppendUint16(append([]byte("dasnet/1 exit"), n.roster.ID[:]...), uint16(request.Entry))
+	binding := binary.BigEndian.AppendUint16(append([]byte("dasnet/2 exit"), n.roster.ID[:]...), uint16(request.Entry))
 	recipient, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(n.roster.Relays[request.Exit].OnionKey.Bytes())
 	if err != nil {
 		return nil, nil, err
 	}
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), request.Heights.Append(info))
+	encapsulatedKey, sender, err := hpke.NewSender(
+		recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("dasnet/2 layer"))
 	if err != nil {
 		return nil, nil, err
 	}
-	ciphertext, err := sender.Seal(nil, append([]byte{byte(request.ShardIndex)}, request.Seed[:]...))
+	plaintext := []byte{byte(request.Class)}
+	for _, seed := range request.Seeds {
+		plaintext = append(plaintext, seed[:]...)
+	}
+	ciphertext, err := sender.Seal(request.Heights.Append(binding), plaintext)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,10 +94,10 @@ func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Ke
 	return layer[:], &layer, err
 }
 
-// sendReplies sends a sample of each block of the span, even after the light node has left.
+// sendReplies sends the samples of each block of the span, even after the light node has left.
 func (n *network) sendReplies(c *circuit, lightKeys, relayKeys *onion.Keys) error {
-	sample := bytes.Repeat(c.Seed[:], sampleSize/len(c.Seed))
-	var buffers [3][2 * sampleSize]byte
+	sample := bytes.Repeat(c.Seeds[0][:], replySize/len(onion.Seed{}))
+	var buffers [3][2 * replySize]byte
 	watch := &stopwatch{start: time.Now()}
 	for height := c.Heights.First; height <= min(c.Heights.Last, uint64(n.blockCount)); height++ {
 		var hash header.Hash

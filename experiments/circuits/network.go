@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// batchDelay is how long a relay collects requests or statuses before it sends them.
+	// batchDelay is how long a relay collects requests before it sends them.
 	batchDelay = 25 * time.Millisecond
 	// renewalReleaseDelay is when, after a block, the relay before the exit sends the renewals for the next one.
 	renewalReleaseDelay = 2500 * time.Millisecond
@@ -49,13 +49,11 @@ type circuit struct {
 	address   string
 	departure history.Time
 	isStartUp bool
-	// time is when the request, and later its status, is at its current relay.
+	// time is when the request is at its current relay.
 	time history.Time
-	// releaseTime is when the request left for the exit.
-	releaseTime history.Time
 
 	entryTag, exitTag linkability.Tag
-	openedSeed        onion.Seed
+	openedSeeds       []byte
 }
 
 func simulateNetwork(c config) (*network, error) {
@@ -81,7 +79,6 @@ func simulateNetwork(c config) (*network, error) {
 		return nil, err
 	}
 	n.logRequests()
-	n.logStatuses()
 	return n, nil
 }
 
@@ -123,27 +120,9 @@ func (n *network) logRequests() {
 		n.delayUntilRelease()
 	}
 	for id, c := range n.circuits {
-		c.releaseTime = c.time
 		n.crossLink(c, c.Middle, c.Exit)
 		n.logItem(c.Exit, linkability.ExitReceivedRequests, c.time, c.Middle,
-			linkability.Item{CircuitID: uint64(id), Tag: c.exitTag, Heights: c.Heights, Seed: c.openedSeed[:]})
-	}
-}
-
-func (n *network) logStatuses() {
-	for id, c := range n.circuits {
-		n.logItem(c.Exit, linkability.ExitSentStatuses, c.time, c.Middle, linkability.Item{CircuitID: uint64(id)})
-		n.crossLink(c, c.Exit, c.Middle)
-		if !c.isStartUp && c.Heights.Len() == n.spanLength && c.releaseTime < getBlockTime(c.Heights.First) {
-			c.time = c.releaseTime // The relay before the exit confirms a renewal itself.
-		}
-	}
-	if n.pathLength == 3 {
-		n.delayUntilBatch(func(c *circuit) int { return c.Middle })
-	}
-	for id, c := range n.circuits {
-		n.crossLink(c, c.Middle, c.Entry)
-		n.logItem(c.Entry, linkability.EntryReceivedStatuses, c.time, c.Middle, linkability.Item{CircuitID: uint64(id)})
+			linkability.Item{CircuitID: uint64(id), Tag: c.exitTag, Heights: c.Heights, Seeds: c.openedSeeds})
 	}
 }
 
@@ -181,7 +160,7 @@ func (n *network) crossLink(c *circuit, senderIndex, receiverIndex int) {
 
 func (n *network) measureLinkability() ([]history.Linkability, error) {
 	return linkability.Analyze(linkability.Recording{
-		RelayCount: n.relayCount, SpanLength: n.spanLength, Connections: n.connections, DeriveSeed: n.deriveSeed, TrialSeed: n.seed,
+		RelayCount: n.relayCount, Connections: n.connections, DeriveSeed: deriveSeed, TrialSeed: n.seed,
 		ReadLog: func(relayIndex int, visit func(linkability.Observation)) error {
 			slices.SortStableFunc(n.logs[relayIndex], func(a, b linkability.Observation) int { return cmp.Compare(a.Time, b.Time) })
 			for _, observed := range n.logs[relayIndex] {

@@ -10,9 +10,10 @@ import (
 
 func TestEveryDesignDeliversSamplesAndIsTracedByAllRelays(t *testing.T) {
 	for _, design := range []struct{ spanLength, pathLength, expectedRequestBytes int }{
-		{32, 3, onion.MiddleLayerSize}, {32, 2, onion.ExitLayerSize}, {1, 3, 32 * onion.MiddleLayerSize}, {1, 2, 32 * onion.ExitLayerSize},
+		{32, 3, onion.ClassCount * onion.MiddleLayerSize / 32}, {32, 2, onion.ClassCount * onion.ExitLayerSize / 32},
+		{1, 3, onion.ClassCount * onion.MiddleLayerSize}, {1, 2, onion.ClassCount * onion.ExitLayerSize},
 	} {
-		c := config{spanLength: design.spanLength, pathLength: design.pathLength, relayCount: 6, lightCount: 10, blockCount: 3}
+		c := config{spanLength: design.spanLength, pathLength: design.pathLength, relayCount: 6, lightCount: 10, blockCount: 4}
 		simulated, err := simulateNetwork(c)
 		if err != nil {
 			t.Fatalf("%+v: %v", design, err)

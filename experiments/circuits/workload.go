@@ -11,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
@@ -24,16 +23,16 @@ func getBlockTime(height uint64) history.Time {
 	return history.Time(0).Add(time.Duration(height+1) * blockInterval)
 }
 
-// findSpan returns the span that contains height. Spans are staggered by shard.
-func (c config) findSpan(shardIndex int, height uint64) onion.HeightRange {
+// findSpan returns the span that contains height. Spans are staggered by class.
+func (c config) findSpan(class onion.Class, height uint64) onion.HeightRange {
 	spanLength := uint64(c.spanLength)
-	last := height + spanLength - 1 - (height+uint64(shardIndex))%spanLength
+	last := height + spanLength - 1 - (height+uint64(class)*onion.GroupLength)%spanLength
 	return onion.HeightRange{First: max(last, spanLength) - spanLength + 1, Last: last}
 }
 
-func (c config) deriveSeed(node history.LightID, shardIndex int, height uint64) onion.Seed {
-	input := binary.BigEndian.AppendUint32([]byte{byte(shardIndex)}, uint32(node))
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(input, c.findSpan(shardIndex, height).Last))
+func deriveSeed(node history.LightID, class onion.Class, height uint64) onion.Seed {
+	input := binary.BigEndian.AppendUint32([]byte{byte(class)}, uint32(node))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(input, height/onion.GroupLength))
 	return onion.Seed(digest[:])
 }
 
@@ -59,20 +58,22 @@ func (n *network) planLightNode(node history.LightID, arrival, departure history
 	n.connections = append(n.connections, scenario.Connection{Time: arrival, Light: node, LocalAddress: address})
 	n.logs[entryIndex] = append(n.logs[entryIndex],
 		linkability.Observation{Kind: linkability.EntryConnected, Time: arrival, Address: address},
+		linkability.Observation{Kind: linkability.EntryReceivedSubscription, Time: arrival, Address: address},
 		linkability.Observation{Kind: linkability.EntryDisconnected, Time: departure, Address: address})
-	// Consecutive shards use distinct exits.
+	// Consecutive classes use distinct exits.
 	exitOrder := slices.DeleteFunc(n.random.Perm(n.relayCount), func(index int) bool { return index == entryIndex })
+	deriveOwnSeed := func(class onion.Class, height uint64) onion.Seed { return deriveSeed(node, class, height) }
 	head := uint64(arrival.Sub(getBlockTime(0)) / blockInterval)
-	for shardIndex := range square.ShardCount {
+	for class := range onion.Class(onion.ClassCount) {
 		first, sendTime := max(head, 1), arrival
 		for sendTime < departure {
-			path := onion.Path{Entry: entryIndex, Middle: entryIndex, Exit: exitOrder[shardIndex%len(exitOrder)]}
+			path := onion.Path{Entry: entryIndex, Middle: entryIndex, Exit: exitOrder[int(class)%len(exitOrder)]}
 			for n.pathLength == 3 && (path.Middle == path.Entry || path.Middle == path.Exit) {
 				path.Middle = n.random.IntN(n.relayCount)
 			}
-			heights := onion.HeightRange{First: first, Last: n.findSpan(shardIndex, first).Last}
+			heights := onion.HeightRange{First: first, Last: n.findSpan(class, first).Last}
 			n.circuits = append(n.circuits, &circuit{
-				Request: onion.Request{Path: path, Heights: heights, Subscription: onion.Subscription{ShardIndex: shardIndex, Seed: n.deriveSeed(node, shardIndex, first)}},
+				Request: onion.Request{Path: path, Subscription: onion.NewSubscription(class, heights, deriveOwnSeed)},
 				address: address, time: sendTime, departure: departure, isStartUp: sendTime < getBlockTime(1),
 			})
 			first, sendTime = heights.Last+1, max(arrival, n.drawTime(getBlockTime(heights.Last), renewalWindow))

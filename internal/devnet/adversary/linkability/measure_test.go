@@ -141,7 +141,7 @@ func (r *syntheticRun) addCircuit(client scenario.Connection, class onion.Class,
 	r.addObservation(path.Entry, Observation{Kind: EntrySentRequests, Time: client.Time, PeerIndex: path.Middle}, Item{CircuitID: id, Tag: outerTag})
 	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
 	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
-		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seeds: encodeSeeds(&requested)})
+		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seeds: EncodeSeeds(&requested)})
 }
 
 // getBlockTime applies to the blocks that precede the requests of a protocol with joinPhase.

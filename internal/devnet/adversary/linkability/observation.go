@@ -81,8 +81,8 @@ func ComputeTag(parts ...[]byte) Tag {
 	return Tag(binary.BigEndian.Uint64(digest[:]))
 }
 
-// encodeSeeds returns the value of Item.Seeds for subscription.
-func encodeSeeds(subscription *onion.Subscription) (encoded []byte) {
+// EncodeSeeds returns the value of Item.Seeds for subscription.
+func EncodeSeeds(subscription *onion.Subscription) (encoded []byte) {
 	heights := subscription.Heights
 	groupCount := heights.Last/onion.GroupLength - heights.First/onion.GroupLength + 1
 	for _, seed := range subscription.Seeds[:groupCount] {
