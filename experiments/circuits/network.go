@@ -122,7 +122,7 @@ func (n *network) logRequests() {
 	for id, c := range n.circuits {
 		n.crossLink(c, c.Middle, c.Exit)
 		n.logItem(c.Exit, linkability.ExitReceivedRequests, c.time, c.Middle,
-			linkability.Item{CircuitID: uint64(id), Tag: c.exitTag, Heights: c.Heights, Seeds: c.openedSeeds})
+			linkability.Item{CircuitID: uint64(id), Tag: c.exitTag, Heights: c.Heights, Class: c.Class, Seeds: c.openedSeeds})
 	}
 }
 

@@ -26,7 +26,7 @@ func getBlockTime(height uint64) history.Time {
 // findSpan returns the span that contains height. Spans are staggered by class.
 func (c config) findSpan(class onion.Class, height uint64) onion.HeightRange {
 	spanLength := uint64(c.spanLength)
-	last := height + spanLength - 1 - (height+uint64(class)*onion.GroupLength)%spanLength
+	last := height + spanLength - 1 - (height+onion.SpanLength-uint64(class)*onion.GroupLength)%spanLength
 	return onion.HeightRange{First: max(last, spanLength) - spanLength + 1, Last: last}
 }
 

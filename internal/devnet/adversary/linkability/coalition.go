@@ -17,8 +17,8 @@ type coalition struct {
 	model          *behaviorModel
 	*contactIndex
 	sessions sessionIndex
-	// nodesInPhase caches findNodesInPhase.
-	nodesInPhase sync.Map
+	// joinedNodes caches findJoinedNodes.
+	joinedNodes sync.Map
 	// sendersByRoute caches listSendersToExit.
 	sendersByRoute sync.Map
 }

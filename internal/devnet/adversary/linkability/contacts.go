@@ -20,11 +20,6 @@ const (
 	actionCount
 )
 
-// phaseCount is the number of groups in a span. Consecutive renewals start at groups that are congruent modulo it.
-const phaseCount = onion.SpanLength / onion.GroupLength
-
-func getPhase(height uint64) int { return int(height / onion.GroupLength % phaseCount) }
-
 type actionEvent struct {
 	time history.Time
 	node nodeID
@@ -35,12 +30,12 @@ type contactIndex struct {
 	actions [actionCount]timeline
 	// departures lists nodes by the first height that they missed after a disconnection.
 	departures map[uint64][]nodeID
-	// connectionsByPhase lists connections by the phase of their startHead.
-	connectionsByPhase [phaseCount][]*session
+	// connectionsByGroup lists connections by the group of their startHead.
+	connectionsByGroup map[uint64][]*session
 }
 
 func indexContacts(views []*view) *contactIndex {
-	index := &contactIndex{departures: map[uint64][]nodeID{}}
+	index := &contactIndex{departures: map[uint64][]nodeID{}, connectionsByGroup: map[uint64][]*session{}}
 	for kind := range actionCount {
 		events := slices.Concat(mapSlice(views, func(relay *view) []actionEvent { return relay.actions[kind] })...)
 		slices.SortStableFunc(events, func(a, b actionEvent) int { return cmp.Compare(a.time, b.time) })
@@ -55,8 +50,8 @@ func indexContacts(views []*view) *contactIndex {
 			}
 			missedHeight := connection.endHead + 1
 			index.departures[missedHeight] = append(index.departures[missedHeight], connection.node)
-			phase := getPhase(connection.startHead)
-			index.connectionsByPhase[phase] = append(index.connectionsByPhase[phase], connection)
+			group := connection.startHead / onion.GroupLength
+			index.connectionsByGroup[group] = append(index.connectionsByGroup[group], connection)
 		}
 	}
 	for _, nodes := range index.departures {

@@ -14,8 +14,8 @@ const (
 	ruleTrace rule = iota
 	// ruleTiming matches the middle, the heights and the times at an entry with those at an exit.
 	ruleTiming
-	// rulePhase suspects the standbys that connected at a height from which the range of a renewal follows.
-	rulePhase
+	// ruleJoinHeight suspects the standbys that connected at a height from which the start of a renewal follows.
+	ruleJoinHeight
 	// ruleDeparture suspects the former contacts whose backlog starts where an unscheduled request does.
 	ruleDeparture
 	// ruleReturn suspects the one of those whose new connections best match the time of the request.

@@ -19,7 +19,7 @@ const (
 func (c *coalition) guessContact(guess *askerGuess) {
 	circuit := findMostRevealing(guess.circuits)
 	if circuit.purpose == purposeRenewal {
-		guess.suspects[rulePhase] = c.findNodesInPhase(circuit)
+		guess.suspects[ruleJoinHeight] = c.findJoinedNodes(circuit)
 		return
 	}
 	for kind := range actionCount {
@@ -91,26 +91,24 @@ func (c *coalition) findDepartedNodes(circuit *exitCircuit) []nodeID {
 	return nil
 }
 
-// renewalBatch is the renewals of one span at one exit.
+// renewalBatch is the renewals with one first height at one exit.
 type renewalBatch struct {
 	exitIndex   int32
 	firstHeight uint64
 }
 
-// findNodesInPhase returns the standbys whose connection began at a height that leads to the span of renewal.
+// findJoinedNodes returns the standbys whose first renewal should start at the same height as renewal.
 // It returns the exit's own standbys only if there are no others.
-func (c *coalition) findNodesInPhase(renewal *exitCircuit) []nodeID {
+func (c *coalition) findJoinedNodes(renewal *exitCircuit) []nodeID {
 	batch := renewalBatch{renewal.exitIndex, renewal.heights.First}
-	if cached, found := c.nodesInPhase.Load(batch); found {
+	if cached, found := c.joinedNodes.Load(batch); found {
 		return cached.([]nodeID)
 	}
 	var suspects, contacts []nodeID
 	requestTime := renewal.times[eventRequest]
-	latestStart := batch.firstHeight - min(batch.firstHeight, c.model.renewalOffset)
-	for _, connection := range c.connectionsByPhase[getPhase(latestStart)] {
+	for _, connection := range c.connectionsByGroup[batch.firstHeight/onion.GroupLength-c.model.renewalOffset] {
 		switch {
-		case connection.startHead >= latestStart+onion.GroupLength || !connection.overlaps(requestTime, requestTime):
-		case c.sessions.isSubscribed(connection.node, requestTime):
+		case !connection.overlaps(requestTime, requestTime) || c.sessions.isSubscribed(connection.node, requestTime):
 		case c.sessions.isContactOfExit(connection.node, renewal):
 			contacts = append(contacts, connection.node)
 		default:
@@ -120,6 +118,6 @@ func (c *coalition) findNodesInPhase(renewal *exitCircuit) []nodeID {
 	if len(suspects) == 0 {
 		suspects = contacts
 	}
-	c.nodesInPhase.Store(batch, suspects)
+	c.joinedNodes.Store(batch, suspects)
 	return suspects
 }

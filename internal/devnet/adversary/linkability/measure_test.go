@@ -19,7 +19,7 @@ import (
 
 const (
 	testRelayCount, testNodeCount, testHead = 12, 120, 8
-	testPhaseCount                          = 4
+	joinGroupCount                          = 4
 	// tracedRate and endsRate are the fractions of paths whose three relays, and whose two ends, are among 4 given relays.
 	tracedRate, endsRate = 4.0 * 3 * 2 / (12 * 11 * 10), 4.0 * 3 / (12 * 11)
 )
@@ -34,8 +34,8 @@ type leaks struct {
 	standbyCount int
 	// standbyExits lets a node use those relays as exits.
 	standbyExits bool
-	// joinPhase makes the nodes connect at different heights, each of which determines the range of their renewals.
-	joinPhase bool
+	// joinHeight makes the nodes connect at different heights, each of which determines the start of their renewals.
+	joinHeight bool
 	// releaseTiming makes exits release each upload on arrival.
 	releaseTiming bool
 	// distinctUploadExits gives each of a node's uploads another exit.
@@ -66,12 +66,11 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 	}
 	joinedAt, dialedAt := history.Time(1), start
 	heights := onion.HeightRange{First: 1, Last: testHead}
-	if r.joinPhase {
-		joinHeight := onion.GroupLength * (1 + random.Uint64N(testPhaseCount))
+	if r.joinHeight {
+		joinHeight := onion.GroupLength * (1 + random.Uint64N(joinGroupCount))
 		joinedAt = getBlockTime(joinHeight) + 1
 		dialedAt = joinedAt
-		heights.First = joinHeight + testPhaseCount*onion.GroupLength
-		heights.Last = heights.First + onion.SpanLength - 1
+		heights.First = joinHeight + joinGroupCount*onion.GroupLength
 	}
 	connection := scenario.Connection{Time: start, Light: node, LocalAddress: fmt.Sprint(node)}
 	r.connections = append(r.connections, connection)
@@ -103,6 +102,9 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 		return onion.Path{Entry: entryIndex, Middle: others[0], Exit: others[1]}
 	}
 	for class := range onion.Class(onion.ClassCount) {
+		if r.joinHeight {
+			heights.Last = heights.First + (uint64(class)*onion.GroupLength-heights.First-1)%onion.SpanLength
+		}
 		r.addCircuit(connection, class, heights, drawPath())
 	}
 	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
@@ -141,10 +143,10 @@ func (r *syntheticRun) addCircuit(client scenario.Connection, class onion.Class,
 	r.addObservation(path.Entry, Observation{Kind: EntrySentRequests, Time: client.Time, PeerIndex: path.Middle}, Item{CircuitID: id, Tag: outerTag})
 	r.addObservation(path.Middle, Observation{Kind: MiddleReceivedRequests, Time: client.Time, PeerIndex: path.Entry}, Item{Tag: outerTag, InnerTag: innerTag})
 	r.addObservation(path.Exit, Observation{Kind: ExitReceivedRequests, Time: client.Time.Add(50 * time.Millisecond), PeerIndex: path.Middle},
-		Item{CircuitID: id, Tag: innerTag, Heights: heights, Seeds: EncodeSeeds(&requested)})
+		Item{CircuitID: id, Tag: innerTag, Heights: heights, Class: class, Seeds: EncodeSeeds(&requested)})
 }
 
-// getBlockTime applies to the blocks that precede the requests of a protocol with joinPhase.
+// getBlockTime applies to the blocks that precede the requests of a protocol with joinHeight.
 func getBlockTime(height uint64) history.Time {
 	return history.Time(0).Add(time.Duration(height) * time.Second)
 }
@@ -157,11 +159,11 @@ func generateRecording(faults leaks, relayCount int, nodeCount history.LightID) 
 	for relayIndex := range relayCount {
 		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: 2, Height: 1})
 		head := uint64(testHead)
-		if faults.joinPhase {
-			for height := uint64(2); height <= testPhaseCount*onion.GroupLength; height++ {
+		if faults.joinHeight {
+			for height := uint64(2); height <= joinGroupCount*onion.GroupLength; height++ {
 				run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: getBlockTime(height), Height: height})
 			}
-			head = 2 * onion.SpanLength
+			head = (2*joinGroupCount + 1) * onion.GroupLength
 		}
 		run.addObservation(relayIndex, Observation{Kind: ExitSentReplies, Time: history.Time(0).Add(time.Hour), Height: head})
 		slices.SortStableFunc(run.logs[relayIndex], func(a, b Observation) int { return cmp.Compare(a.Time, b.Time) })
@@ -190,6 +192,8 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 	// of the circuits whose exit is one of 4 given relays while one of the other 3 is among the 5 contacts.
 	const standbyRate, strangerChance = 4.0 / 11, 12.0 / 7 / testNodeCount
 	const contactRate = 4.0 / 12 * (1 - 6.0*5*4/(11*10*9))
+	// With joinHeight, the 17 heights have as many cells as 11 heights for which all nodes ask.
+	const joinChance = 17.0 / 11 * strangerChance
 	type expectation struct {
 		coalition        string
 		question         history.Question
@@ -209,9 +213,9 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{requestTiming: true, standbyCount: 4}: {
 			{served, asker, 0.8 * strangerChance, 1.2 * strangerChance}, {third, asker, 0.9 * contactRate, 1.1 * contactRate},
 		},
-		{joinPhase: true, standbyCount: 4, standbyExits: true}: {{served, asker, 0.8 * testPhaseCount * chance, 1}},
-		{joinPhase: true, standbyCount: 4}:                     {{served, asker, strangerChance, 1.6 * strangerChance}},
-		{distinctUploadExits: true}:                            {{uploaded, pair, 0.53, 0.56}},
+		{joinHeight: true, standbyCount: 4, standbyExits: true}: {{served, asker, 1.4 * joinChance, 1}},
+		{joinHeight: true, standbyCount: 4}:                     {{served, asker, 0.8 * joinChance, 1.2 * joinChance}},
+		{distinctUploadExits: true}:                             {{uploaded, pair, 0.53, 0.56}},
 	} {
 		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
 			t.Parallel()

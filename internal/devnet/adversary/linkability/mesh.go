@@ -122,6 +122,7 @@ func (m *recordingMesh) describeRequests(observed Observation, requests []relayp
 			opened, _, err := layer.Open(network, key, observed.PeerIndex, request.Heights)
 			if err == nil {
 				items[index].Heights = request.Heights
+				items[index].Class = opened.Class
 				items[index].Seeds = EncodeSeeds(&opened)
 			}
 		}

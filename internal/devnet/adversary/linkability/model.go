@@ -11,8 +11,7 @@ import (
 // learns them from light nodes of its own; they say nothing about any one circuit.
 type behaviorModel struct {
 	purposes [purposeCount]purposeModel
-	// renewalOffset is the most frequent distance in heights, modulo a span, from the
-	// group in which a node connects to the first height of one of its renewals.
+	// renewalOffset is the most frequent number of groups from a node's connection to the start of its first renewals.
 	renewalOffset uint64
 }
 
@@ -34,7 +33,7 @@ func trainBehaviorModel(views []*view) *behaviorModel {
 	model := new(behaviorModel)
 	everyone := coalition{views: views, sessions: indexSessions(views)}
 	actions := indexActionTimes(views)
-	var offsetCounts [phaseCount]int
+	var offsetCounts [onion.SpanLength / onion.GroupLength]int
 	for _, exit := range views {
 		for _, circuit := range exit.exitCircuits {
 			_, origin := everyone.traceCircuit(circuit)
@@ -43,15 +42,16 @@ func trainBehaviorModel(views []*view) *behaviorModel {
 			}
 			isContact := everyone.sessions.isContactOfExit(origin.node, circuit)
 			model.purposes[circuit.purpose].countCircuit(origin, circuit, actions[origin.node], isContact)
-			if circuit.purpose == purposeRenewal {
-				offsetCounts[(getPhase(circuit.heights.First)+phaseCount-getPhase(origin.startHead))%phaseCount]++
+			offset := circuit.heights.First/onion.GroupLength - origin.startHead/onion.GroupLength
+			if circuit.purpose == purposeRenewal && offset < uint64(len(offsetCounts)) {
+				offsetCounts[offset]++
 			}
 		}
 	}
 	for index := range model.purposes {
 		model.purposes[index].normalize()
 	}
-	model.renewalOffset = uint64(slices.Index(offsetCounts[:], slices.Max(offsetCounts[:]))) * onion.GroupLength
+	model.renewalOffset = uint64(slices.Index(offsetCounts[:], slices.Max(offsetCounts[:])))
 	return model
 }
 

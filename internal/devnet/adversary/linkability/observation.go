@@ -62,7 +62,9 @@ type Item struct {
 	Tag Tag
 	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
 	InnerTag Tag
-	// Seeds is what an exit decrypted from the request: one onion.Seed for each group that Heights overlaps.
+	// Class and Seeds are what an exit decrypted from the request.
+	Class onion.Class
+	// Seeds holds one onion.Seed for each group that Heights overlaps.
 	Seeds []byte
 	// Block identifies the header of an upload or a released cell.
 	Block Tag

@@ -21,7 +21,7 @@ const (
 // eventTimes is zero for an event that did not occur.
 type eventTimes [eventCount]history.Time
 
-// purpose is why a circuit was built, as its exit infers from its heights.
+// purpose is why a circuit was built, as its exit infers from its class and heights.
 // A larger value tends to have a smaller anonymity set.
 type purpose uint8
 
@@ -33,13 +33,14 @@ const (
 	purposeCount
 )
 
-func inferPurpose(heights onion.HeightRange, head uint64) purpose {
+func inferPurpose(class onion.Class, heights onion.HeightRange, head uint64) purpose {
+	endsOnSchedule := (heights.Last+1-uint64(class)*onion.GroupLength)%onion.SpanLength == 0
 	switch {
 	case head == 0:
 		return purposeStartUp
 	case heights.First+1 < head:
 		return purposeCatchUp
-	case heights.First > head && heights.Len() == onion.SpanLength:
+	case heights.First > head && heights.First%onion.GroupLength == 0 && endsOnSchedule:
 		return purposeRenewal
 	}
 	return purposeJoin

@@ -154,7 +154,7 @@ func (b *viewBuilder) addExitFrame(observed Observation) {
 func (b *viewBuilder) addExitCircuit(middleIndex int, request Item) *exitCircuit {
 	circuit := &exitCircuit{
 		cohort: cohort{middleIndex, request.Heights}, tag: request.Tag,
-		exitIndex: b.relayIndex, purpose: inferPurpose(request.Heights, b.head),
+		exitIndex: b.relayIndex, purpose: inferPurpose(request.Class, request.Heights, b.head),
 	}
 	circuit.seeds = make([]onion.Seed, len(request.Seeds)/len(onion.Seed{}))
 	for index := range circuit.seeds {
