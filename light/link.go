@@ -34,20 +34,22 @@ func (n *Node) startLink(relayIndex int) *link {
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		l.setConn(conn)
-		// The dial has grown this goroutine's stack, which an idle connection must not keep.
-		n.goroutines.Go(func() { n.endLink(l, n.readLink(l, conn)) })
+		n.startRead(l, conn)
 	})
 	return l
 }
 
-func (n *Node) readLink(l *link, conn lightlink.Conn) error {
-	for {
+// startRead awaits each message on a new goroutine, because a dial or a step grows the stack, which an idle connection would keep.
+func (n *Node) startRead(l *link, conn lightlink.Conn) {
+	n.goroutines.Go(func() {
 		data, err := conn.Read()
 		if err != nil {
-			return err
+			n.endLink(l, err)
+			return
 		}
 		n.runStep(l, func(now time.Time) { n.sampler.HandleData(now, l.relayIndex, data) })
-	}
+		n.startRead(l, conn)
+	})
 }
 
 func (n *Node) endLink(l *link, err error) {

@@ -54,7 +54,9 @@ type sampling struct {
 	// Bit i of these masks is for shard i. storedShards is the value of verifiedShards at the last write.
 	requestedShards, verifiedShards, storedShards uint32
 	// samples holds the verified samples that rank highest for retention.
-	samples        [square.ShardCount][]byte
+	samples [square.ShardCount][]byte
+	// servingRelays holds the relays of the circuits that delivered samples.
+	servingRelays  []int
 	reportedReason string
 	failureCount   int
 	retryAt        time.Time
@@ -163,6 +165,7 @@ func (s *Sampler) startSampling(b *block, announcement *lightproto.Announcement)
 		s.evictPendingBlock()
 	}
 	b.sampling = &sampling{header: announcement.Header, shardRoots: &announcement.ShardRoots, startedAt: s.now}
+	b.servingRelays = make([]int, 0, 3*onion.ClassCount)
 	s.pending = slices.Insert(s.pending, s.findPending(b.height), b)
 }
 

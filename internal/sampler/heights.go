@@ -83,7 +83,7 @@ func (s *Sampler) advanceHead(height uint64) {
 		s.raiseFirstHeight(min(height, s.estimateHead()+1))
 	}
 	if s.firstHeight > 0 && s.isFollowed(height) {
-		s.raiseFirstHeight(min(height, s.prunedHeight+1))
+		s.raiseFirstHeight(min(height, s.expiredHeight+1))
 		s.queueHeights(s.head+1, height-1)
 	}
 	s.head = height

@@ -158,10 +158,10 @@ func (s *Sampler) chooseRelay(c *circuit, getPosition func(*circuit) int, getPen
 	return chosenIndex
 }
 
-// takeKey returns a key for one layer to the relay at relayIndex.
-func (s *Sampler) takeKey(relayIndex int) onion.Encapsulation {
+// takeKey returns a key for one layer of c. A renewal is not urgent, and leaves the spare keys.
+func (s *Sampler) takeKey(c *circuit, relayIndex int) onion.Encapsulation {
 	for index, key := range s.spareKeys {
-		if key.RelayIndex == relayIndex {
+		if key.RelayIndex == relayIndex && !c.isRenewal {
 			s.spareKeys = slices.Delete(s.spareKeys, index, index+1)
 			return key
 		}

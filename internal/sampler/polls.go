@@ -75,7 +75,7 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	} else {
 		s.handleAnswer(c, status.IsBusy)
 	}
-	s.updateRetainedHeight()
+	s.updatePrunedHeight()
 	return nil
 }
 

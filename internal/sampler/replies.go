@@ -73,6 +73,7 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 	switch {
 	case c.Class.ShardMask()&^b.verifiedShards == 0:
 		c.state = circuitEstablished
+		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
 		c.highestAnswered = max(c.highestAnswered, b.height)
 		if b.isCertified && b.certifiedAt < s.evidence {
 			c.progressAt = s.evidence

@@ -10,17 +10,19 @@ import (
 
 func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 	s := newSimulation(t, 12)
-	// The entry and four relays that are not contacts have kept the block.
-	isHonest := func(relayIndex int) bool { return s.relayRanks[relayIndex] > 0 && s.relayRanks[relayIndex] < 8 }
+	// The entry and three relays that are not contacts have kept the block.
+	isHonest := func(relayIndex int) bool { return s.relayRanks[relayIndex] > 0 && s.relayRanks[relayIndex] < 9 }
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = 5 })
 	s.serveSamples = func(c testCircuit, b *testBlock) []byte {
-		if isHonest(c.Exit) {
+		if c.usesRelay(isHonest) {
 			return make([]byte, len(serveHonestly(c, b)))
 		}
 		return serveHonestly(c, b)
 	}
 	pruned := s.newBlock(3)
 	s.published = append(s.published, pruned)
+	// The entry's false hints make the search for colluders short.
+	s.configureRelays(isHonest, func(relay *testRelay) { relay.isReportedDown = true })
 	s.restartNode()
 	if b := s.blocks[pruned.hash]; b.sampling == nil || b.verifiedShards != allShards {
 		t.Fatalf("block %+v, expected the colluders to serve every sample, but no verdict", b)

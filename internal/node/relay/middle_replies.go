@@ -64,6 +64,11 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 		m.runtime.CountDrop("reply_oversized")
 		return
 	}
+	// A light node takes a forwarded reply as this relay's statement that the block is within retention.
+	if replies.Height <= m.ledger.PrunedHeight() {
+		m.runtime.CountDrop("reply_for_pruned_height")
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.answered = slices.DeleteFunc(append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...), func(circuit *middleCircuit) bool {
