@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
@@ -22,6 +23,9 @@ import (
 // Cluster is a running network of 6 storage nodes and 6 relays.
 type Cluster struct {
 	*storagetest.Cluster
+	// NewRelay creates each relay that the Cluster starts. The default is relay.New.
+	NewRelay func(*service.Runtime) (*relay.Relay, error)
+
 	t         *testing.T
 	listeners sync.Map // From the host:port of a light URL to its *transporttest.Listener.
 }
@@ -29,9 +33,18 @@ type Cluster struct {
 // RunTest runs test in parallel and in simulated time, on a ready Cluster.
 func RunTest(t *testing.T, test func(*testing.T, *Cluster)) {
 	t.Helper()
+	RunCustomTest(t, func(*Cluster) {}, test)
+}
+
+// RunCustomTest is RunTest, and calls configure before any node starts.
+func RunCustomTest(t *testing.T, configure func(*Cluster), test func(*testing.T, *Cluster)) {
+	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{Cluster: storagetest.NewCluster(t, 6), t: t}
+		// A closed link with Hub conditions has a goroutine until its data has arrived.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := &Cluster{Cluster: storagetest.NewCluster(t, 6), NewRelay: relay.New, t: t}
+		configure(c)
 		c.StartNodes(c.Network.ListNodes(roster.RoleProducer, roster.RoleStorage)...)
 		c.StartRelays(c.Relays...)
 		c.WaitUntilReady(c.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)...)
@@ -43,7 +56,7 @@ func RunTest(t *testing.T, test func(*testing.T, *Cluster)) {
 func (c *Cluster) StartRelays(relays ...roster.NodeID) {
 	for _, node := range relays {
 		c.StartCustomNode(node, func(runtime *service.Runtime) []func(context.Context) error {
-			started, err := relay.New(runtime)
+			started, err := c.NewRelay(runtime)
 			c.RequireNoError(err)
 			lightURL, err := url.Parse(c.Network.Relays[node.Index].LightURL)
 			c.RequireNoError(err)
@@ -78,7 +91,9 @@ func (c *Cluster) StartLightNode(config light.Config) *light.Node {
 func (c *Cluster) WaitForStatus(node *light.Node, expected light.Status, blocks ...storagetest.Block) {
 	c.t.Helper()
 	for _, block := range blocks {
-		c.WaitUntil("block "+block.Hash.String()+" is "+expected.String(), func() bool { return node.GetHeaderVerdict(block.Hash).Status == expected })
+		c.WaitUntil("block "+block.Hash.String()+" is "+expected.String(), func() bool {
+			return node.GetHeaderVerdict(block.Hash).Status == expected
+		})
 	}
 }
 
@@ -91,4 +106,13 @@ func (c *Cluster) CertifyBlocks(first, last uint64) []storagetest.Block {
 		time.Sleep(c.Network.MinBlockInterval)
 	}
 	return blocks
+}
+
+// NewMisencodedBlock signs a block with one wrong parity cell.
+func (c *Cluster) NewMisencodedBlock(height uint64) storagetest.Block {
+	c.t.Helper()
+	geometry, cells, err := square.ExtendCells(make([]byte, 8<<10))
+	c.RequireNoError(err)
+	cells[len(cells)-1] ^= 1
+	return c.SignSquare(height, square.CommitCells(geometry, cells))
 }

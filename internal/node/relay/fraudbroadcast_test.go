@@ -1,0 +1,98 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// requireNoticeAndProof waits for the notice of rejected, then requests and verifies the proof.
+func requireNoticeAndProof(t *testing.T, client *rawClient, rejected storagetest.Block) {
+	t.Helper()
+	notice := waitForMessage[*lightproto.FraudNotice](client)
+	if notice.Height != rejected.Header.Height || notice.HeaderHash != rejected.Hash {
+		t.Fatalf("notice %+v, expected height %d and hash %v", notice, rejected.Header.Height, rejected.Hash)
+	}
+	client.sendMessages(&lightproto.GetRecord{HeaderHash: notice.HeaderHash})
+	fraud := waitForMessage[*lightproto.Fraud](client)
+	if err := square.VerifyFraudProof(rejected.Header.Commitment, fraud.Proof); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSubscriberGetsTheProofAndStandbyGetsANotice(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		subscriber := connectRawClient(t, c, 0)
+		formerSubscriber := connectRawClient(t, c, 0)
+		standby := connectStandby(t, c, 0)
+		formerSubscriber.exchangeMessages(&lightproto.Subscribe{IsCancelled: true})
+		rejected := c.NewMisencodedBlock(1)
+		c.DisperseBlock(rejected)
+		pushed := waitForMessage[*lightproto.Fraud](subscriber)
+		c.RequireNoError(square.VerifyFraudProof(rejected.Header.Commitment, pushed.Proof))
+
+		time.Sleep(2 * time.Second)
+		for _, client := range []*rawClient{standby, formerSubscriber} {
+			noticeCount := len(listReceived[*lightproto.FraudNotice](client))
+			proofCount := len(listReceived[*lightproto.Fraud](client))
+			if noticeCount != 1 || proofCount != 0 {
+				t.Fatalf("%d notices and %d proofs 2 s after the push, expected 1 and 0", noticeCount, proofCount)
+			}
+			requireNoticeAndProof(t, client, rejected)
+		}
+	})
+}
+
+func TestRestartedRelaySendsTheNoticeAndTheProof(t *testing.T) {
+	for name, removeSource := range map[string]func(*relaytest.Cluster){
+		"from its disk":  func(c *relaytest.Cluster) { c.StopNodes(c.ListNodes()...) },
+		"from its peers": func(c *relaytest.Cluster) { c.RemovePath("", c.Relays[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				subscriber := connectRawClient(t, c, 0)
+				rejected := c.NewMisencodedBlock(1)
+				c.DisperseBlock(rejected)
+				c.CertifyBlock(2)
+				waitForMessage[*lightproto.Fraud](subscriber)
+				c.StopNodes(c.Relays[0])
+				removeSource(c)
+				c.StartRelays(c.Relays[0])
+				requireNoticeAndProof(t, connectStandby(t, c, 0), rejected)
+			})
+		})
+	}
+}
+
+func TestRejectedBlockHasNoAnnouncementAndNoSamples(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		circuit := client.openCircuits(firstSpan, validPath)[0]
+		rejected := c.NewMisencodedBlock(1)
+		links.forgeReply(rejected) // The entry holds it until it knows the header.
+		c.DisperseBlock(rejected)
+		waitForMessage[*lightproto.Fraud](client)
+		links.forgeReply(rejected)
+		client.exchangeMessages(&lightproto.GetHeaders{Heights: firstSpan})
+		client.exchangeMessages(&lightproto.GetRecord{HeaderHash: rejected.Hash})
+
+		undecided := c.NewBlock(2, 0)
+		publishRecord(c, 0, undecided, nil)
+		links.forgeReply(undecided)
+		time.Sleep(answerDelay)
+		announcements := listReceived[*lightproto.Announcement](client)
+		if len(announcements) != 1 || announcements[0].Header != undecided.Header {
+			t.Errorf("%d announcements, expected only that of the undecided block", len(announcements))
+		}
+		rejectedCount := len(client.listReplies(circuit, rejected.Hash))
+		undecidedCount := len(client.listReplies(circuit, undecided.Hash))
+		if rejectedCount != 0 || undecidedCount != 1 {
+			t.Errorf("%d replies for the rejected block and %d for the other, expected 0 and 1",
+				rejectedCount, undecidedCount)
+		}
+	})
+}
