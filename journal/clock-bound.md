@@ -13,7 +13,7 @@ the other is seconds away. Without drift it overlaps the narrowest range and is 
 round trip in the same direction it does not, and its far end becomes the error. A drift of 5 ms and a request held for 3,480 ms
 give a bound of 3,485 ms.
 
-The histories of those runs were not kept, so this cause comes from the code and a synthetic history. It agrees with what was
+The histories of those runs were not available, so this cause comes from the code and a synthetic history. It agrees with what was
 recorded: only runs with a partition were affected, few hosts were, and every bound is below the probe's timeout of 5 s.
 
 ## Options

@@ -18,9 +18,10 @@ func TestLatenessMissesNoBlockAndCausesBoundedWork(t *testing.T) {
 		maxUploadBytes   = 2 << 10
 	)
 	for name, test := range map[string]struct{ blockCount, maxDialsPerNode int }{
-		"burst":              {10, 1},
-		"relay-third-killed": {8, relayCount},
-		"relays-stalled":     {7, relayCount},
+		"burst":               {10, 1},
+		"relay-third-killed":  {8, relayCount},
+		"relays-stalled":      {7, relayCount},
+		"catch-up-with-delay": {103, relayCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
