@@ -29,7 +29,7 @@ type entry struct {
 	isReady      atomic.Bool
 	outboxSize   atomic.Int64
 	oldestHeight atomic.Uint64
-	// promptAt is the last time at which at most half of the circuits awaited samples.
+	// promptAt is the last time at which measureLoad found no block that most circuits await.
 	promptAt atomic.Pointer[time.Time]
 
 	hasRequests, hasRenewals, hasNotices signal

@@ -170,8 +170,8 @@ func (e *entry) flushOverdue() {
 	}
 }
 
-// measureLoad finds out whether most circuits await the samples of a recent certified block.
-// Faulty relays are too few to cause that, so it shows that the whole network is late.
+// measureLoad finds out whether most circuits await the samples of a recent certified block,
+// which shows that the whole network is late.
 func (e *entry) measureLoad() {
 	head := e.getHead()
 	e.mutex.Lock()
@@ -184,19 +184,23 @@ func (e *entry) measureLoad() {
 	e.promptAt.Store(new(time.Now()))
 }
 
+// isAwaitedByMost requires more than three quarters of the circuits, because a faulty third of the relays
+// is the middle or the exit of 56 to 70%. At most onion.ClassCount circuits of each subscriber count.
 func (e *entry) isAwaitedByMost(height uint64) bool {
 	coveringCount, awaitingCount := 0, 0
 	for s := range e.subscribers {
+		maxCoveringCount := coveringCount + onion.ClassCount
 		for _, circuit := range s.circuits {
-			if circuit.heights.Contains(height) {
-				coveringCount++
+			if !circuit.heights.Contains(height) || coveringCount == maxCoveringCount {
+				continue
 			}
+			coveringCount++
 			if circuit.awaitsReply(height) {
 				awaitingCount++
 			}
 		}
 	}
-	return 2*awaitingCount > coveringCount
+	return 4*awaitingCount > 3*coveringCount
 }
 
 // isBusy is also true while measureLoad does not run, because this relay or most others are stalled.

@@ -195,6 +195,7 @@ func TestIsBusyOnlyWhileMostCircuitsWait(t *testing.T) {
 	}{
 		"a third of the exits":   {lateExits: faultyThird},
 		"a third of the middles": {lateMiddles: faultyThird},
+		"a third in both roles":  {lateExits: faultyThird, lateMiddles: faultyThird},
 		"most exits":             {lateExits: []int{2, 3, 4, 5}, isBusy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -240,6 +241,20 @@ func TestUncertifiedAnnouncementsHaveAQuotaAndCertifiedOnesDoNot(t *testing.T) {
 		standby.exchangeMessages(&lightproto.GetHeaders{Heights: firstSpan})
 		if count := len(listReceived[*lightproto.Announcement](standby)); count != 1+headerCount {
 			t.Errorf("GetHeaders returned %d announcements, expected all %d", count, 1+headerCount)
+		}
+	})
+}
+
+func TestOneSubscriberCannotMakeItsEntryBusy(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		openAllPaths(t, c)
+		client := connectRawClient(t, c, 0)
+		client.openCircuits(firstSpan, slices.Repeat([]onion.Path{validPath}, 100)...)
+		links.dropFrames(isReplyOnValidPath)
+		c.CertifyBlock(1)
+		time.Sleep(answerDelay)
+		if client.pollStatus().IsBusy {
+			t.Error("IsBusy is set although only one path is late")
 		}
 	})
 }
