@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/light"
@@ -103,5 +104,16 @@ func TestRepliesWaitForTheirHeaderUpToAQuota(t *testing.T) {
 		if count := len(client.listReplies(circuit, block.Hash)); count != relay.MaxUnknownReplyCount {
 			t.Errorf("%d replies once the header is known, expected %d", count, relay.MaxUnknownReplyCount)
 		}
+	})
+}
+
+func TestStorageCertificateAloneExpiresNoCircuit(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c, 0)
+		circuits := client.openCircuits(firstSpan, validPath)
+		withheld := c.NewBlock(firstSpan.Last, 0)
+		publishRecord(c, validPath.Exit, withheld, headertest.Certify(t, c.Network, c.Keys, withheld.Hash))
+		time.Sleep(lightproto.CircuitLinger * 3 / 2)
+		client.waitForSamples(c.CertifyBlock(1), circuits...)
 	})
 }

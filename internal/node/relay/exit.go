@@ -160,7 +160,7 @@ func (l *middleCircuits) countCircuits() int {
 }
 
 func (x *exit) expireCircuits() {
-	head, now := x.ledger.Head(), time.Now()
+	head, now := x.getHead(), time.Now()
 	for index := range x.middles {
 		x.middles[index].removeCircuits(func(circuit *exitCircuit) bool { return circuit.checkExpired(head, now) })
 	}
