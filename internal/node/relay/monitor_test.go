@@ -129,3 +129,19 @@ func TestPenaltyForMissingPushesEndsWithARestart(t *testing.T) {
 		requireUsableAfterCatchUp(t, c)
 	})
 }
+
+func TestHeartbeatsWithoutAnIncarnationEndNoRound(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindHeartbeat })
+		c.Hub.Partition(c.Relays[faultyThird[0]:])
+		c.Hub.Heal()
+		for range 12 {
+			for _, senderIndex := range faultyThird {
+				links.injectFrames(frame{senderIndex, 0, relayproto.KindHeartbeat, relayproto.EncodeHeartbeat(0)})
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		requireDownRelays(t, client, faultyThird...)
+	})
+}

@@ -7,6 +7,7 @@ package relayproto
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -166,5 +167,8 @@ func EncodeHeartbeat(incarnation onion.Incarnation) []byte {
 func DecodeHeartbeat(data []byte) (onion.Incarnation, error) {
 	reader := wire.NewReader(data)
 	incarnation := onion.Incarnation(reader.ReadUint32())
+	if incarnation == 0 {
+		reader.Fail(errors.New("incarnation is 0"))
+	}
 	return incarnation, reader.Finish()
 }
