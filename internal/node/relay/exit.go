@@ -71,8 +71,9 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 		layer := (*onion.ExitLayer)(request.Layer)
 		subscription, key, err := layer.Open(x.runtime.Network, x.runtime.Key.Onion, middleIndex, request.Heights)
 		if err != nil {
+			// It is answered too, under the zero key, because a middle drops a frame that omits most replies.
 			x.runtime.CountDrop("request_invalid")
-			continue
+			subscription.Heights = request.Heights
 		}
 		accepted = append(accepted, &exitCircuit{lifetime{heights: request.Heights}, subscription, request.CircuitID, key})
 	}

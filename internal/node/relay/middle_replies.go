@@ -21,6 +21,9 @@ const (
 	lateReplyDelay = 10 * time.Millisecond
 	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
 	maxCircuitReplyCount = 16 * onion.SpanLength
+	// maxDummyRatio bounds the dummies per reply of a frame, and with it the memory that an exit's bytes occupy.
+	// A frame beyond it is dropped whole, which marks no circuit.
+	maxDummyRatio = 3
 )
 
 // dummyReply replaces an absent reply. Under the middle's layer it looks like any other.
@@ -74,7 +77,9 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 	m.answered = slices.DeleteFunc(append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...), func(circuit *middleCircuit) bool {
 		return circuit.isRemoved || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount
 	})
-	if len(m.answered) > 0 {
+	if len(m.answered) > (1+maxDummyRatio)*replies.Len() {
+		m.runtime.CountDrop("replies_omitted")
+	} else if len(m.answered) > 0 {
 		pool := m.getPool(key)
 		pool.frames, pool.updatedAt = append(pool.frames, wrapReplies(key.frameKey, slices.Clone(m.answered), replies)), time.Now()
 		if key.isPush {

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -256,5 +257,37 @@ func TestOneSubscriberCannotMakeItsEntryBusy(t *testing.T) {
 		if client.pollStatus().IsBusy {
 			t.Error("IsBusy is set although only one path is late")
 		}
+	})
+}
+
+func TestEmptyFramesOfAnExitCauseNoDummies(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		connectRawClient(t, c, 0).openCircuits(firstSpan, slices.Repeat([]onion.Path{validPath}, 100)...)
+		empty := relayproto.Replies{Height: 1, LastBatchID: math.MaxUint64, ReplySize: 2000}
+		payload := slices.Concat(empty.Encode()...)
+		for range 50 {
+			links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleReplies, payload})
+		}
+		time.Sleep(answerDelay)
+		forwardedSize := 0
+		for _, f := range links.listSent(relayproto.KindEntryReplies) {
+			forwardedSize += len(f.payload)
+		}
+		if forwardedSize != 0 {
+			t.Errorf("the middle forwarded %d bytes for %d bytes without a reply", forwardedSize, 50*len(payload))
+		}
+	})
+}
+
+func TestInvalidRequestsDoNotSuppressTheRepliesOfTheirBatch(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		archived := c.CertifyBlock(1)
+		client := connectRawClient(t, c, 0)
+		for range 10 {
+			client.sendMessages(client.newCircuit(validPath, onion.ClassCount, firstSpan).open)
+		}
+		valid := client.openCircuits(firstSpan, validPath)
+		client.waitForSamples(archived, valid...)
+		client.waitForSamples(c.CertifyBlock(2), valid...)
 	})
 }

@@ -116,6 +116,9 @@ func (r *Replies) GetCapacity(replyCount int) int {
 	return replyCount*(circuitIDSize+r.ReplySize) + onion.ExitReplyOverhead
 }
 
+// Len returns the number of entries.
+func (r *Replies) Len() int { return len(r.Entries) / (circuitIDSize + r.ReplySize) }
+
 // StartEntry returns Entries followed by circuitID. The caller appends the reply and assigns the result to Entries.
 func (r *Replies) StartEntry(circuitID uint64) []byte {
 	return binary.BigEndian.AppendUint64(r.Entries, circuitID)
