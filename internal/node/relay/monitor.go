@@ -160,7 +160,8 @@ func (m *monitor) newTask(onRound func()) task {
 					m.sendHeartbeat(index)
 				}
 			}
-			if m.hasHeardMajority() {
+			// A round ends between two ticks, so that it does not race with the other relays' heartbeats.
+			if timing.Sleep(ctx, heartbeatInterval/2) && m.hasHeardMajority() {
 				m.endRound()
 				onRound()
 			}

@@ -34,8 +34,10 @@ func TestSilentThirdIsFoundDownAndOnlyItsCircuitsEnd(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		client := connectRawClient(t, c, 0)
 		circuits := client.openCircuits(firstSpan, listAllPaths()...)
+		// Detection takes longest if the silence starts just after a heartbeat.
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + time.Millisecond)))
 		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[faultyThird[0]:]})
-		time.Sleep(2500 * time.Millisecond)
+		time.Sleep(2 * time.Second)
 		for _, circuit := range circuits {
 			expected := lightproto.CircuitEstablished
 			path := circuit.request.Path
