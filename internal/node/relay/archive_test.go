@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -84,5 +85,35 @@ func TestMissingShardsAreFetchedOnceAndConcurrentlyDespiteARetry(t *testing.T) {
 		if actual := listReadShards(); !slices.Equal(actual, expected) {
 			t.Errorf("the exit read shards %v, expected %v", actual, expected)
 		}
+	})
+}
+
+func TestMiddleForwardsNoReplyForAPrunedBlockUnderAnyHeight(t *testing.T) {
+	links := &interceptor{}
+	configure := func(c *relaytest.Cluster) {
+		c.Network.Retention = 10 * time.Second
+		links.wrapRelays(c)
+	}
+	relaytest.RunCustomTest(t, configure, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c, 0)
+		circuits := client.openCircuits(firstSpan, validPath)
+		block := c.NewBlock(1, 0)
+		push := interceptPush(c, links, block)
+		links.injectFrames(push)
+		client.waitForSamples(block, circuits...)
+		middleClient := connectStandby(t, c, validPath.Middle)
+		c.WaitUntil("the middle has pruned the block", func() bool { return middleClient.pollStatus().Pruned == 1 })
+
+		replies := links.decodeReplies(push)
+		for _, claimedHeight := range []uint64{1, 2} {
+			replies.Height = claimedHeight
+			push.payload = slices.Concat(replies.Encode()...)
+			links.injectFrames(push)
+			time.Sleep(answerDelay)
+			if count := len(links.listSent(relayproto.KindEntryReplies)); count != 1 {
+				t.Fatalf("claimedHeight %d: %d frames, expected only the one before pruning", claimedHeight, count)
+			}
+		}
+		client.waitForSamples(c.CertifyBlock(2), circuits...)
 	})
 }

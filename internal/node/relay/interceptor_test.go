@@ -50,15 +50,16 @@ type interceptedMesh struct {
 // runInterceptedTest is relaytest.RunTest with an interceptor on every relay's mesh.
 func runInterceptedTest(t *testing.T, test func(*testing.T, *relaytest.Cluster, *interceptor)) {
 	links := &interceptor{}
-	configure := func(c *relaytest.Cluster) {
-		links.cluster = c
-		c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
-			links.meshes[runtime.Self.Index] = runtime.Mesh
-			runtime.Mesh = interceptedMesh{runtime.Mesh, links}
-			return relay.New(runtime)
-		}
+	relaytest.RunCustomTest(t, links.wrapRelays, func(t *testing.T, c *relaytest.Cluster) { test(t, c, links) })
+}
+
+func (i *interceptor) wrapRelays(c *relaytest.Cluster) {
+	i.cluster = c
+	c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
+		i.meshes[runtime.Self.Index] = runtime.Mesh
+		runtime.Mesh = interceptedMesh{runtime.Mesh, i}
+		return relay.New(runtime)
 	}
-	relaytest.RunCustomTest(t, configure, func(t *testing.T, c *relaytest.Cluster) { test(t, c, links) })
 }
 
 func (m interceptedMesh) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, data ...[]byte) bool {

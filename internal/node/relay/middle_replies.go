@@ -68,13 +68,20 @@ func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
 		return
 	}
 	// A light node takes a forwarded reply as this relay's statement that the block is within retention.
-	if replies.Height <= m.ledger.PrunedHeight() {
+	prunedHeight := m.ledger.PrunedHeight()
+	if replies.Height <= prunedHeight {
 		m.runtime.CountDrop("reply_for_pruned_height")
 		return
 	}
+	record, _ := m.ledger.Get(replies.HeaderHash)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.answered = slices.DeleteFunc(append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...), func(circuit *middleCircuit) bool {
+	m.answered = append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...)
+	m.answered = slices.DeleteFunc(m.answered, func(circuit *middleCircuit) bool {
+		// An exit could give a pruned block another of the circuit's heights, so the ledger must confirm the height.
+		if circuit.heights.First <= prunedHeight && record.Header.Height != replies.Height {
+			return true
+		}
 		return circuit.isRemoved || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount
 	})
 	if len(m.answered) > (1+maxDummyRatio)*replies.Len() {
