@@ -20,7 +20,7 @@ type DirectoryStore struct {
 }
 
 // OpenDirectoryStore creates the directory at path if needed and locks it. It fails
-// if another DirectoryStore, of any process, has that directory open.
+// if another DirectoryStore, of any process, has that directory locked. A paused Node holds no lock.
 func OpenDirectoryStore(path string) (*DirectoryStore, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("open light node store: %w", err)
@@ -47,8 +47,10 @@ func (s *DirectoryStore) acquireLock() error {
 	return nil
 }
 
+func (s *DirectoryStore) releaseLock() error { return s.lock.Unlock() }
+
 // Close releases the directory. Call it after Node.Close. It is idempotent.
-func (s *DirectoryStore) Close() error { return s.lock.Close() }
+func (s *DirectoryStore) Close() error { return s.releaseLock() }
 
 // Get implements Store.
 func (s *DirectoryStore) Get(key string) ([]byte, error) {

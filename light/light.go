@@ -33,8 +33,6 @@ type (
 	Status = sampler.Status
 	// Verdict is the answer about one block: Height, HeaderHash, Status and Reason.
 	Verdict = sampler.Verdict
-	// NodeStatus describes a node's progress: Head, FirstHeight, AvailableThrough, Backlog, Connected and Subscribed.
-	NodeStatus = sampler.Progress
 )
 
 const (
@@ -48,9 +46,6 @@ const (
 	// DefaultRetention is the default of Config.Retention.
 	DefaultRetention = time.Hour
 )
-
-// ErrClosed is returned by a wait that Close ended.
-var ErrClosed = errors.New("light node is closed")
 
 // LoadNetwork reads and validates the network file at path.
 func LoadNetwork(path string) (*Network, error) { return roster.LoadNetwork(path) }
@@ -70,8 +65,12 @@ type Config struct {
 	Store Store
 	// Retention is how long verdicts and cells are kept, at most the network's retention. The default is DefaultRetention.
 	Retention time.Duration
+	// OnDemand starts the node in the mode that SetOnDemand describes. By default it samples every block.
+	OnDemand bool
+	// SkipBacklog starts the node at the newest block, as the method SkipBacklog does.
+	SkipBacklog bool
 	// OnVerdict, if set, receives what Subscribe yields, in order and without loss. Sampling
-	// waits while it runs. It may call the node's Get methods, but not Pause, Resume or Close.
+	// waits while it runs. It must not call Pause, Resume, Close or a Wait method.
 	OnVerdict func(Verdict)
 	// Dial opens TCP connections to relays. The default uses the environment's HTTP proxy, if any. Browsers ignore it.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -91,13 +90,18 @@ type Node struct {
 	// stepMutex serializes each step of the sampler together with its actions.
 	stepMutex          sync.Mutex
 	links              map[int]*link // By relay index.
-	timer              *time.Timer
 	isPaused, isClosed bool
+	// unlockedStore is set from Pause until the store's lock has been acquired again.
+	unlockedStore lockedStore
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
 	stateMutex  sync.Mutex
 	sampler     *sampler.Sampler
 	subscribers map[chan Verdict]struct{}
+	timer       *time.Timer
+	// stepEnded is closed after the next step. It is nil while nobody waits.
+	stepEnded chan struct{}
+	failures  failureLog
 }
 
 // Start starts a light node, which connects in the background. A node with an empty Store begins at the newest block.
@@ -132,26 +136,35 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load light node store: %w", err)
 	}
-	n.stepMutex.Lock()
-	defer n.stepMutex.Unlock()
-	n.timer = time.AfterFunc(time.Hour, n.handleTick)
-	n.timer.Reset(time.Nanosecond)
+	n.sampler.SetOnDemand(config.OnDemand)
+	if config.SkipBacklog {
+		n.sampler.SkipBacklog()
+	}
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.timer = time.AfterFunc(time.Nanosecond, n.handleTick)
 	return n, nil
 }
 
 // Pause closes the node's connections and stops its timers, for when an app moves to the background.
+// It releases the file lock of a DirectoryStore, because iOS terminates a suspended app that holds one.
 func (n *Node) Pause() {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
-	n.suspendSampler()
+	if !n.isPaused {
+		n.suspendSampler()
+		n.unlockStore()
+	}
 }
 
-// Resume reverts Pause. The node samples the newest block first, and then those that it missed.
+// Resume reverts Pause. The node samples the newest block first, and then those that it missed, unless
+// SkipBacklog was called. If its DirectoryStore is now in use, the node waits for it, and NodeStatus.Error says so.
 func (n *Node) Resume() {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
 	if !n.isClosed {
 		n.isPaused = false
+		n.relockStore()
 		n.timer.Reset(time.Nanosecond)
 	}
 }
@@ -192,13 +205,24 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	if n.isPaused || (source != nil && n.links[source.relayIndex] != source) {
 		return
 	}
-	now := time.Now()
+	if !n.relockStore() {
+		n.timer.Reset(lockRetryInterval)
+		return
+	}
 	n.stateMutex.Lock()
+	now := time.Now()
 	handleEvent(now)
 	output := n.sampler.Advance(now)
-	n.stateMutex.Unlock()
-	n.performActions(output)
+	n.clearResolvedFailure()
 	n.timer.Reset(output.TickDelay)
+	stepEnded := n.stepEnded
+	n.stepEnded = nil
+	n.stateMutex.Unlock()
+
+	n.performActions(output)
+	if stepEnded != nil {
+		close(stepEnded)
+	}
 }
 
 func (n *Node) performActions(output sampler.Output) {
@@ -216,8 +240,6 @@ func (n *Node) performActions(output sampler.Output) {
 		n.links[message.RelayIndex].send(message.Data)
 	}
 	for _, write := range output.Writes {
-		if err := applyWrite(n.config.Store, write); err != nil {
-			n.config.Logger.Error("cannot update the store", "key", write.Key, "error", err)
-		}
+		n.recordStoreResult(applyWrite(n.config.Store, write))
 	}
 }

@@ -14,10 +14,7 @@ import (
 )
 
 func disperseMisencodedBlock(c *relaytest.Cluster, height uint64) storagetest.Block {
-	geometry, cells, err := square.ExtendCells(make([]byte, 8<<10))
-	c.RequireNoError(err)
-	cells[len(cells)-1] ^= 1
-	block := c.SignSquare(height, square.CommitCells(geometry, cells))
+	block := c.NewMisencodedBlock(height)
 	c.DisperseBlock(block)
 	return block
 }

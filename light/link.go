@@ -55,7 +55,10 @@ func (n *Node) startRead(l *link, conn lightlink.Conn) {
 func (n *Node) endLink(l *link, err error) {
 	n.config.Logger.Debug("connection ended", "relay", l.relayIndex, "error", err)
 	l.cancel()
-	n.runStep(l, func(now time.Time) { n.sampler.HandleDisconnect(now, l.relayIndex) })
+	n.runStep(l, func(now time.Time) {
+		n.sampler.HandleDisconnect(now, l.relayIndex)
+		n.recordLinkFailure(now, err)
+	})
 }
 
 // send never blocks. The writing goroutine exists only while messages are queued, which saves its stack.

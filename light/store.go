@@ -1,9 +1,11 @@
 package light
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/sampler"
 )
@@ -23,11 +25,46 @@ type Store interface {
 	List() ([]string, error)
 }
 
-func applyWrite(store Store, write sampler.Write) error {
+func applyWrite(store Store, write sampler.Write) (err error) {
 	if write.Value == nil {
-		return store.Delete(write.Key)
+		err = store.Delete(write.Key)
+	} else {
+		err = store.Put(write.Key, write.Value)
 	}
-	return store.Put(write.Key, write.Value)
+	if err != nil {
+		return fmt.Errorf("write store key %q: %w", write.Key, err)
+	}
+	return nil
+}
+
+// lockRetryInterval is how often a resumed node tries to lock a store that is in use.
+const lockRetryInterval = time.Second
+
+// lockedStore is a DirectoryStore, or a Store that embeds one.
+type lockedStore interface {
+	acquireLock() error
+	releaseLock() error
+}
+
+// unlockStore requires stepMutex.
+func (n *Node) unlockStore() {
+	if store, hasLock := n.config.Store.(lockedStore); hasLock {
+		n.unlockedStore = store
+		n.recordStoreResult(store.releaseLock())
+	}
+}
+
+// relockStore reverts unlockStore, and reports whether the node may use its store. It requires stepMutex.
+func (n *Node) relockStore() bool {
+	if n.unlockedStore == nil {
+		return true
+	}
+	err := n.unlockedStore.acquireLock()
+	n.recordStoreResult(err)
+	if err == nil {
+		n.unlockedStore = nil
+	}
+	return err == nil
 }
 
 type memoryStore struct {

@@ -20,11 +20,20 @@ func (n *Node) GetHeaderVerdict(hash Hash) Verdict {
 	return n.sampler.GetHeaderVerdict(hash)
 }
 
-// GetStatus returns the node's progress.
-func (n *Node) GetStatus() NodeStatus {
+// IsPruned reports whether the node's relays say that height is past the network's retention.
+// It is false while the node is not connected.
+func (n *Node) IsPruned(height uint64) bool {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return n.sampler.GetProgress()
+	return n.sampler.IsPruned(height)
+}
+
+// ListVerdicts returns the verdict on every header that the node holds, in ascending order of height.
+// Those above NodeStatus.Head are rejected or uncertified.
+func (n *Node) ListVerdicts() []Verdict {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return n.sampler.ListVerdicts()
 }
 
 // Subscribe returns a channel of the verdicts from now on: each final one, and
@@ -65,41 +74,6 @@ func (n *Node) publishVerdict(verdict Verdict) {
 		case verdicts <- verdict:
 		default:
 			n.removeSubscriber(verdicts)
-		}
-	}
-}
-
-// WaitForHeight waits until the verdict at height is available or rejected.
-// If ctx ends or the node closes first, it returns the unknown verdict and an error.
-func (n *Node) WaitForHeight(ctx context.Context, height uint64) (Verdict, error) {
-	return n.waitForVerdict(ctx, func() Verdict { return n.GetVerdict(height) })
-}
-
-// WaitForHeader is WaitForHeight for the header with hash.
-func (n *Node) WaitForHeader(ctx context.Context, hash Hash) (Verdict, error) {
-	return n.waitForVerdict(ctx, func() Verdict { return n.GetHeaderVerdict(hash) })
-}
-
-// waitForVerdict reads the verdict after noticing a cancellation, so a final verdict always takes precedence.
-func (n *Node) waitForVerdict(ctx context.Context, getVerdict func() Verdict) (Verdict, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var err error
-	for updates := n.Subscribe(ctx); ; {
-		if verdict := getVerdict(); verdict.Status != StatusUnknown {
-			return verdict, nil
-		} else if err != nil {
-			return verdict, err
-		}
-		select {
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-n.closed:
-			err = ErrClosed
-		case _, isOpen := <-updates:
-			if !isOpen {
-				updates = n.Subscribe(ctx)
-			}
 		}
 	}
 }

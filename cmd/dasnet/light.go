@@ -9,10 +9,11 @@ import (
 
 func newLightCommand() *cobra.Command {
 	var flags nodeFlags
+	var isOnDemand, shouldSkipBacklog bool
 	retention := light.DefaultRetention
 	command := &cobra.Command{
 		Use:   "light --network FILE --data-dir DIR",
-		Short: "Run a light node, which samples every block and serves its verdicts over HTTP",
+		Short: "Run a light node, which samples blocks and serves its verdicts over HTTP",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := flags.loadConfig()
@@ -21,11 +22,15 @@ func newLightCommand() *cobra.Command {
 			}
 			return lightapi.Run(command.Context(), lightapi.Config{
 				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress,
-				Retention: retention, Logger: config.Logger,
+				Retention: retention, OnDemand: isOnDemand, SkipBacklog: shouldSkipBacklog, Logger: config.Logger,
 			})
 		},
 	}
 	flags.register(command)
 	registerDurationFlag(command, &retention, "retention", "how long verdicts and retained cells are kept")
+	command.Flags().BoolVar(&isOnDemand, "on-demand", false,
+		"sample only the blocks requested with POST /v1/verdicts/{height}")
+	command.Flags().BoolVar(&shouldSkipBacklog, "skip-backlog", false,
+		"start at the newest block, and leave the missed ones unknown")
 	return command
 }

@@ -109,12 +109,16 @@ groups:
           ) > on (job) group_right dasnet_light_head
           and changes(dasnet_light_head[2m]) == 0
           and dasnet_ready == 1
+          unless dasnet_light_on_demand == 1
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is ready, but its head does not follow the network"
       - alert: DasnetVerdictsStalled
-        expr: delta(dasnet_light_head[2m]) > 0 unless ignoring (status) increase(dasnet_light_verdicts_total{status="available"}[2m]) > 0
+        expr: >
+          delta(dasnet_light_head[2m]) > 0
+          unless ignoring (status) increase(dasnet_light_verdicts_total{status="available"}[2m]) > 0
+          unless dasnet_light_on_demand == 1
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -47,6 +47,12 @@ tests:
         values: 7x40 7+4x40
       - series: dasnet_ready{job="dasnet", instance="following"}
         values: 1x80
+      - series: dasnet_light_head{job="dasnet", instance="on-demand"}
+        values: 7x80
+      - series: dasnet_ready{job="dasnet", instance="on-demand"}
+        values: 1x80
+      - series: dasnet_light_on_demand{job="dasnet", instance="on-demand"}
+        values: 1x80
       - series: dasnet_light_head{job="dasnet", instance="not-ready"}
         values: 7x80
       - series: dasnet_ready{job="dasnet", instance="not-ready"}

@@ -46,6 +46,12 @@ func (s *Sampler) SetOnDemand(isOnDemand bool) {
 	}
 }
 
+// IsOnDemand returns the mode that SetOnDemand selected.
+func (s *Sampler) IsOnDemand() bool { return s.isOnDemand }
+
+// IsIdle reports whether the node needs no connection, because it samples on demand and has no recent request.
+func (s *Sampler) IsIdle() bool { return s.isOnDemand && s.hasPassed(s.connectedUntil) }
+
 // RequestHeight makes the node sample height, anywhere in the network's retention. Call Advance afterwards.
 func (s *Sampler) RequestHeight(now time.Time, height uint64) {
 	if height >= 1 && height <= header.MaxHeight {
@@ -87,7 +93,7 @@ func (s *Sampler) expireDemands() (shouldConnect bool) {
 	if len(s.demands) > 0 {
 		s.connectedUntil = s.now.Add(repairDelay)
 	}
-	return !s.isOnDemand || !s.hasPassed(s.connectedUntil)
+	return !s.IsIdle()
 }
 
 func (s *Sampler) queryDemands() {

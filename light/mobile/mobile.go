@@ -26,19 +26,23 @@ type Verdict struct {
 	HeaderHash string
 	Status     string
 	Reason     string
+	// Pruned is set by a wait that ended because the block is past the network's retention.
+	Pruned bool
 }
 
-// NodeStatus is light.NodeStatus with signed heights.
+// NodeStatus is light.NodeStatus with signed numbers.
 type NodeStatus struct {
 	Head, FirstHeight, AvailableThrough int64
-	Backlog                             int
-	Connected, Subscribed               bool
+	Backlog, Connections                int
+	Connected, Subscribed, OnDemand     bool
+	DownloadBytes, UploadBytes          int64
+	Error                               string
 }
 
 // VerdictListener is implemented by the app.
 type VerdictListener interface {
-	// OnVerdict runs on a background thread, and sampling waits for it. It may
-	// call the node's Get methods only.
+	// OnVerdict runs on a background thread, and sampling waits for it. It must
+	// not call Pause, Resume, Close or a Wait method.
 	OnVerdict(verdict *Verdict)
 }
 
@@ -46,10 +50,12 @@ type VerdictListener interface {
 type Config struct {
 	// Network is the text of a network file.
 	Network string
-	// DataDirectory is private to one node of the app. It is created if absent.
+	// DataDirectory is private to one node of the app. It is created if absent. Exclude it from backups.
 	DataDirectory string
 	// RetentionMillis is light.Config.Retention; 0 selects its default.
 	RetentionMillis int64
+	// OnDemand and SkipBacklog are those of light.Config.
+	OnDemand, SkipBacklog bool
 	// Listener is optional.
 	Listener VerdictListener
 }
@@ -89,6 +95,8 @@ func convertConfig(config *Config) (converted light.Config, err error) {
 		converted.OnVerdict = func(verdict light.Verdict) { listener.OnVerdict(convertVerdict(verdict)) }
 	}
 	converted.Retention = convertMillis(config.RetentionMillis)
+	converted.OnDemand = config.OnDemand
+	converted.SkipBacklog = config.SkipBacklog
 	return converted, nil
 }
 
@@ -100,9 +108,9 @@ func (n *Node) GetHeaderVerdict(headerHash string) (*Verdict, error) {
 	return n.WaitForHeader(headerHash, 0)
 }
 
-// WaitForHeight blocks until the verdict at height is available or rejected.
-// After timeoutMillis, or Close, it returns the unknown verdict and no error,
-// because the bindings would discard the verdict's reason beside an error.
+// WaitForHeight samples the block at height, and blocks until its verdict is available or rejected.
+// After timeoutMillis or Close, and for a pruned block, it returns the unknown verdict and no error,
+// because the bindings would discard the verdict's reason beside an error. A timeout of 0 samples nothing.
 func (n *Node) WaitForHeight(height, timeoutMillis int64) (*Verdict, error) {
 	if height < 0 {
 		return nil, fmt.Errorf("height %d is negative", height)
@@ -125,10 +133,18 @@ func (n *Node) GetStatus() *NodeStatus {
 	return &NodeStatus{
 		Head: int64(status.Head), FirstHeight: int64(status.FirstHeight), AvailableThrough: int64(status.AvailableThrough),
 		Backlog: status.Backlog, Connected: status.Connected, Subscribed: status.Subscribed,
+		Connections: status.Connections, OnDemand: status.OnDemand, Error: status.Error,
+		DownloadBytes: int64(status.DownloadBytes), UploadBytes: int64(status.UploadBytes),
 	}
 }
 
-// Pause closes the node's connections. Call it when the app enters the background.
+// SetOnDemand selects whether the node samples only the blocks that the app waits for. Use it on a metered link.
+func (n *Node) SetOnDemand(isOnDemand bool) { n.node.SetOnDemand(isOnDemand) }
+
+// SkipBacklog leaves the blocks that the node missed unknown. Call it before Resume to download none of them.
+func (n *Node) SkipBacklog() { n.node.SkipBacklog() }
+
+// Pause closes the node's connections and releases its file lock. Call it when the app enters the background.
 func (n *Node) Pause() { n.node.Pause() }
 
 // Resume reverts Pause. The node samples the newest block first, then those that it missed.
@@ -143,8 +159,10 @@ func (n *Node) Close() {
 func waitForVerdict[Key any](wait func(context.Context, Key) (light.Verdict, error), key Key, timeoutMillis int64) *Verdict {
 	ctx, cancel := context.WithTimeout(context.Background(), convertMillis(timeoutMillis))
 	defer cancel()
-	verdict, _ := wait(ctx, key) // An error accompanies exactly the unknown verdicts.
-	return convertVerdict(verdict)
+	verdict, err := wait(ctx, key)
+	converted := convertVerdict(verdict)
+	converted.Pruned = errors.Is(err, light.ErrPruned)
+	return converted
 }
 
 // convertMillis saturates, so that Long.MAX_VALUE means no limit.

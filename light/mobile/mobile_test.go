@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -83,4 +84,31 @@ func TestStatusConstantsMatchPackageLight(t *testing.T) {
 			t.Errorf("constant is %q, expected %q", constant, status)
 		}
 	}
+}
+
+func TestOnDemandNodeSamplesOnlyAwaitedBlocks(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlocks(1, 3)
+		config, err := convertConfig(&Config{Network: encodeNetwork(t, c.Network), DataDirectory: ".", OnDemand: true})
+		c.RequireNoError(err)
+		config.Dial = c.Dial
+		started, err := light.Start(config)
+		c.RequireNoError(err)
+		defer started.Close()
+		node := &Node{node: started}
+
+		_, _ = node.GetVerdict(2)
+		awaited, _ := node.WaitForHeight(1, 5000)
+		time.Sleep(5 * time.Second)
+		read, _ := node.GetVerdict(2)
+		if awaited.Status != StatusAvailable || read.Status != StatusUnknown {
+			t.Errorf("verdicts %+v and %+v, expected only the awaited block to be available", awaited, read)
+		}
+		if status := node.GetStatus(); !status.OnDemand || status.UploadBytes == 0 ||
+			status.DownloadBytes <= status.UploadBytes {
+			t.Errorf("status = %+v, expected the mode and both byte counters", status)
+		}
+		node.SetOnDemand(false)
+		c.WaitUntil("the head is available", func() bool { return node.GetStatus().AvailableThrough == 3 })
+	})
 }

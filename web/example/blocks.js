@@ -1,12 +1,10 @@
 // The table of recent blocks.
 import { getElement } from "./dom.js";
 
-/** @import { LightNode, Verdict } from "@dasnet/light" */
+/** @import { Verdict } from "@dasnet/light" */
 
 /** Each status has its own rows, so a flood of uncertified headers displaces no available or rejected block. */
 const MAX_ROW_COUNTS = { available: 12, rejected: 5, unknown: 3 };
-// A withheld or rejected block has no certificate, so its height may exceed the node's head.
-const HEIGHT_RADIUS = 128;
 
 /** @param {Verdict} verdict */
 function createRow({ height, headerHash, status, reason }) {
@@ -18,17 +16,10 @@ function createRow({ height, headerHash, status, reason }) {
   return row;
 }
 
-/** @param {LightNode} node */
-async function listVerdicts(node) {
-  const { head } = await node.getStatus();
-  const heights = Array.from({ length: 2 * HEIGHT_RADIUS }, (_, index) => head + HEIGHT_RADIUS - index);
-  const verdicts = await Promise.all(heights.filter((height) => height > 0).map((height) => node.getVerdict(height)));
-  return verdicts.filter(({ headerHash }) => headerHash);
-}
-
-/** @param {LightNode} node */
-export async function showBlocks(node) {
-  const rowCounts = { available: 0, rejected: 0, unknown: 0 };
-  const verdicts = (await listVerdicts(node)).filter(({ status }) => rowCounts[status]++ < MAX_ROW_COUNTS[status]);
-  getElement("verdicts").replaceChildren(...verdicts.map(createRow));
+/** @param {Verdict[]} verdicts in ascending order of height */
+export function showBlocks(verdicts) {
+  const shown = Object.entries(MAX_ROW_COUNTS).flatMap(([status, rowCount]) =>
+    verdicts.filter((verdict) => verdict.status === status).slice(-rowCount),
+  );
+  getElement("verdicts").replaceChildren(...shown.sort((a, b) => b.height - a.height).map(createRow));
 }

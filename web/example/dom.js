@@ -8,3 +8,8 @@ export const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id))
 export function showError(error) {
   if (error.name !== "AbortError") getElement("error").textContent = error.message;
 }
+
+const REFRESH_INTERVAL_MS = 1000;
+
+/** @returns {Promise<undefined>} */
+export const waitForRefresh = () => new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));

@@ -1,5 +1,6 @@
 // The form that confirms a payment.
-import { getElement, getInput, showError } from "./dom.js";
+import { PrunedError } from "@dasnet/light";
+import { getElement, getInput, showError, waitForRefresh } from "./dom.js";
 
 /** @import { LightNode, Verdict } from "@dasnet/light" */
 
@@ -8,10 +9,10 @@ const OUTCOMES = { unknown: "Waiting", available: "Confirmed", rejected: "Refuse
 let confirmation = new AbortController();
 
 /** @param {Verdict} verdict */
-function showConfirmation({ height, headerHash, status, reason }) {
+function showConfirmation({ height, headerHash, status, reason }, outcome = OUTCOMES[status]) {
   const names = [height > 0 && `block ${height}`, headerHash && `header ${headerHash.slice(0, 8)}`];
   const output = getElement("confirmation");
-  output.textContent = `${OUTCOMES[status]}: ${names.filter(Boolean).join(", ")}: ${reason}`;
+  output.textContent = `${outcome}: ${names.filter(Boolean).join(", ")}: ${reason}`;
   output.className = status;
 }
 
@@ -19,7 +20,7 @@ function showConfirmation({ height, headerHash, status, reason }) {
 function clearConfirmation() {
   confirmation.abort();
   confirmation = new AbortController();
-  getElement("confirmation").textContent = "";
+  Object.assign(getElement("confirmation"), { textContent: "", className: "" });
 }
 
 /**
@@ -30,11 +31,21 @@ async function confirmPayment(node, block) {
   clearConfirmation();
   const { signal } = confirmation;
   const isHash = block.length >= 64;
-  const current = await (isHash ? node.getHeaderVerdict(block) : node.getVerdict(Number(block)));
-  signal.throwIfAborted();
-  showConfirmation(current);
+  const getVerdict = () => (isHash ? node.getHeaderVerdict(block) : node.getVerdict(Number(block)));
+  getElement("confirmation").textContent = "Checking…";
   const wait = isHash ? node.waitForHeader(block, { signal }) : node.waitForHeight(Number(block), { signal });
-  showConfirmation(await wait);
+  try {
+    // While the verdict is unknown, its reason changes.
+    for (let isFinal = false; !isFinal;) {
+      const verdict = (await Promise.race([wait, waitForRefresh()])) ?? (await getVerdict());
+      signal.throwIfAborted();
+      showConfirmation(verdict);
+      isFinal = verdict.status !== "unknown";
+    }
+  } catch (error) {
+    if (!(error instanceof PrunedError)) throw error;
+    showConfirmation(error.verdict, "Expired");
+  }
 }
 
 /** @param {LightNode} node */

@@ -1,18 +1,27 @@
 import { LightNode } from "@dasnet/light";
 import { showBlocks } from "./blocks.js";
-import { getElement, getInput, showError } from "./dom.js";
+import { getElement, getInput, showError, waitForRefresh } from "./dom.js";
 import { initializePaymentForm } from "./payment.js";
 
-const REFRESH_INTERVAL_MS = 1000;
+const ON_DEMAND_KEY = "onDemand";
+
+/** @param {import("@dasnet/light").NodeStatus} status */
+function showStatus({ connected, onDemand, error, head, backlog, downloadBytes, uploadBytes }) {
+  let state = "Not connected";
+  if (connected) state = "Connected";
+  else if (onDemand && !error) state = "Idle";
+  const cause = error && ` (${error})`;
+  const kilobytes = Math.round((downloadBytes + uploadBytes) / 1000).toLocaleString("en-US");
+  getElement("status").textContent = `${state}${cause}. Head: ${head}. Backlog: ${backlog}. Data: ${kilobytes} kB.`;
+  getInput("on-demand").checked = onDemand;
+}
 
 /** @param {LightNode} node */
 async function refreshPeriodically(node) {
   for (;;) {
-    const { connected, head, backlog } = await node.getStatus();
-    getElement("status").textContent =
-      `${connected ? "Connected" : "Not connected"}. Head: ${head}. Backlog: ${backlog}.`;
-    await showBlocks(node);
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    showStatus(await node.getStatus());
+    showBlocks(await node.listVerdicts());
+    await waitForRefresh();
   }
 }
 
@@ -21,8 +30,18 @@ async function startWallet() {
   if (!response.ok) throw new Error(`cannot load network.toml: HTTP status ${response.status}`);
   const network = await response.text();
   // Each devnet has a new ID, and a database belongs to one network.
-  const node = await LightNode.start({ network, databaseName: `dasnet-${network.match(/^id\W+(\w+)/m)?.[1]}` });
+  const databaseName = `dasnet-${network.match(/^id\W+(\w+)/m)?.[1]}`;
+  const node = await LightNode.start({
+    network,
+    databaseName,
+    onDemand: localStorage.getItem(ON_DEMAND_KEY) === "true",
+  });
 
+  getInput("on-demand").onchange = () => {
+    const { checked } = getInput("on-demand");
+    localStorage.setItem(ON_DEMAND_KEY, String(checked));
+    node.setOnDemand(checked).catch(showError);
+  };
   getInput("paused").onchange = () => (getInput("paused").checked ? node.pause() : node.resume()).catch(showError);
   initializePaymentForm(node);
   getElement("controls").removeAttribute("disabled");

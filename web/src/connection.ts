@@ -1,6 +1,6 @@
 import { WorkerHost } from "./host.js";
 import { acquireLock } from "./locks.js";
-import type { Call, ChannelMessage, Methods, Settings, StartParameters } from "./messages.js";
+import type { Call, ChannelMessage, Methods, StartParameters } from "./messages.js";
 import type { Verdict } from "./types.js";
 
 interface PendingCall {
@@ -16,22 +16,23 @@ export class WorkerConnection {
   readonly #termination = new AbortController();
   readonly #clientId: string;
   readonly #channel: BroadcastChannel;
-  #settings: Settings;
+  readonly #parameters: StartParameters;
+  #isPaused = true;
   #host: WorkerHost;
 
-  /** Resolves once a worker has applied `settings`. */
-  static async open(parameters: StartParameters, settings: Settings): Promise<WorkerConnection> {
+  /** Resolves with a paused connection once a worker has answered. */
+  static async open(parameters: StartParameters): Promise<WorkerConnection> {
     const clientId = `dasnet-client:${crypto.randomUUID()}`;
     const releaseClientLock = await acquireLock(clientId);
-    const connection = new WorkerConnection(clientId, parameters, settings);
+    const connection = new WorkerConnection(clientId, parameters);
     connection.#termination.signal.addEventListener("abort", releaseClientLock);
-    await connection.updateSettings(settings);
+    await connection.setPaused(true);
     return connection;
   }
 
-  private constructor(clientId: string, parameters: StartParameters, settings: Settings) {
+  private constructor(clientId: string, parameters: StartParameters) {
     this.#clientId = clientId;
-    this.#settings = settings;
+    this.#parameters = parameters;
     this.#channel = new BroadcastChannel(parameters.channelName);
     this.#channel.onmessage = (event) => this.#handleMessage(event.data);
 
@@ -43,9 +44,9 @@ export class WorkerConnection {
     globalThis.document?.addEventListener("resume", () => (this.#host = createHost()), { signal });
   }
 
-  async updateSettings(changes: Partial<Settings>): Promise<void> {
-    this.#settings = { ...this.#settings, ...changes };
-    await this.callMethod("configure", this.#settings);
+  async setPaused(isPaused: boolean): Promise<void> {
+    this.#isPaused = isPaused;
+    await this.callMethod("setPaused", isPaused);
   }
 
   async callMethod<Name extends keyof Methods>(
@@ -99,8 +100,11 @@ export class WorkerConnection {
       case "error":
         return this.#pendingCalls.get(message.id)?.reject(new Error(message.message));
       case "started":
-        this.#sendMessage(this.#createCall("configure", this.#settings));
+        this.#sendMessage(this.#createCall("setPaused", this.#isPaused));
         return this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
+      case "mode":
+        this.#parameters.isOnDemand = message.isOnDemand;
+        return;
       case "verdict":
         this.verdictEvents.dispatchEvent(new CustomEvent<Verdict>("verdict", { detail: message.verdict }));
     }

@@ -4,6 +4,15 @@ import type { LightNodeOptions, NodeStatus, Verdict, WaitOptions } from "./types
 
 export type * from "./types.js";
 
+/** Rejects a wait for a block that is past the network's retention, and thus stays "unknown". */
+export class PrunedError extends Error {
+  override readonly name = "PrunedError";
+
+  constructor(readonly verdict: Verdict) {
+    super(`height ${verdict.height}: ${verdict.reason}`);
+  }
+}
+
 /**
  * A dasnet light node that runs in a Web Worker and keeps its state in IndexedDB. All LightNode objects of an
  * origin that have the same network file and database share one worker, also across tabs.
@@ -18,15 +27,21 @@ export class LightNode {
   /** Starts a node, or joins that of another tab. It resolves before the node has connected to a relay. */
   static async start(options: LightNodeOptions): Promise<LightNode> {
     if (!isSecureContext) throw new Error("the light node needs a page served from https:// or localhost");
-    const { network, databaseName = "dasnet", retentionMs = 0 } = options;
+    const { network, databaseName = "dasnet", retentionMs = 0, onDemand, skipBacklog = false } = options;
     if (typeof network !== "string")
       throw new TypeError(`network has type ${typeof network}, expected the text of a network file`);
     checkInteger("retentionMs", retentionMs);
+    checkBoolean("onDemand", onDemand ?? false);
+    checkBoolean("skipBacklog", skipBacklog);
     const wasmUrl = new URL(options.wasmUrl ?? new URL("./light.wasm", import.meta.url), location.href).href;
 
     const channelName = await computeChannelName(network, databaseName);
-    const parameters = { channelName, network, databaseName, retentionMs, wasmUrl };
-    return new LightNode(await WorkerConnection.open(parameters, { isPaused: false }));
+    const parameters = { channelName, network, databaseName, retentionMs, wasmUrl, isOnDemand: onDemand ?? false };
+    const node = new LightNode(await WorkerConnection.open(parameters));
+    if (onDemand !== undefined) await node.setOnDemand(onDemand);
+    if (skipBacklog) await node.skipBacklog();
+    await node.resume();
+    return node;
   }
 
   /** Calls `listener` with each new verdict. Returns the function that unsubscribes. */
@@ -47,15 +62,34 @@ export class LightNode {
     return this.#connection.callMethod("getHeaderVerdict", String(headerHash));
   }
 
-  /** Resolves when the block at `height` is "available" or "rejected". */
-  async waitForHeight(height: number, { signal }: WaitOptions = {}): Promise<Verdict> {
-    checkInteger("height", height);
-    return this.#connection.callMethod("waitForHeight", height, signal);
+  /** Returns the verdict on every header that the node holds, in ascending order of height. */
+  listVerdicts(): Promise<Verdict[]> {
+    return this.#connection.callMethod("listVerdicts", null);
   }
 
-  /** Resolves when the block with `headerHash` is "available" or "rejected". */
-  waitForHeader(headerHash: string, { signal }: WaitOptions = {}): Promise<Verdict> {
-    return this.#connection.callMethod("waitForHeader", String(headerHash), signal);
+  /**
+   * Samples the block at `height`, anywhere in the network's retention, and resolves when it is
+   * "available" or "rejected". Rejects with a PrunedError if the block is older.
+   */
+  async waitForHeight(height: number, { signal }: WaitOptions = {}): Promise<Verdict> {
+    checkInteger("height", height);
+    return requireFinal(await this.#connection.callMethod("waitForHeight", height, signal));
+  }
+
+  /** Like `waitForHeight`, but it recognizes a pruned block only if the node still holds its header. */
+  async waitForHeader(headerHash: string, { signal }: WaitOptions = {}): Promise<Verdict> {
+    return requireFinal(await this.#connection.callMethod("waitForHeader", String(headerHash), signal));
+  }
+
+  /** Selects, for all tabs, whether the node samples only awaited blocks. It then has no traffic while idle. */
+  async setOnDemand(onDemand: boolean): Promise<void> {
+    checkBoolean("onDemand", onDemand);
+    await this.#connection.callMethod("setOnDemand", onDemand);
+  }
+
+  /** Leaves the blocks that the node missed "unknown". Call it before `resume` to download none of them. */
+  async skipBacklog(): Promise<void> {
+    await this.#connection.callMethod("skipBacklog", null);
   }
 
   /** Returns the node's progress and connection state. */
@@ -65,12 +99,12 @@ export class LightNode {
 
   /** Stops all network traffic until `resume`, once every LightNode that shares the worker is paused. */
   pause(): Promise<void> {
-    return this.#connection.updateSettings({ isPaused: true });
+    return this.#connection.setPaused(true);
   }
 
   /** Reconnects, and samples the newest block, then the missed ones. */
   resume(): Promise<void> {
-    return this.#connection.updateSettings({ isPaused: false });
+    return this.#connection.setPaused(false);
   }
 
   /** Rejects pending calls. Closing the last LightNode stops the worker and releases its database. It is idempotent. */
@@ -83,6 +117,15 @@ export class LightNode {
 async function computeChannelName(network: string, databaseName: string): Promise<string> {
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(network));
   return `dasnet-v${PROTOCOL_VERSION}:${btoa(String.fromCharCode(...new Uint8Array(digest)))}:${databaseName}`;
+}
+
+function requireFinal(verdict: Verdict): Verdict {
+  if (verdict.status === "unknown") throw new PrunedError(verdict);
+  return verdict;
+}
+
+function checkBoolean(name: string, value: boolean): void {
+  if (typeof value !== "boolean") throw new TypeError(`${name} has type ${typeof value}, expected boolean`);
 }
 
 function checkInteger(name: string, value: number): void {

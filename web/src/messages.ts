@@ -4,25 +4,26 @@ import type { NodeStatus, Verdict } from "./types.js";
 /** Part of the channel's name, so that tabs with incompatible messages never share a worker. */
 export const PROTOCOL_VERSION = 1;
 
-/** What one LightNode requires of the shared node. */
-export interface Settings {
-  isPaused: boolean;
-}
-
 export interface StartParameters {
   /** Names the BroadcastChannel, and the Web Lock whose holder runs the worker. */
   channelName: string;
   network: string;
   databaseName: string;
   retentionMs: number;
+  isOnDemand: boolean;
   wasmUrl: string;
 }
 
 /** The parameter and the result of each method. All are idempotent. wasm/main.go implements them. */
 export interface Methods {
-  configure: [Settings, null];
+  /** The node is paused while every client is. */
+  setPaused: [boolean, null];
+  setOnDemand: [boolean, null];
+  skipBacklog: [null, null];
+  listVerdicts: [null, Verdict[]];
   getVerdict: [number, Verdict];
   getHeaderVerdict: [string, Verdict];
+  /** Both waits return an unknown verdict only for a pruned block. */
   waitForHeight: [number, Verdict];
   waitForHeader: [string, Verdict];
   getStatus: [null, NodeStatus];
@@ -38,6 +39,8 @@ export type ChannelMessage =
   | { type: "cancel"; id: string }
   | { type: "result"; id: string; result: unknown }
   | { type: "error"; id: string; message: string }
+  /** The node's mode, which a client passes on if it runs the next worker. */
+  | { type: "mode"; isOnDemand: boolean }
   | { type: "verdict"; verdict: Verdict }
   /** A new worker has started, and knows no earlier call. */
   | { type: "started" };

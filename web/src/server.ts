@@ -1,12 +1,13 @@
-import type { Call, ChannelMessage, Settings } from "./messages.js";
+import type { Call, ChannelMessage } from "./messages.js";
 import { describeError } from "./program.js";
+import type { NodeStatus } from "./types.js";
 
 /** Answers the calls of every LightNode on one channel. It runs in the worker, after the Go node has started. */
 export class CallServer {
   readonly #runningCalls = new Map<string, { clientId: string; controller: AbortController }>();
-  readonly #settingsByClient = new Map<string, Settings>();
+  readonly #isPausedByClient = new Map<string, boolean>();
   #channel: BroadcastChannel | undefined;
-  #lastConfiguration: Promise<unknown> = Promise.resolve();
+  #lastChange: Promise<unknown> = Promise.resolve();
 
   constructor(channelName: string) {
     this.#channel = new BroadcastChannel(channelName);
@@ -27,14 +28,12 @@ export class CallServer {
     this.#channel = undefined;
   }
 
-  async #answerCall({ id, clientId, method, parameter }: Call): Promise<void> {
+  async #answerCall(call: Call): Promise<void> {
+    const { id, clientId } = call;
     const controller = new AbortController();
     this.#runningCalls.set(id, { clientId, controller });
     try {
-      const result = await (method === "configure"
-        ? this.#setClientSettings(clientId, parameter)
-        : callLightNode(method, parameter, controller.signal));
-      this.sendMessage({ type: "result", id, result });
+      this.sendMessage({ type: "result", id, result: await this.#executeCall(call, controller.signal) });
     } catch (error) {
       this.sendMessage({ type: "error", id, message: describeError(error) });
     } finally {
@@ -42,28 +41,36 @@ export class CallServer {
     }
   }
 
-  #setClientSettings(clientId: string, settings: Settings): Promise<unknown> {
-    if (!this.#settingsByClient.has(clientId)) {
+  #executeCall({ clientId, method, parameter }: Call, signal: AbortSignal): Promise<unknown> {
+    if (method === "setOnDemand" || method === "skipBacklog") return this.#changeNode(method, parameter);
+    if (method !== "setPaused") return callLightNode(method, parameter, signal);
+    if (!this.#isPausedByClient.has(clientId)) {
       // The lock is granted when the client or its tab closes.
       void navigator.locks.request(clientId, () => this.#removeClient(clientId));
     }
-    this.#settingsByClient.set(clientId, settings);
-    return this.#configureNode();
+    this.#isPausedByClient.set(clientId, parameter);
+    return this.#updatePaused();
   }
 
   #removeClient(clientId: string): Promise<unknown> {
     for (const call of this.#runningCalls.values()) {
       if (call.clientId === clientId) call.controller.abort();
     }
-    this.#settingsByClient.delete(clientId);
-    return this.#configureNode();
+    this.#isPausedByClient.delete(clientId);
+    return this.#updatePaused();
   }
 
-  /** Makes the node do the most that any client requires. The calls are chained, because Go may reorder them. */
-  #configureNode(): Promise<unknown> {
-    const activeClients = [...this.#settingsByClient.values()].filter(({ isPaused }) => !isPaused);
-    const settings: Settings = { isPaused: activeClients.length === 0 };
-    this.#lastConfiguration = this.#lastConfiguration.then(() => callLightNode("configure", settings));
-    return this.#lastConfiguration;
+  #updatePaused(): Promise<unknown> {
+    return this.#changeNode("setPaused", [...this.#isPausedByClient.values()].every(Boolean));
+  }
+
+  /** Chains calls that cannot fail, because Go runs each on its own goroutine and may reorder them. */
+  #changeNode(method: string, parameter: unknown): Promise<unknown> {
+    this.#lastChange = this.#lastChange.then(async () => {
+      await callLightNode(method, parameter);
+      const { onDemand } = (await callLightNode("getStatus", null)) as NodeStatus;
+      this.sendMessage({ type: "mode", isOnDemand: onDemand });
+    });
+    return this.#lastChange;
   }
 }

@@ -15,16 +15,25 @@ export interface Verdict {
 export interface NodeStatus {
   /** The highest certified height that the node knows. */
   readonly head: number;
-  /** The lowest height that the node answers for, or 0 before its first connection. */
+  /** The height from which the node follows every block, or 0 before it has followed any. */
   readonly firstHeight: number;
-  /** Every height from `firstHeight` to this one is available. 0 if there is none. */
+  /** Every height from `firstHeight` to this one is available. It says nothing about lower heights. */
   readonly availableThrough: number;
   /** The number of heights that await a verdict. */
   readonly backlog: number;
   /** Whether the node has an entry relay. */
   readonly connected: boolean;
-  /** Whether all 32 circuits for the next block are confirmed. */
+  /** The number of relays from which the node would learn of a fraud proof. */
+  readonly connections: number;
+  /** Whether all circuits for the next block are confirmed. */
   readonly subscribed: boolean;
+  /** Whether the node samples only awaited blocks. */
+  readonly onDemand: boolean;
+  /** The bytes of WebSocket messages, without framing, HTTP and TLS, since the current worker started. */
+  readonly downloadBytes: number;
+  readonly uploadBytes: number;
+  /** Why the node cannot use its database or reach a relay. Empty once the cause has ended. */
+  readonly error: string;
 }
 
 export interface LightNodeOptions {
@@ -34,6 +43,10 @@ export interface LightNodeOptions {
   databaseName?: string;
   /** How long verdicts and cells are kept, while this tab runs the worker. The default is one hour. */
   retentionMs?: number;
+  /** Calls `setOnDemand`. By default a new node samples every block, and that of another tab keeps its mode. */
+  onDemand?: boolean;
+  /** Calls `skipBacklog`, so that the node starts at the newest block. */
+  skipBacklog?: boolean;
   /** The location of light.wasm. The default is beside this module. */
   wasmUrl?: string | URL;
 }

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { after, before, describe, it } from "node:test";
 import { launchChromium } from "../tools/browser.js";
@@ -94,13 +93,6 @@ describe("the live page without load", { timeout: 5 * TIMEOUT_MS }, () => {
   /** @type {Page} */
   let page;
 
-  /** @returns {Promise<number>} the block's height */
-  async function submitBlock() {
-    const url = `http://${devnet.listNodes("producer")[0]?.http}/v1/blocks`;
-    const response = await fetch(url, { method: "POST", body: randomUUID() });
-    return (await response.json()).height;
-  }
-
   before(async () => {
     await devnet.start({ flags: "--light 5 --no-load" });
     page = await openLivePage(devnet);
@@ -113,9 +105,9 @@ describe("the live page without load", { timeout: 5 * TIMEOUT_MS }, () => {
   });
 
   it("keeps the keyboard focus when a block arrives", async () => {
-    const button = page.getByRole("button", { name: String(await submitBlock()), exact: true });
+    const button = page.getByRole("button", { name: String(await devnet.submitBlock()), exact: true });
     await button.focus();
-    await waitForFigure(page, "Newest block", await submitBlock());
+    await waitForFigure(page, "Newest block", await devnet.submitBlock());
     assert.ok(await button.evaluate((element) => element === document.activeElement));
   });
 });

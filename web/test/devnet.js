@@ -1,4 +1,5 @@
 import { execFileSync, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -48,6 +49,13 @@ export class Devnet {
     /** @type {NodeEntry[]} */
     const nodes = JSON.parse(readFileSync(this.getPath("devnet/nodes.json"), "utf8"));
     return nodes.filter((node) => node.role === role);
+  }
+
+  /** @returns {Promise<number>} the new block's height */
+  async submitBlock() {
+    const url = `http://${this.listNodes("producer")[0]?.http}/v1/blocks`;
+    const response = await fetch(url, { method: "POST", body: randomUUID() });
+    return (await response.json()).height;
   }
 
   /**

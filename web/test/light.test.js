@@ -19,7 +19,7 @@ block = [${CYCLE.repeat(200)}]
 /** @type {Record<string, RegExp>} */
 const EXPECTED_VERDICTS = {
   honest: /^available: /,
-  withhold: /^unknown: .*samples/,
+  withhold: /^unknown: .*certificates/,
   "bad-encoding": /^rejected: .*fraud proof/,
 };
 
@@ -230,6 +230,33 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
       }
     });
   }
+
+  it("samples old blocks on demand, keeps that mode in a takeover, and switches back", async (test) => {
+    const firstPage = await site.openPage(test);
+    const observer = await site.startNode(await firstPage.context().newPage(), { databaseName: "observer" });
+    await waitUntil("the first cycle is old", async () => (await getStatus(observer)).head > 2 * BEHAVIORS.length);
+    const expected = await observer.evaluate((node) => Promise.all([node.waitForHeight(3), node.waitForHeight(4)]));
+    assert.deepEqual(
+      expected.map(({ status }) => status),
+      ["available", "rejected"],
+    );
+
+    await site.startNode(firstPage, { onDemand: true });
+    const node = await site.startNode(await firstPage.context().newPage());
+    await firstPage.close();
+    const { onDemand, downloadBytes } = await getStatus(node);
+    assert.deepEqual({ onDemand, downloadBytes }, { onDemand: true, downloadBytes: 0 });
+    for (const { headerHash } of expected)
+      await node.evaluate((node, hash) => node.waitForHeader(hash), String(headerHash));
+    assert.deepEqual(await node.evaluate((node) => node.listVerdicts()), expected);
+    const status = await getStatus(node);
+    assert.ok(status.downloadBytes > status.uploadBytes && status.uploadBytes > 0);
+
+    await node.evaluate((node) => node.setOnDemand(false));
+    await waitUntil("the node follows the head", async () => (await getStatus(node)).firstHeight > 0);
+    await waitForCycle(node, (await getStatus(node)).head + 2);
+    assert.equal((await node.evaluate((node) => node.getVerdict(5))).status, "unknown");
+  });
 
   it("moves the worker to another tab when its tab is frozen or its node is closed", async (test) => {
     const firstPage = await site.openPage(test);

@@ -4,72 +4,89 @@ import { after, before, describe, it } from "node:test";
 import { launchChromium } from "../tools/browser.js";
 import { createWalletHandler, listenOnLoopback } from "../tools/server.js";
 import { Devnet } from "./devnet.js";
-import { TIMEOUT_MS } from "./wait.js";
+import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
-// The honest blocks let the wallet connect. None is certified after them, and the last block only keeps the devnet up.
-const HONEST_BLOCK_COUNT = 12;
+/** @import { Page } from "playwright-core" */
+
+// Height 5 stays above the head, and the last block only keeps the devnet running.
 const SCENARIO = `version = 1
 block = [
-  { behavior = "honest", count = ${HONEST_BLOCK_COUNT} },
+  { behavior = "honest" },
+  { behavior = "withhold" },
+  { behavior = "bad-encoding" },
+  { behavior = "honest" },
   { behavior = "bad-encoding" },
   { behavior = "honest", gap = "10m" },
 ]
 `;
 
+/** @param {Devnet} devnet */
+async function openWallet(devnet) {
+  const page = await (await launchChromium()).newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  const server = createServer(createWalletHandler(devnet.getPath("devnet/network.toml")));
+  await page.goto(`http://${await listenOnLoopback(server.unref())}`);
+  return page;
+}
+
+/**
+ * @param {Page} page
+ * @param {string | number} block
+ */
+async function enterBlock(page, block) {
+  await page.getByLabel("Height or header hash").fill(String(block));
+  await page.getByRole("button", { name: "Confirm" }).click();
+}
+
 describe("the example wallet", { timeout: 5 * TIMEOUT_MS }, () => {
   const devnet = new Devnet();
-  /** @type {import("playwright-core").Page} */
+  /** @type {Page} */
   let page;
 
-  /** @param {string} status */
-  const listHeights = async (status) =>
-    (await page.locator(`tr:has(.${status}) td:first-child`).allInnerTexts()).map(Number);
-
-  /** @param {string | number} block */
-  async function submitBlock(block) {
-    await page.getByLabel("Height or header hash").fill(String(block));
-    await page.getByRole("button", { name: "Confirm" }).click();
-  }
-
   before(async () => {
-    page = await (await launchChromium()).newPage();
-    page.setDefaultTimeout(TIMEOUT_MS);
-    await devnet.start({ flags: "--light 0 --retention 1h", scenario: SCENARIO });
-    const server = createServer(createWalletHandler(devnet.getPath("devnet/network.toml")));
-    await page.goto(`http://${await listenOnLoopback(server.unref())}`);
+    await devnet.start({ flags: "--light 1 --retention 1h", scenario: SCENARIO });
+    await waitUntil("height 5 is rejected", () => /block 5 .* 1 rejected/.test(devnet.output));
+    page = await openWallet(devnet);
   });
-  after(() => Promise.all([page.context().close(), devnet.stop()]));
+  after(() => Promise.all([page?.context().close(), devnet.stop()]));
+
+  it("shows a rejected block above the head after a reload, in the mode that was selected", async () => {
+    const row = page.locator('tr:has(td:text-is("5")):has(.rejected)');
+    await row.waitFor();
+    await page.getByLabel("Save data").click();
+    await page.getByText("Idle.").waitFor();
+    await page.reload();
+    await row.waitFor();
+    assert.match(await page.locator("#status").innerText(), /^Idle\. Head: 4\..* Data: 0 kB/);
+  });
+
+  it("judges an honest, a withheld and a mis-encoded block from before its first start", async () => {
+    await enterBlock(page, 1);
+    await page.getByText("Confirmed: block 1, header ").waitFor();
+    await enterBlock(page, 2);
+    await page.getByText(/Waiting: block 2, header .* certificates/).waitFor();
+    await enterBlock(page, 3);
+    await page.getByText("Refused: block 3, header ").waitFor();
+  });
+
+  it("clears the result under an invalid entry", async () => {
+    await enterBlock(page, 4);
+    await page.getByText("Confirmed: block 4").waitFor();
+    await enterBlock(page, "not a height");
+    assert.equal(await page.locator("#confirmation").innerText(), "");
+  });
 
   it("keeps available and rejected blocks in the table under a flood of uncertified headers", async () => {
-    // Relays announce too few uncertified headers to fill the table, so a fake node supplies them.
-    const statuses = await page.evaluate(async (moduleUrl) => {
-      const { showBlocks } = await import(moduleUrl);
-      /** @param {number} height */
-      const getVerdict = (height) => ({
-        height,
-        headerHash: "00",
-        status: ["available", "rejected"][height - 1] ?? "unknown",
-      });
-      await showBlocks({ getStatus: () => ({ head: 1 }), getVerdict });
-      return Array.from(document.querySelectorAll("td[class]"), (cell) => cell.className);
-    }, "/blocks.js");
-    assert.deepEqual(statuses, ["unknown", "unknown", "unknown", "rejected", "available"]);
-  });
-
-  it("shows a rejected block above the head after a reload", async () => {
-    await page.locator("td.rejected").waitFor();
-    await page.reload();
-    await page.locator("td.rejected").waitFor();
-    assert.deepEqual(await listHeights("rejected"), [HONEST_BLOCK_COUNT + 1]);
-  });
-
-  it("names the block that it confirms or refuses, and clears the result under an invalid entry", async () => {
-    await submitBlock(HONEST_BLOCK_COUNT + 1);
-    await page.getByText(`Refused: block ${HONEST_BLOCK_COUNT + 1}, header `).waitFor();
-    await submitBlock(HONEST_BLOCK_COUNT);
-    await page.getByText(`Confirmed: block ${HONEST_BLOCK_COUNT}, header `).waitFor();
-    await submitBlock("not a height");
-    assert.equal(await page.locator("#confirmation").innerText(), "");
+    const statuses = ["available", "rejected", ...Array(100).fill("unknown")];
+    const verdicts = statuses.map((status, index) => ({ height: index + 1, status }));
+    const shown = await page.evaluate(
+      async ({ moduleUrl, verdicts }) => {
+        (await import(moduleUrl)).showBlocks(verdicts);
+        return Array.from(document.querySelectorAll("td[class]"), (cell) => cell.className);
+      },
+      { moduleUrl: "/blocks.js", verdicts },
+    );
+    assert.deepEqual(shown, ["unknown", "unknown", "unknown", "rejected", "available"]);
   });
 
   it("says that a start failed, and why", async () => {
@@ -77,5 +94,18 @@ describe("the example wallet", { timeout: 5 * TIMEOUT_MS }, () => {
     await page.reload();
     await page.getByText("The light node failed to start.").waitFor();
     assert.match(await page.getByRole("alert").innerText(), /network file/);
+  });
+});
+
+it("the example wallet says that a pruned block has expired", async (test) => {
+  const devnet = new Devnet();
+  test.after(() => devnet.stop());
+  await devnet.start({ flags: "--light 0 --retention 5s" });
+  const page = await openWallet(devnet);
+  test.after(() => page.context().close());
+  await waitUntil("height 1 has expired", async () => {
+    await enterBlock(page, 1);
+    const result = page.getByText(": block 1");
+    return /^Expired: .*pruned/.test(await result.innerText());
   });
 });

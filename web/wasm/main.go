@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -41,19 +42,23 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 		hash, err := light.ParseHash(parameter.String())
 		return convertVerdict(b.node.GetHeaderVerdict(hash)), err
 	case "waitForHeight":
-		verdict, err := b.node.WaitForHeight(ctx, uint64(parameter.Int()))
-		return convertVerdict(verdict), err
+		return convertWaitResult(b.node.WaitForHeight(ctx, uint64(parameter.Int())))
 	case "waitForHeader":
 		hash, err := light.ParseHash(parameter.String())
 		if err != nil {
 			return nil, err
 		}
-		verdict, err := b.node.WaitForHeader(ctx, hash)
-		return convertVerdict(verdict), err
+		return convertWaitResult(b.node.WaitForHeader(ctx, hash))
+	case "listVerdicts":
+		result = convertVerdicts(b.node.ListVerdicts())
 	case "getStatus":
 		result = convertStatus(b.node.GetStatus())
-	case "configure":
-		b.applySettings(parameter)
+	case "setPaused":
+		b.setPaused(parameter.Bool())
+	case "setOnDemand":
+		b.node.SetOnDemand(parameter.Bool())
+	case "skipBacklog":
+		b.node.SkipBacklog()
 	case "close":
 		b.node.Close()
 	default:
@@ -62,16 +67,15 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 	return result, err
 }
 
-// applySettings takes the interface Settings of ../src/messages.ts.
-func (b *binding) applySettings(settings js.Value) {
-	if settings.Get("isPaused").Bool() {
+func (b *binding) setPaused(isPaused bool) {
+	if isPaused {
 		b.node.Pause()
 	} else {
 		b.node.Resume()
 	}
 }
 
-// startNode returns a paused node, because the settings of the tabs that share it are not yet known.
+// startNode returns a paused node, because every tab that shares it may be paused.
 func startNode(parameters js.Value) (*light.Node, error) {
 	store := newBrowserStore(parameters.Get("store"))
 	network, err := parseNetwork(store, []byte(parameters.Get("network").String()))
@@ -81,6 +85,7 @@ func startNode(parameters js.Value) (*light.Node, error) {
 	retentionMillis := min(int64(parameters.Get("retentionMs").Int()), network.Retention.Milliseconds())
 	node, err := light.Start(light.Config{
 		Network: network, Store: store, Retention: time.Duration(retentionMillis) * time.Millisecond,
+		OnDemand:  parameters.Get("isOnDemand").Bool(),
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 		OnVerdict: func(verdict light.Verdict) { parameters.Call("onVerdict", convertVerdict(verdict)) },
 	})
@@ -95,12 +100,32 @@ func convertVerdict(verdict light.Verdict) map[string]any {
 	if verdict.HeaderHash != (light.Hash{}) {
 		headerHash = verdict.HeaderHash.String()
 	}
-	return map[string]any{"height": verdict.Height, "headerHash": headerHash, "status": verdict.Status.String(), "reason": verdict.Reason}
+	return map[string]any{
+		"height": verdict.Height, "headerHash": headerHash, "status": verdict.Status.String(), "reason": verdict.Reason,
+	}
+}
+
+func convertVerdicts(verdicts []light.Verdict) []any {
+	converted := make([]any, len(verdicts))
+	for index, verdict := range verdicts {
+		converted[index] = convertVerdict(verdict)
+	}
+	return converted
+}
+
+// convertWaitResult returns the verdict on a pruned block, from which the page creates a PrunedError.
+func convertWaitResult(verdict light.Verdict, err error) (any, error) {
+	if errors.Is(err, light.ErrPruned) {
+		err = nil
+	}
+	return convertVerdict(verdict), err
 }
 
 func convertStatus(status light.NodeStatus) map[string]any {
 	return map[string]any{
 		"head": status.Head, "firstHeight": status.FirstHeight, "availableThrough": status.AvailableThrough,
 		"backlog": status.Backlog, "connected": status.Connected, "subscribed": status.Subscribed,
+		"connections": status.Connections, "onDemand": status.OnDemand, "error": status.Error,
+		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes,
 	}
 }

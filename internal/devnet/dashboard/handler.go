@@ -6,12 +6,11 @@ package dashboard
 import (
 	"context"
 	"embed"
-	"net"
 	"net/http"
-	"net/url"
 	"path"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -73,7 +72,7 @@ func NewHandler(sources Sources) *Handler {
 
 // ServeHTTP refuses requests for hosts other than loopback, which prevents DNS rebinding.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if !netsource.IsLoopbackHost(request.Host) {
 		http.Error(writer, "the dashboard serves only loopback host names", http.StatusForbidden)
 		return
 	}

@@ -34,44 +34,76 @@ func newVerdictReply(verdict light.Verdict) verdictReply {
 
 func registerRoutes(mux *http.ServeMux, node *light.Node) {
 	a := api{node}
-	mux.HandleFunc("GET /v1/verdicts/{height}", a.serveVerdict)
-	mux.HandleFunc("GET /v1/verdicts", a.streamVerdicts)
-	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
-		service.WriteJSON(writer, http.StatusOK, node.GetStatus())
-	})
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /v1/verdicts/{height}", a.serveVerdict)
+	routes.HandleFunc("POST /v1/verdicts/{height}", a.serveVerdict)
+	routes.HandleFunc("GET /v1/verdicts", a.streamVerdicts)
+	routes.HandleFunc("GET /v1/status", a.serveStatus)
+	routes.HandleFunc("PUT /v1/mode", requireLocalClient(a.setMode))
+	routes.HandleFunc("DELETE /v1/backlog", requireLocalClient(a.skipBacklog))
+	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(routes))
+}
+
+func (a api) serveStatus(writer http.ResponseWriter, _ *http.Request) {
+	service.WriteJSON(writer, http.StatusOK, a.node.GetStatus())
+}
+
+// blockSelector names a height, and one of its headers unless hash is nil.
+type blockSelector struct {
+	height uint64
+	hash   *light.Hash
+}
+
+func parseBlockSelector(request *http.Request) (block blockSelector, err error) {
+	block.height, err = strconv.ParseUint(request.PathValue("height"), 10, 64)
+	if err != nil {
+		return block, fmt.Errorf("height %q is not an unsigned 64-bit integer", request.PathValue("height"))
+	}
+	query, err := service.ParseQuery(request, "header_hash")
+	if err != nil || !query.Has("header_hash") {
+		return block, err
+	}
+	hash, err := light.ParseHash(query.Get("header_hash"))
+	if err != nil {
+		return block, fmt.Errorf("header_hash: %w", err)
+	}
+	block.hash = &hash
+	return block, nil
 }
 
 func (a api) serveVerdict(writer http.ResponseWriter, request *http.Request) {
-	verdict, err := a.findVerdict(request)
+	block, err := parseBlockSelector(request)
 	if err != nil {
 		service.WriteError(writer, http.StatusBadRequest, err)
 		return
 	}
-	service.WriteJSON(writer, http.StatusOK, newVerdictReply(verdict))
+	if request.Method == http.MethodPost {
+		a.requestBlock(block)
+	}
+	service.WriteJSON(writer, http.StatusOK, newVerdictReply(a.findVerdict(block)))
 }
 
-func (a api) findVerdict(request *http.Request) (light.Verdict, error) {
-	height, err := strconv.ParseUint(request.PathValue("height"), 10, 64)
-	if err != nil {
-		return light.Verdict{}, fmt.Errorf("height %q is not an unsigned 64-bit integer", request.PathValue("height"))
+func (a api) requestBlock(block blockSelector) {
+	if block.hash == nil {
+		a.node.RequestHeight(block.height)
+	} else {
+		a.node.RequestHeader(*block.hash)
 	}
-	query, err := service.ParseQuery(request, "header_hash")
-	if err != nil {
-		return light.Verdict{}, err
+}
+
+func (a api) findVerdict(block blockSelector) light.Verdict {
+	if block.hash == nil {
+		return a.node.GetVerdict(block.height)
 	}
-	if !query.Has("header_hash") {
-		return a.node.GetVerdict(height), nil
+	verdict := a.node.GetHeaderVerdict(*block.hash)
+	if verdict.Height != 0 && verdict.Height != block.height {
+		reason := fmt.Sprintf("the header is at height %d", verdict.Height)
+		verdict = light.Verdict{HeaderHash: *block.hash, Reason: reason}
+	} else if verdict.Height == 0 && a.node.IsPruned(block.height) {
+		verdict.Reason = light.ErrPruned.Error()
 	}
-	hash, err := light.ParseHash(query.Get("header_hash"))
-	if err != nil {
-		return light.Verdict{}, fmt.Errorf("header_hash: %w", err)
-	}
-	verdict := a.node.GetHeaderVerdict(hash)
-	if verdict.Height != 0 && verdict.Height != height {
-		verdict = light.Verdict{HeaderHash: hash, Reason: fmt.Sprintf("the header is at height %d", verdict.Height)}
-	}
-	verdict.Height = height
-	return verdict, nil
+	verdict.Height = block.height
+	return verdict
 }
 
 // streamVerdicts sends each verdict as a server-sent event.

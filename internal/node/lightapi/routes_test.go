@@ -63,3 +63,52 @@ func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
 		}
 	})
 }
+
+func TestRoutesRequestOldBlocksAndSwitchTheMode(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		blocks := c.CertifyBlocks(1, 4)
+		node := c.StartLightNode(light.Config{})
+		mux := http.NewServeMux()
+		registerRoutes(mux, node)
+		setRemoteClient := func(request *http.Request) { request.RemoteAddr = "192.0.2.1:1234" }
+		setReboundHost := func(request *http.Request) { request.Host = "rebound.example" }
+		setCrossOrigin := func(request *http.Request) { request.Header.Set("Sec-Fetch-Site", "cross-site") }
+		for _, test := range []struct {
+			route, body   string
+			modifyRequest func(*http.Request)
+			statusCode    int
+			expected      string
+		}{
+			{"PUT /v1/mode", `{"on_demand":true}`, setRemoteClient, 403, "loopback"},
+			{"PUT /v1/mode", `{"on_demand":true}`, setReboundHost, 403, "loopback"},
+			{"PUT /v1/mode", `{"ondemand":true}`, nil, 400, "on_demand"},
+			{"PUT /v1/mode", `{"on_demand":null}`, nil, 400, "on_demand"},
+			{"DELETE /v1/backlog", "", setRemoteClient, 403, "loopback"},
+			{"DELETE /v1/backlog", "", nil, 200, `"on_demand":false`},
+			{"PUT /v1/mode", `{"on_demand":true}`, nil, 200, `"on_demand":true`},
+			{"POST /v1/verdicts/1", "", nil, 200, `{"height":1,`},
+			{"POST /v1/verdicts/2?header_hash=" + blocks[1].Hash.String(), "", nil, 200, `{"height":2,`},
+			{"POST /v1/verdicts/3", "", setCrossOrigin, 403, "cross-origin"},
+			{"POST /v1/verdicts/3?header_hash=%zz", "", nil, 400, "malformed query"},
+			{"GET /v1/verdicts/3", "", nil, 200, `"status":"unknown"`},
+		} {
+			method, path, _ := strings.Cut(test.route, " ")
+			request := httptest.NewRequest(method, "http://localhost"+path, strings.NewReader(test.body))
+			request.RemoteAddr = "127.0.0.1:1234"
+			if test.modifyRequest != nil {
+				test.modifyRequest(request)
+			}
+			recorder := httptest.NewRecorder()
+			mux.ServeHTTP(recorder, request)
+			if recorder.Code != test.statusCode || !strings.Contains(recorder.Body.String(), test.expected) {
+				t.Errorf("%s = %d %s, expected %d with %s",
+					test.route, recorder.Code, recorder.Body, test.statusCode, test.expected)
+			}
+		}
+		c.WaitForStatus(node, light.StatusAvailable, blocks[:2]...)
+		time.Sleep(5 * time.Second)
+		if verdict := node.GetVerdict(3); verdict.Status != light.StatusUnknown {
+			t.Errorf("verdict = %+v, expected that neither GET nor a refused POST samples a block", verdict)
+		}
+	})
+}

@@ -21,7 +21,9 @@ type Config struct {
 	Network                    *light.Network
 	DataDirectory, HTTPAddress string
 	Retention                  time.Duration
-	Logger                     *slog.Logger
+	// OnDemand and SkipBacklog are those of light.Config.
+	OnDemand, SkipBacklog bool
+	Logger                *slog.Logger
 }
 
 // Run runs a light node until ctx ends.
@@ -46,14 +48,17 @@ func Run(ctx context.Context, config Config) error {
 	defer server.Close()
 	server.SetLogger(config.Logger)
 	verdictCount := promauto.With(server.Metrics).NewCounterVec(
-		prometheus.CounterOpts{Name: "dasnet_light_verdicts_total", Help: "Verdicts reported, by status."}, []string{"status"})
+		prometheus.CounterOpts{Name: "dasnet_light_verdicts_total", Help: "Verdicts reported, by status."},
+		[]string{"status"})
 	// Prometheus's increase() misses the first event of a series that does not start at 0.
 	verdictCount.WithLabelValues(light.StatusRejected.String())
 	node, err := light.Start(light.Config{
 		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger,
+		OnDemand: config.OnDemand, SkipBacklog: config.SkipBacklog,
 		OnVerdict: func(verdict light.Verdict) {
 			verdictCount.WithLabelValues(verdict.Status.String()).Inc()
-			config.Logger.Info("verdict", "height", verdict.Height, "header_hash", verdict.HeaderHash, "status", verdict.Status, "reason", verdict.Reason)
+			config.Logger.Info("verdict", "height", verdict.Height, "header_hash", verdict.HeaderHash,
+				"status", verdict.Status, "reason", verdict.Reason)
 		},
 	})
 	if err != nil {
@@ -61,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer node.Close()
 	registerRoutes(server.Mux, node)
-	registerGauges(server.Metrics, node)
+	registerStatusMetrics(server.Metrics, node)
 	config.Logger.Info("started", "role", "light", "network", config.Network.Name, "http", server.Address())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -69,16 +74,34 @@ func Run(ctx context.Context, config Config) error {
 	return server.Run(ctx)
 }
 
-func registerGauges(registry *prometheus.Registry, node *light.Node) {
-	register := func(name, help string, getValue func(light.NodeStatus) uint64) {
-		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(node.GetStatus())) })
+func registerStatusMetrics(registry *prometheus.Registry, node *light.Node) {
+	factory := promauto.With(registry)
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	register("dasnet_light_head", "Highest certified height.", func(status light.NodeStatus) uint64 { return status.Head })
-	register("dasnet_light_available_through", "Height up to which every block is available.", func(status light.NodeStatus) uint64 { return status.AvailableThrough })
-	register("dasnet_light_backlog", "Heights that await a verdict.", func(status light.NodeStatus) uint64 { return uint64(status.Backlog) })
+	addCounter := func(name, help string, getValue func() float64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("dasnet_light_head", "Highest certified height.",
+		func() float64 { return float64(node.GetStatus().Head) })
+	addGauge("dasnet_light_available_through", "Height up to which every followed block is available.",
+		func() float64 { return float64(node.GetStatus().AvailableThrough) })
+	addGauge("dasnet_light_backlog", "Heights that await a verdict.",
+		func() float64 { return float64(node.GetStatus().Backlog) })
+	addGauge("dasnet_light_on_demand", "1 if the node samples only requested blocks, otherwise 0.", func() float64 {
+		if node.GetStatus().OnDemand {
+			return 1
+		}
+		return 0
+	})
+	addCounter("dasnet_light_download_bytes_total", "Bytes received from relays.",
+		func() float64 { return float64(node.GetStatus().DownloadBytes) })
+	addCounter("dasnet_light_upload_bytes_total", "Bytes sent to relays.",
+		func() float64 { return float64(node.GetStatus().UploadBytes) })
 }
 
 // updateReadiness reports ready from the first complete subscription until the connection is lost.
+// A node that samples on demand has neither, and is ready unless it has an error.
 func updateReadiness(ctx context.Context, server *service.HTTPServer, node *light.Node) {
 	ticker := time.NewTicker(readinessInterval)
 	defer ticker.Stop()
@@ -86,7 +109,8 @@ func updateReadiness(ctx context.Context, server *service.HTTPServer, node *ligh
 		select {
 		case <-ticker.C:
 			status := node.GetStatus()
-			isReady = status.Connected && (isReady || status.Subscribed)
+			isFollowing := status.Connected && (isReady || status.Subscribed)
+			isReady = status.Error == "" && (isFollowing || status.OnDemand)
 			server.SetReady(isReady)
 		case <-ctx.Done():
 			return

@@ -34,15 +34,34 @@ type socketDialer struct {
 	findProxy func(*http.Request) (*url.URL, error)
 	// rootCertificates is nil to trust the system's certificate authorities.
 	rootCertificates *x509.CertPool
+	traffic          *traffic
+}
+
+// countedConn adds the bytes of a connection to traffic.
+type countedConn struct {
+	net.Conn
+	traffic *traffic
+}
+
+func (c countedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.traffic.received.Add(uint64(count))
+	return count, err
+}
+
+func (c countedConn) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.traffic.sent.Add(uint64(count))
+	return count, err
 }
 
 func newSocketDialer(dial DialFunc) socketDialer {
 	if dial != nil {
-		return socketDialer{dial: dial, findProxy: http.ProxyURL(nil)}
+		return socketDialer{dial: dial, findProxy: http.ProxyURL(nil), traffic: new(traffic)}
 	}
 	// The light node detects dead relays itself. TCP's keepalive would triple an idle link's packets.
 	tcp := &net.Dialer{KeepAlive: -1}
-	return socketDialer{dial: tcp.DialContext, findProxy: http.ProxyFromEnvironment}
+	return socketDialer{dial: tcp.DialContext, findProxy: http.ProxyFromEnvironment, traffic: new(traffic)}
 }
 
 func getHostPort(target *url.URL) string {
@@ -60,7 +79,7 @@ func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, 
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	socket, err := d.openLayers(conn, proxyURL, target)
+	socket, err := d.openLayers(countedConn{conn, d.traffic}, proxyURL, target)
 	if !stop() {
 		err = ctx.Err()
 	}

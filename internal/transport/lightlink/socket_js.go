@@ -25,6 +25,7 @@ const (
 // browserSocket implements socket with the host's WebSocket API.
 type browserSocket struct {
 	webSocket js.Value
+	traffic   *traffic
 	callbacks map[string]js.Func
 	// messages holds ArrayBuffers.
 	messages chan js.Value
@@ -36,17 +37,18 @@ type browserSocket struct {
 }
 
 // socketDialer opens WebSockets. The host chooses the proxy and verifies TLS certificates.
-type socketDialer struct{}
+type socketDialer struct{ traffic *traffic }
 
-func newSocketDialer(DialFunc) socketDialer { return socketDialer{} }
+func newSocketDialer(DialFunc) socketDialer { return socketDialer{new(traffic)} }
 
-func (socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
+func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
 	webSocket, err := newWebSocket(target.String())
 	if err != nil {
 		return nil, err
 	}
 	s := &browserSocket{
 		webSocket: webSocket,
+		traffic:   d.traffic,
 		callbacks: make(map[string]js.Func),
 		messages:  make(chan js.Value, maxUnreadMessages),
 		closed:    make(chan struct{}),
@@ -116,6 +118,7 @@ func (s *browserSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	}
 	array := js.Global().Get("Uint8Array").New(data)
 	offset, size := len(buffer.data), array.Length()
+	s.traffic.received.Add(uint64(size))
 	if size > maxSize {
 		return newOversizeError(maxSize)
 	}
@@ -137,6 +140,7 @@ func (s *browserSocket) writeMessage(message []byte) error {
 	array := js.Global().Get("Uint8Array").New(len(message))
 	js.CopyBytesToJS(array, message)
 	s.webSocket.Call("send", array)
+	s.traffic.sent.Add(uint64(len(message)))
 	return nil
 }
 
