@@ -42,10 +42,7 @@ func (s *Sampler) listExpectedHeights(dst []uint64, tip uint64) []uint64 {
 			dst = append(dst, height)
 		}
 	}
-	for height := tip + 1; height <= tip+lookahead; height++ {
-		dst = append(dst, height)
-	}
-	return dst
+	return append(dst, tip+1, tip+2)
 }
 
 // maintainCoverage keeps one circuit per class for each expected height and each missing sample, and no others.
@@ -67,7 +64,7 @@ func (s *Sampler) maintainCoverage() {
 	for _, plan := range plans {
 		s.executePlan(plan)
 	}
-	if !s.isOnDemand && s.hasPassed(s.renewAt) {
+	if !s.isOnDemand && s.hasPassed(s.renewAt) && !s.isAwaitingSamples() {
 		s.renewCircuits(tip)
 	}
 }
@@ -75,6 +72,8 @@ func (s *Sampler) maintainCoverage() {
 func (s *Sampler) isAwaited(c *circuit) bool {
 	return slices.ContainsFunc(s.listPending(c.Heights), func(b *block) bool { return s.needsSamples(b, c.Class) })
 }
+
+func (s *Sampler) isAwaitingSamples() bool { return slices.ContainsFunc(s.circuits, s.isAwaited) }
 
 func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights []uint64) {
 	for _, b := range s.pending {
@@ -97,44 +96,47 @@ type circuitPlan struct {
 	isRenewal bool
 }
 
-// planRenewal ends a circuit at a height that depends on its class alone. If the heights depended on
-// when a node joined, exits could answer all circuits of one cohort and no others.
+// findSpanEnd returns the last height of the span of class that contains height. Spans are the same for all
+// nodes. If they depended on when a node joined, exits could answer all circuits of one cohort and no others.
+func findSpanEnd(class onion.Class, height uint64) uint64 {
+	return height + onion.SpanLength - 1 - (height-uint64(class)*onion.GroupLength)%onion.SpanLength
+}
+
 func planRenewal(class onion.Class, firstHeight uint64) circuitPlan {
-	spanOffset := (firstHeight - uint64(class)*onion.GroupLength) % onion.SpanLength
-	return circuitPlan{onion.HeightRange{First: firstHeight, Last: firstHeight - spanOffset + onion.SpanLength - 1}, class, true}
+	return circuitPlan{onion.HeightRange{First: firstHeight, Last: findSpanEnd(class, firstHeight)}, class, true}
 }
 
 // planCircuits covers heights, which are in ascending order, with as few circuits as waste few samples.
 func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights []uint64, tip uint64) []circuitPlan {
 	for len(heights) > 0 {
-		highest := heights[len(heights)-1]
-		plan := circuitPlan{HeightRange: onion.HeightRange{First: highest, Last: highest}, class: class}
-		if highest > tip {
-			plan.Last = s.extendUnscheduledCircuit(class, highest, tip)
-		}
-		for len(heights) > 0 {
-			next := heights[len(heights)-1]
-			if next+lookahead < plan.First || next+onion.SpanLength <= plan.Last {
-				break
+		plan := circuitPlan{HeightRange: onion.HeightRange{First: heights[0], Last: heights[0]}, class: class}
+		lastPossible := plan.First + onion.SpanLength - 1
+		for _, height := range heights {
+			if height <= min(plan.Last+lookahead, lastPossible, tip+1) {
+				plan.Last = height
 			}
-			plan.First = next
-			heights = heights[:len(heights)-1]
 		}
 		if plan.First > tip+1 && plan.First%onion.GroupLength == 0 {
 			plan = planRenewal(class, plan.First)
+		} else if plan.Last > tip {
+			plan.Last = min(s.findUnscheduledEnd(class, plan.Last), lastPossible)
 		}
 		plans = append(plans, plan)
+		nextIndex, _ := slices.BinarySearch(heights, plan.Last+1)
+		heights = heights[nextIndex:]
 	}
 	return plans
 }
 
-// extendUnscheduledCircuit returns the last height of a circuit that must reach height. A colluding entry and
-// exit can match such a circuit by its timing, so it lasts only until a renewal can take over.
-func (s *Sampler) extendUnscheduledCircuit(class onion.Class, height, tip uint64) uint64 {
-	for s.findCovering(class, height+1) == nil && (height < tip+2*lookahead || (height+1)%onion.GroupLength != 0) {
-		height++
+// findUnscheduledEnd returns the last height of a circuit that is not a renewal and must reach height.
+// A colluding entry and exit can match a joining node's circuits by their timing, so those end as soon as
+// a renewal can take over. The many circuits of a failover hide each other, and must cause no second wave.
+func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
+	spanEnd := findSpanEnd(class, height)
+	if isJoining := s.liveHeight == 0 && len(s.pending) > 0; isJoining {
+		return min(spanEnd, (height+2*lookahead)/onion.GroupLength*onion.GroupLength-1)
 	}
-	return height
+	return spanEnd
 }
 
 // renewCircuits continues each class some heights before its circuit ends. The random leads spread the work.
@@ -142,7 +144,7 @@ func (s *Sampler) renewCircuits(tip uint64) {
 	var plans []circuitPlan
 	for _, c := range s.circuits {
 		nextHeight := c.Heights.Last + 1
-		if c.Heights.Last >= tip+lookahead && nextHeight <= tip+s.renewalLeads[c.Class] && s.findCovering(c.Class, nextHeight) == nil {
+		if c.Heights.Last > tip && nextHeight <= tip+s.renewalLeads[c.Class] && s.findCovering(c.Class, nextHeight) == nil {
 			plans = append(plans, planRenewal(c.Class, nextHeight))
 		}
 	}

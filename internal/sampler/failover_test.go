@@ -148,16 +148,22 @@ func TestHintsAreBelievedForAThirdOfTheRoster(t *testing.T) {
 	}
 }
 
-func TestUnscheduledCircuitsAreShortAndAvoidContacts(t *testing.T) {
-	s := newSteadySimulation(t, 64, 1)
+func TestUnscheduledCircuitsAvoidContacts(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.opened = nil
 	s.disconnectEntry()
-	s.publishBlocks(2)
 	s.restartNode()
-	s.publishBlocks(40)
 	for _, c := range s.opened {
-		isRenewal := c.Heights.First%4 == 0 && (c.Heights.Last+1)%32 == 4*uint64(c.Class)
-		if !isRenewal && (c.Heights.Len() > 3*lookahead || s.isPreferred(c.Exit)) {
-			t.Errorf("unscheduled circuit %+v for heights %+v is too long or ends at a contact", c.Path, c.Heights)
+		if s.isPreferred(c.Exit) {
+			t.Errorf("circuit %+v ends at a contact", c.Path)
+		}
+	}
+}
+
+func TestCircuitsOfAJoiningNodeAreShort(t *testing.T) {
+	for _, c := range newLateSimulation(t).opened {
+		if c.Heights.Contains(50) && c.Heights.Len() > 10 {
+			t.Errorf("the circuit covers the heights %+v, expected at most 10", c.Heights)
 		}
 	}
 }

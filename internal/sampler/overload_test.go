@@ -26,7 +26,7 @@ func (s *simulation) measureWork() func() (dialCount, circuitCount int) {
 	return func() (int, int) { return s.dialCount - initialDialCount, len(s.opened) - initialCircuitCount }
 }
 
-// newSteadySimulation returns a node at height 12 whose circuits are all renewals.
+// newSteadySimulation returns a node at height 12.
 func newSteadySimulation(t testing.TB, relayCount int, seed byte) *simulation {
 	s := newSeededSimulation(t, relayCount, seed)
 	s.publishBlocks(12)

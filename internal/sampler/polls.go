@@ -2,7 +2,6 @@ package sampler
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -23,9 +22,8 @@ type pollState struct {
 
 // pollRelays polls faster while the node awaits something that relays have no excuse for.
 func (s *Sampler) pollRelays() {
-	isWaiting := s.entry.state == entrySubscribing || slices.ContainsFunc(s.circuits, s.isAwaited)
-	isUrgent := s.isEntryBehind() || (isWaiting && !s.isNetworkBusy)
-	if isUrgent && s.pollAt.Sub(s.now) > 2*answerTimeout {
+	isWaiting := s.entry.state == entrySubscribing || s.isAwaitingSamples()
+	if isWaiting && !s.isNetworkBusy && s.pollAt.Sub(s.now) > 2*answerTimeout {
 		s.pollAt = s.now.Add(2 * answerTimeout)
 	}
 	if !s.hasPassed(s.pollAt) {
@@ -41,7 +39,7 @@ func (s *Sampler) pollRelays() {
 	}
 	// A third of the relays may be silent. More than that is a stall, which further polls would only prolong.
 	unansweredCount := countElements(s.connections, func(c *connection) bool { return c.state == connectionPolled })
-	if unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
+	if !s.isNetworkBusy && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
 		s.pollAt = s.addJitter(answerTimeout)
 	}
 }
@@ -56,7 +54,7 @@ func (s *Sampler) pollConnection(c *connection) {
 
 // postponePoll keeps polls between blocks, where they do not race with the entry's announcement.
 func (s *Sampler) postponePoll() {
-	if s.now.Sub(s.polledAt) < 2*pollInterval && !slices.ContainsFunc(s.circuits, s.isAwaited) {
+	if s.now.Sub(s.polledAt) < 2*pollInterval && !s.isAwaitingSamples() {
 		s.pollAt = s.addJitter(pollInterval)
 	}
 }

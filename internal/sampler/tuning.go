@@ -57,7 +57,7 @@ const (
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
-	// lookahead is the number of heights after the newest block that circuits always cover.
+	// lookahead is the least number of heights by which a renewal normally precedes its first block.
 	lookahead = onion.GroupLength
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.
 	recentHeightCount = 8

@@ -24,11 +24,8 @@ type middle struct {
 	exits      []exitLink  // By exit index.
 	circuitIDs []uint64    // The last ID used toward each exit.
 	pools      map[poolKey]*replyPool
-	head       uint64
-	// decidedHeight is the end of the run of rejected heights that follows the head, or the head.
-	decidedHeight  uint64
-	decidedAt      time.Time
-	dueHeight      uint64 // Requests that start above it are held.
+	// headerHeight is the highest height of a known header, up to recentHeightCount above the head.
+	headerHeight   uint64
 	hasDueRequests bool
 	answered       []*middleCircuit // Scratch space of handleReplies.
 }
@@ -79,7 +76,7 @@ func (m *middle) listTasks() []task {
 	return []task{
 		m.queue.run,
 		pacedTask(m.hasRequests, requestBatchDelay, m.flushRequests),
-		repeatTask(sweepInterval, m.updateDueHeight),
+		repeatTask(mixInterval, m.flushMixedRequests),
 		batchTask(m.hasPushes, pushSweepInterval, m.releaseOverduePushes),
 		pacedTask(m.hasLateReplies, lateReplyDelay, m.releaseLateReplies),
 		repeatTask(expiryInterval, m.expireCircuits),

@@ -9,11 +9,16 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
-	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// renewalReleaseDelay keeps the exits' decryption of renewals away from the block that was just certified.
-const renewalReleaseDelay = 1500 * time.Millisecond
+const (
+	// mixInterval is how long a middle collects the requests whose first block does not exist yet. The more
+	// share a shuffled batch, the less a colluding entry and exit learn from their timing.
+	mixInterval = 2 * time.Second
+	// mixHeightCount is how far above the newest header such a request may start. One that starts
+	// later is held, so all nodes' renewals leave together.
+	mixHeightCount = 2
+)
 
 func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {
 	head := m.getHead()
@@ -61,44 +66,34 @@ func (m *middle) addCircuit(entryIndex int, request relayproto.Request, forward 
 	m.entries[entryIndex].circuits[request.CircuitID] = circuit
 	exit := &m.exits[forward.ExitIndex]
 	exit.requests = append(exit.requests, queuedRequest[middleCircuit]{circuit, bytes.Clone(forward.Layer[:])})
-	m.hasDueRequests = m.hasDueRequests || request.Heights.First <= max(m.dueHeight, head+1)
+	m.hasDueRequests = m.hasDueRequests || request.Heights.First <= max(m.headerHeight, head)
 }
 
-// updateDueHeight makes a renewal due only one block before its span starts, so all nodes' renewals leave in one shuffled batch.
-func (m *middle) updateDueHeight() {
-	head, now := m.getHead(), time.Now()
+// observeHeader releases the requests that a new block makes urgent.
+func (m *middle) observeHeader(height uint64) {
+	height = min(height, m.getHead()+recentHeightCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.head = head
-	if head > m.decidedHeight {
-		m.decidedHeight, m.decidedAt = head, now
-	}
-	if slices.ContainsFunc(m.ledger.ListSummaries(m.decidedHeight+1, m.decidedHeight+1, maxListedRecordCount), func(summary ledger.Summary) bool {
-		return summary.Flags.Has(ledger.FlagRejected)
-	}) {
-		m.decidedHeight, m.decidedAt = m.decidedHeight+1, now
-	}
-	dueHeight := m.decidedHeight + 1
-	if now.Sub(m.decidedAt) > renewalReleaseDelay {
-		dueHeight++
-	}
-	if dueHeight != m.dueHeight {
-		m.dueHeight, m.hasDueRequests = dueHeight, true
+	if height > m.headerHeight {
+		m.headerHeight = height
+		m.hasDueRequests = true
 		m.hasRequests.notify()
 	}
 }
 
-// flushRequests sends statuses, and the requests that are due.
-func (m *middle) flushRequests() (packetCount int) {
-	m.updateDueHeight()
+func (m *middle) flushMixedRequests() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for index := range m.exits {
-		if m.hasDueRequests && m.sendDueRequests(index) {
-			packetCount++
-		}
+	m.sendDueRequests(mixHeightCount)
+}
+
+// flushRequests sends statuses, and the requests for existing blocks.
+func (m *middle) flushRequests() (packetCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasDueRequests {
+		packetCount = m.sendDueRequests(0)
 	}
-	m.hasDueRequests = false
 	for index := range m.entries {
 		statuses := m.entries[index].statuses
 		// Sorted, so that the order does not group circuits by exit.
@@ -111,28 +106,34 @@ func (m *middle) flushRequests() (packetCount int) {
 	return packetCount
 }
 
-// sendDueRequests puts old heights in batches of their own, which the exit may refuse.
-func (m *middle) sendDueRequests(exitIndex int) (isUrgent bool) {
-	var recent, old, held []queuedRequest[middleCircuit]
-	for _, queued := range m.exits[exitIndex].requests {
-		switch heights := queued.circuit.heights; {
-		case queued.circuit.isRemoved:
-		case heights.First > m.dueHeight:
-			held = append(held, queued)
-		case isRecent(heights.Last, m.head):
-			recent = append(recent, queued)
-		default:
-			old = append(old, queued)
-		}
+// sendDueRequests sends the requests that start at most heightCount above the newest header.
+// Old heights get batches of their own, which the exit may refuse.
+func (m *middle) sendDueRequests(heightCount uint64) (packetCount int) {
+	head := m.getHead()
+	m.hasDueRequests = false
+	for exitIndex := range m.exits {
+		var recent, old []queuedRequest[middleCircuit]
+		link := &m.exits[exitIndex]
+		link.requests = slices.DeleteFunc(link.requests, func(queued queuedRequest[middleCircuit]) bool {
+			switch heights := queued.circuit.heights; {
+			case queued.circuit.isRemoved:
+			case heights.First > max(m.headerHeight, head)+heightCount:
+				return false
+			case isRecent(heights.Last, head):
+				recent = append(recent, queued)
+			default:
+				old = append(old, queued)
+			}
+			return true
+		})
+		m.sendRequests(exitIndex, recent)
+		m.sendRequests(exitIndex, old)
+		packetCount += min(len(recent)+len(old), 1)
 	}
-	m.exits[exitIndex].requests = held
-	isUrgent = m.sendRequests(exitIndex, recent)
-	return m.sendRequests(exitIndex, old) || isUrgent
+	return packetCount
 }
 
-// sendRequests reports whether one of due is for the next block or an earlier one.
-func (m *middle) sendRequests(exitIndex int, due []queuedRequest[middleCircuit]) (isUrgent bool) {
-	isUrgent = slices.ContainsFunc(due, func(queued queuedRequest[middleCircuit]) bool { return queued.circuit.heights.First <= m.head+1 })
+func (m *middle) sendRequests(exitIndex int, due []queuedRequest[middleCircuit]) {
 	shuffle(due)
 	for batch := range slices.Chunk(due, relayproto.MaxBatchLength) {
 		requests, batchID := make([]relayproto.Request, len(batch)), m.circuitIDs[exitIndex]+1
@@ -142,7 +143,6 @@ func (m *middle) sendRequests(exitIndex int, due []queuedRequest[middleCircuit])
 			m.exits[exitIndex].circuits = append(m.exits[exitIndex].circuits, queued.circuit)
 			requests[index] = relayproto.Request{CircuitID: queued.circuit.exitID, Heights: queued.circuit.heights, Layer: queued.layer}
 		}
-		m.send(exitIndex, relayproto.KindExitRequests, isUrgent, relayproto.EncodeRequests(requests))
+		m.send(exitIndex, relayproto.KindExitRequests, true, relayproto.EncodeRequests(requests))
 	}
-	return isUrgent
 }

@@ -71,9 +71,9 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	}
 	r := &Relay{runtime: runtime, shards: shards, becameReady: newSignal()}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
-		OnHeader:           r.announceRecord,
+		OnHeader:           r.handleRecord,
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
-		OnJointCertificate: r.announceRecord,
+		OnJointCertificate: r.handleRecord,
 		OnBlock:            r.handleBlock,
 		OnFraud:            r.handleFraud,
 	})
@@ -137,7 +137,10 @@ func (r *Relay) listTasks(acceptClients task) []task {
 // ServeClient serves one light node until its connection ends.
 func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
 
-func (r *Relay) announceRecord(record ledger.Record) { r.entry.handleRecord(record) }
+func (r *Relay) handleRecord(record ledger.Record) {
+	r.middle.observeHeader(record.Header.Height)
+	r.entry.handleRecord(record)
+}
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.voter.HandleBlock(record)
