@@ -134,7 +134,7 @@ func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights [
 func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 	spanEnd := findSpanEnd(class, height)
 	if isJoining := s.liveHeight == 0 && len(s.pending) > 0; isJoining {
-		return min(spanEnd, (height+2*lookahead)/onion.GroupLength*onion.GroupLength-1)
+		return min(spanEnd, (height+3*lookahead)/onion.GroupLength*onion.GroupLength-1)
 	}
 	return spanEnd
 }
@@ -168,7 +168,7 @@ func (s *Sampler) executePlan(plan circuitPlan) {
 		b.requestedShards |= shardMask
 	}
 	if isUrgent {
-		s.renewalLeads[plan.class] = lookahead + 1 + s.Random.Uint64N(2*lookahead)
+		s.renewalLeads[plan.class] = 2*lookahead + s.Random.Uint64N(2*lookahead)
 	}
 	s.openCircuit(plan.class, plan.HeightRange, plan.isRenewal)
 }

@@ -113,14 +113,14 @@ func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
 
 func TestHeaderWithoutAJointCertificateCausesNoWork(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	getWork := s.measureWork()
 	s.dropReplies(func(c testCircuit, b *testBlock) bool { return b.Certificate == nil && c.Class > 0 })
 	withheld := s.publishBlock(s.newUncertifiedBlock(13))
 	s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
 	s.advanceClock(2 * time.Minute)
 	s.requireStatus(withheld, StatusUnknown)
-	if dialCount, circuitCount := getWork(); dialCount+circuitCount > 0 {
-		t.Errorf("%d dials and %d circuits, expected none", dialCount, circuitCount)
+	circuitCount := countElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(13) })
+	if s.dialCount != s.targetCount || circuitCount != onion.ClassCount {
+		t.Errorf("%d dials and %d circuits for the height, expected only the first ones", s.dialCount, circuitCount)
 	}
 }
 
@@ -162,14 +162,15 @@ func TestUnscheduledCircuitsAvoidContacts(t *testing.T) {
 
 func TestCircuitsOfAJoiningNodeAreShort(t *testing.T) {
 	for _, c := range newLateSimulation(t).opened {
-		if c.Heights.Contains(50) && c.Heights.Len() > 10 {
-			t.Errorf("the circuit covers the heights %+v, expected at most 10", c.Heights)
+		if c.Heights.Contains(50) && c.Heights.Len() > 13 {
+			t.Errorf("the circuit covers the heights %+v, expected at most 13", c.Heights)
 		}
 	}
 }
 
 func TestClassesHaveDistinctExitsAndOpenInRandomOrder(t *testing.T) {
 	s := newSimulation(t, 21)
+	s.opened = s.opened[:onion.ClassCount]
 	exits := map[int]bool{}
 	for _, c := range s.opened {
 		exits[c.Exit] = true

@@ -117,7 +117,7 @@ func (s *Sampler) chooseExit(c *circuit) int {
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
 		return encodePenalties(
 			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
-			!c.isRenewal && traits.isContact, !c.isRenewal && traits.wasContact,
+			traits.isContact, traits.wasContact,
 			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
 	})
 }

@@ -23,13 +23,17 @@ type pollState struct {
 // pollRelays polls faster while the node awaits something that relays have no excuse for.
 func (s *Sampler) pollRelays() {
 	isWaiting := s.entry.state == entrySubscribing || s.isAwaitingSamples()
-	if isWaiting && !s.isNetworkBusy && s.pollAt.Sub(s.now) > 2*answerTimeout {
-		s.pollAt = s.now.Add(2 * answerTimeout)
+	maxDelay := 2 * answerTimeout
+	if s.isNetworkBusy {
+		maxDelay = pollInterval
+	}
+	if isWaiting && s.pollAt.Sub(s.now) > maxDelay {
+		s.pollAt = s.now.Add(maxDelay)
 	}
 	if !s.hasPassed(s.pollAt) {
 		return
 	}
-	s.pollAt = s.addJitter(pollInterval)
+	s.pollAt = s.addJitter(idleInterval)
 	for range s.connections {
 		s.pollPosition = (s.pollPosition + 1) % len(s.connections)
 		if c := s.connections[s.pollPosition]; c.state == connectionIdle {
@@ -54,8 +58,8 @@ func (s *Sampler) pollConnection(c *connection) {
 
 // postponePoll keeps polls between blocks, where they do not race with the entry's announcement.
 func (s *Sampler) postponePoll() {
-	if s.now.Sub(s.polledAt) < 2*pollInterval && !s.isAwaitingSamples() {
-		s.pollAt = s.addJitter(pollInterval)
+	if s.now.Sub(s.polledAt) < 2*idleInterval && !s.isAwaitingSamples() {
+		s.pollAt = s.addJitter(idleInterval)
 	}
 }
 
@@ -85,7 +89,7 @@ func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 		return
 	}
 	s.hasUncountedPoll = false
-	s.pollAt = s.addJitter(pollInterval)
+	s.pollAt = s.addJitter(idleInterval)
 	if isBusy {
 		s.evidence++
 		return

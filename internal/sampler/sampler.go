@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -180,9 +181,12 @@ func (s *Sampler) maintainSampling() {
 	s.pollRelays()
 }
 
-// computeTickDelay returns the time until the next deadline. Those of blocks and queries wait for the next poll.
+// computeTickDelay returns the time until the next deadline.
 func (s *Sampler) computeTickDelay() time.Duration {
 	delay := suspensionGap / 3
+	if len(s.pending)+len(s.openHeights)+len(s.demands) > 0 || (s.hasEntry() && len(s.circuits) < onion.ClassCount) {
+		delay = pollInterval // For retries, queries and reports, and for the budget to refill.
+	}
 	deadlines := [...]time.Time{
 		s.pollAt, s.dialAt, s.entry.probeEndsAt, s.requestProofAt, s.renewAt, s.reopenAt[0], s.reopenAt[1],
 	}

@@ -14,7 +14,9 @@ import (
 
 // Delays in real time. addJitter stretches each by up to a quarter.
 const (
-	// pollInterval exceeds half of the reference block interval, so a node without faults polls once per block.
+	// idleInterval exceeds the reference block interval, so a node polls mostly when a block is overdue.
+	idleInterval = 4400 * time.Millisecond
+	// pollInterval applies instead while the node awaits something from busy relays.
 	pollInterval = 2100 * time.Millisecond
 	// answerTimeout is how long a request to one relay delays the same request to another.
 	answerTimeout = 400 * time.Millisecond
@@ -57,7 +59,7 @@ const (
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
-	// lookahead is the least number of heights by which a renewal normally precedes its first block.
+	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.
 	recentHeightCount = 8

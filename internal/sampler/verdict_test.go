@@ -13,15 +13,16 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func TestSteadyStateCostsOnePollPerBlockAndOneCircuitPerFour(t *testing.T) {
+func TestSteadyStateCostsFewPollsAndOneCircuitPerFourBlocks(t *testing.T) {
 	for _, relayCount := range []int{6, 64} {
 		s := newSteadySimulation(t, relayCount, 1)
 		getWork, initialPollCount := s.measureWork(), s.pollCount
 		s.publishBlocks(64)
+		circuitCount := countElements(s.opened, func(c testCircuit) bool { return c.Heights.First > 12 && c.Heights.First <= 76 })
 		s.requireAvailableThrough(76)
-		dialCount, circuitCount := getWork()
-		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount != 64 {
-			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and 64", relayCount, dialCount, circuitCount, pollCount)
+		dialCount, _ := getWork()
+		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount > 32 {
+			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and at most 32", relayCount, dialCount, circuitCount, pollCount)
 		}
 	}
 }

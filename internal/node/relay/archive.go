@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -130,7 +129,7 @@ func listCoveredRanges(circuits []*exitCircuit) map[uint64]onion.HeightRange {
 func (a *archive) serveLocally(_ context.Context, queue *jobQueue, block *blockJobs) {
 	queue.removeBlock(block)
 	assignedMask, loadCachedRow := buildShardMask(a.assignedShards), a.newCacheLoader(block.header)
-	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), block.countSamples(^assignedMask)); found {
+	if recent, found := a.replica.GetRecentBlock(block.header.Hash(), block.countSamples()); found {
 		geometry := block.header.Commitment.Geometry()
 		a.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
 			// From memory, one parity row costs all of them.
@@ -164,12 +163,9 @@ func buildShardMask(shardIndices []int) (mask uint32) {
 	return mask
 }
 
-// countSamples counts the samples requested from the shards in shardMask.
-func (b *blockJobs) countSamples(shardMask uint32) (count int) {
+func (b *blockJobs) countSamples() (count int) {
 	for _, job := range b.jobs {
-		for _, circuit := range job.circuits {
-			count += bits.OnesCount32(shardMask & circuit.Class.ShardMask())
-		}
+		count += len(job.circuits) * onion.ShardsPerClass
 	}
 	return count
 }

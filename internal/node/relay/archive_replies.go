@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
@@ -28,7 +27,7 @@ type requestedCell struct {
 // serveJobs computes the samples of all jobs in the order of their rows, because a row costs as much as a hundred samples of it.
 func (a *archive) serveJobs(block *blockJobs, source sampleSource) {
 	hash, geometry := block.header.Hash(), block.header.Commitment.Geometry()
-	sampleCount, sampleSize := block.countSamples(math.MaxUint32), geometry.SampleSize()
+	sampleCount, sampleSize := block.countSamples(), geometry.SampleSize()
 	buffer := bufferpool.Get(sampleCount * sampleSize)
 	defer buffer.Release()
 	// A sample that cannot be loaded stays zero, and must not reveal what the buffer held.

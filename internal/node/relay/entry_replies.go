@@ -17,6 +17,8 @@ const (
 	// However late the replies are, a subscriber gets one write per block and one per flushDelay.
 	flushDelay    = 1250 * time.Millisecond
 	sweepInterval = 250 * time.Millisecond
+	// busyFlushDelay is added while the relay is busy, when further writes would only delay the missing replies.
+	busyFlushDelay = 3 * time.Second
 	// unknownHeaderTimeout is how long replies wait for this relay to learn their header.
 	unknownHeaderTimeout = 10 * time.Second
 	// maxUnknownReplyCount bounds the replies of one circuit that arrive before their header.
@@ -90,7 +92,8 @@ func (s *subscriber) getBundle(key frameKey, now time.Time) *replyBundle {
 			return bundle
 		}
 	}
-	bundle := &replyBundle{frameKey: key, buffer: bufferpool.Get(onion.ClassCount * (2 + key.replySize)), startedAt: now}
+	bundle := &replyBundle{frameKey: key, startedAt: now}
+	bundle.buffer = bufferpool.Get(onion.ClassCount * (2 + key.replySize))
 	bundle.replies = lightproto.Replies{HeaderHash: key.headerHash, ReplySize: key.replySize, Entries: bundle.buffer.Bytes[:0]}
 	s.bundles = append(s.bundles, bundle)
 	s.scheduleFlush(now)
@@ -162,6 +165,9 @@ func (e *entry) flushOverdue() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.announceScheduled(now)
+	if e.isBusy() {
+		now = now.Add(-busyFlushDelay)
+	}
 	for s := range e.subscribers {
 		if !s.flushAt.IsZero() && !now.Before(s.flushAt) {
 			e.queueBundles(s)

@@ -16,8 +16,8 @@ const (
 	// share a shuffled batch, the less a colluding entry and exit learn from their timing.
 	mixInterval = 2 * time.Second
 	// mixHeightCount is how far above the newest header such a request may start. One that starts
-	// later is held, so all nodes' renewals leave together.
-	mixHeightCount = 2
+	// later is held, so all nodes' renewals leave together, but early enough for a burst of blocks.
+	mixHeightCount = 6
 )
 
 func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {

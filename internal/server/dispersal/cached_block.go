@@ -18,12 +18,13 @@ type cachedBlock struct {
 	expiry       time.Time
 	isHistorical bool
 
-	mutex          sync.Mutex
-	data           []byte         // the block; nil before the first square is released, and after recycleData
-	extended       *square.Square // nil if userCount is 0
-	userCount      int
-	parity         []byte // the left halves of rows K and above, from the first sample of one without a square
-	samplingExpiry time.Time
+	mutex                sync.Mutex
+	data                 []byte         // the block; nil before the first square is released, and after recycleData
+	extended             *square.Square // nil if userCount is 0
+	userCount            int
+	parity               []byte // the left halves of rows K and above, from the first sample of one without a square
+	samplingExpiry       time.Time
+	requestedSampleCount int // Since samplingExpiry last passed.
 }
 
 // newCachedBlock takes ownership of extended. The caller is its first user and

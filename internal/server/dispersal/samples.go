@@ -20,15 +20,20 @@ const (
 // RecentBlock provides the samples of a block that was verified in the last 60 s.
 type RecentBlock struct{ block *cachedBlock }
 
-// GetRecentBlock returns false if the block with hash is not in memory. If sampleCount samples would
-// load a large part of its rows, as in a failover, it keeps or restores the square for these and later requests.
+// GetRecentBlock returns false if the block with hash is not in memory. If these sampleCount samples and the
+// preceding ones would load a large part of its rows, as in a failover, it keeps or restores the square.
 func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (RecentBlock, bool) {
 	block := r.cache.getBlock(hash)
 	if block == nil {
 		return RecentBlock{}, false
 	}
 	block.mutex.Lock()
+	if time.Now().After(block.samplingExpiry) {
+		block.requestedSampleCount = 0
+	}
 	block.samplingExpiry = time.Now().Add(samplingLifetime)
+	block.requestedSampleCount += sampleCount
+	sampleCount = block.requestedSampleCount
 	block.mutex.Unlock()
 	if sampleCount >= block.header.Commitment.Geometry().Width()/4 {
 		r.cache.sampled.addBlock(block, r.cache.extensionSlots)
