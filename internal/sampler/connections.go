@@ -165,6 +165,9 @@ func (s *Sampler) handleGreeting(c *connection) {
 	if openCount == 1 && s.dialFailureCount > getFaultLimit(len(s.relayRanks))/2 {
 		clear(s.closedAt) // After an outage, the failed dials say nothing about their relays.
 	}
+	if s.hasEntry() && c.head > s.head {
+		s.pollConnection(c)
+	}
 	s.dialFailureCount = 0
 	s.isFilling = s.isFilling && openCount < s.targetCount
 	if s.isFilling {

@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,10 +21,18 @@ func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 		return serveHonestly(c, b)
 	}
 	pruned := s.newBlock(3)
-	s.published = append(s.published, pruned)
-	// The entry's false hints make the search for colluders short.
-	s.configureRelays(isHonest, func(relay *testRelay) { relay.isReportedDown = true })
+	s.configureRelays(isHonest, func(relay *testRelay) { relay.isSilent = true })
 	s.restartNode()
+	// Before any honest relay has greeted the node, failures have steered it toward the colluders.
+	s.suspects = slices.DeleteFunc(s.Random.Perm(12), func(relayIndex int) bool { return !isHonest(relayIndex) })
+	s.suspicionEndsAt = s.clock.Add(time.Hour)
+	s.published = []*testBlock{pruned}
+	s.deliverMessage(s.entry.relayIndex, &pruned.Announcement)
+	for _, c := range slices.Clone(s.circuits) {
+		s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: c.id})
+	}
+	s.settleEvents()
+	s.configureRelays(isHonest, func(relay *testRelay) { relay.isSilent = false })
 	if b := s.blocks[pruned.hash]; b.sampling == nil || b.verifiedShards != allShards {
 		t.Fatalf("block %+v, expected the colluders to serve every sample, but no verdict", b)
 	}

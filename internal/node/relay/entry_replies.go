@@ -193,8 +193,12 @@ func (e *entry) measureLoad() {
 // isAwaitedByMost requires more than three quarters of the circuits, because a faulty third of the relays
 // is the middle or the exit of 56 to 70%. At most onion.ClassCount circuits of each subscriber count.
 func (e *entry) isAwaitedByMost(height uint64) bool {
+	const sampleSize = 512 // Map iteration makes the sample random.
 	coveringCount, awaitingCount := 0, 0
 	for s := range e.subscribers {
+		if coveringCount >= sampleSize {
+			break
+		}
 		maxCoveringCount := coveringCount + onion.ClassCount
 		for _, circuit := range s.circuits {
 			if !circuit.heights.Contains(height) || coveringCount == maxCoveringCount {

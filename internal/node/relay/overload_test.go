@@ -125,6 +125,7 @@ func TestFullRequestQueueAnswersOverloadedToThatPeerOnly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+				c.CertifyBlock(1)
 				client := connectRawClient(t, c, 0)
 				restartWithoutWorkers(c, hop.receiverIndex)
 				request := relayproto.Request{Heights: firstHeight, Layer: make([]byte, hop.layerSize)}

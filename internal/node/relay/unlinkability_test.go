@@ -121,9 +121,9 @@ func TestMiddleReplacesOmittedRepliesWithDummies(t *testing.T) {
 func TestRenewalsOfOneSpanReachTheExitInOneBatch(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
-		span := onion.HeightRange{First: 8, Last: 39}
+		span := onion.HeightRange{First: 12, Last: 43}
 		var renewals []*clientCircuit
-		for height := uint64(1); height <= span.First-2; height++ {
+		for height := uint64(1); height <= span.First-6; height++ {
 			renewals = append(renewals, client.openCircuits(span, validPath)...)
 			c.CertifyBlock(height)
 		}
@@ -133,7 +133,7 @@ func TestRenewalsOfOneSpanReachTheExitInOneBatch(t *testing.T) {
 		if batchCount != 1 || requestCount != len(renewals) {
 			t.Errorf("%d exit requests in %d batches, expected %d in 1", requestCount, batchCount, len(renewals))
 		}
-		client.waitForSamples(c.CertifyBlocks(span.First-1, span.First)[1], renewals...)
+		client.waitForSamples(c.CertifyBlocks(span.First-5, span.First)[5], renewals...)
 	})
 }
 
