@@ -24,7 +24,7 @@ type middle struct {
 	exits      []exitLink  // By exit index.
 	circuitIDs []uint64    // The last ID used toward each exit.
 	pools      map[poolKey]*replyPool
-	// headerHeight is the highest height of a known header, up to recentHeightCount above the head.
+	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
 	headerHeight   uint64
 	hasDueRequests bool
 	answered       []*middleCircuit // Scratch space of handleReplies.

@@ -15,8 +15,9 @@ const (
 	// mixInterval is how long a middle collects the requests whose first block does not exist yet. The more
 	// share a shuffled batch, the less a colluding entry and exit learn from their timing.
 	mixInterval = 2 * time.Second
-	// mixHeightCount is how far above the newest header such a request may start. One that starts
+	// mixHeightCount is how far above the head such a request may start. One that starts
 	// later is held, so all nodes' renewals leave together, but early enough for a burst of blocks.
+	// Uncertified headers do not move this limit, because the producer could split the batches with them.
 	mixHeightCount = 6
 )
 
@@ -71,7 +72,7 @@ func (m *middle) addCircuit(entryIndex int, request relayproto.Request, forward 
 
 // observeHeader releases the requests that a new block makes urgent.
 func (m *middle) observeHeader(height uint64) {
-	height = min(height, m.getHead()+recentHeightCount)
+	height = min(height, m.getHead()+mixHeightCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if height > m.headerHeight {
@@ -106,7 +107,7 @@ func (m *middle) flushRequests() (packetCount int) {
 	return packetCount
 }
 
-// sendDueRequests sends the requests that start at most heightCount above the newest header.
+// sendDueRequests sends the requests that start at most at the newest header, or heightCount above the head.
 // Old heights get batches of their own, which the exit may refuse.
 func (m *middle) sendDueRequests(heightCount uint64) (packetCount int) {
 	head := m.getHead()
@@ -117,7 +118,7 @@ func (m *middle) sendDueRequests(heightCount uint64) (packetCount int) {
 		link.requests = slices.DeleteFunc(link.requests, func(queued queuedRequest[middleCircuit]) bool {
 			switch heights := queued.circuit.heights; {
 			case queued.circuit.isRemoved:
-			case heights.First > max(m.headerHeight, head)+heightCount:
+			case heights.First > max(m.headerHeight, head+heightCount):
 				return false
 			case isRecent(heights.Last, head):
 				recent = append(recent, queued)

@@ -118,12 +118,13 @@ func TestMiddleReplacesOmittedRepliesWithDummies(t *testing.T) {
 	})
 }
 
-func TestRenewalsOfOneSpanReachTheExitInOneBatch(t *testing.T) {
+func TestRenewalsOfOneSpanReachTheExitInOneBatchDespiteEarlyHeaders(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
 		span := onion.HeightRange{First: 12, Last: 43}
 		var renewals []*clientCircuit
 		for height := uint64(1); height <= span.First-6; height++ {
+			publishRecord(c, validPath.Middle, c.NewBlock(span.First+height, 0), nil)
 			renewals = append(renewals, client.openCircuits(span, validPath)...)
 			c.CertifyBlock(height)
 		}
