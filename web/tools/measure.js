@@ -1,4 +1,4 @@
-// Measures the package against a running devnet. Usage: npm run measure -- NETWORK_FILE [BLOCK_COUNT]
+// Measures the package against a running devnet. Usage: npm run measure -- NETWORK_FILE [BLOCKS_PER_ROUND]
 import { readdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { resolve } from "node:path";
@@ -10,8 +10,8 @@ import { createWalletHandler, listenOnLoopback } from "./server.js";
 const VISIT_COUNT = 3;
 // Longer than the devnet's default block interval, so each visit has a new block to sample.
 const ABSENCE_MS = 5000;
-// V8 compiles hot WebAssembly functions again during the first blocks.
-const WARMUP_BLOCK_COUNT = 2;
+// V8 compiles hot WebAssembly functions again in the background, so the first rounds cost more.
+const ROUND_COUNT = 4;
 
 const networkFile = resolve(process.env.INIT_CWD ?? ".", process.argv[2] ?? "network.toml");
 const network = readFileSync(networkFile, "utf8");
@@ -50,9 +50,12 @@ async function getCpuSecondsAfterBlocks(node, count) {
 }
 
 const node = await measureStart("visit 1");
-const startSeconds = await getCpuSecondsAfterBlocks(node, WARMUP_BLOCK_COUNT);
-const endSeconds = await getCpuSecondsAfterBlocks(node, blockCount);
-console.log(`CPU per block: ${(((endSeconds - startSeconds) * 1000) / blockCount).toFixed(1)} ms`);
+let startSeconds = await getCpuSecondsAfterBlocks(node, 2);
+for (let round = 1; round <= ROUND_COUNT; round++) {
+  const endSeconds = await getCpuSecondsAfterBlocks(node, blockCount);
+  console.log(`CPU per block, round ${round}: ${(((endSeconds - startSeconds) * 1000) / blockCount).toFixed(1)} ms`);
+  startSeconds = endSeconds;
+}
 for (let visit = 2; visit <= VISIT_COUNT; visit++) {
   await page.reload();
   await setTimeout(ABSENCE_MS);
