@@ -145,6 +145,27 @@ func TestWaitOutlastsItsFirstRequest(t *testing.T) {
 	})
 }
 
+func TestRequestsForOldBlocksDoNotDelayNewOnes(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		old := c.CertifyBlocks(1, 40)
+		node := c.StartLightNode(light.Config{})
+		for index := range 200 {
+			node.RequestHeader(light.Hash{1, byte(index)}) // No relay knows it, so the node keeps asking.
+		}
+		for _, block := range old {
+			node.RequestHeight(block.Header.Height)
+		}
+		for height := uint64(41); height <= 65; height++ {
+			c.CertifyBlock(height)
+			time.Sleep(time.Second)
+			if verdict := node.GetVerdict(height); verdict.Status != light.StatusAvailable {
+				t.Fatalf("verdict after 1 s of simulated time = %+v, expected available", verdict)
+			}
+		}
+		c.WaitForStatus(node, light.StatusAvailable, old...)
+	})
+}
+
 func TestSkippedBacklogStaysUnknown(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		store := light.NewMemoryStore()

@@ -68,7 +68,6 @@ func TestDifferingNetworkFileIsNamedOnceAndDialsBackOff(t *testing.T) {
 		if strings.Count(log.String(), "\n") != 1 || !strings.Contains(log.String(), "network file") {
 			t.Errorf("log = %s, expected one entry that names the network file", &log)
 		}
-		t.Logf("%d dials, status %+v", dialCount.Load(), node.GetStatus())
 	})
 }
 

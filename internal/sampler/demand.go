@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
@@ -12,6 +14,10 @@ const (
 	// DemandLifetime is how long a request stays in force. A caller that still waits repeats it sooner.
 	DemandLifetime = time.Minute
 	maxDemandCount = 256
+	// Queries for requested blocks stay below half of a relay's quota for one connection.
+	// Beyond that quota the entry would also delay the circuits for new blocks.
+	demandQueryRate  = 5 // Per second.
+	demandQueryBurst = 16
 )
 
 // demandTable holds the blocks that the user has asked for.
@@ -21,6 +27,7 @@ type demandTable struct {
 	demands    []*demand
 	// connectedUntil lets requests that follow each other share their connections.
 	connectedUntil time.Time
+	demandQuota    *rate.Limiter // nil before the first request.
 }
 
 // demand names a height, or a header if height is 0.
@@ -66,6 +73,9 @@ func (s *Sampler) RequestHeader(now time.Time, hash header.Hash) {
 
 func (s *Sampler) addDemand(now time.Time, added demand) {
 	s.setTime(now)
+	if s.demandQuota == nil {
+		s.demandQuota = rate.NewLimiter(demandQueryRate, demandQueryBurst)
+	}
 	added.expiresAt = now.Add(DemandLifetime)
 	for _, d := range s.demands {
 		if d.height == added.height && d.hash == added.hash {
@@ -96,16 +106,24 @@ func (s *Sampler) expireDemands() (shouldConnect bool) {
 	return !s.IsIdle()
 }
 
+// queryDemands sends the queries that are due, the longest overdue first, while the quota lasts.
 func (s *Sampler) queryDemands() {
-	for _, d := range s.demands {
-		b := s.blocks[d.hash]
-		isSampling := s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
+	due := slices.DeleteFunc(slices.Clone(s.demands), func(d *demand) bool { return !s.isQueryDue(d) })
+	slices.SortStableFunc(due, func(a, b *demand) int { return a.queryAt.Compare(b.queryAt) })
+	for _, d := range due {
 		switch {
-		case isSampling || d.height > s.head+header.HeightWindow || !s.hasPassed(d.queryAt):
+		case !s.demandQuota.AllowN(s.now, 1):
+			return
 		case d.height == 0:
 			s.sendMessage(s.advanceQuery(&d.query), &lightproto.GetRecord{HeaderHash: d.hash})
 		default:
 			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})
 		}
 	}
+}
+
+func (s *Sampler) isQueryDue(d *demand) bool {
+	b := s.blocks[d.hash]
+	isSampling := s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
+	return !isSampling && d.height <= s.head+header.HeightWindow && s.hasPassed(d.queryAt)
 }
