@@ -31,7 +31,11 @@ type anonymousLinks struct {
 }
 
 func newAnonymousLinks(countDrop func(reason string)) *anonymousLinks {
-	a := &anonymousLinks{pool: newRequestPool(anonymousRequestLimits), countDrop: countDrop, sources: make(map[*link]netsource.Source)}
+	a := &anonymousLinks{
+		pool:      newRequestPool(anonymousRequestLimits),
+		countDrop: countDrop,
+		sources:   make(map[*link]netsource.Source),
+	}
 	a.pool.reclaimReplyBytes = a.evictSlowReaders
 	return a
 }

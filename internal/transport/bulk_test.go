@@ -55,7 +55,8 @@ func TestSlowLinkDeliversAReplyAndReportsItsProgress(t *testing.T) {
 		ctx := transport.WithReplyProgress(t.Context(), func(byteCount int) { reportedSize.Add(int64(byteCount)) })
 		reply, err := caller.Request(ctx, getStorageID(1), kindEcho, make([]byte, replySize), replySize)
 		if err != nil || len(reply) != replySize || reportedSize.Load() != replySize {
-			t.Errorf("%d bytes received and %d reported, expected %d; error %v", len(reply), reportedSize.Load(), replySize, err)
+			t.Errorf("%d bytes received and %d reported, expected %d; error %v",
+				len(reply), reportedSize.Load(), replySize, err)
 		}
 		time.Sleep(time.Minute)
 	})

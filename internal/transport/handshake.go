@@ -117,10 +117,6 @@ func (s *session) runHandshakeStep(ctx context.Context, step func() error) error
 	return err
 }
 
-func (c credentials) encodeHello() []byte {
-	return append([]byte{protocolVersion}, c.network.ID[:]...)
-}
-
 func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, target roster.NodeID) error {
 	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), []byte{protocolVersion})
 	if err != nil {

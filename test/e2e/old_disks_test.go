@@ -58,7 +58,8 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 		return fetchStatusCode(network.getProducerURL()+"/healthz") == http.StatusOK
 	})
 	submitter := http.Client{Timeout: 5 * time.Second}
-	if response, err := submitter.Post(network.getProducerURL()+"/v1/blocks", "", strings.NewReader("second")); err == nil {
+	response, err := submitter.Post(network.getProducerURL()+"/v1/blocks", "", strings.NewReader("second"))
+	if err == nil {
 		response.Body.Close()
 		if response.StatusCode != http.StatusServiceUnavailable {
 			t.Errorf("the producer answered %d before any server caught up, expected 503", response.StatusCode)
@@ -73,6 +74,8 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 		t.Fatalf("the second block has height %d, expected 2", receipt.Height)
 	}
 	startNodes(current)
-	waitUntil(t, "the gateway serves the first block", func() bool { return fetchStatusCode(commitmentURL) == http.StatusOK })
+	waitUntil(t, "the gateway serves the first block", func() bool {
+		return fetchStatusCode(commitmentURL) == http.StatusOK
+	})
 	network.requireGetOutput(1, "first")
 }

@@ -197,7 +197,8 @@ func (d *download) recordRow(rowIndex int, source delivery) {
 		d.decodableTime = d.lastData
 	}
 	// Other rows only extend the stall deadline.
-	if d.rowCount == max(1, d.guaranteedRowCount) || d.rowCount == d.geometry.K || d.systematicCount == d.geometry.K || d.isStalled {
+	isAtThreshold := d.rowCount == max(1, d.guaranteedRowCount) || d.rowCount == d.geometry.K
+	if isAtThreshold || d.systematicCount == d.geometry.K || d.isStalled {
 		sendSignal(d.wake)
 	}
 }

@@ -49,7 +49,9 @@ func runCluster(t *testing.T, storageCount int, test func(*testing.T, *cluster))
 	runConfiguredCluster(t, storageCount, func(*roster.Network) {}, test)
 }
 
-func runConfiguredCluster(t *testing.T, storageCount int, configure func(*roster.Network), test func(*testing.T, *cluster)) {
+func runConfiguredCluster(
+	t *testing.T, storageCount int, configure func(*roster.Network), test func(*testing.T, *cluster),
+) {
 	network, keys := rostertest.NewNetwork(t, storageCount, 6)
 	network.Retention = 2 * time.Minute
 	configure(network)

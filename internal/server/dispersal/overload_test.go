@@ -131,7 +131,8 @@ func TestRateLimitsDoNotDelayCatchUp(t *testing.T) {
 		if block.isVerifiedBy(late) {
 			t.Fatal("a relay without tokens verified a block")
 		}
-		c.nodes[0].PublishJointCertificate(c.certifyHeader(block.header), headertest.CertifyJoint(t, c.network, c.keys, block.hash))
+		joint := headertest.CertifyJoint(t, c.network, c.keys, block.hash)
+		c.nodes[0].PublishJointCertificate(c.certifyHeader(block.header), joint)
 		c.waitForNodes("verified", 2*time.Second, block.isVerifiedBy)
 	})
 }
@@ -159,7 +160,7 @@ func proveFraud(t *testing.T, block testBlock) []byte {
 	decoder, err := square.NewDecoder(block.header.Commitment)
 	requireNoError(t, err)
 	for shardIndex := range square.RequiredShardCount {
-		requireNoError(t, decoder.AddShard(block.extended.RootList(), shardIndex, block.extended.AppendShard(nil, shardIndex)))
+		requireNoError(t, decoder.AddShard(block.extended.RootList(), shardIndex, block.extended.Shard(shardIndex)))
 	}
 	_, err = decoder.Decode()
 	fraud, isFraud := errors.AsType[*square.FraudError](err)
@@ -196,7 +197,8 @@ func TestEarlyRetriesOfALateBlockReassignNoRows(t *testing.T) {
 		block := c.newBlock(1, largeBlockLength)
 		for attempt := range 4 {
 			c.sender.Disperse(block.header, block.extended, attempt)
-			requireNoError(t, c.sender.handleStallReport(c.nodes[attempt].runtime.Self, EncodeRowSelection(block.hash, new(RowSet))))
+			report := EncodeRowSelection(block.hash, new(RowSet))
+			requireNoError(t, c.sender.handleStallReport(c.nodes[attempt].runtime.Self, report))
 			synctest.Wait()
 			if rowCount := c.sender.blocks[0].reassignedCount; rowCount != 0 {
 				t.Fatalf("attempt %d reassigned %d rows that are in transit", attempt, rowCount)

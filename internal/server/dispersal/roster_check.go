@@ -50,7 +50,8 @@ func (r *Replica) verifyNewestRecords() error {
 		if record.Certificate == nil {
 			continue
 		}
-		if err := cmp.Or(record.Header.Verify(network), record.Certificate.Verify(network, record.Header.Hash())); err != nil {
+		err := cmp.Or(record.Header.Verify(network), record.Certificate.Verify(network, record.Header.Hash()))
+		if err != nil {
 			return fmt.Errorf("%w: height %d of the data directory is invalid under the local file: %w",
 				roster.ErrMismatch, record.Header.Height, err)
 		}

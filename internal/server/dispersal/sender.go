@@ -158,7 +158,8 @@ func (s *Sender) retainRows(block *outgoingBlock, rows [][]byte, forwarderCount 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block.rows = rows
-	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, block.header.Commitment.Geometry(), forwarderCount)
+	geometry := block.header.Commitment.Geometry()
+	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, geometry, forwarderCount)
 	totalBytes := 0
 	for _, retained := range slices.Backward(s.blocks) {
 		totalBytes += len(retained.rows) * retained.header.Commitment.Geometry().EncodedHalfRowSize()
