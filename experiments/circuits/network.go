@@ -21,7 +21,7 @@ import (
 const (
 	// batchDelay is how long a relay collects requests before it sends them.
 	batchDelay = 25 * time.Millisecond
-	// renewalReleaseDelay is when, after a block, the relay before the exit sends the renewals for the next one.
+	// renewalReleaseDelay is when, after a block, the relay before the exit sends the renewals that it holds.
 	renewalReleaseDelay = 2500 * time.Millisecond
 	// Each pair of relays has a fixed one-way delay in this range.
 	minLinkDelay, maxLinkDelay = 5 * time.Millisecond, 50 * time.Millisecond
@@ -133,7 +133,7 @@ func (n *network) logItem(relayIndex int, kind linkability.ObservationKind, time
 // delayUntilRelease applies the policy of the relay before the exit: renewals leave together, other requests in the next batch.
 func (n *network) delayUntilRelease() {
 	for _, c := range n.circuits {
-		c.time = max(c.time, getBlockTime(c.Heights.First-1).Add(renewalReleaseDelay))
+		c.time = max(c.time, getBlockTime(max(c.Heights.First, 2)-2).Add(renewalReleaseDelay))
 	}
 	n.delayUntilBatch(func(c *circuit) int { return c.Middle })
 }

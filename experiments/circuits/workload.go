@@ -15,7 +15,7 @@ import (
 
 const (
 	blockInterval = 4 * time.Second
-	// A light node renews a circuit within renewalWindow after the block that precedes its span.
+	// A light node renews a circuit within renewalWindow after the second block before its span.
 	renewalWindow = time.Second
 )
 
@@ -76,7 +76,7 @@ func (n *network) planLightNode(node history.LightID, arrival, departure history
 				Request: onion.Request{Path: path, Subscription: onion.NewSubscription(class, heights, deriveOwnSeed)},
 				address: address, time: sendTime, departure: departure, isStartUp: sendTime < getBlockTime(1),
 			})
-			first, sendTime = heights.Last+1, max(arrival, n.drawTime(getBlockTime(heights.Last), renewalWindow))
+			first, sendTime = heights.Last+1, max(arrival, n.drawTime(getBlockTime(heights.Last-1), renewalWindow))
 		}
 	}
 }

@@ -105,11 +105,12 @@ type anonymitySet struct {
 // newBaseline splits the candidates for the cells of height.
 func (c *coalition) newBaseline(candidates anonymitySet, height uint64) (split baseline) {
 	askers := candidates.nodes
+	isCurrentSubscription := func(s *session) bool { return s.isSubscription && candidates.isCurrent(s) }
 	var formerClients []nodeID
 	for _, node := range askers {
 		sessions := c.sessions[node]
 		switch {
-		case slices.ContainsFunc(sessions, func(s *session) bool { return s.isSubscription && candidates.isCurrent(s) }):
+		case slices.ContainsFunc(sessions, isCurrentSubscription):
 			split.clients = append(split.clients, node)
 		case !slices.ContainsFunc(sessions, func(s *session) bool { return s.startHead <= height }):
 			split.others = append(split.others, node)

@@ -77,8 +77,8 @@ func newCoalitionExperiment(coalitions []*coalition) *experiment {
 }
 
 func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
-	const unlinkable, measured = history.ClaimUnlinkable, history.ClaimMeasured
-	views, uploadClaim := known.views, history.ClaimBounded
+	const unlinkable, bounded, measured = history.ClaimUnlinkable, history.ClaimBounded, history.ClaimMeasured
+	views, uploadClaim := known.views, bounded
 	for _, recovered := range known.recoveries {
 		if len(recovered.holders.nodes) < minHolderCount {
 			uploadClaim = measured
@@ -87,7 +87,7 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 	relayCount := len(views)
 	singles := listCoalitions(views, 1, model, false)
 	experiments := []*experiment{
-		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: history.ClaimBounded, isItemized: true},
+		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: bounded, isItemized: true},
 		{
 			name: "one relay, cells of two classes", coalitions: singles,
 			pairClaim: unlinkable, pairCount: claimedPairCount, isAcrossClasses: true,
@@ -96,10 +96,18 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 			name: "one relay, cells that it served", coalitions: singles,
 			askerClaim: measured, pairClaim: measured, selectCells: groupByExit, isAcrossClasses: true,
 		},
-		{name: "one relay, uploaded cells", coalitions: singles, askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true},
-		{name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true), askerClaim: measured, pairClaim: measured},
+		{
+			name: "one relay, uploaded cells", coalitions: singles,
+			askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true,
+		},
+		{
+			name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true),
+			askerClaim: measured, pairClaim: measured,
+		},
 	}
-	sizes := mapSlice(colludingPercentages, func(percentage int) int { return int(math.Round(float64(percentage*relayCount) / 100)) })
+	sizes := mapSlice(colludingPercentages, func(percentage int) int {
+		return int(math.Round(float64(percentage*relayCount) / 100))
+	})
 	for _, size := range slices.Compact(sizes) {
 		if size > 1 {
 			experiments = append(experiments, newCoalitionExperiment(listCoalitions(views, size, model, false)))
@@ -136,7 +144,8 @@ func runExperiments(known *truth, experiments []*experiment, seed uint64) (resul
 	for index, current := range experiments {
 		for first, guesser := range current.coalitions {
 			random := rand.New(rand.NewPCG(seed, uint64(index*len(known.views)+first)))
-			current.runners = append(current.runners, &trialRunner{guesser: guesser, random: random, askers: askerTally{}, pairs: pairTally{}})
+			runner := &trialRunner{guesser: guesser, random: random, askers: askerTally{}, pairs: pairTally{}}
+			current.runners = append(current.runners, runner)
 		}
 	}
 	var workers errgroup.Group
@@ -168,6 +177,7 @@ func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample,
 	if e.askerClaim == history.ClaimMeasured {
 		askerTrialCount = min(askerTrialCount, maxMeasuredTrialCount)
 	}
+	pairTrialCount := cmp.Or(e.pairCount, defaultTrialCount)
 	populations := slices.Repeat([][]sample{samples}, len(e.coalitions))
 	if e.selectCells != nil {
 		populations = e.selectCells(samples, len(e.coalitions))
@@ -185,7 +195,7 @@ func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample,
 			if e.askerClaim != "" {
 				runner.runAskerTrials(population, askers, min(askerTrialCount/shareCount+1, maxTrialCount))
 			}
-			runner.runPairTrials(population, min(cmp.Or(e.pairCount, defaultTrialCount)/shareCount+2, maxTrialCount), e.admitsPairs)
+			runner.runPairTrials(population, min(pairTrialCount/shareCount+2, maxTrialCount), e.admitsPairs)
 			return nil
 		})
 	}
@@ -225,7 +235,8 @@ func (e *experiment) listResults() (results []history.Linkability) {
 		if outcome.chanceSum > 0 {
 			results = append(results, history.Linkability{
 				Coalition: name, Question: question, Claim: claim,
-				Trials: outcome.trialCount, Successes: outcome.successCount, Chance: outcome.chanceSum / float64(outcome.trialCount),
+				Trials: outcome.trialCount, Successes: outcome.successCount,
+				Chance: outcome.chanceSum / float64(outcome.trialCount),
 			})
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	ruleUploadStandby
 	// ruleUploadExit suspects the clients whose uploads a colluding middle sent to the exit that released the cell.
 	ruleUploadExit
-	// ruleRelease suspects the clients that first answered the recovery call between the cell's release and the previous one.
+	// ruleRelease suspects the clients that first answered the recovery call since the release before the cell's.
 	ruleRelease
 	// ruleEarlyAnswer and ruleLateAnswer suspect the first and the last quarter of those.
 	ruleEarlyAnswer

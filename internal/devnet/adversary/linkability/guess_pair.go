@@ -70,7 +70,11 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 func (c *coalition) describeCell(asked challenge) cellAttributes {
 	guess := c.guessClient(asked.cell)
 	c.guessUploader(&guess, asked.arrivals)
-	known := cellAttributes{tracedNodes: guess.suspects[ruleTrace], suspects: slices.Concat(guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming])}
+	known := cellAttributes{
+		tracedNodes: guess.suspects[ruleTrace],
+		suspects: slices.Concat(
+			guess.suspects[ruleTrace], guess.suspects[ruleTiming], guess.suspects[ruleUploadTiming]),
+	}
 	for _, circuit := range guess.circuits {
 		known.exits = append(known.exits, circuit.exitIndex)
 		known.circuitTags = append(known.circuitTags, circuit.tag)
@@ -79,7 +83,8 @@ func (c *coalition) describeCell(asked challenge) cellAttributes {
 		}
 	}
 	for _, arrived := range asked.arrivals {
-		known.retentionGroups, known.uploadExits = []int{asked.shardIndex / retentionGroupSize}, append(known.uploadExits, arrived.exitIndex)
+		known.retentionGroups = []int{asked.shardIndex / retentionGroupSize}
+		known.uploadExits = append(known.uploadExits, arrived.exitIndex)
 		isLate := arrived.release.previousTime != 0
 		if known.isLate = append(known.isLate, isLate); isLate {
 			known.releaseTimes = append(known.releaseTimes, arrived.release.time)
@@ -111,7 +116,8 @@ func compareValues[Value comparable](first, second []Value) comparison {
 func measureGap(first, second []history.Time) (shortest uint8) {
 	for _, a := range first {
 		for _, b := range second {
-			if gap := uint8(1 + bits.Len64(uint64(a.Sub(b).Abs().Milliseconds()/8))/2); shortest == 0 || gap < shortest {
+			gap := uint8(1 + bits.Len64(uint64(a.Sub(b).Abs().Milliseconds()/8))/2)
+			if shortest == 0 || gap < shortest {
 				shortest = gap
 			}
 		}

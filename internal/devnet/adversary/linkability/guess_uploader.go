@@ -26,11 +26,15 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 	}
 	first := arrivals[0]
 	// The clients of any one member are as likely as those of another.
-	if entry := c.members[first.tag%Tag(len(c.members))]; entry != c.views[first.exitIndex] && entry.recoveries[first.block] != nil {
-		seen, start, end := entry.recoveries[first.block], first.release.previousTime.Add(-minUploadDelay-maxMiddleDelay), first.release.time.Add(-minUploadDelay)
+	entry := c.members[first.tag%Tag(len(c.members))]
+	seen := entry.recoveries[first.block]
+	if entry != c.views[first.exitIndex] && seen != nil {
+		start := first.release.previousTime.Add(-minUploadDelay - maxMiddleDelay)
+		end := first.release.time.Add(-minUploadDelay)
 		newcomers := seen.firstAnswers.listNodes(start, end)
 		guess.suspects[ruleRelease], guess.suspects[ruleRepeatedAnswer] = newcomers, seen.answers.listNodes(start, end)
-		guess.suspects[ruleEarlyAnswer], guess.suspects[ruleLateAnswer] = newcomers[:(len(newcomers)+3)/4], newcomers[len(newcomers)*3/4:]
+		guess.suspects[ruleEarlyAnswer] = newcomers[:(len(newcomers)+3)/4]
+		guess.suspects[ruleLateAnswer] = newcomers[len(newcomers)*3/4:]
 	}
 	if len(c.members) > 1 {
 		guess.suspects[ruleUploadExit] = c.listSendersToExit(route{first.block, first.exitIndex})
@@ -45,18 +49,19 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 		}
 		guess.suspects[ruleUploadTiming] = append(guess.suspects[ruleUploadTiming], c.matchUploadTiming(arrived)...)
 		if arrived == first {
-			guess.suspects[ruleUploadConnection] = c.findRecentNodes(&c.actions[actionConnect], arrived.time.Add(-minUploadDelay-maxMiddleDelay))
-			guess.suspects[ruleUploadStandby] = c.findRecentNodes(&c.actions[actionConnect], arrived.time.Add(standbyDialDelay))
+			guess.suspects[ruleUploadConnection] = c.findRecentNodes(arrived.time.Add(-minUploadDelay - maxMiddleDelay))
+			guess.suspects[ruleUploadStandby] = c.findRecentNodes(arrived.time.Add(standbyDialDelay))
 		}
 	}
 }
 
-// findRecentNodes returns the nodes with the last events before an upload reached
+// findRecentNodes returns the nodes that connected last before an upload reached
 // an exit. It omits the coalition's clients, whose uploads other rules find.
-func (c *coalition) findRecentNodes(events *timeline, arrival history.Time) (suspects []nodeID) {
+func (c *coalition) findRecentNodes(arrival history.Time) (suspects []nodeID) {
 	const maxSuspectCount = 16
 	for window := 16 * minAnswerDelay; window < maxAnswerDelay && len(suspects) == 0; window *= 2 {
-		for _, node := range slices.Backward(events.listNodes(arrival.Add(-window), arrival.Add(-minAnswerDelay))) {
+		nodes := c.actions[actionConnect].listNodes(arrival.Add(-window), arrival.Add(-minAnswerDelay))
+		for _, node := range slices.Backward(nodes) {
 			if len(suspects) == maxSuspectCount {
 				break
 			}
@@ -86,7 +91,8 @@ func (c *coalition) findSender(block Tag, hop forward) (node nodeID, found bool)
 // matchUploadTiming returns the clients whose uploads reached an honest middle just before it forwarded arrived.
 func (c *coalition) matchUploadTiming(arrived *arrival) (suspects []nodeID) {
 	for _, entry := range c.members {
-		if seen := entry.recoveries[arrived.block]; seen != nil && entry != c.views[arrived.exitIndex] && c.views[arrived.middleIndex] == nil {
+		seen := entry.recoveries[arrived.block]
+		if seen != nil && entry != c.views[arrived.exitIndex] && c.views[arrived.middleIndex] == nil {
 			sent := seen.sentByMiddle[arrived.middleIndex]
 			suspects = append(suspects, sent.listNodes(arrived.time.Add(-maxMiddleDelay), arrived.time)...)
 		}

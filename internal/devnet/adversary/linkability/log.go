@@ -138,7 +138,8 @@ type remoteFile struct {
 
 func (f *remoteFile) Read(buffer []byte) (int, error) {
 	if len(f.chunk) == 0 {
-		reply, err := f.request(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{logVersion}, f.fileIndex), f.offset))
+		payload := binary.BigEndian.AppendUint32([]byte{logVersion}, f.fileIndex)
+		reply, err := f.request(binary.BigEndian.AppendUint64(payload, f.offset))
 		reader := wire.NewReader(reply)
 		reader.Fail(err)
 		if f.fileCount, f.chunk = reader.ReadUint32(), reader.ReadRemaining(); reader.Err() != nil {

@@ -20,7 +20,9 @@ type logRequester struct {
 	requestCount int
 }
 
-func (r *logRequester) Request(ctx context.Context, from roster.NodeID, _ transport.Kind, payload []byte, _ int) ([]byte, error) {
+func (r *logRequester) Request(
+	ctx context.Context, from roster.NodeID, _ transport.Kind, payload []byte, _ int,
+) ([]byte, error) {
 	if r.requestCount--; r.requestCount < 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
@@ -51,7 +53,9 @@ func TestDownloadSpansRestartsAndSkipsTornBatch(t *testing.T) {
 	}
 	writeLog(t, directory)
 	var heights []uint64
-	err := downloadLog(t.Context(), &logRequester{writeLog(t, directory, 3, 4), 100}, 0, func(observed Observation) { heights = append(heights, observed.Height) })
+	err := downloadLog(t.Context(), &logRequester{writeLog(t, directory, 3, 4), 100}, 0, func(observed Observation) {
+		heights = append(heights, observed.Height)
+	})
 	if expected := []uint64{1, 3, 4}; err != nil || !slices.Equal(heights, expected) {
 		t.Fatalf("heights %v and error %v, expected %v", heights, err, expected)
 	}
@@ -67,7 +71,8 @@ func FuzzLogBuildsView(f *testing.F) {
 	var file bytes.Buffer
 	encoder := gob.NewEncoder(&file)
 	for kind := RelayStarted; kind <= ExitReleasedCells; kind++ {
-		if err := encoder.Encode([]Observation{{Kind: kind, Time: 1, Items: []Item{{Tag: 1, Seeds: make([]byte, 16)}}}}); err != nil {
+		items := []Item{{Tag: 1, Seeds: make([]byte, 16)}}
+		if err := encoder.Encode([]Observation{{Kind: kind, Time: 1, Items: items}}); err != nil {
 			f.Fatal(err)
 		}
 	}

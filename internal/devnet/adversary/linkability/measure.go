@@ -25,7 +25,9 @@ func IsRecorded(timeline *scenario.Timeline) bool {
 // Measure downloads the log of every relay, all of which must be running and
 // recording, and returns the guessers' results. connections must cover all hosts.
 // It calls onDownloaded once it no longer needs the relays.
-func Measure(ctx context.Context, run *plan.Plan, connections []scenario.Connection, onDownloaded func()) ([]history.Linkability, error) {
+func Measure(
+	ctx context.Context, run *plan.Plan, connections []scenario.Connection, onDownloaded func(),
+) ([]history.Linkability, error) {
 	network, err := roster.LoadNetwork(run.GetNetworkPath())
 	if err != nil {
 		return nil, err

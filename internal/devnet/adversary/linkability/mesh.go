@@ -66,7 +66,9 @@ func (m *recordingMesh) Handle(kind transport.Kind, maxSize int, handler transpo
 	})
 }
 
-func (m *recordingMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+func (m *recordingMesh) HandleRequest(
+	kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler,
+) {
 	m.Mesh.HandleRequest(kind, options, func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 		reply, err := handler(ctx, from, payload)
 		if kind == recovery.KindCall && err == nil {

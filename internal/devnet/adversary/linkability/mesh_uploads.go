@@ -36,7 +36,8 @@ func (m *recordingMesh) describeUploads(observed Observation, payload []byte) []
 }
 
 func (m *recordingMesh) recordRelease(encodedRequest, encodedReply []byte) {
-	request, _ := recovery.DecodeCallRequest(encodedRequest) // The relay has accepted the request and encoded the reply.
+	// The relay has accepted the request and encoded the reply.
+	request, _ := recovery.DecodeCallRequest(encodedRequest)
 	reply, _ := recovery.DecodeCallReply(encodedReply)
 	if len(reply.Cells) == 0 {
 		return
@@ -46,7 +47,8 @@ func (m *recordingMesh) recordRelease(encodedRequest, encodedReply []byte) {
 	for encoded := range slices.Chunk(reply.Cells, geometry.ProvenCellSize()) {
 		cell, _ := square.DecodeProvenCell(geometry, encoded) // The relay has verified the cell.
 		observed.Items = append(observed.Items, Item{
-			Tag: ComputeTag(encoded), Block: block, ShardIndex: cell.Row / geometry.RowsPerShard(), CellIndex: cell.Row*geometry.Width() + cell.Column,
+			Tag: ComputeTag(encoded), Block: block,
+			ShardIndex: cell.Row / geometry.RowsPerShard(), CellIndex: cell.Row*geometry.Width() + cell.Column,
 		})
 	}
 	m.log.add(observed, nil)

@@ -28,7 +28,8 @@ func NewRecorder(runtime *service.Runtime, logDirectory string) (*Recorder, erro
 		return nil, fmt.Errorf("open observation log: %w", err)
 	}
 	log.add(Observation{Kind: RelayStarted}, nil)
-	runtime.Mesh.HandleRequest(kindReadLog, transport.RequestOptions{MaxSize: readRequestSize, Public: true}, log.handleRead)
+	options := transport.RequestOptions{MaxSize: readRequestSize, Public: true}
+	runtime.Mesh.HandleRequest(kindReadLog, options, log.handleRead)
 	runtime.Mesh = newRecordingMesh(runtime, log)
 	return &Recorder{log}, nil
 }
@@ -80,7 +81,8 @@ func (c recordingConn) Read() ([]byte, error) {
 			}
 			c.log.add(observed, nil)
 		case *lightproto.Open:
-			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights})
+			request := Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights}
+			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], request)
 		case *lightproto.Upload:
 			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
 		}

@@ -24,7 +24,9 @@ type score struct {
 }
 
 func (s *score) add(other score) {
-	s.trialCount, s.successCount, s.chanceSum = s.trialCount+other.trialCount, s.successCount+other.successCount, s.chanceSum+other.chanceSum
+	s.trialCount += other.trialCount
+	s.successCount += other.successCount
+	s.chanceSum += other.chanceSum
 }
 
 // askerEvidence is what the guesser's choice of a rule may depend on.

@@ -63,7 +63,8 @@ func (r *trialRunner) runPairTrials(population []sample, trialCount int, admitsP
 
 // listSiblings returns the indices of the other samples with the owner of population[index].
 func listSiblings(population []sample, index int) (siblings []int) {
-	for neighbor := max(index-square.ShardCount, 0); neighbor < min(index+square.ShardCount, len(population)); neighbor++ {
+	end := min(index+square.ShardCount, len(population))
+	for neighbor := max(index-square.ShardCount, 0); neighbor < end; neighbor++ {
 		if neighbor != index && population[neighbor].owner == population[index].owner {
 			siblings = append(siblings, neighbor)
 		}

@@ -68,7 +68,8 @@ func newTruth(views []*view, recording Recording) (*truth, error) {
 		}
 	}
 	if len(unclaimed) > 0 {
-		return nil, fmt.Errorf("the secrets of %d light nodes do not explain %d seeds that exits logged", len(nodes), len(unclaimed))
+		return nil, fmt.Errorf("the secrets of %d light nodes do not explain %d seeds that exits logged",
+			len(nodes), len(unclaimed))
 	}
 	return t, nil
 }

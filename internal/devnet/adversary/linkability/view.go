@@ -40,7 +40,7 @@ func inferPurpose(class onion.Class, heights onion.HeightRange, head uint64) pur
 		return purposeStartUp
 	case heights.First+1 < head:
 		return purposeCatchUp
-	case heights.First > head && heights.First%onion.GroupLength == 0 && endsOnSchedule:
+	case heights.First > head+1 && heights.First%onion.GroupLength == 0 && endsOnSchedule:
 		return purposeRenewal
 	}
 	return purposeJoin

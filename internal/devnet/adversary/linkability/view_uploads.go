@@ -79,9 +79,13 @@ func (b *viewBuilder) addUploadFrame(observed Observation) {
 			}
 		case MiddleReceivedUploads:
 			hop := forward{observed.PeerIndex, upload.Tag}
-			b.forwards[upload.InnerTag], seen.forwardsByExit[upload.ExitIndex] = hop, append(seen.forwardsByExit[upload.ExitIndex], hop)
+			b.forwards[upload.InnerTag] = hop
+			seen.forwardsByExit[upload.ExitIndex] = append(seen.forwardsByExit[upload.ExitIndex], hop)
 		case ExitReceivedUploads:
-			arrived := &arrival{block: upload.Block, tag: upload.Tag, middleIndex: observed.PeerIndex, exitIndex: int(b.relayIndex), time: observed.Time}
+			arrived := &arrival{
+				block: upload.Block, tag: upload.Tag,
+				middleIndex: observed.PeerIndex, exitIndex: int(b.relayIndex), time: observed.Time,
+			}
 			if earlier := seen.arrivals[upload.InnerTag]; len(earlier) > 0 {
 				arrived.release, arrived.shardIndex = earlier[0].release, earlier[0].shardIndex
 			}
