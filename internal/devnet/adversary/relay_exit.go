@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -67,7 +66,8 @@ func (x *colludingExit) addBatch(middle roster.NodeID, batchID uint64, circuits 
 	x.circuits = append(x.circuits, circuits...)
 	x.lastBatchIDs[middle] = batchID
 	for block := range x.blocks {
-		if covering := block.selectCovering(circuits); block.answersLateCircuits && len(covering) > 0 {
+		covering := block.selectCovering(circuits)
+		if block.answersLateCircuits && len(covering) > 0 {
 			x.sendReplies(middle, block, relayproto.Replies{FirstBatchID: batchID, LastBatchID: batchID}, covering)
 		}
 	}
@@ -88,7 +88,9 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 		return circuit.Heights.Last+onion.SpanLength < block.header.Height
 	})
 	byMiddle := map[roster.NodeID][]*exitCircuit{}
-	for _, circuit := range block.selectAnswered(block.selectCovering(x.circuits)) {
+	covering := block.selectCovering(x.circuits)
+	block.refuseCircuits(covering)
+	for _, circuit := range covering {
 		byMiddle[circuit.middle] = append(byMiddle[circuit.middle], circuit)
 	}
 	for middle, lastBatchID := range x.lastBatchIDs {
@@ -101,12 +103,12 @@ func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, fr
 	frame.HeaderHash = block.header.Hash()
 	frame.Height = block.header.Height
 	frame.ReplySize = onion.GetExitReplySize(block.cells.Geometry())
-	slices.SortFunc(circuits, func(a, b *exitCircuit) int { return cmp.Compare(a.id, b.id) })
 	var samples []byte
 	for _, circuit := range circuits {
 		samples = samples[:0]
+		isAnswered := block.isAnswered(circuit, x.runtime.Self)
 		for _, cell := range circuit.DeriveCells(frame.Height, frame.HeaderHash, block.cells.Geometry()) {
-			samples = block.appendSample(samples, cell)
+			samples = block.appendSample(samples, cell, isAnswered)
 		}
 		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, samples)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -26,6 +27,10 @@ type servedBlock struct {
 	// isShuffled replaces the oldest circuits by random ones.
 	isShuffled          bool
 	answersLateCircuits bool
+	// hasOnePath restricts the replies to the circuits with relay 0 as the middle and relay 1 as the exit.
+	hasOnePath bool
+	// isRefused marks the circuits that get zeros. A middle would drop a frame that omits most replies.
+	isRefused map[*exitCircuit]bool
 }
 
 func newServedBlock(
@@ -34,9 +39,11 @@ func newServedBlock(
 	geometry := encoding.Square.Geometry()
 	block := &servedBlock{
 		header: attacked, cells: encoding.Square, withheld: planned.SelectWithheldCells(geometry),
-		earlyShare: 1, earlyLimit: math.MaxInt, answersLateCircuits: true,
+		earlyShare: 1, earlyLimit: math.MaxInt, answersLateCircuits: true, isRefused: map[*exitCircuit]bool{},
 	}
 	switch {
+	case planned.Circuits == attack.CircuitsOnePath:
+		block.hasOnePath = true
 	case planned.Block.Behavior == attack.PartialDisclosure:
 		block.earlyShare = planned.ComputeAnsweredShare(geometry)
 		block.isShuffled = planned.Circuits == attack.CircuitsRandom
@@ -56,8 +63,9 @@ func (b *servedBlock) selectCovering(circuits []*exitCircuit) []*exitCircuit {
 	})
 }
 
-// selectAnswered chooses among circuits from before the block, which are in arrival order. It may reorder them.
-func (b *servedBlock) selectAnswered(circuits []*exitCircuit) (answered []*exitCircuit) {
+// refuseCircuits chooses among circuits from before the block, which are in arrival order.
+func (b *servedBlock) refuseCircuits(circuits []*exitCircuit) {
+	circuits = slices.Clone(circuits)
 	if b.isShuffled {
 		rand.Shuffle(len(circuits), func(i, j int) { circuits[i], circuits[j] = circuits[j], circuits[i] })
 	}
@@ -67,15 +75,23 @@ func (b *servedBlock) selectAnswered(circuits []*exitCircuit) (answered []*exitC
 	}
 	for _, members := range byClass {
 		count := int(math.Round(b.earlyShare * float64(len(members))))
-		answered = append(answered, members[:min(count, b.earlyLimit)]...)
+		for _, circuit := range members[min(count, b.earlyLimit):] {
+			b.isRefused[circuit] = true
+		}
 	}
-	return answered
+}
+
+func (b *servedBlock) isAnswered(circuit *exitCircuit, exit roster.NodeID) bool {
+	if b.hasOnePath {
+		return circuit.middle.Index == 0 && exit.Index == 1
+	}
+	return !b.isRefused[circuit]
 }
 
 // appendSample appends zeros for a withheld cell, so that the other samples of its reply still count.
-func (b *servedBlock) appendSample(dst []byte, cell onion.Cell) []byte {
+func (b *servedBlock) appendSample(dst []byte, cell onion.Cell, isAnswered bool) []byte {
 	geometry := b.cells.Geometry()
-	if b.withheld.Contains(geometry.LocateCell(cell.ShardIndex, cell.CellIndex)) {
+	if !isAnswered || b.withheld.Contains(geometry.LocateCell(cell.ShardIndex, cell.CellIndex)) {
 		return append(dst, make([]byte, geometry.SampleSize())...)
 	}
 	return b.cells.AppendSample(dst, cell.ShardIndex, cell.CellIndex)

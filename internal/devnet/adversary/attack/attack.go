@@ -46,12 +46,13 @@ const (
 
 // Values of Options.Release, Options.Method and Options.Circuits.
 const (
-	ReleaseCell    = "cell"
-	ReleaseBlock   = "block"
-	MethodDrop     = "drop"
-	MethodDelay    = "delay"
-	CircuitsFirst  = "first"
-	CircuitsRandom = "random"
+	ReleaseCell     = "cell"
+	ReleaseBlock    = "block"
+	MethodDrop      = "drop"
+	MethodDelay     = "delay"
+	CircuitsFirst   = "first"
+	CircuitsRandom  = "random"
+	CircuitsOnePath = "one-path"
 )
 
 const defaultDuration = 12 * time.Second // Exceeds the deadline of P3.
@@ -97,7 +98,7 @@ var behaviors = map[string]behavior{
 		AudienceEveryone, AudienceFirstAskers, AudienceOneEntry, AudienceVictim, AudienceRetries, AudienceLateJoiners, AudienceHeaderToFew,
 	}}},
 	PartialDisclosure: {history.ExpectUnknown, optionValues{
-		"circuits": {CircuitsFirst, CircuitsRandom}, "disclosure": nil,
+		"circuits": {CircuitsFirst, CircuitsRandom, CircuitsOnePath}, "disclosure": nil,
 	}},
 	OfferPruned: {history.ExpectUnknown, nil},
 	Steer:       {history.ExpectRebuildable, optionValues{"method": {MethodDrop, MethodDelay}}},
