@@ -46,7 +46,8 @@ func Validate(timeline *scenario.Timeline) error {
 		for role := range group.Nodes {
 			needsBehavior := role == scenario.RoleLight && group.Collude
 			if (group.Behavior != "" || needsBehavior) && !slices.Contains(accepted[role], group.Behavior) {
-				return fmt.Errorf("group %q: unknown behavior %q for role %s, expected one of %v", group.Name, group.Behavior, role, accepted[role])
+				return fmt.Errorf("group %q: unknown behavior %q for role %s, expected one of %v", group.Name,
+					group.Behavior, role, accepted[role])
 			}
 		}
 	}

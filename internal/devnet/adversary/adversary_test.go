@@ -48,10 +48,12 @@ func TestSamplingScenarioPoolsJustEnoughVerdicts(t *testing.T) {
 func TestColludingStorageVariantKeepsItsBase(t *testing.T) {
 	base, variant := compileBuiltIn(t, "bad-encoding", 100), compileBuiltIn(t, "bad-encoding-colluding-storage", 100)
 	if len(variant.Blocks) != len(base.Blocks) || len(variant.Events) != len(base.Events) || variant.Name == base.Name {
-		t.Errorf("variant %q has %d blocks and %d events, expected %d and %d", variant.Name, len(variant.Blocks), len(variant.Events), len(base.Blocks), len(base.Events))
+		t.Errorf("variant %q has %d blocks and %d events, expected %d and %d", variant.Name, len(variant.Blocks),
+			len(variant.Events), len(base.Blocks), len(base.Events))
 	}
 	for index := range base.Network.StorageCount {
-		if node := (scenario.Node{Role: scenario.RoleStorage, Index: index}); base.IsMalicious(node) || !variant.IsMalicious(node) {
+		node := scenario.Node{Role: scenario.RoleStorage, Index: index}
+		if base.IsMalicious(node) || !variant.IsMalicious(node) {
 			t.Fatalf("expected %v to collude only in the variant", node)
 		}
 	}

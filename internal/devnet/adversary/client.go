@@ -38,7 +38,9 @@ type client struct {
 
 // RunClient runs the behavior of a malicious light node of a validated
 // timeline. It reconnects to a random relay after every error, until ctx ends.
-func RunClient(ctx context.Context, timeline *scenario.Timeline, network *roster.Network, lightIndex int, dial lightlink.DialFunc) {
+func RunClient(
+	ctx context.Context, timeline *scenario.Timeline, network *roster.Network, lightIndex int, dial lightlink.DialFunc,
+) {
 	group := findActiveGroup(timeline, scenario.Node{Role: scenario.RoleLight, Index: lightIndex})
 	runBehavior := clientBehaviors[group.Behavior]
 	geometries := map[header.Hash]square.Geometry{}
@@ -118,7 +120,10 @@ func (c *client) sealCircuits(firstHeight uint64) []*lightproto.Open {
 func (c *client) drawPath() onion.Path {
 	relayCount := len(c.network.Relays)
 	offsets := rand.Perm(relayCount - 1)
-	return onion.Path{Entry: c.entryIndex, Middle: (c.entryIndex + 1 + offsets[0]) % relayCount, Exit: (c.entryIndex + 1 + offsets[1]) % relayCount}
+	return onion.Path{
+		Entry: c.entryIndex, Middle: (c.entryIndex + 1 + offsets[0]) % relayCount,
+		Exit: (c.entryIndex + 1 + offsets[1]) % relayCount,
+	}
 }
 
 func sendMessages[M lightproto.Message](c *client, messages ...M) error {

@@ -57,12 +57,16 @@ func (c *client) replayRequests(ctx context.Context) error {
 // quota of one kind does not limit the others.
 func (c *client) floodRequests(ctx context.Context) (err error) {
 	go c.discardMessages()
-	unsigned := header.Header{NetworkID: c.network.ID, Epoch: c.network.Epoch, Height: c.head + 1, Commitment: square.Commitment{BlockLength: 1}}
+	unsigned := header.Header{
+		NetworkID: c.network.ID, Epoch: c.network.Epoch, Height: c.head + 1,
+		Commitment: square.Commitment{BlockLength: 1},
+	}
 	bursts := []func() error{c.replaceCircuits}
 	for _, message := range []lightproto.Message{
 		getOldestHeaders, &lightproto.Poll{}, &lightproto.Subscribe{Head: 1}, &lightproto.Offer{Header: unsigned},
 	} {
-		bursts = append(bursts, func() error { return sendMessages(c, slices.Repeat([]lightproto.Message{message}, 128)...) })
+		burst := slices.Repeat([]lightproto.Message{message}, 128)
+		bursts = append(bursts, func() error { return sendMessages(c, burst...) })
 	}
 	for sendBurst := bursts[rand.IntN(len(bursts))]; err == nil && timing.Sleep(ctx, burstInterval); {
 		err = sendBurst()
@@ -102,8 +106,10 @@ func (c *client) uploadGarbage(context.Context) (err error) {
 func (c *client) forgeUploads(hash header.Hash, geometry square.Geometry) (uploads []*lightproto.Upload) {
 	cells := make([]onion.RoutedCell, square.ShardCount)
 	for index := range cells {
-		coordinates := square.ProvenCell{Row: rand.IntN(geometry.Width()), Column: rand.IntN(geometry.Width())}.Append(nil)
-		cells[index] = onion.RoutedCell{Path: c.drawPath(), Cell: append(coordinates, generateBytes(geometry.ProvenCellSize()-len(coordinates))...)}
+		width := geometry.Width()
+		cell := square.ProvenCell{Row: rand.IntN(width), Column: rand.IntN(width)}.Append(nil)
+		cell = append(cell, generateBytes(geometry.ProvenCellSize()-len(cell))...)
+		cells[index] = onion.RoutedCell{Path: c.drawPath(), Cell: cell}
 	}
 	for index, upload := range onion.SealUploads(c.network, hash, cells) {
 		if index%4 == 0 {

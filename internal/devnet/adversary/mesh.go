@@ -68,7 +68,9 @@ func (m *censoredMesh) Send(to roster.NodeID, kind transport.Kind, priority tran
 	return len(parts) > 0 && m.isCensored(kind, parts[0]) || m.Mesh.Send(to, kind, priority, parts...)
 }
 
-func (m *censoredMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+func (m *censoredMesh) Request(
+	ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int,
+) ([]byte, error) {
 	if m.isCensored(kind, payload) {
 		return nil, transport.ErrNotConnected
 	}
@@ -84,7 +86,9 @@ func (m *censoredMesh) Handle(kind transport.Kind, maxSize int, handler transpor
 	})
 }
 
-func (m *censoredMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+func (m *censoredMesh) HandleRequest(
+	kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler,
+) {
 	m.Mesh.HandleRequest(kind, options, func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 		if m.isCensored(kind, payload) {
 			return nil, transport.ErrBusy

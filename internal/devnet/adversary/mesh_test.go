@@ -37,7 +37,8 @@ func FuzzDecodeNotice(f *testing.F) {
 	f.Add(notice{3, []ledger.Record{{Header: attackedHeader}}}.encode())
 	f.Add(notice{}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if decoded, err := decodeNotice(payload); err == nil && (len(decoded.records) == 0 || !bytes.Equal(decoded.encode(), payload)) {
+		decoded, err := decodeNotice(payload)
+		if err == nil && (len(decoded.records) == 0 || !bytes.Equal(decoded.encode(), payload)) {
 			t.Errorf("payload %x decodes to %+v, which is empty or encodes differently", payload, decoded)
 		}
 	})

@@ -26,7 +26,8 @@ type notice struct {
 }
 
 func (n notice) encode() []byte {
-	return wire.AppendList(binary.BigEndian.AppendUint32([]byte{noticeVersion}, uint32(n.blockIndex)), n.records, ledger.Record.Append)
+	return wire.AppendList(binary.BigEndian.AppendUint32([]byte{noticeVersion}, uint32(n.blockIndex)), n.records,
+		ledger.Record.Append)
 }
 
 func decodeNotice(payload []byte) (notice, error) {

@@ -38,7 +38,8 @@ func runProducer(ctx context.Context, runtime *service.Runtime, config Config) e
 		storage: newServerSet(runtime.Network, config.Timeline, roster.RoleStorage),
 		relays:  newServerSet(runtime.Network, config.Timeline, roster.RoleRelay),
 	}
-	runtime.Mesh = interceptedMesh{runtime.Mesh, map[transport.Kind]middleware{dispersal.KindRecord: p.observeCertificates}}
+	runtime.Mesh = interceptedMesh{runtime.Mesh,
+		map[transport.Kind]middleware{dispersal.KindRecord: p.observeCertificates}}
 	p.sender = dispersal.NewSender(runtime, func(header.Header, header.Certificate) {})
 	return runtime.Run(ctx, p.waitForLinks, p.publishBlocks)
 }
@@ -79,8 +80,10 @@ func (p *producer) publishBlocks(ctx context.Context) error {
 			return err
 		}
 		publications.Go(func() {
-			if err := p.newPublication(planned, start.GetTime(block.At)).publishBlock(ctx); err != nil && ctx.Err() == nil {
-				p.History.Record(history.Failure{Message: fmt.Sprintf("block %d (%s): %v", block.Index+1, block.Label, err)})
+			err := p.newPublication(planned, start.GetTime(block.At)).publishBlock(ctx)
+			if err != nil && ctx.Err() == nil {
+				p.History.Record(history.Failure{Message: fmt.Sprintf("block %d (%s): %v", block.Index+1, block.Label,
+					err)})
 			}
 		})
 	}
@@ -100,7 +103,8 @@ func (p *producer) observeCertificates(next transport.MessageHandler) transport.
 func (p *producer) recordCertificate(record ledger.Record) {
 	hash := record.Header.Hash()
 	pending, found := p.uncertified.Load(hash)
-	if found && record.Certificate.Verify(p.runtime.Network, hash) == nil && p.uncertified.CompareAndDelete(hash, pending) {
+	if found && record.Certificate.Verify(p.runtime.Network, hash) == nil &&
+		p.uncertified.CompareAndDelete(hash, pending) {
 		submission := pending.(history.Submission)
 		submission.Certified = history.Now()
 		p.History.Record(submission)

@@ -83,7 +83,8 @@ func (p *publication) withholdBlock(ctx context.Context) error {
 	}
 	p.History.Record(history.Release{Header: history.Hash(block.Header.Hash())})
 	if p.Release == attack.ReleaseCell {
-		p.sendMessage(ctx, p.recipients, dispersal.KindCells, dispersal.EncodeCells(block.Header, block.Square.ProveCell(withheld.FindFirst())))
+		p.sendMessage(ctx, p.recipients, dispersal.KindCells,
+			dispersal.EncodeCells(block.Header, block.Square.ProveCell(withheld.FindFirst())))
 	} else {
 		p.discloseRows(ctx, block.Header, block.ListRows(attack.CellSet{}))
 	}

@@ -85,7 +85,9 @@ func (p *publication) signBlock(variant byte) (signedBlock, error) {
 
 // notifyServers sends a notice to the connected members of servers, which have
 // one role, and returns their replies by roster index.
-func (p *publication) notifyServers(ctx context.Context, servers []roster.NodeID, records ...ledger.Record) ([][]byte, error) {
+func (p *publication) notifyServers(
+	ctx context.Context, servers []roster.NodeID, records ...ledger.Record,
+) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
 	payload := notice{p.Block.Index, records}.encode()
@@ -93,7 +95,9 @@ func (p *publication) notifyServers(ctx context.Context, servers []roster.NodeID
 	var requests errgroup.Group
 	for _, server := range p.shuffleConnected(servers) {
 		requests.Go(func() (err error) {
-			if replies[server.Index], err = p.runtime.Mesh.Request(ctx, server, kindNotice, payload, len(records)*header.VoteSize); err != nil {
+			replies[server.Index], err = p.runtime.Mesh.Request(ctx, server, kindNotice, payload,
+				len(records)*header.VoteSize)
+			if err != nil {
 				return fmt.Errorf("notify %v: %w", server, err)
 			}
 			return nil
@@ -148,7 +152,9 @@ func (p *producer) sendMessage(ctx context.Context, servers []roster.NodeID, kin
 	}
 }
 
-func (p *producer) sendRows(ctx context.Context, servers []roster.NodeID, signed header.Header, flags dispersal.RowFlags, rows []square.HalfRow) {
+func (p *producer) sendRows(
+	ctx context.Context, servers []roster.NodeID, signed header.Header, flags dispersal.RowFlags, rows []square.HalfRow,
+) {
 	for batch := range slices.Chunk(rows, dispersal.MaxBodySize/signed.Commitment.Geometry().EncodedHalfRowSize()) {
 		p.sendMessage(ctx, servers, dispersal.KindRows, dispersal.EncodeRows(signed, flags, batch...))
 	}

@@ -17,7 +17,9 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-var attackedHeader = header.Header{Height: 7, Commitment: square.Commitment{BlockLength: 1}, Signature: [64]byte{1, 2, 3, 63: 4}}
+var attackedHeader = header.Header{
+	Height: 7, Commitment: square.Commitment{BlockLength: 1}, Signature: [64]byte{1, 2, 3, 63: 4},
+}
 
 // recordingConn records the initial of the type of each written message.
 type recordingConn struct {

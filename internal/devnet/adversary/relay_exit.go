@@ -99,7 +99,9 @@ func (x *colludingExit) serveBlock(ctx context.Context, block *servedBlock) {
 }
 
 // sendReplies completes frame, whose batch IDs are set, and sends it.
-func (x *colludingExit) sendReplies(middle roster.NodeID, block *servedBlock, frame relayproto.Replies, circuits []*exitCircuit) {
+func (x *colludingExit) sendReplies(
+	middle roster.NodeID, block *servedBlock, frame relayproto.Replies, circuits []*exitCircuit,
+) {
 	frame.HeaderHash = block.header.Hash()
 	frame.Height = block.header.Height
 	frame.ReplySize = onion.GetExitReplySize(block.cells.Geometry())

@@ -17,9 +17,12 @@ type colludingMiddle struct {
 	audiences sync.Map
 }
 
-func (m *colludingMiddle) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
+func (m *colludingMiddle) Send(
+	to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte,
+) bool {
 	if kind == relayproto.KindEntryReplies { // The frame starts with the header hash.
-		if entries, found := m.audiences.Load(header.Hash(parts[0])); found && !slices.Contains(entries.([]roster.NodeID), to) {
+		entries, found := m.audiences.Load(header.Hash(parts[0]))
+		if found && !slices.Contains(entries.([]roster.NodeID), to) {
 			return true
 		}
 	}

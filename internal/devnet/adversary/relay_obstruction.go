@@ -25,7 +25,9 @@ func newObstructingMesh(mesh transport.Mesh, interference attack.Interference) t
 	return interceptedMesh{m, map[transport.Kind]middleware{relayproto.KindEntryReplies: m.obstructReceived}}
 }
 
-func (m obstructingMesh) Send(to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte) bool {
+func (m obstructingMesh) Send(
+	to roster.NodeID, kind transport.Kind, priority transport.Priority, parts ...[]byte,
+) bool {
 	if kind != relayproto.KindMiddleReplies && kind != relayproto.KindEntryReplies {
 		return m.Mesh.Send(to, kind, priority, parts...)
 	}

@@ -31,7 +31,8 @@ func TestObstructionAffectsItsShareOfReplies(t *testing.T) {
 				counts[reply[0]]++
 			}
 		}
-		if max(counts[0]-test.intactCount, test.intactCount-counts[0]) > test.tolerance || counts[1] != test.corruptCount {
+		if max(counts[0]-test.intactCount, test.intactCount-counts[0]) > test.tolerance ||
+			counts[1] != test.corruptCount {
 			t.Errorf("%d intact and %d corrupt replies, expected %+v", counts[0], counts[1], test)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 // extendRetention keeps the honest code of a relay from pruning if the timeline has a block of attack.OfferPruned.
 // That code then announces the block with its real certificate, and reports that nothing is pruned.
 func extendRetention(runtime *service.Runtime, timeline *scenario.Timeline) {
-	if slices.ContainsFunc(timeline.Blocks, func(block scenario.Block) bool { return block.Behavior == attack.OfferPruned }) {
+	isOffered := func(block scenario.Block) bool { return block.Behavior == attack.OfferPruned }
+	if slices.ContainsFunc(timeline.Blocks, isOffered) {
 		network := *runtime.Network
 		network.Retention += roster.DefaultRetention
 		runtime.Network = &network

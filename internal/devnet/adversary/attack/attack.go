@@ -95,7 +95,8 @@ var behaviors = map[string]behavior{
 	}},
 	WithholdAllCollude: {history.ExpectSamplingOnly, optionValues{"pattern": {patternMinimal, patternRandom}}},
 	SelectiveDisclosure: {history.ExpectRebuildable, optionValues{"audience": {
-		AudienceEveryone, AudienceFirstAskers, AudienceOneEntry, AudienceVictim, AudienceRetries, AudienceLateJoiners, AudienceHeaderToFew,
+		AudienceEveryone, AudienceFirstAskers, AudienceOneEntry, AudienceVictim, AudienceRetries, AudienceLateJoiners,
+		AudienceHeaderToFew,
 	}}},
 	PartialDisclosure: {history.ExpectUnknown, optionValues{
 		"circuits": {CircuitsFirst, CircuitsRandom, CircuitsOnePath}, "disclosure": nil,
@@ -128,7 +129,8 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 	block := timeline.Blocks[blockIndex]
 	definition, found := behaviors[block.Behavior]
 	if !found {
-		return Attack{}, fmt.Errorf("unknown behavior %q, expected one of %v", block.Behavior, slices.Sorted(maps.Keys(behaviors)))
+		return Attack{}, fmt.Errorf("unknown behavior %q, expected one of %v", block.Behavior,
+			slices.Sorted(maps.Keys(behaviors)))
 	}
 	options := Options{
 		Duration: scenario.Duration(defaultDuration), Method: MethodDrop, Disclosure: 0.9, Split: 0.5,
@@ -166,5 +168,6 @@ func (v optionValues) checkOptions(behaviorName string, options scenario.Options
 }
 
 func (a Attack) newRandom() *rand.Rand {
-	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "dasnet attack %s %d", a.timeline.BlockSeed, a.Block.Index))))
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "dasnet attack %s %d", a.timeline.BlockSeed,
+		a.Block.Index))))
 }

@@ -14,7 +14,8 @@ import (
 
 func encodeAttack(t *testing.T, behavior string, size int, options scenario.Options) (Attack, Encoding) {
 	t.Helper()
-	planned, err := New(&scenario.Timeline{BlockSeed: t.Name(), Blocks: []scenario.Block{{Size: size, Behavior: behavior, Options: options}}}, 0)
+	planned, err := New(&scenario.Timeline{BlockSeed: t.Name(),
+		Blocks: []scenario.Block{{Size: size, Behavior: behavior, Options: options}}}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +27,9 @@ func encodeAttack(t *testing.T, behavior string, size int, options scenario.Opti
 }
 
 // decodeDisclosed decodes from everything outside withheld, and from extraCells.
-func decodeDisclosed(t *testing.T, encoding Encoding, withheld CellSet, extraCells ...square.ProvenCell) (*square.Square, error) {
+func decodeDisclosed(
+	t *testing.T, encoding Encoding, withheld CellSet, extraCells ...square.ProvenCell,
+) (*square.Square, error) {
 	t.Helper()
 	decoder, err := square.NewDecoder(encoding.ComputeCommitment())
 	if err != nil {
@@ -45,7 +48,8 @@ func decodeDisclosed(t *testing.T, encoding Encoding, withheld CellSet, extraCel
 }
 
 func TestWithheldPatternsPreventDecoding(t *testing.T) {
-	for pattern, expectedCount := range map[string]int{patternMinimal: 17 * 17, patternRows: 17 * 32, patternAll: 32 * 32} {
+	for pattern, expectedCount := range map[string]int{patternMinimal: 17 * 17, patternRows: 17 * 32,
+		patternAll: 32 * 32} {
 		planned, encoding := encodeAttack(t, Withhold, 64<<10, scenario.Options{"pattern": pattern})
 		withheld := planned.SelectWithheldCells(encoding.Square.Geometry())
 		if count := bytes.Count(withheld.flags, []byte{1}); count != expectedCount {
@@ -73,7 +77,8 @@ func TestPassProbabilityIsNearBoundAtReferenceSize(t *testing.T) {
 	bound := math.Pow(0.75, square.ShardCount)
 	for _, pattern := range []string{patternMinimal, patternRandom} {
 		planned, encoding := encodeAttack(t, WithholdAllCollude, 8<<20, scenario.Options{"pattern": pattern})
-		if probability := planned.SelectWithheldCells(encoding.Square.Geometry()).ComputePassProbability(); probability > bound || probability < 0.7*bound {
+		probability := planned.SelectWithheldCells(encoding.Square.Geometry()).ComputePassProbability()
+		if probability > bound || probability < 0.7*bound {
 			t.Errorf("pattern %s passes with probability %g, expected just under %g", pattern, probability, bound)
 		}
 	}
@@ -117,8 +122,10 @@ func TestForgedProofsFailOnTheirContent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index, expected := range []string{"consistent with a correct encoding", "cells of line 0", "cells of line 0", "cells of line 0", "not committed"} {
-		if err := square.VerifyFraudProof(encoding.ComputeCommitment(), proofs[index]); err == nil || !strings.Contains(err.Error(), expected) {
+	for index, expected := range []string{"consistent with a correct encoding", "cells of line 0", "cells of line 0",
+		"cells of line 0", "not committed"} {
+		err := square.VerifyFraudProof(encoding.ComputeCommitment(), proofs[index])
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("proof %d: error %v, expected %q", index, err, expected)
 		}
 	}

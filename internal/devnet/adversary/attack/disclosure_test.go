@@ -43,7 +43,8 @@ func TestDisclosureBracketsTheDecodingThreshold(t *testing.T) {
 		planned.Block.Behavior, planned.Pattern = Withhold, patternAll
 		_, err := decodeDisclosed(t, encoding, planned.SelectWithheldCells(geometry), cells...)
 		if !errors.Is(err, expectedErr) {
-			t.Errorf("disclosure %s answers a share of %.3f: error %v, expected %v", disclosure, share, err, expectedErr)
+			t.Errorf("disclosure %s answers a share of %.3f: error %v, expected %v", disclosure, share, err,
+				expectedErr)
 		}
 	}
 }

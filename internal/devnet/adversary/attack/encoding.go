@@ -40,7 +40,9 @@ func (a Attack) Encode(variant byte) (Encoding, error) {
 	if err != nil {
 		return Encoding{}, err
 	}
-	roots := &square.RootList{Rows: slices.Clone(extended.RootList().Rows), Columns: slices.Clone(extended.RootList().Columns)}
+	roots := &square.RootList{
+		Rows: slices.Clone(extended.RootList().Rows), Columns: slices.Clone(extended.RootList().Columns),
+	}
 	switch lineIndex := a.newRandom().IntN(len(roots.Rows)); a.Defect {
 	case defectRowRoot:
 		roots.Rows[lineIndex][0] ^= 1
@@ -70,7 +72,8 @@ func (a Attack) extendWithDefect(data []byte) (*square.Square, error) {
 			cell[0] ^= 1
 		}
 	default:
-		rowIndex, column := a.Quadrant/2*geometry.K+random.IntN(geometry.K), a.Quadrant%2*geometry.K+random.IntN(geometry.K)
+		rowIndex := a.Quadrant/2*geometry.K + random.IntN(geometry.K)
+		column := a.Quadrant%2*geometry.K + random.IntN(geometry.K)
 		cells[rowIndex*rowSize+column*geometry.CellSize] ^= 1
 	}
 	return square.CommitCells(geometry, cells), nil
