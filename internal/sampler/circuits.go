@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -34,8 +35,7 @@ type circuit struct {
 	// isRenewal marks a circuit that middles forward in one batch with other nodes' renewals.
 	isRenewal bool
 	// progressAt is when the circuit was opened, or last delivered the samples of a late block.
-	progressAt      evidence
-	highestAnswered uint64
+	progressAt evidence
 	// invalidMask has bit i set if height Heights.First+i had an invalid reply.
 	invalidMask uint32
 }
@@ -167,14 +167,27 @@ func (s *Sampler) closeFailedCircuits() {
 		s.removeLostCircuit(c)
 	}
 	s.suspectPaths(failed)
+	s.closeUntestedRenewals()
 	// A round of failures delays a verdict however few circuits it involves.
 	s.chargeEntry(min(len(failed), onion.ClassCount) + onion.ClassCount)
+}
+
+// closeUntestedRenewals closes the circuits that have not started and whose relays are
+// not known to work. Each would otherwise delay a later block by a timeout of its own.
+func (s *Sampler) closeUntestedRenewals() {
+	working := s.workingRelays
+	for _, c := range slices.Backward(s.circuits) {
+		isTested := slices.Contains(working, c.Middle) && slices.Contains(working, c.Exit)
+		if c.Heights.First > s.head && !isTested {
+			s.closeCircuit(c)
+		}
+	}
 }
 
 // delayRetries backs off from a block that fails on many paths.
 func (s *Sampler) delayRetries(b *block) {
 	b.failureCount++
-	if roundCount := b.failureCount / (2 * onion.ClassCount); roundCount > 0 {
+	if roundCount := b.failureCount/(2*onion.ClassCount) - 2; roundCount > 0 {
 		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 2*(roundCount-1)))
 	}
 }

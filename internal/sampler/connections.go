@@ -48,11 +48,14 @@ type connection struct {
 	relayIndex int
 	state      connectionState
 	polledAt   evidence
+	isBusy     bool // From the last answer to a poll.
 	// head is the highest certified height that the relay has reported or announced.
 	head, oldestHeight, prunedHeight uint64
 	downRelays                       wire.Bitmap
 	// fraudNotices names the proofs that the relay offers and that have not been requested from it.
 	fraudNotices []header.Hash
+	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
+	hasExcessiveHints bool
 	// refusedUntil and failedAt record what happened when the relay was last chosen as the entry.
 	refusedUntil, failedAt time.Time
 	outgoing               []byte
@@ -60,6 +63,8 @@ type connection struct {
 }
 
 func (c *connection) isOpen() bool { return c.state != connectionDialing }
+
+func (c *connection) isPrompt() bool { return c.state == connectionIdle && !c.isBusy }
 
 func (s *Sampler) findConnection(relayIndex int) *connection {
 	for _, c := range s.connections {
@@ -151,6 +156,9 @@ func (s *Sampler) replaceStandby() {
 
 // returnToPreferredRelays spreads the load again after relays have healed.
 func (s *Sampler) returnToPreferredRelays() {
+	for _, c := range s.connections {
+		c.hasExcessiveHints = false
+	}
 	if s.entry.state == entryActive && s.chooseEntry() != s.entry.connection && s.hasSpareBudget() {
 		s.leaveEntry("a preferred relay is usable")
 	}

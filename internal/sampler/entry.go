@@ -52,10 +52,11 @@ func (s *Sampler) isReportedDown(c *connection) bool {
 	return s.lastAnswer != nil && s.lastAnswer.downRelays.Has(c.relayIndex)
 }
 
-// isEntryDownForAll reports whether every standby, and thus an honest one, finds the entry down or slow.
+// isEntryDownForAll reports whether every standby finds the entry down or slow. That counts once
+// per rebalanceInterval, because in a small roster the entry may be the only honest connection.
 func (s *Sampler) isEntryDownForAll() bool {
 	reportCount := countElements(s.connections, func(c *connection) bool { return c.downRelays.Has(s.entry.relayIndex) })
-	return reportCount >= s.targetCount-1
+	return reportCount >= s.targetCount-1 && s.now.Sub(s.entry.failedAt) > rebalanceInterval
 }
 
 func (s *Sampler) maintainEntry() {
@@ -87,13 +88,14 @@ func (s *Sampler) maintainEntry() {
 func (s *Sampler) chooseEntry() (best *connection) {
 	getPenalty := func(c *connection) int {
 		isSilent := c.state == connectionPolled && c.polledAt < s.evidence
-		return encodePenalties(isSilent, s.isReportedDown(c))
+		return encodePenalties(isSilent, s.isReportedDown(c), c.isBusy && !s.isNetworkBusy())
 	}
 	for _, c := range s.connections {
 		if !c.isOpen() || !s.hasPassed(c.refusedUntil) {
 			continue
 		}
 		if best == nil || cmp.Or(
+			encodePenalties(c.hasExcessiveHints)-encodePenalties(best.hasExcessiveHints),
 			c.failedAt.Compare(best.failedAt),
 			getPenalty(c)-getPenalty(best),
 			s.relayRanks[c.relayIndex]-s.relayRanks[best.relayIndex]) < 0 {
@@ -116,6 +118,15 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	relayCount := len(s.relayRanks)
 	if len(hints.Incarnations) != relayCount {
 		return fmt.Errorf("hints for %d relays, expected %d", len(hints.Incarnations), relayCount)
+	}
+	// A relay without an incarnation cannot be a middle, so more zeros are accepted only if all connections send them.
+	zeroCount := countElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
+	s.entry.hasExcessiveHints = zeroCount > getFaultLimit(relayCount)
+	isAlternative := func(c *connection) bool { return c.isOpen() && !c.hasExcessiveHints }
+	if s.entry.hasExcessiveHints && (s.isFilling || slices.ContainsFunc(s.connections, isAlternative)) {
+		s.entry.refusedUntil = s.addJitter(pollInterval)
+		s.leaveEntry("it reports over a third of the relays down")
+		return nil
 	}
 	s.entry.incarnations = hints.Incarnations
 	s.entry.isDown = make([]bool, relayCount)

@@ -142,7 +142,16 @@ func TestRetriesOfAWithheldCertifiedBlockBackOffAndDelayNoOther(t *testing.T) {
 
 func TestHintsAreBelievedForAThirdOfTheRoster(t *testing.T) {
 	s := newSimulation(t, 21)
-	s.deliverMessage(s.entry.relayIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
+	// The node stays only once every connection has sent such hints.
+	entries := map[int]bool{}
+	for range s.targetCount {
+		s.advanceClock(time.Second)
+		entries[s.entry.relayIndex] = true
+		s.deliverMessage(s.entry.relayIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
+	}
+	if len(entries) != s.targetCount {
+		t.Errorf("the node tried %d entries, expected %d", len(entries), s.targetCount)
+	}
 	if downCount := countElements(s.entry.isDown, func(isDown bool) bool { return isDown }); downCount != 7 {
 		t.Errorf("the node avoids %d relays, expected 7", downCount)
 	}

@@ -52,7 +52,7 @@ func (s *Sampler) requestFraudProofs() {
 			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: hash})
 		}
 		c.fraudNotices = c.fraudNotices[:remainingCount]
-		s.requestProofAt = s.addJitter(answerTimeout)
+		s.requestProofAt = s.now.Add(answerTimeout)
 		return
 	}
 }

@@ -17,6 +17,11 @@ type pathState struct {
 	// suspects holds the relays on circuits that failed silently, until suspicionEndsAt.
 	suspects        []int
 	suspicionEndsAt time.Time
+	// hasRepeatedFailures is set if circuits failed while the node already had suspects.
+	hasRepeatedFailures bool
+	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
+	workingRelays []int
+	workingHeight uint64
 	// spareKeys are for random relays. They are computed while the node is idle, so that a failover need not wait for them.
 	spareKeys []onion.Encapsulation
 }
@@ -66,34 +71,32 @@ func (s *Sampler) listTraits() []relayTraits {
 		for _, relayIndex := range s.suspects {
 			traits[relayIndex].isSuspect = true
 		}
-		for _, relayIndex := range s.listWorkingRelays() {
+		for _, relayIndex := range s.workingRelays {
 			traits[relayIndex].isUntested = false
 		}
 	}
 	return traits
 }
 
-// listWorkingRelays returns the middles and exits of the circuits that answered the newest block that any did.
-func (s *Sampler) listWorkingRelays() (relayIndices []int) {
-	highestAnswered := uint64(1)
-	for _, c := range s.circuits {
-		highestAnswered = max(highestAnswered, c.highestAnswered)
+// recordWorkingPath notes that c delivered all of its samples at height.
+func (s *Sampler) recordWorkingPath(c *circuit, height uint64) {
+	if height > s.workingHeight {
+		s.workingHeight = height
+		s.workingRelays = s.workingRelays[:0]
 	}
-	for _, c := range s.circuits {
-		if c.highestAnswered == highestAnswered {
-			relayIndices = append(relayIndices, c.Middle, c.Exit)
-		}
+	if height == s.workingHeight {
+		s.workingRelays = append(s.workingRelays, c.Middle, c.Exit)
 	}
-	return relayIndices
 }
 
 // suspectPaths suspects the middles and exits of failed circuits, except one that works elsewhere while the other does not.
 func (s *Sampler) suspectPaths(failed []*circuit) {
+	s.hasRepeatedFailures = s.hasSuspects()
 	if s.hasPassed(s.suspicionEndsAt) {
 		s.suspects = nil
 	}
 	s.suspicionEndsAt = s.now.Add(rebalanceInterval)
-	working := s.listWorkingRelays()
+	working := s.workingRelays
 	for _, c := range failed {
 		isMiddleWorking, isExitWorking := slices.Contains(working, c.Middle), slices.Contains(working, c.Exit)
 		if !isMiddleWorking || isExitWorking {
@@ -109,7 +112,8 @@ func (s *Sampler) isUnscheduledExit(relayIndex int) bool {
 	return slices.ContainsFunc(s.circuits, func(c *circuit) bool { return !c.isRenewal && c.Exit == relayIndex })
 }
 
-// chooseExit keeps an unscheduled circuit away from contacts, which could attribute it to the node by its timing.
+// chooseExit avoids contacts. They could attribute an unscheduled circuit to the node
+// by its timing, and the renewal that follows it by its first height.
 func (s *Sampler) chooseExit(c *circuit) int {
 	isOld := c.Heights.First+recentHeightCount <= s.head
 	getExit := func(other *circuit) int { return other.Exit }
@@ -118,7 +122,8 @@ func (s *Sampler) chooseExit(c *circuit) int {
 		return encodePenalties(
 			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
 			traits.isContact, traits.wasContact,
-			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
+			lacksCache, traits.isUntested && s.hasRepeatedFailures,
+			traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
 	})
 }
 
@@ -126,7 +131,7 @@ func (s *Sampler) chooseMiddle(c *circuit) int {
 	getMiddle := func(other *circuit) int { return other.Middle }
 	return s.chooseRelay(c, getMiddle, func(relayIndex int, traits relayTraits) int {
 		return encodePenalties(
-			relayIndex == c.Entry || relayIndex == c.Exit, s.entry.isDown[relayIndex], traits.isSuspect,
+			relayIndex == c.Entry || relayIndex == c.Exit, s.entry.incarnations[relayIndex] == 0, traits.isSuspect,
 			traits.isUntested, traits.isUsed, !c.isRenewal && !traits.hasSpareKey)
 	})
 }

@@ -15,35 +15,45 @@ type pollState struct {
 	pollPosition     int
 	// hasUncountedPoll lets at most one answer count per poll, although several may arrive at once after a stall.
 	hasUncountedPoll bool
-	// lastAnswer is the connection that answered last, and isNetworkBusy what it reported.
-	lastAnswer    *connection
-	isNetworkBusy bool
+	// lastAnswer is the connection that answered last.
+	lastAnswer *connection
+	// busyAnswerCount counts the reports of load since the last prompt answer.
+	busyAnswerCount int
+}
+
+// isNetworkBusy needs several reports in a row, because a relay that drops samples gains from a false one.
+func (s *Sampler) isNetworkBusy() bool { return s.busyAnswerCount >= minBusyAnswerCount }
+
+func (s *Sampler) isWaiting() bool {
+	return s.entry.state == entrySubscribing || s.isAwaitingSamples()
 }
 
 // pollRelays polls faster while the node awaits something that relays have no excuse for.
 func (s *Sampler) pollRelays() {
-	isWaiting := s.entry.state == entrySubscribing || s.isAwaitingSamples()
-	maxDelay := 2 * answerTimeout
-	if s.isNetworkBusy {
-		maxDelay = pollInterval
+	maxDelay := 5 * answerTimeout / 2
+	if s.isNetworkBusy() {
+		maxDelay = pollInterval + answerTimeout
 	}
-	if isWaiting && s.pollAt.Sub(s.now) > maxDelay {
-		s.pollAt = s.now.Add(maxDelay)
+	if s.isWaiting() && s.pollAt.Sub(s.now) > maxDelay {
+		// The random part hides from the polled relay when the node opened its circuits.
+		s.pollAt = s.now.Add(maxDelay - s.drawDuration(answerTimeout))
 	}
 	if !s.hasPassed(s.pollAt) {
 		return
 	}
 	s.pollAt = s.addJitter(idleInterval)
+	// Relays that report load while a third do not must not slow the timeouts again.
+	skipsBusy := s.isWaiting() && 3*countElements(s.connections, (*connection).isPrompt) >= len(s.connections)
 	for range s.connections {
 		s.pollPosition = (s.pollPosition + 1) % len(s.connections)
-		if c := s.connections[s.pollPosition]; c.state == connectionIdle {
+		if c := s.connections[s.pollPosition]; c.isPrompt() || (c.state == connectionIdle && !skipsBusy) {
 			s.pollConnection(c)
 			break
 		}
 	}
 	// A third of the relays may be silent. More than that is a stall, which further polls would only prolong.
 	unansweredCount := countElements(s.connections, func(c *connection) bool { return c.state == connectionPolled })
-	if !s.isNetworkBusy && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
+	if !s.isNetworkBusy() && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
 		s.pollAt = s.addJitter(answerTimeout)
 	}
 }
@@ -84,7 +94,11 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 	c.state = connectionIdle
 	s.lastAnswer = c
-	s.isNetworkBusy = isBusy
+	c.isBusy = isBusy
+	s.busyAnswerCount++
+	if !isBusy {
+		s.busyAnswerCount = 0
+	}
 	if !s.hasUncountedPoll {
 		return
 	}
@@ -92,6 +106,9 @@ func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 	s.pollAt = s.addJitter(idleInterval)
 	if isBusy {
 		s.evidence++
+		if s.isWaiting() && !s.isNetworkBusy() {
+			s.pollAt = s.now
+		}
 		return
 	}
 	s.evidence += promptAnswer

@@ -74,7 +74,7 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 	case c.Class.ShardMask()&^b.verifiedShards == 0:
 		c.state = circuitEstablished
 		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
-		c.highestAnswered = max(c.highestAnswered, b.height)
+		s.recordWorkingPath(c, b.height)
 		if b.isCertified && b.certifiedAt < s.evidence {
 			c.progressAt = s.evidence
 		}

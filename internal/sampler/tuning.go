@@ -59,6 +59,8 @@ const (
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
+	// minBusyAnswerCount consecutive reports of load slow the polls.
+	minBusyAnswerCount = 2
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.

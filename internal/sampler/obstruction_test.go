@@ -1,0 +1,59 @@
+package sampler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+// discreditOtherRelays makes the selected relays claim, in hints and statuses, that all others are down.
+func (s *simulation) discreditOtherRelays(isFaulty func(relayIndex int) bool) {
+	others := slices.DeleteFunc(s.Random.Perm(len(s.relays)), isFaulty)
+	s.configureRelays(isFaulty, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			switch typed := message.(type) {
+			case *lightproto.Hints:
+				for _, relayIndex := range others {
+					typed.Incarnations[relayIndex] = 0
+				}
+			case *lightproto.Status:
+				typed.DownRelays = wire.NewBitmap(len(s.relays), others)
+			}
+			return message
+		}
+	})
+}
+
+func TestFalseReportsOfLoadDoNotProlongAnAttack(t *testing.T) {
+	for seed := range byte(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSteadySimulation(t, 21, seed)
+			s.publishBlocks(3) // Renewals through faulty relays are now waiting for their first height.
+			entryIndex := s.entry.relayIndex
+			isFaulty := func(relayIndex int) bool { return (relayIndex+int(seed))%3 == entryIndex%3 }
+			s.configureRelays(isFaulty, func(relay *testRelay) { relay.isBusy = true })
+			s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isFaulty) })
+			s.publishBlocks(5)
+			s.requireAvailableThrough(20)
+			for range 20 {
+				s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+				s.advanceClock(blockInterval)
+			}
+		})
+	}
+}
+
+func TestOnlyHonestConnectionStaysTheEntryDespiteFalseHints(t *testing.T) {
+	s := newSteadySimulation(t, 6, 1)
+	entryIndex, getWork := s.entry.relayIndex, s.measureWork()
+	s.discreditOtherRelays(func(relayIndex int) bool { return relayIndex != entryIndex && s.isPreferred(relayIndex) })
+	s.publishBlocks(6)
+	s.requireAvailableThrough(18)
+	if _, circuitCount := getWork(); s.entry.relayIndex != entryIndex || circuitCount > 24 {
+		t.Errorf("entry %d after %d circuits, expected %d after at most 24", s.entry.relayIndex, circuitCount, entryIndex)
+	}
+}
