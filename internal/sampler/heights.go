@@ -143,6 +143,9 @@ func (s *Sampler) closeHeight(height uint64) {
 		s.availableThrough = 0
 	}
 	s.updateAvailableThrough()
+	if len(s.openHeights) == 0 && len(s.backlog) == 0 {
+		s.recordFallbackContacts()
+	}
 }
 
 func (s *Sampler) updateAvailableThrough() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -22,6 +23,8 @@ type pathState struct {
 	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
 	workingRelays []int
 	workingHeight uint64
+	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog.
+	fallbackContacts wire.Bitmap
 	// spareKeys are for random relays. They are computed while the node is idle, so that a failover need not wait for them.
 	spareKeys []onion.Encapsulation
 }
@@ -57,12 +60,10 @@ func (s *Sampler) listTraits() []relayTraits {
 	hasSuspects := s.hasSuspects()
 	for relayIndex := range traits {
 		traits[relayIndex] = relayTraits{isUntested: hasSuspects, isContact: s.isPreferred(relayIndex)}
+		traits[relayIndex].wasContact = s.wasRecentlyClosed(relayIndex) || s.fallbackContacts.Has(relayIndex)
 	}
 	for _, c := range s.connections {
 		traits[c.relayIndex].isContact = true
-	}
-	for relayIndex := range s.closedAt {
-		traits[relayIndex].wasContact = s.wasRecentlyClosed(relayIndex)
 	}
 	for _, key := range s.spareKeys {
 		traits[key.RelayIndex].hasSpareKey = true

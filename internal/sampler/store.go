@@ -75,7 +75,7 @@ func (s *Sampler) loadStore() error {
 		s.queueHeights(s.firstHeight, s.head)
 	}
 	s.updateAvailableThrough()
-	return nil
+	return s.loadFallbackContacts()
 }
 
 // loadProgress continues from the lowest stored block if the stored progress is damaged.

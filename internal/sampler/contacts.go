@@ -1,0 +1,42 @@
+package sampler
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+)
+
+const (
+	contactsKey     = "contacts"
+	contactsVersion = 1
+)
+
+// recordFallbackContacts is called when the node has no backlog. If the node then goes offline, its contacts know
+// the height at which its backlog starts, so they must not be the exits of its catch-up, even after a restart.
+func (s *Sampler) recordFallbackContacts() {
+	var relayIndices []int
+	for _, c := range s.connections {
+		if !s.isPreferred(c.relayIndex) {
+			relayIndices = append(relayIndices, c.relayIndex)
+		}
+	}
+	contacts := wire.NewBitmap(len(s.relayRanks), relayIndices)
+	if contacts.Count()+s.fallbackContacts.Count() == 0 || bytes.Equal(contacts, s.fallbackContacts) {
+		return
+	}
+	s.fallbackContacts = contacts
+	s.output.Writes = append(s.output.Writes, Write{contactsKey, append([]byte{contactsVersion}, contacts...)})
+}
+
+// loadFallbackContacts ignores a value of another version, which affects only the choice of exits.
+func (s *Sampler) loadFallbackContacts() error {
+	value, err := s.Store.Get(contactsKey)
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", contactsKey, err)
+	}
+	if contacts, found := bytes.CutPrefix(value, []byte{contactsVersion}); found {
+		s.fallbackContacts = contacts
+	}
+	return nil
+}
