@@ -27,7 +27,7 @@ type connectionTable struct {
 	connections []*connection // In the order of their dials.
 	// closedAt holds the relays whose connection or dial ended within contactLifetime.
 	closedAt map[int]time.Time
-	// isFilling is set from the time at which fewer than half of the connections are open until all are.
+	// isFilling is set from the time at which at most a third of the connections are open until all are.
 	isFilling        bool
 	dialFailureCount int // Since the last greeting.
 	dialAt           time.Time
@@ -49,6 +49,9 @@ type connection struct {
 	state      connectionState
 	polledAt   evidence
 	isBusy     bool // From the last answer to a poll.
+	// askedAt is the time of the dial or the last poll. roundTrip follows the shortest recent time to the answer.
+	askedAt   time.Time
+	roundTrip time.Duration
 	// head is the highest certified height that the relay has reported or announced.
 	head, oldestHeight, prunedHeight uint64
 	downRelays                       wire.Bitmap
@@ -137,7 +140,7 @@ func (s *Sampler) dialNextRelay() {
 	}
 	relayIndex, found := s.chooseDial()
 	if found && s.spendBudget(s.isFilling) {
-		s.connections = append(s.connections, &connection{relayIndex: relayIndex})
+		s.connections = append(s.connections, &connection{relayIndex: relayIndex, askedAt: s.now})
 		s.output.Dials = append(s.output.Dials, relayIndex)
 	}
 }
@@ -200,9 +203,9 @@ func (s *Sampler) closeConnection(c *connection) {
 	if openCount == 0 {
 		s.retentionEvidence = retentionEvidence{}
 	}
-	s.isFilling = s.isFilling || 2*openCount < s.targetCount
+	s.isFilling = s.isFilling || 3*openCount <= s.targetCount
 	if s.isFilling {
-		s.dialAt = s.addJitter(computeBackoff(answerTimeout/8, pollInterval, s.dialFailureCount))
+		s.dialAt = s.addJitter(computeBackoff(answerTimeout/8, retryInterval, s.dialFailureCount))
 	} else if s.hasPassed(s.dialAt) {
 		s.dialAt = s.now.Add(repairDelay + s.drawDuration(repairDelay))
 	}

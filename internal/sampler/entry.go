@@ -124,7 +124,7 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	s.entry.hasExcessiveHints = zeroCount > getFaultLimit(relayCount)
 	isAlternative := func(c *connection) bool { return c.isOpen() && !c.hasExcessiveHints }
 	if s.entry.hasExcessiveHints && (s.isFilling || slices.ContainsFunc(s.connections, isAlternative)) {
-		s.entry.refusedUntil = s.addJitter(pollInterval)
+		s.entry.refusedUntil = s.addJitter(retryInterval)
 		s.leaveEntry("it reports over a third of the relays down")
 		return nil
 	}

@@ -185,7 +185,7 @@ func (s *Sampler) openBacklog(queryAt time.Time) {
 
 // advanceQuery returns the connection to ask now: twice the entry, which may hide a header, and then each in turn.
 func (s *Sampler) advanceQuery(q *query) *connection {
-	q.queryAt = s.now.Add(computeBackoff(pollInterval, repairDelay, q.queryCount))
+	q.queryAt = s.now.Add(computeBackoff(retryInterval, repairDelay, q.queryCount))
 	q.queryCount++
 	if c := s.connections[q.queryCount%len(s.connections)]; q.queryCount > 2 && c.isOpen() {
 		return c
@@ -199,7 +199,7 @@ func (s *Sampler) queryOpenHeights() {
 	if len(s.backlog) > lookahead {
 		s.openBacklog(s.now)
 	} else {
-		s.openBacklog(s.now.Add(pollInterval)) // The entry is about to announce blocks that were certified out of order.
+		s.openBacklog(s.now.Add(retryInterval)) // The entry is about to announce blocks that were certified out of order.
 	}
 	if len(s.openHeights) == 0 {
 		return

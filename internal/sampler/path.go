@@ -18,8 +18,6 @@ type pathState struct {
 	// suspects holds the relays on circuits that failed silently, until suspicionEndsAt.
 	suspects        []int
 	suspicionEndsAt time.Time
-	// hasRepeatedFailures is set if circuits failed while the node already had suspects.
-	hasRepeatedFailures bool
 	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
 	workingRelays []int
 	workingHeight uint64
@@ -92,7 +90,6 @@ func (s *Sampler) recordWorkingPath(c *circuit, height uint64) {
 
 // suspectPaths suspects the middles and exits of failed circuits, except one that works elsewhere while the other does not.
 func (s *Sampler) suspectPaths(failed []*circuit) {
-	s.hasRepeatedFailures = s.hasSuspects()
 	if s.hasPassed(s.suspicionEndsAt) {
 		s.suspects = nil
 	}
@@ -123,8 +120,7 @@ func (s *Sampler) chooseExit(c *circuit) int {
 		return encodePenalties(
 			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
 			traits.isContact, traits.wasContact,
-			lacksCache, traits.isUntested && s.hasRepeatedFailures,
-			traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
+			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
 	})
 }
 

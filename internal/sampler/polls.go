@@ -21,19 +21,16 @@ type pollState struct {
 	busyAnswerCount int
 }
 
-// isNetworkBusy needs several reports in a row, because a relay that drops samples gains from a false one.
-func (s *Sampler) isNetworkBusy() bool { return s.busyAnswerCount >= minBusyAnswerCount }
+// isNetworkBusy needs two reports in a row, because a relay that drops samples gains from a false one.
+func (s *Sampler) isNetworkBusy() bool { return s.busyAnswerCount >= 2 }
 
 func (s *Sampler) isWaiting() bool {
 	return s.entry.state == entrySubscribing || s.isAwaitingSamples()
 }
 
-// pollRelays polls faster while the node awaits something that relays have no excuse for.
+// pollRelays polls faster while the node awaits something, and backs off with each report of load.
 func (s *Sampler) pollRelays() {
-	maxDelay := 5 * answerTimeout / 2
-	if s.isNetworkBusy() {
-		maxDelay = pollInterval + answerTimeout
-	}
+	maxDelay := computeBackoff(5*answerTimeout/2, idleInterval, max(s.busyAnswerCount-1, 0))
 	if s.isWaiting() && s.pollAt.Sub(s.now) > maxDelay {
 		// The random part hides from the polled relay when the node opened its circuits.
 		s.pollAt = s.now.Add(maxDelay - s.drawDuration(answerTimeout))
@@ -62,6 +59,7 @@ func (s *Sampler) pollConnection(c *connection) {
 	c.state = connectionPolled
 	c.polledAt = s.evidence
 	s.polledAt = s.now
+	c.askedAt = s.now
 	s.hasUncountedPoll = true
 	s.sendMessage(c, &lightproto.Poll{Head: s.head})
 }
@@ -81,11 +79,16 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	c.oldestHeight = status.Oldest
 	c.prunedHeight = status.Pruned
 	c.downRelays = append(c.downRelays[:0], status.DownRelays...)
+	roundTrip := s.now.Sub(c.askedAt)
 	if c.state == connectionDialing {
+		c.roundTrip = roundTrip
 		s.handleGreeting(c)
 		s.addSpareKeys(maxSpareKeyCount / s.targetCount)
 	} else {
-		s.handleAnswer(c, status.IsBusy)
+		// A queue at the relay, in the network or in this process delays samples as it delayed the answer.
+		isLate := roundTrip > c.roundTrip*3/2+roundTripTolerance
+		c.roundTrip = min(roundTrip, c.roundTrip+roundTripTolerance)
+		s.handleAnswer(c, status.IsBusy || isLate)
 	}
 	s.updatePrunedHeight()
 	return nil
@@ -106,9 +109,6 @@ func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 	s.pollAt = s.addJitter(idleInterval)
 	if isBusy {
 		s.evidence++
-		if s.isWaiting() && !s.isNetworkBusy() {
-			s.pollAt = s.now
-		}
 		return
 	}
 	s.evidence += promptAnswer

@@ -185,7 +185,7 @@ func (s *Sampler) maintainSampling() {
 func (s *Sampler) computeTickDelay() time.Duration {
 	delay := suspensionGap / 3
 	if len(s.pending)+len(s.openHeights)+len(s.demands) > 0 || (s.hasEntry() && len(s.circuits) < onion.ClassCount) {
-		delay = pollInterval // For retries, queries and reports, and for the budget to refill.
+		delay = retryInterval // For retries, queries and reports, and for the budget to refill.
 	}
 	deadlines := [...]time.Time{
 		s.pollAt, s.dialAt, s.entry.probeEndsAt, s.requestProofAt, s.renewAt, s.reopenAt[0], s.reopenAt[1],

@@ -16,10 +16,12 @@ import (
 const (
 	// idleInterval exceeds the reference block interval, so a node polls mostly when a block is overdue.
 	idleInterval = 4400 * time.Millisecond
-	// pollInterval applies instead while the node awaits something from busy relays.
-	pollInterval = 2100 * time.Millisecond
+	// retryInterval is the longest delay between the dials of an offline node, and the shortest between queries.
+	retryInterval = 2100 * time.Millisecond
 	// answerTimeout is how long a request to one relay delays the same request to another.
 	answerTimeout = 400 * time.Millisecond
+	// roundTripTolerance is how much an answer may exceed the usual round trip and still count as prompt.
+	roundTripTolerance = 30 * time.Millisecond
 	// renewalDelay after a new head keeps renewals away from other nodes' samples of that block.
 	renewalDelay = 1200 * time.Millisecond
 	// repairDelay postpones the work that a failure causes but that no verdict awaits.
@@ -59,8 +61,6 @@ const (
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
-	// minBusyAnswerCount consecutive reports of load slow the polls.
-	minBusyAnswerCount = 2
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.

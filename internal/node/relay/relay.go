@@ -130,7 +130,7 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.pool.Run},
-		[]task{r.monitor.newTask(r.entry.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
+		[]task{r.monitor.newTask(r.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
 		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
 }
 
@@ -149,6 +149,13 @@ func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 
 func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
 	r.entry.broadcastFraud(record.Header, proof)
+}
+
+// measureLoad lets the entry become busy, by not measuring, while circuit requests pile up.
+func (r *Relay) measureLoad() {
+	if !r.middle.queue.hasBacklog() && !r.exit.queue.hasBacklog() {
+		r.entry.measureLoad()
+	}
 }
 
 // updateHealth admits light nodes only while this relay can serve them.

@@ -96,6 +96,17 @@ func (q *requestQueue) run(ctx context.Context) error {
 	return nil
 }
 
+// hasBacklog reports whether new requests wait noticeably.
+func (q *requestQueue) hasBacklog() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requestCount := 0
+	for _, backlog := range q.backlogs {
+		requestCount += backlog.requestCount
+	}
+	return requestCount > maxQueuedRequestCount/64
+}
+
 // takeBatch returns nil, and ends the peer's turns, if it has no batch.
 func (q *requestQueue) takeBatch(relayIndex int) []relayproto.Request {
 	q.mutex.Lock()

@@ -46,7 +46,7 @@ func batchTask(trigger signal, delay time.Duration, flush func()) task {
 // pacedTask is batchTask for a flush that returns how many packets it caused. It then pauses for packetPause per
 // packet, so under load the batches grow and the packet rate does not: a packet costs as much as several circuits.
 func pacedTask(trigger signal, delay time.Duration, flush func() (packetCount int)) task {
-	const packetPause, maxPause = 3 * time.Millisecond, 250 * time.Millisecond
+	const packetPause, maxPause = 5 * time.Millisecond, 250 * time.Millisecond
 	return func(ctx context.Context) error {
 		return batchTask(trigger, delay, func() { timing.Sleep(ctx, min(time.Duration(flush())*packetPause, maxPause)-delay) })(ctx)
 	}
