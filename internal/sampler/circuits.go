@@ -79,9 +79,9 @@ func (s *Sampler) openCircuit(class onion.Class, heights onion.HeightRange, isRe
 	c := &circuit{id: s.lastCircuitID, isRenewal: isRenewal, progressAt: s.evidence}
 	c.Subscription = onion.NewSubscription(class, heights, s.Secret.DeriveSeed)
 	c.Entry = s.entry.relayIndex
-	exit := s.takeKey(c, s.chooseExit(c))
+	exit := s.takeKey(c, &s.exitKeys, s.chooseExit(c))
 	c.Exit = exit.RelayIndex
-	middle := s.takeKey(c, s.chooseMiddle(c))
+	middle := s.takeKey(c, &s.middleKeys, s.chooseMiddle(c))
 	c.Middle = middle.RelayIndex
 	c.Validity = onion.Validity{IssueHeight: s.estimateHead(), Incarnation: s.entry.incarnations[c.Middle]}
 	open := &lightproto.Open{Route: lightproto.Route{CircuitID: c.id, MiddleIndex: c.Middle, Heights: heights}}

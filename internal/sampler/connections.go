@@ -102,6 +102,7 @@ func (s *Sampler) maintainConnections() {
 	if s.hasPassed(s.rebalanceAt) {
 		s.rebalanceAt = s.addJitter(rebalanceInterval)
 		s.returnToPreferredRelays()
+		s.expireSpareKey()
 		if s.hasEntry() {
 			s.restartQueries()
 		}
@@ -202,6 +203,8 @@ func (s *Sampler) closeConnection(c *connection) {
 	openCount := s.countOpenConnections()
 	if openCount == 0 {
 		s.retentionEvidence = retentionEvidence{}
+		// The entry has seen these keys, and would recognize the node by them at its next address.
+		s.middleKeys, s.exitKeys = nil, nil
 	}
 	s.isFilling = s.isFilling || 3*openCount <= s.targetCount
 	if s.isFilling {

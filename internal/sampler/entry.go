@@ -33,6 +33,7 @@ type entry struct {
 	*connection  // nil in entryNone.
 	state        entryState
 	subscribedAt evidence
+	receivedAt   time.Time
 	probeEndsAt  time.Time
 	failureQuota *rate.Limiter
 	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
@@ -109,7 +110,7 @@ func (s *Sampler) subscribe(c *connection) {
 	if c == nil {
 		return
 	}
-	s.entry = entry{connection: c, state: entrySubscribing, subscribedAt: s.evidence}
+	s.entry = entry{connection: c, state: entrySubscribing, subscribedAt: s.evidence, receivedAt: s.now}
 	s.sendMessage(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
 }
 

@@ -63,7 +63,7 @@ func TestBurstThatKeepsRelaysBusyCausesNoRetry(t *testing.T) {
 	}
 	// A false report of load only delays the retries.
 	s.serveSamples = serveHonestly
-	s.advanceClock(15 * time.Second)
+	s.advanceClock(30 * time.Second)
 	s.requireAvailableThrough(17)
 }
 

@@ -7,11 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/custody"
-	"github.com/baltra/dasnet/internal/protocol/onion"
 )
-
-// maxSpareKeyCount leaves two keys for each class after a third of the relays fail.
-const maxSpareKeyCount = 3 * onion.ClassCount
 
 // pathState holds what a node knows about relays as middles and exits.
 type pathState struct {
@@ -22,9 +18,8 @@ type pathState struct {
 	workingRelays []int
 	workingHeight uint64
 	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog.
-	fallbackContacts wire.Bitmap
-	// spareKeys are for random relays. They are computed while the node is idle, so that a failover need not wait for them.
-	spareKeys []onion.Encapsulation
+	fallbackContacts     wire.Bitmap
+	middleKeys, exitKeys spareKeys
 }
 
 // encodePenalties returns a number that orders lists of penalties lexicographically.
@@ -52,7 +47,7 @@ type relayTraits struct {
 
 func (s *Sampler) hasSuspects() bool { return len(s.suspects) > 0 && !s.hasPassed(s.suspicionEndsAt) }
 
-// listTraits leaves isUsed unset.
+// listTraits leaves isUsed and hasSpareKey unset.
 func (s *Sampler) listTraits() []relayTraits {
 	traits := make([]relayTraits, len(s.relayRanks))
 	hasSuspects := s.hasSuspects()
@@ -62,9 +57,6 @@ func (s *Sampler) listTraits() []relayTraits {
 	}
 	for _, c := range s.connections {
 		traits[c.relayIndex].isContact = true
-	}
-	for _, key := range s.spareKeys {
-		traits[key.RelayIndex].hasSpareKey = true
 	}
 	if hasSuspects {
 		for _, relayIndex := range s.suspects {
@@ -115,7 +107,7 @@ func (s *Sampler) isUnscheduledExit(relayIndex int) bool {
 func (s *Sampler) chooseExit(c *circuit) int {
 	isOld := c.Heights.First+recentHeightCount <= s.head
 	getExit := func(other *circuit) int { return other.Exit }
-	return s.chooseRelay(c, getExit, func(relayIndex int, traits relayTraits) int {
+	return s.chooseRelay(c, s.exitKeys, getExit, func(relayIndex int, traits relayTraits) int {
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
 		return encodePenalties(
 			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
@@ -126,16 +118,21 @@ func (s *Sampler) chooseExit(c *circuit) int {
 
 func (s *Sampler) chooseMiddle(c *circuit) int {
 	getMiddle := func(other *circuit) int { return other.Middle }
-	return s.chooseRelay(c, getMiddle, func(relayIndex int, traits relayTraits) int {
+	return s.chooseRelay(c, s.middleKeys, getMiddle, func(relayIndex int, traits relayTraits) int {
 		return encodePenalties(
 			relayIndex == c.Entry || relayIndex == c.Exit, s.entry.incarnations[relayIndex] == 0, traits.isSuspect,
 			traits.isUntested, traits.isUsed, !c.isRenewal && !traits.hasSpareKey)
 	})
 }
 
-// chooseRelay returns a random one of the relays with the lowest penalty.
-func (s *Sampler) chooseRelay(c *circuit, getPosition func(*circuit) int, getPenalty func(int, relayTraits) int) int {
+// chooseRelay chooses the relay for one position of c.
+func (s *Sampler) chooseRelay(
+	c *circuit, keys spareKeys, getPosition func(*circuit) int, getPenalty func(int, relayTraits) int,
+) int {
 	traits := s.listTraits()
+	for _, key := range keys {
+		traits[key.RelayIndex].hasSpareKey = true
+	}
 	for _, other := range s.circuits {
 		if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
 			traits[getPosition(other)].isUsed = true
@@ -144,9 +141,14 @@ func (s *Sampler) chooseRelay(c *circuit, getPosition func(*circuit) int, getPen
 	if previous := s.findCovering(c.Class, c.Heights.First-1); previous != nil && s.hasSuspects() {
 		traits[getPosition(previous)].isUsed = false // A renewal may keep a working path.
 	}
+	return s.chooseLowestPenalty(func(relayIndex int) int { return getPenalty(relayIndex, traits[relayIndex]) })
+}
+
+// chooseLowestPenalty returns a random one of the relays with the lowest penalty.
+func (s *Sampler) chooseLowestPenalty(getPenalty func(relayIndex int) int) int {
 	chosenIndex, lowestPenalty, tieCount := 0, math.MaxInt, 0
-	for relayIndex := range traits {
-		penalty := getPenalty(relayIndex, traits[relayIndex])
+	for relayIndex := range s.relayRanks {
+		penalty := getPenalty(relayIndex)
 		if penalty < lowestPenalty {
 			lowestPenalty, tieCount = penalty, 0
 		}
@@ -158,28 +160,4 @@ func (s *Sampler) chooseRelay(c *circuit, getPosition func(*circuit) int, getPen
 		}
 	}
 	return chosenIndex
-}
-
-// takeKey returns a key for one layer of c. A renewal is not urgent, and leaves the spare keys.
-func (s *Sampler) takeKey(c *circuit, relayIndex int) onion.Encapsulation {
-	for index, key := range s.spareKeys {
-		if key.RelayIndex == relayIndex && !c.isRenewal {
-			s.spareKeys = slices.Delete(s.spareKeys, index, index+1)
-			return key
-		}
-	}
-	return onion.Encapsulate(s.Network, relayIndex)
-}
-
-// addSpareKeys adds up to count keys, spread evenly over the relays that are not preferred, which can be exits too.
-func (s *Sampler) addSpareKeys(count int) {
-	for range min(count, maxSpareKeyCount-len(s.spareKeys)) {
-		candidates := slices.DeleteFunc(s.Random.Perm(len(s.relayRanks)), s.isPreferred)
-		keyCounts := make([]int, len(s.relayRanks))
-		for _, key := range s.spareKeys {
-			keyCounts[key.RelayIndex]++
-		}
-		relayIndex := slices.MinFunc(candidates, func(a, b int) int { return keyCounts[a] - keyCounts[b] })
-		s.spareKeys = append(s.spareKeys, onion.Encapsulate(s.Network, relayIndex))
-	}
 }

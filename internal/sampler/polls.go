@@ -50,7 +50,8 @@ func (s *Sampler) pollRelays() {
 	}
 	// A third of the relays may be silent. More than that is a stall, which further polls would only prolong.
 	unansweredCount := countElements(s.connections, func(c *connection) bool { return c.state == connectionPolled })
-	if !s.isNetworkBusy() && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
+	isEntrySilent := s.now.Sub(s.entry.receivedAt) > retryInterval
+	if isEntrySilent && !s.isNetworkBusy() && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
 		s.pollAt = s.addJitter(answerTimeout)
 	}
 }
@@ -82,8 +83,11 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	roundTrip := s.now.Sub(c.askedAt)
 	if c.state == connectionDialing {
 		c.roundTrip = roundTrip
+		wasFilling := s.isFilling
 		s.handleGreeting(c)
-		s.addSpareKeys(maxSpareKeyCount / s.targetCount)
+		if wasFilling && !s.isFilling && !status.IsBusy && !s.hasLostCircuit {
+			s.addSpareKeys(maxSpareKeyCount)
+		}
 	} else {
 		// A queue at the relay, in the network or in this process delays samples as it delayed the answer.
 		isLate := roundTrip > c.roundTrip*3/2+roundTripTolerance
@@ -112,7 +116,5 @@ func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 		return
 	}
 	s.evidence += promptAnswer
-	if len(s.pending) == 0 {
-		s.addSpareKeys(1)
-	}
+	s.addSpareKeys(2)
 }

@@ -108,6 +108,9 @@ func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 	if c == nil {
 		return
 	}
+	if c == s.entry.connection {
+		s.entry.receivedAt = now
+	}
 	err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
 	if err != nil {
 		s.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)

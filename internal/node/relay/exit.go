@@ -69,7 +69,7 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 	var accepted []*exitCircuit
 	for _, request := range requests {
 		layer := (*onion.ExitLayer)(request.Layer)
-		subscription, key, err := layer.Open(x.runtime.Network, x.runtime.Key.Onion, middleIndex, request.Heights)
+		subscription, key, err := x.preparations.keys.OpenExitLayer(layer, middleIndex, request.Heights)
 		if err != nil {
 			// It is answered too, under the zero key, because a middle drops a frame that omits most replies.
 			x.runtime.CountDrop("request_invalid")

@@ -25,7 +25,7 @@ func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {
 	head := m.getHead()
 	for _, request := range requests {
 		layer := (*onion.MiddleLayer)(request.Layer)
-		forward, key, err := layer.Open(m.runtime.Network, m.runtime.Key.Onion, entryIndex, request.Heights)
+		forward, key, err := m.preparations.keys.OpenMiddleLayer(layer, entryIndex, request.Heights)
 		m.mutex.Lock()
 		state, dropReason := lightproto.CircuitLost, "request_invalid"
 		if err == nil {

@@ -17,10 +17,11 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// peers is what the parts of a relay share: the links to other relays, by roster index, and the ledger.
+// peers is what the parts of a relay share: the links to other relays, by roster index, the ledger and the spare keys.
 type peers struct {
-	runtime *service.Runtime
-	ledger  *ledger.Ledger
+	runtime      *service.Runtime
+	ledger       *ledger.Ledger
+	preparations *preparationRouter
 }
 
 func getRelayID(relayIndex int) roster.NodeID {

@@ -83,6 +83,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.callForCells(called.Hash()) })
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
+	links.preparations = newPreparationRouter(links)
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
@@ -131,7 +132,8 @@ func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.pool.Run},
 		[]task{r.monitor.newTask(r.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
-		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks())
+		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks(),
+		r.entry.preparations.listTasks())
 }
 
 // ServeClient serves one light node until its connection ends.

@@ -125,6 +125,8 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 		e.handleSubscribe(c, typed)
 	case *lightproto.Open:
 		return e.openCircuit(c, typed)
+	case *lightproto.Prepare:
+		e.preparations.toMiddles.addElements(typed.MiddleIndex, []onion.Preparation{typed.Preparation})
 	case *lightproto.Close:
 		e.closeCircuit(c, typed.CircuitID)
 	case *lightproto.Upload:
@@ -166,7 +168,7 @@ func (e *entry) chargeMessage(c *client, message lightproto.Message) error {
 		}
 	case *lightproto.Upload:
 		cost = uploadCost
-	case *lightproto.Subscribe, *lightproto.Poll, *lightproto.GetHeaders, *lightproto.GetRecord:
+	case *lightproto.Subscribe, *lightproto.Prepare, *lightproto.Poll, *lightproto.GetHeaders, *lightproto.GetRecord:
 		cost = queryCost
 	}
 	return e.consumeQuota(c.workQuota, cost)

@@ -33,6 +33,7 @@ const (
 	typeUpload
 	typeSubscribe
 	typeGetRecord
+	typePrepare
 )
 
 // Message is a pointer to one of this package's message types.
@@ -60,6 +61,7 @@ var constructors = map[messageType]func() Message{
 	typeUpload:        func() Message { return new(Upload) },
 	typeSubscribe:     func() Message { return new(Subscribe) },
 	typeGetRecord:     func() Message { return new(GetRecord) },
+	typePrepare:       func() Message { return new(Prepare) },
 }
 
 // Append appends the type, body length and body of message to dst.

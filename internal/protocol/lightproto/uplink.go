@@ -47,6 +47,23 @@ func (m *Open) readBody(reader *wire.Reader) {
 	reader.ReadInto(m.Layer[:])
 }
 
+// Prepare sends two spare keys to their relays. It has no answer.
+type Prepare struct {
+	MiddleIndex int
+	Preparation onion.Preparation
+}
+
+func (*Prepare) getType() messageType { return typePrepare }
+
+func (m *Prepare) appendBody(dst []byte) []byte {
+	return append(appendRelayIndex(m.MiddleIndex, dst), m.Preparation[:]...)
+}
+
+func (m *Prepare) readBody(reader *wire.Reader) {
+	m.MiddleIndex = readRelayIndex(reader)
+	reader.ReadInto(m.Preparation[:])
+}
+
 // Close stops the delivery of a circuit's replies. The middle and the exit are not told.
 type Close struct{ CircuitID uint16 }
 

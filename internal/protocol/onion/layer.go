@@ -52,18 +52,19 @@ func requireSealed(err error) {
 	}
 }
 
-func openLayer(key *ecdh.PrivateKey, associatedData, sealed []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
+func decapsulate(key *ecdh.PrivateKey, encapsulatedKey EncapsulatedKey) (*hpke.Recipient, error) {
+	privateKey, err := hpke.NewDHKEMPrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return hpke.NewRecipient(encapsulatedKey[:], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
+}
+
+func (c *KeyCache) openLayer(associatedData, sealed []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
 	if len(sealed) < layerOverhead {
 		return nil, circuitKey, fmt.Errorf("layer of %d bytes is shorter than its overhead", len(sealed))
 	}
-	privateKey, err := hpke.NewDHKEMPrivateKey(key)
-	if err != nil {
-		return nil, circuitKey, err
-	}
-	// NewRecipient appends to its first argument, which would overwrite the ciphertext without Clip.
-	encapsulatedKey := slices.Clip(sealed[:encapsulatedKeySize])
-	recipient, err := hpke.NewRecipient(
-		encapsulatedKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
+	recipient, err := c.takeRecipient(EncapsulatedKey(sealed))
 	if err != nil {
 		return nil, circuitKey, err
 	}

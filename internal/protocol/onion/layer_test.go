@@ -26,7 +26,7 @@ func TestMalformedLayersAreRefused(t *testing.T) {
 	lowOrder := f.layer
 	clear(lowOrder[:encapsulatedKeySize])
 	_, _, lowOrderError := f.openMiddle(lowOrder)
-	_, _, truncationError := openLayer(f.privateKeys[1], nil, f.layer[:20])
+	_, _, truncationError := NewKeyCache(f.network, f.privateKeys[1], 3).openLayer(nil, f.layer[:20])
 
 	request := testRequest
 	request.Class = ClassCount

@@ -80,7 +80,13 @@ func (r *Request) Seal(network *roster.Network, middle, exit Encapsulation) (Mid
 func (l *MiddleLayer) Open(
 	network *roster.Network, key *ecdh.PrivateKey, entryIndex int, heights HeightRange,
 ) (Forward, MiddleKey, error) {
-	plaintext, circuitKey, err := openLayer(key, encodeBinding(middleLabel, network, entryIndex, heights), l[:])
+	return (&KeyCache{network: network, key: key}).OpenMiddleLayer(l, entryIndex, heights)
+}
+
+// OpenMiddleLayer is MiddleLayer.Open, and consumes the layer's cached key if there is one.
+func (c *KeyCache) OpenMiddleLayer(l *MiddleLayer, entryIndex int, heights HeightRange) (Forward, MiddleKey, error) {
+	network := c.network
+	plaintext, circuitKey, err := c.openLayer(encodeBinding(middleLabel, network, entryIndex, heights), l[:])
 	if err != nil {
 		return Forward{}, MiddleKey{}, fmt.Errorf("open layer from entry %d: %w", entryIndex, err)
 	}
@@ -99,7 +105,12 @@ func (l *MiddleLayer) Open(
 func (l *ExitLayer) Open(
 	network *roster.Network, key *ecdh.PrivateKey, middleIndex int, heights HeightRange,
 ) (Subscription, ExitKey, error) {
-	plaintext, circuitKey, err := openLayer(key, encodeBinding(exitLabel, network, middleIndex, heights), l[:])
+	return (&KeyCache{network: network, key: key}).OpenExitLayer(l, middleIndex, heights)
+}
+
+// OpenExitLayer is ExitLayer.Open, and consumes the layer's cached key if there is one.
+func (c *KeyCache) OpenExitLayer(l *ExitLayer, middleIndex int, heights HeightRange) (Subscription, ExitKey, error) {
+	plaintext, circuitKey, err := c.openLayer(encodeBinding(exitLabel, c.network, middleIndex, heights), l[:])
 	if err != nil {
 		return Subscription{}, ExitKey{}, fmt.Errorf("open layer from middle %d: %w", middleIndex, err)
 	}

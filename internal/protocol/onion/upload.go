@@ -95,10 +95,10 @@ func OpenExitUploads(key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedU
 }
 
 func openUploads(label string, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
-	results := make([]OpenedUpload, len(uploads))
+	results, keys := make([]OpenedUpload, len(uploads)), &KeyCache{key: key.Onion}
 	for index, upload := range uploads {
 		binding := encodeUploadBinding(label, upload.PreviousHop, upload.HeaderHash)
-		results[index].Content, _, results[index].Err = openLayer(key.Onion, binding, upload.Layer)
+		results[index].Content, _, results[index].Err = keys.openLayer(binding, upload.Layer)
 	}
 	return results
 }

@@ -21,15 +21,17 @@ import (
 
 // Values of transport.Kind, named after the role that receives them.
 const (
-	KindMiddleRequests = iota + 80 // Requests from an entry.
-	KindExitRequests               // Requests from a middle.
-	KindMiddleStatuses             // Refusals from an exit.
-	KindEntryStatuses              // Statuses from a middle.
-	KindMiddleReplies              // Replies from an exit.
-	KindEntryReplies               // Replies from a middle.
-	KindMiddleUploads              // Uploads from an entry.
-	KindExitUploads                // Uploads from a middle.
-	KindHeartbeat                  // The sender's onion.Incarnation.
+	KindMiddleRequests     = iota + 80 // Requests from an entry.
+	KindExitRequests                   // Requests from a middle.
+	KindMiddleStatuses                 // Refusals from an exit.
+	KindEntryStatuses                  // Statuses from a middle.
+	KindMiddleReplies                  // Replies from an exit.
+	KindEntryReplies                   // Replies from a middle.
+	KindMiddleUploads                  // Uploads from an entry.
+	KindExitUploads                    // Uploads from a middle.
+	KindHeartbeat                      // The sender's onion.Incarnation.
+	KindMiddlePreparations             // Preparations from an entry.
+	KindExitKeys                       // Their second keys, from a middle.
 )
 
 const (

@@ -1,0 +1,121 @@
+package onion
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	// PreparationSize covers the first relay's encapsulated key, and the encrypted index and key of the second.
+	PreparationSize = layerOverhead + 2 + encapsulatedKeySize
+
+	preparationContext = "dasnet/2 preparation key"
+)
+
+// EncapsulatedKey is the start of a layer.
+type EncapsulatedKey [encapsulatedKeySize]byte
+
+// Preparation lets two relays do the public-key half of a layer before the layer exists. It is
+// only a hint: a relay that has missed or forgotten it opens the layer all the same, at ten times the cost.
+type Preparation [PreparationSize]byte
+
+// SealPreparation returns a Preparation for the relay of middle, which forwards the key of exit.
+// It consumes neither. The entry sees the key of middle, which must therefore never seal an exit's layer.
+func SealPreparation(middle, exit Encapsulation) (preparation Preparation) {
+	key, err := middle.sender.Export(preparationContext, keySize)
+	requireSealed(err)
+	plaintext := append(binary.BigEndian.AppendUint16(nil, uint16(exit.RelayIndex)), exit.encapsulatedKey...)
+	newChaChaPoly((*[keySize]byte)(key)).Seal(append(preparation[:0], middle.encapsulatedKey...), encodeNonce(0), plaintext, nil)
+	return preparation
+}
+
+// KeyCache holds a relay's HPKE contexts for layers that have not arrived yet. It is safe for concurrent use.
+type KeyCache struct {
+	network *roster.Network
+	key     *ecdh.PrivateKey
+	// peerCapacity is the number of keys from one peer after which its oldest is forgotten.
+	peerCapacity int
+
+	mutex      sync.Mutex
+	recipients map[EncapsulatedKey]*hpke.Recipient
+	keysByPeer [][]EncapsulatedKey // Oldest first.
+}
+
+// NewKeyCache returns a cache of up to capacity keys for the relay that owns key.
+func NewKeyCache(network *roster.Network, key *ecdh.PrivateKey, capacity int) *KeyCache {
+	return &KeyCache{
+		network: network, key: key, peerCapacity: capacity / len(network.Relays),
+		recipients: map[EncapsulatedKey]*hpke.Recipient{}, keysByPeer: make([][]EncapsulatedKey, len(network.Relays)),
+	}
+}
+
+// Len returns the number of unused keys.
+func (c *KeyCache) Len() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.recipients)
+}
+
+// AddPreparation caches the first key of preparation, and returns the second and its relay.
+// It refuses a repetition, by which an entry could mark the second key for a colluding exit.
+func (c *KeyCache) AddPreparation(entryIndex int, preparation *Preparation) (exitIndex int, exitKey EncapsulatedKey, err error) {
+	middleKey := EncapsulatedKey(preparation[:])
+	recipient, err := decapsulate(c.key, middleKey)
+	if err != nil {
+		return 0, exitKey, err
+	}
+	key, err := recipient.Export(preparationContext, keySize)
+	if err != nil {
+		return 0, exitKey, err
+	}
+	plaintext, err := newChaChaPoly((*[keySize]byte)(key)).Open(nil, encodeNonce(0), preparation[encapsulatedKeySize:], nil)
+	if err != nil {
+		return 0, exitKey, err
+	}
+	exitIndex = int(binary.BigEndian.Uint16(plaintext))
+	if exitIndex >= len(c.network.Relays) || !c.storeRecipient(entryIndex, middleKey, recipient) {
+		return 0, exitKey, fmt.Errorf("preparation is repeated, or exitIndex %d is out of range", exitIndex)
+	}
+	return exitIndex, EncapsulatedKey(plaintext[2:]), nil
+}
+
+// AddKey caches a key that a middle has forwarded.
+func (c *KeyCache) AddKey(middleIndex int, key EncapsulatedKey) error {
+	recipient, err := decapsulate(c.key, key)
+	if err == nil {
+		c.storeRecipient(middleIndex, key, recipient)
+	}
+	return err
+}
+
+func (c *KeyCache) storeRecipient(peerIndex int, key EncapsulatedKey, recipient *hpke.Recipient) (isNew bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.recipients[key] != nil {
+		return false
+	}
+	keys := c.keysByPeer[peerIndex]
+	if len(keys) >= c.peerCapacity {
+		delete(c.recipients, keys[0])
+		keys = keys[1:]
+	}
+	c.keysByPeer[peerIndex] = append(keys, key)
+	c.recipients[key] = recipient
+	return true
+}
+
+func (c *KeyCache) takeRecipient(key EncapsulatedKey) (*hpke.Recipient, error) {
+	c.mutex.Lock()
+	recipient := c.recipients[key]
+	delete(c.recipients, key)
+	c.mutex.Unlock()
+	if recipient != nil {
+		return recipient, nil
+	}
+	return decapsulate(c.key, key)
+}
