@@ -211,6 +211,7 @@ func (s *Sampler) decideVerdict(b *block) {
 		s.liveHeight = b.height
 	}
 	s.finishBlock(b, StatusAvailable)
+	s.replaceFailedCircuits(b.height)
 	s.postponePoll()
 }
 

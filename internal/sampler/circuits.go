@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -36,8 +35,15 @@ type circuit struct {
 	isRenewal bool
 	// progressAt is when the circuit was opened, or last delivered the samples of a late block.
 	progressAt evidence
-	// invalidMask has bit i set if height Heights.First+i had an invalid reply.
-	invalidMask uint32
+	// Bit i of these masks is for height Heights.First+i. A corrupt reply does not decrypt, and an invalid one has
+	// a wrong sample, which only the exit can cause. At an abandoned height, another circuit takes over.
+	corruptMask, invalidMask, abandonedMask uint32
+}
+
+func (c *circuit) getHeightBit(height uint64) uint32 { return 1 << (height - c.Heights.First) }
+
+func (c *circuit) coversHeight(height uint64) bool {
+	return c.Heights.Contains(height) && c.abandonedMask&c.getHeightBit(height) == 0
 }
 
 func (s *Sampler) findCircuit(circuitID uint16) *circuit {
@@ -51,7 +57,7 @@ func (s *Sampler) findCircuit(circuitID uint16) *circuit {
 
 func (s *Sampler) findCovering(class onion.Class, height uint64) *circuit {
 	for _, c := range s.circuits {
-		if c.Class == class && c.Heights.Contains(height) {
+		if c.Class == class && c.coversHeight(height) {
 			return c
 		}
 	}
@@ -116,78 +122,4 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 	}
 	s.removeLostCircuit(c)
 	s.chargeEntry(1)
-}
-
-// findFailure returns a block whose samples from c are invalid or overdue, or nil.
-func (s *Sampler) findFailure(c *circuit) *block {
-	for _, b := range s.listPending(c.Heights) {
-		if !s.needsSamples(b, c.Class) {
-			continue
-		}
-		timeout := sampleTimeout
-		if b.isOld {
-			timeout = archiveTimeout
-		}
-		isInvalid := c.invalidMask>>(b.height-c.Heights.First)&1 == 1
-		if isInvalid || s.evidence-max(c.progressAt, b.certifiedAt) >= timeout {
-			return b
-		}
-	}
-	return nil
-}
-
-// closeFailedCircuits closes the circuits that have failed on a block, if the budget allows replacing them.
-// Otherwise they stay for the next blocks.
-func (s *Sampler) closeFailedCircuits() {
-	if len(s.pending) == 0 || !s.hasSpareBudget() {
-		return
-	}
-	var failed []*circuit
-	var failedBlocks []*block
-	var failedShards uint32
-	for _, c := range s.circuits {
-		if b := s.findFailure(c); b != nil {
-			failed = append(failed, c)
-			failedBlocks = append(failedBlocks, b)
-			failedShards |= c.Class.ShardMask()
-		}
-	}
-	if len(failed) == 0 {
-		return
-	}
-	for _, b := range failedBlocks {
-		s.delayRetries(b)
-	}
-	if failedShards == allShards {
-		s.failEntry("all circuits failed")
-		return
-	}
-	for _, c := range failed {
-		s.closeCircuit(c)
-		s.removeLostCircuit(c)
-	}
-	s.suspectPaths(failed)
-	s.closeUntestedRenewals()
-	// A round of failures delays a verdict however few circuits it involves.
-	s.chargeEntry(min(len(failed), onion.ClassCount) + onion.ClassCount)
-}
-
-// closeUntestedRenewals closes the circuits that have not started and whose relays are
-// not known to work. Each would otherwise delay a later block by a timeout of its own.
-func (s *Sampler) closeUntestedRenewals() {
-	working := s.workingRelays
-	for _, c := range slices.Backward(s.circuits) {
-		isTested := slices.Contains(working, c.Middle) && slices.Contains(working, c.Exit)
-		if c.Heights.First > s.head && !isTested {
-			s.closeCircuit(c)
-		}
-	}
-}
-
-// delayRetries backs off from a block that fails on many paths.
-func (s *Sampler) delayRetries(b *block) {
-	b.failureCount++
-	if roundCount := b.failureCount/(2*onion.ClassCount) - 2; roundCount > 0 {
-		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 2*(roundCount-1)))
-	}
 }

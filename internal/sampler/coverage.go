@@ -70,7 +70,7 @@ func (s *Sampler) maintainCoverage() {
 }
 
 func (s *Sampler) isAwaited(c *circuit) bool {
-	return slices.ContainsFunc(s.listPending(c.Heights), func(b *block) bool { return s.needsSamples(b, c.Class) })
+	return slices.ContainsFunc(s.listPending(c.Heights), func(b *block) bool { return s.awaitsSamples(c, b) })
 }
 
 func (s *Sampler) isAwaitingSamples() bool { return slices.ContainsFunc(s.circuits, s.isAwaited) }

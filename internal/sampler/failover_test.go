@@ -39,6 +39,7 @@ func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
 				t.Parallel()
 				s := newSteadySimulation(t, relayCount, seed)
 				isFaulty := s.selectThird()
+				s.isCorrupting = isFaulty
 				s.serveSamples = func(c testCircuit, b *testBlock) []byte {
 					samples := serveHonestly(c, b)
 					switch {
@@ -199,5 +200,14 @@ func TestRenewedCircuitsDoNotRevealWhenTheNodeJoined(t *testing.T) {
 		if a, b := early.findCovering(class, 61).Heights, late.findCovering(class, 61).Heights; a != b {
 			t.Errorf("class %d has the heights %v at one node and %v at the other", class, a, b)
 		}
+	}
+}
+
+func TestWithheldCellsReplaceNoSubscription(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.serveSamples = func(c testCircuit, b *testBlock) []byte { return make([]byte, len(serveHonestly(c, b))) }
+	s.publishBlocks(10)
+	if count := countElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(23) }); count != onion.ClassCount {
+		t.Errorf("relays serve %d circuits for the next block, expected %d", count, onion.ClassCount)
 	}
 }

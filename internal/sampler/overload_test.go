@@ -98,12 +98,16 @@ func TestOneBudgetBoundsDialsAndCircuits(t *testing.T) {
 	}
 }
 
-func TestFailoverNeedsNoDialAndOneCircuitPerClass(t *testing.T) {
+func TestFailoverNeedsNoDialAndNoKeyAgreement(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
 	getWork, missed := s.measureWork(), s.newBlock(13)
 	s.published = append(s.published, missed)
+	initialKeyCount := s.countCachedKeys()
 	s.killRelays(s.selectThird())
 	s.requireStatus(missed, StatusAvailable)
+	if usedCount := initialKeyCount - s.countCachedKeys(); usedCount != 2*onion.ClassCount {
+		t.Errorf("%d layers used a cached key, expected all %d", usedCount, 2*onion.ClassCount)
+	}
 	s.advanceClock(4 * time.Second)
 	if dialCount, circuitCount := getWork(); dialCount != 0 || circuitCount != onion.ClassCount {
 		t.Errorf("%d dials and %d circuits, expected 0 and %d", dialCount, circuitCount, onion.ClassCount)
@@ -183,8 +187,8 @@ func TestNodeReplacesConnectionsThatDiedSilently(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = relay.isConnected })
 	s.isStoppedAsHop = func(int) bool { return false }
-	s.publishBlocks(6)
-	s.requireAvailableThrough(18)
+	s.publishBlocks(8)
+	s.requireAvailableThrough(20)
 }
 
 func TestOneSeedGivesOneMessageTrace(t *testing.T) {

@@ -12,7 +12,7 @@ func BenchmarkFailover(b *testing.B) {
 			s := newSimulation(b, 64)
 			for b.Loop() {
 				b.StopTimer()
-				s.circuits, s.spareKeys, s.retryBudget = nil, nil, newRetryBudget(s.Network)
+				s.circuits, s.middleKeys, s.exitKeys, s.retryBudget = nil, nil, nil, newRetryBudget(s.Network)
 				s.addSpareKeys(spareKeyCount)
 				b.StartTimer()
 				s.Advance(s.clock)

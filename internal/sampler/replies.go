@@ -35,6 +35,8 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 		if extended, err := c.keys.OpenReply(plaintext, &b.hash, ciphertext); err == nil {
 			samples = extended[len(plaintext):]
 			plaintext = extended
+		} else if b.isCertified {
+			c.corruptMask |= c.getHeightBit(b.height)
 		}
 		for position, cell := range c.DeriveCells(b.height, b.hash, geometry) {
 			check := square.SampleCheck{ShardRoot: b.shardRoots[cell.ShardIndex], CellIndex: cell.CellIndex}
@@ -73,13 +75,14 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 	switch {
 	case c.Class.ShardMask()&^b.verifiedShards == 0:
 		c.state = circuitEstablished
+		c.abandonedMask &^= c.getHeightBit(b.height)
 		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
 		s.recordWorkingPath(c, b.height)
 		if b.isCertified && b.certifiedAt < s.evidence {
 			c.progressAt = s.evidence
 		}
 	case b.isCertified:
-		c.invalidMask |= 1 << (b.height - c.Heights.First)
+		c.invalidMask |= c.getHeightBit(b.height)
 	}
 }
 

@@ -174,7 +174,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 func (s *Sampler) maintainSampling() {
 	s.maintainConnections()
 	s.requestFraudProofs()
-	s.closeFailedCircuits()
+	s.abandonFailedSamples()
 	s.maintainEntry()
 	if s.hasEntry() {
 		s.queryOpenHeights()

@@ -79,6 +79,9 @@ func (s *simulation) deliverReplies(entryIndex int, b *testBlock, circuits ...te
 		}
 		if samples := s.serveSamples(c, b); samples != nil {
 			reply := c.keys.Middle.WrapReply(nil, 0, c.keys.Exit.SealReply(nil, &b.hash, samples))
+			if s.isCorrupting != nil && (s.isCorrupting(c.Entry) || s.isCorrupting(c.Middle)) {
+				clear(reply)
+			}
 			replies.ReplySize = len(reply)
 			replies.Add(c.id, reply)
 		}
@@ -220,6 +223,8 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		s.deliverMessage(relayIndex, status)
 	case *lightproto.Open:
 		s.acceptCircuit(relayIndex, typed)
+	case *lightproto.Prepare:
+		s.acceptPreparation(relayIndex, typed)
 	case *lightproto.Close:
 		relay.circuits = slices.DeleteFunc(relay.circuits, func(c testCircuit) bool { return c.id == typed.CircuitID })
 	case *lightproto.GetHeaders:
@@ -264,13 +269,16 @@ func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
 }
 
 func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
-	forward, middleKey, err := open.Layer.Open(s.Network, s.getRelayKey(open.MiddleIndex).Onion, entryIndex, open.Heights)
+	forward, middleKey, err := s.keyCaches[open.MiddleIndex].OpenMiddleLayer(&open.Layer, entryIndex, open.Heights)
 	s.requireNoError(err)
-	subscription, exitKey, err := forward.Layer.Open(s.Network, s.getRelayKey(forward.ExitIndex).Onion, open.MiddleIndex, open.Heights)
+	subscription, exitKey, err := s.keyCaches[forward.ExitIndex].OpenExitLayer(&forward.Layer, open.MiddleIndex, open.Heights)
 	s.requireNoError(err)
 	path, relay := onion.Path{Entry: entryIndex, Middle: open.MiddleIndex, Exit: forward.ExitIndex}, s.relays[entryIndex]
 	if path.Entry == path.Middle || path.Middle == path.Exit || path.Exit == path.Entry {
 		s.t.Fatalf("path %+v repeats a relay", path)
+	}
+	if slices.Contains(s.keysSeenByEntries, onion.EncapsulatedKey(forward.Layer[:])) {
+		s.t.Fatal("an entry has seen the key of an exit's layer")
 	}
 	if len(relay.circuits) >= lightproto.MaxCircuitCount {
 		s.t.Fatalf("%d circuits exceed the quota", len(relay.circuits)+1)
@@ -289,4 +297,18 @@ func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
 	for _, b := range s.published {
 		s.deliverReplies(entryIndex, b, c)
 	}
+}
+
+func (s *simulation) acceptPreparation(entryIndex int, message *lightproto.Prepare) {
+	exitIndex, exitKey, err := s.keyCaches[message.MiddleIndex].AddPreparation(entryIndex, &message.Preparation)
+	s.requireNoError(err)
+	s.requireNoError(s.keyCaches[exitIndex].AddKey(message.MiddleIndex, exitKey))
+	s.keysSeenByEntries = append(s.keysSeenByEntries, onion.EncapsulatedKey(message.Preparation[:]))
+}
+
+func (s *simulation) countCachedKeys() (count int) {
+	for _, cache := range s.keyCaches {
+		count += cache.Len()
+	}
+	return count
 }

@@ -43,13 +43,15 @@ type simulation struct {
 	tickAt time.Time
 	skew   time.Duration // Of the light node's wall clock.
 
-	relays []*testRelay
+	relays            []*testRelay
+	keyCaches         []*onion.KeyCache
+	keysSeenByEntries []onion.EncapsulatedKey
 	// serveSamples returns nil to drop a reply.
-	serveSamples   func(testCircuit, *testBlock) []byte
-	isStoppedAsHop func(relayIndex int) bool
-	circuitState   lightproto.CircuitState // The answer to a valid request.
-	published      []*testBlock
-	frauds         []*lightproto.Fraud
+	serveSamples                 func(testCircuit, *testBlock) []byte
+	isStoppedAsHop, isCorrupting func(relayIndex int) bool
+	circuitState                 lightproto.CircuitState // The answer to a valid request.
+	published                    []*testBlock
+	frauds                       []*lightproto.Fraud
 
 	verdicts                                 []Verdict
 	opened                                   []testCircuit
@@ -80,7 +82,8 @@ func newSimulationOn(t testing.TB, network *roster.Network, keys map[roster.Node
 		serveSamples: serveHonestly, circuitState: lightproto.CircuitEstablished,
 	}
 	s.isStoppedAsHop = s.isStopped
-	for range network.Relays {
+	for relayIndex := range network.Relays {
+		s.keyCaches = append(s.keyCaches, onion.NewKeyCache(network, s.getRelayKey(relayIndex).Onion, 1<<16))
 		s.relays = append(s.relays, &testRelay{})
 	}
 	s.Sampler = &Sampler{Config: Config{

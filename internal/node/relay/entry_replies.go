@@ -41,15 +41,17 @@ func (c *entryCircuit) awaitsReply(height uint64) bool {
 
 func (e *entry) handleReplies(middleIndex int, replies *relayproto.Replies) {
 	key, now := frameKey{replies.HeaderHash, replies.Height, replies.ReplySize}, time.Now()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	record, isKnown := e.ledger.Get(key.headerHash)
 	if isKnown && !key.isDeliverable(record) {
 		return
 	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	isCertified := record.JointCertificate != nil && record.ShardRoots != nil
 	if isCertified {
 		e.announceRecord(record)
+	} else if announced := e.announced[key.headerHash]; announced != nil {
+		isCertified = announced.isCertified // The certificate may have arrived since the lookup.
 	}
 	for circuitID, reply := range replies.All() {
 		circuit := e.links[middleIndex].circuits[circuitID]

@@ -41,21 +41,28 @@ func (e *entry) broadcastFraud(rejected header.Header, proof []byte) {
 	}
 	pushDuration := time.Duration(float64(len(subscribed)) * float64(len(proof)) / fraudPushRate * float64(time.Second))
 	go func() {
-		e.spreadWrites(subscribed, message, min(pushDuration, maxFraudPushDuration))
+		e.spreadWrites(subscribed, min(pushDuration, maxFraudPushDuration), func(o *outbox) {
+			// A node that is several proofs behind would otherwise overflow its outbox and lose this relay.
+			if o.getSize() > maxOutboxSize/4 {
+				o.enqueue(notice)
+			} else {
+				o.enqueue(message)
+			}
+		})
 		timing.Sleep(e.sessionContext, fraudNoticeDelay)
-		e.spreadWrites(standby, notice, fraudNoticeDuration)
+		e.spreadWrites(standby, fraudNoticeDuration, func(o *outbox) { o.enqueue(notice) })
 	}()
 }
 
-// spreadWrites sends message to all outboxes at an even rate. A late step does not delay the later ones.
-func (e *entry) spreadWrites(outboxes []*outbox, message queuedMessage, duration time.Duration) {
+// spreadWrites fills and flushes all outboxes at an even rate. A late step does not delay the later ones.
+func (e *entry) spreadWrites(outboxes []*outbox, duration time.Duration, enqueue func(*outbox)) {
 	stepAt, stepCount := time.Now(), 1+int(duration/fraudWriteInterval)
 	for group := range slices.Chunk(outboxes, 1+len(outboxes)/stepCount) {
 		if delay := time.Until(stepAt); delay > 0 && !timing.Sleep(e.sessionContext, delay) {
 			return
 		}
 		for _, o := range group {
-			o.enqueue(message)
+			enqueue(o)
 			o.startFlush()
 		}
 		stepAt = stepAt.Add(fraudWriteInterval)

@@ -29,6 +29,7 @@ func listTestMessages() []Message {
 		&RecoveryCall{HeaderHash: header.Hash{1}},
 		&Open{Route{CircuitID: 7, MiddleIndex: 3, Heights: heights}, onion.MiddleLayer{4}},
 		&Subscribe{Head: 9, IsCancelled: true},
+		&Prepare{MiddleIndex: 3, Preparation: onion.Preparation{4}},
 		&Close{CircuitID: 7},
 		&GetHeaders{Heights: heights},
 		&Poll{Head: 9},

@@ -1,0 +1,125 @@
+package sampler
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// failureKind is the worst way in which a circuit has failed on a block.
+type failureKind uint8
+
+const (
+	noFailure failureKind = iota
+	exitFailure
+	pathFailure // Any of the three relays may be at fault.
+)
+
+func (s *Sampler) awaitsSamples(c *circuit, b *block) bool {
+	return c.coversHeight(b.height) && s.needsSamples(b, c.Class)
+}
+
+func (s *Sampler) classifyFailure(c *circuit, b *block) failureKind {
+	timeout := sampleTimeout
+	if b.isOld {
+		timeout = archiveTimeout
+	}
+	switch {
+	case !s.awaitsSamples(c, b):
+		return noFailure
+	case c.corruptMask&c.getHeightBit(b.height) != 0 || s.evidence-max(c.progressAt, b.certifiedAt) >= timeout:
+		return pathFailure
+	case c.invalidMask&c.getHeightBit(b.height) != 0:
+		return exitFailure
+	}
+	return noFailure
+}
+
+// abandonHeights gives up on all samples that c owes, if it has failed on any, and returns the blocks on which it has.
+func (s *Sampler) abandonHeights(c *circuit) (kind failureKind, failedOn []*block) {
+	blocks := s.listPending(c.Heights)
+	for _, b := range blocks {
+		if blockKind := s.classifyFailure(c, b); blockKind != noFailure {
+			kind = max(kind, blockKind)
+			failedOn = append(failedOn, b)
+		}
+	}
+	for _, b := range blocks {
+		if kind != noFailure && b.isCertified && c.Class.ShardMask()&^b.verifiedShards != 0 {
+			c.abandonedMask |= c.getHeightBit(b.height)
+		}
+	}
+	return kind, failedOn
+}
+
+// abandonFailedSamples makes maintainCoverage request invalid and overdue samples on new paths, if the budget allows
+// that. The failed circuits stay for the next blocks: relays would go on serving them, and the block may be withheld.
+func (s *Sampler) abandonFailedSamples() {
+	if len(s.pending) == 0 || !s.hasSpareBudget() {
+		return
+	}
+	var failed []*circuit
+	var failedBlocks []*block
+	var suspectShards uint32
+	for _, c := range s.circuits {
+		kind, failedOn := s.abandonHeights(c)
+		failedBlocks = append(failedBlocks, failedOn...)
+		if kind != noFailure {
+			failed = append(failed, c)
+		}
+		if kind == pathFailure {
+			suspectShards |= c.Class.ShardMask()
+		}
+	}
+	if len(failed) == 0 {
+		return
+	}
+	for _, b := range failedBlocks {
+		s.delayRetries(b)
+	}
+	s.hasLostCircuit = true
+	if suspectShards == allShards {
+		s.failEntry("all circuits failed")
+		return
+	}
+	s.suspectPaths(failed)
+	if suspectShards != 0 {
+		// A round of failures delays a verdict however few classes it involves.
+		s.chargeEntry(bits.OnesCount32(suspectShards)/onion.ShardsPerClass + onion.ClassCount)
+	}
+}
+
+// replaceFailedCircuits closes the circuits that failed at a height that others have shown to be available.
+func (s *Sampler) replaceFailedCircuits(height uint64) {
+	hasClosed := false
+	for _, c := range slices.Backward(s.circuits) {
+		if c.Heights.Contains(height) && !c.coversHeight(height) {
+			s.closeCircuit(c)
+			hasClosed = true
+		}
+	}
+	if hasClosed {
+		s.closeUntestedRenewals()
+	}
+}
+
+// closeUntestedRenewals closes the circuits that have not started and whose relays are
+// not known to work. Each would otherwise delay a later block by a timeout of its own.
+func (s *Sampler) closeUntestedRenewals() {
+	working := s.workingRelays
+	for _, c := range slices.Backward(s.circuits) {
+		isTested := slices.Contains(working, c.Middle) && slices.Contains(working, c.Exit)
+		if c.Heights.First > s.head && !isTested {
+			s.closeCircuit(c)
+		}
+	}
+}
+
+// delayRetries backs off from a block that fails on many paths.
+func (s *Sampler) delayRetries(b *block) {
+	b.failureCount++
+	if roundCount := b.failureCount/(2*onion.ClassCount) - 2; roundCount > 0 {
+		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 2*(roundCount-1)))
+	}
+}
