@@ -28,10 +28,12 @@ func (s *Sampler) classifyFailure(c *circuit, b *block) failureKind {
 	switch {
 	case !s.awaitsSamples(c, b):
 		return noFailure
-	case c.corruptMask&c.getHeightBit(b.height) != 0 || s.evidence-max(c.progressAt, b.certifiedAt) >= timeout:
+	case c.corruptMask&c.getHeightBit(b.height) != 0:
 		return pathFailure
 	case c.invalidMask&c.getHeightBit(b.height) != 0:
 		return exitFailure
+	case s.evidence-max(c.progressAt, b.certifiedAt) >= timeout:
+		return pathFailure
 	}
 	return noFailure
 }
