@@ -1,6 +1,7 @@
 package linkability
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -81,6 +82,9 @@ func (c *coalition) traceCircuit(circuit *exitCircuit) (entryIndex int, origin *
 	}
 	if entry := c.views[hop.entryIndex]; entry != nil {
 		origin = entry.entryCircuits[hop.entryTag]
+	}
+	for _, member := range c.members { // An earlier entry may have carried the key of the middle's layer.
+		origin = cmp.Or(origin, member.entryCircuits[hop.keyTag])
 	}
 	return hop.entryIndex, origin
 }

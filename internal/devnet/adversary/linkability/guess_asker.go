@@ -16,6 +16,8 @@ const (
 	ruleTiming
 	// ruleJoinHeight suspects the standbys that connected at a height from which the start of a renewal follows.
 	ruleJoinHeight
+	// rulePreparation suspects the node whose connections best match the time at which a circuit's spare key arrived.
+	rulePreparation
 	// ruleDeparture suspects the former contacts whose backlog starts where an unscheduled request does.
 	ruleDeparture
 	// ruleReturn suspects the one of those whose new connections best match the time of the request.
@@ -69,16 +71,26 @@ func (c *coalition) guessClient(asked cell) askerGuess {
 		return guess
 	}
 	guess.isServed = true
-	for _, circuit := range guess.circuits {
+	paths := slices.Concat(guess.circuits, listPreparations(guess.circuits))
+	for _, circuit := range paths {
 		if _, origin := c.traceCircuit(circuit); origin != nil {
 			guess.suspects[ruleTrace] = []nodeID{origin.node}
 			return guess
 		}
 	}
-	suspects, score := c.matchTiming(guess.circuits)
+	suspects, score := c.matchTiming(paths)
 	guess.suspects[ruleTiming] = suspects
 	guess.timingDoubt = uint8(min(-math.Log2(min(score, 1))/3, maxTimingDoubt))
 	return guess
+}
+
+func listPreparations(circuits []*exitCircuit) (preparations []*exitCircuit) {
+	for _, circuit := range circuits {
+		if circuit.preparation != nil {
+			preparations = append(preparations, circuit.preparation)
+		}
+	}
+	return preparations
 }
 
 // findMostRevealing returns the latest of the circuits with the highest purpose.

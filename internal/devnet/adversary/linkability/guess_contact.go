@@ -25,6 +25,10 @@ func (c *coalition) guessContact(guess *askerGuess) {
 	for kind := range actionCount {
 		guess.suspects[ruleAction+rule(kind)] = c.matchActions(circuit, kind, nil)
 	}
+	for _, preparation := range listPreparations(guess.circuits) {
+		suspects := c.matchActions(preparation, actionConnect, nil)
+		guess.suspects[rulePreparation] = append(guess.suspects[rulePreparation], suspects...)
+	}
 	departed := c.findDepartedNodes(circuit)
 	if len(departed) > 0 {
 		guess.suspects[ruleDeparture] = departed

@@ -95,20 +95,35 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 	}
 }
 
-func TestGuesserLinksCircuitsThroughSharedSeeds(t *testing.T) {
-	run := &syntheticRun{logs: make([][]Observation, testRelayCount)}
+// Relays 0 to 3 collude. The circuit's own entry is honest, and other traffic of its owner has a colluding path.
+func TestGuesserFollowsSharedSeedsAndSpareKeys(t *testing.T) {
+	const middleKey, exitKey, otherKey Tag = keyTagOffset + 2, keyTagOffset + 3, keyTagOffset
 	owner := scenario.Connection{Light: 7, Time: 1}
-	run.addObservation(1, Observation{Kind: EntryConnected})
-	run.addCircuit(owner, 0, onion.HeightRange{First: 4, Last: 35}, onion.Path{Entry: 5, Middle: 6, Exit: 0})
-	run.addCircuit(owner, 0, onion.HeightRange{First: 30, Last: 39}, onion.Path{Entry: 1, Middle: 2, Exit: 3})
-	run.connections = []scenario.Connection{owner}
-	views, err := buildViews(run.getRecording())
-	if err != nil {
-		t.Fatal(err)
-	}
-	guess := newCoalition(views, []int{0, 1, 2, 3}, new(behaviorModel)).guessAsker(cell{deriveTestSeed(7, 0, 4), 4})
-	if suspects := guess.suspects[ruleTrace]; !slices.Equal(suspects, []nodeID{7}) {
-		t.Errorf("suspects %v for height 4, expected node 7, whose replacement circuit has a colluding path", suspects)
+	for name, addTraffic := range map[string]func(*syntheticRun){
+		"replacement circuit": func(run *syntheticRun) {
+			run.addCircuit(owner, 0, onion.HeightRange{First: 30, Last: 39}, onion.Path{Entry: 1, Middle: 2, Exit: 3})
+		},
+		"middle's key": func(run *syntheticRun) {
+			run.addClientEvent(1, EntryReceivedPreparations, 1, owner, Item{Tag: middleKey})
+		},
+		"exit's key": func(run *syntheticRun) {
+			run.addClientEvent(1, EntryReceivedPreparations, 1, owner, Item{Tag: otherKey})
+			run.addFrame(3, MiddleReceivedPreparations, 1, 1, Item{Tag: otherKey, InnerTag: exitKey})
+			run.addFrame(0, ExitReceivedKeys, 1, 3, Item{Tag: exitKey})
+		},
+	} {
+		run := &syntheticRun{logs: make([][]Observation, testRelayCount), connections: []scenario.Connection{owner}}
+		run.addClientEvent(1, EntryConnected, 1, owner)
+		addTraffic(run)
+		run.addCircuit(owner, 0, onion.HeightRange{First: 4, Last: 35}, onion.Path{Entry: 5, Middle: 2, Exit: 0})
+		views, err := buildViews(run.getRecording())
+		if err != nil {
+			t.Fatal(err)
+		}
+		guess := newCoalition(views, []int{0, 1, 2, 3}, new(behaviorModel)).guessAsker(cell{deriveTestSeed(7, 0, 4), 4})
+		if suspects := guess.suspects[ruleTrace]; !slices.Equal(suspects, []nodeID{7}) {
+			t.Errorf("%s: suspects %v, expected node 7", name, suspects)
+		}
 	}
 }
 

@@ -17,16 +17,19 @@ import (
 // Statuses are not logged, because a middle confirms a circuit without its exit.
 var (
 	sentKinds = map[transport.Kind]ObservationKind{
-		relayproto.KindMiddleRequests: EntrySentRequests,
-		relayproto.KindMiddleUploads:  EntrySentUploads,
-		relayproto.KindMiddleReplies:  ExitSentReplies,
+		relayproto.KindMiddleRequests:     EntrySentRequests,
+		relayproto.KindMiddlePreparations: EntrySentPreparations,
+		relayproto.KindMiddleUploads:      EntrySentUploads,
+		relayproto.KindMiddleReplies:      ExitSentReplies,
 	}
 	receivedKinds = map[transport.Kind]ObservationKind{
-		relayproto.KindEntryReplies:   EntryReceivedReplies,
-		relayproto.KindMiddleRequests: MiddleReceivedRequests,
-		relayproto.KindExitRequests:   ExitReceivedRequests,
-		relayproto.KindMiddleUploads:  MiddleReceivedUploads,
-		relayproto.KindExitUploads:    ExitReceivedUploads,
+		relayproto.KindEntryReplies:       EntryReceivedReplies,
+		relayproto.KindMiddleRequests:     MiddleReceivedRequests,
+		relayproto.KindExitRequests:       ExitReceivedRequests,
+		relayproto.KindMiddleUploads:      MiddleReceivedUploads,
+		relayproto.KindExitUploads:        ExitReceivedUploads,
+		relayproto.KindMiddlePreparations: MiddleReceivedPreparations,
+		relayproto.KindExitKeys:           ExitReceivedKeys,
 	}
 )
 
@@ -87,6 +90,10 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 		m.recordRequests(observed, payload, onion.ExitLayerSize)
 	case EntryReceivedReplies, ExitSentReplies:
 		m.recordReplies(observed, payload)
+	case EntrySentPreparations, MiddleReceivedPreparations:
+		m.log.add(observed, func() []Item { return m.describePreparations(observed, payload) })
+	case ExitReceivedKeys:
+		m.log.add(observed, func() []Item { return describeKeys(payload) })
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
 		m.log.add(observed, func() []Item { return m.describeUploads(observed, payload) })
 	}
@@ -108,7 +115,7 @@ func (m *recordingMesh) recordRequests(observed Observation, payload []byte, lay
 // describeRequests decrypts the layers that are sealed to this relay, if any.
 func (m *recordingMesh) describeRequests(observed Observation, requests []relayproto.Request) []Item {
 	items := mapSlice(requests, func(request relayproto.Request) Item {
-		return Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer)}
+		return Item{CircuitID: request.CircuitID, Tag: ComputeTag(request.Layer), KeyTag: computeKeyTag(request.Layer)}
 	})
 	network, key := m.runtime.Network, m.runtime.Key.Onion
 	for index, request := range requests {

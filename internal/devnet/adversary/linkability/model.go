@@ -10,7 +10,7 @@ import (
 // behaviorModel holds distributions of the behavior of light nodes and relays. An adversary
 // learns them from light nodes of its own; they say nothing about any one circuit.
 type behaviorModel struct {
-	purposes [purposeCount]purposeModel
+	purposes [purposePreparation + 1]purposeModel
 	// renewalOffset is the most frequent number of groups from a node's connection to the start of its first renewals.
 	renewalOffset uint64
 }

@@ -29,6 +29,11 @@ const (
 	EntryReceivedRequests
 	EntrySentRequests
 	EntryReceivedReplies
+	// A preparation travels like a request without heights. Its tags are those of its two keys.
+	EntryReceivedPreparations
+	EntrySentPreparations
+	MiddleReceivedPreparations
+	ExitReceivedKeys
 	EntryReceivedUploads
 	EntrySentUploads
 	MiddleReceivedRequests
@@ -60,6 +65,8 @@ type Item struct {
 	Heights   onion.HeightRange
 	// Tag identifies a ciphertext on the link, or a cell.
 	Tag Tag
+	// KeyTag identifies the encapsulated key of a request, which a preparation may have carried earlier.
+	KeyTag Tag
 	// InnerTag identifies the ciphertext that a middle decrypted, or the cell that an exit decrypted.
 	InnerTag Tag
 	// Class and Seeds are what an exit decrypted from the request.

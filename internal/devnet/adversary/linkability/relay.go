@@ -83,6 +83,9 @@ func (c recordingConn) Read() ([]byte, error) {
 		case *lightproto.Open:
 			request := Item{Tag: ComputeTag(typed.Layer[:]), Heights: typed.Heights}
 			items[EntryReceivedRequests] = append(items[EntryReceivedRequests], request)
+		case *lightproto.Prepare:
+			preparation := Item{Tag: computeKeyTag(typed.Preparation[:])}
+			items[EntryReceivedPreparations] = append(items[EntryReceivedPreparations], preparation)
 		case *lightproto.Upload:
 			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
 		}

@@ -18,6 +18,8 @@ import (
 const (
 	testRelayCount, testNodeCount, testHead = 12, 120, 8
 	joinGroupCount                          = 4
+	// keyTagOffset plus the tag of a layer is the tag of its key. The first circuit's layers have the tags 2 and 3.
+	keyTagOffset Tag = 1 << 62
 	// tracedRate and endsRate are the fractions of paths whose three relays,
 	// and whose two ends, are among 4 given relays.
 	tracedRate, endsRate = 4.0 * 3 * 2 / (12 * 11 * 10), 4.0 * 3 / (12 * 11)
@@ -161,9 +163,12 @@ func (r *syntheticRun) addCircuit(
 	r.addFrame(path.Entry, EntrySentRequests, client.Time, path.Middle,
 		Item{CircuitID: id, Tag: outerTag})
 	r.addFrame(path.Middle, MiddleReceivedRequests, client.Time, path.Entry,
-		Item{Tag: outerTag, InnerTag: innerTag})
+		Item{Tag: outerTag, KeyTag: keyTagOffset + outerTag, InnerTag: innerTag})
 	r.addFrame(path.Exit, ExitReceivedRequests, client.Time.Add(50*time.Millisecond), path.Middle,
-		Item{CircuitID: id, Tag: innerTag, Heights: heights, Class: class, Seeds: EncodeSeeds(&requested)})
+		Item{
+			CircuitID: id, Tag: innerTag, KeyTag: keyTagOffset + innerTag,
+			Heights: heights, Class: class, Seeds: EncodeSeeds(&requested),
+		})
 }
 
 // getBlockTime applies to the blocks that precede the requests of a protocol with joinHeight.

@@ -31,6 +31,8 @@ const (
 	purposeJoin
 	purposeCatchUp
 	purposeCount
+	// purposePreparation marks the path of a spare key, which carries no cells.
+	purposePreparation = purposeCount
 )
 
 func inferPurpose(class onion.Class, heights onion.HeightRange, head uint64) purpose {
@@ -90,8 +92,8 @@ type entryCircuit struct {
 }
 
 type forward struct {
-	entryIndex int
-	entryTag   Tag
+	entryIndex       int
+	entryTag, keyTag Tag
 }
 
 type exitCircuit struct {
@@ -102,6 +104,8 @@ type exitCircuit struct {
 	times     eventTimes
 	exitIndex int32
 	purpose   purpose
+	// preparation is how the key of the exit's layer arrived, if it was a spare key.
+	preparation *exitCircuit
 }
 
 // getSeed returns the seed of the group of height, which the circuit must overlap.

@@ -16,6 +16,7 @@ type viewBuilder struct {
 	openSessions map[sessionKey]*session
 	toMiddle     map[linkCircuit]*entryCircuit
 	fromMiddle   map[linkCircuit]*exitCircuit
+	spareKeys    map[Tag]*exitCircuit
 }
 
 type sessionKey struct {
@@ -31,6 +32,7 @@ func newViewBuilder(relayIndex int, identify func(string, history.Time) (nodeID,
 		},
 		relayIndex: int32(relayIndex), identify: identify, openSessions: map[sessionKey]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
+		spareKeys: map[Tag]*exitCircuit{},
 	}
 }
 
@@ -59,17 +61,19 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		for key := range b.openSessions {
 			b.closeSession(key, observed.Time)
 		}
-	case EntryReceivedRequests:
+	case EntryReceivedRequests, EntryReceivedPreparations:
 		b.addClientRequests(observed)
-	case EntrySentRequests, EntryReceivedReplies:
+	case EntrySentRequests, EntrySentPreparations, EntryReceivedReplies:
 		b.addEntryFrame(observed)
-	case MiddleReceivedRequests:
+	case MiddleReceivedRequests, MiddleReceivedPreparations:
 		for _, request := range observed.Items {
-			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag}
+			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag, request.KeyTag}
 		}
 	case ExitReceivedRequests, ExitSentReplies:
 		b.head = max(b.head, observed.Height)
 		b.addExitFrame(observed)
+	case ExitReceivedKeys:
+		b.addSpareKeys(observed)
 	case EntryReceivedUploads:
 		b.addClientUploads(observed)
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
@@ -117,7 +121,7 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 }
 
 var eventsByKind = [...]int{
-	EntrySentRequests: eventRequest, ExitReceivedRequests: eventRequest,
+	EntrySentRequests: eventRequest, EntrySentPreparations: eventRequest, ExitReceivedRequests: eventRequest,
 	EntryReceivedReplies: eventReply, ExitSentReplies: eventReply,
 }
 
@@ -151,9 +155,20 @@ func (b *viewBuilder) addExitFrame(observed Observation) {
 	}
 }
 
+func (b *viewBuilder) addSpareKeys(observed Observation) {
+	for _, key := range observed.Items {
+		preparation := &exitCircuit{
+			cohort: cohort{middleIndex: observed.PeerIndex}, tag: key.Tag,
+			times: eventTimes{eventRequest: observed.Time}, exitIndex: b.relayIndex, purpose: purposePreparation,
+		}
+		b.spareKeys[key.Tag] = preparation
+		b.exitCircuits = append(b.exitCircuits, preparation)
+	}
+}
+
 func (b *viewBuilder) addExitCircuit(middleIndex int, request Item) *exitCircuit {
 	circuit := &exitCircuit{
-		cohort: cohort{middleIndex, request.Heights}, tag: request.Tag,
+		cohort: cohort{middleIndex, request.Heights}, tag: request.Tag, preparation: b.spareKeys[request.KeyTag],
 		exitIndex: b.relayIndex, purpose: inferPurpose(request.Class, request.Heights, b.head),
 	}
 	circuit.seeds = make([]onion.Seed, len(request.Seeds)/len(onion.Seed{}))

@@ -78,7 +78,7 @@ func (b *viewBuilder) addUploadFrame(observed Observation) {
 				seen.sentByMiddle[observed.PeerIndex] = sent
 			}
 		case MiddleReceivedUploads:
-			hop := forward{observed.PeerIndex, upload.Tag}
+			hop := forward{entryIndex: observed.PeerIndex, entryTag: upload.Tag}
 			b.forwards[upload.InnerTag] = hop
 			seen.forwardsByExit[upload.ExitIndex] = append(seen.forwardsByExit[upload.ExitIndex], hop)
 		case ExitReceivedUploads:
