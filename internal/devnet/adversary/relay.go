@@ -74,7 +74,10 @@ func (r *colludingRelay) startInterference(ctx context.Context, runtime *service
 		r.steering.defaultMethod = interference.Method
 	}
 	if interference.FalseHints {
-		r.discreditHonestRelays(ctx)
+		// A light node leaves an entry that reports more than a third of the relays down.
+		downCount := min(len(runtime.Network.Relays)/3, len(r.relays.honest))
+		r.entry.forgeHints(ctx, r.relays.honest[:downCount])
+		r.entry.reportRelaysDown(ctx, r.relays)
 	}
 	return err
 }
