@@ -34,3 +34,22 @@ Two costs do not show on a small, fresh devnet. Each change was measured by itse
 
 The first visit still verifies everything and takes 1.5 to 1.7 s. Skipping the proofs there too would trust whoever assembled the file to
 have excluded rogue keys, so it was not done.
+
+## CPU per block with eight circuits and one pairing
+
+The target was 20 ms. `npm run measure -- NETWORK_FILE 32` (12 relays, 8 MiB every 4 s, load average 27 to 50) gave
+34.7, 24.1, 22.8 and 23.4 ms for four consecutive rounds of 32 blocks, so it is missed by 3 ms once V8 has finished
+compiling. The first 12 blocks, which compare best with the 44 ms above, took 33 ms each.
+
+| Part, from V8's profiler and Chromium's trace | ms per block |
+|---|---|
+| The joint certificate; 7.8 of it in the field multiplication, for which WebAssembly lacks a 128-bit product | 12.7 |
+| X25519 for circuits | 1.5 |
+| Calls to JavaScript: WebSocket, IndexedDB and messages | 2.2 |
+| The rest of the worker, the 32 samples included | 3.4 |
+| V8's optimizing compiler, in the background, around block 15 | 2.9 |
+
+Replacing `PairingCheckFixedQ` and its precomputation (1.9 ms) with `PairingCheck` gained nothing: 500 checks in
+Node.js took 5.4, 5.7 and 5.9 s of CPU before, and 6.2, 6.2 and 5.5 s after. What remains is a BLS library written for
+32-bit limbs. It was not tried: browsers would then verify certificates with other code than every other node, to save
+at most 0.3% of a core.

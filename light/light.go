@@ -63,7 +63,8 @@ type Config struct {
 	// one, so that a restarted node asks for the same cells and catches up on the
 	// blocks that it missed. The default is NewMemoryStore().
 	Store Store
-	// Retention is how long verdicts and cells are kept, at most the network's retention. The default is DefaultRetention.
+	// Retention is how long verdicts and cells are kept, at most the network's retention.
+	// The default is DefaultRetention.
 	Retention time.Duration
 	// OnDemand starts the node in the mode that SetOnDemand describes. By default it samples every block.
 	OnDemand bool
@@ -126,7 +127,12 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, closed: make(chan struct{}), links: map[int]*link{}, subscribers: map[chan Verdict]struct{}{}}
+	n := &Node{
+		config:      config,
+		closed:      make(chan struct{}),
+		links:       map[int]*link{},
+		subscribers: map[chan Verdict]struct{}{},
+	}
 	n.dialer = lightlink.NewDialer(config.Network, config.Dial)
 	n.sampler, err = sampler.New(sampler.Config{
 		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,

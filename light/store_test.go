@@ -105,7 +105,7 @@ func TestStartRepairsCorruptNetworkKeyOrNamesTheRemedy(t *testing.T) {
 		store := light.NewMemoryStore()
 		_ = store.Put("network", test.value)
 		if test.hasRecords {
-			_ = store.Put("entry", []byte{1, 0, 0})
+			_ = store.Put("progress", []byte{2})
 		}
 		node, err := light.Start(light.Config{Network: network, Store: store, Dial: refuseDial})
 		if err == nil {

@@ -40,7 +40,9 @@ func measureFollowing(network *light.Network) {
 	node := requireValue(light.Start(light.Config{Network: network}))
 	defer node.Close()
 	waitForBlocks := func(blockCount uint64) light.NodeStatus {
-		return waitForStatus(node, func(s light.NodeStatus) bool { return s.AvailableThrough >= s.FirstHeight+blockCount })
+		return waitForStatus(node, func(s light.NodeStatus) bool {
+			return s.AvailableThrough >= s.FirstHeight+blockCount
+		})
 	}
 	first := waitForBlocks(warmupBlockCount)
 	last := waitForBlocks(warmupBlockCount + measuredBlockCount)

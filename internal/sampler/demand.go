@@ -87,7 +87,8 @@ func (s *Sampler) addDemand(now time.Time, added demand) {
 }
 
 func (s *Sampler) isDemanded(height uint64, hash header.Hash) bool {
-	return s.isHeightDemanded(height) || slices.ContainsFunc(s.demands, func(d *demand) bool { return d.height == 0 && d.hash == hash })
+	return s.isHeightDemanded(height) ||
+		slices.ContainsFunc(s.demands, func(d *demand) bool { return d.height == 0 && d.hash == hash })
 }
 
 func (s *Sampler) isHeightDemanded(height uint64) bool {
@@ -97,7 +98,8 @@ func (s *Sampler) isHeightDemanded(height uint64) bool {
 // expireDemands reports whether the node needs its connections.
 func (s *Sampler) expireDemands() (shouldConnect bool) {
 	s.demands = slices.DeleteFunc(s.demands, func(d *demand) bool {
-		isDecided := s.GetVerdict(d.height).Status != StatusUnknown || s.GetHeaderVerdict(d.hash).Status != StatusUnknown
+		isDecided := s.GetVerdict(d.height).Status != StatusUnknown ||
+			s.GetHeaderVerdict(d.hash).Status != StatusUnknown
 		return isDecided || s.hasPassed(d.expiresAt) || s.IsPruned(d.height)
 	})
 	if len(s.demands) > 0 {

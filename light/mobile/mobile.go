@@ -131,10 +131,17 @@ func (n *Node) WaitForHeader(headerHash string, timeoutMillis int64) (*Verdict, 
 func (n *Node) GetStatus() *NodeStatus {
 	status := n.node.GetStatus()
 	return &NodeStatus{
-		Head: int64(status.Head), FirstHeight: int64(status.FirstHeight), AvailableThrough: int64(status.AvailableThrough),
-		Backlog: status.Backlog, Connected: status.Connected, Subscribed: status.Subscribed,
-		Connections: status.Connections, OnDemand: status.OnDemand, Error: status.Error,
-		DownloadBytes: int64(status.DownloadBytes), UploadBytes: int64(status.UploadBytes),
+		Head:             int64(status.Head),
+		FirstHeight:      int64(status.FirstHeight),
+		AvailableThrough: int64(status.AvailableThrough),
+		Backlog:          status.Backlog,
+		Connections:      status.Connections,
+		Connected:        status.Connected,
+		Subscribed:       status.Subscribed,
+		OnDemand:         status.OnDemand,
+		DownloadBytes:    int64(status.DownloadBytes),
+		UploadBytes:      int64(status.UploadBytes),
+		Error:            status.Error,
 	}
 }
 
@@ -156,7 +163,9 @@ func (n *Node) Close() {
 	_ = n.store.Close() // Every write is already durable.
 }
 
-func waitForVerdict[Key any](wait func(context.Context, Key) (light.Verdict, error), key Key, timeoutMillis int64) *Verdict {
+func waitForVerdict[Key any](
+	wait func(context.Context, Key) (light.Verdict, error), key Key, timeoutMillis int64,
+) *Verdict {
 	ctx, cancel := context.WithTimeout(context.Background(), convertMillis(timeoutMillis))
 	defer cancel()
 	verdict, err := wait(ctx, key)

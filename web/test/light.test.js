@@ -265,7 +265,7 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     const second = await site.startNode(secondPage);
     assert.deepEqual([firstPage.workers().length, secondPage.workers().length], [1, 0]);
 
-    // Chromium does not freeze a page under automation, so the test dispatches the events.
+    // These are the events that Chromium dispatches when it freezes and resumes a tab.
     await firstPage.evaluate(() => document.dispatchEvent(new Event("freeze")));
     await waitUntil("the second tab runs the worker", () => secondPage.workers().length === 1);
     await waitForHead(second);

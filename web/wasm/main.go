@@ -23,7 +23,9 @@ func main() {
 		if len(arguments) > 2 {
 			signal = arguments[2]
 		}
-		return newPromise(signal, func(ctx context.Context) (any, error) { return b.callMethod(ctx, method, parameter) })
+		return newPromise(signal, func(ctx context.Context) (any, error) {
+			return b.callMethod(ctx, method, parameter)
+		})
 	}))
 	select {}
 }
