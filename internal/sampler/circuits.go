@@ -101,10 +101,11 @@ func (s *Sampler) closeCircuit(c *circuit) {
 	s.queueMessage(s.entry.connection, &lightproto.Close{CircuitID: c.id})
 }
 
-// removeLostCircuit also postpones the renewals, which would compete with all nodes' replacements.
+// removeLostCircuit also postpones renewals and spare keys, which would compete with all nodes' replacements.
 func (s *Sampler) removeLostCircuit(c *circuit) {
 	s.circuits = removeElement(s.circuits, c)
 	s.hasLostCircuit = true
+	s.prepareAt = s.now.Add(repairDelay + s.drawDuration(repairDelay))
 	s.renewAt = s.now.Add(repairDelay/4 + s.drawDuration(repairDelay))
 }
 

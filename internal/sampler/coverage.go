@@ -130,10 +130,10 @@ func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights [
 
 // findUnscheduledEnd returns the last height of a circuit that is not a renewal and must reach height.
 // A colluding entry and exit can match a joining node's circuits by their timing, so those end as soon as
-// a renewal can take over. The many circuits of a failover hide each other, and must cause no second wave.
+// a renewal can take over. Those of a failover do not, because all nodes would then renew together.
 func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 	spanEnd := findSpanEnd(class, height)
-	if isJoining := s.liveHeight == 0 && len(s.pending) > 0; isJoining {
+	if isJoining := s.isFilling && s.head > 0; isJoining {
 		return min(spanEnd, (height+3*lookahead)/onion.GroupLength*onion.GroupLength-1)
 	}
 	return spanEnd

@@ -20,6 +20,7 @@ type pathState struct {
 	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog.
 	fallbackContacts     wire.Bitmap
 	middleKeys, exitKeys spareKeys
+	prepareAt            time.Time // No spare keys are added before it.
 }
 
 // encodePenalties returns a number that orders lists of penalties lexicographically.

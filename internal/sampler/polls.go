@@ -85,7 +85,7 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 		c.roundTrip = roundTrip
 		wasFilling := s.isFilling
 		s.handleGreeting(c)
-		if wasFilling && !s.isFilling && !status.IsBusy && !s.hasLostCircuit {
+		if wasFilling && !s.isFilling && !status.IsBusy {
 			s.addSpareKeys(maxSpareKeyCount)
 		}
 	} else {
@@ -116,5 +116,5 @@ func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 		return
 	}
 	s.evidence += promptAnswer
-	s.addSpareKeys(2)
+	s.addSpareKeys(1)
 }

@@ -31,7 +31,7 @@ func (s *Sampler) takeKey(c *circuit, keys *spareKeys, relayIndex int) onion.Enc
 
 // addSpareKeys adds up to count keys for middles and as many for exits, if the node is idle.
 func (s *Sampler) addSpareKeys(count int) {
-	if !s.hasEntry() || s.isOnDemand || s.isAwaitingSamples() {
+	if !s.hasEntry() || s.isOnDemand || s.isAwaitingSamples() || !s.hasPassed(s.prepareAt) {
 		return
 	}
 	isUnusable := func(key onion.Encapsulation) bool { return s.entry.isDown[key.RelayIndex] }

@@ -41,9 +41,12 @@ type entry struct {
 	links       []middleLink // By middle index.
 	circuitIDs  []uint64     // The last ID used toward each middle.
 	hints       queuedMessage
-	scheduled   map[header.Hash]time.Time
-	announced   map[header.Hash]*announcedHeader
-	calls       map[header.Hash]recoveryCall
+	// hasRelayFailure is set by each failure of a relay, and noticeDelayCount counts the flushes that it has postponed.
+	hasRelayFailure  bool
+	noticeDelayCount int
+	scheduled        map[header.Hash]time.Time
+	announced        map[header.Hash]*announcedHeader
+	calls            map[header.Hash]recoveryCall
 }
 
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {

@@ -137,6 +137,7 @@ func (e *entry) handleRelayChange(relayIndex int, isUp bool) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.hasRelayFailure = true
 	for _, circuit := range e.links[relayIndex].circuits {
 		e.endCircuit(circuit, lightproto.CircuitLost)
 	}

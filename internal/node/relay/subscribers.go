@@ -16,6 +16,8 @@ const (
 	// noticeBatchDelay is how long an entry collects changes of hints, lost circuits and new
 	// subscribers, so that relays that fail together cost a light node one round of circuits.
 	noticeBatchDelay = 100 * time.Millisecond
+	// maxNoticeDelayCount bounds the repetitions of that delay while further relays fail.
+	maxNoticeDelayCount = 5
 	// These are the retry delays of a Refusal.
 	notReadyRetryDelay, fullRetryDelay = time.Second, 30 * time.Second
 )
@@ -59,6 +61,13 @@ func (e *entry) cancelSubscription(c *client) {
 func (e *entry) flushNotices() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.hasRelayFailure && e.noticeDelayCount < maxNoticeDelayCount {
+		e.hasRelayFailure = false
+		e.noticeDelayCount++
+		e.hasNotices.notify()
+		return
+	}
+	e.noticeDelayCount = 0
 	hints := encodeSharedMessage(e.monitor.getHints())
 	hasNewHints := !bytes.Equal(hints.data, e.hints.data)
 	e.hints = hints

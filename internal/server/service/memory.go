@@ -8,8 +8,9 @@ import (
 )
 
 // gcPercents replace the default GOGC of 100. A server's heap is mostly block data, which costs
-// nothing to scan but which the default would match with garbage. See journal/runtime-tuning.md.
-var gcPercents = map[roster.Role]int{roster.RoleProducer: 25, roster.RoleStorage: 10, roster.RoleRelay: 20}
+// nothing to scan but which the default would match with garbage.
+// Each collection of a relay scans the stacks of all connections and empties the buffer pool. See journal/runtime-tuning.md.
+var gcPercents = map[roster.Role]int{roster.RoleProducer: 25, roster.RoleStorage: 35, roster.RoleRelay: 80}
 
 // configureCollector applies gcPercents unless GOGC is set.
 func configureCollector(role roster.Role) {
