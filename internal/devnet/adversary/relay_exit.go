@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -105,6 +106,9 @@ func (x *colludingExit) sendReplies(
 	frame.HeaderHash = block.header.Hash()
 	frame.Height = block.header.Height
 	frame.ReplySize = onion.GetExitReplySize(block.cells.Geometry())
+	buffer := bufferpool.Get(frame.GetCapacity(len(circuits)))
+	defer buffer.Release()
+	frame.Entries = buffer.Bytes[:0]
 	var samples []byte
 	for _, circuit := range circuits {
 		samples = samples[:0]
@@ -114,5 +118,5 @@ func (x *colludingExit) sendReplies(
 		}
 		frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, samples)
 	}
-	x.runtime.Mesh.Send(middle, relayproto.KindMiddleReplies, transport.PriorityHigh, frame.Encode()...)
+	x.runtime.Mesh.Send(middle, relayproto.KindMiddleReplies, transport.PriorityLowCopied, frame.Encode()...)
 }
