@@ -230,7 +230,9 @@ func (s *Sampler) reportOverdueBlocks() {
 		if !s.hasPassed(b.startedAt.Add(reportDelay)) {
 			continue
 		}
-		s.storeBlock(b)
+		if !s.isNetworkBusy() {
+			s.storeBlock(b)
+		}
 		if verdict := s.newVerdict(b); verdict.Reason != b.reportedReason && s.hasEntry() {
 			b.reportedReason = verdict.Reason
 			s.output.Verdicts = append(s.output.Verdicts, verdict)

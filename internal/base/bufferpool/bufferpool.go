@@ -1,5 +1,5 @@
 // Package bufferpool recycles byte buffers. Get and GetExact serve short-lived
-// buffers from power-of-two size classes. Allocate serves the large, long-lived
+// buffers from size classes, four per power of two. Allocate serves the large, long-lived
 // buffers of blocks from a bounded list.
 package bufferpool
 
@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	minClass = 10 // 1 KiB
-	maxClass = 22 // 4 MiB; larger buffers are left to the garbage collector
+	minSize  = 1 << 10
+	maxClass = 4 * 12 // 4 MiB; larger buffers are left to the garbage collector
 )
 
 var pools [maxClass + 1]sync.Pool
@@ -31,7 +31,7 @@ func Get(size int) *Buffer {
 		buffer.Bytes = buffer.Bytes[:cap(buffer.Bytes)]
 		return buffer
 	}
-	return &Buffer{Bytes: make([]byte, 1<<class)}
+	return &Buffer{Bytes: make([]byte, getClassSize(class))}
 }
 
 // GetExact returns a buffer of exactly size bytes.
@@ -52,4 +52,13 @@ func (b *Buffer) Release() {
 	}
 }
 
-func getClass(size int) int { return bits.Len(uint(max(size, 1<<minClass) - 1)) }
+func getClassSize(class int) int { return (4 + class%4) * minSize / 4 << (class / 4) }
+
+// getClass returns the smallest class of at least size bytes.
+func getClass(size int) int {
+	if size <= minSize {
+		return 0
+	}
+	doublingCount := bits.Len(uint((size-1)/minSize)) - 1
+	return 4*doublingCount + (size-1)/(minSize/4<<doublingCount) - 3
+}

@@ -20,7 +20,9 @@ type exit struct {
 	*peers
 	archive *archive
 	queue   requestQueue
-	middles []middleCircuits // By middle index.
+	// pushMutex makes the blocks of a burst reuse one set of buffers, and complete one after another.
+	pushMutex sync.Mutex
+	middles   []middleCircuits // By middle index.
 }
 
 type middleCircuits struct {
@@ -96,6 +98,7 @@ func (p *peers) refuseBatch(middleIndex int, batchID uint64) {
 // a frame, even an empty one, which tells it that this exit is done.
 func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 	startedAt, hash := time.Now(), verified.Hash()
+	x.pushMutex.Lock()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for offset := 1; offset < len(x.middles); offset++ {
@@ -122,6 +125,7 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 		})
 	}
 	_ = group.Wait() // No function of the group fails.
+	x.pushMutex.Unlock()
 	x.runtime.ObserveStage("exit", time.Since(startedAt))
 	x.archive.storeBlock(verified, cells)
 }

@@ -35,7 +35,7 @@ func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (RecentBlock
 	block.requestedSampleCount += sampleCount
 	sampleCount = block.requestedSampleCount
 	block.mutex.Unlock()
-	if sampleCount >= block.header.Commitment.Geometry().Width()/4 {
+	if sampleCount >= block.header.Commitment.Geometry().Width() {
 		r.cache.sampled.addBlock(block, r.cache.extensionSlots)
 	}
 	return RecentBlock{block}, true
