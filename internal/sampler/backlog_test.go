@@ -25,8 +25,8 @@ func TestBlocksOfAnOutageShareTheirRetryCircuits(t *testing.T) {
 	}
 	s.serveSamples = serveHonestly
 	s.publishBlock(s.newBlock(blockCount + 1))
-	// The budget refills its reserve, and then pays for two circuits per class.
-	s.advanceClock((retryReserve + 2*onion.ClassCount) / retryRate * time.Second)
+	// The budget refills its reserve, and then pays for three circuits per class.
+	s.advanceClock((retryReserve + 3*onion.ClassCount) / retryRate * time.Second)
 	s.requireAvailableThrough(blockCount + 1)
 }
 

@@ -35,6 +35,8 @@ type entry struct {
 	subscribedAt evidence
 	receivedAt   time.Time
 	probeEndsAt  time.Time
+	// failedShards holds the shards whose circuits have failed since the last valid reply.
+	failedShards uint32
 	failureQuota *rate.Limiter
 	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
 	incarnations []onion.Incarnation
@@ -170,10 +172,9 @@ func (s *Sampler) chargeEntry(failureCount int) {
 	}
 }
 
-// failEntry makes the entry the last choice among the connections, and clears the relays that it may have incriminated.
+// failEntry makes the entry the last choice among the connections.
 func (s *Sampler) failEntry(reason string) {
 	s.entry.failedAt = s.now
-	s.suspects = nil
 	s.leaveEntry(reason)
 }
 

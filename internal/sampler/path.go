@@ -11,7 +11,7 @@ import (
 
 // pathState holds what a node knows about relays as middles and exits.
 type pathState struct {
-	// suspects holds the relays on circuits that failed silently, until suspicionEndsAt.
+	// suspects holds a relay once for each of its circuits that failed, until suspicionEndsAt.
 	suspects        []int
 	suspicionEndsAt time.Time
 	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
@@ -36,7 +36,7 @@ func encodePenalties(penalties ...bool) (encoded int) {
 
 // relayTraits is what matters about one relay for one path.
 type relayTraits struct {
-	isSuspect bool
+	failureCount int
 	// isUntested is set, while any relay is suspect, unless the relay is on a working circuit.
 	isUntested bool
 	// isContact and wasContact mark a relay that sees the node's address, or saw it recently.
@@ -44,6 +44,11 @@ type relayTraits struct {
 	// isUsed marks a relay in the same position on a circuit with overlapping heights.
 	isUsed      bool
 	hasSpareKey bool
+}
+
+// rankUsability returns a penalty that outweighs up to eight others.
+func (t relayTraits) rankUsability(isOnPath, isDown bool) int {
+	return (encodePenalties(isOnPath, isDown)<<16 + t.failureCount) << 8
 }
 
 func (s *Sampler) hasSuspects() bool { return len(s.suspects) > 0 && !s.hasPassed(s.suspicionEndsAt) }
@@ -61,7 +66,7 @@ func (s *Sampler) listTraits() []relayTraits {
 	}
 	if hasSuspects {
 		for _, relayIndex := range s.suspects {
-			traits[relayIndex].isSuspect = true
+			traits[relayIndex].failureCount++
 		}
 		for _, relayIndex := range s.workingRelays {
 			traits[relayIndex].isUntested = false
@@ -86,15 +91,16 @@ func (s *Sampler) suspectPaths(failed []*circuit) {
 	if s.hasPassed(s.suspicionEndsAt) {
 		s.suspects = nil
 	}
+	s.suspects = s.suspects[max(0, len(s.suspects)-retryBurst):]
 	s.suspicionEndsAt = s.now.Add(rebalanceInterval)
 	working := s.workingRelays
 	for _, c := range failed {
 		isMiddleWorking, isExitWorking := slices.Contains(working, c.Middle), slices.Contains(working, c.Exit)
 		if !isMiddleWorking || isExitWorking {
-			s.suspects = append(removeElement(s.suspects, c.Middle), c.Middle)
+			s.suspects = append(s.suspects, c.Middle)
 		}
 		if !isExitWorking || isMiddleWorking {
-			s.suspects = append(removeElement(s.suspects, c.Exit), c.Exit)
+			s.suspects = append(s.suspects, c.Exit)
 		}
 	}
 }
@@ -110,8 +116,7 @@ func (s *Sampler) chooseExit(c *circuit) int {
 	getExit := func(other *circuit) int { return other.Exit }
 	return s.chooseRelay(c, s.exitKeys, getExit, func(relayIndex int, traits relayTraits) int {
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
-		return encodePenalties(
-			relayIndex == c.Entry, s.entry.isDown[relayIndex], traits.isSuspect,
+		return traits.rankUsability(relayIndex == c.Entry, s.entry.isDown[relayIndex]) + encodePenalties(
 			traits.isContact, traits.wasContact,
 			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
 	})
@@ -120,8 +125,8 @@ func (s *Sampler) chooseExit(c *circuit) int {
 func (s *Sampler) chooseMiddle(c *circuit) int {
 	getMiddle := func(other *circuit) int { return other.Middle }
 	return s.chooseRelay(c, s.middleKeys, getMiddle, func(relayIndex int, traits relayTraits) int {
-		return encodePenalties(
-			relayIndex == c.Entry || relayIndex == c.Exit, s.entry.incarnations[relayIndex] == 0, traits.isSuspect,
+		isOnPath := relayIndex == c.Entry || relayIndex == c.Exit
+		return traits.rankUsability(isOnPath, s.entry.incarnations[relayIndex] == 0) + encodePenalties(
 			traits.isUntested, traits.isUsed, !c.isRenewal && !traits.hasSpareKey)
 	})
 }

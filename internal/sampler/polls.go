@@ -28,9 +28,9 @@ func (s *Sampler) isWaiting() bool {
 	return s.entry.state == entrySubscribing || s.isAwaitingSamples()
 }
 
-// pollRelays polls faster while the node awaits something, and backs off with each report of load.
+// pollRelays polls faster while the node awaits something, and backs off once over a third of its relays report load.
 func (s *Sampler) pollRelays() {
-	maxDelay := computeBackoff(5*answerTimeout/2, idleInterval, max(s.busyAnswerCount-1, 0))
+	maxDelay := computeBackoff(5*answerTimeout/2, idleInterval, max(s.busyAnswerCount-getFaultLimit(s.targetCount), 0))
 	if s.isWaiting() && s.pollAt.Sub(s.now) > maxDelay {
 		// The random part hides from the polled relay when the node opened its circuits.
 		s.pollAt = s.now.Add(maxDelay - s.drawDuration(answerTimeout))
@@ -39,8 +39,10 @@ func (s *Sampler) pollRelays() {
 		return
 	}
 	s.pollAt = s.addJitter(idleInterval)
-	// Relays that report load while a third do not must not slow the timeouts again.
-	skipsBusy := s.isWaiting() && 3*countElements(s.connections, (*connection).isPrompt) >= len(s.connections)
+	// Relays that report load must not slow the timeouts again, if a third of those that never failed as entries do not.
+	promptCount := countElements(s.connections, (*connection).isPrompt)
+	unfailedCount := countElements(s.connections, func(c *connection) bool { return c.failedAt.IsZero() })
+	skipsBusy := s.isWaiting() && promptCount > 0 && 3*promptCount >= unfailedCount
 	for range s.connections {
 		s.pollPosition = (s.pollPosition + 1) % len(s.connections)
 		if c := s.connections[s.pollPosition]; c.isPrompt() || (c.state == connectionIdle && !skipsBusy) {

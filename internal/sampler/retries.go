@@ -56,7 +56,7 @@ func (s *Sampler) abandonHeights(c *circuit) (kind failureKind, failedOn []*bloc
 }
 
 // abandonFailedSamples makes maintainCoverage request invalid and overdue samples on new paths, if the budget allows
-// that. The failed circuits stay for the next blocks: relays would go on serving them, and the block may be withheld.
+// that. A circuit whose exit answered stays for the next blocks, because the block may be withheld.
 func (s *Sampler) abandonFailedSamples() {
 	if len(s.pending) == 0 || !s.hasSpareBudget() {
 		return
@@ -64,7 +64,7 @@ func (s *Sampler) abandonFailedSamples() {
 	var failed []*circuit
 	var failedBlocks []*block
 	var suspectShards uint32
-	for _, c := range s.circuits {
+	for _, c := range slices.Backward(s.circuits) {
 		kind, failedOn := s.abandonHeights(c)
 		failedBlocks = append(failedBlocks, failedOn...)
 		if kind != noFailure {
@@ -72,6 +72,7 @@ func (s *Sampler) abandonFailedSamples() {
 		}
 		if kind == pathFailure {
 			suspectShards |= c.Class.ShardMask()
+			s.closeCircuit(c)
 		}
 	}
 	if len(failed) == 0 {
@@ -81,12 +82,18 @@ func (s *Sampler) abandonFailedSamples() {
 		s.delayRetries(b)
 	}
 	s.hasLostCircuit = true
-	if suspectShards == allShards {
+	s.entry.failedShards |= suspectShards
+	if s.entry.failedShards == allShards {
 		s.failEntry("all circuits failed")
 		return
 	}
 	s.suspectPaths(failed)
 	if suspectShards != 0 {
+		s.closeUntestedRenewals()
+		// Corrupt replies arrive at once, so a faulty entry could otherwise drain the budget before all classes have failed.
+		if s.entry.failedShards != suspectShards {
+			s.reopenAt[1] = s.addJitter(answerTimeout)
+		}
 		// A round of failures delays a verdict however few classes it involves.
 		s.chargeEntry(bits.OnesCount32(suspectShards)/onion.ShardsPerClass + onion.ClassCount)
 	}
