@@ -11,7 +11,7 @@ import (
 
 // pathState holds what a node knows about relays as middles and exits.
 type pathState struct {
-	// suspects holds a relay once for each of its circuits that failed, until suspicionEndsAt.
+	// suspects holds a relay once for each of its circuits that failed since its last success, until suspicionEndsAt.
 	suspects        []int
 	suspicionEndsAt time.Time
 	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
@@ -51,7 +51,7 @@ func (t relayTraits) rankUsability(isOnPath, isDown bool) int {
 	return (encodePenalties(isOnPath, isDown)<<16 + t.failureCount) << 8
 }
 
-func (s *Sampler) hasSuspects() bool { return len(s.suspects) > 0 && !s.hasPassed(s.suspicionEndsAt) }
+func (s *Sampler) hasSuspects() bool { return !s.hasPassed(s.suspicionEndsAt) }
 
 // listTraits leaves isUsed and hasSpareKey unset.
 func (s *Sampler) listTraits() []relayTraits {
@@ -77,6 +77,7 @@ func (s *Sampler) listTraits() []relayTraits {
 
 // recordWorkingPath notes that c delivered all of its samples at height.
 func (s *Sampler) recordWorkingPath(c *circuit, height uint64) {
+	s.suspects = removeElement(removeElement(s.suspects, c.Middle), c.Exit)
 	if height > s.workingHeight {
 		s.workingHeight = height
 		s.workingRelays = s.workingRelays[:0]

@@ -13,7 +13,9 @@ type failureKind uint8
 const (
 	noFailure failureKind = iota
 	exitFailure
-	pathFailure // Any of the three relays may be at fault.
+	// In the following kinds, any of the three relays may be at fault.
+	corruptionFailure
+	timeoutFailure
 )
 
 func (s *Sampler) awaitsSamples(c *circuit, b *block) bool {
@@ -29,11 +31,11 @@ func (s *Sampler) classifyFailure(c *circuit, b *block) failureKind {
 	case !s.awaitsSamples(c, b):
 		return noFailure
 	case c.corruptMask&c.getHeightBit(b.height) != 0:
-		return pathFailure
+		return corruptionFailure
 	case c.invalidMask&c.getHeightBit(b.height) != 0:
 		return exitFailure
 	case s.evidence-max(c.progressAt, b.certifiedAt) >= timeout:
-		return pathFailure
+		return timeoutFailure
 	}
 	return noFailure
 }
@@ -63,14 +65,16 @@ func (s *Sampler) abandonFailedSamples() {
 	}
 	var failed []*circuit
 	var failedBlocks []*block
+	hasTimeout := false
 	var suspectShards uint32
 	for _, c := range slices.Backward(s.circuits) {
 		kind, failedOn := s.abandonHeights(c)
 		failedBlocks = append(failedBlocks, failedOn...)
+		hasTimeout = hasTimeout || kind == timeoutFailure
 		if kind != noFailure {
 			failed = append(failed, c)
 		}
-		if kind == pathFailure {
+		if kind >= corruptionFailure {
 			suspectShards |= c.Class.ShardMask()
 			s.closeCircuit(c)
 		}
@@ -90,13 +94,11 @@ func (s *Sampler) abandonFailedSamples() {
 	s.suspectPaths(failed)
 	if suspectShards != 0 {
 		s.closeUntestedRenewals()
-		// Corrupt replies arrive at once, so a faulty entry could otherwise drain the budget before all classes have failed.
-		if s.entry.failedShards != suspectShards {
-			s.reopenAt[1] = s.addJitter(answerTimeout)
-		}
-		// A round of failures delays a verdict however few classes it involves.
-		s.chargeEntry(bits.OnesCount32(suspectShards)/onion.ShardsPerClass + onion.ClassCount)
 	}
+	if hasTimeout { // It delays a verdict however few classes it involves.
+		suspectShards = allShards
+	}
+	s.chargeEntry(bits.OnesCount32(suspectShards) / onion.ShardsPerClass)
 }
 
 // replaceFailedCircuits closes the circuits that failed at a height that others have shown to be available.
@@ -129,6 +131,6 @@ func (s *Sampler) closeUntestedRenewals() {
 func (s *Sampler) delayRetries(b *block) {
 	b.failureCount++
 	if roundCount := b.failureCount/(2*onion.ClassCount) - 2; roundCount > 0 {
-		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 2*(roundCount-1)))
+		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 3*(roundCount-1)))
 	}
 }
