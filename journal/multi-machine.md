@@ -479,3 +479,13 @@ Percentages are means over a run, of the median and the worst machine, and busy 
 
 **Answer.** Yes. P3 holds on all ten provable blocks of both scenarios, but the burst still delays its honest block beyond the limit of 4 s. Relays with 2 or 3 cores
 were not measured. The commit, the producer's cores and the layout of storage and light nodes also differ from the runs on one-core relays.
+
+## Question for the redesigned sampler
+
+On one machine, relays, storage nodes and light nodes compete for the same cores, so a failover there measures the machine. Do
+one-core relays, for which every packet is costly, now survive a failover and a burst at the real block rate, and does P3 hold in
+the burst of `bad-encoding`? The smallest cluster that showed the collapse answers it: 64 one-core relays, 18 storage nodes and 18
+eight-core machines of light nodes.
+
+Predictions: fault-free 1.5 s; a third of the relays killed 4 to 6 s; a third of both partitioned 6 to 8 s; five blocks at once 5 to
+7 s; the last verdict 4 s after a pause of 12 s; the hidden bad block rejected within 8 s.

@@ -33,7 +33,10 @@ type connectionTable struct {
 	dialAt           time.Time
 	rebalanceAt      time.Time
 	// replaceAt is when a standby is replaced because the node has no entry or hears from no relay.
-	replaceAt time.Time
+	replaceAt        time.Time
+	replacementCount int // Since the node last heard from a relay while it had an entry.
+	// hasLostAll is set if the last open connection ended, and the node did not end it.
+	hasLostAll bool
 }
 
 type connectionState uint8
@@ -96,7 +99,8 @@ func (s *Sampler) maintainConnections() {
 		}
 	}
 	if s.hasPassed(s.replaceAt) {
-		s.replaceAt = s.addJitter(repairDelay / 2)
+		s.replaceAt = s.addJitter(computeBackoff(repairDelay, rebalanceInterval, s.replacementCount))
+		s.replacementCount++
 		s.replaceStandby()
 	}
 	if s.hasPassed(s.rebalanceAt) {
@@ -185,6 +189,18 @@ func (s *Sampler) handleGreeting(c *connection) {
 	if s.isFilling {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))
 	}
+	if s.hasLostAll && c.head == 0 && s.head > 0 {
+		s.yieldToRecovery()
+	}
+	s.hasLostAll = false
+}
+
+// yieldToRecovery postpones all other work after an outage in which the servers lost
+// their blocks. Every node reconnects at that moment, and P1 depends on their uploads.
+func (s *Sampler) yieldToRecovery() {
+	s.reopenAt[1] = s.now.Add(repairDelay/2 + s.drawDuration(repairDelay/4))
+	s.dialAt = s.now.Add(repairDelay + s.drawDuration(2*repairDelay))
+	s.prepareAt = s.addJitter(rebalanceInterval)
 }
 
 func (s *Sampler) closeConnection(c *connection) {
@@ -202,6 +218,7 @@ func (s *Sampler) closeConnection(c *connection) {
 	}
 	openCount := s.countOpenConnections()
 	if openCount == 0 {
+		s.hasLostAll = s.hasLostAll || c.isOpen()
 		s.retentionEvidence = retentionEvidence{}
 		// The entry has seen these keys, and would recognize the node by them at its next address.
 		s.middleKeys, s.exitKeys = nil, nil

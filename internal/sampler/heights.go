@@ -88,6 +88,9 @@ func (s *Sampler) advanceHead(height uint64) {
 	}
 	s.head = height
 	s.headAdvancedAt = s.wallTime
+	if s.reopenAt[1].Sub(s.now) > 2*lightproto.OverloadRetryDelay {
+		s.reopenAt[1] = s.now // The recovery is over.
+	}
 	if s.hasPassed(s.renewAt) {
 		s.renewAt = s.addJitter(renewalDelay)
 	}

@@ -149,7 +149,7 @@ func TestRefusedNodeFindsTheRelayWithCapacity(t *testing.T) {
 	s.relays[freeIndex].isFull = false
 	getWork := s.measureWork()
 	s.restartNode()
-	s.advanceClock(time.Minute)
+	s.advanceClock(90 * time.Second)
 	if dialCount, _ := getWork(); !s.hasEntry() || s.entry.relayIndex != freeIndex || dialCount > s.targetCount+2 {
 		t.Errorf("entry %+v after %d dials, expected relay %d after at most %d", s.entry.connection, dialCount, freeIndex, s.targetCount+2)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -75,5 +76,24 @@ func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T
 	}
 	if rate := float64(sharedCount) / trialCount; math.Abs(rate-1.0/relayCount) > 0.008 {
 		t.Errorf("two cells share an exit with probability %.4f, expected 1/%d", rate, relayCount)
+	}
+}
+
+func TestUploadsComeFirstAfterAllServersLostTheirBlocks(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.killRelays(selectAll)
+	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{} })
+	lost := s.published[11]
+	s.published = nil
+	getWork := s.measureWork()
+	s.advanceClock(8 * time.Second)
+	uploadCount := len(s.callForCells(lost))
+	if dialCount, circuitCount := getWork(); dialCount != 1 || circuitCount != 0 || uploadCount != retained.MaxCellCount {
+		t.Errorf("%d dials, %d circuits and %d uploads, expected one dial and only uploads", dialCount, circuitCount, uploadCount)
+	}
+	s.requireStatus(s.publishBlock(s.newBlock(13)), StatusAvailable)
+	s.advanceClock(time.Minute)
+	if count := s.GetProgress().Connections; count != s.targetCount {
+		t.Errorf("%d connections a minute later, expected %d", count, s.targetCount)
 	}
 }

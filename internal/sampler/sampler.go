@@ -117,6 +117,7 @@ func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 		s.closeConnection(c)
 	} else if s.hasEntry() {
 		s.replaceAt = now.Add(repairDelay * 3 / 4)
+		s.replacementCount = 0
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	shardFetcherCount = 8
+	shardFetcherCount = 16
 	blockFetcherCount = 2
 	fetchTimeout      = 10 * time.Second
 )

@@ -19,7 +19,7 @@ import (
 
 const (
 	maxConcurrentBlockFetches = 2
-	maxConcurrentShardFetches = 8
+	maxConcurrentShardFetches = 64
 	// maxPendingFetches bounds the distinct fetches that run or wait.
 	maxPendingFetches = 256
 	// fetchTimeout includes the wait for a slot.
