@@ -42,22 +42,28 @@ In `light-recovery-too-few` the first report comes 11 s after the first call.
 
 Six blocks were in recovery at once, and each spent most of its 3 s on timers that protect the uploaders. More slots are free until the
 relays' cores are busy, and that depends on the number of light nodes, which storage nodes do not know. A fixed 20 slots would queue 110,000
-uploads per relay and hop at the reference load, so releases would miss most uploaders. Slots therefore grow from 6 to 20 while rounds finish
-within 6 s, and shrink otherwise.
+uploads per relay and hop at the reference load, so releases would miss most uploaders. Slots therefore grow from 6 to 32, by one for each second
+by which a round was shorter than 7.5 s, and shrink likewise.
 
 The first call came 5.5 s after the servers' start, because three pull rounds backed off from a stall timeout without history. When the probed
 peers answer that they hold nothing and no broadcast is expected, the rounds are now 100 ms apart.
 
 | Workload | Before | After |
 |---|---|---|
-| Simulated time, 70 blocks with intact ledgers (the slots alone) | 49 blocks in 31.3 s | all in 18 s; the newest in 4.6 s |
+| Simulated time, 70 blocks with intact ledgers (the slots alone, at most 20) | 49 blocks in 31.3 s | all in 18 s; the newest in 4.6 s |
 | `light-recovery`, 200 nodes, one run (the rounds alone) | 10.2 s, in [uploads.md](uploads.md) | 7.6 s |
-| `light-recovery-many --light 200 --block-size 64KiB` at low priority on 8 cores, load average 33 and 76 | not run | **Missed:** 54 and 20 blocks in 30 s; the newest in 10 and 9.4 s |
+| `light-recovery-many --light 200 --block-size 64KiB`, 6 + 6 servers, 8 shared cores, two runs | not run | all in 21.2 and 23.6 s; the newest in 8.2 s |
+
+The scenario was not run with its own 2,000 light nodes. A few older blocks still enter the first wave, because headers arrive in random order.
 
 An upload costs a light node about 0.3 ms and the relays 0.12 ms. 70 blocks of 2,000 nodes are 980,000 uploads, or 410 core-seconds, so
 30 s need at least 16 cores. At the reference load a block is 245,000 uploads: 0.46 s on each one-core relay, or 3.2 s of one 32-core machine.
 
 What failed: the shorter rounds first applied only to blocks whose probes the rate limit had let through. Those were a random third, so heights
 28, 34 and 45 of 70 were recovered first. A suppressed probe now counts as an empty one.
+
+The first rule added two slots per round under 6 s, up to 20. It recovered 62, 54 and 20 of the 70 blocks in 30 s, at load averages of about 10, 33
+and 76. The final rule was only run at load averages up to 34. With more than 16 attempts at once, a node also forgot its older ones and reported blocks
+as rebuilt from 0 cells.
 
 Calling only as many light nodes as a small block needs was rejected. An entry knows whom it called, so the anonymity set would shrink.

@@ -138,6 +138,9 @@ func (r *Recoverer) removeJob(entry *job) {
 func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collector) {
 	extended, err := attempt.collectSquare(ctx)
 	cellCount := attempt.countCells()
+	r.lock.Lock()
+	entry.cellCount = cellCount
+	r.lock.Unlock()
 	logger := r.runtime.Logger.With("height", entry.header.Height, "header_hash", entry.hash, "cell_count", cellCount)
 	var fraud *square.FraudError
 	switch {
@@ -157,7 +160,6 @@ func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collect
 		r.broadcastReport(report{hash: entry.hash, cellCount: uint32(cellCount)})
 		r.lock.Lock()
 		defer r.lock.Unlock()
-		entry.cellCount = cellCount
 		r.recordInsufficient(entry)
 	default:
 		logger.Warn("recovery attempt failed", "error", err)

@@ -154,6 +154,11 @@ func TestSeventyLostBlocksAreRecoveredNewestFirstWithinThirtySeconds(t *testing.
 				t.Fatalf("height %d took %v of simulated time, expected at most %v", block.Header.Height, elapsed, timeout)
 			}
 			timeout = 30 * time.Second
+			for _, node := range cluster.Storage {
+				if detail := getDetail(cluster, node, block); detail.State == recovery.StateRebuilt && detail.CellCount == 0 {
+					t.Errorf("%v reports that it rebuilt height %d from no cells", node, block.Header.Height)
+				}
+			}
 		}
 	})
 }

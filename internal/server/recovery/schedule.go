@@ -23,11 +23,11 @@ const (
 	largeBlockLength = 4 << 20
 
 	// The cost of a recovery grows with the number of light nodes, which storage nodes
-	// do not know. Each round that succeeds within fastRoundDuration, most of which is
-	// spent on timers, therefore adds extraSlotStep slots, and each slower one removes as many.
-	fastRoundDuration = 6 * time.Second
-	extraSlotStep     = 2
-	maxExtraSlotCount = 14
+	// do not know. Each successful round therefore adds one slot per slotStepDuration
+	// by which it was shorter than targetRoundDuration, or removes them if it was longer.
+	targetRoundDuration = 7500 * time.Millisecond
+	slotStepDuration    = time.Second
+	maxExtraSlotCount   = 26
 )
 
 // slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
@@ -145,11 +145,8 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 
 // adjustSlots accounts for a round that succeeded after duration.
 func (r *Recoverer) adjustSlots(duration time.Duration) {
-	if duration < fastRoundDuration {
-		r.extraSlotCount = min(r.extraSlotCount+extraSlotStep, maxExtraSlotCount)
-	} else {
-		r.extraSlotCount = max(r.extraSlotCount-extraSlotStep, 0)
-	}
+	step := int((targetRoundDuration - duration).Round(slotStepDuration) / slotStepDuration)
+	r.extraSlotCount = min(max(r.extraSlotCount+step, 0), maxExtraSlotCount)
 }
 
 // startRound ranks the round's collectors, or removes a job whose block has expired.

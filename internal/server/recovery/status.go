@@ -13,7 +13,8 @@ import (
 
 const (
 	maxFinishedCount = 256
-	maxBitmapCount   = 16
+	// maxBitmapCount exceeds the number of attempts that can run at once.
+	maxBitmapCount = 128
 )
 
 // State is the progress of one block's recovery at one storage node.
