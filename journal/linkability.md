@@ -3,7 +3,7 @@
 ## Problem
 
 P5 is a claim about every guesser, and a weak guesser passes any protocol. The measurement therefore needs a guesser that is
-known to find leaks. `internal/adversary/linkability` has synthetic protocols with planted leaks, and its tests require the
+known to find leaks. `internal/devnet/adversary/linkability` has synthetic protocols with planted leaks, and its tests require the
 guesser to find each, and to stay at chance without them.
 
 ## Decisions about the measurement
@@ -126,3 +126,67 @@ Circuits built off schedule are a miss. With 7 of 20 relays the devnet gives 19%
 11% of circuits with a colluding entry and exit, because each rebuild through another entry is another draw for the same seed.
 Not built: holding joins at the middle for seconds, which breaks the catch-up and failover targets; a short first span with its own seed,
 which doubles the cost of a join; and returning to the same entry after a total outage.
+
+## Eight circuits and standing connections
+
+The sections above describe the protocol of 680bb75. All figures below are single runs of `linkability` (20 relays, 2,000 nodes) unless
+stated, on 8 cores at load averages of 5 to 80. Two runs of nearly the same code gave 0.78% and 0.85% for two relays, so smaller differences mean nothing.
+
+### Changes to the measurement
+
+- The guesser gained a learned delay distribution for each action that a standby sees, the height at which a node joined, the closure of
+  circuits under shared seeds, and the paths of spare keys. It lost moves and statuses. Dials, join heights, seeds and keys each have a planted leak.
+- An exit links the four cells of a circuit, so "no significant advantage" cannot hold on all pairs. That test now applies to 16,000 pairs of two
+  classes, which is what it covered before. All pairs must exclude 52%, now with 387,000 trials.
+- Chance still counts a relay's own connections. A relay now sees 40% of the nodes, which raises chance from 1.05/N to 1.09/N.
+
+### Leaks to one relay
+
+| Leak | Evidence | Fix |
+|---|---|---|
+| Renewals could end at a standby, which knows the height at which the node joined, and thus where its first renewal starts | Found by reading, and confirmed only in the synthetic test. Calculated: 1.35 x chance while spans depended on the join | No exit is a contact |
+| After an outage, nodes used relays that were not their preferred ones, forgot them at a restart, and chose them as exits of their catch-up | 16 relays, 150 nodes: 2.07 x chance on catch-up and 1.33 x on served cells | Store those contacts: 1.03 x and 1.01 x |
+
+### Coalitions
+
+| Protocol | 2 of 20 | 4 of 20 | 7 of 20 |
+|---|---|---|---|
+| 680bb75, with its guesser | 0.77% | 3.8% | 12.3% |
+| Every unscheduled circuit lasts 8 to 11 heights | 0.65% | 2.9% | 9.8% |
+| Only a joining node's do, which avoids a second wave of circuits after a failover; middles mix for 2 s (two runs) | 0.78%, 0.85% | 3.2%, 3.6% | 10.8%, 11.3% |
+| Also those of a node that lost all its connections | 0.68% | 3.1% | 11.0% |
+| Also spare keys | 0.70% | 3.1% | 11.0% |
+
+The third row rested on a wrong guess, that the circuits of a failover hide each other. An entry and an exit both see the middle and the
+heights, and the last height gives the class. Only nodes/relays^2 circuits agree in all of these: 5 here and 12 at the reference load.
+
+**Joins and catch-up did not move toward f^3.** With 7 relays they score 12% and 22%, against 21% for catch-up before. Only the share of such
+cells fell, because a join's circuits are shorter. Standbys cost something: in the second row, rules that need no colluding entry gave 7% of the
+correct guesses, and 22% of those on catch-up. Most used a poll that followed the circuits by a fixed 800 ms, which is now random.
+
+Not built: deriving the middle from the entry and the class. All clients of an entry would share a batch, but an exit would learn the entry,
+and could answer all circuits of one entry's clients, which breaks P2.
+
+Steering gives 7 relays 7.7% by false hints, 14.4% with delays too, and 29.5% with dropped replies; observing gives 5.6%. A first attacker reported all honest relays down, which made nodes leave its entries, and scored 2.2%.
+It now reports only as many as a node believes.
+
+### Number of circuits
+
+Builds with another `onion.ClassCount`. The linkability columns use the third protocol above. The last is `first-circuits-all-collude`,
+which is too small to separate the calculated 0.25% from 0.0001%.
+
+| Circuits | One relay, x chance | One relay, pairs | 2 of 20 | 4 of 20 | 7 of 20 | 7 of 20, pairs | Deceived |
+|---|---|---|---|---|---|---|---|
+| 4 | 0.98 | **52.1%, fails** | 0.74% | 2.9% | 10.1% | 61.4% | 0 of 550 |
+| 8 | 0.99 | 51.1% | 0.85% | 3.6% | 11.3% | 57.7% | 0 of 550 |
+| 32 | 1.03 | 50.6% | 0.70% | 3.0% | 10.2% | 56.6% | 0 of 550 |
+
+The asker figures show no trend, as expected: they are probabilities per circuit. Pairs rule out four circuits.
+
+### Runs that failed the check
+
+- **Uploader.** Four runs scored 1.31, 1.46, 1.47 and 5.3 x chance. Where the logs were examined, uploads were still arriving when the exits' 10 s ended,
+  because reconnecting was limited by CPU. It now takes eight handshakes per node instead of one. The other runs scored 0.94 to 1.13.
+- **Pairs of uploaded cells.** Two runs scored 51.8% and did not exclude 52%. In the one examined, storage nodes had read only 4 exits,
+  which left 1,337 distinct pairs of one owner; the check treats its 63,540 draws as independent. Over all exits, 5.05% of a node's pairs shared an
+  exit, against 5% for independent draws. The check was left as it is. It should count the cells that storage nodes could have read.
