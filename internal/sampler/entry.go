@@ -35,8 +35,8 @@ type entry struct {
 	subscribedAt evidence
 	receivedAt   time.Time
 	probeEndsAt  time.Time
-	// failedShards holds the shards whose circuits have failed since the last valid reply.
-	failedShards uint32
+	// failureScore is the number of failed paths since the last verdict, less two for each valid reply.
+	failureScore int
 	failureQuota *rate.Limiter
 	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
 	incarnations []onion.Incarnation
@@ -172,9 +172,10 @@ func (s *Sampler) chargeEntry(failureCount int) {
 	}
 }
 
-// failEntry makes the entry the last choice among the connections.
+// failEntry makes the entry the last choice among the connections, and forgets what it made other relays look like.
 func (s *Sampler) failEntry(reason string) {
 	s.entry.failedAt = s.now
+	s.suspects, s.workingRelays = nil, nil
 	s.leaveEntry(reason)
 }
 

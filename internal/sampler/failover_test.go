@@ -211,3 +211,15 @@ func TestWithheldCellsReplaceNoSubscription(t *testing.T) {
 		t.Errorf("relays serve %d circuits for the next block, expected %d", count, onion.ClassCount)
 	}
 }
+
+func TestSuspicionDoesNotLeadAllClassesToOneExit(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.suspects, s.suspicionEndsAt = s.Random.Perm(21)[1:], s.clock.Add(time.Minute)
+	s.opened = nil
+	s.disconnectEntry()
+	for _, c := range s.opened {
+		if count := countElements(s.opened, func(other testCircuit) bool { return other.Exit == c.Exit }); count > 2 {
+			t.Fatalf("exit %d carries %d classes", c.Exit, count)
+		}
+	}
+}

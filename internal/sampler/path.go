@@ -41,8 +41,8 @@ type relayTraits struct {
 	isUntested bool
 	// isContact and wasContact mark a relay that sees the node's address, or saw it recently.
 	isContact, wasContact bool
-	// isUsed marks a relay in the same position on a circuit with overlapping heights.
-	isUsed      bool
+	// useCount counts the circuits with overlapping heights that have the relay in the same position.
+	useCount    int
 	hasSpareKey bool
 }
 
@@ -53,7 +53,7 @@ func (t relayTraits) rankUsability(isOnPath, isDown bool) int {
 
 func (s *Sampler) hasSuspects() bool { return !s.hasPassed(s.suspicionEndsAt) }
 
-// listTraits leaves isUsed and hasSpareKey unset.
+// listTraits leaves useCount and hasSpareKey unset.
 func (s *Sampler) listTraits() []relayTraits {
 	traits := make([]relayTraits, len(s.relayRanks))
 	hasSuspects := s.hasSuspects()
@@ -119,16 +119,19 @@ func (s *Sampler) chooseExit(c *circuit) int {
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
 		return traits.rankUsability(relayIndex == c.Entry, s.entry.isDown[relayIndex]) + encodePenalties(
 			traits.isContact, traits.wasContact,
-			lacksCache, traits.isUsed, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
+			lacksCache, traits.useCount > 0, traits.isUntested, !c.isRenewal && !traits.hasSpareKey)
 	})
 }
 
 func (s *Sampler) chooseMiddle(c *circuit) int {
 	getMiddle := func(other *circuit) int { return other.Middle }
 	return s.chooseRelay(c, s.middleKeys, getMiddle, func(relayIndex int, traits relayTraits) int {
+		if s.hasSuspects() && !traits.isUntested {
+			traits.failureCount -= traits.useCount // Unlike an exit, a working middle may carry all classes.
+		}
 		isOnPath := relayIndex == c.Entry || relayIndex == c.Exit
 		return traits.rankUsability(isOnPath, s.entry.incarnations[relayIndex] == 0) + encodePenalties(
-			traits.isUntested, traits.isUsed, !c.isRenewal && !traits.hasSpareKey)
+			traits.isUntested, traits.useCount > 0, !c.isRenewal && !traits.hasSpareKey)
 	})
 }
 
@@ -142,11 +145,17 @@ func (s *Sampler) chooseRelay(
 	}
 	for _, other := range s.circuits {
 		if other.Heights.First <= c.Heights.Last && c.Heights.First <= other.Heights.Last {
-			traits[getPosition(other)].isUsed = true
+			traits[getPosition(other)].useCount++
 		}
 	}
 	if previous := s.findCovering(c.Class, c.Heights.First-1); previous != nil && s.hasSuspects() {
-		traits[getPosition(previous)].isUsed = false // A renewal may keep a working path.
+		traits[getPosition(previous)].useCount = 0 // A renewal may keep a working path.
+	}
+	// Otherwise all circuits would crowd onto the one relay with the fewest failures.
+	for relayIndex := range traits {
+		if s.hasSuspects() {
+			traits[relayIndex].failureCount += traits[relayIndex].useCount
+		}
 	}
 	return s.chooseLowestPenalty(func(relayIndex int) int { return getPenalty(relayIndex, traits[relayIndex]) })
 }

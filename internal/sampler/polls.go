@@ -94,6 +94,7 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 		// A queue at the relay, in the network or in this process delays samples as it delayed the answer.
 		isLate := roundTrip > c.roundTrip*3/2+roundTripTolerance
 		c.roundTrip = min(roundTrip, c.roundTrip+roundTripTolerance)
+		c.isBusy = status.IsBusy
 		s.handleAnswer(c, status.IsBusy || isLate)
 	}
 	s.updatePrunedHeight()
@@ -103,7 +104,6 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
 	c.state = connectionIdle
 	s.lastAnswer = c
-	c.isBusy = isBusy
 	s.busyAnswerCount++
 	if !isBusy {
 		s.busyAnswerCount = 0

@@ -75,7 +75,7 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 	switch {
 	case c.Class.ShardMask()&^b.verifiedShards == 0:
 		c.state = circuitEstablished
-		s.entry.failedShards = 0
+		s.entry.failureScore = max(s.entry.failureScore-2, -onion.ClassCount)
 		c.abandonedMask &^= c.getHeightBit(b.height)
 		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
 		s.recordWorkingPath(c, b.height)

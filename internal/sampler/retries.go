@@ -86,9 +86,9 @@ func (s *Sampler) abandonFailedSamples() {
 		s.delayRetries(b)
 	}
 	s.hasLostCircuit = true
-	s.entry.failedShards |= suspectShards
-	if s.entry.failedShards == allShards {
-		s.failEntry("all circuits failed")
+	s.entry.failureScore += bits.OnesCount32(suspectShards) / onion.ShardsPerClass
+	if s.entry.failureScore >= onion.ClassCount || suspectShards == allShards {
+		s.failEntry("nearly all circuits failed")
 		return
 	}
 	s.suspectPaths(failed)
@@ -103,6 +103,7 @@ func (s *Sampler) abandonFailedSamples() {
 
 // replaceFailedCircuits closes the circuits that failed at a height that others have shown to be available.
 func (s *Sampler) replaceFailedCircuits(height uint64) {
+	s.entry.failureScore = 0
 	hasClosed := false
 	for _, c := range slices.Backward(s.circuits) {
 		if c.Heights.Contains(height) && !c.coversHeight(height) {
