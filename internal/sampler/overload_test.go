@@ -87,7 +87,7 @@ func TestOneBudgetBoundsDialsAndCircuits(t *testing.T) {
 				injectFault(s)
 				s.publishBlocks(1)
 			}
-			limit := 96 + 0.6*blockCount*blockInterval.Seconds()
+			limit := 128 + 0.6*blockCount*blockInterval.Seconds()
 			if dialCount, circuitCount := getWork(); float64(dialCount+circuitCount) > limit || circuitCount < 50 {
 				t.Errorf("%d dials and %d circuits, expected 50 to %.0f in all", dialCount, circuitCount, limit)
 			}

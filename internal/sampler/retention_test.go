@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
@@ -25,6 +26,7 @@ func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 	s.restartNode()
 	// Before any honest relay has greeted the node, failures have steered it toward the colluders.
 	s.suspects = slices.DeleteFunc(s.Random.Perm(12), func(relayIndex int) bool { return !isHonest(relayIndex) })
+	s.suspects = slices.Repeat(s.suspects, onion.ClassCount)
 	s.suspicionEndsAt = s.clock.Add(time.Hour)
 	s.published = []*testBlock{pruned}
 	s.deliverMessage(s.entry.relayIndex, &pruned.Announcement)

@@ -51,7 +51,7 @@ const (
 // request for an old block. Its rate also covers the renewals at the network's highest block rate.
 const (
 	retryRate  = onion.ClassCount / 16.0 // Per second.
-	retryBurst = 12 * onion.ClassCount
+	retryBurst = 16 * onion.ClassCount
 	// retryReserve is spent only on getting a connection, or circuits for the newest block.
 	retryReserve = 2 * onion.ClassCount
 	// entryFailureBurst is the number of failures, beyond half of retryRate, at which a node leaves its entry.

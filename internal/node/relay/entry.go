@@ -31,10 +31,13 @@ type entry struct {
 	oldestHeight atomic.Uint64
 	// promptAt is the last time at which measureLoad found no block that most circuits await.
 	promptAt atomic.Pointer[time.Time]
+	// drainedAt is when the slowest relays are expected to have cleared a backlog of blocks.
+	drainedAt atomic.Pointer[time.Time]
 
 	hasRequests, hasRenewals, hasNotices signal
 
 	mutex       sync.Mutex
+	measuredAt  time.Time
 	clients     map[*client]struct{}
 	applicants  map[*client]uint64 // The heads of the clients whose Subscribe has no answer yet.
 	subscribers map[*subscriber]struct{}
@@ -62,6 +65,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 	}
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.promptAt.Store(&time.Time{})
+	e.drainedAt.Store(&time.Time{})
 	for index := range e.links {
 		e.links[index].circuits = map[uint64]*entryCircuit{}
 	}

@@ -23,8 +23,6 @@ const (
 	unknownHeaderTimeout = 10 * time.Second
 	// maxUnknownReplyCount bounds the replies of one circuit that arrive before their header.
 	maxUnknownReplyCount = onion.SpanLength / 2
-	// busyDelay is how long most circuits must await samples before the relay reports that it is busy.
-	busyDelay = 2*heartbeatInterval + heartbeatInterval/2
 )
 
 // replyBundle collects one subscriber's replies for one block, so that they cost one write.
@@ -177,43 +175,3 @@ func (e *entry) flushOverdue() {
 		}
 	}
 }
-
-// measureLoad finds out whether most circuits await the samples of a recent certified block,
-// which shows that the whole network is late.
-func (e *entry) measureLoad() {
-	head := e.getHead()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, announced := range e.announced {
-		if announced.isCertified && isRecent(announced.height, head) && e.isAwaitedByMost(announced.height) {
-			return
-		}
-	}
-	e.promptAt.Store(new(time.Now()))
-}
-
-// isAwaitedByMost requires more than three quarters of the circuits, because a faulty third of the relays
-// is the middle or the exit of 56 to 70%. At most onion.ClassCount circuits of each subscriber count.
-func (e *entry) isAwaitedByMost(height uint64) bool {
-	const sampleSize = 512 // Map iteration makes the sample random.
-	coveringCount, awaitingCount := 0, 0
-	for s := range e.subscribers {
-		if coveringCount >= sampleSize {
-			break
-		}
-		maxCoveringCount := coveringCount + onion.ClassCount
-		for _, circuit := range s.circuits {
-			if !circuit.heights.Contains(height) || coveringCount == maxCoveringCount {
-				continue
-			}
-			coveringCount++
-			if circuit.awaitsReply(height) {
-				awaitingCount++
-			}
-		}
-	}
-	return 4*awaitingCount > 3*coveringCount
-}
-
-// isBusy is also true while measureLoad does not run, because this relay or most others are stalled.
-func (e *entry) isBusy() bool { return time.Since(*e.promptAt.Load()) > busyDelay }

@@ -21,6 +21,8 @@ const (
 	// silentRoundLimit is the number of rounds without its heartbeat after which a relay is down. A round ends only
 	// when most relays have been heard, so lateness that they share, or this relay's own, marks nobody as down.
 	silentRoundLimit = 3
+	// promptRoundWeight is the number of rounds in a congested network that count as one, because a false report adds load.
+	promptRoundWeight = 4
 	// startUpTimeout is how long a new relay waits for all other relays before it settles for a quorum. Hints
 	// about relays that are merely still starting would push circuits onto exits that saw the light node's address.
 	startUpTimeout = 2 * time.Second
@@ -35,6 +37,7 @@ type monitor struct {
 	upIncarnations []atomic.Uint32
 	// subscribers are called without locks after the element of upIncarnations at relayIndex has changed.
 	subscribers []func(relayIndex int, isUp bool)
+	isCongested atomic.Bool
 
 	mutex  sync.Mutex
 	relays []relayState
@@ -42,9 +45,9 @@ type monitor struct {
 }
 
 type relayState struct {
-	incarnation      onion.Incarnation // 0 until the link's first heartbeat.
-	isHeard          bool              // In the current round.
-	silentRoundCount int
+	incarnation  onion.Incarnation // 0 until the link's first heartbeat.
+	isHeard      bool              // In the current round.
+	silenceScore int               // The sum of the weights of the rounds since the last heartbeat.
 }
 
 func newMonitor(links *peers) *monitor {
@@ -102,7 +105,7 @@ func (m *monitor) updateRelay(relayIndex int, update func(*relayState)) {
 
 func (m *monitor) isResponsive(relayIndex int) bool {
 	state := &m.relays[relayIndex]
-	return state.incarnation != 0 && state.silentRoundCount < silentRoundLimit
+	return state.incarnation != 0 && state.silenceScore < silentRoundLimit*promptRoundWeight
 }
 
 // isPeerUp is false for this relay itself.
@@ -186,6 +189,10 @@ func (m *monitor) hasHeardMajority() bool {
 }
 
 func (m *monitor) endRound() {
+	weight := promptRoundWeight
+	if m.isCongested.Load() {
+		weight = 1
+	}
 	m.mutex.Lock()
 	m.pushes.scoreRounds(time.Now(), m.isResponsive)
 	m.mutex.Unlock()
@@ -195,7 +202,7 @@ func (m *monitor) endRound() {
 		}
 		m.updateRelay(index, func(state *relayState) {
 			if !state.isHeard {
-				state.silentRoundCount++
+				state.silenceScore += weight
 			}
 			state.isHeard = false
 		})

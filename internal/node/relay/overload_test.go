@@ -214,13 +214,36 @@ func TestIsBusyOnlyWhileMostCircuitsWait(t *testing.T) {
 					t.Errorf("IsBusy is %t while the replies are late, expected %t", isBusy, test.isBusy)
 				}
 				links.injectFrames(links.stopDropping()...)
-				time.Sleep(time.Second)
+				time.Sleep(4 * time.Second)
 				if standby.pollStatus().IsBusy {
-					t.Error("IsBusy is set 1 s after the last reply")
+					t.Error("IsBusy is set 4 s after the last reply")
 				}
 			})
 		})
 	}
+}
+
+func TestCongestionOutlastsABacklogAndDelaysDownReports(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		openAllPaths(t, c)
+		client := connectRawClient(t, c, 0)
+		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindMiddleReplies })
+		c.CertifyBlock(1)
+		time.Sleep(6 * time.Second)
+		links.injectFrames(links.stopDropping()...)
+		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindHeartbeat && f.senderIndex == 1 })
+		time.Sleep(4 * time.Second)
+		requireDownRelays(t, client)
+		time.Sleep(4 * time.Second)
+		requireDownRelays(t, client, 1)
+		if !client.pollStatus().IsBusy {
+			t.Error("IsBusy is not set 8 s after a backlog of 6 s")
+		}
+		time.Sleep(4 * time.Second)
+		if client.pollStatus().IsBusy {
+			t.Error("IsBusy is set 12 s after a backlog of 6 s")
+		}
+	})
 }
 
 func TestUncertifiedAnnouncementsHaveAQuotaAndCertifiedOnesDoNot(t *testing.T) {

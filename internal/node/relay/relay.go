@@ -153,11 +153,9 @@ func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
 	r.entry.broadcastFraud(record.Header, proof)
 }
 
-// measureLoad lets the entry become busy, by not measuring, while circuit requests pile up.
 func (r *Relay) measureLoad() {
-	if !r.middle.queue.hasBacklog() && !r.exit.queue.hasBacklog() {
-		r.entry.measureLoad()
-	}
+	r.entry.measureLoad(r.middle.queue.hasBacklog() || r.exit.queue.hasBacklog())
+	r.monitor.isCongested.Store(r.entry.isCongested())
 }
 
 // updateHealth admits light nodes only while this relay can serve them.

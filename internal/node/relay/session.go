@@ -101,7 +101,7 @@ func (e *entry) greetClient(c *client) {
 func (e *entry) getStatus() *lightproto.Status {
 	return &lightproto.Status{
 		Head: e.getHead(), Oldest: e.oldestHeight.Load(), Pruned: e.ledger.PrunedHeight(),
-		IsBusy: e.isBusy(), DownRelays: e.monitor.getDownRelays(),
+		IsBusy: e.isCongested(), DownRelays: e.monitor.getDownRelays(),
 	}
 }
 
