@@ -88,7 +88,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} finds {{ $value }} relays down or slow"
       - alert: DasnetRelayNearlyFull
-        expr: dasnet_relay_clients > 0.8 * 16000 # the default of --max-clients
+        expr: dasnet_relay_clients > 0.8 * 16000 # the default of --max-clients on four cores
         for: 10m
         labels: { severity: warning }
         annotations:
