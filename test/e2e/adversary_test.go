@@ -100,7 +100,11 @@ func TestColludingMajorityDeceivesOneVictim(t *testing.T) {
 		  { name = "colluding-storage", role = "storage", collude = true },
 		  { name = "colluding-relays", role = "relay", count = 5, collude = true },
 		]
-		block = [{ behavior = "honest" }, { behavior = "selective-disclosure", options = { audience = "victim" } }]`)
+		block = [
+		  { behavior = "honest" },
+		  { behavior = "selective-disclosure", options = { audience = "victim", duration = "25s" } },
+		  { behavior = "honest", gap = "20s" }, # The victim's circuits through the honest exit must time out first.
+		]`)
 	network := launchDevnet(t, t.TempDir(), withSmallNetwork("--scenario", path, "--light", "80")...)
 	network.requireExitCode(1)
 	result := readJSONFile[*report.Report](t, network.reportPath)
