@@ -20,7 +20,7 @@ func (e *entry) measureLoad(hasRequestBacklog bool) {
 	head, now := e.getHead(), time.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	elapsed := min(now.Sub(e.measuredAt), maxDrainDuration)
+	elapsed := min(now.Sub(e.measuredAt), busyDelay) // A stall is not processing time.
 	e.measuredAt = now
 	for _, announced := range e.announced {
 		if announced.isCertified && isRecent(announced.height, head) && e.isAwaitedByMost(announced.height) {
