@@ -16,7 +16,7 @@ pairing had to go.
 | A Schnorr multi-signature alone (not built) | A key sum and one signature | One silent signer stalls certification |
 | **Both, Schnorr when it exists** | The same, or else a pairing | A second key and round; the worst case is unchanged |
 
-The [format](../docs/formats/header.md#certificates) and the [round](../docs/formats/storage.md#schnorr-round) have their own pages.
+The [format](../docs/formats/header.md#certificates) and the round have their own pages.
 
 ## Gain
 

@@ -117,6 +117,7 @@ func (s *Sampler) subscribe(c *connection) {
 }
 
 // handleHints believes that at most a third of the relays are down, so that an entry cannot choose the node's paths.
+// If every connection reports more, it believes up to half, beyond which no block is certified.
 func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	relayCount := len(s.relayRanks)
 	if len(hints.Incarnations) != relayCount {
@@ -135,7 +136,7 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	s.entry.isDown = make([]bool, relayCount)
 	downCount := 0
 	for _, relayIndex := range s.relayRanks {
-		if hints.Incarnations[relayIndex] == 0 && downCount < getFaultLimit(relayCount) {
+		if hints.Incarnations[relayIndex] == 0 && downCount < relayCount/2 {
 			s.entry.isDown[relayIndex] = true
 			downCount++
 		}

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -141,7 +142,7 @@ func TestRetriesOfAWithheldCertifiedBlockBackOffAndDelayNoOther(t *testing.T) {
 	}
 }
 
-func TestHintsAreBelievedForAThirdOfTheRoster(t *testing.T) {
+func TestUnanimousHintsAreBelievedForHalfOfTheRoster(t *testing.T) {
 	s := newSimulation(t, 21)
 	// The node stays only once every connection has sent such hints.
 	entries := map[int]bool{}
@@ -153,8 +154,8 @@ func TestHintsAreBelievedForAThirdOfTheRoster(t *testing.T) {
 	if len(entries) != s.targetCount {
 		t.Errorf("the node tried %d entries, expected %d", len(entries), s.targetCount)
 	}
-	if downCount := countElements(s.entry.isDown, func(isDown bool) bool { return isDown }); downCount != 7 {
-		t.Errorf("the node avoids %d relays, expected 7", downCount)
+	if downCount := countElements(s.entry.isDown, func(isDown bool) bool { return isDown }); downCount != 10 {
+		t.Errorf("the node avoids %d relays, expected 10", downCount)
 	}
 }
 
@@ -221,5 +222,83 @@ func TestSuspicionDoesNotLeadAllClassesToOneExit(t *testing.T) {
 		if count := countElements(s.opened, func(other testCircuit) bool { return other.Exit == c.Exit }); count > 2 {
 			t.Fatalf("exit %d carries %d classes", c.Exit, count)
 		}
+	}
+}
+
+func TestBlocksAreAvailableWithUpToHalfOfTheRelaysDown(t *testing.T) {
+	for _, counts := range [][2]int{{6, 3}, {9, 4}, {24, 12}} {
+		t.Run(fmt.Sprint(counts), func(t *testing.T) {
+			t.Parallel()
+			var unknownCounts []int
+			for seed := range byte(3) {
+				s := newSeededSimulation(t, counts[0], seed)
+				s.publishBlocks(2)
+				s.killRelays(func(relayIndex int) bool { return relayIndex < counts[1] })
+				s.advanceClock(3 * time.Minute)
+				blocks := s.publishBlocks(40)
+				s.advanceClock(5 * time.Minute)
+				unknownCounts = append(unknownCounts, countElements(blocks, func(b *testBlock) bool {
+					return s.GetHeaderVerdict(b.hash).Status != StatusAvailable
+				}))
+			}
+			if slices.Max(unknownCounts) > 0 {
+				t.Errorf("unknown blocks of 40 by seed = %v, expected none", unknownCounts)
+			}
+		})
+	}
+}
+
+func TestEveryBlockIsAvailableAfterRandomFaultsEnd(t *testing.T) {
+	for seed := range byte(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 9))
+			s := newSeededSimulation(t, []int{6, 9, 16}[seed%3], seed)
+			s.Retention = 24 * time.Hour
+			s.restartNode()
+			s.publishBlocks(2)
+			for range 40 {
+				relayIndex := random.IntN(len(s.relays))
+				switch random.IntN(11) {
+				case 0:
+					s.restartNode()
+				case 1:
+					s.disconnectEntry()
+				case 2:
+					s.relays[relayIndex].isSilent = !s.relays[relayIndex].isSilent
+				case 3:
+					s.killRelays(func(index int) bool { return index == relayIndex })
+				case 4:
+					s.clock = s.clock.Add(time.Minute)
+					for range random.IntN(20) {
+						s.published = append(s.published, s.newBlock(s.getNextHeight()))
+					}
+				case 5:
+					height := s.getNextHeight()
+					for _, offset := range random.Perm(6) {
+						s.publishBlock(s.newBlock(height + uint64(offset)))
+					}
+				case 6:
+					s.relays[relayIndex].isFull, s.relays[relayIndex].isBusy = random.IntN(2) == 0, random.IntN(2) == 0
+				case 7:
+					s.circuitState = lightproto.CircuitState(random.IntN(3))
+				case 8:
+					s.RequestHeight(s.clock, random.Uint64N(s.getNextHeight()+3))
+				case 9:
+					s.deliverMessage(relayIndex, []lightproto.Message{s.newHints(), &lightproto.Refusal{}, &lightproto.Status{Pruned: 1 << 53},
+						&lightproto.RecoveryCall{HeaderHash: s.published[0].hash}}[random.IntN(4)])
+				default:
+					s.publishBlocks(2)
+				}
+				s.advanceClock(time.Duration(random.IntN(3000)) * time.Millisecond)
+			}
+			s.circuitState = lightproto.CircuitEstablished
+			s.configureRelays(selectAll, func(r *testRelay) { r.isKilled, r.isSilent, r.isFull, r.isBusy = false, false, false, false })
+			s.reportDown(func(int) bool { return false })
+			s.advanceClock(15 * time.Minute)
+			for _, b := range s.published {
+				s.requireStatus(b, StatusAvailable)
+			}
+		})
 	}
 }

@@ -99,7 +99,7 @@ func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.P
 }
 
 // listUploadRelays returns the live relays besides the entry in random order, with the contacts last.
-// At least three remain, because a roster has six and at most a third counts as down.
+// At least two remain, because a roster has six and at most half count as down.
 func (s *Sampler) listUploadRelays() []int {
 	relays := slices.DeleteFunc(s.Random.Perm(len(s.relayRanks)), func(relayIndex int) bool {
 		return relayIndex == s.entry.relayIndex || s.entry.isDown[relayIndex]

@@ -19,16 +19,24 @@ type retentionEvidence struct {
 	hasLostCircuit bool
 }
 
-func (s *Sampler) isLive(b *block) bool {
-	return !b.isOld && s.liveHeight > 0 && b.height >= s.liveHeight
+func (s *Sampler) isLiveHeight(height uint64) bool {
+	return s.liveHeight > 0 && height >= max(s.liveHeight, s.firstHeight)
 }
 
+func (s *Sampler) isLive(b *block) bool { return !b.isOld && s.isLiveHeight(b.height) }
+
 // IsPruned reports whether most of the node's relays say that height has left the network's retention.
-func (s *Sampler) IsPruned(height uint64) bool { return height > 0 && height <= s.prunedHeight }
+// For a height that is above the head, or that the node samples as it arrives, all of them must.
+func (s *Sampler) IsPruned(height uint64) bool {
+	if height > s.head || s.isLiveHeight(height) {
+		return height <= s.expiredHeight
+	}
+	return height > 0 && height <= s.prunedHeight
+}
 
 // isPruned lets first draws disprove a false report.
 func (s *Sampler) isPruned(b *block) bool {
-	return s.IsPruned(b.height) && s.hasLostCircuit && !s.isLive(b)
+	return b.height <= s.expiredHeight && s.hasLostCircuit && !s.isLive(b)
 }
 
 // isRetained requires as many distinct relays as include an honest one: those that forwarded the

@@ -99,3 +99,60 @@ func TestSleepThatStopsTheMonotonicClockReconnects(t *testing.T) {
 		t.Errorf("%d dials and %d connections after the sleep, expected one new, subscribed connection", dialCount, len(s.connections))
 	}
 }
+
+func TestFewColludersCannotMakeThePrunedHeadOfAnIdleNetworkAvailable(t *testing.T) {
+	s := newSimulation(t, 12)
+	b := s.publishBlocks(3)[2]
+	s.advanceClock(2 * testRetention)
+	colluders := []int{s.entry.relayIndex}
+	for relayIndex := range s.relays {
+		if !s.isPreferred(relayIndex) && len(colluders) < 4 {
+			colluders = append(colluders, relayIndex)
+		}
+	}
+	isHonest := func(relayIndex int) bool { return !slices.Contains(colluders, relayIndex) }
+	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = 3 })
+	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isHonest) })
+	s.advanceClock(2 * time.Minute)
+	s.requireStatus(b, StatusUnknown)
+	hints := s.newHints() // The entry reports the honest relays that are not contacts as down.
+	for relayIndex := range s.relays {
+		if isHonest(relayIndex) && !s.isPreferred(relayIndex) {
+			hints.Incarnations[relayIndex] = 0
+		}
+	}
+	s.deliverMessage(colluders[0], hints)
+	s.RequestHeader(s.clock, b.hash)
+	for range 10 {
+		for _, c := range slices.Clone(s.relays[colluders[0]].circuits) {
+			if c.usesRelay(isHonest) && c.Heights.Contains(3) {
+				s.deliverMessage(colluders[0], &lightproto.CircuitStatus{CircuitID: c.id})
+			}
+		}
+		s.settleEvents()
+	}
+	s.advanceClock(time.Minute)
+	s.requireStatus(b, StatusUnknown)
+}
+
+func TestFalseReportsOfPruningDoNotStopAStartingNode(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(2)
+	isColluding := func(relayIndex int) bool { return s.isPreferred(relayIndex) && s.relayRanks[relayIndex] > 0 }
+	s.configureRelays(isColluding, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if status, isStatus := message.(*lightproto.Status); isStatus {
+				status.Pruned = 1 << 40
+			}
+			return message
+		}
+	})
+	s.restartNode()
+	s.advanceClock(3 * time.Second)
+	s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: s.circuits[0].id})
+	blocks := s.publishBlocks(20)
+	s.requireStatus(blocks[19], StatusAvailable)
+	if s.IsPruned(s.head) || s.IsPruned(s.head+1) {
+		t.Error("the head or the next height counts as pruned")
+	}
+}
