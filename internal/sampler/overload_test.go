@@ -128,6 +128,20 @@ func TestSilentThirdDelaysOneBlockBriefly(t *testing.T) {
 	}
 }
 
+func TestVerdictClearsEarlierReportsOfLoad(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isBusy = true })
+	s.advanceClock(12 * time.Second)
+	if !s.isNetworkBusy() {
+		t.Fatal("the node ignores two reports of load")
+	}
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isBusy = false })
+	s.publishBlocks(1)
+	if s.isNetworkBusy() {
+		t.Error("the node would still poll slowly in a failover")
+	}
+}
+
 func TestNodeReturnsToHealedRelays(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
 	entryIndex := s.entry.relayIndex

@@ -68,8 +68,13 @@ func (s *Sampler) pollConnection(c *connection) {
 }
 
 // postponePoll keeps polls between blocks, where they do not race with the entry's announcement.
+// It also forgets reports of load, which would otherwise slow the next failover.
 func (s *Sampler) postponePoll() {
-	if s.now.Sub(s.polledAt) < 2*idleInterval && !s.isAwaitingSamples() {
+	if s.isAwaitingSamples() {
+		return
+	}
+	s.busyAnswerCount = 0
+	if s.now.Sub(s.polledAt) < 2*idleInterval {
 		s.pollAt = s.addJitter(idleInterval)
 	}
 }
