@@ -489,3 +489,29 @@ eight-core machines of light nodes.
 
 Predictions: fault-free 1.5 s; a third of the relays killed 4 to 6 s; a third of both partitioned 6 to 8 s; five blocks at once 5 to
 7 s; the last verdict 4 s after a pause of 12 s; the hidden bad block rejected within 8 s.
+
+## Results for the redesigned sampler
+
+[docs/performance.md](../docs/performance.md#separate-machines) has the figures. The predictions were wrong for one-core relays.
+
+| Run | Relay cores | Scenario | Result |
+|---|---|---|---|
+| 1 | 1 | `overload` | 2.4 to 2.6 s without faults, at 50% to 75% busy. The burst never drained. 39 KB per node and block instead of 19 |
+| 2, 3 | 1 | `bad-encoding`, `overload` | Invalid: the previous run was still stopping, so nodes started after the first blocks. With 50,000 nodes joining under load, 2% got any "available", and P3 was violated on every block |
+| 4, 6 | 4 | `bad-encoding` | No block missed. P3 held in run 6 only |
+| 5, 8 | 4 | `overload` | No block missed |
+| 7 | 4 | `light-recovery` | 10.1 s |
+| 9 | 1 | `overload` | 31 KB per node and block. 94% or more of the nodes got each block of the burst, but the backlog had not drained when the stall began, and grew from then on |
+
+- **Run 1.** The fastest relays finished their backlog and answered polls as prompt. Nodes then timed out on the slowest ones, and relays
+  marked those down. Each replacement circuit requested every outstanding block again. A relay now reports load for up to 30 s after a
+  backlog, and meanwhile needs four times as long to mark a peer down. Run 9 shows that this reduced the extra replies without ending them.
+- **Run 4.** On each of the three blocks, the lowest late node was on one machine, which had the most steal time (half of its busy time) and
+  twice the median retransmissions. That cause is not confirmed.
+- **Runs 5 and 8.** The partition's median was 7.2 and 3.8 s, and its p99 18.6 and 16.2 s. In run 5 the stall itself counted as backlog. In both, nodes
+  still remembered reports of load from the stall, because a node with all its verdicts does not poll. They then waited 5 s for each
+  silent standby. A verdict now clears those reports.
+- **Dials are no longer the problem.** Run 9 had 41,000, as many as the runs without overload. Commit 834429d had 1.2 million.
+
+**Answer.** No for one-core relays: at over half busy they cannot take 1.5 times the load, and a burst drains too slowly. They need fewer
+bytes or wake-ups per block, not another rule. Yes for four-core relays.

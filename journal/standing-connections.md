@@ -139,3 +139,11 @@ go test -run '^$' -bench 'RoundTrip|Downlink|Dial' -benchtime 3000x -cpu 1 ./int
 - TLS misses the aim of a few KB. `crypto/tls` has no way to release the buffers of an idle connection.
 - gobwas/ws has no proxy support. The link now sends `CONNECT` with `net/http`, and uses `golang.org/x/net/proxy` for SOCKS5.
 - The digest of a roster of 200 and 64 takes 71 µs, so a `Dialer` computes it once for all its dials.
+
+## In a whole network
+
+With four-core relays and 50,000 nodes, a proof that 21 entries hid in a burst reached the last node after 6.6 and 8.3 s, at a 4 s interval.
+Killing a third of the relays caused 30,000 dials within six blocks, against about 90,000 at commit 680bb75.
+
+The costs showed too. Start-up on one 32-core machine takes 60 s instead of 25. A colluding relay can send a forged proof to 9,400
+connections instead of 780: in `bad-encoding` that is about 11 GB at once, and it starts the overload of that machine.
