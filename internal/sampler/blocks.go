@@ -65,6 +65,8 @@ type sampling struct {
 func (b *block) isAwaitingSamples() bool { return b.sampling != nil && b.isCertified }
 func (b *block) isRejected() bool        { return b.status == StatusRejected }
 
+func (b *block) isDecidedOrSampling() bool { return b.status != StatusUnknown || b.isAwaitingSamples() }
+
 func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Announcement) error {
 	hash, height := announcement.Header.Hash(), announcement.Header.Height
 	isCertified := len(announcement.Certificate) > 0
@@ -100,7 +102,7 @@ func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Ann
 func (s *Sampler) needsAnnouncement(height uint64, hash header.Hash, isCertified bool) bool {
 	b := s.blocks[hash]
 	switch {
-	case b != nil && (b.status != StatusUnknown || b.isAwaitingSamples()):
+	case b != nil && b.isDecidedOrSampling():
 		return false
 	case isCertified:
 		return s.canCertify(height) && (b != nil || s.canAdmit(height, hash, 3*maxHeadersPerHeight))
@@ -195,7 +197,7 @@ func (s *Sampler) listPending(heights onion.HeightRange) []*block {
 
 func (s *Sampler) markCertified(b *block) {
 	b.isCertified = true
-	b.isOld = b.height+recentHeightCount <= s.head
+	b.isOld = s.isOldHeight(b.height)
 	b.startedAt = s.now
 	b.certifiedAt = s.evidence
 	s.openHeight(b.height, s.now)

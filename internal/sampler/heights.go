@@ -98,9 +98,7 @@ func (s *Sampler) advanceHead(height uint64) {
 
 // lacksDecidedHeader reports whether the node follows height and has neither a certified nor a rejected header for it.
 func (s *Sampler) lacksDecidedHeader(height uint64) bool {
-	return s.isFollowed(height) && !slices.ContainsFunc(s.blocksByHeight[height], func(b *block) bool {
-		return b.status != StatusUnknown || b.isAwaitingSamples()
-	})
+	return s.isFollowed(height) && !slices.ContainsFunc(s.blocksByHeight[height], (*block).isDecidedOrSampling)
 }
 
 // findAnnouncedHeight returns the height up to which the node needs no announcement of a recent block.
@@ -239,3 +237,6 @@ func (s *Sampler) queryHeights(c *connection, heights []uint64) {
 		end = start
 	}
 }
+
+// isOldHeight reports whether relays no longer serve height from memory.
+func (s *Sampler) isOldHeight(height uint64) bool { return height+recentHeightCount <= s.head }

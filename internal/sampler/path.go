@@ -89,7 +89,7 @@ func (s *Sampler) recordWorkingPath(c *circuit, height uint64) {
 
 // suspectPaths suspects the middles and exits of failed circuits, except one that works elsewhere while the other does not.
 func (s *Sampler) suspectPaths(failed []*circuit) {
-	if s.hasPassed(s.suspicionEndsAt) {
+	if !s.hasSuspects() {
 		s.suspects = nil
 	}
 	s.suspects = s.suspects[max(0, len(s.suspects)-retryBurst):]
@@ -113,7 +113,7 @@ func (s *Sampler) isUnscheduledExit(relayIndex int) bool {
 // chooseExit avoids contacts. They could attribute an unscheduled circuit to the node
 // by its timing, and the renewal that follows it by its first height.
 func (s *Sampler) chooseExit(c *circuit) int {
-	isOld := c.Heights.First+recentHeightCount <= s.head
+	isOld := s.isOldHeight(c.Heights.First)
 	getExit := func(other *circuit) int { return other.Exit }
 	return s.chooseRelay(c, s.exitKeys, getExit, func(relayIndex int, traits relayTraits) int {
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
@@ -148,12 +148,12 @@ func (s *Sampler) chooseRelay(
 			traits[getPosition(other)].useCount++
 		}
 	}
-	if previous := s.findCovering(c.Class, c.Heights.First-1); previous != nil && s.hasSuspects() {
-		traits[getPosition(previous)].useCount = 0 // A renewal may keep a working path.
-	}
-	// Otherwise all circuits would crowd onto the one relay with the fewest failures.
-	for relayIndex := range traits {
-		if s.hasSuspects() {
+	if s.hasSuspects() {
+		if previous := s.findCovering(c.Class, c.Heights.First-1); previous != nil {
+			traits[getPosition(previous)].useCount = 0 // A renewal may keep a working path.
+		}
+		// Otherwise all circuits would crowd onto the one relay with the fewest failures.
+		for relayIndex := range traits {
 			traits[relayIndex].failureCount += traits[relayIndex].useCount
 		}
 	}
