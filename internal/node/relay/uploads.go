@@ -96,9 +96,7 @@ func (u *uploadRouter) sendUploads(kind transport.Kind, batches [][]onion.Upload
 	for relayIndex, uploads := range batches {
 		shuffle(uploads)
 		for frame := range slices.Chunk(uploads, relayproto.MaxBatchLength) {
-			if !u.runtime.Mesh.Send(getRelayID(relayIndex), kind, transport.PriorityLow, relayproto.EncodeUploads(frame)) {
-				u.runtime.CountDrop("relay_link_unavailable")
-			}
+			u.sendWithPriority(relayIndex, kind, transport.PriorityLow, relayproto.EncodeUploads(frame))
 		}
 	}
 }
