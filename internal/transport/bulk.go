@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -46,7 +47,7 @@ func (l *link) handleCredit(payload []byte) error {
 	reader := wire.NewReader(payload)
 	l.bulk.sentCost.Add(-int64(reader.ReadUint32()))
 	if l.queues[PriorityLow].queuedBytes.Load() > 0 {
-		notify(l.writeSignal)
+		timing.SendSignal(l.writeSignal)
 	}
 	return reader.Finish()
 }
@@ -65,7 +66,7 @@ func (l *link) enqueueBulkMessage(frame *incomingFrame) {
 	l.bulk.received = append(l.bulk.received, *frame)
 	l.bulk.mutex.Unlock()
 	frame.borrowed = nil
-	notify(l.bulk.signal)
+	timing.SendSignal(l.bulk.signal)
 }
 
 // handleBulkMessages runs until it has handled every message that the reader enqueued.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 const (
@@ -108,15 +110,7 @@ func (l *link) enqueueFrame(header frameHeader, parts ...[]byte) bool {
 		return false
 	}
 	if !isDeferred || l.getQueuedBytes() >= maxDeferredSize {
-		notify(l.writeSignal)
+		timing.SendSignal(l.writeSignal)
 	}
 	return true
-}
-
-// notify signals a channel of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

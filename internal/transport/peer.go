@@ -123,7 +123,7 @@ func isTimeout(err error) bool {
 // Redial dials id now if its link is down, without waiting for the backoff.
 func (n *Node) Redial(id roster.NodeID) {
 	if p := n.peers[id]; p != nil {
-		notify(p.changeSignal)
+		timing.SendSignal(p.changeSignal)
 	}
 }
 
@@ -157,7 +157,7 @@ func (n *Node) installLink(p *peer, s *session) error {
 	if previous := p.link.Load(); previous != nil {
 		if isArbiter && previous.isOpen() && previous.peerIncarnation == s.peerIncarnation {
 			// If the peer has lost the previous link, its host resets it in reply.
-			notify(previous.probeSignal)
+			timing.SendSignal(previous.probeSignal)
 			_ = s.conn.Close()
 			return errDuplicateLink
 		}
@@ -172,7 +172,7 @@ func (n *Node) installLink(p *peer, s *session) error {
 	l, finished := newLink(n.ctx, s, &n.endpoint, n.memberPool), make(chan struct{})
 	p.finished = finished
 	p.link.Store(l)
-	notify(p.changeSignal)
+	timing.SendSignal(p.changeSignal)
 	n.endpoint.goroutines.Go(func() {
 		defer close(finished)
 		n.runMemberLink(l)

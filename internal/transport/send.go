@@ -24,7 +24,7 @@ func (l *link) writeFrames() (err error) {
 			return nil
 		case <-keepalive.C:
 			if !hasSentFrames {
-				notify(l.probeSignal)
+				timing.SendSignal(l.probeSignal)
 			}
 			hasSentFrames = false
 			keepalive.Reset(getKeepaliveDelay())

@@ -16,6 +16,14 @@ func WaitForSignal[Value any](ctx context.Context, signal <-chan Value) bool {
 	return ctx.Err() == nil
 }
 
+// SendSignal sends on signal without blocking. A buffered signal stays pending until it is received.
+func SendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
 // Sleep reports whether duration passed before ctx was cancelled.
 func Sleep(ctx context.Context, duration time.Duration) bool {
 	return WaitForSignal(ctx, time.After(duration))

@@ -16,10 +16,7 @@ type signal chan struct{}
 func newSignal() signal { return make(signal, 1) }
 
 func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	timing.SendSignal(s)
 }
 
 // wait returns false if ctx ends first.

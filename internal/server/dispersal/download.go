@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -120,7 +121,7 @@ func (d *download) updateState(update func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	update()
-	sendSignal(d.wake)
+	timing.SendSignal(d.wake)
 }
 
 func (d *download) resetBackoff() { d.updateState(func() { d.attemptCount++ }) }
@@ -199,7 +200,7 @@ func (d *download) recordRow(rowIndex int, source delivery) {
 	// Other rows only extend the stall deadline.
 	isAtThreshold := d.rowCount == max(1, d.guaranteedRowCount) || d.rowCount == d.geometry.K
 	if isAtThreshold || d.systematicCount == d.geometry.K || d.isStalled {
-		sendSignal(d.wake)
+		timing.SendSignal(d.wake)
 	}
 }
 

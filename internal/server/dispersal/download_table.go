@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -122,7 +123,7 @@ func (t *downloadTable) reportLinkFailure() {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, d := range t.reserved {
-		sendSignal(d.wake)
+		timing.SendSignal(d.wake)
 	}
 }
 

@@ -130,7 +130,7 @@ func newHashHandler(handle func(from roster.NodeID, hash header.Hash)) transport
 
 func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 	if connected {
-		sendSignal(r.syncState.linkUp)
+		timing.SendSignal(r.syncState.linkUp)
 	} else if peer.Role == roster.RoleStorage {
 		r.downloads.reportLinkFailure()
 	}
@@ -180,14 +180,6 @@ func (r *Replica) startTask(task func()) {
 	defer r.taskMutex.Unlock()
 	if r.ctx.Err() == nil {
 		r.tasks.Go(task)
-	}
-}
-
-// sendSignal wakes the receiver of a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }
 

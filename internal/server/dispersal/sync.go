@@ -163,7 +163,7 @@ func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEn
 		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{})
 		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
 			answerCount.Add(1)
-			sendSignal(r.syncState.linkUp)
+			timing.SendSignal(r.syncState.linkUp)
 			return
 		}
 		if !timing.Sleep(r.ctx, syncRetryInterval) {
@@ -232,7 +232,7 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	previousHeight, answerCount, finished := r.ledger.FindHeightBelow(page.First), 0, make(chan struct{}, 1)
 	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
 		requests.Go(func() {
-			defer sendSignal(finished)
+			defer timing.SendSignal(finished)
 			inventory, isMerged := r.syncWithPeer(ctx, peer, page)
 			if !isMerged {
 				return

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -61,10 +62,7 @@ func (r *Recoverer) Run(ctx context.Context) error {
 
 // wakeScheduler makes Run examine the jobs now.
 func (r *Recoverer) wakeScheduler() {
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
+	timing.SendSignal(r.wakeup)
 }
 
 // computeScheduleDelay returns the time from now to the next round, takeover or fetch.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/netsource"
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 const (
@@ -140,8 +141,5 @@ func (s *waitingSet) dequeueLocked(tracked *trackedConn) {
 	s.waiting.Remove(tracked.element)
 	tracked.element = nil
 	s.sources.decrementCount(tracked.source)
-	select {
-	case s.slotFreed <- struct{}{}:
-	default:
-	}
+	timing.SendSignal(s.slotFreed)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -118,10 +119,7 @@ func (t *relayVoteTable) scheduleTallyLocked(hash header.Hash) {
 		return
 	}
 	t.scheduled[hash] = tally
-	select {
-	case t.hasScheduledTallies <- struct{}{}:
-	default:
-	}
+	timing.SendSignal(t.hasScheduledTallies)
 }
 
 func (t *relayVoteTable) takeScheduledTallies() map[header.Hash]*relayTally {

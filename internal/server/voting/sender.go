@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -82,10 +83,7 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 		s.pending[hash] = entry
 	}
 	s.lock.Unlock()
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	timing.SendSignal(s.wakeup)
 	s.sendToAggregators(entry, initialAggregatorCount)
 }
 

@@ -144,10 +144,7 @@ func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) 
 	}
 	record, added := l.mergeLocked(hash, update, fraudProof, now.Wall)
 	if added.Has(urgentFlags) {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		timing.SendSignal(l.wake)
 	}
 	return record, added, nil
 }
