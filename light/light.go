@@ -133,7 +133,9 @@ func Start(config Config) (*Node, error) {
 		links:       map[int]*link{},
 		subscribers: map[chan Verdict]struct{}{},
 	}
-	n.dialer = lightlink.NewDialer(config.Network, config.Dial)
+	if n.dialer, err = lightlink.NewDialer(config.Network, config.Dial); err != nil {
+		return nil, err
+	}
 	n.sampler, err = sampler.New(sampler.Config{
 		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
 		Retention: min(cmp.Or(config.Retention, DefaultRetention), config.Network.Retention),

@@ -44,10 +44,14 @@ func newClient(relay endpoints) (*client, error) {
 		roots.AddCert(certificate)
 		dial = (&tls.Dialer{NetDialer: tcp, Config: &tls.Config{RootCAs: roots}}).DialContext
 	}
+	dialer, err := lightlink.NewDialer(network, dial)
+	if err != nil {
+		return nil, err
+	}
 	return &client{
 		endpoints:     relay,
 		relayKey:      network.Relays[0].IdentityKey,
-		dialer:        lightlink.NewDialer(network, dial),
+		dialer:        dialer,
 		httpTransport: &http.Transport{DialContext: dial, ResponseHeaderTimeout: replyTimeout},
 	}, nil
 }

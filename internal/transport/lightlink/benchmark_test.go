@@ -67,7 +67,7 @@ func BenchmarkDial(b *testing.B) {
 
 func BenchmarkNewDialer(b *testing.B) {
 	network, _ := rostertest.NewNetwork(b, 200, 64)
-	measureCPU(b, func() { NewDialer(network, nil) })
+	measureCPU(b, func() { _, _ = NewDialer(network, nil) })
 }
 
 func readMemoryStatistics() (statistics runtime.MemStats) {

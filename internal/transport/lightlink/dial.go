@@ -25,19 +25,27 @@ type Dialer struct {
 }
 
 // NewDialer hashes the keys of network once for all dials. A nil dial selects TCP through the
-// environment's proxy, if any. In js/wasm, dial is ignored.
-func NewDialer(network *roster.Network, dial DialFunc) *Dialer {
+// environment's proxy, if any; an invalid proxy variable is then an error. In js/wasm, dial is ignored.
+func NewDialer(network *roster.Network, dial DialFunc) (*Dialer, error) {
+	sockets, err := newSocketDialer(dial)
+	if err != nil {
+		return nil, err
+	}
 	return &Dialer{
 		network:  network,
 		preamble: preamble{cipherID: platformCipher, digest: network.ComputeDigest()},
-		sockets:  newSocketDialer(dial),
+		sockets:  sockets,
 		random:   rand.Reader,
-	}
+	}, nil
 }
 
 // Dial opens one connection with a new Dialer.
 func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial DialFunc) (Conn, error) {
-	return NewDialer(network, dial).Dial(ctx, relayIndex)
+	dialer, err := NewDialer(network, dial)
+	if err != nil {
+		return nil, err
+	}
+	return dialer.Dial(ctx, relayIndex)
 }
 
 // Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does not affect the

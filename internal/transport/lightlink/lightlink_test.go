@@ -60,8 +60,9 @@ func (r *testRelay) Accept() (net.Conn, error) {
 func startRelay(t testing.TB, listener net.Listener, dial DialFunc, options ...HandlerOption) *testRelay {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	network.Relays[0].LightURL = "ws://" + listener.Addr().String()
-	relay := &testRelay{Listener: listener, network: network, accepted: make(chan Conn, 1)}
-	relay.dialer = NewDialer(network, dial)
+	dialer, err := NewDialer(network, dial)
+	requireError(t, err, nil)
+	relay := &testRelay{Listener: listener, network: network, dialer: dialer, accepted: make(chan Conn, 1)}
 	ctx := t.Context()
 	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], func(conn Conn) {
 		relay.accepted <- conn

@@ -48,8 +48,8 @@ func openHTTPTunnel(conn net.Conn, user *url.Userinfo, address string) error {
 	if err != nil {
 		return err
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("CONNECT returned HTTP status %d, expected 200", response.StatusCode)
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("CONNECT returned HTTP status %d, expected 2xx", response.StatusCode)
 	}
 	return nil
 }

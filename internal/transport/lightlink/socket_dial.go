@@ -29,9 +29,8 @@ var defaultPorts = map[string]string{
 
 // socketDialer opens WebSockets.
 type socketDialer struct {
-	dial DialFunc
-	// findProxy returns nil for a direct connection.
-	findProxy func(*http.Request) (*url.URL, error)
+	dial      DialFunc
+	findProxy proxySelector
 	// rootCertificates is nil to trust the system's certificate authorities.
 	rootCertificates *x509.CertPool
 	traffic          *traffic
@@ -55,13 +54,14 @@ func (c countedConn) Write(data []byte) (int, error) {
 	return count, err
 }
 
-func newSocketDialer(dial DialFunc) socketDialer {
+func newSocketDialer(dial DialFunc) (socketDialer, error) {
 	if dial != nil {
-		return socketDialer{dial: dial, findProxy: http.ProxyURL(nil), traffic: new(traffic)}
+		return socketDialer{dial: dial, findProxy: selectNoProxy, traffic: new(traffic)}, nil
 	}
 	// The light node detects dead relays itself. TCP's keepalive would triple an idle link's packets.
 	tcp := &net.Dialer{KeepAlive: -1}
-	return socketDialer{dial: tcp.DialContext, findProxy: http.ProxyFromEnvironment, traffic: new(traffic)}
+	findProxy, err := readProxyEnvironment()
+	return socketDialer{dial: tcp.DialContext, findProxy: findProxy, traffic: new(traffic)}, err
 }
 
 func getHostPort(target *url.URL) string {
@@ -70,7 +70,7 @@ func getHostPort(target *url.URL) string {
 
 func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
 	httpURL := &url.URL{Scheme: strings.Replace(target.Scheme, "ws", "http", 1), Host: target.Host}
-	proxyURL, err := d.findProxy(&http.Request{URL: httpURL})
+	proxyURL, err := d.findProxy(httpURL)
 	if err != nil {
 		return nil, err
 	}

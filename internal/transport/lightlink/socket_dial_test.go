@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"io"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"strings"
@@ -83,9 +82,9 @@ func startProxiedRelay(t *testing.T, scheme string, script []exchange) *testRela
 		config, _ := newTestCertificate()
 		listener = tls.NewListener(listener, config)
 	}
-	relay.dialer.sockets.findProxy = func(request *http.Request) (*url.URL, error) {
-		if request.URL.String() != "https://127.0.0.1" {
-			t.Errorf("the proxy was selected for %s, expected https://127.0.0.1", request.URL)
+	relay.dialer.sockets.findProxy = func(target *url.URL) (*url.URL, error) {
+		if target.String() != "https://127.0.0.1" {
+			t.Errorf("the proxy was selected for %s, expected https://127.0.0.1", target)
 		}
 		return &url.URL{Scheme: scheme, User: url.UserPassword("user", "pass"), Host: listener.Addr().String()}, nil
 	}
@@ -109,6 +108,12 @@ func TestDialPassesThroughEveryProxyType(t *testing.T) {
 			requireTransfer(t, server, client, 19_000)
 		})
 	}
+}
+
+// RFC 9110, section 9.3.6: any 2xx response opens the tunnel.
+func TestDialAcceptsAnySuccessStatusOfProxy(t *testing.T) {
+	client, server := startProxiedRelay(t, "http", []exchange{{connectRequest, "HTTP/1.1 204 No Content\r\n\r\n"}}).connect(t)
+	requireTransfer(t, client, server, 20)
 }
 
 func TestDialReportsProxyRefusal(t *testing.T) {

@@ -39,7 +39,7 @@ type browserSocket struct {
 // socketDialer opens WebSockets. The host chooses the proxy and verifies TLS certificates.
 type socketDialer struct{ traffic *traffic }
 
-func newSocketDialer(DialFunc) socketDialer { return socketDialer{new(traffic)} }
+func newSocketDialer(DialFunc) (socketDialer, error) { return socketDialer{new(traffic)}, nil }
 
 func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
 	webSocket, err := newWebSocket(target.String())
