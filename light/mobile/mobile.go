@@ -42,7 +42,7 @@ type NodeStatus struct {
 // VerdictListener is implemented by the app.
 type VerdictListener interface {
 	// OnVerdict runs on a background thread, and sampling waits for it. It must
-	// not call Pause, Resume, Close or a Wait method.
+	// not call Pause, Resume, NotifyNetworkChange, Close or a Wait method.
 	OnVerdict(verdict *Verdict)
 }
 
@@ -156,6 +156,9 @@ func (n *Node) Pause() { n.node.Pause() }
 
 // Resume reverts Pause. The node samples the newest block first, then those that it missed.
 func (n *Node) Resume() { n.node.Resume() }
+
+// NotifyNetworkChange makes the node reconnect at once. Call it when the device's network returns or changes.
+func (n *Node) NotifyNetworkChange() { n.node.NotifyNetworkChange() }
 
 // Close stops the node and releases its data directory. It is idempotent.
 func (n *Node) Close() {

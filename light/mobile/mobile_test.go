@@ -3,6 +3,7 @@ package mobile
 import (
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +111,17 @@ func TestOnDemandNodeSamplesOnlyAwaitedBlocks(t *testing.T) {
 		}
 		node.SetOnDemand(false)
 		c.WaitUntil("the head is available", func() bool { return node.GetStatus().AvailableThrough == 3 })
+	})
+}
+
+func TestNetworkChangeClosesTheConnections(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		var isOffline atomic.Bool
+		node := &Node{node: c.StartLightNode(light.Config{Dial: c.NewSwitchedDial(&isOffline)})}
+		isOffline.Store(true)
+		node.NotifyNetworkChange()
+		if status := node.GetStatus(); status.Connections != 0 {
+			t.Errorf("status = %+v, expected no connection", status)
+		}
 	})
 }

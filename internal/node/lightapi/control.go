@@ -12,7 +12,7 @@ import (
 
 const maxModeRequestSize = 1 << 10
 
-// requireLocalClient protects the routes that make the node skip blocks, because the API has no
+// requireLocalClient protects the routes that make the node skip blocks or reconnect, because the API has no
 // authentication and may be exposed for its metrics. Checking Host as well defeats DNS rebinding.
 func requireLocalClient(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
@@ -38,5 +38,10 @@ func (a api) setMode(writer http.ResponseWriter, request *http.Request) {
 
 func (a api) skipBacklog(writer http.ResponseWriter, request *http.Request) {
 	a.node.SkipBacklog()
+	a.serveStatus(writer, request)
+}
+
+func (a api) notifyNetworkChange(writer http.ResponseWriter, request *http.Request) {
+	a.node.NotifyNetworkChange()
 	a.serveStatus(writer, request)
 }

@@ -41,6 +41,7 @@ func registerRoutes(mux *http.ServeMux, node *light.Node) {
 	routes.HandleFunc("GET /v1/status", a.serveStatus)
 	routes.HandleFunc("PUT /v1/mode", requireLocalClient(a.setMode))
 	routes.HandleFunc("DELETE /v1/backlog", requireLocalClient(a.skipBacklog))
+	routes.HandleFunc("POST /v1/network-change", requireLocalClient(a.notifyNetworkChange))
 	mux.Handle("/v1/", http.NewCrossOriginProtection().Handler(routes))
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,6 +85,8 @@ func TestRoutesRequestOldBlocksAndSwitchTheMode(t *testing.T) {
 			{"PUT /v1/mode", `{"ondemand":true}`, nil, 400, "on_demand"},
 			{"PUT /v1/mode", `{"on_demand":null}`, nil, 400, "on_demand"},
 			{"DELETE /v1/backlog", "", setRemoteClient, 403, "loopback"},
+			{"POST /v1/network-change", "", setRemoteClient, 403, "loopback"},
+			{"POST /v1/network-change", "", setCrossOrigin, 403, "cross-origin"},
 			{"DELETE /v1/backlog", "", nil, 200, `"on_demand":false`},
 			{"PUT /v1/mode", `{"on_demand":true}`, nil, 200, `"on_demand":true`},
 			{"POST /v1/verdicts/1", "", nil, 200, `{"height":1,`},
@@ -109,6 +112,22 @@ func TestRoutesRequestOldBlocksAndSwitchTheMode(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if verdict := node.GetVerdict(3); verdict.Status != light.StatusUnknown {
 			t.Errorf("verdict = %+v, expected that neither GET nor a refused POST samples a block", verdict)
+		}
+	})
+}
+
+func TestNetworkChangeRouteClosesTheConnections(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		var isOffline atomic.Bool
+		mux := http.NewServeMux()
+		registerRoutes(mux, c.StartLightNode(light.Config{Dial: c.NewSwitchedDial(&isOffline)}))
+		isOffline.Store(true)
+		request := httptest.NewRequest(http.MethodPost, "http://localhost/v1/network-change", nil)
+		request.RemoteAddr = "127.0.0.1:1234"
+		recorder := httptest.NewRecorder()
+		mux.ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusOK || !strings.Contains(recorder.Body.String(), `"connections":0`) {
+			t.Errorf("reply = %d %s, expected a status without connections", recorder.Code, recorder.Body)
 		}
 	})
 }
