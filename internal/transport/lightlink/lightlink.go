@@ -4,9 +4,11 @@
 package lightlink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/flynn/noise"
@@ -20,6 +22,9 @@ const (
 	MaxUplinkSize = 64 << 10
 	// MaxDownlinkSize is the largest message from a relay, in bytes.
 	MaxDownlinkSize = 2 << 20
+	// MaxStandbySize is the largest message from a relay to which the light node has not subscribed.
+	// It is below one full chunk, so the length of its first frame reveals a larger message.
+	MaxStandbySize = chunkSize - 1
 
 	handshakeTimeout = 10 * time.Second
 
@@ -37,6 +42,9 @@ type Conn interface {
 	// Read returns the next message, which is valid and writable until the next
 	// Read. It has no timeout. A failure closes the connection.
 	Read() ([]byte, error)
+	// SetReadLimit makes later calls of Read fail on a message of over size bytes, without reading
+	// the frame that exceeds it. 0 restores the link's own limit. It is safe for concurrent use.
+	SetReadLimit(size int)
 	// Write sends message without retaining it. It fails if the peer accepts no
 	// data for 10 s. A failure other than an oversized message closes the
 	// connection.
@@ -85,6 +93,7 @@ type encryptedConn struct {
 	remoteAddress             string
 	sendCipher, receiveCipher *noise.CipherState
 	maxReadSize, maxWriteSize int
+	readLimit                 atomic.Int32
 	// received holds the message last returned by Read. It is empty while Read waits.
 	received messageBuffer
 }
@@ -107,7 +116,7 @@ func (c *encryptedConn) Read() ([]byte, error) {
 // readChunk appends one chunk's plaintext to c.received and returns its size.
 func (c *encryptedConn) readChunk() (int, error) {
 	offset := len(c.received.data)
-	maxSize := min(c.maxReadSize-offset, chunkSize) + noisecipher.TagSize
+	maxSize := min(cmp.Or(int(c.readLimit.Load()), c.maxReadSize)-offset, chunkSize) + noisecipher.TagSize
 	if err := c.socket.readMessage(&c.received, maxSize); err != nil {
 		return 0, err
 	}
@@ -139,6 +148,8 @@ func (c *encryptedConn) Write(message []byte) error {
 	}
 	return nil
 }
+
+func (c *encryptedConn) SetReadLimit(size int) { c.readLimit.Store(int32(min(size, c.maxReadSize))) }
 
 func (c *encryptedConn) RemoteAddress() string { return c.remoteAddress }
 

@@ -66,6 +66,8 @@ func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl
 		return true, s.handleControlFrame(header, reader)
 	case header.OpCode != ws.OpBinary:
 		return false, fmt.Errorf("WebSocket message has opcode %d, expected binary", header.OpCode)
+	case header.Length > int64(maxSize):
+		return false, newOversizeError(maxSize)
 	}
 	buffer.reserve(int(min(header.Length, initialReadSize)))
 	return false, appendPayload(buffer, reader, maxSize)
