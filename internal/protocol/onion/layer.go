@@ -2,9 +2,12 @@ package onion
 
 import (
 	"crypto/ecdh"
-	"crypto/hpke"
+	"crypto/rand"
 	"fmt"
 	"slices"
+
+	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/kem"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -16,7 +19,11 @@ const (
 
 	layerInfo       = "dasnet/2 layer"
 	exporterContext = "dasnet/1 circuit key"
+
+	layerKEM = hpke.KEM_X25519_HKDF_SHA256
 )
+
+var layerSuite = hpke.NewSuite(layerKEM, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305)
 
 // Encapsulation is the public-key half of one layer: an HPKE context in base mode with
 // DHKEM(X25519), HKDF-SHA256 and ChaCha20-Poly1305. It depends only on the relay, so it can be
@@ -24,25 +31,29 @@ const (
 type Encapsulation struct {
 	RelayIndex      int
 	encapsulatedKey []byte
-	sender          *hpke.Sender
+	sender          hpke.Sealer
 }
 
 // Encapsulate agrees on a new key with the relay at relayIndex.
 func Encapsulate(network *roster.Network, relayIndex int) Encapsulation {
-	recipient, err := hpke.NewDHKEMPublicKey(network.Relays[relayIndex].OnionKey)
+	recipient, err := layerKEM.Scheme().UnmarshalBinaryPublicKey(network.Relays[relayIndex].OnionKey.Bytes())
 	requireSealed(err)
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
+	setup, err := layerSuite.NewSender(recipient, []byte(layerInfo))
+	requireSealed(err)
+	encapsulatedKey, sender, err := setup.Setup(rand.Reader)
 	requireSealed(err)
 	return Encapsulation{RelayIndex: relayIndex, encapsulatedKey: encapsulatedKey, sender: sender}
 }
 
 // sealLayer returns the encapsulated key followed by the ciphertext, and the key for the circuit's replies.
 func (e Encapsulation) sealLayer(associatedData, plaintext []byte) (sealed []byte, circuitKey [keySize]byte) {
-	ciphertext, err := e.sender.Seal(associatedData, plaintext)
+	ciphertext, err := e.sender.Seal(plaintext, associatedData)
 	requireSealed(err)
-	exported, err := e.sender.Export(exporterContext, keySize)
-	requireSealed(err)
-	return slices.Concat(e.encapsulatedKey, ciphertext), [keySize]byte(exported)
+	return slices.Concat(e.encapsulatedKey, ciphertext), *exportKey(e.sender, exporterContext)
+}
+
+func exportKey(context hpke.Context, label string) *[keySize]byte {
+	return (*[keySize]byte)(context.Export([]byte(label), keySize))
 }
 
 // requireSealed panics on an error. Only a recipient key of low order causes one, and package roster refuses those.
@@ -52,12 +63,22 @@ func requireSealed(err error) {
 	}
 }
 
-func decapsulate(key *ecdh.PrivateKey, encapsulatedKey EncapsulatedKey) (*hpke.Recipient, error) {
-	privateKey, err := hpke.NewDHKEMPrivateKey(key)
+// convertPrivateKey returns the X25519 key in a form that is safe for concurrent use.
+func convertPrivateKey(key *ecdh.PrivateKey) kem.PrivateKey {
+	converted, err := layerKEM.Scheme().UnmarshalBinaryPrivateKey(key.Bytes())
+	if err != nil {
+		panic("onion: private key is not an X25519 key: " + err.Error())
+	}
+	converted.Public() // The first call caches the public key without synchronization.
+	return converted
+}
+
+func decapsulate(key kem.PrivateKey, encapsulatedKey EncapsulatedKey) (hpke.Opener, error) {
+	setup, err := layerSuite.NewReceiver(key, []byte(layerInfo))
 	if err != nil {
 		return nil, err
 	}
-	return hpke.NewRecipient(encapsulatedKey[:], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo))
+	return setup.Setup(encapsulatedKey[:])
 }
 
 func (c *KeyCache) openLayer(associatedData, sealed []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
@@ -68,11 +89,9 @@ func (c *KeyCache) openLayer(associatedData, sealed []byte) (plaintext []byte, c
 	if err != nil {
 		return nil, circuitKey, err
 	}
-	plaintext, err = recipient.Open(associatedData, sealed[encapsulatedKeySize:])
+	plaintext, err = recipient.Open(sealed[encapsulatedKeySize:], associatedData)
 	if err != nil {
 		return nil, circuitKey, err
 	}
-	exported, err := recipient.Export(exporterContext, keySize)
-	copy(circuitKey[:], exported)
-	return plaintext, circuitKey, err
+	return plaintext, *exportKey(recipient, exporterContext), nil
 }

@@ -1,6 +1,7 @@
 package onion
 
 import (
+	"crypto/hpke"
 	"slices"
 	"testing"
 )
@@ -10,6 +11,16 @@ func requireValue[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func TestStandardLibraryOpensLayerAndExportsTheSameKey(t *testing.T) {
+	f := newFixture(t)
+	privateKey := requireValue(hpke.NewDHKEMPrivateKey(f.privateKeys[1]))
+	recipient := requireValue(hpke.NewRecipient(f.layer[:encapsulatedKeySize:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo)))
+	_, err := recipient.Open(encodeBinding(middleLabel, f.network, testRequest.Entry, testRequest.Heights), f.layer[encapsulatedKeySize:])
+	if key := MiddleKey(requireValue(recipient.Export(exporterContext, keySize))); err != nil || key != f.keys.Middle {
+		t.Errorf("crypto/hpke returned %v and key %x, expected key %x", err, key, f.keys.Middle)
+	}
 }
 
 // X25519 ignores bit 255, so only the key schedule can tell these two ephemeral keys apart.
@@ -54,8 +65,9 @@ func BenchmarkSealBothLayers(b *testing.B) {
 
 func BenchmarkOpenOneLayer(b *testing.B) {
 	f := newFixture(b)
+	keys := NewKeyCache(f.network, f.privateKeys[1], 0)
 	for b.Loop() {
-		if _, _, err := f.openMiddle(f.layer); err != nil {
+		if _, _, err := keys.OpenMiddleLayer(&f.layer, testRequest.Entry, testRequest.Heights); err != nil {
 			b.Fatal(err)
 		}
 	}

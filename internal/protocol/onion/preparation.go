@@ -2,10 +2,12 @@ package onion
 
 import (
 	"crypto/ecdh"
-	"crypto/hpke"
 	"encoding/binary"
 	"fmt"
 	"sync"
+
+	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/kem"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -27,30 +29,29 @@ type Preparation [PreparationSize]byte
 // SealPreparation returns a Preparation for the relay of middle, which forwards the key of exit.
 // It consumes neither. The entry sees the key of middle, which must therefore never seal an exit's layer.
 func SealPreparation(middle, exit Encapsulation) (preparation Preparation) {
-	key, err := middle.sender.Export(preparationContext, keySize)
-	requireSealed(err)
+	key := exportKey(middle.sender, preparationContext)
 	plaintext := append(binary.BigEndian.AppendUint16(nil, uint16(exit.RelayIndex)), exit.encapsulatedKey...)
-	newChaChaPoly((*[keySize]byte)(key)).Seal(append(preparation[:0], middle.encapsulatedKey...), encodeNonce(0), plaintext, nil)
+	newChaChaPoly(key).Seal(append(preparation[:0], middle.encapsulatedKey...), encodeNonce(0), plaintext, nil)
 	return preparation
 }
 
 // KeyCache holds a relay's HPKE contexts for layers that have not arrived yet. It is safe for concurrent use.
 type KeyCache struct {
 	network *roster.Network
-	key     *ecdh.PrivateKey
+	key     kem.PrivateKey
 	// peerCapacity is the number of keys from one peer after which its oldest is forgotten.
 	peerCapacity int
 
 	mutex      sync.Mutex
-	recipients map[EncapsulatedKey]*hpke.Recipient
+	recipients map[EncapsulatedKey]hpke.Opener
 	keysByPeer [][]EncapsulatedKey // Oldest first.
 }
 
 // NewKeyCache returns a cache of up to capacity keys for the relay that owns key.
 func NewKeyCache(network *roster.Network, key *ecdh.PrivateKey, capacity int) *KeyCache {
 	return &KeyCache{
-		network: network, key: key, peerCapacity: capacity / len(network.Relays),
-		recipients: map[EncapsulatedKey]*hpke.Recipient{}, keysByPeer: make([][]EncapsulatedKey, len(network.Relays)),
+		network: network, key: convertPrivateKey(key), peerCapacity: capacity / len(network.Relays),
+		recipients: map[EncapsulatedKey]hpke.Opener{}, keysByPeer: make([][]EncapsulatedKey, len(network.Relays)),
 	}
 }
 
@@ -69,11 +70,8 @@ func (c *KeyCache) AddPreparation(entryIndex int, preparation *Preparation) (exi
 	if err != nil {
 		return 0, exitKey, err
 	}
-	key, err := recipient.Export(preparationContext, keySize)
-	if err != nil {
-		return 0, exitKey, err
-	}
-	plaintext, err := newChaChaPoly((*[keySize]byte)(key)).Open(nil, encodeNonce(0), preparation[encapsulatedKeySize:], nil)
+	key := exportKey(recipient, preparationContext)
+	plaintext, err := newChaChaPoly(key).Open(nil, encodeNonce(0), preparation[encapsulatedKeySize:], nil)
 	if err != nil {
 		return 0, exitKey, err
 	}
@@ -93,7 +91,7 @@ func (c *KeyCache) AddKey(middleIndex int, key EncapsulatedKey) error {
 	return err
 }
 
-func (c *KeyCache) storeRecipient(peerIndex int, key EncapsulatedKey, recipient *hpke.Recipient) (isNew bool) {
+func (c *KeyCache) storeRecipient(peerIndex int, key EncapsulatedKey, recipient hpke.Opener) (isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.recipients[key] != nil {
@@ -109,7 +107,7 @@ func (c *KeyCache) storeRecipient(peerIndex int, key EncapsulatedKey, recipient 
 	return true
 }
 
-func (c *KeyCache) takeRecipient(key EncapsulatedKey) (*hpke.Recipient, error) {
+func (c *KeyCache) takeRecipient(key EncapsulatedKey) (hpke.Opener, error) {
 	c.mutex.Lock()
 	recipient := c.recipients[key]
 	delete(c.recipients, key)

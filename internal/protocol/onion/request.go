@@ -80,7 +80,7 @@ func (r *Request) Seal(network *roster.Network, middle, exit Encapsulation) (Mid
 func (l *MiddleLayer) Open(
 	network *roster.Network, key *ecdh.PrivateKey, entryIndex int, heights HeightRange,
 ) (Forward, MiddleKey, error) {
-	return (&KeyCache{network: network, key: key}).OpenMiddleLayer(l, entryIndex, heights)
+	return NewKeyCache(network, key, 0).OpenMiddleLayer(l, entryIndex, heights)
 }
 
 // OpenMiddleLayer is MiddleLayer.Open, and consumes the layer's cached key if there is one.
@@ -105,7 +105,7 @@ func (c *KeyCache) OpenMiddleLayer(l *MiddleLayer, entryIndex int, heights Heigh
 func (l *ExitLayer) Open(
 	network *roster.Network, key *ecdh.PrivateKey, middleIndex int, heights HeightRange,
 ) (Subscription, ExitKey, error) {
-	return (&KeyCache{network: network, key: key}).OpenExitLayer(l, middleIndex, heights)
+	return NewKeyCache(network, key, 0).OpenExitLayer(l, middleIndex, heights)
 }
 
 // OpenExitLayer is ExitLayer.Open, and consumes the layer's cached key if there is one.

@@ -95,7 +95,7 @@ func OpenExitUploads(key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedU
 }
 
 func openUploads(label string, key *roster.PrivateKey, uploads []ReceivedUpload) []OpenedUpload {
-	results, keys := make([]OpenedUpload, len(uploads)), &KeyCache{key: key.Onion}
+	results, keys := make([]OpenedUpload, len(uploads)), &KeyCache{key: convertPrivateKey(key.Onion)}
 	for index, upload := range uploads {
 		binding := encodeUploadBinding(label, upload.PreviousHop, upload.HeaderHash)
 		results[index].Content, _, results[index].Err = keys.openLayer(binding, upload.Layer)
