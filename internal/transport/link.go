@@ -40,6 +40,8 @@ type endpoint struct {
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
 	goroutines    sync.WaitGroup
+
+	relayWriteCount atomic.Uint64
 }
 
 // link multiplexes frames over a session, with one goroutine each to read, to

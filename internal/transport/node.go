@@ -175,8 +175,19 @@ type Statistics struct {
 	// QueuedBytes is the backlog toward roster members.
 	QueuedBytes                         int
 	MemberLinkCount, AnonymousLinkCount int
+	// RelayLinkCount is the number of open links to relays, and RelayWriteCount the socket writes on all such links so far.
+	RelayLinkCount  int
+	RelayWriteCount uint64
 	// RosterError wraps roster.ErrMismatch if more members have another network file than are connected.
 	RosterError error
+}
+
+// countWrite adds a socket write of size bytes to the statistics.
+func (l *link) countWrite(size int) {
+	l.endpoint.sentBytes.Add(uint64(size))
+	if l.peer.Role == roster.RoleRelay {
+		l.endpoint.relayWriteCount.Add(1)
+	}
 }
 
 // GetStatistics returns the current values.
@@ -184,12 +195,16 @@ func (n *Node) GetStatistics() Statistics {
 	statistics := Statistics{
 		SentBytes:          n.endpoint.sentBytes.Load(),
 		ReceivedBytes:      n.endpoint.receivedBytes.Load(),
+		RelayWriteCount:    n.endpoint.relayWriteCount.Load(),
 		AnonymousLinkCount: n.anonymous.countLinks(),
 	}
 	var mismatches []error
 	for _, p := range n.peers {
 		if l := p.link.Load(); l.isOpen() {
 			statistics.MemberLinkCount++
+			if p.id.Role == roster.RoleRelay {
+				statistics.RelayLinkCount++
+			}
 			statistics.QueuedBytes += l.getQueuedBytes()
 		} else if mismatch := p.mismatch.Load(); mismatch != nil {
 			mismatches = append(mismatches, *mismatch)

@@ -29,7 +29,7 @@ func (l *link) writeFrames() (err error) {
 			hasSentFrames = false
 			keepalive.Reset(getKeepaliveDelay())
 		case <-l.probeSignal:
-			l.endpoint.sentBytes.Add(recordOverhead)
+			l.countWrite(recordOverhead)
 			err = l.writeEmptyRecord()
 		case <-l.writeSignal:
 			for err == nil && l.hasSendableFrame() {
@@ -79,7 +79,7 @@ func (l *link) writeBatch(bufferSize int) error {
 		}
 		batchSize += len(record)
 	}
-	l.endpoint.sentBytes.Add(uint64(batchSize))
+	l.countWrite(batchSize)
 	return l.writeRecords(buffer.Bytes[:batchSize])
 }
 

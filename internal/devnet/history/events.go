@@ -145,6 +145,9 @@ type ResourceSample struct {
 	FileDescriptors int     `json:"file_descriptors,omitzero"`
 	// PeakResidentBytes is the kernel's high-water mark since the process started.
 	PeakResidentBytes int64 `json:"peak_resident_bytes,omitzero"`
+	// WriteCount counts write system calls, and SentPacketCount TCP segments, since the process started.
+	WriteCount      int64 `json:"write_count,omitzero"`
+	SentPacketCount int64 `json:"sent_packet_count,omitzero"`
 }
 
 // StageSample is the count and total duration of one stage (extend, verify,

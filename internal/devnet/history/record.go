@@ -52,6 +52,9 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Read](),
 	reflect.TypeFor[ExternalHeader](),
 	reflect.TypeFor[LostVerdicts](),
+	reflect.TypeFor[Hop](),
+	reflect.TypeFor[PeerWriteSample](),
+	reflect.TypeFor[MachineSample](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

@@ -18,13 +18,29 @@ type Process struct {
 	done    chan struct{}
 	// initialOOMKillCount is the result of readOOMKillCount before the process started.
 	initialOOMKillCount int
+	// sockets and sentPacketCount are the state of CountSentPackets.
+	sockets         SocketPackets
+	sentPacketCount int64
 }
 
 // Usage is the kernel's account of a process since it started.
 type Usage struct {
 	CPUSeconds        float64
 	PeakResidentBytes int64
+	// WriteCount is the number of write system calls, on sockets and on other descriptors.
+	WriteCount int64
 }
+
+// MachineUsage is the kernel's account of all cores.
+type MachineUsage struct {
+	CoreCount                 int
+	IdleSeconds, StealSeconds float64
+	// OwnSeconds is the CPU time of this process and its children.
+	OwnSeconds float64
+}
+
+// SocketPackets maps the inode of a TCP socket to the segments that it has sent, acknowledgements included.
+type SocketPackets map[uint32]uint32
 
 // Start runs arguments[0] with this process's environment and the entries of
 // environment ("NAME=value"). Output is appended to logPath.

@@ -26,6 +26,9 @@ type RoleCost struct {
 	MaxResidentBytes      int64 `json:"max_resident_bytes"`
 	ReceivedBytesPerBlock int64 `json:"received_bytes_per_block"`
 	SentBytesPerBlock     int64 `json:"sent_bytes_per_block"`
+	// WritesPerBlock counts write system calls, and SentPacketsPerBlock TCP segments.
+	WritesPerBlock      int64 `json:"writes_per_block"`
+	SentPacketsPerBlock int64 `json:"sent_packets_per_block"`
 	// DiskBytesPerBlock is measured before the first block leaves retention.
 	DiskBytesPerBlock int64 `json:"disk_bytes_per_block"`
 }
@@ -142,7 +145,7 @@ func (r *Report) addRoleCosts(role string, samples []history.ResourceSample, loa
 		cost.MaxResidentBytes = max(cost.MaxResidentBytes, sample.ResidentBytes, sample.PeakResidentBytes)
 	}
 	var startupSeconds, seconds float64
-	var received, sent int64
+	var received, sent, writeCount, packetCount int64
 	for _, counters := range findCounterRanges(fillCounters(samples), load.start, func(s history.ResourceSample) (seriesKey, history.Time) {
 		return seriesKey{node: s.Node, pid: s.PID}, s.Time
 	}) {
@@ -150,10 +153,14 @@ func (r *Report) addRoleCosts(role string, samples []history.ResourceSample, loa
 		seconds += counters.last.CPUSeconds - counters.baseline.CPUSeconds
 		received += counters.last.ReceivedBytes - counters.baseline.ReceivedBytes
 		sent += counters.last.SentBytes - counters.baseline.SentBytes
+		writeCount += counters.last.WriteCount - counters.baseline.WriteCount
+		packetCount += counters.last.SentPacketCount - counters.baseline.SentPacketCount
 	}
 	cost.NodeCount = len(nodes)
 	cost.ReceivedBytesPerBlock = divide(received, len(nodes)*len(load.delivered))
 	cost.SentBytesPerBlock = divide(sent, len(nodes)*len(load.delivered))
+	cost.WritesPerBlock = divide(writeCount, len(nodes)*len(load.delivered))
+	cost.SentPacketsPerBlock = divide(packetCount, len(nodes)*len(load.delivered))
 	cost.DiskBytesPerBlock = r.measureDiskPerBlock(samples, load)
 	r.Roles[role] = cost
 	r.Startup.CPUSeconds[role] = startupSeconds
@@ -169,6 +176,8 @@ func fillCounters(samples []history.ResourceSample) []history.ResourceSample {
 		sample.CPUSeconds = max(sample.CPUSeconds, latest[key].CPUSeconds)
 		sample.ReceivedBytes = max(sample.ReceivedBytes, latest[key].ReceivedBytes)
 		sample.SentBytes = max(sample.SentBytes, latest[key].SentBytes)
+		sample.WriteCount = max(sample.WriteCount, latest[key].WriteCount)
+		sample.SentPacketCount = max(sample.SentPacketCount, latest[key].SentPacketCount)
 		samples[index], latest[key] = sample, sample
 	}
 	return samples

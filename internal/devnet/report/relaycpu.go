@@ -1,7 +1,6 @@
 package report
 
 import (
-	"sort"
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
@@ -64,14 +63,14 @@ func measureRelayCPU(
 }
 
 // cpuSeries holds each process's samples of CPU time, in time order.
-type cpuSeries map[seriesKey][]history.ResourceSample
+type cpuSeries map[seriesKey]timeSeries
 
 func newRelayCPUSeries(samples []history.ResourceSample) cpuSeries {
 	series := cpuSeries{}
 	for _, sample := range samples {
 		if sample.Node.Role == history.RoleRelay && sample.CPUSeconds > 0 {
 			key := seriesKey{node: sample.Node, pid: sample.PID}
-			series[key] = append(series[key], sample)
+			series[key] = append(series[key], timePoint{sample.Time, sample.CPUSeconds})
 		}
 	}
 	return series
@@ -79,22 +78,7 @@ func newRelayCPUSeries(samples []history.ResourceSample) cpuSeries {
 
 func (series cpuSeries) sumSeconds(start, end history.Time) (seconds float64) {
 	for _, samples := range series {
-		seconds += interpolateCPUSeconds(samples, end) - interpolateCPUSeconds(samples, start)
+		seconds += samples.computeIncrease(start, end)
 	}
 	return seconds
-}
-
-// interpolateCPUSeconds returns 0 before a process's first sample, and its final value after the last.
-func interpolateCPUSeconds(samples []history.ResourceSample, at history.Time) float64 {
-	nextIndex := sort.Search(len(samples), func(index int) bool { return samples[index].Time > at })
-	if nextIndex == 0 {
-		return 0
-	}
-	previous := samples[nextIndex-1]
-	if nextIndex == len(samples) {
-		return previous.CPUSeconds
-	}
-	next := samples[nextIndex]
-	fraction := float64(at-previous.Time) / float64(next.Time-previous.Time)
-	return previous.CPUSeconds + fraction*(next.CPUSeconds-previous.CPUSeconds)
 }

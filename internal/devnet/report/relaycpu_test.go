@@ -3,21 +3,12 @@ package report
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
-	"github.com/baltra/dasnet/internal/devnet/history/historytest"
 )
 
 func TestRelayCPUComparesEachFaultWithTheWarmFaultFreeWindow(t *testing.T) {
-	builder := historytest.NewBuilder(1)
-	builder.Run.Interval = 4 * time.Second
-	for range 10 {
-		builder.SubmitHonest(0)
-	}
-	getTime := func(seconds int) history.Time {
-		return builder.Blocks[0].Scheduled.Add(time.Duration(seconds) * time.Second)
-	}
+	builder, getTime := newLoad(10)
 	addSamples := func(role string, pid int, cpuSecondsByTime map[int]float64) {
 		for seconds, cpuSeconds := range cpuSecondsByTime {
 			node := history.Node{Role: role}

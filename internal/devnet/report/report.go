@@ -35,6 +35,9 @@ type Report struct {
 	FailedReads int          `json:"failed_reads"`
 	CatchUp     CatchUp      `json:"catch_up"`
 	Stages      []Stage      `json:"stages"`
+	Hops        []Hop        `json:"hops"`
+	// HopsByHeight holds the servers' hops of each honest block.
+	HopsByHeight map[uint64][]Hop `json:"hops_by_height"`
 
 	// DeliveredBlockCount is the denominator of the servers' per-block costs.
 	DeliveredBlockCount int                 `json:"delivered_block_count"`
@@ -43,6 +46,8 @@ type Report struct {
 	Roles               map[string]RoleCost `json:"roles"`
 	Startup             Startup             `json:"startup"`
 	RelayCPU            RelayCPU            `json:"relay_cpu,omitzero"`
+	RelayPeerWrites     PeerWrites          `json:"relay_peer_writes,omitzero"`
+	Machine             Machine             `json:"machine,omitzero"`
 	// LightDialCount counts the connection attempts of all light nodes after start-up.
 	LightDialCount int64 `json:"light_dial_count"`
 
@@ -126,9 +131,16 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	}
 	faults := history.Select[history.Fault](recorded)
 	result.RelayCPU = measureRelayCPU(resources, faults, load, result.Run.Interval)
+	result.addHops(history.Select[history.Hop](recorded), observations)
+	result.Machine = measureMachine(history.Select[history.MachineSample](recorded))
+	measurementStart := result.Run.Time
 	for _, ready := range history.Select[history.Ready](recorded) {
-		result.Startup.Duration = ToMilliseconds(ready.Time.Sub(result.Run.Time))
+		result.Startup.Duration, measurementStart = ToMilliseconds(ready.Time.Sub(result.Run.Time)), ready.Time
 	}
+	if load.start != Forever {
+		measurementStart = max(load.start, result.Run.Time)
+	}
+	result.RelayPeerWrites = measurePeerWrites(history.Select[history.PeerWriteSample](recorded), measurementStart)
 	return result
 }
 

@@ -42,6 +42,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	return writeTable(output, func(table io.Writer) {
 		r.writeRoles(table)
 		r.writeStages(table)
+		r.writeHops(table)
 		r.writeMeasurements(table)
 		r.writeBehaviors(table)
 		r.writeLinkability(table)
@@ -51,10 +52,11 @@ func (r *Report) WriteSummary(output io.Writer) error {
 }
 
 func (r *Report) writeRoles(table io.Writer) {
-	heading := "\nROLE\tPROCESSES\tCPU/BLOCK (ALL)\tRECEIVED/BLOCK\tDISK/BLOCK\tPEAK RESIDENT\n"
+	heading := "\nROLE\tPROCESSES\tCPU/BLOCK (ALL)\tWRITES/BLOCK\tPACKETS/BLOCK\tRECEIVED/BLOCK\tDISK/BLOCK\tPEAK RESIDENT\n"
 	for _, role := range reportedRoles {
 		if cost := r.Roles[role]; cost.NodeCount > 0 {
-			fmt.Fprintf(table, "%s%s\t%d\t%.2f s\t%s\t%s\t%s\n", heading, role, cost.NodeCount, r.CPUSecondsPerBlock[role],
+			fmt.Fprintf(table, "%s%s\t%d\t%.2f s\t%d\t%d\t%s\t%s\t%s\n", heading, role, cost.NodeCount, r.CPUSecondsPerBlock[role],
+				cost.WritesPerBlock, cost.SentPacketsPerBlock,
 				formatBytes(cost.ReceivedBytesPerBlock), formatBytes(cost.DiskBytesPerBlock), formatBytes(cost.MaxResidentBytes))
 			heading = ""
 		}
@@ -77,6 +79,15 @@ func (r *Report) writeStages(table io.Writer) {
 	}
 }
 
+func (r *Report) writeHops(table io.Writer) {
+	if len(r.Hops) > 0 {
+		fmt.Fprintln(table, "\nFROM SUBMISSION TO\tP50\tP99\tMAX")
+	}
+	for _, hop := range r.Hops {
+		fmt.Fprintf(table, "%s: %s\t%s\t%s\t%s\n", hop.Role, hop.Stage, hop.P50, hop.P99, hop.Max)
+	}
+}
+
 func (r *Report) writeMeasurements(table io.Writer) {
 	fmt.Fprintf(table, "\nnetwork\t%d storage nodes, %d relays, %d light nodes; start-up %s\n",
 		r.Run.StorageCount, r.Run.RelayCount, r.Run.LightCount, r.Startup.Duration)
@@ -95,6 +106,14 @@ func (r *Report) writeMeasurements(table io.Writer) {
 	for _, fault := range r.RelayCPU.Faults {
 		fmt.Fprintf(table, "relay CPU\t%.1f s in the %s after %s %s at %s: %.2f x the fault-free %.1f s\n",
 			fault.Seconds, FaultWindow, fault.Action, fault.Group, fault.At, fault.Ratio, r.RelayCPU.FaultFreeSeconds)
+	}
+	if writes := r.RelayPeerWrites; writes != (PeerWrites{}) {
+		fmt.Fprintf(table, "relay writes\tper peer relay and %s: mean %.1f, worst window %.1f (at %s), worst relay %.1f\n",
+			peerWriteWindow, writes.Mean, writes.WorstWindow, writes.WorstWindowAt, writes.WorstRelay)
+	}
+	if machine := r.Machine; machine.CoreCount > 0 {
+		fmt.Fprintf(table, "machine\t%d cores: devnet %.0f%%, other processes %.0f%%, hypervisor %.0f%%, idle %.0f%%\n",
+			machine.CoreCount, 100*machine.DevnetShare, 100*machine.OtherShare, 100*machine.StealShare, 100*machine.IdleShare)
 	}
 	if r.HostCount > 1 {
 		fmt.Fprintf(table, "clock error\t%s between any two of %d hosts\n", r.ClockError, r.HostCount)

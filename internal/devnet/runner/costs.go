@@ -112,6 +112,9 @@ func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
 		for _, event := range families.listSamples(n.Node, sampled.PID(), measureDirectory(n.DataDirectory), isBoundary) {
 			r.recorder.Record(event)
 		}
+		if n.swarm == nil {
+			n.recordTrace(ctx, sampled)
+		}
 	})
 }
 

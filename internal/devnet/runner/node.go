@@ -38,6 +38,7 @@ type node struct {
 	// One goroutine at a time uses these fields.
 	state         scenario.NodeState
 	pendingEvents []scenario.Event
+	traceCursor   traceCursor
 }
 
 func (n *node) isResponsive() bool { return n.current.Load() != nil && !n.isPaused.Load() }
@@ -120,6 +121,7 @@ func (n *node) recordUsage(running *process.Process) {
 	if usage, err := running.ReadUsage(); err == nil {
 		n.runner.recorder.Record(history.ResourceSample{
 			Node: n.Node, PID: running.PID(), CPUSeconds: usage.CPUSeconds, PeakResidentBytes: usage.PeakResidentBytes,
+			WriteCount: usage.WriteCount,
 		})
 	}
 }

@@ -49,7 +49,9 @@ func (r *runner) startNetwork(ctx context.Context) error {
 	if isScheduled && !r.Start.WaitUntil(ctx, baselineOffset) {
 		return errStartupInterrupted
 	}
+	r.recordPackets()
 	r.sampleCosts(ctx, true)
+	r.recordMachineUsage()
 	if !isScheduled {
 		r.Start.Time = time.Now().Add(startDelay)
 		if err := r.Start.WriteFile(startPath); err != nil {

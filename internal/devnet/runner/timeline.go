@@ -37,7 +37,9 @@ func (r *runner) runTimeline(ctx context.Context) {
 	measurements.Wait()
 	stopSubmissions()
 	stopSampling()
+	r.recordMachineUsage()
 	r.sampleCosts(context.WithoutCancel(ctx), true)
+	r.recordPackets()
 	if r.isReaderHost() {
 		r.finishRun(ctx, rebuilds)
 	} else {

@@ -70,7 +70,7 @@ func (e *entry) announceRecord(record ledger.Record) {
 		s.outbox.enqueue(message)
 		s.scheduleFlush(now)
 		if isCertified {
-			s.sendCompleteBundle(hash)
+			e.sendCompleteBundle(s, hash)
 		}
 		if previous != nil && previous.hasDelivery {
 			s.outbox.startFlush()

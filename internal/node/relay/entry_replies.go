@@ -58,7 +58,7 @@ func (e *entry) handleReplies(middleIndex int, replies *relayproto.Replies) {
 		}
 		circuit.subscriber.getBundle(key, now).replies.Add(circuit.clientID, reply)
 		if isCertified {
-			circuit.subscriber.sendCompleteBundle(key.headerHash)
+			e.sendCompleteBundle(circuit.subscriber, key.headerHash)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (s *subscriber) scheduleFlush(now time.Time) {
 }
 
 // sendCompleteBundle writes the bundle of a certified header if every circuit that covers it has replied.
-func (s *subscriber) sendCompleteBundle(hash header.Hash) {
+func (e *entry) sendCompleteBundle(s *subscriber, hash header.Hash) {
 	index := slices.IndexFunc(s.bundles, func(bundle *replyBundle) bool {
 		return bundle.headerHash == hash && !slices.ContainsFunc(s.circuits, func(circuit *entryCircuit) bool {
 			return circuit.awaitsReply(bundle.height)
@@ -116,6 +116,7 @@ func (s *subscriber) sendCompleteBundle(hash header.Hash) {
 	if index < 0 {
 		return
 	}
+	e.runtime.RecordStage("entry", s.bundles[index].height)
 	s.queueBundle(s.bundles[index])
 	s.outbox.startFlush()
 	s.bundles = slices.Delete(s.bundles, index, index+1)

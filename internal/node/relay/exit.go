@@ -126,6 +126,7 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 	}
 	_ = group.Wait() // No function of the group fails.
 	x.pushMutex.Unlock()
+	x.runtime.RecordStage("exit", verified.Height)
 	x.runtime.ObserveStage("exit", time.Since(startedAt))
 	x.archive.storeBlock(verified, cells)
 }

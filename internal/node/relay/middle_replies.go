@@ -151,6 +151,7 @@ func (m *middle) releasePool(key poolKey) (frameCount int) {
 		frame.buffer.Release()
 	}
 	if key.isPush {
+		m.runtime.RecordStage("middle", key.height)
 		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
 	}
 	return frameCount

@@ -140,11 +140,15 @@ func (r *Relay) listTasks(acceptClients task) []task {
 func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
 
 func (r *Relay) handleRecord(record ledger.Record) {
+	if record.JointCertificate != nil {
+		r.runtime.RecordStage("certified", record.Header.Height)
+	}
 	r.middle.observeHeader(record.Header.Height)
 	r.entry.handleRecord(record)
 }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
+	r.runtime.RecordStage("verified", record.Header.Height)
 	r.voter.HandleBlock(record)
 	r.exit.pushBlock(record.Header, verified)
 }

@@ -65,6 +65,7 @@ type Runtime struct {
 	httpServer  *HTTPServer
 	managedMesh ManagedMesh
 	stages      *prometheus.HistogramVec
+	trace       trace
 }
 
 // Open checks that config.Key belongs to a member with the given role, locks
@@ -113,6 +114,7 @@ func (r *Runtime) acquireResources() (err error) {
 	r.HTTPAddress, r.Mux, r.Metrics = r.httpServer.Address(), r.httpServer.Mux, r.httpServer.Metrics
 	r.httpServer.SetLogger(r.Logger)
 	r.stages = registerStageHistogram(r.Metrics)
+	r.Mux.Handle("GET "+TraceRoute, &r.trace)
 	if r.managedMesh == nil {
 		if r.managedMesh, err = r.openTCPMesh(); err != nil {
 			return err
@@ -170,6 +172,7 @@ func (r *Runtime) Run(ctx context.Context, tasks ...func(context.Context) error)
 	r.Logger.Info("server started", "network", r.Network.Name, "listen", r.ListenAddress, "http", r.HTTPAddress)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.httpServer.Run(groupContext) })
+	group.Go(func() error { return r.sampleRelayWrites(groupContext) })
 	for _, task := range tasks {
 		group.Go(func() error {
 			if err := task(groupContext); err != nil && !errors.Is(err, groupContext.Err()) {
