@@ -24,6 +24,7 @@ func newProducerCommand() *cobra.Command {
 			return producer.Run(ctx, runtime, options)
 		})
 	registerTokenFileFlag(command, &tokenFile)
+	registerLegacyCommitmentsFlag(command, &options.LegacyCommitmentsFile)
 	registerDurationFlag(command, &options.CertifyTimeout, "certify-timeout",
 		"time after which an uncertified submission gets 503; its dispersal continues")
 	command.Flags().Var(&maxPending, "max-pending", "total `SIZE` of uncertified blocks above which submissions get 503")

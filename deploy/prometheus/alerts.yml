@@ -49,10 +49,16 @@ groups:
   - name: dasnet-gateway
     rules:
       - alert: DasnetGatewayBlockMissing
-        expr: increase(dasnet_gateway_request_duration_seconds_count{code="404"}[5m]) > 0
+        expr: increase(dasnet_gateway_request_duration_seconds_count{code="503"}[2m]) > 0
+        for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} answers 404, which is fatal to an OP node if it lasts"
+          summary: "{{ $labels.instance }} answers 503, so an OP node cannot derive the chain"
+      - alert: DasnetGatewayInvalidCommitment
+        expr: increase(dasnet_gateway_invalid_commitments_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} discarded a commitment: check the batcher and this node's network file"
 
   - name: dasnet-storage
     rules:

@@ -19,20 +19,28 @@ tests:
             exp_annotations: { summary: producer refuses blocks because it cannot write to its disk }
       - { alertname: DasnetProducerDiskFailing, eval_time: 10m }
 
-  - name: the gateway answers 404
+  - name: the gateway discards a commitment, and then lacks a block
     interval: 15s
     input_series:
-      - series: dasnet_gateway_request_duration_seconds_count{job="dasnet", instance="gateway", code="404"}
+      - series: dasnet_gateway_invalid_commitments_total{job="dasnet", instance="gateway"}
         values: 0x8 1x8
+      - series: dasnet_gateway_request_duration_seconds_count{job="dasnet", instance="gateway", code="503"}
+        values: 0x8 1+1x32
       - series: dasnet_gateway_request_duration_seconds_count{job="dasnet", instance="gateway", code="200"}
         values: 0+4x16
     alert_rule_test:
-      - { alertname: DasnetGatewayBlockMissing, eval_time: 2m }
-      - alertname: DasnetGatewayBlockMissing
+      - { alertname: DasnetGatewayInvalidCommitment, eval_time: 2m }
+      - alertname: DasnetGatewayInvalidCommitment
         eval_time: 3m
         exp_alerts:
-          - exp_labels: { job: dasnet, instance: gateway, code: "404", severity: critical }
-            exp_annotations: { summary: "gateway answers 404, which is fatal to an OP node if it lasts" }
+          - exp_labels: { job: dasnet, instance: gateway, severity: critical }
+            exp_annotations: { summary: "gateway discarded a commitment: check the batcher and this node's network file" }
+      - { alertname: DasnetGatewayBlockMissing, eval_time: 6m }
+      - alertname: DasnetGatewayBlockMissing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: gateway, code: "503", severity: critical }
+            exp_annotations: { summary: "gateway answers 503, so an OP node cannot derive the chain" }
 
   - name: a ready light node's head is frozen after an idle period
     interval: 15s

@@ -19,7 +19,8 @@ import (
 
 // Request kinds. All are open to anonymous readers.
 const (
-	KindGetHeight transport.Kind = 40 + iota
+	KindGetJointCertificate transport.Kind = 39 + iota
+	KindGetHeight
 	KindListCertified
 	KindGetEntry
 	KindGetLatest
@@ -81,7 +82,7 @@ func (r request) encode() []byte {
 	switch r.kind {
 	case KindGetHeight, KindListCertified:
 		payload = binary.BigEndian.AppendUint64(payload, r.height)
-	case KindGetEntry, KindGetHeldShards, KindReadRootList:
+	case KindGetJointCertificate, KindGetEntry, KindGetHeldShards, KindReadRootList:
 		payload = append(payload, r.hash[:]...)
 	case KindReadShard:
 		payload = append(append(payload, r.hash[:]...), byte(r.shardIndex))
@@ -100,7 +101,7 @@ func decodeRequest(kind transport.Kind, payload []byte) (request, error) {
 	switch kind {
 	case KindGetHeight, KindListCertified:
 		decoded.height = reader.ReadUint64()
-	case KindGetEntry, KindGetHeldShards, KindReadRootList:
+	case KindGetJointCertificate, KindGetEntry, KindGetHeldShards, KindReadRootList:
 		decoded.hash = reader.ReadHash()
 	case KindReadShard:
 		decoded.hash, decoded.shardIndex = reader.ReadHash(), int(reader.ReadUint8())

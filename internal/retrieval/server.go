@@ -24,6 +24,8 @@ type Source interface {
 	ListEntries(firstHeight, lastHeight uint64, limit int) []Entry
 	// GetEntry returns the known header with the given hash.
 	GetEntry(hash header.Hash) (Entry, bool)
+	// GetJointCertificate returns the joint certificate of that header, or nil.
+	GetJointCertificate(hash header.Hash) header.Certificate
 	// GetHeldShards returns a bitmap in which bit s is set if AppendHalfRows
 	// can serve shard s, from disk or from a block in memory.
 	GetHeldShards(h header.Header) uint32
@@ -41,11 +43,14 @@ type server struct{ source Source }
 func Serve(mesh transport.Mesh, source Source) {
 	s := server{source}
 	options := transport.RequestOptions{MaxSize: maxRequestSize, Public: true}
-	for kind := KindGetHeight; kind <= KindReadCells; kind++ {
+	for kind := KindGetJointCertificate; kind <= KindReadCells; kind++ {
 		mesh.HandleRequest(kind, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 			decoded, err := decodeRequest(kind, payload)
 			if err != nil {
 				return nil, err
+			}
+			if kind == KindGetJointCertificate {
+				return slices.Clone(source.GetJointCertificate(decoded.hash)), nil
 			}
 			if kind <= KindGetLatest {
 				return s.answerLookup(decoded)

@@ -1,12 +1,10 @@
-// Package altda_test runs the OP Stack's own Alt-DA client against a devnet. It
-// is a separate module so that dasnet does not depend on the OP Stack.
+// Package altda_test runs the OP Stack's Alt-DA client and derivation code against a devnet.
+// It is a separate module so that dasnet does not depend on the OP Stack.
 package altda_test
 
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,11 +13,8 @@ import (
 
 func TestOPStackClient(t *testing.T) {
 	network := startDevnet(t)
-	producer := altda.NewDAClient("http://"+network.listNodes("producer")[0].HTTP, true, false)
-	gatewayAddress := reserveAddress(t)
-	startProcess(t, network.binary, "gateway", "--network", filepath.Join(network.directory, "network.toml"), "--http", gatewayAddress)
-	waitUntil(t, "the gateway is ready", func() bool { return isReady(gatewayAddress) })
-	gateway := altda.NewDAClient("http://"+gatewayAddress, true, false)
+	gatewayAddress, _ := network.startGateway(t)
+	producer, gateway := newClient(network.getProducerAddress()), newClient(gatewayAddress)
 
 	var inputs [][]byte
 	var commitments []altda.CommitmentData
@@ -42,27 +37,10 @@ func TestOPStackClient(t *testing.T) {
 			}
 		}
 	}
-	const lastHeightByte, lastHashByte = 10, 42
-	getModified := func(byteIndices ...int) error {
-		encoded := commitments[0].Encode()
-		for _, byteIndex := range byteIndices {
-			encoded[byteIndex] ^= 0x80
-		}
-		_, err := gateway.GetInput(t.Context(), altda.NewGenericCommitment(encoded[1:]))
-		return err
-	}
-
 	t.Run("ProducerReturnsInputs", func(t *testing.T) { checkReads(t, producer) })
-	t.Run("WrongHashIsNotFound", func(t *testing.T) {
-		if err := getModified(lastHashByte); !errors.Is(err, altda.ErrNotFound) {
-			t.Errorf("error is %v, expected ErrNotFound", err)
-		}
-	})
-	t.Run("UnknownBlockIsTemporaryError", func(t *testing.T) {
-		if err := getModified(lastHeightByte, lastHashByte); err == nil || !strings.Contains(err.Error(), "503") {
-			t.Errorf("error is %v, expected status 503", err)
-		}
-	})
+	for name, address := range map[string]string{"Gateway": gatewayAddress, "Producer": network.getProducerAddress()} {
+		t.Run("DerivationPassesInvalidCommitmentsAt"+name, func(t *testing.T) { checkInvalidCommitments(t, producer, address) })
+	}
 	storage := network.listNodes("storage")
 	t.Run("GatewayReadsWithoutProducerAndOneThirdOfStorage", func(t *testing.T) {
 		killNodes(t, append(network.listNodes("producer"), storage[:len(storage)/3]...))

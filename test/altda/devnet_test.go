@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 )
@@ -26,17 +27,29 @@ type devnet struct {
 }
 
 // startDevnet builds dasnet from the enclosing checkout and runs an idle devnet.
-func startDevnet(t *testing.T) *devnet {
+func startDevnet(t *testing.T, flags ...string) *devnet {
 	network := &devnet{binary: filepath.Join(t.TempDir(), "dasnet.exe"), directory: t.TempDir()}
 	if output, err := exec.Command("go", "build", "-C", "../..", "-o", network.binary, "./cmd/dasnet").CombinedOutput(); err != nil {
 		t.Fatalf("build dasnet: %v\n%s", err, output)
 	}
-	startProcess(t, network.binary, "devnet", "--no-load", "--storage", "6", "--relays", "6", "--light", "1", "--data-dir", network.directory)
+	arguments := []string{"devnet", "--no-load", "--storage", "6", "--relays", "6", "--light", "1", "--data-dir", network.directory}
+	startProcess(t, network.binary, append(arguments, flags...)...)
 	waitUntil(t, "the devnet has written nodes.json", func() bool {
 		content, err := os.ReadFile(filepath.Join(network.directory, "nodes.json"))
 		return err == nil && json.Unmarshal(content, &network.nodes) == nil
 	})
 	return network
+}
+
+func (d *devnet) getNetworkPath() string { return filepath.Join(d.directory, "network.toml") }
+
+func (d *devnet) getProducerAddress() string { return d.listNodes("producer")[0].HTTP }
+
+func (d *devnet) startGateway(t *testing.T, flags ...string) (address string, stop func()) {
+	address = reserveAddress(t)
+	stop = startProcess(t, d.binary, append([]string{"gateway", "--network", d.getNetworkPath(), "--http", address}, flags...)...)
+	waitUntil(t, "the gateway is ready", func() bool { return isReady(address) })
+	return address, stop
 }
 
 func (d *devnet) listNodes(role string) (nodes []node) {
@@ -48,21 +61,30 @@ func (d *devnet) listNodes(role string) (nodes []node) {
 	return nodes
 }
 
-// startProcess runs a command until the test ends and logs its output on failure.
-func startProcess(t *testing.T, binary string, arguments ...string) {
+// startProcess runs a command until stop is called or the test ends, and logs its output on failure.
+func startProcess(t *testing.T, binary string, arguments ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.WaitDelay = 30 * time.Second
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
-	t.Cleanup(func() {
+	waitForExit := sync.OnceValue(func() error {
 		cancel()
-		if err := command.Wait(); t.Failed() {
-			t.Logf("dasnet %s ended with %v:\n%s", arguments[0], err, &output)
+		return command.Wait()
+	})
+	t.Cleanup(func() {
+		if err := waitForExit(); t.Failed() {
+			t.Logf("%s ended with %v:\n%s", command, err, &output)
 		}
 	})
-	if err := command.Start(); err != nil {
+	requireNoError(t, command.Start())
+	return func() { _ = waitForExit() }
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
 	}
 }

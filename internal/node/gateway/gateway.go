@@ -4,25 +4,33 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// Route is the http.ServeMux pattern for the result of NewHandler.
-const Route = "GET /get/{commitment}"
+const (
+	// Route is the http.ServeMux pattern for the result of NewHandler.
+	Route       = routePrefix + "{commitment}"
+	routePrefix = "GET /get/"
+)
 
 const (
 	// maxRequestCount bounds the requests whose block is not yet rebuilt.
@@ -36,56 +44,102 @@ const (
 	queueTimeout = 30 * time.Second
 )
 
-// errAbsent is the only error answered with 404, which is fatal to an OP node
-// if it lasts.
-var errAbsent = errors.New("commitment refers to no retained block")
+// errNotHexadecimal is an error of the HTTP client, which no transaction on the base chain can cause.
+var errNotHexadecimal = errors.New("commitment is not hexadecimal")
+
+// HandlerConfig holds the inputs of NewHandler.
+type HandlerConfig struct {
+	Network *roster.Network
+	Fetcher *retrieval.Fetcher
+	Logger  *slog.Logger
+	// LegacyCommitmentsFile is the path of the list that Network pins, if any.
+	LegacyCommitmentsFile string
+}
 
 type handler struct {
-	fetcher                 *retrieval.Fetcher
+	HandlerConfig
+	legacyList              altda.LegacyList
+	invalidCount            prometheus.Counter
 	requests, decodingBytes *semaphore.Weighted
 	bufferedBytes           *service.Budget
 }
 
-// NewHandler returns the handler of Route, which reads through fetcher.
-func NewHandler(fetcher *retrieval.Fetcher, metrics prometheus.Registerer) http.Handler {
+// NewHandler returns the handler of Route, which the caller adds to server.
+func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler, error) {
+	h, err := newHandler(config)
+	if err != nil {
+		return nil, err
+	}
+	// A batcher can post megabytes as a commitment, and op-node would retry a 431 forever.
+	server.TruncateRequestTargets(routePrefix, len("0x")+2*(altda.MaxSize+1))
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})
-	metrics.MustRegister(durations)
-	// An alert sees the first 404 only as an increase from an existing sample.
-	durations.WithLabelValues(strconv.Itoa(http.StatusNotFound))
-	return promhttp.InstrumentHandlerDuration(durations, newHandler(fetcher))
+	server.Metrics.MustRegister(durations, h.invalidCount)
+	return promhttp.InstrumentHandlerDuration(durations, h), nil
 }
 
-func newHandler(fetcher *retrieval.Fetcher) *handler {
+func newHandler(config HandlerConfig) (*handler, error) {
+	legacyList, err := altda.LoadLegacyList(config.Network, config.LegacyCommitmentsFile)
+	if err != nil {
+		return nil, err
+	}
+	if legacyList == nil {
+		config.Logger.Warn("the network file does not set legacy_commitments, so an invalid 43-byte commitment can halt a rollup")
+	}
 	return &handler{
-		fetcher:       fetcher,
+		HandlerConfig: config,
+		legacyList:    legacyList,
+		invalidCount: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_gateway_invalid_commitments_total", Help: "Alt-DA reads answered with an empty payload.",
+		}),
 		requests:      semaphore.NewWeighted(maxRequestCount),
 		decodingBytes: semaphore.NewWeighted(maxDecodingBytes),
 		bufferedBytes: service.NewBudget(maxBufferedBytes),
-	}
+	}, nil
 }
 
+// WriteEmptyReply sends a reply without a body, with reason in its Dasnet-Error header. The OP
+// Stack's client does not close the body of an error reply, so each would leak a connection.
+func WriteEmptyReply(writer http.ResponseWriter, statusCode int, reason error) {
+	const maxReasonLength = 1024
+	text := strings.Map(func(character rune) rune {
+		if character < ' ' || character > '~' {
+			return '?'
+		}
+		return character
+	}, reason.Error())
+	writer.Header().Set("Dasnet-Error", text[:min(len(text), maxReasonLength)])
+	writer.Header().Set("Content-Length", "0")
+	writer.WriteHeader(statusCode)
+}
+
+// ServeHTTP gives each commitment only one answer other than 503. No status makes op-node skip a
+// commitment, but it discards an empty payload, and no block is empty.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	commitment, err := parseCommitment(request.PathValue("commitment"))
-	if err != nil {
-		http.Error(writer, "invalid commitment: "+err.Error(), http.StatusBadRequest)
-		return
-	}
-	switch err := h.sendBlock(request.Context(), writer, commitment); {
-	case errors.Is(err, errAbsent):
-		http.Error(writer, err.Error(), http.StatusNotFound)
+	writer.Header().Set("Connection", "close") // Only a connection's first target may have any length.
+	switch err := h.sendBlock(request.Context(), writer, request.PathValue("commitment")); {
+	case errors.Is(err, altda.ErrInvalid):
+		h.invalidCount.Inc()
+		h.Logger.Warn("answered with an empty payload", "error", err)
+		WriteEmptyReply(writer, http.StatusOK, err)
+	case errors.Is(err, errNotHexadecimal):
+		WriteEmptyReply(writer, http.StatusBadRequest, err)
 	case err != nil:
 		writer.Header().Set("Retry-After", "1")
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		WriteEmptyReply(writer, http.StatusServiceUnavailable, err)
 	}
 }
 
 // sendBlock writes nothing if it returns an error.
-func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, commitment Commitment) error {
+func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, commitment string) error {
+	reference, err := h.verifyCommitment(commitment)
+	if err != nil {
+		return err
+	}
 	lease := h.bufferedBytes.NewLease()
 	defer lease.Release()
-	block, err := h.readBlock(ctx, commitment, lease)
+	block, err := h.readBlock(ctx, reference, lease)
 	if err != nil {
 		return err
 	}
@@ -104,12 +158,12 @@ func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, com
 }
 
 // readBlock grows lease to the length of the block.
-func (h *handler) readBlock(ctx context.Context, commitment Commitment, lease *service.Lease) ([]byte, error) {
+func (h *handler) readBlock(ctx context.Context, reference blockReference, lease *service.Lease) ([]byte, error) {
 	if !h.requests.TryAcquire(1) {
 		return nil, fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
 	}
 	defer h.requests.Release(1)
-	certified, err := h.findHeader(ctx, commitment)
+	certified, err := h.findHeader(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
@@ -123,31 +177,35 @@ func (h *handler) readBlock(ctx context.Context, commitment Commitment, lease *s
 		return nil, fmt.Errorf("overloaded: wait for decoding memory: %w", err)
 	}
 	defer h.decodingBytes.Release(int64(length))
-	return h.fetcher.FetchBlock(ctx, certified)
+	return h.Fetcher.FetchBlock(ctx, certified)
 }
 
-// findHeader returns errAbsent only if the height is pruned, or if a certified header contradicts
-// the commitment and both storage nodes and relays deny knowing a matching one. An unknown height
-// may be one that storage nodes are recovering.
-func (h *handler) findHeader(ctx context.Context, commitment Commitment) (header.Header, error) {
-	entry, hashErr := h.fetcher.WithRelayMajority().FindByHash(ctx, commitment.HeaderHash)
-	var heightErr error
-	if hashErr != nil {
-		entry, heightErr = h.fetcher.FindByHeight(ctx, commitment.Height)
+// blockReference is a commitment that is not invalid.
+type blockReference struct {
+	altda.BlockID
+	header *header.Header // nil for a legacy commitment
+}
+
+// verifyCommitment takes hexadecimal text, with or without "0x", and contacts no server.
+func (h *handler) verifyCommitment(text string) (blockReference, error) {
+	commitment, err := hex.DecodeString(strings.TrimPrefix(text, "0x"))
+	if err != nil {
+		return blockReference{}, fmt.Errorf("%w: %w", errNotHexadecimal, err)
 	}
-	found := Commitment{entry.Header.Height, entry.Header.Hash()}
-	switch {
-	case errors.Is(heightErr, retrieval.ErrPruned):
-		return header.Header{}, fmt.Errorf("%w: %w", errAbsent, heightErr)
-	case errors.Is(heightErr, retrieval.ErrNotFound):
-		return header.Header{}, fmt.Errorf("storage nodes currently know no header at height %d", commitment.Height)
-	case heightErr != nil:
-		return header.Header{}, heightErr
-	case found == commitment:
-		return entry.Header, nil
-	case hashErr == nil, errors.Is(hashErr, retrieval.ErrNotFound):
-		return header.Header{}, fmt.Errorf("%w: height %d has header %s", errAbsent, found.Height, found.HeaderHash)
-	default:
-		return header.Header{}, hashErr
+	if id, isLegacy := altda.DecodeLegacy(commitment); isLegacy {
+		return blockReference{BlockID: id}, h.legacyList.Check(id)
 	}
+	certified, err := altda.Verify(h.Network, commitment)
+	return blockReference{altda.GetBlockID(certified), &certified}, err
+}
+
+func (h *handler) findHeader(ctx context.Context, reference blockReference) (header.Header, error) {
+	if reference.header != nil {
+		return *reference.header, nil
+	}
+	entry, err := h.Fetcher.FindByHash(ctx, reference.Hash)
+	if err == nil && entry.Header.Height != reference.Height {
+		err = fmt.Errorf("header %s has height %d, expected %d", reference.Hash, entry.Header.Height, reference.Height)
+	}
+	return entry.Header, err
 }

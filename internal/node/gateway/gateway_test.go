@@ -2,21 +2,25 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/hex"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
@@ -24,14 +28,23 @@ import (
 
 type getFunc func(path string) *httptest.ResponseRecorder
 
-func newMux(cluster *retrievaltest.Cluster) *http.ServeMux {
+func newTestHandler(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConfig) *handler {
+	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewFetcher(), slog.New(slog.DiscardHandler)
+	h, err := newHandler(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
+func newMux(h *handler) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle(Route, NewHandler(cluster.NewFetcher(), prometheus.NewRegistry()))
+	mux.Handle(Route, h)
 	return mux
 }
 
-func newGateway(cluster *retrievaltest.Cluster) getFunc {
-	mux := newMux(cluster)
+func newGateway(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConfig) getFunc {
+	mux := newMux(newTestHandler(t, cluster, config))
 	return func(path string) *httptest.ResponseRecorder {
 		recorder := httptest.NewRecorder()
 		mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
@@ -39,57 +52,102 @@ func newGateway(cluster *retrievaltest.Cluster) getFunc {
 	}
 }
 
-func formatPath(height uint64, hash header.Hash) string {
-	return fmt.Sprintf("/get/0x%x", Commitment{height, hash}.Encode())
+func encodeCommitment(t *testing.T, cluster *retrievaltest.Cluster, h header.Header) []byte {
+	return altda.Encode(h, headertest.CertifyJoint(t, cluster.Network, cluster.Keys, h.Hash()))
 }
 
-func TestStatusIs404OnlyIfBlockCannotExist(t *testing.T) {
-	cluster := retrievaltest.NewCluster(t, 6)
-	data := retrievaltest.GenerateData(1, 70_001)
-	pruned := cluster.AddBlock(1, []byte("pruned"))
-	certified := cluster.AddBlock(3, data)
-	uncertified := cluster.AddUncertifiedSquare(4, cluster.ExtendData([]byte("uncertified")))
-	cluster.PruneThrough(1)
-	get, validPath := newGateway(cluster), formatPath(3, certified.Hash())
-	for name, test := range map[string]struct {
-		path     string
-		expected int
-	}{
-		"certified block":            {validPath, http.StatusOK},
-		"unknown query parameters":   {validPath + "?l1_inclusion_block_number=5&x", http.StatusOK},
-		"pruned block":               {formatPath(1, pruned.Hash()), http.StatusNotFound},
-		"other hash at the height":   {formatPath(3, header.Hash{1}), http.StatusNotFound},
-		"other height for the hash":  {formatPath(2, certified.Hash()), http.StatusNotFound},
-		"lost height below the head": {formatPath(2, header.Hash{1}), http.StatusServiceUnavailable},
-		"uncertified block":          {formatPath(4, uncertified.Hash()), http.StatusServiceUnavailable},
-		"future height":              {formatPath(9, header.Hash{1}), http.StatusServiceUnavailable},
-		"not hexadecimal":            {"/get/0xzz", http.StatusBadRequest},
-		"truncated":                  {validPath[:len(validPath)-2], http.StatusBadRequest},
-		"Keccak commitment":          {"/get/0x" + strings.Repeat("00", 33), http.StatusBadRequest},
-	} {
-		reply := get(test.path)
-		if reply.Code != test.expected || reply.Code == http.StatusOK && !bytes.Equal(reply.Body.Bytes(), data) {
-			t.Errorf("%s: reply is %d %.200q, expected status %d", name, reply.Code, reply.Body, test.expected)
-		}
+func formatPath(t *testing.T, cluster *retrievaltest.Cluster, h header.Header) string {
+	return fmt.Sprintf("/get/0x%x", encodeCommitment(t, cluster, h))
+}
+
+func formatLegacyPath(height uint64, hash header.Hash) string {
+	return fmt.Sprintf("/get/0x016401%016x%s", height, hash)
+}
+
+// requireReply also requires a reason exactly if the body is empty.
+func (get getFunc) requireReply(t *testing.T, path string, expectedStatus int, expectedBody string) {
+	t.Helper()
+	reply := get(path)
+	reason := reply.Header().Get("Dasnet-Error")
+	if reply.Code != expectedStatus || reply.Body.String() != expectedBody || (reason == "") == (expectedBody == "") {
+		t.Errorf("reply to %.100s is %d %.40q with reason %q, expected %d %.40q", path, reply.Code, reply.Body, reason, expectedStatus, expectedBody)
 	}
 }
 
-func TestStorageNodesWithOldDisksCannotEstablishAbsence(t *testing.T) {
+func TestValidCommitmentIsAnsweredWithItsBlockOr503(t *testing.T) {
 	cluster := retrievaltest.NewCluster(t, 6)
-	acknowledged := cluster.AddBlock(1, []byte("acknowledged"))
-	cluster.AddBlock(1, []byte("certified by nodes with old disks"))
-	cluster.SetLostHeader(acknowledged)
-	cluster.SetFault(retrievaltest.FaultCrashed, cluster.Servers...)
-	cluster.SetFault(retrievaltest.FaultOldDisk, cluster.Storage[2:]...)
-	if reply := newGateway(cluster)(formatPath(1, acknowledged.Hash())); reply.Code != http.StatusServiceUnavailable {
-		t.Errorf("reply is %d %q, expected status 503", reply.Code, reply.Body)
+	data := retrievaltest.GenerateData(1, 70_001)
+	get, path := newGateway(t, cluster, HandlerConfig{}), formatPath(t, cluster, cluster.AddBlock(1, data))
+	get.requireReply(t, path+"?l1_inclusion_block_number=5&x", http.StatusOK, string(data))
+	cluster.Network.MaxBlockSize = 1
+	get.requireReply(t, path, http.StatusOK, string(data))
+	cluster.Network.Epoch++
+	get.requireReply(t, path, http.StatusServiceUnavailable, "")
+	cluster.Network.Epoch--
+	cluster.PruneThrough(1)
+	get.requireReply(t, path, http.StatusServiceUnavailable, "")
+	get.requireReply(t, "/get/0xzz", http.StatusBadRequest, "")
+}
+
+func TestInvalidCommitmentStaysEmptyWhateverServersKnow(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	get := newGateway(t, cluster, HandlerConfig{})
+	signed := cluster.AddUncertifiedSquare(1, cluster.ExtendData([]byte("certified after it was posted")))
+	storageOnly := altda.Encode(signed, headertest.Certify(t, cluster.Network, cluster.Keys, signed.Hash()))
+	for _, changeNetwork := range []func(){
+		func() {},
+		func() { cluster.CertifyHeader(signed) },
+		func() { cluster.PruneThrough(1) },
+		func() { cluster.SetFault(retrievaltest.FaultCrashed, cluster.Servers...) },
+	} {
+		changeNetwork()
+		get.requireReply(t, formatLegacyPath(1, signed.Hash()), http.StatusOK, "")
+		get.requireReply(t, fmt.Sprintf("/get/0x%x", storageOnly), http.StatusOK, "")
+	}
+	if replyBytes := cluster.ReplyBytes.Load(); replyBytes != 0 {
+		t.Errorf("servers sent %d bytes, expected an offline decision", replyBytes)
+	}
+}
+
+func TestLegacyCommitmentsFollowThePinnedList(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	listed := formatLegacyPath(1, cluster.AddBlock(1, []byte("listed")).Hash())
+	unlistedHash := cluster.AddBlock(2, []byte("unlisted")).Hash()
+	unlisted := formatLegacyPath(2, unlistedHash)
+	absent := []string{formatLegacyPath(1, header.Hash{1}), formatLegacyPath(1, unlistedHash), formatLegacyPath(9, header.Hash{1})}
+
+	cluster.Network.LegacyCommitments = ""
+	unpinned := newGateway(t, cluster, HandlerConfig{})
+	content, listPath := "0x01"+strings.TrimPrefix(listed, "/get/0x")+"\r\n", filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(listPath, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Network.LegacyCommitments = fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	pinned := newGateway(t, cluster, HandlerConfig{LegacyCommitmentsFile: listPath})
+
+	unpinned.requireReply(t, unlisted, http.StatusOK, "unlisted")
+	pinned.requireReply(t, unlisted, http.StatusOK, "")
+	pinned.requireReply(t, listed, http.StatusOK, "listed")
+	for _, path := range absent {
+		unpinned.requireReply(t, path, http.StatusServiceUnavailable, "")
+		pinned.requireReply(t, path, http.StatusOK, "")
+	}
+	cluster.PruneThrough(2)
+	pinned.requireReply(t, listed, http.StatusServiceUnavailable, "")
+	pinned.requireReply(t, absent[0], http.StatusOK, "")
+
+	cluster.Network.LegacyCommitments = strings.Repeat("0", 64)
+	for path, expected := range map[string]string{"": "--legacy-commitments", listPath: "SHA-256 digest", "gateway.go": "gateway.go:1:"} {
+		if _, err := altda.LoadLegacyList(cluster.Network, path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for list %q is %v, expected %q", path, err, expected)
+		}
 	}
 }
 
 func TestFailureOfEveryServerIs503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := retrievaltest.NewCluster(t, 6)
-		get, path := newGateway(cluster), formatPath(1, cluster.AddBlock(1, []byte("block")).Hash())
+		get, path := newGateway(t, cluster, HandlerConfig{}), formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
 		for _, fault := range []retrievaltest.Fault{retrievaltest.FaultCrashed, retrievaltest.FaultStalled, retrievaltest.FaultCorrupt, retrievaltest.FaultEmptyDisk} {
 			cluster.SetFault(fault, cluster.Servers...)
 			if reply := get(path); reply.Code != http.StatusServiceUnavailable {
@@ -102,14 +160,14 @@ func TestFailureOfEveryServerIs503(t *testing.T) {
 func TestOverloadIsRefusedAndEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := retrievaltest.NewCluster(t, 6)
-		get, path := newGateway(cluster), formatPath(1, cluster.AddBlock(1, []byte("block")).Hash())
+		get, path := newGateway(t, cluster, HandlerConfig{}), formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
 		cluster.SetFault(retrievaltest.FaultPaused, cluster.Servers...)
 		var requests sync.WaitGroup
 		for range maxRequestCount {
 			requests.Go(func() { get(path) })
 		}
 		synctest.Wait()
-		if reply := get(path); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "overloaded") {
+		if reply := get(path); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Header().Get("Dasnet-Error"), "overloaded") {
 			t.Errorf("reply is %d %q, expected an overload refusal", reply.Code, reply.Body)
 		}
 		requests.Wait()
@@ -138,12 +196,10 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := retrievaltest.NewCluster(t, 6)
 		data := retrievaltest.GenerateData(1, 512<<10)
-		path := formatPath(1, cluster.AddBlock(1, data).Hash())
-		limited := newHandler(cluster.NewFetcher())
+		path := formatPath(t, cluster, cluster.AddBlock(1, data))
+		limited := newTestHandler(t, cluster, HandlerConfig{})
 		limited.bufferedBytes = service.NewBudget(8 * len(data))
-		mux := http.NewServeMux()
-		mux.Handle(Route, limited)
-		server := servicetest.NewMemoryServer(t, mux)
+		server := servicetest.NewMemoryServer(t, newMux(limited))
 
 		var slowClient sync.WaitGroup
 		defer slowClient.Wait()
@@ -165,29 +221,12 @@ func TestReadOverSlowLinksSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const megabit, recordSize = 1_000_000 / 8, 64 << 10
 		cluster := retrievaltest.NewCluster(t, 12)
-		server := servicetest.NewMemoryServer(t, newMux(cluster))
+		server := servicetest.NewMemoryServer(t, newMux(newTestHandler(t, cluster, HandlerConfig{})))
 		for length, downlinkRate := range map[int]rate.Limit{8 << 20: 2 * megabit, 1 << 20: megabit} {
 			cluster.Downlink = rate.NewLimiter(downlinkRate, recordSize)
 			data := retrievaltest.GenerateData(1, length)
 			height := uint64(length >> 20)
-			requireDownload(t, server, formatPath(height, cluster.AddBlock(height, data).Hash()), megabit, data)
-		}
-	})
-}
-
-func TestCommitmentEncoding(t *testing.T) {
-	expected := "0164010000000000000007ab" + strings.Repeat("00", 31)
-	if actual := hex.EncodeToString(Commitment{7, header.Hash{0xab}}.Encode()); actual != expected {
-		t.Errorf("commitment is %s, expected %s", actual, expected)
-	}
-}
-
-func FuzzParseCommitment(f *testing.F) {
-	f.Add(fmt.Sprintf("0x%x", Commitment{7, header.Hash{0xab}}.Encode()))
-	f.Fuzz(func(t *testing.T, text string) {
-		commitment, err := parseCommitment(text)
-		if actual := hex.EncodeToString(commitment.Encode()); err == nil && !strings.EqualFold(actual, strings.TrimPrefix(text, "0x")) {
-			t.Fatalf("%q encodes to %s", text, actual)
+			requireDownload(t, server, formatPath(t, cluster, cluster.AddBlock(height, data)), megabit, data)
 		}
 	})
 }

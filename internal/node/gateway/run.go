@@ -6,16 +6,22 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Run serves Route, metrics and health routes on httpAddress until ctx ends. It
+// Options configures a gateway. The zero value is valid.
+type Options struct {
+	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
+	LegacyCommitmentsFile string
+}
+
+// Run serves Route, metrics and health routes on config.HTTPAddress until ctx ends. It
 // reads from storage nodes and relays, and needs no key and no disk.
-func Run(ctx context.Context, network *roster.Network, httpAddress string, logger *slog.Logger) error {
-	server, err := service.NewHTTPServer(httpAddress)
+func Run(ctx context.Context, config service.Config, options Options) error {
+	network, logger := config.Network, config.Logger
+	server, err := service.NewHTTPServer(config.HTTPAddress)
 	if err != nil {
 		return err
 	}
@@ -24,7 +30,13 @@ func Run(ctx context.Context, network *roster.Network, httpAddress string, logge
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
 	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
-	server.Mux.Handle(Route, NewHandler(fetcher, server.Metrics))
+	reads, err := NewHandler(server, HandlerConfig{
+		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+	})
+	if err != nil {
+		return err
+	}
+	server.Mux.Handle(Route, reads)
 
 	var group sync.WaitGroup
 	defer group.Wait()

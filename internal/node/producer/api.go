@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -35,6 +36,7 @@ var (
 	errRateLimit    = &apiError{http.StatusServiceUnavailable, "rate_limit", "the network's rate limit is exceeded"}
 	errOverloaded   = &apiError{http.StatusServiceUnavailable, "overloaded", "producer is overloaded"}
 	errTimeout      = &apiError{http.StatusServiceUnavailable, "timeout", "block was not certified in time"}
+	errRelayTimeout = &apiError{http.StatusServiceUnavailable, "relay_timeout", "block got no joint certificate in time"}
 	errDisk         = &apiError{http.StatusServiceUnavailable, "disk", "cannot persist the block"}
 	errAbandoned    = &apiError{http.StatusServiceUnavailable, "abandoned", "block was abandoned and must be submitted again"}
 	errUnavailable  = &apiError{http.StatusServiceUnavailable, "unavailable", "unavailable"}
@@ -46,8 +48,7 @@ var (
 // and returns the block that the error is about, if any.
 type apiHandler func(http.ResponseWriter, *http.Request) (blockID, error)
 
-func (p *producer) registerRoutes() {
-	reads := gateway.NewHandler(p.fetcher, p.runtime.Metrics)
+func (p *producer) registerRoutes(reads http.Handler) {
 	for pattern, handler := range map[string]apiHandler{
 		"POST /v1/blocks":         p.handleSubmit,
 		"GET /v1/blocks/{height}": p.handleStatus,
@@ -68,33 +69,24 @@ func (p *producer) registerRoutes() {
 func (p *producer) wrapHandler(handler apiHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := authorizeRequest(request, p.options.Token); err != nil {
-			p.writeError(writer, blockID{}, err)
+			p.writeError(writer, request, blockID{}, err)
 			return
 		}
 		if id, err := handler(writer, request); err != nil {
-			p.writeError(writer, id, err)
+			p.writeError(writer, request, id, err)
 		}
 	}
 }
 
 func (p *producer) handleSubmit(writer http.ResponseWriter, request *http.Request) (blockID, error) {
-	id, err := p.submitRequest(writer, request)
+	id, err := p.submitRequest(writer, request, nil)
 	if err == nil {
 		service.WriteJSON(writer, http.StatusOK, id)
 	}
 	return id, err
 }
 
-func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) (blockID, error) {
-	id, err := p.submitRequest(writer, request)
-	if err == nil {
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = writer.Write(gateway.Commitment{Height: id.Height, HeaderHash: id.Hash}.Encode())
-	}
-	return id, err
-}
-
-func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Request) (blockID, error) {
+func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Request, prepareReply prepareReplyFunc) (blockID, error) {
 	key, err := parseIdempotencyKey(request.Header)
 	if err != nil {
 		return blockID{}, err
@@ -104,6 +96,7 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 		declaredLength:  request.ContentLength,
 		setReadDeadline: http.NewResponseController(writer).SetReadDeadline,
 		key:             key,
+		prepareReply:    prepareReply,
 	})
 	if errors.Is(err, errTimeout) {
 		network := p.runtime.Network
@@ -141,7 +134,7 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 	return blockID{}, err
 }
 
-func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error) {
+func (p *producer) writeError(writer http.ResponseWriter, request *http.Request, id blockID, err error) {
 	class, found := errors.AsType[*apiError](err)
 	if !found {
 		class = errUnavailable
@@ -155,6 +148,10 @@ func (p *producer) writeError(writer http.ResponseWriter, id blockID, err error)
 		writer.Header().Set("Retry-After", strconv.Itoa(getRetrySeconds(err)))
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if isAltDA := !strings.HasPrefix(request.URL.Path, "/v1/"); isAltDA {
+		gateway.WriteEmptyReply(writer, class.status, err)
+		return
 	}
 	service.WriteJSON(writer, class.status, struct {
 		blockID

@@ -144,7 +144,7 @@ func TestCountersOfAlertsStartAtZero(t *testing.T) {
 	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
 		metrics := f.sendRequest(newRequest(http.MethodGet, "/metrics", nil), http.StatusOK).recorder.Body.String()
 		for _, sample := range []string{
-			`dasnet_dropped_total{reason="api_disk"} 0`, `dasnet_gateway_request_duration_seconds_count{code="404"} 0`,
+			`dasnet_dropped_total{reason="api_disk"} 0`, `dasnet_gateway_invalid_commitments_total 0`,
 		} {
 			if !strings.Contains(metrics, sample) {
 				t.Errorf("/metrics lacks %s", sample)

@@ -44,7 +44,7 @@ func BenchmarkSubmit8MiB(b *testing.B) {
 	var durations []time.Duration
 	for b.Loop() {
 		start := time.Now()
-		response, err := http.Post("http://"+p.runtime.HTTPAddress+"/put", "", bytes.NewReader(data))
+		response, err := http.Post("http://"+p.runtime.HTTPAddress+"/v1/blocks", "", bytes.NewReader(data))
 		if err != nil || response.StatusCode != http.StatusOK {
 			b.Fatalf("response is %v and error is %v", response, err)
 		}

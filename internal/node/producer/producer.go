@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -44,6 +45,8 @@ type Options struct {
 	// MaxPendingBytes bounds the total length of the blocks that are being
 	// received or await a certificate. Further submissions get 503.
 	MaxPendingBytes int
+	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
+	LegacyCommitmentsFile string
 }
 
 // disperser is implemented by dispersal.Sender. It does not retain the square.
@@ -114,7 +117,13 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 	}
 	p.sequencer.TryAcquire(1)
 	p.registerMetrics()
-	p.registerRoutes()
+	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
+		Network: runtime.Network, Fetcher: p.fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.registerRoutes(reads)
 	return p, nil
 }
 

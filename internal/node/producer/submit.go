@@ -32,6 +32,9 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		request.setReadDeadline = func(time.Time) error { return nil }
 		return p.submitBlock(certifyCtx, request)
 	}
+	if err == nil && request.prepareReply != nil {
+		err = request.prepareReply(certifyCtx, block.header)
+	}
 	if err == nil && ctx.Err() == nil {
 		p.pending.markDelivered(block)
 	}

@@ -18,6 +18,7 @@ const uploadChunkSize = 512 << 10
 
 // submission is a request to add a block.
 type submission struct {
+	prepareReply    prepareReplyFunc // optional
 	body            io.Reader
 	declaredLength  int64 // -1 if unknown
 	setReadDeadline func(time.Time) error

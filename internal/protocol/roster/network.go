@@ -41,7 +41,13 @@ const (
 	DefaultBurstSize         = 48 << 20
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ._-]{0,63}$`)
+// NoLegacyCommitments is the value of Network.LegacyCommitments for a new network.
+const NoLegacyCommitments = "none"
+
+var (
+	namePattern              = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ._-]{0,63}$`)
+	legacyCommitmentsPattern = regexp.MustCompile(`^(|` + NoLegacyCommitments + `|[0-9a-f]{64})$`)
+)
 
 // Network is a validated roster with its parameters. Only NewNetwork,
 // ParseNetwork and LoadNetwork return a usable one. It is immutable and may be
@@ -59,6 +65,10 @@ type Network struct {
 	BurstBlockCount   int
 	MaxBytesPerSecond int64
 	BurstSize         int64 // at least MaxBlockSize
+
+	// LegacyCommitments is the hexadecimal SHA-256 digest of the list of valid Alt-DA commitments
+	// of version 1, NoLegacyCommitments, or empty if the operators have not fixed that list.
+	LegacyCommitments string
 
 	Producer        Member
 	Storage, Relays []Member
@@ -95,6 +105,7 @@ func NewNetwork(parameters Parameters, members []Member) (*Network, error) {
 		BurstBlockCount:   cmp.Or(parameters.BurstBlockCount, DefaultBurstBlockCount),
 		MaxBytesPerSecond: cmp.Or(parameters.MaxBytesPerSecond, DefaultMaxBytesPerSecond),
 		BurstSize:         cmp.Or(parameters.BurstSize, DefaultBurstSize),
+		LegacyCommitments: NoLegacyCommitments,
 	}
 	if err := network.initialize(members); err != nil {
 		return nil, err
@@ -127,6 +138,9 @@ func (n *Network) validateParameters() error {
 	case n.MaxBlockSize < 1 || n.MaxBlockSize > DefaultMaxBlockSize:
 		return fmt.Errorf("max_block_size %s out of range [1B, %s]",
 			tomlfile.Size(n.MaxBlockSize), tomlfile.Size(DefaultMaxBlockSize))
+	case !legacyCommitmentsPattern.MatchString(n.LegacyCommitments):
+		return fmt.Errorf("invalid legacy_commitments %.80q: expected %q or 64 lowercase hexadecimal digits",
+			n.LegacyCommitments, NoLegacyCommitments)
 	case n.Retention < time.Second:
 		return fmt.Errorf("retention %s is below the minimum of 1s", n.Retention)
 	case n.MinBlockInterval < time.Millisecond:

@@ -22,6 +22,7 @@ type networkFile struct {
 	BurstBlockCount   *int               `toml:"burst_block_count"`
 	MaxBytesPerSecond *tomlfile.Size     `toml:"max_bytes_per_second"`
 	BurstSize         *tomlfile.Size     `toml:"burst_size"`
+	LegacyCommitments string             `toml:"legacy_commitments,omitempty"`
 	Producer          *memberTable       `toml:"producer"`
 	Storage           []memberTable      `toml:"storage"`
 	Relays            []memberTable      `toml:"relay"`
@@ -62,6 +63,7 @@ func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 		MaxBlockSize: int(min(file.MaxBlockSize, math.MaxInt)),
 		Retention:    time.Duration(file.Retention),
 	}
+	network.LegacyCommitments = file.LegacyCommitments
 	file.copyRateLimits(network)
 	if err := network.initialize(members); err != nil {
 		return nil, err
@@ -150,6 +152,7 @@ func (n *Network) Encode() ([]byte, error) {
 		BurstBlockCount:   new(n.BurstBlockCount),
 		MaxBytesPerSecond: new(tomlfile.Size(n.MaxBytesPerSecond)),
 		BurstSize:         new(tomlfile.Size(n.BurstSize)),
+		LegacyCommitments: n.LegacyCommitments,
 		Producer:          new(newMemberTable(n.Producer)),
 		Storage:           newMemberTables(n.Storage),
 		Relays:            newMemberTables(n.Relays),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/square"
@@ -54,6 +55,13 @@ func (s source) GetEntry(hash header.Hash) (retrieval.Entry, bool) {
 		}
 	}
 	return retrieval.Entry{}, false
+}
+
+func (s source) GetJointCertificate(hash header.Hash) header.Certificate {
+	if entry, _ := s.GetEntry(hash); !entry.IsCertified() {
+		return nil
+	}
+	return headertest.CertifyJoint(s.t, s.Network, s.Keys, hash)
 }
 
 func (s source) getSquare(h header.Header) *square.Square {

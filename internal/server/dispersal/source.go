@@ -39,6 +39,11 @@ func (s readSource) GetEntry(hash header.Hash) (retrieval.Entry, bool) {
 	return retrieval.Entry{Header: record.Header, Certificate: record.Certificate}, found
 }
 
+func (s readSource) GetJointCertificate(hash header.Hash) header.Certificate {
+	record, _ := s.ledger.Get(hash)
+	return record.JointCertificate
+}
+
 func (s readSource) GetHeldShards(blockHeader header.Header) uint32 {
 	shardIndices := make([]int, square.ShardCount)
 	for index := range shardIndices {
