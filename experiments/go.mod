@@ -8,6 +8,7 @@ require (
 	github.com/celestiaorg/nmt v0.24.6
 	github.com/cloudflare/circl v1.7.0
 	github.com/consensys/gnark-crypto v0.21.0
+	github.com/gobwas/ws v1.6.1
 	github.com/hdevalence/ed25519consensus v0.2.0
 	github.com/klauspost/reedsolomon v1.15.0
 	github.com/prometheus/procfs v0.21.1
@@ -30,7 +31,6 @@ require (
 	github.com/dustin/go-humanize v1.0.1 // indirect
 	github.com/flynn/noise v1.1.0 // indirect
 	github.com/gobwas/httphead v0.1.0 // indirect
-	github.com/gobwas/ws v1.6.1 // indirect
 	github.com/gofrs/flock v0.13.0 // indirect
 	github.com/gogo/protobuf v1.3.2 // indirect
 	github.com/golang/freetype v0.0.0-20170609003504-e2365dfdc4a0 // indirect

@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -70,7 +72,7 @@ func (c *client) expectRefusal(ctx context.Context) error {
 	if err == nil {
 		return errors.Join(errors.New("the relay admitted a link, expected a refusal"), conn.Close())
 	}
-	if _, isBusy := errors.AsType[*lightlink.BusyError](err); isBusy {
+	if errors.Is(err, ws.StatusError(http.StatusServiceUnavailable)) {
 		return nil
 	}
 	return err

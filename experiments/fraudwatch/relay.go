@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -59,7 +58,7 @@ func runRelay(ctx context.Context, design design) error {
 	r := &relay{links: make(map[lightlink.Conn]struct{})}
 	status := &statusServer{key: key.Identity, sentCount: &r.sentCount}
 	routes := http.NewServeMux()
-	routes.Handle("/", lightlink.NewHandler(network, key, r.serveLink, lightlink.WithAdmission(r.admitLink)))
+	routes.Handle("/", r.wrapWithAdmission(lightlink.NewHandler(network, key, r.serveLink, lightlink.HandlerOptions{})))
 	routes.Handle(statusPath, status)
 	// A failed server makes the client's next request fail.
 	go func() { _ = service.NewServer(routes, slog.Default()).Serve(listener) }()
@@ -67,11 +66,17 @@ func runRelay(ctx context.Context, design design) error {
 	return serveCommands(public, r)
 }
 
-func (r *relay) admitLink(string) (retryAfter time.Duration) {
-	if r.isRefusing.Load() {
-		return lightlink.MinRetryAfter
+// wrapWithAdmission refuses links before the upgrade and any public-key operation while isRefusing is set.
+func (r *relay) wrapWithAdmission(links http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if !r.isRefusing.Load() {
+			links.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Connection", "close")
+		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
-	return 0
 }
 
 func (r *relay) serveLink(conn lightlink.Conn) {

@@ -107,6 +107,6 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 }
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient)
+	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{CountDrop: runtime.CountDrop})
 	return service.RunHTTPServer(ctx, service.NewServer(handler, runtime.Logger), listener)
 }

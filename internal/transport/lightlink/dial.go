@@ -21,7 +21,8 @@ type Dialer struct {
 	preamble preamble
 	sockets  socketDialer
 	// random is the source of ephemeral keys.
-	random io.Reader
+	random      io.Reader
+	newerRelays newerRelays
 }
 
 // NewDialer hashes the keys of network once for all dials. A nil dial selects TCP through the
@@ -49,14 +50,17 @@ func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial Dia
 }
 
 // Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does not affect the
-// returned connection. If the relay refuses, the error wraps a *MismatchError or a *BusyError.
+// returned connection. If the relay refuses, the error wraps a *MismatchError, and possibly ErrUpdateRequired.
 func (d *Dialer) Dial(ctx context.Context, relayIndex int) (Conn, error) {
 	if relayIndex < 0 || relayIndex >= len(d.network.Relays) {
 		return nil, fmt.Errorf("relayIndex %d out of range [0, %d)", relayIndex, len(d.network.Relays))
 	}
 	conn, err := d.dialRelay(ctx, &d.network.Relays[relayIndex])
 	if err != nil {
-		return nil, fmt.Errorf("connect to relay %d: %w", relayIndex, err)
+		err = fmt.Errorf("connect to relay %d: %w", relayIndex, err)
+	}
+	if err := d.newerRelays.recordDial(relayIndex, len(d.network.Relays), err); err != nil {
+		return nil, err
 	}
 	return conn, nil
 }
@@ -121,7 +125,7 @@ func (d *Dialer) readAnswer(conn *encryptedConn, state *noise.HandshakeState) (e
 	}
 	answer := conn.received.data
 	if len(answer) == 0 {
-		return &MismatchError{fmt.Errorf("the relay has another light link protocol version than %d", protocolVersion)}
+		return newVersionError(maxEmptyRefusalVersion)
 	}
 	if answer[0] != statusAccepted {
 		return d.decodeRefusal(answer)
@@ -140,8 +144,8 @@ func (d *Dialer) decodeRefusal(answer []byte) error {
 		}
 	case statusInvalidHello:
 		refusal = &MismatchError{errors.New("the relay has another link key than the network file")}
-	case statusBusy:
-		refusal = newBusyError(reader.ReadUint32())
+	case statusVersionMismatch:
+		refusal = newVersionError(reader.ReadUint8())
 	}
 	if refusal == nil || reader.Finish() != nil {
 		return fmt.Errorf("invalid answer of %d bytes with status %d", len(answer), answer[0])

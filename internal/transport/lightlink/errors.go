@@ -1,15 +1,17 @@
 package lightlink
 
 import (
+	"errors"
 	"fmt"
-	"time"
+	"sync"
 )
 
-// The retry time of a refusal is a whole number of seconds in [MinRetryAfter, MaxRetryAfter].
-const (
-	MinRetryAfter = time.Second
-	MaxRetryAfter = 5 * time.Minute
-)
+// ErrUpdateRequired is wrapped by a Dial that a relay with a newer link version refuses, once more
+// than half of the relays have done so since the Dialer's last connection. Refusals are not
+// authenticated, so fewer of them cause only a plain *MismatchError.
+var ErrUpdateRequired = errors.New("update required")
+
+var errNewerVersion = errors.New("the relay has a newer light link version")
 
 // MismatchError reports that a relay has another link version, network file or link key. The
 // report is not authenticated, so it says nothing about any other relay.
@@ -22,17 +24,39 @@ func (e *MismatchError) Error() string { return e.Cause.Error() }
 
 func (e *MismatchError) Unwrap() error { return e.Cause }
 
-// BusyError reports that a relay refused a connection for lack of capacity. It is not authenticated.
-type BusyError struct {
-	// RetryAfter is the time to wait before dialing that relay again.
-	RetryAfter time.Duration
+// newVersionError returns nil if relayVersion is the local version.
+func newVersionError(relayVersion uint8) error {
+	cause := errNewerVersion
+	switch {
+	case relayVersion == protocolVersion:
+		return nil
+	case relayVersion < protocolVersion:
+		cause = errors.New("the relay has an older light link version")
+	}
+	return &MismatchError{fmt.Errorf("%w than this node's version %d", cause, protocolVersion)}
 }
 
-func newBusyError(retrySeconds uint32) *BusyError {
-	retryAfter := time.Duration(retrySeconds) * time.Second
-	return &BusyError{RetryAfter: min(max(retryAfter, MinRetryAfter), MaxRetryAfter)}
+// newerRelays is the set of relays that have reported a newer link version since the last connection.
+type newerRelays struct {
+	mutex   sync.Mutex
+	indices map[int]struct{}
 }
 
-func (e *BusyError) Error() string {
-	return fmt.Sprintf("the relay is at capacity; retry after %v", e.RetryAfter)
+// recordDial takes the result of a dial, and adds ErrUpdateRequired to it if that applies.
+func (r *newerRelays) recordDial(relayIndex, relayCount int, err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.indices = nil
+	}
+	if !errors.Is(err, errNewerVersion) {
+		return err
+	}
+	if r.indices == nil {
+		r.indices = map[int]struct{}{}
+	}
+	if r.indices[relayIndex] = struct{}{}; 2*len(r.indices) > relayCount {
+		return fmt.Errorf("%w: %w", ErrUpdateRequired, err)
+	}
+	return err
 }

@@ -3,11 +3,8 @@
 package lightlink
 
 import (
-	"encoding/binary"
 	"encoding/hex"
-	"math"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/flynn/noise"
@@ -16,26 +13,20 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// AdmitFunc returns 0 to admit a connection, or the time after which the light node may dial
-// again. That time is rounded up to seconds and limited to MaxRetryAfter. remoteAddress must
-// never be logged. Calls are concurrent. An admitted handshake can still fail, so an AdmitFunc
-// must not reserve anything that only serve releases.
-type AdmitFunc func(remoteAddress string) (retryAfter time.Duration)
-
-// HandlerOption configures NewHandler.
-type HandlerOption func(*handler)
-
-// WithAdmission calls admit for each light node with a matching network file, before the
-// upgrade and any public-key operation. Dial reports a refusal as a *BusyError.
-func WithAdmission(admit AdmitFunc) HandlerOption {
-	return func(h *handler) { h.admit = admit }
+// HandlerOptions holds the optional parameters of NewHandler.
+type HandlerOptions struct {
+	// IdleTimeout, unless it is 0, ends a Read once the light node has sent no message for that long.
+	// Without it, a connection that a NAT has dropped holds its memory until the relay writes to it.
+	IdleTimeout time.Duration
+	// CountDrop, if set, receives a constant for each connection that the link itself refuses or ends.
+	CountDrop func(reason string)
 }
 
 type handler struct {
+	HandlerOptions
 	networkID [32]byte
 	digest    roster.Digest
 	linkKey   noise.DHKey
-	admit     AdmitFunc
 	serve     func(Conn)
 }
 
@@ -49,36 +40,31 @@ type hello struct {
 // it calls serve, and closes the connection when serve returns. serve runs on a
 // new goroutine that outlives ServeHTTP, which frees the HTTP server's buffers;
 // limit, close and await connections there. key must be a relay's key.
-func NewHandler(
-	network *roster.Network, key *roster.PrivateKey, serve func(Conn), options ...HandlerOption,
-) http.Handler {
-	h := &handler{
-		networkID: network.ID,
-		digest:    network.ComputeDigest(),
-		linkKey:   noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
-		admit:     func(string) time.Duration { return 0 },
-		serve:     serve,
+func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn), options HandlerOptions) http.Handler {
+	if options.CountDrop == nil {
+		options.CountDrop = func(string) {}
 	}
-	for _, applyOption := range options {
-		applyOption(h)
+	return &handler{
+		HandlerOptions: options,
+		networkID:      network.ID,
+		digest:         network.ComputeDigest(),
+		linkKey:        noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
+		serve:          serve,
 	}
-	return h
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	hello, refusal := h.parseHello(request.URL.Query().Get(helloParameter))
 	if hello == nil {
+		h.CountDrop("client_mismatch")
 		sendRefusal(writer, request, refusal)
-		return
-	}
-	if retryAfter := h.admit(request.RemoteAddr); retryAfter > 0 {
-		sendRetryTime(writer, request, retryAfter)
 		return
 	}
 	socket, response, err := acceptSocket(writer, request)
 	if err != nil {
 		return
 	}
+	socket.countDrop = h.CountDrop
 	conn := &encryptedConn{
 		socket:        socket,
 		remoteAddress: request.RemoteAddr,
@@ -87,9 +73,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	answer, err := h.answerHello(conn, hello)
 	if err != nil {
+		h.CountDrop("client_mismatch")
 		answer = []byte{statusInvalidHello}
 	}
-	if socket.writeMessageAfter(response, answer) != nil || err != nil {
+	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.idle.startTimeout(h.IdleTimeout) != nil {
 		socket.close()
 		return
 	}
@@ -103,8 +90,11 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // either the hello, or nil and the answer that refuses it.
 func (h *handler) parseHello(encoded string) (parsed *hello, refusal []byte) {
 	data, err := hex.DecodeString(encoded)
-	if err != nil || len(data) == 0 || data[0] != protocolVersion {
+	if err != nil || len(data) == 0 || data[0] <= maxEmptyRefusalVersion {
 		return nil, []byte{}
+	}
+	if data[0] != protocolVersion {
+		return nil, []byte{statusVersionMismatch, protocolVersion}
 	}
 	reader := wire.NewReader(data[1:])
 	parsed = new(hello)
@@ -145,15 +135,4 @@ func sendRefusal(writer http.ResponseWriter, request *http.Request, answer []byt
 		_ = socket.writeMessageAfter(response, answer)
 		socket.close()
 	}
-}
-
-func sendRetryTime(writer http.ResponseWriter, request *http.Request, retryAfter time.Duration) {
-	seconds := int(math.Ceil(min(retryAfter, MaxRetryAfter).Seconds()))
-	if isBrowser := request.Header.Get("Origin") != ""; isBrowser {
-		sendRefusal(writer, request, binary.BigEndian.AppendUint32([]byte{statusBusy}, uint32(seconds)))
-		return
-	}
-	writer.Header().Set("Retry-After", strconv.Itoa(seconds))
-	writer.Header().Set("Connection", "close")
-	writer.WriteHeader(http.StatusServiceUnavailable)
 }

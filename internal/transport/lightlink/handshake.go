@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	protocolVersion = 4
+	protocolVersion = 5
 	protocolLabel   = "dasnet light link"
+	// maxEmptyRefusalVersion is the last version in which an empty answer replaces statusVersionMismatch.
+	maxEmptyRefusalVersion = 4
 
 	cipherAESGCM     = 1
 	cipherChaChaPoly = 2
@@ -24,12 +26,12 @@ const (
 	helloParameter = "hello"
 )
 
-// The first byte of the relay's answer is a status. A relay of another version sends an empty answer.
+// The first byte of the relay's answer is a status.
 const (
 	statusAccepted        = 0 // The second Noise message follows.
 	statusNetworkMismatch = 1 // The relay's roster.Digest follows.
 	statusInvalidHello    = 2
-	statusBusy            = 3 // The retry time follows, in seconds, as a uint32.
+	statusVersionMismatch = 3 // The relay's version byte follows. Every later version must keep this answer.
 )
 
 // preamble is the cleartext start of a hello. The Noise prologue authenticates it.

@@ -40,7 +40,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // Its errors never contain a socket address.
 type Conn interface {
 	// Read returns the next message, which is valid and writable until the next
-	// Read. It has no timeout. A failure closes the connection.
+	// Read. Its only timeout is HandlerOptions.IdleTimeout. A failure closes the connection.
 	Read() ([]byte, error)
 	// SetReadLimit makes later calls of Read fail on a message of over size bytes, without reading
 	// the frame that exceeds it. 0 restores the link's own limit. It is safe for concurrent use.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -35,6 +36,15 @@ type testRelay struct {
 	dialer                *Dialer
 	accepted              chan Conn
 	readCount, writeCount atomic.Int64
+
+	dropMutex   sync.Mutex
+	dropReasons []string
+}
+
+func (r *testRelay) recordDrop(reason string) {
+	r.dropMutex.Lock()
+	defer r.dropMutex.Unlock()
+	r.dropReasons = append(r.dropReasons, reason)
 }
 
 type countingConn struct {
@@ -57,17 +67,22 @@ func (r *testRelay) Accept() (net.Conn, error) {
 	return countingConn{Conn: conn, relay: r}, err
 }
 
-func startRelay(t testing.TB, listener net.Listener, dial DialFunc, options ...HandlerOption) *testRelay {
+func startRelay(t testing.TB, listener net.Listener, dial DialFunc, modifiers ...func(*handler)) *testRelay {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	network.Relays[0].LightURL = "ws://" + listener.Addr().String()
 	dialer, err := NewDialer(network, dial)
 	requireError(t, err, nil)
 	relay := &testRelay{Listener: listener, network: network, dialer: dialer, accepted: make(chan Conn, 1)}
 	ctx := t.Context()
-	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], func(conn Conn) {
+	serve := func(conn Conn) {
 		relay.accepted <- conn
 		<-ctx.Done()
-	}, options...)}
+	}
+	options := HandlerOptions{IdleTimeout: IdleTimeout, CountDrop: relay.recordDrop}
+	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], serve, options)}
+	for _, modifyHandler := range modifiers {
+		modifyHandler(server.Handler.(*handler))
+	}
 	go func() { _ = server.Serve(relay) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return relay
@@ -79,8 +94,8 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func startTCPRelay(t testing.TB, options ...HandlerOption) *testRelay {
-	return startRelay(t, listenOnLoopback(t), nil, options...)
+func startTCPRelay(t testing.TB, modifiers ...func(*handler)) *testRelay {
+	return startRelay(t, listenOnLoopback(t), nil, modifiers...)
 }
 
 func (r *testRelay) connect(t testing.TB) (client, server Conn) {

@@ -7,12 +7,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/gobwas/ws"
 
@@ -27,23 +26,8 @@ func requireMismatch(t *testing.T, err error, expectedText string) {
 	requireErrorText(t, err, expectedText)
 }
 
-func requireRetryTime(t *testing.T, err error, expected time.Duration) {
-	t.Helper()
-	if busy, ok := errors.AsType[*BusyError](err); !ok || busy.RetryAfter != expected {
-		t.Errorf("error is %v, expected a BusyError with %v", err, expected)
-	}
-}
-
-func withRetryTime(retryAfter time.Duration) HandlerOption {
-	return WithAdmission(func(string) time.Duration { return retryAfter })
-}
-
 func TestDialNamesTheDifferenceBetweenNetworkFiles(t *testing.T) {
-	// Admission precedes every public-key operation.
-	relay := startTCPRelay(t, WithAdmission(func(string) time.Duration {
-		t.Error("a light node with another network file reached admission")
-		return 0
-	}))
+	relay := startTCPRelay(t)
 	for expected, modify := range map[string]func(*roster.Network){
 		"another network ID":                      func(n *roster.Network) { n.ID[0] ^= 1 },
 		"epoch 1, and the local file has epoch 2": func(n *roster.Network) { n.Epoch++ },
@@ -77,11 +61,12 @@ func TestDialDecodesRefusals(t *testing.T) {
 		_, err := runVectorClient(t, cipherAESGCM, &scriptedSocket{unread: [][]byte{answer}})
 		return err
 	}
-	requireMismatch(t, readAnswer(), "protocol version")
-	requireRetryTime(t, readAnswer(statusBusy, 0, 0, 0, 0), MinRetryAfter)
-	requireRetryTime(t, readAnswer(statusBusy, 255, 255, 255, 255), MaxRetryAfter)
+	requireMismatch(t, readAnswer(), "an older light link version")
+	requireMismatch(t, readAnswer(statusVersionMismatch, protocolVersion+1), "a newer light link version")
 	equalDigest := append([]byte{statusNetworkMismatch}, vectorDigest...)
-	for _, answer := range [][]byte{equalDigest, equalDigest[:9], {statusBusy}, {statusInvalidHello, 0}, {4}} {
+	for _, answer := range [][]byte{
+		equalDigest, equalDigest[:9], {statusVersionMismatch}, {statusVersionMismatch, protocolVersion}, {statusInvalidHello, 0}, {4},
+	} {
 		requireErrorText(t, readAnswer(answer...), "invalid answer")
 	}
 }
@@ -89,7 +74,8 @@ func TestDialDecodesRefusals(t *testing.T) {
 func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
 	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
 		for query, expected := range map[string][]byte{
-			"": nil, "?hello=xyz": nil, "?hello=0301": nil, "?hello=0401": {statusInvalidHello},
+			"": nil, "?hello=xyz": nil, "?hello=0401": nil, "?hello=0501": {statusInvalidHello},
+			"?hello=06": {statusVersionMismatch, 5},
 		} {
 			target, err := url.Parse(relay.network.Relays[0].LightURL + query)
 			requireError(t, err, nil)
@@ -103,22 +89,33 @@ func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
 			requireErrorText(t, socket.readMessage(&answer, 0), "EOF")
 			socket.close()
 		}
+		relay.requireDrops(t, slices.Repeat([]string{"client_mismatch"}, 5)...)
 	})
 }
 
-func TestDialReportsRetryTimeUntilAdmitted(t *testing.T) {
-	var retryAfter atomic.Int64
-	relay := startTCPRelay(t, WithAdmission(func(string) time.Duration { return time.Duration(retryAfter.Load()) }))
-	for requested, expected := range map[time.Duration]time.Duration{
-		time.Nanosecond: time.Second, 2100 * time.Millisecond: 3 * time.Second, time.Hour: MaxRetryAfter,
-	} {
-		retryAfter.Store(int64(requested))
-		_, err := relay.dialer.Dial(t.Context(), 0)
-		requireRetryTime(t, err, expected)
+func TestUpdateIsRequiredOnlyOnceMostRelaysAreNewer(t *testing.T) {
+	relay := startTCPRelay(t)
+	newer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		sendRefusal(writer, request, []byte{statusVersionMismatch, protocolVersion + 1})
+	}))
+	defer newer.Close()
+	for index := range relay.network.Relays[1:] {
+		relay.network.Relays[1+index].LightURL = "ws://" + newer.Listener.Addr().String()
 	}
-	retryAfter.Store(0)
-	client, server := relay.connect(t)
-	requireTransfer(t, client, server, 1)
+	requireRefusals := func(isUpdateExpected bool, relayIndices ...int) {
+		t.Helper()
+		for _, relayIndex := range relayIndices {
+			_, err := relay.dialer.Dial(t.Context(), relayIndex)
+			requireMismatch(t, err, "a newer light link version")
+			if errors.Is(err, ErrUpdateRequired) != isUpdateExpected {
+				t.Errorf("relay %d: error is %v, and isUpdateExpected is %t", relayIndex, err, isUpdateExpected)
+			}
+		}
+	}
+	requireRefusals(false, 1, 1, 1, 1, 2, 3)
+	requireRefusals(true, 4, 1)
+	relay.connect(t)
+	requireRefusals(false, 5)
 }
 
 // getUndecryptableURL returns a URL whose hello matches the network file and fails the first
@@ -129,35 +126,24 @@ func (r *testRelay) getUndecryptableURL() string {
 }
 
 func TestRequestWithoutUpgradeGetsHTTPStatus(t *testing.T) {
-	for retryAfter, expected := range map[time.Duration]string{
-		0: "400 Bad Request ", 7 * time.Second: "503 Service Unavailable 7",
-	} {
-		target := strings.Replace(startTCPRelay(t, withRetryTime(retryAfter)).getUndecryptableURL(), "ws", "http", 1)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
-		requireError(t, err, nil)
-		response, err := http.DefaultClient.Do(request)
-		requireError(t, err, nil)
-		requireError(t, response.Body.Close(), nil)
-		if actual := response.Status + " " + response.Header.Get("Retry-After"); actual != expected {
-			t.Errorf("status and Retry-After are %q, expected %q", actual, expected)
-		}
+	target := strings.Replace(startTCPRelay(t).getUndecryptableURL(), "ws", "http", 1)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
+	requireError(t, err, nil)
+	response, err := http.DefaultClient.Do(request)
+	requireError(t, err, nil)
+	requireError(t, response.Body.Close(), nil)
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("status is %s, expected 400", response.Status)
 	}
 }
 
 func TestBrowserOfAnyOriginReceivesAnswerAsMessage(t *testing.T) {
 	browser := ws.Dialer{Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
-	for retryAfter, expected := range map[time.Duration][]byte{
-		0: {statusInvalidHello}, 7 * time.Second: {statusBusy, 0, 0, 0, 7},
-	} {
-		relay := startTCPRelay(t, withRetryTime(retryAfter))
-		conn, input, _, err := browser.Dial(t.Context(), relay.getUndecryptableURL())
-		requireError(t, err, nil)
-		var answer messageBuffer
-		socket := &nativeSocket{input: input, side: ws.StateClientSide}
-		err = socket.readMessage(&answer, maxAnswerSize)
-		requireError(t, errors.Join(err, conn.Close()), nil)
-		if !bytes.Equal(answer.data, expected) {
-			t.Errorf("answer is %x, expected %x", answer.data, expected)
-		}
+	conn, input, _, err := browser.Dial(t.Context(), startTCPRelay(t).getUndecryptableURL())
+	requireError(t, err, nil)
+	answer, err := ws.ReadFrame(input)
+	requireError(t, errors.Join(err, conn.Close()), nil)
+	if !bytes.Equal(answer.Payload, []byte{statusInvalidHello}) {
+		t.Errorf("answer is %x, expected status %d", answer.Payload, statusInvalidHello)
 	}
 }

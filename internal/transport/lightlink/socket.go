@@ -34,26 +34,47 @@ type nativeSocket struct {
 	stream stream
 	input  *bufio.Reader
 	// side is ws.StateClientSide or ws.StateServerSide.
-	side ws.State
+	side   ws.State
+	frames frameQuota
+	// Only a relay sets idle, which is the source of input, and countDrop.
+	idle      idleReader
+	countDrop func(reason string)
 }
 
 func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	for {
 		// Blocking here rather than inside the parser lets the goroutine keep the minimum stack size.
 		if _, err := s.input.Peek(1); err != nil {
-			return removeAddresses(err)
+			return s.countFailure(err)
 		}
 		isControl, err := s.readFrames(buffer, maxSize)
-		if err != nil || !isControl {
-			return removeAddresses(err)
+		if err != nil {
+			return s.countFailure(err)
+		}
+		if !isControl {
+			s.idle.recordMessage()
+			return nil
 		}
 	}
+}
+
+// countFailure reports the failures of a read that this end causes, and returns err without addresses.
+func (s *nativeSocket) countFailure(err error) error {
+	switch {
+	case s.countDrop == nil:
+	case errors.Is(err, errIdle):
+		s.countDrop("client_idle")
+	case errors.Is(err, errFrameQuota):
+		s.countDrop("client_frame_quota")
+	}
+	return removeAddresses(err)
 }
 
 // readFrames either handles one control frame or appends one message to buffer.
 func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl bool, err error) {
 	reader := messageReaders.Get().(*wsutil.Reader)
-	*reader = wsutil.Reader{Source: s.input, State: s.side, OnIntermediate: s.handleControlFrame}
+	*reader = wsutil.Reader{Source: s.input, State: s.side, OnIntermediate: s.handleExtraFrame}
+	reader.OnContinuation = reader.OnIntermediate
 	defer func() {
 		*reader = wsutil.Reader{}
 		messageReaders.Put(reader)
@@ -63,7 +84,7 @@ func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl
 	case err != nil:
 		return false, err
 	case header.OpCode.IsControl():
-		return true, s.handleControlFrame(header, reader)
+		return true, s.handleExtraFrame(header, reader)
 	case header.OpCode != ws.OpBinary:
 		return false, fmt.Errorf("WebSocket message has opcode %d, expected binary", header.OpCode)
 	case header.Length > int64(maxSize):
@@ -73,7 +94,11 @@ func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl
 	return false, appendPayload(buffer, reader, maxSize)
 }
 
-func (s *nativeSocket) handleControlFrame(header ws.Header, payload io.Reader) error {
+// handleExtraFrame takes each frame that does not start a message.
+func (s *nativeSocket) handleExtraFrame(header ws.Header, payload io.Reader) error {
+	if err := s.frames.chargeFrame(header); err != nil || !header.OpCode.IsControl() {
+		return err
+	}
 	err := wsutil.ControlFrameHandler(&s.stream, s.side)(header, payload)
 	if closed, ok := errors.AsType[wsutil.ClosedError](err); ok {
 		return fmt.Errorf("WebSocket closed with code %d", closed.Code) // The peer's text must not reach a log.

@@ -20,11 +20,8 @@ func acceptSocket(writer http.ResponseWriter, request *http.Request) (_ *nativeS
 	if conn == nil {
 		return nil, nil, err
 	}
-	socket := &nativeSocket{
-		stream: stream{conn: conn},
-		input:  bufio.NewReaderSize(conn, readBufferSize),
-		side:   ws.StateServerSide,
-	}
+	socket := &nativeSocket{stream: stream{conn: conn}, side: ws.StateServerSide, idle: idleReader{conn: conn}}
+	socket.input = bufio.NewReaderSize(&socket.idle, readBufferSize)
 	if err != nil {
 		_, _ = socket.stream.Write(upgrade.response.Bytes())
 		socket.close()

@@ -12,9 +12,7 @@ import (
 	"io"
 	"math"
 	"net"
-	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 
 	"github.com/gobwas/ws"
@@ -58,10 +56,8 @@ func newSocketDialer(dial DialFunc) (socketDialer, error) {
 	if dial != nil {
 		return socketDialer{dial: dial, findProxy: selectNoProxy, traffic: new(traffic)}, nil
 	}
-	// The light node detects dead relays itself. TCP's keepalive would triple an idle link's packets.
-	tcp := &net.Dialer{KeepAlive: -1}
 	findProxy, err := readProxyEnvironment()
-	return socketDialer{dial: tcp.DialContext, findProxy: findProxy, traffic: new(traffic)}, err
+	return socketDialer{dial: new(net.Dialer).DialContext, findProxy: findProxy, traffic: new(traffic)}, err
 }
 
 func getHostPort(target *url.URL) string {
@@ -77,6 +73,10 @@ func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, 
 	conn, err := d.dial(ctx, "tcp", getHostPort(cmp.Or(proxyURL, target)))
 	if err != nil {
 		return nil, err
+	}
+	// The light node detects dead relays itself. TCP keepalives would wake a phone's radio for each connection.
+	if tcp, ok := conn.(interface{ SetKeepAlive(bool) error }); ok {
+		_ = tcp.SetKeepAlive(false)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	socket, err := d.openLayers(countedConn{conn, d.traffic}, proxyURL, target)
@@ -110,12 +110,10 @@ func (d socketDialer) wrapTLS(conn net.Conn, peer *url.URL) net.Conn {
 }
 
 func requestUpgrade(conn net.Conn, target *url.URL) (*nativeSocket, error) {
-	var refusal error
 	dialer := ws.Dialer{
 		ReadBufferSize: readBufferSize,
 		// Some reverse proxies refuse a request without this field.
-		Header:        ws.HandshakeHeaderString("User-Agent: dasnet\r\n"),
-		OnStatusError: func(_ int, _ []byte, response io.Reader) { refusal = parseBusyResponse(response) },
+		Header: ws.HandshakeHeaderString("User-Agent: dasnet\r\n"),
 	}
 	limited := &io.LimitedReader{R: conn, N: maxResponseSize}
 	input, _, err := dialer.Upgrade(struct {
@@ -126,7 +124,7 @@ func requestUpgrade(conn net.Conn, target *url.URL) (*nativeSocket, error) {
 		return nil, fmt.Errorf("HTTP response exceeds the limit of %d bytes", maxResponseSize)
 	}
 	if err != nil {
-		return nil, cmp.Or(refusal, err)
+		return nil, err
 	}
 	// The library returns its reader only if that holds the start of the first frame.
 	limited.N = math.MaxInt64
@@ -134,15 +132,4 @@ func requestUpgrade(conn net.Conn, target *url.URL) (*nativeSocket, error) {
 		input = bufio.NewReaderSize(conn, readBufferSize)
 	}
 	return &nativeSocket{stream: stream{conn: conn}, input: input, side: ws.StateClientSide}, nil
-}
-
-// parseBusyResponse returns a *BusyError for status 503 with a Retry-After in seconds, and otherwise nil.
-func parseBusyResponse(encoded io.Reader) error {
-	response, err := http.ReadResponse(bufio.NewReader(encoded), nil) //nolint:bodyclose // Close would await the body.
-	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
-		if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32); err == nil {
-			return newBusyError(uint32(seconds))
-		}
-	}
-	return nil
 }
