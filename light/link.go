@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -33,6 +34,7 @@ func (n *Node) startLink(relayIndex int) *link {
 			return
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		conn.SetReadLimit(lightlink.MaxStandbySize)
 		l.setConn(conn)
 		n.startRead(l, conn)
 	})
@@ -86,6 +88,9 @@ func (l *link) writeMessages() {
 	for len(l.outgoing) > 0 {
 		data := l.outgoing[0]
 		l.mutex.Unlock()
+		if lightproto.HasSubscribe(data) {
+			l.conn.SetReadLimit(0) // Only an entry has large messages to send.
+		}
 		err := l.conn.Write(data)
 		l.mutex.Lock()
 		if err != nil {

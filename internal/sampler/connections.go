@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
@@ -58,8 +57,7 @@ type connection struct {
 	// head is the highest certified height that the relay has reported or announced.
 	head, oldestHeight, prunedHeight uint64
 	downRelays                       wire.Bitmap
-	// fraudNotices names the proofs that the relay offers and that have not been requested from it.
-	fraudNotices []header.Hash
+	proofs                           proofSource
 	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
 	hasExcessiveHints bool
 	// refusedUntil and failedAt record what happened when the relay was last chosen as the entry.
@@ -122,7 +120,7 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 	isOffline := s.countOpenConnections() == 0
 	var candidates []int
 	for relayIndex := range s.relayRanks {
-		if s.findConnection(relayIndex) == nil && (isOffline || !s.wasRecentlyClosed(relayIndex)) {
+		if s.findConnection(relayIndex) == nil && (isOffline || !s.wasRecentlyClosed(relayIndex) && !s.isForger(relayIndex)) {
 			candidates = append(candidates, relayIndex)
 		}
 	}

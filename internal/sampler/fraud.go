@@ -2,7 +2,6 @@ package sampler
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -10,67 +9,72 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-const (
-	// maxFraudNoticeCount bounds the notices of one connection that await a request. The oldest are dropped.
-	maxFraudNoticeCount = 128
-	// maxFraudRequestCount is the number of proofs requested from one relay at a time.
-	maxFraudRequestCount = 6
-)
+// forgerExclusion is how long a node that has other connections does not dial a relay that sent false evidence.
+const forgerExclusion = time.Hour
 
-// fraudState schedules the requests for the proofs that relays announce.
+// fraudState is the part of fraud handling that belongs to no connection. docs/formats/fraud.md gives the rules.
 type fraudState struct {
+	// requestProofAt is the next time at which requestFraudProofs has work. It has passed if there is none.
 	requestProofAt time.Time
-	noticePosition int
+	forgedAt       map[int]time.Time // By relay index.
 }
 
-func (s *Sampler) isHeaderRejected(hash header.Hash) bool {
-	b := s.blocks[hash]
-	return b != nil && b.isRejected()
+func (s *Sampler) isForger(relayIndex int) bool {
+	forgedAt, found := s.forgedAt[relayIndex]
+	return found && s.now.Sub(forgedAt) < forgerExclusion
 }
 
-func (s *Sampler) handleFraudNotice(c *connection, height uint64, hash header.Hash) {
-	if s.needsFraudProof(height, hash) && !slices.Contains(c.fraudNotices, hash) {
-		c.fraudNotices = append(c.fraudNotices[max(0, len(c.fraudNotices)+1-maxFraudNoticeCount):], hash)
+// handleFraudMessage returns an error if the message is unrequested or false. The caller then closes c.
+func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) (err error) {
+	switch typed := message.(type) {
+	case *lightproto.FraudNotice:
+		if s.canReject(typed.Height, typed.HeaderHash) {
+			c.proofs.addOffer(proofOffer{hash: typed.HeaderHash, proofSize: typed.ProofSize, noticedAt: s.now})
+		}
+	case *lightproto.FraudPart:
+		err = c.proofs.addPart(s.now, typed.Data, s.handleFraud)
 	}
+	if err != nil {
+		if s.forgedAt == nil {
+			s.forgedAt = map[int]time.Time{}
+		}
+		s.forgedAt[c.relayIndex] = s.now
+	}
+	return err
 }
 
-// requestFraudProofs asks one relay per answerTimeout, in rotation, so each false notice or withheld proof
-// costs one turn. It runs in real time and needs no entry and no budget: nothing suspends it.
+// requestFraudProofs sends the requests that are due. It needs no entry and no budget, so nothing suspends it.
 func (s *Sampler) requestFraudProofs() {
-	if !s.hasPassed(s.requestProofAt) {
-		return
-	}
-	for range s.connections {
-		s.noticePosition = (s.noticePosition + 1) % len(s.connections)
-		c := s.connections[s.noticePosition]
-		c.fraudNotices = slices.DeleteFunc(c.fraudNotices, s.isHeaderRejected)
-		if len(c.fraudNotices) == 0 {
-			continue
+	s.requestProofAt = time.Time{}
+	for _, c := range s.connections {
+		request, dueAt := c.proofs.takeRequest(s.now, s.summarizeTransfers)
+		if request != nil {
+			s.sendMessage(c, request)
 		}
-		remainingCount := max(0, len(c.fraudNotices)-maxFraudRequestCount)
-		for _, hash := range slices.Backward(c.fraudNotices[remainingCount:]) {
-			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: hash})
-		}
-		c.fraudNotices = c.fraudNotices[:remainingCount]
-		s.requestProofAt = s.now.Add(answerTimeout)
-		return
+		s.requestProofAt = selectEarlierDeadline(s.requestProofAt, dueAt)
 	}
 }
 
-func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
+func (s *Sampler) summarizeTransfers(hash header.Hash) (summary transferSummary) {
+	for _, c := range s.connections {
+		summary.addTransfer(c.proofs.findTransfer(hash))
+	}
+	return summary
+}
+
+func (s *Sampler) handleFraud(fraud lightproto.Fraud) error {
 	hash, height := fraud.Header.Hash(), fraud.Header.Height
-	if !s.needsFraudProof(height, hash) {
+	if !s.canReject(height, hash) {
+		s.cancelProof(hash)
 		return nil
 	}
-	b := s.blocks[hash]
-	if b == nil {
-		if err := fraud.Header.Verify(s.Network); err != nil {
-			return err
-		}
+	if err := fraud.Header.Verify(s.Network); err != nil {
+		return err
 	}
 	if err := square.VerifyFraudProof(fraud.Header.Commitment, fraud.Proof); err != nil {
 		return fmt.Errorf("fraud proof at height %d: %w", height, err)
 	}
+	b := s.blocks[hash]
 	if b == nil {
 		b = s.addBlock(hash, height)
 	}
@@ -78,10 +82,18 @@ func (s *Sampler) handleFraud(fraud *lightproto.Fraud) error {
 		b.sampling = &sampling{header: fraud.Header}
 	}
 	s.finishBlock(b, StatusRejected)
+	s.cancelProof(hash)
 	return nil
 }
 
-func (s *Sampler) needsFraudProof(height uint64, hash header.Hash) bool {
+func (s *Sampler) cancelProof(hash header.Hash) {
+	for _, c := range s.connections {
+		c.proofs.cancelProof(hash)
+	}
+}
+
+// canReject reports whether the node answers for a header, and has not rejected it.
+func (s *Sampler) canReject(height uint64, hash header.Hash) bool {
 	if b := s.blocks[hash]; b != nil {
 		return !b.isRejected()
 	}

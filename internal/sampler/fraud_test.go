@@ -9,11 +9,41 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
+// publishFraud makes every connected relay announce fraud.
+func (s *simulation) publishFraud(fraud *lightproto.Fraud) {
+	s.frauds = append(s.frauds, fraud)
+	for relayIndex, relay := range s.relays {
+		if relay.isConnected {
+			relay.unread = append(relay.unread, func() { s.deliverMessage(relayIndex, fraud.NewNotice()) })
+		}
+	}
+	s.settleEvents()
+}
+
+// deliverFraud makes one relay announce fraud, and answer the request that follows at once.
+func (s *simulation) deliverFraud(relayIndex int, fraud *lightproto.Fraud) {
+	published := s.frauds
+	s.frauds = []*lightproto.Fraud{fraud}
+	s.deliverMessage(relayIndex, fraud.NewNotice())
+	s.settleEvents()
+	s.frauds = published
+}
+
+func (s *simulation) answerGetFraudParts(relayIndex int, request *lightproto.GetFraudParts) {
+	for _, fraud := range s.frauds {
+		if fraud.Header.Hash() == request.HeaderHash {
+			for _, part := range fraud.ListParts()[request.FirstIndex:][:request.PartCount] {
+				s.deliverMessage(relayIndex, part)
+			}
+		}
+	}
+}
+
 // hideFraud makes a relay claim to be busy, and send notices but no proofs.
 func hideFraud(relay *testRelay) {
 	relay.isBusy = true
 	relay.alterMessage = func(message lightproto.Message) lightproto.Message {
-		if _, isFraud := message.(*lightproto.Fraud); isFraud {
+		if _, isFraud := message.(*lightproto.FraudPart); isFraud {
 			return nil
 		}
 		return message
@@ -31,9 +61,12 @@ func TestOneHonestConnectionSufficesForARejection(t *testing.T) {
 		misencoded, fraud := s.newFraud(1)
 		for index := range 1000 {
 			if relayIndex := s.connections[index%maxConnectionCount].relayIndex; relayIndex != honestIndex {
-				s.deliverMessage(relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{byte(index), byte(index >> 8)}})
+				invented := header.Hash{byte(index), byte(index >> 8)}
+				s.deliverMessage(relayIndex, fraud.NewNotice())
+				s.deliverMessage(relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: invented, ProofSize: 1})
 			}
 		}
+		s.settleEvents()
 		getWork := s.measureWork()
 		s.publishFraud(fraud)
 		s.advanceClock(4500 * time.Millisecond)
@@ -47,16 +80,63 @@ func TestOneHonestConnectionSufficesForARejection(t *testing.T) {
 func TestProofIsDownloadedOnce(t *testing.T) {
 	s := newSimulation(t, 64)
 	_, fraud := s.newFraud(1)
+	copyCount := 0
+	s.configureRelays(selectAll, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if part, isPart := message.(*lightproto.FraudPart); isPart && len(part.Data) == len(fraud.Proof) {
+				copyCount++
+			}
+			return message
+		}
+	})
 	s.publishFraud(fraud)
 	s.restartNode()
 	s.advanceClock(10 * time.Second)
-	s.configureRelays(func(relayIndex int) bool { return relayIndex == s.entry.relayIndex }, hideFraud)
-	hidden, fraud := s.newFraud(2)
-	s.publishFraud(fraud)
+	hideFraud(s.relays[s.entry.relayIndex])
+	hidden, hiddenFraud := s.newFraud(2)
+	s.deliverFraud(s.entry.relayIndex, hiddenFraud)
+	s.publishFraud(hiddenFraud)
+	s.requireStatus(hidden, StatusUnknown)
 	s.advanceClock(10 * time.Second)
 	s.requireStatus(hidden, StatusRejected)
-	if s.recordRequestCount != 1 {
-		t.Errorf("%d requests for one pushed and one hidden proof, expected 1", s.recordRequestCount)
+	if copyCount != 2 {
+		t.Errorf("%d copies of one delivered and one hidden proof, expected 2", copyCount)
+	}
+}
+
+func TestRelayThatSendsFalseEvidenceIsAvoided(t *testing.T) {
+	for name, misbehave := range map[string]func(s *simulation, relayIndex int, valid *testBlock, fraud *lightproto.Fraud){
+		"proof of another block": func(s *simulation, relayIndex int, valid *testBlock, fraud *lightproto.Fraud) {
+			s.deliverFraud(relayIndex, &lightproto.Fraud{Header: valid.Header, Proof: fraud.Proof})
+		},
+		"unrequested part": func(s *simulation, relayIndex int, _ *testBlock, fraud *lightproto.Fraud) {
+			s.deliverMessage(relayIndex, fraud.ListParts()[0])
+		},
+		"header of another block": func(s *simulation, relayIndex int, valid *testBlock, fraud *lightproto.Fraud) {
+			s.deliverMessage(relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: valid.hash, ProofSize: len(fraud.Proof)})
+			s.settleEvents()
+			for _, part := range fraud.ListParts() {
+				s.deliverMessage(relayIndex, part)
+			}
+		},
+		"part of a wrong size": func(s *simulation, relayIndex int, _ *testBlock, fraud *lightproto.Fraud) {
+			s.deliverMessage(relayIndex, fraud.NewNotice())
+			s.settleEvents()
+			s.deliverMessage(relayIndex, &lightproto.FraudPart{Data: []byte{1}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 9)
+			forgerIndex := s.connections[1].relayIndex
+			_, fraud := s.newFraud(1)
+			misbehave(s, forgerIndex, s.newBlock(1), fraud)
+			for range 20 {
+				s.advanceClock(time.Minute)
+				if s.findConnection(forgerIndex) != nil || len(s.verdicts) > 0 {
+					t.Fatalf("connected to the forger, or verdicts %+v, expected neither", s.verdicts)
+				}
+			}
+		})
 	}
 }
 

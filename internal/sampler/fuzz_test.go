@@ -52,8 +52,8 @@ func (s *simulation) playEvent(kind byte, relayIndex int, argument byte, blocks 
 		&b.Announcement,
 		&lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots},
 		&lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: blocks[0].Certificate},
-		&lightproto.Fraud{Header: b.Header, Proof: fraud.Proof},
-		&lightproto.FraudNotice{Height: b.Header.Height, HeaderHash: b.hash},
+		&lightproto.FraudPart{Data: b.Header.Append(nil)},
+		&lightproto.FraudNotice{Height: b.Header.Height, HeaderHash: b.hash, ProofSize: len(fraud.Proof)},
 		&lightproto.Status{Head: uint64(argument), Pruned: uint64(argument / 8), DownRelays: wire.Bitmap{argument}},
 		&lightproto.CircuitStatus{CircuitID: s.lastCircuitID - uint16(argument%8), State: lightproto.CircuitState(argument % 3)},
 		&lightproto.Refusal{RetryDelay: time.Duration(argument) * time.Second},
@@ -61,13 +61,15 @@ func (s *simulation) playEvent(kind byte, relayIndex int, argument byte, blocks 
 		&lightproto.Replies{HeaderHash: b.hash, ReplySize: 1, Entries: []byte{0, argument, 0}},
 		hints,
 	}
-	switch index := int(kind) % (len(messages) + 3); index {
+	switch index := int(kind) % (len(messages) + 4); index {
 	case len(messages):
 		s.HandleDisconnect(s.clock, relayIndex)
 	case len(messages) + 1:
 		s.deliverReplies(relayIndex, b, s.relays[relayIndex].circuits...)
 	case len(messages) + 2:
 		s.RequestHeight(s.clock, uint64(argument))
+	case len(messages) + 3:
+		s.deliverFraud(relayIndex, &lightproto.Fraud{Header: b.Header, Proof: fraud.Proof})
 	default:
 		s.deliverMessage(relayIndex, messages[index])
 	}

@@ -216,11 +216,8 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
 		return s.handleAnnouncement(c, typed)
-	case *lightproto.Fraud:
-		return s.handleFraud(typed)
-	case *lightproto.FraudNotice:
-		s.handleFraudNotice(c, typed.Height, typed.HeaderHash)
-		return nil
+	case *lightproto.FraudNotice, *lightproto.FraudPart:
+		return s.handleFraudMessage(c, message)
 	}
 	if c != s.entry.connection {
 		return nil // A former entry may have sent it before the cancellation arrived.

@@ -106,25 +106,6 @@ func (s *simulation) publishBlock(b *testBlock) *testBlock {
 	return b
 }
 
-// publishFraud makes the entry push fraud, and the standbys send notices.
-func (s *simulation) publishFraud(fraud *lightproto.Fraud) {
-	s.frauds = append(s.frauds, fraud)
-	for relayIndex, relay := range s.relays {
-		var message lightproto.Message = newNotice(fraud)
-		if relay.isSubscribed {
-			message = fraud
-		}
-		if relay.isConnected {
-			relay.unread = append(relay.unread, func() { s.deliverMessage(relayIndex, message) })
-		}
-	}
-	s.settleEvents()
-}
-
-func newNotice(fraud *lightproto.Fraud) *lightproto.FraudNotice {
-	return &lightproto.FraudNotice{Height: fraud.Header.Height, HeaderHash: fraud.Header.Hash()}
-}
-
 // killRelays closes the connections of the selected relays, and lets the others report them.
 func (s *simulation) killRelays(isSelected func(relayIndex int) bool) {
 	for relayIndex, relay := range s.relays {
@@ -206,7 +187,7 @@ func (s *simulation) acceptConnection(relayIndex int) {
 	}
 	relay.isConnected = true
 	for _, fraud := range s.frauds {
-		s.deliverMessage(relayIndex, newNotice(fraud))
+		s.deliverMessage(relayIndex, fraud.NewNotice())
 	}
 	s.deliverMessage(relayIndex, s.newStatus(relay))
 }
@@ -231,6 +212,8 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		s.announceHeights(relayIndex, typed.Heights.First, typed.Heights.Last)
 	case *lightproto.GetRecord:
 		s.answerGetRecord(relayIndex, typed.HeaderHash)
+	case *lightproto.GetFraudParts:
+		s.answerGetFraudParts(relayIndex, typed)
 	default:
 		s.uplink = append(s.uplink, message)
 	}
@@ -255,10 +238,9 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 }
 
 func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
-	s.recordRequestCount++
 	for _, fraud := range s.frauds {
 		if fraud.Header.Hash() == hash {
-			s.deliverMessage(relayIndex, fraud)
+			s.deliverMessage(relayIndex, fraud.NewNotice())
 		}
 	}
 	for _, b := range s.published {

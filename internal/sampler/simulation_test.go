@@ -53,11 +53,11 @@ type simulation struct {
 	published                    []*testBlock
 	frauds                       []*lightproto.Fraud
 
-	verdicts                                 []Verdict
-	opened                                   []testCircuit
-	uplink                                   []lightproto.Message
-	dialCount, pollCount, recordRequestCount int
-	trace                                    hash.Hash // Of every Output.
+	verdicts             []Verdict
+	opened               []testCircuit
+	uplink               []lightproto.Message
+	dialCount, pollCount int
+	trace                hash.Hash // Of every Output.
 }
 
 func newTestNetwork(t testing.TB, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {

@@ -84,8 +84,8 @@ func TestCatchUpFindsTheCertifiedHeaderOfARejectedHeight(t *testing.T) {
 	s := newSimulation(t, 6)
 	_, fraud := s.newFraud(1)
 	_, unreplacedFraud := s.newFraud(2)
-	s.deliverMessage(s.entry.relayIndex, fraud)
-	s.deliverMessage(s.entry.relayIndex, unreplacedFraud)
+	s.deliverFraud(s.entry.relayIndex, fraud)
+	s.deliverFraud(s.entry.relayIndex, unreplacedFraud)
 	s.settleEvents()
 	s.published = []*testBlock{s.newBlock(1), s.newBlock(3)}
 	s.restartNode()

@@ -129,10 +129,10 @@ func (s *simulation) newFraud(height uint64) (*testBlock, *lightproto.Fraud) {
 func TestOnlyAValidFraudProofRejects(t *testing.T) {
 	s := newSimulation(t, 6)
 	misencoded, fraud := s.newFraud(1)
-	s.deliverMessage(s.entry.relayIndex, fraud)
+	s.deliverFraud(s.entry.relayIndex, fraud)
 	s.requireStatus(misencoded, StatusRejected)
 	honest := s.publishBlock(s.newBlock(2))
-	s.deliverMessage(s.entry.relayIndex, &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
+	s.deliverFraud(s.entry.relayIndex, &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
 	s.requireStatus(honest, StatusAvailable)
 	s.restartNode()
 	s.requireStatus(misencoded, StatusRejected)
@@ -194,7 +194,7 @@ func TestCircuitsCoverTheHeightAfterRejectedBlocks(t *testing.T) {
 	s := newSimulation(t, 6)
 	for height := range uint64(rejectedCount) {
 		_, fraud := s.newFraud(height + 1)
-		s.deliverMessage(s.entry.relayIndex, fraud)
+		s.deliverFraud(s.entry.relayIndex, fraud)
 		s.advanceClock(4 * time.Second)
 	}
 	for class := range onion.Class(onion.ClassCount) {

@@ -210,7 +210,7 @@ func (r *colludingRelay) censorBlock(ctx context.Context, planned attack.Attack,
 	if planned.SilentEntries {
 		r.entry.concealBlock(ctx, attacked)
 		r.entry.reportRelaysDown(ctx, r.relays)
-		go r.entry.sendFalseNotices(ctx, attacked)
+		go r.entry.sendFalseNotices(ctx, attacked, planned.Delivery)
 	}
 	// These two behaviors test the spread of a fraud proof, and recovery.
 	isForwarded := planned.Block.Behavior == attack.BadEncoding || planned.Block.Behavior == attack.PartialDisclosure

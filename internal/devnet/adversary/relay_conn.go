@@ -15,6 +15,8 @@ import (
 type colludingEntry struct {
 	// isTargetEntry is true at the one relay whose clients an attack singles out.
 	isTargetEntry bool
+	// proofSelectors maps a header.Hash to its proofSelector.
+	proofSelectors sync.Map
 
 	mutex     sync.Mutex
 	nextClass connClass
@@ -70,17 +72,23 @@ func (e *colludingEntry) addFilter(ctx context.Context, apply filterFunc) {
 	e.filters = append(slices.DeleteFunc(slices.Clone(e.filters), hasEnded), messageFilter{ctx, apply})
 }
 
-// Read tracks the end of a subscription.
+// Read tracks the end of a subscription, and removes the requests for false proofs.
 func (c *filteredConn) Read() ([]byte, error) {
 	data, err := c.Conn.Read()
-	// The honest entry reports a malformed message.
-	_ = lightproto.Decode(data, func(message lightproto.Message) error {
+	if err != nil {
+		return nil, err
+	}
+	kept := make([]byte, 0, len(data))
+	err = lightproto.Decode(data, func(message lightproto.Message) error {
 		if _, isSubscribe := message.(*lightproto.Subscribe); isSubscribe {
 			c.hints.Store(nil)
 		}
+		if !c.interceptProofRequest(message) {
+			kept = lightproto.Append(kept, message)
+		}
 		return nil
 	})
-	return data, err
+	return kept, err
 }
 
 // Write applies the filters to what the honest entry sends.
@@ -118,8 +126,13 @@ func (c *filteredConn) writeUnfiltered(data []byte) error {
 // injectMessages does not block. A failed write closes its connection.
 func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
 	data := encodeMessages(messages...)
-	for _, conn := range conns {
-		go func() { _ = conn.writeUnfiltered(data) }()
+	const connsPerWriter = 128 // Each concurrent write holds two copies of data.
+	for group := range slices.Chunk(conns, connsPerWriter) {
+		go func() {
+			for _, conn := range group {
+				_ = conn.writeUnfiltered(data)
+			}
+		}()
 	}
 }
 

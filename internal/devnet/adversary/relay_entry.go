@@ -3,9 +3,7 @@ package adversary
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -14,13 +12,8 @@ import (
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-const (
-	// headerAudienceCount subscribers of each entry form attack.AudienceHeaderToFew.
-	headerAudienceCount = 3
-	// A concealing relay sends falseNoticeCount notices per falseNoticeInterval, which is more than a node requests.
-	falseNoticeCount    = 24
-	falseNoticeInterval = time.Second
-)
+// headerAudienceCount subscribers of each entry form attack.AudienceHeaderToFew.
+const headerAudienceCount = 3
 
 // connClass is how an entry hides a mis-encoded block from a connection.
 type connClass int
@@ -40,16 +33,6 @@ func (e *colludingEntry) announceRecords(records []ledger.Record) {
 		messages = append(messages, &lightproto.Announcement{Header: record.Header, ShardRoots: *record.ShardRoots})
 	}
 	injectMessages(e.listConns(), messages...)
-}
-
-// sendFraudProofs gives one proof each to half of the clients. A client may
-// disconnect after its first invalid proof, and later attacks need the others.
-func (e *colludingEntry) sendFraudProofs(accused header.Header, proofs [][]byte) {
-	conns := e.listConns()
-	for index, proof := range proofs {
-		first, last := index*len(conns)/(2*len(proofs)), (index+1)*len(conns)/(2*len(proofs))
-		injectMessages(conns[first:last], &lightproto.Fraud{Header: accused, Proof: proof})
-	}
 }
 
 // forgeHints tells present and future subscribers that every honest relay is down, until ctx ends.
@@ -124,25 +107,6 @@ func (e *colludingEntry) concealBlock(ctx context.Context, concealed header.Head
 	})
 }
 
-// sendFalseNotices makes clients spend their requests on proofs that this relay
-// withholds or that do not exist. It returns when ctx ends.
-func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.Header) {
-	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, falseNoticeInterval) {
-		var notices []lightproto.Message
-		for range falseNoticeCount {
-			inventedHash := header.Hash(generateBytes(len(header.Hash{})))
-			notices = append(notices, &lightproto.FraudNotice{Height: concealed.Height, HeaderHash: inventedHash})
-		}
-		withheld := &lightproto.FraudNotice{Height: concealed.Height, HeaderHash: concealed.Hash()}
-		var byClass [classCount][]*filteredConn
-		for _, conn := range e.listConns() {
-			byClass[conn.class] = append(byClass[conn.class], conn)
-		}
-		injectMessages(byClass[classLagging], notices...)
-		injectMessages(byClass[classSampling], append(notices, withheld)...)
-	}
-}
-
 // delayBlock holds back a valid block from classLagging until ctx ends. These
 // clients then see progress while the entry conceals a later block.
 func (e *colludingEntry) delayBlock(ctx context.Context, hash header.Hash) {
@@ -174,15 +138,4 @@ func hasSamples(message lightproto.Message, hash header.Hash) bool {
 func revealsBlock(message lightproto.Message, hash header.Hash) bool {
 	announcement, isAnnouncement := message.(*lightproto.Announcement)
 	return isAnnouncement && announcement.Header.Hash() == hash || hasSamples(message, hash)
-}
-
-func revealsFraud(message lightproto.Message, hash header.Hash) bool {
-	switch typed := message.(type) {
-	case *lightproto.Fraud:
-		return typed.Header.Hash() == hash
-	case *lightproto.FraudNotice:
-		return typed.HeaderHash == hash
-	default:
-		return false
-	}
 }

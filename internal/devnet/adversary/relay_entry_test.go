@@ -133,8 +133,8 @@ func TestEntryConcealsOnlyTheAttackedFraud(t *testing.T) {
 		entry.concealBlock(t.Context(), attackedHeader)
 		conn := entry.listConns()[0]
 		writeMessages(t, conn,
-			&lightproto.Fraud{Header: attackedHeader}, &lightproto.FraudNotice{HeaderHash: attackedHeader.Hash()},
-			&lightproto.FraudNotice{}, &lightproto.Status{})
+			&lightproto.FraudNotice{HeaderHash: attackedHeader.Hash(), ProofSize: 1},
+			&lightproto.FraudNotice{ProofSize: 1}, &lightproto.Status{})
 		checkReceived(t, entry, "FS")
 		status := conn.Conn.(*recordingConn).last.(*lightproto.Status)
 		if !status.IsBusy || min(status.Head, status.Pruned) <= attackedHeader.Height {

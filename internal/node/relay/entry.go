@@ -21,6 +21,7 @@ type entry struct {
 	offerHeader        func(header.Header) error
 	maxSubscriberCount int
 	uncertifiedQuota   *rate.Limiter
+	proofs             proofCache
 
 	sessionContext context.Context
 	endSessions    context.CancelFunc

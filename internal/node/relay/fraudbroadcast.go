@@ -5,66 +5,74 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
-	// fraudPushRate, in bytes per second, spreads the copies of a proof so that they leave room on the relay's uplink.
-	fraudPushRate = 100 << 20
-	// maxFraudPushDuration bounds that spread, so that the notices which follow it leave time for P3.
-	maxFraudPushDuration = 3 * time.Second
-	// fraudNoticeDelay lets other entries finish their pushes, so that few nodes request a second copy.
-	fraudNoticeDelay    = time.Second
-	fraudNoticeDuration = time.Second
-	fraudWriteInterval  = 50 * time.Millisecond
+	// A relay writes evidence to its subscribers within subscriberSpread, which paces their requests for the proof,
+	// and to its other connections within the following standbySpread.
+	subscriberSpread, standbySpread = 500 * time.Millisecond, time.Second
+	// It writes to at least minFraudWriteCount connections per fraudWriteInterval.
+	minFraudWriteCount, fraudWriteInterval = 64, 50 * time.Millisecond
 )
 
-func newFraudNotice(rejected header.Header) *lightproto.FraudNotice {
-	return &lightproto.FraudNotice{Height: rejected.Height, HeaderHash: rejected.Hash()}
+// newEvidence returns the message that tells a light node of the rejection of a header, or nil if there is none.
+func (e *entry) newEvidence(summary ledger.Summary) lightproto.Message {
+	if !summary.Flags.Has(ledger.FlagRejected) {
+		return nil
+	}
+	proofSize := e.ledger.GetFraudProofSize(summary.Hash)
+	if proofSize == 0 {
+		return nil
+	}
+	return &lightproto.FraudNotice{Height: summary.Height, HeaderHash: summary.Hash, ProofSize: proofSize}
 }
 
-// broadcastFraud pushes proof to the subscribers, and then sends every other connection a notice.
-// The schedule depends on neither the relay's load nor other proofs.
-func (e *entry) broadcastFraud(rejected header.Header, proof []byte) {
-	message := encodeSharedMessage(&lightproto.Fraud{Header: rejected, Proof: proof})
-	notice := encodeSharedMessage(newFraudNotice(rejected))
+// queueEvidence reports whether there is evidence against the header, which it then queues for c.
+func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
+	evidence := e.newEvidence(summary)
+	if evidence != nil {
+		c.outbox.enqueue(encodeMessage(evidence))
+	}
+	return evidence != nil
+}
+
+// broadcastEvidence sends the evidence against record on every connection. The schedule depends on neither
+// the relay's load nor other headers. The message is queued at once, so a burst of them shares its writes.
+func (e *entry) broadcastEvidence(record ledger.Record) {
+	evidence := e.newEvidence(record.Summarize())
+	if evidence == nil {
+		return
+	}
+	message := encodeSharedMessage(evidence)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var subscribed, standby []*outbox
 	for c := range e.clients {
-		if c.subscriber != nil && !e.isAnnouncedOnRequest(rejected.Height) {
+		c.outbox.enqueue(message)
+		if c.subscriber != nil {
 			subscribed = append(subscribed, &c.outbox)
 		} else {
 			standby = append(standby, &c.outbox)
 		}
 	}
-	pushDuration := time.Duration(float64(len(subscribed)) * float64(len(proof)) / fraudPushRate * float64(time.Second))
 	go func() {
-		e.spreadWrites(subscribed, min(pushDuration, maxFraudPushDuration), func(o *outbox) {
-			// A node that is several proofs behind would otherwise overflow its outbox and lose this relay.
-			if o.getSize() > maxOutboxSize/4 {
-				o.enqueue(notice)
-			} else {
-				o.enqueue(message)
-			}
-		})
-		timing.Sleep(e.sessionContext, fraudNoticeDelay)
-		e.spreadWrites(standby, fraudNoticeDuration, func(o *outbox) { o.enqueue(notice) })
+		e.spreadWrites(subscribed, subscriberSpread)
+		e.spreadWrites(standby, standbySpread)
 	}()
 }
 
-// spreadWrites fills and flushes all outboxes at an even rate. A late step does not delay the later ones.
-func (e *entry) spreadWrites(outboxes []*outbox, duration time.Duration, enqueue func(*outbox)) {
-	stepAt, stepCount := time.Now(), 1+int(duration/fraudWriteInterval)
-	for group := range slices.Chunk(outboxes, 1+len(outboxes)/stepCount) {
-		if delay := time.Until(stepAt); delay > 0 && !timing.Sleep(e.sessionContext, delay) {
-			return
-		}
+// spreadWrites flushes outboxes at an even rate within maxDuration. A late step does not delay the later ones.
+func (e *entry) spreadWrites(outboxes []*outbox, maxDuration time.Duration) {
+	stepAt := time.Now()
+	for group := range slices.Chunk(outboxes, max(minFraudWriteCount, 1+len(outboxes)/int(maxDuration/fraudWriteInterval))) {
 		for _, o := range group {
-			enqueue(o)
 			o.startFlush()
 		}
 		stepAt = stepAt.Add(fraudWriteInterval)
+		if delay := time.Until(stepAt); delay > 0 && !timing.Sleep(e.sessionContext, delay) {
+			return
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -17,32 +18,38 @@ func requireNoticeAndProof(t *testing.T, client *rawClient, rejected storagetest
 	if notice.Height != rejected.Header.Height || notice.HeaderHash != rejected.Hash {
 		t.Fatalf("notice %+v, expected height %d and hash %v", notice, rejected.Header.Height, rejected.Hash)
 	}
-	client.sendMessages(&lightproto.GetRecord{HeaderHash: notice.HeaderHash})
-	fraud := waitForMessage[*lightproto.Fraud](client)
-	if err := square.VerifyFraudProof(rejected.Header.Commitment, fraud.Proof); err != nil {
-		t.Fatal(err)
+	client.exchangeMessages(&lightproto.GetFraudParts{
+		HeaderHash: notice.HeaderHash, PartCount: lightproto.CountFraudParts(notice.ProofSize),
+	})
+	var received []byte
+	for _, part := range listReceived[*lightproto.FraudPart](client) {
+		received = append(received, part.Data...)
 	}
+	proof, hasHeader := bytes.CutPrefix(received, rejected.Header.Append(nil))
+	if !hasHeader || len(proof) != notice.ProofSize {
+		t.Fatalf("parts hold %d bytes, expected the header and %d", len(received), notice.ProofSize)
+	}
+	client.cluster.RequireNoError(square.VerifyFraudProof(rejected.Header.Commitment, proof))
 }
 
-func TestSubscriberGetsTheProofAndStandbyGetsANotice(t *testing.T) {
+func TestEveryConnectionGetsANoticeAndTheProofOnlyOnRequest(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		subscriber := connectRawClient(t, c, 0)
-		formerSubscriber := connectRawClient(t, c, 0)
-		standby := connectStandby(t, c, 0)
-		formerSubscriber.exchangeMessages(&lightproto.Subscribe{IsCancelled: true})
+		clients := []*rawClient{connectRawClient(t, c, 0), connectStandby(t, c, 0)}
 		rejected := c.NewMisencodedBlock(1)
 		c.DisperseBlock(rejected)
-		pushed := waitForMessage[*lightproto.Fraud](subscriber)
-		c.RequireNoError(square.VerifyFraudProof(rejected.Header.Commitment, pushed.Proof))
-
+		waitForMessage[*lightproto.FraudNotice](clients[0])
 		time.Sleep(2 * time.Second)
-		for _, client := range []*rawClient{standby, formerSubscriber} {
+		for _, client := range clients {
 			noticeCount := len(listReceived[*lightproto.FraudNotice](client))
-			proofCount := len(listReceived[*lightproto.Fraud](client))
-			if noticeCount != 1 || proofCount != 0 {
-				t.Fatalf("%d notices and %d proofs 2 s after the push, expected 1 and 0", noticeCount, proofCount)
+			partCount := len(listReceived[*lightproto.FraudPart](client))
+			if noticeCount != 1 || partCount != 0 {
+				t.Fatalf("%d notices and %d parts without a request, expected 1 and 0", noticeCount, partCount)
 			}
 			requireNoticeAndProof(t, client, rejected)
+			client.exchangeMessages(&lightproto.GetFraudParts{HeaderHash: rejected.Hash, FirstIndex: 200, PartCount: 1})
+			if !client.isClosed.Load() {
+				t.Error("the connection is open after a request for a missing part, expected it closed")
+			}
 		}
 	})
 }
@@ -58,7 +65,7 @@ func TestRestartedRelaySendsTheNoticeAndTheProof(t *testing.T) {
 				rejected := c.NewMisencodedBlock(1)
 				c.DisperseBlock(rejected)
 				c.CertifyBlock(2)
-				waitForMessage[*lightproto.Fraud](subscriber)
+				waitForMessage[*lightproto.FraudNotice](subscriber)
 				c.StopNodes(c.Relays[0])
 				removeSource(c)
 				c.StartRelays(c.Relays[0])
@@ -75,7 +82,7 @@ func TestRejectedBlockHasNoAnnouncementAndNoSamples(t *testing.T) {
 		rejected := c.NewMisencodedBlock(1)
 		links.forgeReply(rejected) // The entry holds it until it knows the header.
 		c.DisperseBlock(rejected)
-		waitForMessage[*lightproto.Fraud](client)
+		waitForMessage[*lightproto.FraudNotice](client)
 		links.forgeReply(rejected)
 		client.exchangeMessages(&lightproto.GetHeaders{Heights: firstSpan})
 		client.exchangeMessages(&lightproto.GetRecord{HeaderHash: rejected.Hash})

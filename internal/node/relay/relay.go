@@ -75,7 +75,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
 		OnJointCertificate: r.handleRecord,
 		OnBlock:            r.handleBlock,
-		OnFraud:            r.handleFraud,
+		OnFraud:            func(record ledger.Record, _ []byte) { r.entry.broadcastEvidence(record) },
 	})
 	if err != nil {
 		return nil, err
@@ -151,10 +151,6 @@ func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.runtime.RecordStage("verified", record.Header.Height)
 	r.voter.HandleBlock(record)
 	r.exit.pushBlock(record.Header, verified)
-}
-
-func (r *Relay) handleFraud(record ledger.Record, proof []byte) {
-	r.entry.broadcastFraud(record.Header, proof)
 }
 
 func (r *Relay) measureLoad() {

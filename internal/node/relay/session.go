@@ -19,10 +19,9 @@ const (
 	// Everything else is counted in units of one sample of an old height.
 	workRate, workBurst = 4000, 16384
 
-	messageCost       = 8
-	uploadCost        = 64
-	queryCost         = 256
-	fraudBytesPerUnit = 512
+	messageCost = 8
+	uploadCost  = 64
+	queryCost   = 256
 )
 
 // client is the entry's state for one light node's connection. It never holds the node's address.
@@ -90,9 +89,7 @@ func (e *entry) greetClient(c *client) {
 	firstHeight := subtractHeights(e.getHead(), header.HeightWindow)
 	summaries := e.ledger.ListSummaries(firstHeight, header.MaxHeight, maxListedRecordCount)
 	for _, summary := range summaries {
-		if summary.Flags.Has(ledger.FlagRejected) {
-			c.outbox.enqueue(encodeMessage(&lightproto.FraudNotice{Height: summary.Height, HeaderHash: summary.Hash}))
-		}
+		e.queueEvidence(c, summary)
 	}
 	c.outbox.enqueue(encodeMessage(e.getStatus()))
 	c.outbox.flush()
@@ -138,15 +135,17 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 	case *lightproto.Poll:
 		status := e.getStatus()
 		if status.Head > typed.Head {
-			c.queueRecords(e.listCertified(status.Head, status.Head))
+			e.queueRecords(c, e.listCertified(status.Head, status.Head))
 		}
 		c.outbox.enqueue(encodeMessage(status))
 		c.outbox.flush()
 	case *lightproto.GetHeaders:
-		c.queueRecords(e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount))
+		e.queueRecords(c, e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount))
 		c.outbox.flush()
 	case *lightproto.GetRecord:
-		return e.sendRecord(c, typed.HeaderHash)
+		e.sendRecord(c, typed.HeaderHash)
+	case *lightproto.GetFraudParts:
+		return e.sendFraudParts(c, typed)
 	default:
 		return fmt.Errorf("unexpected message %T from a light node", message)
 	}
@@ -178,28 +177,17 @@ func (e *entry) consumeQuota(quota *rate.Limiter, cost int) error {
 	return quota.WaitN(e.sessionContext, cost)
 }
 
-func (c *client) queueRecords(records []ledger.Record) {
+func (e *entry) queueRecords(c *client, records []ledger.Record) {
 	for _, record := range records {
-		switch {
-		case record.Rejected:
-			c.outbox.enqueue(encodeMessage(newFraudNotice(record.Header)))
-		case record.ShardRoots != nil:
+		if !e.queueEvidence(c, record.Summarize()) && record.ShardRoots != nil {
 			c.outbox.enqueue(encodeMessage(newAnnouncement(record)))
 		}
 	}
 }
 
-func (e *entry) sendRecord(c *client, hash header.Hash) error {
-	record, found := e.ledger.Get(hash)
-	if !found {
-		return nil
+func (e *entry) sendRecord(c *client, hash header.Hash) {
+	if record, found := e.ledger.Get(hash); found {
+		e.queueRecords(c, []ledger.Record{record})
+		c.outbox.flush()
 	}
-	proof, hasProof := e.ledger.GetFraudProof(hash)
-	if hasProof {
-		c.outbox.enqueue(encodeMessage(&lightproto.Fraud{Header: record.Header, Proof: proof}))
-	} else {
-		c.queueRecords([]ledger.Record{record})
-	}
-	c.outbox.flush()
-	return e.consumeQuota(c.workQuota, len(proof)/fraudBytesPerUnit)
 }

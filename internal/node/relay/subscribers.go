@@ -103,9 +103,9 @@ func (e *entry) answerApplicants() {
 		default:
 			// A node without a head starts at the newest block.
 			if clientHead == 0 {
-				c.queueRecords(selectFromHeight(recent, head))
+				e.queueRecords(c, selectFromHeight(recent, head))
 			} else {
-				c.queueRecords(selectFromHeight(recent, clientHead+1))
+				e.queueRecords(c, selectFromHeight(recent, clientHead+1))
 			}
 			c.outbox.enqueue(e.hints)
 			c.subscriber = &subscriber{outbox: &c.outbox, subscribedAt: time.Now()}

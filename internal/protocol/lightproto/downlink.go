@@ -66,35 +66,6 @@ func (m *Announcement) readBody(reader *wire.Reader) {
 	m.Certificate = reader.ReadRemaining()
 }
 
-// FraudNotice reports that the sender has a fraud proof, which GetRecord returns.
-type FraudNotice struct {
-	Height     uint64
-	HeaderHash header.Hash
-}
-
-func (*FraudNotice) getType() messageType { return typeFraudNotice }
-
-func (m *FraudNotice) appendBody(dst []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(dst, m.Height), m.HeaderHash[:]...)
-}
-
-func (m *FraudNotice) readBody(reader *wire.Reader) {
-	*m = FraudNotice{Height: readHeight(reader), HeaderHash: reader.ReadHash()}
-}
-
-// Fraud proves that a block is encoded incorrectly.
-type Fraud struct {
-	Header header.Header
-	Proof  []byte
-}
-
-func (*Fraud) getType() messageType           { return typeFraud }
-func (m *Fraud) appendBody(dst []byte) []byte { return append(m.Header.Append(dst), m.Proof...) }
-
-func (m *Fraud) readBody(reader *wire.Reader) {
-	*m = Fraud{Header: header.Read(reader), Proof: reader.ReadRemaining()}
-}
-
 // Replies carries encrypted samples of one block.
 type Replies struct {
 	HeaderHash header.Hash

@@ -15,8 +15,8 @@ type messageType uint8
 const (
 	typeStatus messageType = iota + 1
 	typeAnnouncement
-	typeFraudNotice
-	typeFraud
+	_
+	_
 	typeReplies
 	typeCircuitStatus
 	typeHints
@@ -47,7 +47,8 @@ var constructors = map[messageType]func() Message{
 	typeStatus:        func() Message { return new(Status) },
 	typeAnnouncement:  func() Message { return new(Announcement) },
 	typeFraudNotice:   func() Message { return new(FraudNotice) },
-	typeFraud:         func() Message { return new(Fraud) },
+	typeFraudPart:     func() Message { return new(FraudPart) },
+	typeGetFraudParts: func() Message { return new(GetFraudParts) },
 	typeReplies:       func() Message { return new(Replies) },
 	typeCircuitStatus: func() Message { return new(CircuitStatus) },
 	typeHints:         func() Message { return new(Hints) },

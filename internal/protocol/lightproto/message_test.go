@@ -20,8 +20,9 @@ func listTestMessages() []Message {
 	return []Message{
 		&Status{Head: 9, Oldest: 3, Pruned: 2, IsBusy: true, DownRelays: wire.Bitmap{5}},
 		&Announcement{Header: signed, ShardRoots: square.ShardRoots{{1}}, Certificate: []byte{2}},
-		&FraudNotice{Height: 9, HeaderHash: header.Hash{1}},
-		&Fraud{Header: signed, Proof: []byte{1}},
+		&FraudNotice{Height: 9, HeaderHash: header.Hash{1}, ProofSize: 70_000},
+		&FraudPart{Data: []byte{1}},
+		&GetFraudParts{HeaderHash: header.Hash{1}, FirstIndex: 1, PartCount: 3},
 		&Replies{HeaderHash: header.Hash{1}, ReplySize: 2, Entries: []byte{0, 7, 0xaa, 0xbb}},
 		&CircuitStatus{CircuitID: 7, State: CircuitOverloaded},
 		&Hints{Incarnations: []onion.Incarnation{3, 0}},

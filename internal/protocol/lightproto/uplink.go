@@ -78,7 +78,7 @@ func (*GetHeaders) getType() messageType           { return typeGetHeaders }
 func (m *GetHeaders) appendBody(dst []byte) []byte { return m.Heights.Append(dst) }
 func (m *GetHeaders) readBody(reader *wire.Reader) { m.Heights = onion.ReadHeightRange(reader) }
 
-// GetRecord asks for the fraud proof of a header, or for its announcement if it is not rejected.
+// GetRecord asks for the evidence against a header, or for its announcement if it is not rejected.
 type GetRecord struct{ HeaderHash header.Hash }
 
 func (*GetRecord) getType() messageType           { return typeGetRecord }

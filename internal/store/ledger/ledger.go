@@ -243,6 +243,17 @@ func (l *Ledger) GetFraudProof(hash header.Hash) ([]byte, bool) {
 	return l.database.getProof(hash)
 }
 
+// GetFraudProofSize returns the length of GetFraudProof's result without reading it, or 0 if there is none.
+func (l *Ledger) GetFraudProofSize(hash header.Hash) int {
+	l.mutex.RLock()
+	size := len(l.entries[hash].proof)
+	l.mutex.RUnlock()
+	if size > 0 {
+		return size
+	}
+	return l.database.getProofSize(hash)
+}
+
 // List returns at most limit records with heights in [firstHeight, lastHeight],
 // ordered by height and then by hash.
 func (l *Ledger) List(firstHeight, lastHeight uint64, limit int) []Record {

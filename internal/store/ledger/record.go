@@ -65,6 +65,11 @@ type Summary struct {
 	Flags  Flags
 }
 
+// Summarize returns the Summary of r.
+func (r Record) Summarize() Summary {
+	return Summary{Height: r.Header.Height, Hash: r.Header.Hash(), Flags: r.Flags()}
+}
+
 func compareSummaries(left, right Summary) int {
 	return cmp.Or(cmp.Compare(left.Height, right.Height), bytes.Compare(left.Hash[:], right.Hash[:]))
 }

@@ -88,6 +88,14 @@ func (d *database) getProof(hash header.Hash) (proof []byte, found bool) {
 	return proof, found
 }
 
+func (d *database) getProofSize(hash header.Hash) (size int) {
+	_, _ = d.readValue(proofBucket, hash[:], func(value []byte) error {
+		size = max(0, len(value)-1-checksumSize)
+		return nil
+	})
+	return size
+}
+
 func (d *database) listSummaries(firstHeight, lastHeight uint64, limit int) (summaries []Summary) {
 	_ = d.readBucket(heightBucket, func(bucket *bolt.Bucket) error {
 		cursor := bucket.Cursor()

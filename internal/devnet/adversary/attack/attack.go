@@ -55,6 +55,12 @@ const (
 	CircuitsOnePath = "one-path"
 )
 
+// Values of Options.Delivery.
+const (
+	DeliverySlow      = "slow"
+	DeliveryTruncated = "truncated"
+)
+
 const defaultDuration = 12 * time.Second // Exceeds the deadline of P3.
 
 // Options holds the options of all behaviors.
@@ -73,6 +79,8 @@ type Options struct {
 	Quadrant      int  `toml:"quadrant"`
 	HideRoots     bool `toml:"hide_roots"`
 	SilentEntries bool `toml:"silent_entries"`
+	// Delivery is how silent entries answer a request for the fraud proof. By default they do not.
+	Delivery string `toml:"delivery"`
 	// Split is the share of honest servers that complete the first of two blocks first.
 	Split scenario.Fraction `toml:"split"`
 	// Height defaults to the block's position in the timeline, starting at 1.
@@ -106,6 +114,7 @@ var behaviors = map[string]behavior{
 	BadEncoding: {history.ExpectRejected, optionValues{
 		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding, defectSubtree},
 		"quadrant": {"0", "1", "2", "3"}, "hide_roots": nil, "silent_entries": nil,
+		"delivery": {DeliverySlow, DeliveryTruncated},
 	}},
 	DelayDelivery:    {history.ExpectAvailable, nil},
 	ForgedFraudProof: {history.ExpectAvailable, nil},
@@ -147,6 +156,7 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 	if options.Height == 0 || options.Height > header.MaxHeight {
 		return Attack{}, fmt.Errorf("height %d out of range [1, %d]", options.Height, header.MaxHeight)
 	}
+	options.SilentEntries = options.SilentEntries || options.Delivery != ""
 	if options.HideRoots {
 		definition.expected = history.ExpectNeverAvailable
 	}

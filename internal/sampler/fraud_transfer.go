@@ -1,0 +1,208 @@
+package sampler
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+// journal/fraud-proofs-once.md derives these values.
+const (
+	// maxProofOfferCount bounds the notices of one connection that await a request. The oldest are dropped.
+	maxProofOfferCount = 2 * header.HeightWindow
+	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
+	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
+	// A hedged transfer gives another one yieldFactor times its own expected duration to finish,
+	// and waits at most maxYieldFactor times that duration in all.
+	yieldFactor, maxYieldFactor = 3, 6
+)
+
+// proofOffer is a relay's unverified claim to have a fraud proof.
+type proofOffer struct {
+	hash      header.Hash
+	proofSize int
+	noticedAt time.Time
+}
+
+// getDueTime returns when to request o while transferCount other relays owe the same proof: at once,
+// after half of the span, after two thirds, and so on.
+func (o proofOffer) getDueTime(transferCount int) time.Time {
+	span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
+	return o.noticedAt.Add(span - span/time.Duration(transferCount+1))
+}
+
+// proofTransfer is the download of one proof from one relay.
+type proofTransfer struct {
+	proofOffer
+	requestedCount, receivedCount int // Of parts.
+	requestedAt, answeredAt       time.Time
+	// bulkStartedAt is the time of the first request for more than the header, or zero.
+	bulkStartedAt time.Time
+	// isCancelled makes the transfer discard the outstanding parts, and end with the last of them.
+	isCancelled bool
+	// data holds the received parts. buffer backs it from the first slice of the proof on.
+	data   []byte
+	buffer *bufferpool.Buffer
+}
+
+// transferSummary describes the transfers of one proof on all connections.
+type transferSummary struct {
+	count             int
+	lastBulkStartedAt time.Time
+}
+
+func (s *transferSummary) addTransfer(t *proofTransfer) {
+	if t == nil {
+		return
+	}
+	s.count++
+	if t.bulkStartedAt.After(s.lastBulkStartedAt) {
+		s.lastBulkStartedAt = t.bulkStartedAt
+	}
+}
+
+// getDueTime returns when to request the next parts of t, which has none outstanding. A hedged transfer has
+// measured a round trip with the header, so a slow network lengthens its wait, but no other relay can.
+func (t *proofTransfer) getDueTime(others transferSummary) time.Time {
+	if !t.bulkStartedAt.IsZero() {
+		return t.answeredAt
+	}
+	windowCount := 1 + (lightproto.CountFraudParts(t.proofSize)-2)/lightproto.FraudWindowPartCount
+	expectedDuration := t.answeredAt.Sub(t.requestedAt) * time.Duration(windowCount)
+	return slices.MinFunc([]time.Time{
+		others.lastBulkStartedAt.Add(yieldFactor * expectedDuration), t.answeredAt.Add(maxYieldFactor * expectedDuration),
+	}, time.Time.Compare)
+}
+
+func (t *proofTransfer) requestParts(now time.Time, maxPartCount int) *lightproto.GetFraudParts {
+	partCount := min(maxPartCount, lightproto.CountFraudParts(t.proofSize)-t.requestedCount)
+	request := &lightproto.GetFraudParts{HeaderHash: t.hash, FirstIndex: t.requestedCount, PartCount: partCount}
+	t.requestedCount += partCount
+	t.requestedAt = now
+	if t.requestedCount > 1 && t.bulkStartedAt.IsZero() {
+		t.bulkStartedAt = now
+	}
+	return request
+}
+
+func (t *proofTransfer) storePart(data []byte) {
+	if t.receivedCount == 1 {
+		t.buffer = bufferpool.Get(header.Size + t.proofSize)
+		t.data = append(t.buffer.Bytes[:0], t.data...)
+	}
+	t.data = append(t.data, data...)
+}
+
+func (t *proofTransfer) releaseData() {
+	t.buffer.Release()
+	t.buffer, t.data = nil, nil
+}
+
+// proofSource is one connection as a source of fraud proofs. A relay gets a request only after it
+// has answered the previous one in full, so false notices and stalled proofs block only their sender.
+type proofSource struct {
+	offers   []proofOffer // Oldest first.
+	transfer *proofTransfer
+}
+
+func (p *proofSource) addOffer(offer proofOffer) {
+	isDuplicate := func(other proofOffer) bool { return other.hash == offer.hash }
+	if p.findTransfer(offer.hash) == nil && !slices.ContainsFunc(p.offers, isDuplicate) {
+		p.offers = append(slices.Delete(p.offers, 0, max(0, len(p.offers)+1-maxProofOfferCount)), offer)
+	}
+}
+
+// findTransfer returns the uncancelled transfer of the proof of hash, or nil.
+func (p *proofSource) findTransfer(hash header.Hash) *proofTransfer {
+	if p.transfer == nil || p.transfer.isCancelled || p.transfer.hash != hash {
+		return nil
+	}
+	return p.transfer
+}
+
+// takeRequest returns the request to send now, or else the time at which one is due, which is zero if none is.
+func (p *proofSource) takeRequest(
+	now time.Time, summarize func(header.Hash) transferSummary,
+) (request *lightproto.GetFraudParts, nextDueAt time.Time) {
+	if t := p.transfer; t != nil {
+		if t.receivedCount < t.requestedCount {
+			return nil, time.Time{}
+		}
+		if dueAt := t.getDueTime(summarize(t.hash)); dueAt.After(now) {
+			return nil, dueAt
+		}
+		return t.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
+	}
+	for index, offer := range p.offers {
+		transferCount := summarize(offer.hash).count
+		if dueAt := offer.getDueTime(transferCount); dueAt.After(now) {
+			nextDueAt = selectEarlierDeadline(nextDueAt, dueAt)
+			continue
+		}
+		p.offers, p.transfer = slices.Delete(p.offers, index, index+1), &proofTransfer{proofOffer: offer}
+		if transferCount > 0 {
+			return p.transfer.requestParts(now, 1), time.Time{}
+		}
+		return p.transfer.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
+	}
+	return nil, nextDueAt
+}
+
+// addPart passes the proof to handleFraud if data completes it. The proof is valid during that call.
+func (p *proofSource) addPart(now time.Time, data []byte, handleFraud func(lightproto.Fraud) error) error {
+	t := p.transfer
+	if t == nil || t.receivedCount == t.requestedCount {
+		return errors.New("part of a fraud proof was not requested")
+	}
+	if expectedSize := lightproto.GetFraudPartSize(t.proofSize, t.receivedCount); len(data) != expectedSize {
+		return fmt.Errorf("part %d of a fraud proof has %d bytes, expected %d", t.receivedCount, len(data), expectedSize)
+	}
+	if !t.isCancelled {
+		t.storePart(data)
+	}
+	t.receivedCount++
+	t.answeredAt = now
+	if t.isCancelled || t.receivedCount < lightproto.CountFraudParts(t.proofSize) {
+		p.removeCancelledTransfer()
+		return nil
+	}
+	p.transfer = nil
+	defer t.releaseData()
+	rejected, err := header.Decode(t.data[:header.Size])
+	if err != nil {
+		return err
+	}
+	if hash := rejected.Hash(); hash != t.hash {
+		return fmt.Errorf("fraud proof is for header %s, expected %s", hash, t.hash)
+	}
+	return handleFraud(lightproto.Fraud{Header: rejected, Proof: t.data[header.Size:]})
+}
+
+// cancelProof ends the requests for the proof of hash.
+func (p *proofSource) cancelProof(hash header.Hash) {
+	p.offers = slices.DeleteFunc(p.offers, func(offer proofOffer) bool { return offer.hash == hash })
+	if t := p.findTransfer(hash); t != nil {
+		t.isCancelled = true
+		t.releaseData()
+		p.removeCancelledTransfer()
+	}
+}
+
+func (p *proofSource) removeCancelledTransfer() {
+	if p.transfer.isCancelled && p.transfer.receivedCount == p.transfer.requestedCount {
+		p.transfer = nil
+	}
+}
+
+// selectEarlierDeadline treats the zero time as no deadline.
+func selectEarlierDeadline(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
+	}
+	return a
+}
