@@ -1,14 +1,20 @@
 package main
 
 import (
+	"errors"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
+	"github.com/baltra/dasnet/internal/store/archive"
+	"github.com/baltra/dasnet/internal/store/archive/s3store"
 )
 
 func newGatewayCommand() *cobra.Command {
 	var flags nodeFlags
 	var options gateway.Options
+	var archiveLocation, archiveEndpoint string
 	command := &cobra.Command{
 		Use:   "gateway --network FILE",
 		Short: "Serve verified OP Stack Alt-DA reads without the producer",
@@ -18,11 +24,29 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			switch {
+			case strings.HasPrefix(archiveLocation, s3store.Scheme):
+				options.Archive, err = s3store.New(archiveLocation, archiveEndpoint)
+			case archiveEndpoint != "" || strings.Contains(archiveLocation, "://"):
+				err = errors.New("--archive must be s3://BUCKET[/PREFIX] if it is a URL or --archive-endpoint is set")
+			case archiveLocation != "":
+				options.Archive = archive.Directory(archiveLocation)
+			case options.IsArchiveReadOnly || command.Flags().Changed("archive"):
+				err = errors.New("--archive needs a directory or s3://BUCKET[/PREFIX]")
+			}
+			if err != nil {
+				return err
+			}
 			return gateway.Run(command.Context(), config, options)
 		},
 	}
 	flags.registerWithoutDataDirectory(command)
 	registerLegacyCommitmentsFlag(command, &options.LegacyCommitmentsFile)
+	command.Flags().StringVar(&archiveLocation, "archive", "",
+		"`LOCATION`, a directory or s3://BUCKET[/PREFIX], that receives every block and supplies it after retention")
+	command.Flags().StringVar(&archiveEndpoint, "archive-endpoint", "",
+		"`URL` of the S3-compatible server (default: $AWS_ENDPOINT_URL, or Amazon S3)")
+	command.Flags().BoolVar(&options.IsArchiveReadOnly, "archive-read-only", false, "never write to the archive")
 	return command
 }
 

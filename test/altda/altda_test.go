@@ -4,7 +4,6 @@ package altda_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"strings"
 	"testing"
 
@@ -19,8 +18,7 @@ func TestOPStackClient(t *testing.T) {
 	var inputs [][]byte
 	var commitments []altda.CommitmentData
 	for _, size := range []int{1, 130_000, 8 << 20} {
-		input := make([]byte, size)
-		rand.Read(input)
+		input := generateData(size)
 		commitment, err := producer.SetInput(t.Context(), input)
 		if err != nil {
 			t.Fatalf("SetInput of %d bytes: %v", size, err)

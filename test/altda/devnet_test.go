@@ -3,9 +3,12 @@ package altda_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,9 +66,13 @@ func (d *devnet) listNodes(role string) (nodes []node) {
 
 // startProcess runs a command until stop is called or the test ends, and logs its output on failure.
 func startProcess(t *testing.T, binary string, arguments ...string) (stop func()) {
+	return startProcessWithSignal(t, os.Interrupt, binary, arguments...)
+}
+
+func startProcessWithSignal(t *testing.T, stopSignal os.Signal, binary string, arguments ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	command := exec.CommandContext(ctx, binary, arguments...)
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	command.Cancel = func() error { return command.Process.Signal(stopSignal) }
 	command.WaitDelay = 30 * time.Second
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
@@ -111,13 +118,27 @@ func reserveAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func isReady(address string) bool {
-	response, err := (&http.Client{Timeout: 5 * time.Second}).Get("http://" + address + "/readyz")
+// sendRequest returns the status code 0 if it gets no reply.
+func sendRequest(method, address, path string) (statusCode int, body string) {
+	request := &http.Request{Method: method, URL: &url.URL{Scheme: "http", Host: address, Path: path}, Close: true}
+	response, err := (&http.Client{Timeout: 5 * time.Second}).Do(request)
 	if err != nil {
-		return false
+		return 0, ""
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	content, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(content)
+}
+
+func isReady(address string) bool {
+	statusCode, _ := sendRequest(http.MethodGet, address, "/readyz")
+	return statusCode == http.StatusOK
+}
+
+func generateData(length int) []byte {
+	data := make([]byte, length)
+	rand.Read(data)
+	return data
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -54,6 +53,8 @@ type HandlerConfig struct {
 	Logger  *slog.Logger
 	// LegacyCommitmentsFile is the path of the list that Network pins, if any.
 	LegacyCommitmentsFile string
+
+	source blockSource // nil selects Fetcher alone
 }
 
 type handler struct {
@@ -83,6 +84,9 @@ func newHandler(config HandlerConfig) (*handler, error) {
 	legacyList, err := altda.LoadLegacyList(config.Network, config.LegacyCommitmentsFile)
 	if err != nil {
 		return nil, err
+	}
+	if config.source == nil {
+		config.source = networkSource{config.Fetcher}
 	}
 	if legacyList == nil {
 		config.Logger.Warn("the network file does not set legacy_commitments, so an invalid 43-byte commitment can halt a rollup")
@@ -163,11 +167,14 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 		return nil, fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
 	}
 	defer h.requests.Release(1)
-	certified, err := h.findHeader(ctx, reference)
-	if err != nil {
-		return nil, err
+	entry := reference.entry
+	if !entry.IsCertified() {
+		var err error
+		if entry, err = h.source.findEntry(ctx, reference.legacyID); err != nil {
+			return nil, err
+		}
 	}
-	length := certified.Commitment.BlockLength
+	length := entry.Header.Commitment.BlockLength
 	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	if err := lease.Resize(queueCtx, length); err != nil {
@@ -177,13 +184,13 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 		return nil, fmt.Errorf("overloaded: wait for decoding memory: %w", err)
 	}
 	defer h.decodingBytes.Release(int64(length))
-	return h.Fetcher.FetchBlock(ctx, certified)
+	return h.source.readBlock(ctx, entry)
 }
 
-// blockReference is a commitment that is not invalid.
+// blockReference is a commitment that is not invalid. Exactly one field is set.
 type blockReference struct {
-	altda.BlockID
-	header *header.Header // nil for a legacy commitment
+	entry    retrieval.Entry
+	legacyID altda.BlockID
 }
 
 // verifyCommitment takes hexadecimal text, with or without "0x", and contacts no server.
@@ -193,19 +200,11 @@ func (h *handler) verifyCommitment(text string) (blockReference, error) {
 		return blockReference{}, fmt.Errorf("%w: %w", errNotHexadecimal, err)
 	}
 	if id, isLegacy := altda.DecodeLegacy(commitment); isLegacy {
-		return blockReference{BlockID: id}, h.legacyList.Check(id)
+		return blockReference{legacyID: id}, h.legacyList.Check(id)
 	}
 	certified, err := altda.Verify(h.Network, commitment)
-	return blockReference{altda.GetBlockID(certified), &certified}, err
-}
-
-func (h *handler) findHeader(ctx context.Context, reference blockReference) (header.Header, error) {
-	if reference.header != nil {
-		return *reference.header, nil
+	if err != nil {
+		return blockReference{}, err
 	}
-	entry, err := h.Fetcher.FindByHash(ctx, reference.Hash)
-	if err == nil && entry.Header.Height != reference.Height {
-		err = fmt.Errorf("header %s has height %d, expected %d", reference.Hash, entry.Header.Height, reference.Height)
-	}
-	return entry.Header, err
+	return blockReference{entry: retrieval.Entry{Header: certified, Certificate: altda.GetCertificate(commitment)}}, nil
 }

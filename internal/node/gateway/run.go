@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/store/archive"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -15,10 +20,14 @@ import (
 type Options struct {
 	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
 	LegacyCommitmentsFile string
+	// Archive, if not nil, supplies blocks after retention. The gateway copies every
+	// certified block into it unless IsArchiveReadOnly is set.
+	Archive           archive.Store
+	IsArchiveReadOnly bool
 }
 
 // Run serves Route, metrics and health routes on config.HTTPAddress until ctx ends. It
-// reads from storage nodes and relays, and needs no key and no disk.
+// reads from storage nodes and relays, and needs no key.
 func Run(ctx context.Context, config service.Config, options Options) error {
 	network, logger := config.Network, config.Logger
 	server, err := service.NewHTTPServer(config.HTTPAddress)
@@ -30,26 +39,52 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
 	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
-	reads, err := NewHandler(server, HandlerConfig{
+	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-	})
-	if err != nil {
-		return err
 	}
-	server.Mux.Handle(Route, reads)
 
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	group.Go(func() { updateReadiness(ctx, fetcher, server, logger) })
+	if options.Archive != nil {
+		source := newArchiveSource(handlerConfig, options, server.Metrics)
+		if err := startArchive(ctx, source, server.Metrics, &group); err != nil {
+			return fmt.Errorf("open the archive of network %q: %w", network.Name, err)
+		}
+		handlerConfig.source = source
+	}
+	reads, err := NewHandler(server, handlerConfig)
+	if err != nil {
+		return err
+	}
+	server.Mux.Handle(Route, reads)
+	setConnected := func(isConnected bool) { server.SetReady(isConnected || options.Archive != nil) }
+	group.Go(func() { updateReadiness(ctx, fetcher, setConnected, logger) })
 	logger.Info("gateway started", "network", network.Name, "http", server.Address())
 	return server.Run(ctx)
 }
 
-// updateReadiness reports ready while any caught-up server answers. Reads can
+// startArchive checks that the store is usable, and runs a follower in group if it is writable.
+func startArchive(ctx context.Context, source *archiveSource, metrics prometheus.Registerer, group *sync.WaitGroup) error {
+	startCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	if source.isReadOnly {
+		if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
+			return err
+		}
+		return nil
+	}
+	started, err := newFollower(startCtx, source, metrics)
+	if err == nil {
+		group.Go(func() { started.run(ctx) })
+	}
+	return err
+}
+
+// updateReadiness reports a connection while any caught-up server answers. Reads can
 // succeed without a quorum, so requiring one would turn away good requests.
-func updateReadiness(ctx context.Context, fetcher *retrieval.Fetcher, server *service.HTTPServer, logger *slog.Logger) {
+func updateReadiness(ctx context.Context, fetcher *retrieval.Fetcher, setConnected func(bool), logger *slog.Logger) {
 	const probeInterval = 2 * time.Second
 	for wasReady := true; ctx.Err() == nil; {
 		err := fetcher.CheckConnectivity(ctx)
@@ -57,7 +92,7 @@ func updateReadiness(ctx context.Context, fetcher *retrieval.Fetcher, server *se
 			logger.Warn("no storage node or relay answers", "error", err)
 		}
 		wasReady = err == nil
-		server.SetReady(wasReady)
+		setConnected(wasReady)
 		select {
 		case <-ctx.Done():
 		case <-time.After(probeInterval):

@@ -47,13 +47,16 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 			h.Epoch, network.Epoch)
 	}
 	if err == nil {
-		err = verifyCertificate(network, h, commitment[certificateOffset:])
+		err = verifyCertificate(network, h, GetCertificate(commitment))
 	}
 	if err != nil {
 		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return h, nil
 }
+
+// GetCertificate returns the joint certificate in a commitment whose header is well-formed.
+func GetCertificate(commitment []byte) header.Certificate { return commitment[certificateOffset:] }
 
 func decodeHeader(commitment []byte) (header.Header, error) {
 	if !bytes.HasPrefix(commitment, []byte(prefix)) {

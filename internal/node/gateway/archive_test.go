@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/store/archive"
+)
+
+// archiveFixture is a cluster and an archive.Store whose writes can fail.
+type archiveFixture struct {
+	*retrievaltest.Cluster
+	archive.Directory
+	t           *testing.T
+	failsWrites atomic.Bool
+	writeCount  atomic.Int64
+}
+
+func runArchiveTest(t *testing.T, test func(*testing.T, *archiveFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &archiveFixture{Cluster: retrievaltest.NewCluster(t, 6), Directory: archive.Directory(t.TempDir()), t: t}
+		f.Network.LegacyCommitments = ""
+		test(t, f)
+	})
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (f *archiveFixture) WriteObject(ctx context.Context, key string, content []byte) error {
+	if f.failsWrites.Load() {
+		return errors.New("disk is full")
+	}
+	f.writeCount.Add(1)
+	return f.Directory.WriteObject(ctx, key, content)
+}
+
+func (f *archiveFixture) newSource(isReadOnly bool) *archiveSource {
+	config := HandlerConfig{Network: f.Network, Fetcher: f.NewFetcher(), Logger: slog.New(slog.DiscardHandler)}
+	return newArchiveSource(config, Options{Archive: f, IsArchiveReadOnly: isReadOnly}, prometheus.NewRegistry())
+}
+
+// runFollower starts a new follower and stops it after duration.
+func (f *archiveFixture) runFollower(duration time.Duration) *follower {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	started, err := newFollower(ctx, f.newSource(false), prometheus.NewRegistry())
+	requireNoError(f.t, err)
+	var group sync.WaitGroup
+	group.Go(func() { started.run(ctx) })
+	time.Sleep(duration)
+	cancel()
+	group.Wait()
+	return started
+}
+
+func formatBlock(height uint64) string { return fmt.Sprint("block ", height) }
+
+func (f *archiveFixture) addBlock(height uint64) header.Header {
+	return f.AddBlock(height, []byte(formatBlock(height)))
+}
+
+// requireArchived reads the blocks through a new gateway while every server is down.
+func (f *archiveFixture) requireArchived(headers ...header.Header) {
+	f.t.Helper()
+	f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+	defer f.SetFault(retrievaltest.FaultNone, f.Servers...)
+	get := newGateway(f.t, f.Cluster, HandlerConfig{source: f.newSource(true)})
+	for _, h := range headers {
+		get.requireReply(f.t, formatPath(f.t, f.Cluster, h), http.StatusOK, formatBlock(h.Height))
+		get.requireReply(f.t, formatLegacyPath(h.Height, h.Hash()), http.StatusOK, formatBlock(h.Height))
+	}
+}
+
+func TestFollowerResumesAndArchivesAHeightThatIsCertifiedLate(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		first, fourth := f.addBlock(1), f.addBlock(4)
+		f.runFollower(40 * time.Second)
+		third, fifth := f.addBlock(3), f.addBlock(5)
+		f.PruneThrough(1)
+		resumed := f.runFollower(5 * time.Second)
+		f.requireArchived(first, third, fourth, fifth)
+		if actual := fmt.Sprint(resumed.getProgress(), testutil.ToFloat64(resumed.errorCount)); actual != "{6 [2]} 0" {
+			t.Errorf("progress and error count are %s, expected next height 6, missing height 2 and no error", actual)
+		}
+		f.PruneThrough(2)
+		if missing := f.runFollower(5 * time.Second).getProgress().MissingHeights; len(missing) > 0 {
+			t.Errorf("pruned heights %v are still retried", missing)
+		}
+	})
+}
+
+func TestFollowerRetriesAfterFailedWrites(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		headers := make(chan []header.Header, 1)
+		time.AfterFunc(time.Second, func() {
+			f.failsWrites.Store(true)
+			headers <- []header.Header{f.addBlock(1), f.addBlock(2), f.addBlock(3)}
+			time.Sleep(5 * time.Second)
+			f.failsWrites.Store(false)
+		})
+		if testutil.ToFloat64(f.runFollower(10*time.Second).errorCount) == 0 {
+			t.Error("failed writes were not counted")
+		}
+		f.requireArchived(<-headers...)
+		f.failsWrites.Store(true)
+		if _, err := newFollower(t.Context(), f.newSource(false), prometheus.NewRegistry()); err == nil {
+			t.Error("a follower started on a store that refuses writes")
+		}
+	})
+}
+
+func TestNewArchiveSkipsPrunedHeights(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		const prunedHeight = 5_000_000
+		retained := f.addBlock(prunedHeight + 1)
+		f.PruneThrough(prunedHeight)
+		if count := testutil.ToFloat64(f.runFollower(time.Second).errorCount); count != 1 {
+			t.Errorf("error count is %v, expected 1 for the pruned range", count)
+		}
+		f.requireArchived(retained)
+	})
+}
+
+func TestChangedObjectIsNeverServedAndIsRepaired(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		headers := []header.Header{f.addBlock(1), f.addBlock(2)}
+		readOnly := newGateway(t, f.Cluster, HandlerConfig{source: f.newSource(true)})
+		writable := newGateway(t, f.Cluster, HandlerConfig{source: f.newSource(false)})
+		path, legacyPath := formatPath(t, f.Cluster, headers[0]), formatLegacyPath(1, headers[0].Hash())
+		if readOnly.requireReply(t, path, http.StatusOK, formatBlock(1)); f.writeCount.Load() > 0 {
+			t.Error("a read-only gateway wrote to the archive")
+		}
+		writable(path)
+		writable(formatPath(t, f.Cluster, headers[1]))
+		files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))
+		readObject := func(index int) []byte {
+			content, err := os.ReadFile(files[index])
+			requireNoError(t, err)
+			return content
+		}
+		flipBit := func(offset int) []byte {
+			content := readObject(0)
+			content[offset] ^= 1
+			return content
+		}
+		size := len(readObject(0))
+		for _, test := range []struct {
+			path    string
+			content []byte
+		}{
+			{path, nil}, {path, readObject(1)}, {path, readObject(0)[:size-1]}, {path, append(readObject(0), 0)},
+			{path, flipBit(size - 1)}, {legacyPath, flipBit(size - 1)}, {legacyPath, flipBit(header.Size + 50)},
+		} {
+			requireNoError(t, os.WriteFile(files[0], test.content, 0o600))
+			f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+			writable.requireReply(t, test.path, http.StatusServiceUnavailable, "")
+			f.SetFault(retrievaltest.FaultNone, f.Servers...)
+			writable.requireReply(t, test.path, http.StatusOK, formatBlock(1))
+			f.requireArchived(headers[0])
+		}
+	})
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/store/archive"
+)
+
+// retryInterval is the time between failed retries of missing heights, and between writes of the progress.
+const retryInterval = time.Second
+
+// follower copies every certified block into the archive. A height that fails does not delay the
+// next one. It is retried until it is pruned, because the producer may have it certified late.
+type follower struct {
+	*archiveSource
+
+	mutex    sync.Mutex
+	progress archive.Progress // MissingHeights is a queue, and its elements are never overwritten
+}
+
+// newFollower writes the progress once, so that an unusable store is an error at the start.
+func newFollower(ctx context.Context, source *archiveSource, metrics prometheus.Registerer) (*follower, error) {
+	progress, err := source.archive.ReadProgress(ctx)
+	if err == nil || isAbsentOrCorrupt(err) {
+		err = source.archive.WriteProgress(ctx, progress)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{archiveSource: source, progress: progress}
+	metrics.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dasnet_gateway_archive_next_height", Help: "Lowest height that the gateway has not tried to archive.",
+		}, func() float64 { return float64(f.getProgress().NextHeight) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dasnet_gateway_archive_missing_heights", Help: "Lower heights that are uncertified or failed, and are retried.",
+		}, func() float64 { return float64(len(f.getProgress().MissingHeights)) }),
+	)
+	return f, nil
+}
+
+func (f *follower) getProgress() archive.Progress {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.progress
+}
+
+// run returns when ctx ends.
+func (f *follower) run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
+	saved := f.getProgress()
+	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
+	for ctx.Err() == nil {
+		f.followUntilPruned(ctx)
+	}
+}
+
+func (f *follower) followUntilPruned(ctx context.Context) {
+	for entry, err := range f.fetcher.Follow(ctx, f.getProgress().NextHeight) {
+		height := entry.Header.Height
+		switch {
+		case ctx.Err() != nil:
+			return
+		case errors.Is(err, retrieval.ErrPruned):
+			lastHeight := f.findLastPrunedHeight(ctx, height)
+			f.reportError(fmt.Errorf("heights %d to %d were pruned before they were archived", height, lastHeight))
+			f.advanceProgress(lastHeight + 1)
+			return
+		case err == nil && f.copyBlock(ctx, entry):
+			f.advanceProgress(height + 1)
+		default:
+			f.advanceProgress(height+1, height)
+		}
+	}
+}
+
+func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.progress = archive.Progress{NextHeight: nextHeight, MissingHeights: append(f.progress.MissingHeights, missingHeights...)}
+}
+
+// findLastPrunedHeight searches above prunedHeight by bisection. A failed lookup only lowers the result.
+func (f *follower) findLastPrunedHeight(ctx context.Context, prunedHeight uint64) uint64 {
+	for step := uint64(1) << (bits.Len64(header.MaxHeight) - 1); step > 0; step /= 2 {
+		if _, err := f.fetcher.FindByHeight(ctx, prunedHeight+step); errors.Is(err, retrieval.ErrPruned) {
+			prunedHeight += step
+		}
+	}
+	return prunedHeight
+}
+
+// retryMissingHeights stops at the first height that still fails, and moves it to the end of the queue.
+func (f *follower) retryMissingHeights(ctx context.Context) {
+	for _, height := range f.getProgress().MissingHeights {
+		entry, err := f.fetcher.FindByHeight(ctx, height)
+		isPruned := errors.Is(err, retrieval.ErrPruned)
+		if isPruned {
+			f.logger.Warn("a height was pruned before a certified block of it was archived", "height", height)
+		}
+		isResolved := isPruned || err == nil && f.copyBlock(ctx, entry)
+		f.mutex.Lock()
+		if f.progress.MissingHeights = f.progress.MissingHeights[1:]; !isResolved {
+			f.progress.MissingHeights = append(f.progress.MissingHeights, height)
+		}
+		f.mutex.Unlock()
+		if !isResolved {
+			return
+		}
+	}
+}
+
+// saveProgress writes the progress if it differs from *saved, and then updates *saved.
+func (f *follower) saveProgress(ctx context.Context, saved *archive.Progress) {
+	current := f.getProgress()
+	if current.NextHeight == saved.NextHeight && len(current.MissingHeights) == len(saved.MissingHeights) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	err := f.archive.WriteProgress(ctx, current)
+	if f.reportError(err); err == nil {
+		*saved = current
+	}
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/store/archive"
+)
+
+// archiveTimeout bounds the transfer of one object.
+const archiveTimeout = 2 * time.Minute
+
+// blockSource returns verified headers and blocks.
+type blockSource interface {
+	// findEntry returns the certified header of a legacy commitment.
+	findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error)
+	readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error)
+}
+
+// networkSource reads from storage nodes and relays.
+type networkSource struct{ fetcher *retrieval.Fetcher }
+
+func (s networkSource) findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error) {
+	entry, err := s.fetcher.FindByHash(ctx, id.Hash)
+	if err == nil && entry.Header.Height != id.Height {
+		err = fmt.Errorf("header %s has height %d, expected %d", id.Hash, entry.Header.Height, id.Height)
+	}
+	return entry, err
+}
+
+func (s networkSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
+	return s.fetcher.FetchBlock(ctx, entry.Header)
+}
+
+// archiveSource reads from an archive, and from the network what the archive does not supply.
+type archiveSource struct {
+	networkSource
+	archive    *archive.Archive
+	isReadOnly bool
+	logger     *slog.Logger
+	errorCount prometheus.Counter
+}
+
+func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.Registerer) *archiveSource {
+	errorCount := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "dasnet_gateway_archive_errors_total", Help: "Failures to read or fill the archive.",
+	})
+	metrics.MustRegister(errorCount)
+	return &archiveSource{
+		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
+		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount,
+	}
+}
+
+func (s *archiveSource) reportError(err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		s.errorCount.Inc()
+		s.logger.Error("archive operation failed", "error", err)
+	}
+}
+
+// readArchiveFirst passes the error of readArchive, if any, to readNetwork.
+func readArchiveFirst[T any](
+	ctx context.Context, s *archiveSource, readArchive func(context.Context) (T, error), readNetwork func(archiveErr error) (T, error),
+) (T, error) {
+	archiveCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	value, archiveErr := readArchive(archiveCtx)
+	if archiveErr == nil {
+		return value, nil
+	}
+	if !errors.Is(archiveErr, fs.ErrNotExist) {
+		s.reportError(archiveErr)
+	}
+	return readNetwork(archiveErr)
+}
+
+func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error) {
+	return readArchiveFirst(ctx, s, func(ctx context.Context) (retrieval.Entry, error) {
+		certified, certificate, err := s.archive.ReadHeader(ctx, id)
+		return retrieval.Entry{Header: certified, Certificate: certificate}, err
+	}, func(archiveErr error) (retrieval.Entry, error) {
+		entry, err := s.networkSource.findEntry(ctx, id)
+		if err == nil && !s.isReadOnly && errors.Is(archiveErr, archive.ErrCorrupt) {
+			s.copyBlock(ctx, entry)
+		}
+		return entry, err
+	})
+}
+
+// readBlock archives a block that it reads from the network. That repairs a corrupt object, and
+// covers a block that the follower cannot see because no server has its certificate.
+func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
+	return readArchiveFirst(ctx, s, func(ctx context.Context) ([]byte, error) {
+		return s.archive.ReadBlock(ctx, entry.Header)
+	}, func(archiveErr error) ([]byte, error) {
+		block, err := s.networkSource.readBlock(ctx, entry)
+		if err == nil && !s.isReadOnly && isAbsentOrCorrupt(archiveErr) {
+			s.reportError(s.writeBlock(ctx, entry, block))
+		}
+		return block, err
+	})
+}
+
+func (s *archiveSource) copyBlock(ctx context.Context, entry retrieval.Entry) (isArchived bool) {
+	block, err := s.networkSource.readBlock(ctx, entry)
+	if err == nil {
+		err = s.writeBlock(ctx, entry, block)
+	}
+	s.reportError(err)
+	return err == nil
+}
+
+func isAbsentOrCorrupt(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrCorrupt)
+}
+
+func (s *archiveSource) writeBlock(ctx context.Context, entry retrieval.Entry, block []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return s.archive.WriteBlock(ctx, entry.Header, entry.Certificate, block)
+}

@@ -1,0 +1,92 @@
+// Package s3store implements archive.Store on a bucket of an S3-compatible server.
+package s3store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// Scheme starts the location of a bucket.
+	Scheme = "s3://"
+
+	defaultEndpoint = "https://s3.amazonaws.com"
+	// responseTimeout bounds the dial and the wait for response headers, so that a read
+	// falls back to the network soon if the server is unreachable.
+	responseTimeout = 5 * time.Second
+)
+
+// Store holds the objects below a prefix of a bucket.
+type Store struct {
+	client         *minio.Core
+	bucket, prefix string
+}
+
+// New returns the Store at location, "s3://BUCKET[/PREFIX]". It takes the credentials, the region
+// and the default of endpoint from the AWS environment variables. Without credentials it is anonymous.
+func New(location, endpoint string) (*Store, error) {
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
+	if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return nil, fmt.Errorf("invalid location, expected s3://BUCKET[/PREFIX]: %w", err)
+	}
+	server, err := url.Parse(cmp.Or(endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	if err != nil || server.Scheme != "http" && server.Scheme != "https" || server.User != nil || strings.Trim(server.Path, "/") != "" {
+		return nil, errors.New("invalid S3 endpoint, expected http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	isSecure := server.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = (&net.Dialer{Timeout: responseTimeout}).DialContext
+	transport.ResponseHeaderTimeout = responseTimeout
+	client, err := minio.NewCore(server.Host, &minio.Options{
+		Creds:      credentials.NewEnvAWS(),
+		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Secure:     isSecure,
+		Transport:  transport,
+		MaxRetries: 1, // One attempt, because every caller retries.
+	})
+	if err != nil {
+		return nil, fmt.Errorf("invalid S3 endpoint: %w", err)
+	}
+	return &Store{client, bucket, strings.Trim(prefix, "/")}, nil
+}
+
+// OpenObject implements archive.Store.
+func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	object, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, key), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return object, s.wrapError("read", key, err)
+}
+
+// WriteObject implements archive.Store.
+func (s *Store) WriteObject(ctx context.Context, key string, content []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, key), bytes.NewReader(content), int64(len(content)), options)
+	return s.wrapError("write", key, err)
+}
+
+func (s *Store) wrapError(operation, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: Scheme + path.Join(s.bucket, s.prefix, key), Err: err}
+}

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+)
+
+// Store holds objects under slash-separated keys. Its methods are called concurrently.
+type Store interface {
+	// OpenObject returns an error that wraps fs.ErrNotExist if key has no object.
+	OpenObject(ctx context.Context, key string) (io.ReadCloser, error)
+	// WriteObject replaces the object atomically. It is durable on return.
+	WriteObject(ctx context.Context, key string, content []byte) error
+}
+
+// Directory is a Store with one file per object below a path.
+type Directory string
+
+// OpenObject implements Store.
+func (d Directory) OpenObject(_ context.Context, key string) (io.ReadCloser, error) {
+	return os.Open(filepath.Join(string(d), key))
+}
+
+// WriteObject implements Store.
+func (d Directory) WriteObject(_ context.Context, key string, content []byte) error {
+	path := filepath.Join(string(d), key)
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return atomicfile.Write(path, content, 0o644)
+}
+
+// createDirectory is os.MkdirAll, except that each new directory is durable on return.
+func createDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(parent)
+}
