@@ -97,7 +97,7 @@ func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Ke
 // sendReplies sends the samples of each block of the span, even after the light node has left.
 func (n *network) sendReplies(c *circuit, lightKeys, relayKeys *onion.Keys) error {
 	sample := bytes.Repeat(c.Seeds[0][:], replySize/len(onion.Seed{}))
-	var buffers [3][2 * replySize]byte
+	var buffers [2][2 * replySize]byte
 	watch := &stopwatch{start: time.Now()}
 	for height := c.Heights.First; height <= min(c.Heights.Last, uint64(n.blockCount)); height++ {
 		var hash header.Hash
@@ -111,7 +111,7 @@ func (n *network) sendReplies(c *circuit, lightKeys, relayKeys *onion.Keys) erro
 		if watch.chargeTime(&n.relayNanoseconds); getBlockTime(height) > c.departure {
 			continue
 		}
-		received, err := n.openReply(buffers[2][:0], lightKeys, &hash, reply)
+		received, err := n.openReply(lightKeys, &hash, reply)
 		if err != nil {
 			return fmt.Errorf("open reply for height %d: %w", height, err)
 		}
@@ -123,13 +123,14 @@ func (n *network) sendReplies(c *circuit, lightKeys, relayKeys *onion.Keys) erro
 	return nil
 }
 
-func (n *network) openReply(dst []byte, keys *onion.Keys, hash *header.Hash, reply []byte) ([]byte, error) {
+func (n *network) openReply(keys *onion.Keys, hash *header.Hash, reply []byte) ([]byte, error) {
 	if n.pathLength == 3 {
-		return keys.OpenReply(dst, hash, reply)
+		return keys.OpenReply(hash, reply)
 	}
-	aead, err := chacha20poly1305.NewX(keys.Exit[:])
+	aead, err := chacha20poly1305.New(keys.Exit[:])
 	if err != nil {
 		return nil, err
 	}
-	return aead.Open(dst, hash[:aead.NonceSize()], reply, hash[:])
+	nonce, sealed := reply[:aead.NonceSize()], reply[aead.NonceSize():]
+	return aead.Open(sealed[:0], nonce, sealed, hash[:])
 }

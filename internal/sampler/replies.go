@@ -3,7 +3,6 @@ package sampler
 import (
 	"bytes"
 
-	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/retained"
@@ -21,9 +20,6 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	if replies.ReplySize != onion.GetExitReplySize(geometry)+onion.MiddleReplyOverhead {
 		return
 	}
-	buffer := bufferpool.Get(len(replies.Entries) + replies.ReplySize)
-	defer buffer.Release()
-	plaintext := buffer.Bytes[:0]
 	answered := make([]*circuit, 0, onion.ClassCount)
 	checks := make([]square.SampleCheck, 0, square.ShardCount)
 	for circuitID, ciphertext := range replies.All() {
@@ -31,11 +27,8 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 		if c == nil || !c.Heights.Contains(b.height) || c.Class.ShardMask()&^b.verifiedShards == 0 {
 			continue
 		}
-		var samples []byte
-		if extended, err := c.keys.OpenReply(plaintext, &b.hash, ciphertext); err == nil {
-			samples = extended[len(plaintext):]
-			plaintext = extended
-		} else if b.isCertified {
+		samples, err := c.keys.OpenReply(&b.hash, ciphertext)
+		if err != nil && b.isCertified {
 			c.corruptMask |= c.getHeightBit(b.height)
 		}
 		for position, cell := range c.DeriveCells(b.height, b.hash, geometry) {
@@ -57,7 +50,7 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	if b.sampling == nil {
 		return
 	}
-	for shardIndex, sample := range samples { // The retained samples outlive buffer.
+	for shardIndex, sample := range samples { // The retained samples outlive replies.
 		if sample != nil {
 			b.samples[shardIndex] = bytes.Clone(b.samples[shardIndex])
 		}

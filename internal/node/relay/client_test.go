@@ -188,7 +188,7 @@ func (r *rawClient) hasSamples(circuit *clientCircuit, block storagetest.Block) 
 		expected = block.Square.AppendSample(expected, cell.ShardIndex, cell.CellIndex)
 	}
 	return slices.ContainsFunc(r.listReplies(circuit, block.Hash), func(reply []byte) bool {
-		samples, err := circuit.keys.OpenReply(nil, &block.Hash, reply)
+		samples, err := circuit.keys.OpenReply(&block.Hash, bytes.Clone(reply))
 		return err == nil && bytes.Equal(samples, expected)
 	})
 }

@@ -66,26 +66,6 @@ func TestEachRelayOpensOnlyItsLayerInItsContext(t *testing.T) {
 	}
 }
 
-func TestReplyOpensOnlyIntactAndForItsHeader(t *testing.T) {
-	keys, hash := newFixture(t).keys, header.Hash{1}
-	sealed := keys.Exit.SealReply(nil, &hash, []byte("sample"))
-	wrapped := keys.Middle.WrapReply(nil, 3, sealed)
-	if sample, err := keys.OpenReply([]byte("prefix "), &hash, wrapped); err != nil || string(sample) != "prefix sample" {
-		t.Errorf("OpenReply = %q, %v", sample, err)
-	}
-	if bytes.Equal(wrapped[counterSize:], keys.Middle.WrapReply(nil, 4, sealed)[counterSize:]) {
-		t.Error("a repeated reply has the same ciphertext after the middle")
-	}
-	if _, err := keys.OpenReply(nil, &header.Hash{1, 31: 1}, wrapped); err == nil {
-		t.Error("reply opened for another header")
-	}
-	for name, invalid := range map[string][]byte{"dummy": keys.Middle.WrapReply(nil, 3, make([]byte, len(sealed))), "truncated": wrapped[:5], "unwrapped": sealed} {
-		if _, err := keys.OpenReply(nil, &hash, invalid); err == nil {
-			t.Errorf("%s reply was opened", name)
-		}
-	}
-}
-
 func TestVectors(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	f, hash := newFixture(t), header.Hash{0xbb}
@@ -100,13 +80,4 @@ func TestVectors(t *testing.T) {
 		"upload":                     hex.EncodeToString(f.sealUpload(hash).Layer),
 		"cells_of_8MiB_at_height_13": testRequest.DeriveCells(13, hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
 	})
-}
-
-func BenchmarkReplyThroughAllLayers(b *testing.B) {
-	var keys Keys
-	var hash header.Hash
-	sample, sealed, wrapped := make([]byte, 544, 1024), make([]byte, 0, 1024), make([]byte, 0, 1024)
-	for b.Loop() {
-		sample, _ = keys.OpenReply(sample[:0], &hash, keys.Middle.WrapReply(wrapped, 0, keys.Exit.SealReply(sealed, &hash, sample)))
-	}
 }

@@ -2,8 +2,9 @@ package onion
 
 import (
 	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
-	"fmt"
+	"errors"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -18,12 +19,19 @@ const (
 	counterSize = 2
 
 	// ExitReplyOverhead is what the exit's layer adds to the samples of a class.
-	ExitReplyOverhead = tagSize
+	ExitReplyOverhead = nonceSize + tagSize
 	// MiddleReplyOverhead is what the middle's layer adds to the exit's reply.
-	MiddleReplyOverhead = counterSize
+	MiddleReplyOverhead = counterSize + tagSize
 )
 
-// GetExitReplySize returns the size of an exit's reply: the samples of one class in ascending order of shard, and a tag.
+var (
+	// ErrMiddleLayer reports a reply that the circuit's middle did not seal. The entry or the middle is at fault.
+	ErrMiddleLayer = errors.New("the middle's layer of the reply is invalid")
+	// ErrExitLayer reports that the middle sealed something other than the exit's reply. The middle or the exit is at fault.
+	ErrExitLayer = errors.New("the exit's layer of the reply is invalid")
+)
+
+// GetExitReplySize returns the size of an exit's reply, which holds the samples of one class.
 func GetExitReplySize(geometry square.Geometry) int {
 	return ShardsPerClass*geometry.SampleSize() + ExitReplyOverhead
 }
@@ -40,34 +48,37 @@ type Keys struct {
 	Exit   ExitKey
 }
 
-// SealReply appends the exit's reply to dst. The header determines the samples,
-// so a repeated nonce repeats the whole ciphertext and reveals nothing.
+// SealReply appends the exit's reply to dst. The nonce is random, because
+// a middle can repeat a request, and with it the key, also after a restart of the exit.
 func (k *ExitKey) SealReply(dst []byte, headerHash *header.Hash, samples []byte) []byte {
-	return k.newCipher().Seal(dst, headerHash[:chacha20poly1305.NonceSizeX], samples, headerHash[:])
+	dst = append(dst, make([]byte, nonceSize)...)
+	nonce := dst[len(dst)-nonceSize:]
+	_, _ = rand.Read(nonce) // crypto/rand.Read never returns an error.
+	return newChaChaPoly((*[keySize]byte)(k)).Seal(dst, nonce, samples, headerHash[:])
 }
 
 // WrapReply appends counter and the re-encrypted reply to dst. counter must not repeat for a key.
-// The 16 bytes of capacity after the result may be overwritten.
 func (k *MiddleKey) WrapReply(dst []byte, counter uint16, reply []byte) []byte {
-	return k.applyKeyStream(binary.BigEndian.AppendUint16(dst, counter), counter, reply)
+	return newChaChaPoly((*[keySize]byte)(k)).Seal(binary.BigEndian.AppendUint16(dst, counter), encodeNonce(counter), reply, nil)
 }
 
-// OpenReply removes both layers and appends the samples to dst. It fails for a
-// dummy, and for any reply that the circuit's exit did not seal for headerHash.
-func (k *Keys) OpenReply(dst []byte, headerHash *header.Hash, wrapped []byte) ([]byte, error) {
+// OpenReply removes both layers in place, and returns the samples as a part of wrapped.
+// It fails with ErrMiddleLayer or ErrExitLayer.
+func (k *Keys) OpenReply(headerHash *header.Hash, wrapped []byte) ([]byte, error) {
 	if len(wrapped) < MiddleReplyOverhead+ExitReplyOverhead {
-		return nil, fmt.Errorf("reply of %d bytes is shorter than its overhead", len(wrapped))
+		return nil, ErrMiddleLayer
 	}
-	offset := len(dst)
-	dst = k.Middle.applyKeyStream(dst, binary.BigEndian.Uint16(wrapped), wrapped[counterSize:])
-	return k.Exit.newCipher().Open(dst[:offset], headerHash[:chacha20poly1305.NonceSizeX], dst[offset:], headerHash[:])
-}
-
-// applyKeyStream appends input XOR ChaCha20 (from block 1) to dst. It discards the
-// tag of the AEAD because only the AEAD has vector code on amd64. The exit's tag
-// authenticates the reply end to end.
-func (k *MiddleKey) applyKeyStream(dst []byte, counter uint16, input []byte) []byte {
-	return newChaChaPoly((*[keySize]byte)(k)).Seal(dst, encodeNonce(counter), input, nil)[:len(dst)+len(input)]
+	nonce, outer := encodeNonce(binary.BigEndian.Uint16(wrapped)), wrapped[counterSize:]
+	inner, err := newChaChaPoly((*[keySize]byte)(&k.Middle)).Open(outer[:0], nonce, outer, nil)
+	if err != nil {
+		return nil, ErrMiddleLayer
+	}
+	nonce, inner = inner[:nonceSize], inner[nonceSize:]
+	samples, err := newChaChaPoly((*[keySize]byte)(&k.Exit)).Open(inner[:0], nonce, inner, headerHash[:])
+	if err != nil {
+		return nil, ErrExitLayer
+	}
+	return samples, nil
 }
 
 func encodeNonce(counter uint16) []byte {
@@ -76,10 +87,5 @@ func encodeNonce(counter uint16) []byte {
 
 func newChaChaPoly(key *[keySize]byte) cipher.AEAD {
 	aead, _ := chacha20poly1305.New(key[:]) // The type fixes the key size.
-	return aead
-}
-
-func (k *ExitKey) newCipher() cipher.AEAD {
-	aead, _ := chacha20poly1305.NewX(k[:]) // The type fixes the key size.
 	return aead
 }
