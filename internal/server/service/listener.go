@@ -22,7 +22,8 @@ const (
 // Its connections implement syscall.Conn and have no goroutine or buffer of their own.
 func Listen(address string, maxConnectionCount int, countDrop func(reason string)) (net.Listener, error) {
 	// Timeouts and heartbeats detect dead peers, so TCP's keepalive would only cost system calls.
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: limitRetransmissions}
+	config.SetMultipathTCP(false) // Its sockets ignore that limit.
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package service
+
+import "syscall"
+
+// limitRetransmissions leaves the limit to the operating system.
+func limitRetransmissions(_, _ string, _ syscall.RawConn) error { return nil }
