@@ -27,6 +27,7 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			created.WriteRateLimitNotice(command.OutOrStdout())
 			duration := fmt.Sprintf("at least %v", created.Timeline.End+created.Timeline.Settle)
 			if created.UntilSignal {
 				duration = "until a signal"

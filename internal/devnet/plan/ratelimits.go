@@ -2,8 +2,11 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
+	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -34,6 +37,24 @@ func (plan *Plan) chooseRateLimits() roster.Parameters {
 		BurstBlockCount:   cmp.Or(stated.BurstBlockCount, fitted.BurstBlockCount),
 		MaxBytesPerSecond: cmp.Or(int64(stated.MaxBytesPerSecond), fitted.MaxBytesPerSecond),
 		BurstSize:         cmp.Or(int64(stated.BurstSize), fitted.BurstSize),
+	}
+}
+
+// WriteRateLimitNotice prints the rate limits that differ from the defaults of a new network, if any do.
+func (plan *Plan) WriteRateLimitNotice(output io.Writer) {
+	var differences []string
+	compareLimit := func(key string, value, defaultValue any) {
+		if value != defaultValue {
+			differences = append(differences, fmt.Sprintf("%s %v instead of %v", key, value, defaultValue))
+		}
+	}
+	limits := plan.chooseRateLimits()
+	compareLimit("min_block_interval", limits.MinBlockInterval, roster.DefaultMinBlockInterval)
+	compareLimit("burst_block_count", limits.BurstBlockCount, roster.DefaultBurstBlockCount)
+	compareLimit("max_bytes_per_second", scenario.Size(limits.MaxBytesPerSecond), scenario.Size(roster.DefaultMaxBytesPerSecond))
+	compareLimit("burst_size", scenario.Size(limits.BurstSize), scenario.Size(roster.DefaultBurstSize))
+	if len(differences) > 0 {
+		fmt.Fprintf(output, "rate limits differ from those of \"dasnet network create\": %s\n", strings.Join(differences, ", "))
 	}
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,20 @@ func TestRateLimitsDelayNoBlockOfBuiltInScenario(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNoticeNamesOnlyTheRateLimitsThatDiffer(t *testing.T) {
+	for text, expected := range map[string]string{
+		"block = [{ count = 2 }]": "",
+		"block = [{ count = 2 }]\nrate_limits = { burst_block_count = 31 }": fmt.Sprintf(
+			"rate limits differ from those of \"dasnet network create\": burst_block_count 31 instead of %d\n", roster.DefaultBurstBlockCount),
+	} {
+		timeline, _ := createNetwork(t, text)
+		var output strings.Builder
+		(&Plan{Timeline: timeline}).WriteRateLimitNotice(&output)
+		if output.String() != expected {
+			t.Errorf("%q printed %q, expected %q", text, output.String(), expected)
+		}
 	}
 }

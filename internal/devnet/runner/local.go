@@ -94,6 +94,7 @@ func (config LocalConfig) runNetwork(ctx context.Context, page *finalPage) error
 	}
 	network := timeline.Network
 	fmt.Fprintf(config.Output, "%s %d storage nodes, %d relays and %d light nodes in %s\n", verb, network.StorageCount, network.RelayCount, network.LightCount, localPlan.Directory)
+	localPlan.WriteRateLimitNotice(config.Output)
 	return runShare(ctx, Config{
 		Plan: localPlan, HostName: host.Name, Output: config.Output, finalPage: page,
 		DataDirectory: localPlan.Directory, HistoryDirectory: filepath.Join(localPlan.Directory, history.DirectoryName),
