@@ -47,9 +47,8 @@ func (group *Group) Close() {
 	_ = group.watchdog.Wait() // The watchdog always ends by SIGKILL.
 }
 
-// SetPaused stops or continues the process.
-func (process *Process) SetPaused(paused bool) error {
-	if paused {
+func (process *Process) setStopped(isStopped bool) error {
+	if isStopped {
 		return process.command.Process.Signal(syscall.SIGSTOP)
 	}
 	return process.command.Process.Signal(syscall.SIGCONT)

@@ -51,10 +51,9 @@ func (group *Group) startMember(command *exec.Cmd) error {
 // Close kills the remaining members.
 func (group *Group) Close() { _ = windows.CloseHandle(group.job) }
 
-// SetPaused suspends or resumes the process.
-func (process *Process) SetPaused(paused bool) error {
+func (process *Process) setStopped(isStopped bool) error {
 	name := "NtResumeProcess"
-	if paused {
+	if isStopped {
 		name = "NtSuspendProcess"
 	}
 	var status uintptr

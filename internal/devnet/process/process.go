@@ -18,6 +18,7 @@ type Process struct {
 	done    chan struct{}
 	// initialOOMKillCount is the result of readOOMKillCount before the process started.
 	initialOOMKillCount int
+	suspension          suspension
 	// sockets and sentPacketCount are the state of CountSentPackets.
 	sockets         SocketPackets
 	sentPacketCount int64
@@ -83,7 +84,8 @@ func (process *Process) Kill() {
 
 // Terminate requests an orderly exit and kills the process after timeout.
 func (process *Process) Terminate(timeout time.Duration) {
-	_ = process.SetPaused(false)
+	// The last call also continues a process that was stopped from outside.
+	_ = errors.Join(process.SetRunShare(0), process.SetPaused(false), process.setStopped(false))
 	if process.command.Process.Signal(syscall.SIGTERM) == nil {
 		select {
 		case <-process.done:

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,4 +98,37 @@ func TestUsageOfPausedProcessIncludesFreedMemory(t *testing.T) {
 	if usage, err := started.ReadUsage(); err != nil || usage.PeakResidentBytes < 20_000_000 || usage.CPUSeconds <= 0 {
 		t.Errorf("usage %+v, error %v, expected CPU time and a peak of at least 20 MB", usage, err)
 	}
+}
+
+func TestThrottledProcessAlternatesUntilItsLimitIsRemoved(t *testing.T) {
+	_, started, _ := startScript(t, "exec sleep 600")
+	isStopped := func() bool {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", started.PID()))
+		return strings.Contains(string(stat), ") T ")
+	}
+	waitForState := func(expected bool, err error) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); err != nil || isStopped() != expected; time.Sleep(time.Millisecond) {
+			if err != nil || time.Now().After(deadline) {
+				t.Fatalf("isStopped did not become %t, error %v", expected, err)
+			}
+		}
+	}
+	requireStableState := func(expected bool, err error) {
+		t.Helper()
+		waitForState(expected, err)
+		for range 10 {
+			if time.Sleep(throttlePeriod / 5); isStopped() != expected {
+				t.Fatalf("isStopped did not stay %t", expected)
+			}
+		}
+	}
+	waitForState(true, started.SetRunShare(0.5))
+	waitForState(false, nil)
+	waitForState(true, nil)
+	requireStableState(true, started.SetPaused(true))
+	waitForState(false, started.SetPaused(false))
+	requireStableState(true, started.SetPaused(true))
+	requireStableState(true, started.SetRunShare(0))
+	requireStableState(false, started.SetPaused(false))
 }

@@ -70,7 +70,7 @@ func (n *node) startProcess() error {
 	if n.state.WritesFail {
 		err = started.SetWritesFail(true)
 	}
-	return errors.Join(err, n.setPaused(n.state.Paused))
+	return errors.Join(err, started.SetRunShare(n.state.RunShare), n.setPaused(n.state.Paused))
 }
 
 // handleUnexpectedExit treats an error exit or a lack of memory as a failure of
@@ -176,6 +176,10 @@ func (n *node) applyEvent(event scenario.Event) error {
 		return n.startProcess()
 	case scenario.ActionPause, scenario.ActionResume:
 		return n.setPaused(n.state.Paused)
+	case scenario.ActionThrottle, scenario.ActionUnthrottle:
+		if running := n.current.Load(); running != nil {
+			return running.SetRunShare(n.state.RunShare)
+		}
 	case scenario.ActionFailWrites, scenario.ActionRestoreWrites:
 		if running := n.current.Load(); running != nil {
 			return running.SetWritesFail(n.state.WritesFail)

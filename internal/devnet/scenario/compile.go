@@ -43,7 +43,7 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 	if err := addTables("block", scenario.Blocks, timeline.addBlocks); err != nil {
 		return nil, err
 	}
-	if err := addTables("event", scenario.Events, timeline.addEvents); err != nil {
+	if err := addTables("event", scenario.Events, timeline.addRepeatedEvents); err != nil {
 		return nil, err
 	}
 	if err := addTables("reader", scenario.Readers, timeline.addReads); err != nil {

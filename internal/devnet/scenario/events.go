@@ -16,6 +16,7 @@ const (
 	// defaultDestroyDowntime exceeds the clock error between hosts, so that no
 	// wiped server starts while another host still has a copy in memory.
 	defaultDestroyDowntime = Duration(2 * time.Second)
+	maxRepetitionCount     = 10_000
 )
 
 // actionRule describes what an action accepts.
@@ -36,6 +37,8 @@ var actionRules = map[Action]actionRule{
 	ActionPause:          {keys: []string{"duration"}, undo: ActionResume},
 	ActionRestart:        {keys: []string{"disk", "disk_age"}},
 	ActionResume:         {},
+	ActionThrottle:       {keys: []string{"duration", "fraction"}, undo: ActionUnthrottle, roles: predefinedGroups["servers"]},
+	ActionUnthrottle:     {roles: predefinedGroups["servers"]},
 	ActionJoin:           {},
 	ActionChurn:          {keys: []string{"duration", "fraction", "downtime", "disk"}},
 	ActionPartition:      {keys: []string{"duration", "peers", "one_way"}, undo: ActionHeal},
@@ -74,6 +77,22 @@ func (spec EventSpec) validateKeys(rule actionRule) error {
 	return errors.Join(spec.validate(), checkDuration("disk_age", spec.DiskAge), checkDuration("downtime", spec.Downtime))
 }
 
+// addRepeatedEvents adds spec.Count occurrences of spec, spec.Every apart.
+func (timeline *Timeline) addRepeatedEvents(spec EventSpec) error {
+	if spec.Count == 0 && spec.Every == 0 {
+		return timeline.addEvents(spec)
+	}
+	err := cmp.Or(
+		checkRange("count", spec.Count, 1, maxRepetitionCount),
+		checkRange("every", spec.Every, max(spec.Duration, Duration(time.Millisecond)), maxDuration),
+	)
+	for index := 0; index < spec.Count && err == nil; index++ {
+		err = timeline.addEvents(spec)
+		spec.At += spec.Every
+	}
+	return err
+}
+
 func (timeline *Timeline) addEvents(spec EventSpec) error {
 	rule, known := actionRules[spec.Action]
 	if !known {
@@ -92,6 +111,11 @@ func (timeline *Timeline) addEvents(spec EventSpec) error {
 	switch spec.Action {
 	case ActionChurn:
 		return timeline.addChurn(event, spec)
+	case ActionThrottle:
+		if err := checkRange("fraction", spec.Fraction, 0.01, 0.99); err != nil {
+			return err
+		}
+		event.RunShare = float64(spec.Fraction)
 	case ActionDestroyCopies:
 		timeline.labelBlocks(0, event.At, cmp.Or(spec.Label, LabelDestroyed))
 		rule.undo, spec.Disk, spec.Duration = ActionRestart, DiskEmpty, cmp.Or(spec.Downtime, defaultDestroyDowntime)
@@ -99,7 +123,7 @@ func (timeline *Timeline) addEvents(spec EventSpec) error {
 	timeline.appendEvent(event, spec)
 	if spec.Duration > 0 {
 		event.At, event.Action = event.At+spec.Duration, rule.undo
-		event.Offset, event.Link, event.Peers = 0, Link{}, nil
+		event.Offset, event.Link, event.Peers, event.RunShare = 0, Link{}, nil, 0
 		timeline.appendEvent(event, spec)
 	}
 	return nil

@@ -25,7 +25,10 @@ func (timeline *Timeline) addGroup(spec GroupSpec) error {
 	if !slices.Contains(Roles, spec.Role) {
 		return fmt.Errorf("unknown role %q, expected one of %v", spec.Role, Roles)
 	}
-	if err := spec.validate(); err != nil {
+	if spec.NATTimeout != 0 && spec.Role != RoleLight {
+		return fmt.Errorf("nat_timeout applies to role %q, but the role is %q", RoleLight, spec.Role)
+	}
+	if err := errors.Join(spec.validate(), checkDuration("nat_timeout", spec.NATTimeout)); err != nil {
 		return err
 	}
 	indices, err := timeline.selectMembers(spec)
@@ -33,13 +36,14 @@ func (timeline *Timeline) addGroup(spec GroupSpec) error {
 		return err
 	}
 	timeline.Groups = append(timeline.Groups, Group{
-		Name:     spec.Name,
-		Nodes:    NodeSet{spec.Role: slices.Compact(slices.Sorted(slices.Values(indices)))},
-		Collude:  spec.Collude,
-		Behavior: spec.Behavior,
-		Options:  spec.Options,
-		Offline:  spec.Offline,
-		Link:     spec.Link,
+		Name:       spec.Name,
+		Nodes:      NodeSet{spec.Role: slices.Compact(slices.Sorted(slices.Values(indices)))},
+		Collude:    spec.Collude,
+		Behavior:   spec.Behavior,
+		Options:    spec.Options,
+		Offline:    spec.Offline,
+		Link:       spec.Link,
+		NATTimeout: spec.NATTimeout,
 	})
 	return nil
 }

@@ -99,6 +99,8 @@ type GroupSpec struct {
 	Options  Options  `toml:"options"`
 	// Offline members do not run until a join event.
 	Offline bool `toml:"offline"`
+	// NATTimeout is the idle time after which a NAT silently drops a connection of these light nodes.
+	NATTimeout Duration `toml:"nat_timeout"`
 	Link
 }
 
@@ -144,6 +146,9 @@ type EventSpec struct {
 	Downtime Duration `toml:"downtime"`
 	Offset   Duration `toml:"offset"`
 	Link
+	// Count and Every repeat the event.
+	Count int      `toml:"count"`
+	Every Duration `toml:"every"`
 	// External declares a fault that something other than the devnet injects.
 	External bool `toml:"external"`
 	// Unrecoverable declares that too few light nodes remain after ActionDestroyCopies.

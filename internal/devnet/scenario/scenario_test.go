@@ -157,6 +157,10 @@ func TestInvalidScenariosNameTheCause(t *testing.T) {
 		`group = [{ name = "g", role = "relays" }]`:                          `unknown role "relays"`,
 		`group = [{ name = "g", role = "relay", count = 7 }]`:                "count 7 out of range [0, 6]",
 		`group = [{ name = "g", role = "relay", bandwidth = "5MB" }]`:        `invalid bandwidth "5MB"`,
+		`group = [{ name = "g", role = "relay", nat_timeout = "1m" }]`:       `nat_timeout applies to role "light"`,
+		`event = [{ action = "throttle", group = "relays" }]`:                "fraction 0 out of range",
+		`event = [{ action = "pause", group = "all", count = 2 }]`:           "every 0s out of range",
+		`event = [{ action = "pause", group = "all", every = "1s" }]`:        "count 0 out of range",
 		`event = [{ action = "crash", group = "all" }]`:                      `unknown action "crash"`,
 		`event = [{ action = "kill", group = "nobody" }]`:                    `unknown group "nobody"`,
 		`event = [{ action = "kill", group = "all", one_way = true }]`:       `does not accept key "one_way"`,
@@ -220,5 +224,20 @@ func TestOnlyAnExplicitZeroLimitRemovesTheLimitsOfBlocks(t *testing.T) {
 		if time.Duration(block.VerdictP99) != expected {
 			t.Errorf("with %q the block's limit is %v, expected %v", limits, block.VerdictP99, expected)
 		}
+	}
+}
+
+func TestRepeatedThrottleIsRevertedEachTime(t *testing.T) {
+	timeline := mustCompile(t, `event = [
+  { at = "1s", action = "throttle", group = "relays", fraction = "10%", duration = "2s", count = 2, every = "5s" },
+]`)
+	var state NodeState
+	var shares []string
+	for _, event := range timeline.ListEvents(Node{RoleRelay, 0}) {
+		state = state.Apply(event)
+		shares = append(shares, fmt.Sprint(event.At, " ", state.RunShare))
+	}
+	if expected := []string{"1s 0.1", "3s 0", "6s 0.1", "8s 0"}; !slices.Equal(shares, expected) {
+		t.Errorf("the run shares are %q, expected %q", shares, expected)
 	}
 }

@@ -7,6 +7,8 @@ type NodeState struct {
 	Running, Paused bool
 	// WritesFail outlasts a restart, as a failing disk does.
 	WritesFail bool
+	// RunShare is that of the ActionThrottle in force, or 0. It also outlasts a restart.
+	RunShare float64
 	// Generation counts how often the node's data was erased.
 	Generation int
 	// AddressChangeCount counts a light node's address changes. Erasing its data is one.
@@ -31,6 +33,8 @@ func (state NodeState) Apply(event Event) NodeState {
 		state.Paused = state.Running && event.Action == ActionPause
 	case ActionFailWrites, ActionRestoreWrites:
 		state.WritesFail = event.Action == ActionFailWrites
+	case ActionThrottle, ActionUnthrottle:
+		state.RunShare = event.RunShare
 	case ActionChangeAddress:
 		state.AddressChangeCount++
 	}

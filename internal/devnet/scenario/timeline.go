@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -72,6 +73,8 @@ const (
 	ActionRestart        Action = "restart"
 	ActionPause          Action = "pause"
 	ActionResume         Action = "resume"
+	ActionThrottle       Action = "throttle"
+	ActionUnthrottle     Action = "unthrottle"
 	ActionJoin           Action = "join"
 	ActionLeave          Action = "leave"
 	ActionChurn          Action = "churn"
@@ -116,6 +119,8 @@ type Group struct {
 	Options  Options `json:"options,omitempty"`
 	Offline  bool    `json:"offline,omitempty"`
 	Link     Link    `json:"link,omitzero"`
+	// NATTimeout is 0 if the members have no NAT.
+	NATTimeout Duration `json:"nat_timeout,omitempty"`
 }
 
 // Block is one submission.
@@ -151,6 +156,8 @@ type Event struct {
 	Offset        Duration `json:"offset,omitempty"`
 	Link          Link     `json:"link,omitzero"`
 	Unrecoverable bool     `json:"unrecoverable,omitempty"`
+	// RunShare is the share of the time for which ActionThrottle lets a process run.
+	RunShare float64 `json:"run_share,omitempty"`
 	// Churn marks one of the many events into which Compile expands ActionChurn.
 	Churn bool `json:"churn,omitempty"`
 	// External events are recorded in the history and not executed.
@@ -218,6 +225,14 @@ func (timeline *Timeline) IsMalicious(node Node) bool {
 // StartsOffline reports whether node does not run until a join event.
 func (timeline *Timeline) StartsOffline(node Node) bool {
 	return slices.ContainsFunc(timeline.ListGroups(node), func(group Group) bool { return group.Offline })
+}
+
+// GetNATTimeout returns the NATTimeout of the last group of node that has one, or 0.
+func (timeline *Timeline) GetNATTimeout(node Node) (timeout Duration) {
+	for _, group := range timeline.ListGroups(node) {
+		timeout = cmp.Or(group.NATTimeout, timeout)
+	}
+	return timeout
 }
 
 // CountNodes returns the number of nodes that have role.

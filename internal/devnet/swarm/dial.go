@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
 	"github.com/baltra/dasnet/internal/devnet/history"
@@ -40,6 +41,9 @@ func (m *member) newDialFunc() netem.DialFunc {
 			s.recordFailure(m, err)
 		}
 		return m.dialer.trackConn(conn), nil
+	}
+	if timeout := s.Plan.Timeline.GetNATTimeout(m.Node); timeout > 0 {
+		dial = netem.WrapDialWithNAT(dial, time.Duration(timeout))
 	}
 	if s.isEmulated {
 		return s.injector.GetEndpoint(m.Node).WrapDial(dial)
