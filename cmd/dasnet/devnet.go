@@ -29,7 +29,7 @@ lists the built-in scenarios.`,
 	flags.register(command)
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "keep keys, data, logs and the history in `DIR`, and resume a network that it holds (default: a temporary directory)")
 	command.Flags().StringVar(&config.ReportPath, "report", "", "write the JSON report to `FILE`")
-	command.AddCommand(newScenariosCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand())
+	command.AddCommand(newScenariosCommand(), newSuiteCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand())
 	return command
 }
 

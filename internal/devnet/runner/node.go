@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,6 @@ import (
 )
 
 const terminationTimeout = 10 * time.Second
-
-// fatalLinePattern matches the line with which a dasnet process explains its exit.
-var fatalLinePattern = regexp.MustCompile(`(?m)^(dasnet|panic|fatal error): .*`)
 
 // node is a server or a swarm, across restarts of its process.
 type node struct {
@@ -87,23 +83,13 @@ func (n *node) handleUnexpectedExit(state *os.ProcessState, wasOOMKilled bool) {
 	case wasOOMKilled:
 		r.recordCrash(fmt.Errorf("the kernel killed %s: out of memory", n.Node))
 	case state.ExitCode() > 0:
-		r.recordCrash(fmt.Errorf("%s ended with %s: %.300q; see %s", n.Node, state, n.readFatalLine(), n.logPath))
+		r.recordCrash(fmt.Errorf("%s ended with %s: %.300q; see %s", n.Node, state, process.ReadFatalLine(n.logPath), n.logPath))
 	default:
 		r.console.Printf("%s was stopped from outside (%s) and is not restarted", n.Node, state)
 		r.recorder.Record(history.Fault{
 			Action: string(scenario.ActionKill), Nodes: []history.Node{n.Node}, Detail: history.DetailExternal,
 		})
 	}
-}
-
-// readFatalLine returns the node's last explanation of an exit, or nil.
-func (n *node) readFatalLine() []byte {
-	content, _ := os.ReadFile(n.logPath) // Without the log, the message gives the exit status alone.
-	lines := fatalLinePattern.FindAll(content, -1)
-	if len(lines) == 0 {
-		return nil
-	}
-	return lines[len(lines)-1]
 }
 
 // recordCrash fails the run, and ends start-up if that is in progress.

@@ -65,8 +65,13 @@ func Load(nameOrPath string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", nameOrPath, err)
 	}
-	parsed.Name = cmp.Or(parsed.Name, strings.TrimSuffix(filepath.Base(nameOrPath), extension))
+	parsed.Name = cmp.Or(parsed.Name, GetBaseName(nameOrPath))
 	return parsed, nil
+}
+
+// GetBaseName returns an argument of Load without its directory and extension.
+func GetBaseName(nameOrPath string) string {
+	return strings.TrimSuffix(filepath.Base(nameOrPath), extension)
 }
 
 // ParseWithBase parses content on top of the built-in scenario that it extends, if any.
