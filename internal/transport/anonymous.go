@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/netsource"
 )
@@ -12,29 +10,22 @@ import (
 const (
 	maxAnonymousLinks          = 256
 	maxAnonymousLinksPerSource = 64
-	// slowReaderAge is how long an anonymous reader may leave a reply queued
-	// while other readers need the pool's reply bytes.
-	slowReaderAge = 2 * time.Second
 )
-
-var errEvicted = errors.New("evicted by a quota")
 
 // anonymousLinks enforces the quotas of anonymous readers. It evicts idle or
 // slow links instead of refusing new ones, so holding connections open denies
 // nobody service.
 type anonymousLinks struct {
-	pool      *requestPool
-	countDrop func(reason string)
+	pool *requestPool
 
 	mutex   sync.Mutex
 	sources map[*link]netsource.Source
 }
 
-func newAnonymousLinks(countDrop func(reason string)) *anonymousLinks {
+func newAnonymousLinks() *anonymousLinks {
 	a := &anonymousLinks{
-		pool:      newRequestPool(anonymousRequestLimits),
-		countDrop: countDrop,
-		sources:   make(map[*link]netsource.Source),
+		pool:    newRequestPool(anonymousRequestLimits),
+		sources: make(map[*link]netsource.Source),
 	}
 	a.pool.reclaimReplyBytes = a.evictSlowReaders
 	return a
@@ -80,7 +71,7 @@ func (a *anonymousLinks) evictSlowReaders() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for l := range a.sources {
-		if l.served.hasReplyOlderThan(slowReaderAge) {
+		if l.queues.hasOverdueFrame() {
 			a.evictLink(l, "slow_reader")
 		}
 	}
@@ -88,8 +79,7 @@ func (a *anonymousLinks) evictSlowReaders() {
 
 // evictLink requires a.mutex.
 func (a *anonymousLinks) evictLink(l *link, reason string) {
-	a.countDrop(reason)
-	l.cancel(errEvicted)
+	l.evict(reason)
 	l.served.releaseAllReplies()
 	delete(a.sources, l)
 }

@@ -18,19 +18,21 @@ const (
 	// totalWindowSize is divided among a server's links, down to minWindowSize each.
 	totalWindowSize = 64 << 20
 	minWindowSize   = 1 << 20
-	// creditsPerWindow is the number of credit frames that return one whole window.
-	creditsPerWindow = 4
+
+	creditFrameSize = frameHeaderSize + 4
 )
 
 // computeWindowSize returns the cost of the low-priority messages that a link may have in transit or unhandled.
 func computeWindowSize(network *roster.Network) int64 {
-	return int64(max(minWindowSize, totalWindowSize/(len(network.Storage)+len(network.Relays))))
+	return int64(max(minWindowSize, totalWindowSize/countPeers(network)))
 }
 
 // bulkFlow is the state of a link's low-priority messages in both directions.
 type bulkFlow struct {
 	// sentCost and receivedCost total the messages for which no credit has been returned.
 	sentCost, receivedCost atomic.Int64
+	// handledCost is the part of receivedCost that the next record returns as a credit.
+	handledCost atomic.Int64
 
 	// signal announces an addition to received. The reader closes it when it ends.
 	signal   chan struct{}
@@ -38,16 +40,16 @@ type bulkFlow struct {
 	received []incomingFrame
 }
 
-// isBlockedByWindow reports whether the next frame of queue must wait for credit.
-func (l *link) isBlockedByWindow(queue *sendQueue, header frameHeader) bool {
-	return header.isBulkMessage() && queue.sentSize == 0 && l.bulk.sentCost.Load() >= l.windowSize
+// isBlockedByWindow reports whether frame must wait for credit.
+func (l *link) isBlockedByWindow(frame *queuedFrame) bool {
+	return frame.header.isBulkMessage() && frame.sentSize == 0 && l.bulk.sentCost.Load() >= l.windowSize
 }
 
 func (l *link) handleCredit(payload []byte) error {
 	reader := wire.NewReader(payload)
 	l.bulk.sentCost.Add(-int64(reader.ReadUint32()))
-	if l.queues[PriorityLow].queuedBytes.Load() > 0 {
-		timing.SendSignal(l.writeSignal)
+	if _, isDue := l.queues.peek(PriorityLow); isDue {
+		timing.SendSignal(l.queues.writeSignal)
 	}
 	return reader.Finish()
 }
@@ -72,7 +74,6 @@ func (l *link) enqueueBulkMessage(frame *incomingFrame) {
 // handleBulkMessages runs until it has handled every message that the reader enqueued.
 func (l *link) handleBulkMessages() error {
 	var frames []incomingFrame
-	var handledCost int64
 	for range l.bulk.signal {
 		l.bulk.mutex.Lock()
 		frames, l.bulk.received = l.bulk.received, frames[:0]
@@ -82,21 +83,26 @@ func (l *link) handleBulkMessages() error {
 			if err := l.handleMessage(frame); err != nil {
 				return fmt.Errorf("%w: %w", errProtocol, err)
 			}
-			handledCost += frame.header.getCost()
+			l.bulk.handledCost.Add(frame.header.getCost())
 			frame.reset()
-			if handledCost >= l.windowSize/creditsPerWindow {
-				l.bulk.receivedCost.Add(-handledCost)
-				l.sendCredit(handledCost)
-				handledCost = 0
+			if l.isCreditDue() {
+				timing.SendSignal(l.queues.writeSignal)
 			}
 		}
 	}
 	return nil
 }
 
-// sendCredit closes the link if it fails, because a lost credit would shrink the window for good.
-func (l *link) sendCredit(cost int64) {
-	if !l.enqueueFrame(frameHeader{frameType: frameCredit}, binary.BigEndian.AppendUint32(nil, uint32(cost))) {
-		l.cancel(fmt.Errorf("%w: no room for a credit in the send queue", ErrBusy))
+// isCreditDue reports whether the credit needs a write of its own. A smaller one waits for the link's next write.
+func (l *link) isCreditDue() bool { return l.bulk.handledCost.Load() >= l.windowSize/2 }
+
+// appendCredit appends a frame of creditFrameSize bytes, unless no message was handled since the last one.
+func (l *link) appendCredit(record []byte) []byte {
+	cost := l.bulk.handledCost.Swap(0)
+	if cost == 0 {
+		return record
 	}
+	l.bulk.receivedCost.Add(-cost)
+	record = frameHeader{frameType: frameCredit, size: creditFrameSize - frameHeaderSize}.appendTo(record)
+	return binary.BigEndian.AppendUint32(record, uint32(cost))
 }

@@ -34,6 +34,14 @@ func GetReplyProgress(ctx context.Context) func(byteCount int) {
 	return func(int) {}
 }
 
+type deferralKey struct{}
+
+// WithDeferral returns a context whose requests and their replies each wait like a PriorityDeferred
+// message. Its timeout must allow for twice MaxDeferral.
+func WithDeferral(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deferralKey{}, true)
+}
+
 // callTable holds the local requests that await a reply on one link.
 type callTable struct {
 	mutex  sync.Mutex
@@ -94,8 +102,12 @@ func (l *link) sendRequest(ctx context.Context, kind Kind, payload []byte, maxRe
 	}
 	requestID, results := l.calls.add(maxReplySize, GetReplyProgress(ctx))
 	defer l.calls.complete(requestID, callResult{})
+	header := frameHeader{frameType: frameRequest, kind: kind, requestID: requestID}
+	if ctx.Value(deferralKey{}) != nil {
+		header.frameType, header.priority = frameDeferredRequest, PriorityDeferred
+	}
 	// The frame can outlive a cancelled call, so it needs its own payload.
-	if !l.enqueueFrame(frameHeader{frameType: frameRequest, kind: kind, requestID: requestID}, bytes.Clone(payload)) && l.isOpen() {
+	if !l.enqueueFrame(header, bytes.Clone(payload)) && l.isOpen() {
 		l.endpoint.countDrop("queue_full")
 		return nil, fmt.Errorf("%w: send queue to %v has no room for %d bytes", ErrBusy, l.peer, len(payload))
 	}
@@ -106,7 +118,7 @@ func (l *link) sendRequest(ctx context.Context, kind Kind, payload []byte, maxRe
 		// The cause is not wrapped: it must not match the errors of the caller's ctx.
 		return nil, fmt.Errorf("%w: link to %v closed: %s", ErrNotConnected, l.peer, context.Cause(l.ctx).Error())
 	case <-ctx.Done():
-		l.enqueueFrame(frameHeader{frameType: frameCancel, kind: kind, requestID: requestID})
+		l.enqueueFrame(frameHeader{frameType: frameCancel, priority: header.priority, kind: kind, requestID: requestID})
 		return nil, ctx.Err()
 	}
 }

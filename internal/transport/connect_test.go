@@ -85,7 +85,7 @@ func TestLinkTimesOutInPartitionAndReturnsAfterIt(t *testing.T) {
 				start := time.Now()
 				_, err := second.Request(t.Context(), first.Self(), kindEcho, nil, 0)
 				requireError(t, err, transport.ErrNotConnected)
-				requireEqual(t, "time until the request failed", time.Since(start), time.Minute)
+				requireEqual(t, "time until the request failed", time.Since(start), 40*time.Second)
 				time.Sleep(100 * time.Second)
 				requireEqual(t, "connected", first.IsConnected(second.Self()), false)
 				first.setLink(netem.Link{})

@@ -20,6 +20,8 @@ const (
 	frameBusy
 	// frameCredit returns the cost of handled low-priority messages to their sender.
 	frameCredit
+	// frameDeferredRequest is a request whose reply may wait for the link's next write.
+	frameDeferredRequest
 )
 
 const (
@@ -51,7 +53,7 @@ func (h frameHeader) appendTo(dst []byte) []byte {
 func readFrameHeader(reader *wire.Reader) (frameHeader, error) {
 	tag := reader.ReadUint8()
 	header := frameHeader{frameType: frameType(tag >> 1), priority: Priority(tag & 1)}
-	if header.frameType > frameCredit {
+	if header.frameType > frameDeferredRequest {
 		return header, fmt.Errorf("unknown frame type %d", header.frameType)
 	}
 	if header.frameType != frameContinuation {

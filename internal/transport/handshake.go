@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion = 4
+	protocolVersion = 5
 	protocolLabel   = "dasnet server link"
 	dialerLabel     = "dasnet link dialer"
 	listenerLabel   = "dasnet link listener"
@@ -55,6 +55,8 @@ type session struct {
 	peer            roster.NodeID
 	peerIncarnation uint64
 	windowSize      int64
+	isInbound       bool
+	createdAt       time.Time
 }
 
 // dialSession connects to the roster member target and authenticates it.
@@ -81,8 +83,9 @@ func (c credentials) acceptSession(ctx context.Context, conn net.Conn) (*session
 
 // openSession runs exchange on conn, and closes conn if it fails.
 func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
-	configureSocket(conn)
-	s := &session{conn: conn, records: newRecordReader(conn), windowSize: computeWindowSize(c.network)}
+	s := &session{
+		conn: conn, records: newRecordReader(conn), windowSize: computeWindowSize(c.network), isInbound: !initiator, createdAt: time.Now(),
+	}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noisecipher.AESGCM,

@@ -37,6 +37,8 @@ type cluster struct {
 	keys      map[roster.NodeID]*roster.PrivateKey
 	listeners sync.Map // address to *transporttest.Listener
 	dialCount atomic.Int64
+	// wrapConn, if set, decorates the dialer's end of each new connection.
+	wrapConn atomic.Pointer[func(net.Conn) net.Conn]
 }
 
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
@@ -51,7 +53,11 @@ func getStorageID(index int) roster.NodeID {
 func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	c.dialCount.Add(1)
 	if listener, ok := c.listeners.Load(address); ok {
-		return listener.(*transporttest.Listener).Dial(ctx, network, address)
+		conn, err := listener.(*transporttest.Listener).Dial(ctx, network, address)
+		if wrap := c.wrapConn.Load(); wrap != nil && err == nil {
+			conn = (*wrap)(conn)
+		}
+		return conn, err
 	}
 	return nil, errors.New("connection refused")
 }
@@ -67,16 +73,18 @@ type testNode struct {
 	dropCounts  map[string]int
 }
 
+// newNode numbers the relays after the storage nodes.
 func (c *cluster) newNode(index int) *testNode {
-	listener := transporttest.NewListener()
-	c.listeners.Store(c.network.Storage[index].Address, listener)
+	id, listener := c.network.ListNodes(roster.RoleStorage, roster.RoleRelay)[index], transporttest.NewListener()
+	member, _ := c.network.GetMember(id)
+	c.listeners.Store(member.Address, listener)
 	n := &testNode{
 		emulator: netem.NewEmulator(), messages: make(chan []byte, 1024),
 		eventCounts: make(map[roster.NodeID]int), dropCounts: make(map[string]int),
 	}
 	var err error
 	n.Node, err = transport.NewNode(transport.Config{
-		Network: c.network, Key: c.keys[getStorageID(index)], Listener: listener, Dial: n.emulator.WrapDial(c.dial),
+		Network: c.network, Key: c.keys[id], Listener: listener, Dial: n.emulator.WrapDial(c.dial),
 		CountDrop: func(reason string) {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()

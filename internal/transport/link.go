@@ -7,17 +7,25 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
-	// A link that sent no frame during one keepaliveInterval sends an empty record.
+	// keepaliveInterval is the longest time between two writes of a link.
 	keepaliveInterval = 20 * time.Second
-	// readTimeout bounds the wait for one record.
-	readTimeout = 3 * keepaliveInterval
 	// writeTimeout bounds a write without progress, and the wait for an acknowledgement.
 	writeTimeout = 20 * time.Second
+	// readTimeout bounds the wait for one record.
+	readTimeout = keepaliveInterval + writeTimeout
 )
+
+// One write and one read carry a forwarder's rows of one block, or a relay's replies for another relay.
+const (
+	defaultBatchSize, defaultRecordsPerRead = 128 << 10, 2
+	relayBatchSize, relayRecordsPerRead     = 512 << 10, 4
+)
+
+var errEvicted = errors.New("evicted by a quota")
 
 // errProtocol marks the errors that a peer caused by sending invalid data.
 var errProtocol = errors.New("protocol violation")
@@ -36,7 +44,9 @@ type requestRoute struct {
 type endpoint struct {
 	messageRoutes [256]atomic.Pointer[messageRoute]
 	requestRoutes [256]atomic.Pointer[requestRoute]
+	role          roster.Role
 	countDrop     func(reason string)
+	budget        *sendBudget
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
 	goroutines    sync.WaitGroup
@@ -53,9 +63,10 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	queues [priorityCount]sendQueue
-	// writeSignal tells the writer that a queue has frames.
-	writeSignal chan struct{}
+	queues sendQueues
+	// maxBatchSize bounds one write, and with it the PriorityLow bytes that are
+	// encrypted ahead of a newly queued PriorityHigh frame.
+	maxBatchSize int
 	// probeSignal tells the writer to send a keepalive now.
 	probeSignal chan struct{}
 	// incoming belongs to the reader goroutine.
@@ -69,7 +80,15 @@ type link struct {
 // newLink returns a link that runs the peer's requests in pool. pool may be nil
 // if endpoint has no request handlers.
 func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *requestPool) *link {
-	l := &link{session: session, endpoint: endpoint, writeSignal: make(chan struct{}, 1), probeSignal: make(chan struct{}, 1)}
+	l := &link{session: session, endpoint: endpoint, probeSignal: make(chan struct{}, 1)}
+	l.queues.budget, l.queues.writeSignal = endpoint.budget, make(chan struct{}, 1)
+	if !session.isAnonymous() {
+		l.queues.reservedSize = endpoint.budget.reservedSize
+	}
+	l.maxBatchSize, l.records.recordsPerRead = defaultBatchSize, defaultRecordsPerRead
+	if endpoint.role == roster.RoleRelay && session.peer.Role == roster.RoleRelay {
+		l.maxBatchSize, l.records.recordsPerRead = relayBatchSize, relayRecordsPerRead
+	}
 	l.bulk.signal = make(chan struct{}, 1)
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
@@ -80,6 +99,8 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 func (l *link) run() error {
 	stop := context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
 	defer stop()
+	defer l.endpoint.budget.addLink(l)()
+	configureSocket(l.conn, l.maxBatchSize/2)
 	var workers sync.WaitGroup
 	workers.Go(func() { l.cancel(l.writeFrames()) })
 	workers.Go(func() { l.cancel(l.handleBulkMessages()) })
@@ -98,21 +119,24 @@ func (l *link) run() error {
 // isOpen reports whether l exists and has not been closed.
 func (l *link) isOpen() bool { return l != nil && l.ctx.Err() == nil }
 
+// evict closes l and frees its queued bytes at once.
+func (l *link) evict(reason string) {
+	l.endpoint.countDrop(reason)
+	l.cancel(errEvicted)
+	l.queues.close()
+}
+
 // enqueueFrame queues a frame whose size is the total length of parts.
 func (l *link) enqueueFrame(header frameHeader, parts ...[]byte) bool {
-	isDeferred := header.priority == PriorityDeferred
-	isCopied := header.frameType == frameMessage && header.priority != PriorityLow
-	switch header.priority {
-	case PriorityHigh, PriorityDeferred:
-		header.priority = PriorityHigh
-	case PriorityLow, PriorityLowCopied:
-		header.priority = PriorityLow
+	policy, isMessage := sendPolicies[header.priority], header.frameType == frameMessage
+	header.priority = policy.queue
+	frame := newQueuedFrame(header, parts, isMessage && policy.isCopied)
+	err := l.queues.push(frame, policy.maxDelay)
+	for errors.Is(err, errBudgetFull) && !l.isAnonymous() && l.endpoint.budget.evictLink(l, isMessage) {
+		err = l.queues.push(frame, policy.maxDelay)
 	}
-	if !l.queues[header.priority].push(header, parts, isCopied) {
-		return false
+	if err != nil {
+		frame.buffer.Release()
 	}
-	if !isDeferred || l.getQueuedBytes() >= maxDeferredSize {
-		timing.SendSignal(l.writeSignal)
-	}
-	return true
+	return err == nil
 }

@@ -43,6 +43,7 @@ type Node struct {
 	memberPool  *requestPool
 	anonymous   *anonymousLinks
 	mismatchLog rate.Sometimes
+	redialLimit rate.Sometimes
 
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -72,11 +73,12 @@ func NewNode(config Config) (*Node, error) {
 		self:        self,
 		credentials: newCredentials(config.Network, config.Key.Identity),
 		mismatchLog: rate.Sometimes{Interval: mismatchLogInterval},
-		endpoint:    endpoint{countDrop: config.CountDrop},
+		redialLimit: rate.Sometimes{Interval: minRedialInterval},
+		endpoint:    endpoint{role: self.Role, countDrop: config.CountDrop, budget: newSendBudget(countPeers(config.Network))},
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
 		memberPool:  newRequestPool(memberRequestLimits),
-		anonymous:   newAnonymousLinks(config.CountDrop),
+		anonymous:   newAnonymousLinks(),
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
@@ -86,6 +88,9 @@ func NewNode(config Config) (*Node, error) {
 	}
 	return n, nil
 }
+
+// countPeers returns the number of links that a member has to other members.
+func countPeers(network *roster.Network) int { return len(network.Storage) + len(network.Relays) }
 
 // Start begins to accept and dial links. Later calls have no effect.
 func (n *Node) Start() {
@@ -205,7 +210,7 @@ func (n *Node) GetStatistics() Statistics {
 			if p.id.Role == roster.RoleRelay {
 				statistics.RelayLinkCount++
 			}
-			statistics.QueuedBytes += l.getQueuedBytes()
+			statistics.QueuedBytes += l.queues.getQueuedBytes()
 		} else if mismatch := p.mismatch.Load(); mismatch != nil {
 			mismatches = append(mismatches, *mismatch)
 		}

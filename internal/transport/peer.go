@@ -26,6 +26,9 @@ const (
 	// stableLinkAge is the lifetime after which a link resets the backoff.
 	stableLinkAge = time.Second
 
+	// minRedialInterval separates the calls of redialAllPeers that have an effect.
+	minRedialInterval = 4 * time.Second
+
 	mismatchLogInterval = 10 * time.Minute
 )
 
@@ -49,6 +52,8 @@ type peer struct {
 	link atomic.Pointer[link]
 	// mismatch is the error of the last dial if it found another network file.
 	mismatch atomic.Pointer[error]
+	// hasDialFailed is set from a failed dial until the next link opens.
+	hasDialFailed atomic.Bool
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
@@ -71,7 +76,9 @@ func (n *Node) maintainLink(p *peer) {
 		}
 		p.mismatch.Store(nil)
 		backoff = min(backoff*backoffFactor, maxBackoff)
-		if l := p.link.Load(); l.isOpen() {
+		l := p.link.Load()
+		p.hasDialFailed.Store(err != nil && !l.isOpen())
+		if l.isOpen() {
 			warned = false
 			if p.waitForDisconnect(l) >= stableLinkAge {
 				backoff = minBackoff
@@ -127,6 +134,16 @@ func (n *Node) Redial(id roster.NodeID) {
 	}
 }
 
+// redialAllPeers follows the return of a peer that was unreachable but had not restarted. That shows
+// the end of a partition, which the other peers behind it do not announce.
+func (n *Node) redialAllPeers() {
+	n.redialLimit.Do(func() {
+		for id := range n.peers {
+			n.Redial(id)
+		}
+	})
+}
+
 func (n *Node) dialPeer(p *peer) error {
 	n.dialSlots <- struct{}{}
 	releaseSlot := sync.OnceFunc(func() { <-n.dialSlots })
@@ -155,7 +172,10 @@ func (n *Node) installLink(p *peer, s *session) error {
 	p.installMutex.Lock()
 	defer p.installMutex.Unlock()
 	if previous := p.link.Load(); previous != nil {
-		if isArbiter && previous.isOpen() && previous.peerIncarnation == s.peerIncarnation {
+		isSameProcess := previous.peerIncarnation == s.peerIncarnation
+		// A peer dials only while it has no link, so a dial that cannot have raced with previous shows its loss.
+		isPreviousLost := !isSameProcess || s.isInbound && s.createdAt.Sub(previous.createdAt) > handshakeTimeout
+		if isArbiter && previous.isOpen() && !isPreviousLost {
 			// If the peer has lost the previous link, its host resets it in reply.
 			timing.SendSignal(previous.probeSignal)
 			_ = s.conn.Close()
@@ -163,6 +183,9 @@ func (n *Node) installLink(p *peer, s *session) error {
 		}
 		previous.cancel(errReplaced)
 		<-p.finished
+		if isSameProcess && p.hasDialFailed.Load() {
+			n.redialAllPeers()
+		}
 	}
 	if isArbiter {
 		if err := s.runHandshakeStep(n.ctx, s.writeEmptyRecord); err != nil {

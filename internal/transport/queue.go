@@ -1,131 +1,209 @@
 package transport
 
 import (
+	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
-const (
-	// maxQueuedBytes bounds each of a link's two queues.
-	maxQueuedBytes = 64 << 20
-	// queuedFrameOverhead is charged per frame, which bounds the frame count.
-	queuedFrameOverhead = 512
-	// maxRetainedEntries is the largest list capacity that an empty queue keeps.
-	maxRetainedEntries = 256
+var (
+	errQueueFull  = errors.New("the link's send queues are full or closed")
+	errBudgetFull = errors.New("the send queues of all links together are full")
 )
 
-// frameList holds frames in order. Each frame's payload is the next
-// header.size bytes of parts. No part is empty or spans two frames.
-type frameList struct {
-	headers []frameHeader
-	parts   [][]byte
-	// buffers has one element per frame: the buffer that its parts are in, or nil.
-	buffers []*bufferpool.Buffer
-}
-
-// sendQueue is the byte-bounded queue of one priority. Senders append to
-// pending, and the writer swaps pending with active when that is exhausted, so
-// it copies payloads without holding the mutex.
-type sendQueue struct {
-	queuedBytes atomic.Int64
-
-	mutex   sync.Mutex
-	pending frameList
-	closed  bool
-
-	// The writer goroutine owns the remaining fields.
-	active      frameList
-	headerIndex int
-	partIndex   int
-	// sentSize is the number of payload bytes taken from the current frame.
+// queuedFrame is a frame that the writer has not finished.
+type queuedFrame struct {
+	header frameHeader
+	// parts concatenate to the payload. None is empty.
+	parts [][]byte
+	// buffer backs parts if they are a copy.
+	buffer *bufferpool.Buffer
+	// dueTime is the end of the frame's wait for another frame's write.
+	dueTime time.Time
+	// sentSize is the number of payload bytes that the writer has taken.
 	sentSize int
 }
 
-// push appends a frame unless the queue is full or closed.
-func (q *sendQueue) push(header frameHeader, parts [][]byte, isCopied bool) bool {
+// newQueuedFrame sets header.size to the total length of parts.
+func newQueuedFrame(header frameHeader, parts [][]byte, isCopied bool) *queuedFrame {
+	frame := &queuedFrame{header: header}
 	for _, part := range parts {
-		header.size += len(part)
+		if len(part) > 0 {
+			frame.header.size += len(part)
+			frame.parts = append(frame.parts, part)
+		}
 	}
-	cost := header.getCost()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.closed || header.size > MaxFrameSize || q.queuedBytes.Load()+cost > maxQueuedBytes {
-		return false
-	}
-	var buffer *bufferpool.Buffer
-	if isCopied {
-		buffer = bufferpool.Get(header.size)
-		payload := buffer.Bytes[:0]
+	if isCopied && frame.header.size > 0 {
+		frame.buffer = bufferpool.Get(frame.header.size)
+		payload := frame.buffer.Bytes[:0]
 		for _, part := range parts {
 			payload = append(payload, part...)
 		}
-		parts = [][]byte{payload}
+		frame.parts = slices.Replace(frame.parts, 0, len(frame.parts), payload)
 	}
-	q.pending.buffers = append(q.pending.buffers, buffer)
-	q.queuedBytes.Add(cost)
-	q.pending.headers = append(q.pending.headers, header)
-	for _, part := range parts {
-		if len(part) > 0 {
-			q.pending.parts = append(q.pending.parts, part)
-		}
-	}
-	return true
+	return frame
 }
 
-// peek returns the header of the current frame.
-func (q *sendQueue) peek() (frameHeader, bool) {
-	if q.headerIndex == len(q.active.headers) {
-		recycled := frameList{headers: q.active.headers[:0], parts: q.active.parts[:0], buffers: q.active.buffers[:0]}
-		if max(cap(recycled.headers), cap(recycled.parts)) > maxRetainedEntries {
-			recycled = frameList{}
-		}
-		q.mutex.Lock()
-		q.active, q.pending = q.pending, recycled
-		q.mutex.Unlock()
-		q.headerIndex, q.partIndex = 0, 0
-		if len(q.active.headers) == 0 {
-			return frameHeader{}, false
-		}
-	}
-	return q.active.headers[q.headerIndex], true
-}
-
-// appendFragment appends as much of the current frame as keeps len(dst) within
-// limit, and reports whether that completed the frame. There must be room for a
-// header and one payload byte.
-func (q *sendQueue) appendFragment(dst []byte, limit int) (_ []byte, complete bool) {
-	header := q.active.headers[q.headerIndex]
-	if q.sentSize > 0 {
+// appendFragment appends as much of the unsent payload as keeps len(dst) within limit.
+// There must be room for a header and one payload byte.
+func (f *queuedFrame) appendFragment(dst []byte, limit int) []byte {
+	header, skippedSize := f.header, f.sentSize
+	if f.sentSize > 0 {
 		header.frameType = frameContinuation
 	}
 	dst = header.appendTo(dst)
-	for q.sentSize < header.size && len(dst) < limit {
-		part := &q.active.parts[q.partIndex]
-		count := min(len(*part), limit-len(dst))
-		dst = append(dst, (*part)[:count]...)
-		q.sentSize += count
-		if *part = (*part)[count:]; len(*part) == 0 {
-			*part = nil
-			q.partIndex++
-		}
+	for _, part := range f.parts {
+		unsent := part[min(skippedSize, len(part)):]
+		skippedSize -= len(part) - len(unsent)
+		count := min(len(unsent), limit-len(dst))
+		dst = append(dst, unsent[:count]...)
+		f.sentSize += count
 	}
-	if q.sentSize < header.size {
-		return dst, false
-	}
-	q.active.buffers[q.headerIndex].Release()
-	q.active.buffers[q.headerIndex] = nil
-	q.headerIndex++
-	q.sentSize = 0
-	q.queuedBytes.Add(-header.getCost())
-	return dst, true
+	return dst
 }
 
-// close discards all frames and refuses new ones. Only the writer calls it.
-func (q *sendQueue) close() {
+// frameQueue holds the frames of one priority, oldest first.
+type frameQueue struct {
+	frames      []*queuedFrame
+	queuedBytes int64
+	// dueCount is the number of leading frames that need a write. The others only join one.
+	dueCount int
+}
+
+// sendQueues holds the frames of a link until its writer has encrypted them.
+type sendQueues struct {
+	budget *sendBudget
+	// reservedSize is that of budget, or 0 for an anonymous reader.
+	reservedSize int64
+	// writeSignal tells the writer that frames are due.
+	writeSignal chan struct{}
+
+	mutex      sync.Mutex
+	byPriority [priorityCount]frameQueue
+	isClosed   bool
+	// flushTimer calls flush at flushTime. It is nil while every frame is due.
+	flushTimer *time.Timer
+	flushTime  time.Time
+}
+
+// push appends frame, and makes all frames due after maxDelay at the latest.
+func (q *sendQueues) push(frame *queuedFrame, maxDelay time.Duration) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.closed, q.pending, q.active = true, frameList{}, frameList{}
-	q.queuedBytes.Store(0)
+	queue, cost := &q.byPriority[frame.header.priority], frame.header.getCost()
+	isReserved := queue.queuedBytes+cost <= q.reservedSize
+	if q.isClosed {
+		return errQueueFull
+	}
+	// The flush follows a refusal too, because earlier frames may be waiting for this one.
+	frame.dueTime = time.Now().Add(maxDelay)
+	defer q.scheduleFlushLocked(frame.dueTime, maxDelay)
+	if frame.header.size > MaxFrameSize || !isReserved && q.getQueuedBytesLocked()+cost > maxLinkQueuedBytes {
+		return errQueueFull
+	}
+	if !q.budget.chargeFrame(frame, isReserved) {
+		return errBudgetFull
+	}
+	queue.frames = append(queue.frames, frame)
+	queue.queuedBytes += cost
+	return nil
+}
+
+func (q *sendQueues) scheduleFlushLocked(flushTime time.Time, maxDelay time.Duration) {
+	switch {
+	case maxDelay == 0:
+		q.flushLocked()
+	case q.flushTimer == nil || flushTime.Before(q.flushTime):
+		q.stopFlushTimerLocked()
+		q.flushTimer, q.flushTime = time.AfterFunc(maxDelay, q.flush), flushTime
+	}
+}
+
+// flush makes all queued frames due.
+func (q *sendQueues) flush() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.flushLocked()
+}
+
+func (q *sendQueues) flushLocked() {
+	q.stopFlushTimerLocked()
+	for priority := range q.byPriority {
+		q.byPriority[priority].dueCount = len(q.byPriority[priority].frames)
+	}
+	timing.SendSignal(q.writeSignal)
+}
+
+func (q *sendQueues) stopFlushTimerLocked() {
+	if q.flushTimer != nil {
+		q.flushTimer.Stop()
+		q.flushTimer = nil
+	}
+}
+
+// peek returns the oldest frame of priority, or nil.
+func (q *sendQueues) peek(priority Priority) (frame *queuedFrame, isDue bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if queue := &q.byPriority[priority]; len(queue.frames) > 0 {
+		return queue.frames[0], queue.dueCount > 0
+	}
+	return nil, false
+}
+
+// pop removes frame, which peek returned, unless close has discarded it.
+func (q *sendQueues) pop(frame *queuedFrame) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return
+	}
+	queue := &q.byPriority[frame.header.priority]
+	queue.frames[0], queue.frames = nil, queue.frames[1:]
+	queue.queuedBytes -= frame.header.getCost()
+	queue.dueCount = max(0, queue.dueCount-1)
+	q.budget.releaseFrame(frame)
+	frame.buffer.Release()
+}
+
+func (q *sendQueues) getQueuedBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return int(q.getQueuedBytesLocked())
+}
+
+func (q *sendQueues) getQueuedBytesLocked() int64 {
+	return q.byPriority[PriorityHigh].queuedBytes + q.byPriority[PriorityLow].queuedBytes
+}
+
+func (q *sendQueues) getHighPriorityBytes() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.byPriority[PriorityHigh].queuedBytes
+}
+
+func (q *sendQueues) hasOverdueFrame() bool {
+	for priority := range Priority(priorityCount) {
+		if frame, _ := q.peek(priority); frame != nil && time.Since(frame.dueTime) > slowReaderAge {
+			return true
+		}
+	}
+	return false
+}
+
+// close discards all frames and refuses new ones. It recycles no buffer, because the writer may be reading one.
+func (q *sendQueues) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.stopFlushTimerLocked()
+	for _, queue := range q.byPriority {
+		for _, frame := range queue.frames {
+			q.budget.releaseFrame(frame)
+		}
+	}
+	q.isClosed, q.byPriority = true, [priorityCount]frameQueue{}
 }

@@ -117,7 +117,7 @@ func (l *link) admitFrame(header frameHeader) (bool, error) {
 			return false, nil
 		}
 		return true, header.checkSize(route.maxSize)
-	case frameRequest:
+	case frameRequest, frameDeferredRequest:
 		return l.admitRequest(header)
 	case frameReply:
 		return l.calls.admitReply(header), nil
@@ -140,7 +140,7 @@ func (l *link) dispatchFrame(frame *incomingFrame) error {
 		return l.handleMessage(frame)
 	case frameCredit:
 		return l.handleCredit(frame.payload)
-	case frameRequest:
+	case frameRequest, frameDeferredRequest:
 		return l.startRequest(header, frame.payload)
 	case frameCancel:
 		l.served.cancelRequest(header.requestID)

@@ -18,8 +18,7 @@ const (
 	recordOverhead     = recordPrefixSize + recordTagSize
 	maxRecordPlaintext = noisecipher.MaxPlaintextSize
 
-	idleBufferSize    = 2 << 10
-	maxReadBufferSize = 128 << 10
+	idleBufferSize = 2 << 10
 )
 
 // sealRecord encrypts record[recordPrefixSize:] in place and fills in the
@@ -42,13 +41,15 @@ func setRecordLength(record []byte) []byte {
 type recordReader struct {
 	source     io.Reader
 	idleBuffer []byte
-	borrowed   *bufferpool.Buffer
+	// recordsPerRead is the number of records of the current size that a borrowed buffer holds.
+	recordsPerRead int
+	borrowed       *bufferpool.Buffer
 	// unread is a window into idleBuffer or borrowed. Reads fill its spare capacity.
 	unread []byte
 }
 
 func newRecordReader(source io.Reader) *recordReader {
-	return &recordReader{source: source, idleBuffer: make([]byte, idleBufferSize)}
+	return &recordReader{source: source, idleBuffer: make([]byte, idleBufferSize), recordsPerRead: 1}
 }
 
 // readRecord returns the next Noise message, valid until the next call.
@@ -79,8 +80,7 @@ func (r *recordReader) fillBuffer(size int) error {
 		return nil
 	}
 	if cap(r.unread) < size {
-		// Twice the size lets one read return the following record as well.
-		larger := bufferpool.Get(min(2*size, maxReadBufferSize))
+		larger := bufferpool.Get(r.recordsPerRead * size)
 		r.unread = append(larger.Bytes[:0], r.unread...)
 		r.borrowed.Release()
 		r.borrowed = larger

@@ -7,70 +7,57 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 )
 
-// maxBatchSize bounds one write, and with it the PriorityLow bytes that are
-// encrypted ahead of a newly queued PriorityHigh frame.
-const maxBatchSize = 128 << 10
-
 // writeFrames is the link's writer goroutine.
 func (l *link) writeFrames() (err error) {
-	for priority := range l.queues {
-		defer l.queues[priority].close()
-	}
+	defer l.queues.close()
 	keepalive := time.NewTimer(getKeepaliveDelay())
 	defer keepalive.Stop()
-	for hasSentFrames := false; err == nil; {
+	for err == nil {
 		select {
 		case <-l.ctx.Done():
 			return nil
 		case <-keepalive.C:
-			if !hasSentFrames {
-				timing.SendSignal(l.probeSignal)
-			}
-			hasSentFrames = false
-			keepalive.Reset(getKeepaliveDelay())
+			err = l.writeBatch()
 		case <-l.probeSignal:
-			l.countWrite(recordOverhead)
-			err = l.writeEmptyRecord()
-		case <-l.writeSignal:
-			for err == nil && l.hasSendableFrame() {
-				hasSentFrames = true
-				err = l.writeBatch(min(l.getQueuedBytes(), maxBatchSize))
+			err = l.writeBatch()
+		case <-l.queues.writeSignal:
+			if !l.isWriteDue() {
+				continue
 			}
 		}
+		for err == nil && l.isWriteDue() {
+			err = l.writeBatch()
+		}
+		keepalive.Reset(getKeepaliveDelay())
 	}
 	return err
 }
 
 // getKeepaliveDelay aligns keepalives to the wall clock, so that a server sends
-// and receives them in one burst.
+// and receives them in bursts.
 func getKeepaliveDelay() time.Duration {
-	return timing.AlignDelay(time.Now(), keepaliveInterval, keepaliveInterval)
+	return timing.AlignDelay(time.Now(), keepaliveInterval, keepaliveInterval/2)
 }
 
-func (l *link) getQueuedBytes() int {
-	return int(l.queues[PriorityHigh].queuedBytes.Load() + l.queues[PriorityLow].queuedBytes.Load())
-}
-
-func (l *link) hasSendableFrame() bool {
-	for priority := range l.queues {
-		queue := &l.queues[priority]
-		if header, ok := queue.peek(); ok && !l.isBlockedByWindow(queue, header) {
+func (l *link) isWriteDue() bool {
+	for priority := range Priority(priorityCount) {
+		if frame, isDue := l.queues.peek(priority); isDue && !l.isBlockedByWindow(frame) {
 			return true
 		}
 	}
-	return false
+	return l.isCreditDue()
 }
 
-// writeBatch encrypts queued frames into a pooled buffer of at least
-// bufferSize bytes and sends them in one write.
-func (l *link) writeBatch(bufferSize int) error {
-	buffer := bufferpool.Get(bufferSize)
+// writeBatch encrypts the credit and the queued frames into a pooled buffer, and sends them
+// in one write. Without either, it sends an empty record.
+func (l *link) writeBatch() error {
+	buffer := bufferpool.Get(min(l.queues.getQueuedBytes(), l.maxBatchSize))
 	defer buffer.Release()
 	batchSize := 0
-	for len(buffer.Bytes)-batchSize > recordOverhead {
+	for len(buffer.Bytes)-batchSize >= recordOverhead+creditFrameSize {
 		free := buffer.Bytes[batchSize:]
-		record := l.fillRecord(free[:recordPrefixSize], recordPrefixSize+min(len(free)-recordOverhead, maxRecordPlaintext))
-		if len(record) == recordPrefixSize {
+		record := l.fillRecord(l.appendCredit(free[:recordPrefixSize]), recordPrefixSize+min(len(free)-recordOverhead, maxRecordPlaintext))
+		if len(record) == recordPrefixSize && batchSize > 0 {
 			break
 		}
 		record, err := sealRecord(l.sendCipher, record)
@@ -85,24 +72,25 @@ func (l *link) writeBatch(bufferSize int) error {
 
 // fillRecord appends fragments, PriorityHigh first, up to a length of limit.
 func (l *link) fillRecord(record []byte, limit int) []byte {
-	for priority := range l.queues {
-		queue := &l.queues[priority]
-		for header, ok := queue.peek(); ok; header, ok = queue.peek() {
+	for priority := range Priority(priorityCount) {
+		for frame, _ := l.queues.peek(priority); frame != nil; frame, _ = l.queues.peek(priority) {
 			// A frame that fits one record is never split, so that the receiver
 			// can process it without a copy.
-			requiredSize := frameHeaderSize + header.size
+			requiredSize := frameHeaderSize + frame.header.size
 			if requiredSize > maxRecordPlaintext {
 				requiredSize = frameHeaderSize + 1
 			}
-			if limit-len(record) < requiredSize || l.isBlockedByWindow(queue, header) {
+			if limit-len(record) < requiredSize || l.isBlockedByWindow(frame) {
 				return record
 			}
-			if header.isBulkMessage() && queue.sentSize == 0 {
-				l.bulk.sentCost.Add(header.getCost())
+			if frame.header.isBulkMessage() && frame.sentSize == 0 {
+				l.bulk.sentCost.Add(frame.header.getCost())
 			}
-			var complete bool
-			record, complete = queue.appendFragment(record, limit)
-			if complete && header.frameType == frameReply {
+			if record = frame.appendFragment(record, limit); frame.sentSize < frame.header.size {
+				return record
+			}
+			l.queues.pop(frame)
+			if frame.header.frameType == frameReply {
 				l.served.releaseOldestReply()
 			}
 		}

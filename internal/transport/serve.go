@@ -42,11 +42,6 @@ func newRequestPool(limits requestLimits) *requestPool {
 	return &requestPool{limits: limits, handlerSlots: make(chan struct{}, limits.handlerCount)}
 }
 
-type queuedReply struct {
-	size     int64
-	queuedAt time.Time
-}
-
 // servedRequests is one link's share of a requestPool.
 type servedRequests struct {
 	pool *requestPool
@@ -54,8 +49,8 @@ type servedRequests struct {
 	mutex         sync.Mutex
 	pending       map[uint32]context.CancelFunc
 	lastRequestAt time.Time
-	// replies mirrors the reply frames in the send queue, oldest first.
-	replies []queuedReply
+	// replySizes mirrors the reply frames in the send queue, oldest first.
+	replySizes []int64
 }
 
 // addRequest registers a request, or returns ErrBusy.
@@ -96,9 +91,9 @@ func (s *servedRequests) removeRequest(requestID uint32) {
 func (s *servedRequests) releaseOldestReply() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.replies) > 0 {
-		s.pool.replyBytes.Add(-s.replies[0].size)
-		s.replies = s.replies[1:]
+	if len(s.replySizes) > 0 {
+		s.pool.replyBytes.Add(-s.replySizes[0])
+		s.replySizes = s.replySizes[1:]
 	}
 }
 
@@ -106,16 +101,19 @@ func (s *servedRequests) releaseOldestReply() {
 func (s *servedRequests) releaseAllReplies() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, reply := range s.replies {
-		s.pool.replyBytes.Add(-reply.size)
+	for _, size := range s.replySizes {
+		s.pool.replyBytes.Add(-size)
 	}
-	s.replies = nil
+	s.replySizes = nil
 }
 
-func (s *servedRequests) hasReplyOlderThan(age time.Duration) bool {
+func (s *servedRequests) sumReplyBytes() (byteCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.replies) > 0 && time.Since(s.replies[0].queuedAt) > age
+	for _, size := range s.replySizes {
+		byteCount += size
+	}
+	return byteCount
 }
 
 func (s *servedRequests) getLastRequestTime() time.Time {
@@ -186,12 +184,12 @@ func (l *link) sendReply(request frameHeader, reply []byte) error {
 	}
 	l.served.mutex.Lock()
 	defer l.served.mutex.Unlock()
-	admitted := pool.replyBytes.Add(size) <= pool.limits.replyBytes || (pool.limits.exemptFirstReply && len(l.served.replies) == 0)
+	admitted := pool.replyBytes.Add(size) <= pool.limits.replyBytes || (pool.limits.exemptFirstReply && len(l.served.replySizes) == 0)
 	if !admitted || !l.isOpen() || !l.enqueueFrame(newResponseHeader(frameReply, request), reply) {
 		pool.replyBytes.Add(-size)
 		return ErrBusy
 	}
-	l.served.replies = append(l.served.replies, queuedReply{size: size, queuedAt: time.Now()})
+	l.served.replySizes = append(l.served.replySizes, size)
 	return nil
 }
 
@@ -210,7 +208,7 @@ func (l *link) sendFailure(request frameHeader, err error) {
 		l.endpoint.countDrop("request_busy")
 		header.frameType, text = frameBusy, ""
 	}
-	if backlogSize := l.queues[PriorityHigh].queuedBytes.Load(); l.isAnonymous() && backlogSize > maxAnonymousFailureBytes {
+	if backlogSize := l.queues.getHighPriorityBytes(); l.isAnonymous() && backlogSize > maxAnonymousFailureBytes {
 		l.cancel(fmt.Errorf("%w: request with %d bytes of responses unread", errProtocol, backlogSize))
 	} else if !l.enqueueFrame(header, []byte(text[:min(len(text), maxErrorTextSize)])) {
 		l.endpoint.countDrop("queue_full")
@@ -218,5 +216,9 @@ func (l *link) sendFailure(request frameHeader, err error) {
 }
 
 func newResponseHeader(responseType frameType, request frameHeader) frameHeader {
-	return frameHeader{frameType: responseType, priority: PriorityLow, kind: request.kind, requestID: request.requestID}
+	header := frameHeader{frameType: responseType, priority: PriorityLow, kind: request.kind, requestID: request.requestID}
+	if request.frameType == frameDeferredRequest {
+		header.priority = PriorityLowDeferred
+	}
+	return header
 }

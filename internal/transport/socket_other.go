@@ -5,4 +5,4 @@ package transport
 import "net"
 
 // configureSocket does nothing: the socket options are specific to Linux.
-func configureSocket(net.Conn) {}
+func configureSocket(net.Conn, int) {}

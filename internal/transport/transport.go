@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -23,8 +24,8 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // storage, 64-79 recovery, 80-111 relay.
 type Kind uint8
 
-// Priority selects one of a link's two send queues. Frames of one priority
-// arrive in the order sent.
+// Priority selects one of a link's two send queues, and how long a frame may wait for another to share a write.
+// The frames of one queue arrive in the order sent.
 type Priority uint8
 
 const (
@@ -32,16 +33,37 @@ const (
 	PriorityHigh Priority = iota
 	// PriorityLow is for bulk data. Replies to requests use it.
 	PriorityLow
-	// PriorityDeferred is PriorityHigh for a message that need not have a packet of its own.
-	// It leaves with the link's next frame, or once maxDeferredSize bytes are queued.
+	// PriorityDeferred is PriorityHigh for a frame that leaves with the link's next write, or after MaxDeferral.
 	PriorityDeferred
+	// PriorityBatched is PriorityHigh for a frame that leaves with the link's next write, or after MaxBatchDelay.
+	PriorityBatched
 	// PriorityLowCopied is PriorityLow for parts that the caller reuses after Send.
 	PriorityLowCopied
-
-	maxDeferredSize = 32 << 10
+	// PriorityLowDeferred is PriorityLowCopied for a frame that leaves with the link's next write, or after MaxDeferral.
+	PriorityLowDeferred
 
 	priorityCount = 2
 )
+
+// The longest waits for another frame's write. MaxDeferral exceeds the interval between a relay's writes to another.
+const (
+	MaxDeferral   = 3 * time.Second
+	MaxBatchDelay = 150 * time.Millisecond
+)
+
+// sendPolicies defines each Priority. Only messages are copied.
+var sendPolicies = [...]struct {
+	queue    Priority
+	isCopied bool
+	maxDelay time.Duration
+}{
+	PriorityHigh:        {queue: PriorityHigh, isCopied: true},
+	PriorityLow:         {queue: PriorityLow},
+	PriorityDeferred:    {queue: PriorityHigh, isCopied: true, maxDelay: MaxDeferral},
+	PriorityBatched:     {queue: PriorityHigh, isCopied: true, maxDelay: MaxBatchDelay},
+	PriorityLowCopied:   {queue: PriorityLow, isCopied: true},
+	PriorityLowDeferred: {queue: PriorityLow, isCopied: true, maxDelay: MaxDeferral},
+}
 
 var (
 	// ErrBusy reports that a queue or quota was full. The caller may retry. A
@@ -96,7 +118,8 @@ type Mesh interface {
 	Self() roster.NodeID
 	// Send queues the concatenation of parts as one message and never blocks.
 	// It returns false if the link is down or its queue is full. At PriorityLow
-	// the bytes of parts are not copied and must stay unmodified. A link that
+	// the bytes of parts are not copied and must stay unmodified, and a part
+	// sent to many peers counts once toward the limit of all queues. A link that
 	// closes loses its queued messages.
 	Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool
 	// Handle sets the handler for messages of kind from roster members. A

@@ -35,8 +35,8 @@ func (c *writeCounter) Write(data []byte) (int, error) {
 // newDetachedLink returns a member link whose goroutines are not running.
 func newDetachedLink(ctx context.Context, conn net.Conn) *link {
 	s := &session{conn: conn, peer: roster.NodeID{Role: roster.RoleStorage}, sendCipher: noise.UnsafeNewCipherState(noisecipher.AESGCM, [32]byte{}, 0)}
-	s.windowSize = minWindowSize
-	return newLink(ctx, s, &endpoint{countDrop: func(string) {}}, newRequestPool(memberRequestLimits))
+	s.windowSize, s.records = minWindowSize, newRecordReader(conn)
+	return newLink(ctx, s, &endpoint{countDrop: func(string) {}, budget: newSendBudget(1)}, newRequestPool(memberRequestLimits))
 }
 
 // The vector is the example in docs/formats/transport.md.
@@ -56,8 +56,8 @@ func TestQueuedFramesShareOneWrite(t *testing.T) {
 	for _, size := range []int{177, 33_000, 33_000, 96} {
 		l.enqueueFrame(frameHeader{frameType: frameMessage}, make([]byte, size))
 	}
-	if err := l.writeBatch(l.getQueuedBytes()); err != nil || conn.writeCount != 1 || l.getQueuedBytes() != 0 {
-		t.Errorf("%d writes, %d bytes still queued, error %v", conn.writeCount, l.getQueuedBytes(), err)
+	if err := l.writeBatch(); err != nil || conn.writeCount != 1 || l.queues.getQueuedBytes() != 0 {
+		t.Errorf("%d writes, %d bytes still queued, error %v", conn.writeCount, l.queues.getQueuedBytes(), err)
 	}
 }
 
@@ -104,7 +104,7 @@ func FuzzRecordReader(f *testing.F) {
 
 func FuzzProcessRecord(f *testing.F) {
 	const maxSize = 16
-	for frameType := range frameBusy + 1 {
+	for frameType := range frameDeferredRequest + 1 {
 		f.Add(append(frameHeader{frameType: frameType, requestID: 1, size: 3}.appendTo(nil), 1), []byte{0, 2, 3})
 	}
 	f.Fuzz(func(t *testing.T, firstRecord, secondRecord []byte) {
