@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -91,6 +92,7 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return blockID{}, err
 	}
+	arrivedAt := time.Now()
 	signed, err := p.submitBlock(request.Context(), submission{
 		body:            request.Body,
 		declaredLength:  request.ContentLength,
@@ -105,6 +107,7 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 	if signed.Height == 0 || errors.Is(err, errAbandoned) {
 		return blockID{}, err
 	}
+	p.arrivals.recordArrival(getBlockID(signed), arrivedAt)
 	writer.Header().Set("Dasnet-Header", hex.EncodeToString(signed.Append(nil)))
 	return getBlockID(signed), err
 }
@@ -116,11 +119,12 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 	}
 	type status struct {
 		blockID
-		Certified bool `json:"certified"`
+		Certified   bool      `json:"certified"`
+		SubmittedAt time.Time `json:"submitted_at,omitzero"`
 	}
 	for _, block := range p.pending.listBlocks() {
 		if block.file.Height == height {
-			service.WriteJSON(writer, http.StatusOK, status{block.file.blockID, false})
+			service.WriteJSON(writer, http.StatusOK, status{blockID: block.file.blockID})
 			return block.file.blockID, nil
 		}
 	}
@@ -129,7 +133,8 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 		err = fmt.Errorf("%w: %w", errNotFound, err)
 	}
 	if err == nil {
-		service.WriteJSON(writer, http.StatusOK, status{blockID{height, entry.Header.Hash()}, true})
+		id := getBlockID(entry.Header)
+		service.WriteJSON(writer, http.StatusOK, status{id, true, p.arrivals.findArrival(id)})
 	}
 	return blockID{}, err
 }

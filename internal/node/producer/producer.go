@@ -73,6 +73,8 @@ type producer struct {
 	// construction until synchronizeHeight has finished.
 	sequencer  *semaphore.Weighted
 	nextHeight uint64
+
+	arrivals arrivalLog
 }
 
 // Run serves the producer's API on runtime until ctx ends.
