@@ -39,7 +39,11 @@ export function launchChromium(extraFlags = []) {
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     ...extraFlags,
   ];
-  return chromium.launchPersistentContext("", { executablePath, args });
+  return chromium.launchPersistentContext("", {
+    executablePath,
+    args,
+    permissions: ["clipboard-read", "clipboard-write"],
+  });
 }
 
 /**

@@ -1,6 +1,6 @@
 // Package dashboard serves the devnet's live page: the square of a block with
 // its sampled, withheld and recovered cells, verdicts and latency per block,
-// and node health. It does work only while a page is open.
+// and node health. Except for its health probes, it does work only while a page is open.
 package dashboard
 
 import (
@@ -17,9 +17,6 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
-
-// recentBlockCount is the number of headers that the page shows.
-const recentBlockCount = 40
 
 //go:embed static
 var staticFiles embed.FS
@@ -56,6 +53,7 @@ type Handler struct {
 	mux      *http.ServeMux
 	snapshot atomic.Pointer[snapshot] // nil until Freeze
 	square   squareCache
+	outages  outageLog
 }
 
 // NewHandler returns a Handler that reads from sources.
@@ -79,22 +77,6 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
 	h.mux.ServeHTTP(writer, request)
-}
-
-type blocksReply struct {
-	Run      history.Run    `json:"run"`
-	HasLoad  bool           `json:"has_load"`
-	HasEnded bool           `json:"has_ended"`
-	Blocks   []report.Block `json:"blocks"`
-}
-
-func (h *Handler) serveBlocks(writer http.ResponseWriter, _ *http.Request) {
-	service.WriteJSON(writer, http.StatusOK, blocksReply{
-		Run:      h.sources.Tally.GetRun(),
-		HasLoad:  h.sources.HasLoad,
-		HasEnded: h.snapshot.Load() != nil,
-		Blocks:   h.sources.Tally.ListBlocks(recentBlockCount),
-	})
 }
 
 func serveStaticFile(writer http.ResponseWriter, request *http.Request) {

@@ -60,11 +60,13 @@ type Submission struct {
 	PassProbability float64 `json:"pass_probability,omitzero"`
 }
 
-// ExternalHeader gives the size of a block that someone other than the devnet submitted.
+// ExternalHeader describes a block that someone other than the devnet submitted.
 type ExternalHeader struct {
 	Time   Time `json:"time"`
 	Header Hash `json:"header"`
 	Size   int  `json:"size"`
+	// Submitted is when the block reached the producer, or zero if that is not known.
+	Submitted Time `json:"submitted,omitzero"`
 }
 
 // Release is recorded just before an ExpectUnknown block becomes obtainable.

@@ -19,6 +19,8 @@ type Block struct {
 	Behavior   string              `json:"behavior"`
 	Expected   history.Expectation `json:"expected,omitzero"`
 	Error      string              `json:"error,omitzero"`
+	// Scheduled is the start of the latencies.
+	Scheduled history.Time `json:"-"`
 	// Honest means that the block counts toward the report's overall p99.
 	Honest bool `json:"honest"`
 	// Released means that the producer published a withheld block late.
@@ -62,6 +64,7 @@ func (t *Tally) summarize(observation *Observation) Block {
 	block := Block{
 		Height: observation.Height, HeaderHash: observation.Header, Sequence: observation.Sequence, Variant: observation.Variant,
 		SizeBytes: observation.Size, Behavior: observation.Behavior, Expected: observation.Expected, Error: observation.Error,
+		Scheduled:      observation.Scheduled,
 		Honest:         observation.IsHonest(),
 		Released:       observation.Released != 0,
 		UnknownReasons: maps.Clone(observation.verdicts.reasons),
@@ -117,7 +120,7 @@ func (b *Block) countLight(light *Light, observation *Observation) {
 
 func (o *Observation) measureSinceSchedule(time history.Time) Milliseconds {
 	switch {
-	case o.External:
+	case o.lacksSubmissionTime:
 		return notMeasured
 	case time == 0:
 		return infinite

@@ -87,7 +87,7 @@ func (h *headerVerdicts) countReason(reason string, count int) {
 }
 
 // Observation joins one header's submission with the verdicts on it. For an
-// external header, Scheduled is when a light node first reported on it.
+// external header, Scheduled is when it reached the producer, or else when a light node first reported on it.
 type Observation struct {
 	history.Submission
 	External bool
@@ -97,6 +97,8 @@ type Observation struct {
 	FirstAvailable, FirstRejected history.Time
 
 	verdicts *headerVerdicts
+	// lacksSubmissionTime means that Scheduled is the time of the first verdict.
+	lacksSubmissionTime bool
 }
 
 // GetVerdict returns what light said about the header.
@@ -130,10 +132,10 @@ func (o *Observation) IsLabeled() bool { return o.Behavior != history.BehaviorHo
 func (o *Observation) IsCertified() bool { return o.Certified != 0 || o.FirstAvailable != 0 }
 
 // appendLatencies appends, for each online light node, the time from the
-// scheduled submission to status. External headers have no latencies.
+// scheduled submission to status. Without a submission time it appends nothing.
 func (o *Observation) appendLatencies(latencies []Milliseconds, lights []*Light, status history.Status) []Milliseconds {
 	for _, light := range lights {
-		if !o.External && light.IsOnline(o.Scheduled, OnlineWindow) {
+		if !o.lacksSubmissionTime && light.IsOnline(o.Scheduled, OnlineWindow) {
 			latencies = append(latencies, o.GetVerdict(light).GetLatency(status, o.Scheduled))
 		}
 	}

@@ -36,19 +36,19 @@ func (b Block) GetKey() BlockKey { return newBlockKey(b.Sequence, b.Variant, b.H
 // output, the dashboard, the report and the checker all read from it. It holds
 // 24 bytes per light node and header, and is safe for concurrent use.
 type Tally struct {
-	mutex         sync.Mutex
-	run           history.Run
-	ready         history.Ready
-	end           history.End
-	lights        []*Light
-	lightsByID    map[history.LightID]*Light
-	submissions   map[BlockKey]history.Submission
-	verdicts      map[history.Hash]*headerVerdicts
-	externalSizes map[history.Hash]int
-	releases      map[history.Hash]history.Time
-	destroyed     map[history.Hash]history.Time
-	rebuilds      map[history.Hash][]history.Rebuild
-	summaries     map[BlockKey]cachedBlock
+	mutex       sync.Mutex
+	run         history.Run
+	ready       history.Ready
+	end         history.End
+	lights      []*Light
+	lightsByID  map[history.LightID]*Light
+	submissions map[BlockKey]history.Submission
+	verdicts    map[history.Hash]*headerVerdicts
+	externals   map[history.Hash]history.ExternalHeader
+	releases    map[history.Hash]history.Time
+	destroyed   map[history.Hash]history.Time
+	rebuilds    map[history.Hash][]history.Rebuild
+	summaries   map[BlockKey]cachedBlock
 }
 
 // cachedBlock is valid while its header has changeCount verdict changes.
@@ -61,14 +61,14 @@ type cachedBlock struct {
 // NewTally returns an empty Tally.
 func NewTally() *Tally {
 	return &Tally{
-		lightsByID:    make(map[history.LightID]*Light),
-		submissions:   make(map[BlockKey]history.Submission),
-		verdicts:      make(map[history.Hash]*headerVerdicts),
-		externalSizes: make(map[history.Hash]int),
-		releases:      make(map[history.Hash]history.Time),
-		destroyed:     make(map[history.Hash]history.Time),
-		rebuilds:      make(map[history.Hash][]history.Rebuild),
-		summaries:     make(map[BlockKey]cachedBlock),
+		lightsByID:  make(map[history.LightID]*Light),
+		submissions: make(map[BlockKey]history.Submission),
+		verdicts:    make(map[history.Hash]*headerVerdicts),
+		externals:   make(map[history.Hash]history.ExternalHeader),
+		releases:    make(map[history.Hash]history.Time),
+		destroyed:   make(map[history.Hash]history.Time),
+		rebuilds:    make(map[history.Hash][]history.Rebuild),
+		summaries:   make(map[BlockKey]cachedBlock),
 	}
 }
 
@@ -87,7 +87,8 @@ func (t *Tally) Add(events ...history.Event) {
 			t.submissions[key] = t.submissions[key].Merge(event)
 			delete(t.summaries, key)
 		case history.ExternalHeader:
-			t.externalSizes[event.Header] = event.Size
+			event.Submitted = getEarliest(event.Submitted, t.externals[event.Header].Submitted)
+			t.externals[event.Header] = event
 			delete(t.summaries, newBlockKey(externalSequence, 0, event.Header))
 		case history.Run:
 			t.run = event
@@ -263,10 +264,13 @@ func (t *Tally) listObservations() []*Observation {
 		if submitted[hash] || verdicts.height <= t.ready.ResumedHeight || verdicts.firstSeen >= firstPending || (!concluded && !t.run.ExternalBlocks) {
 			continue
 		}
+		described := t.externals[hash]
 		external := t.observe(history.Submission{
-			Sequence: externalSequence, Scheduled: verdicts.firstSeen, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash, Size: t.externalSizes[hash],
+			Sequence: externalSequence, Behavior: BehaviorExternal, Height: verdicts.height, Header: hash,
+			Scheduled: getEarliest(described.Submitted, verdicts.firstSeen), Size: described.Size,
 		})
 		external.External = true
+		external.lacksSubmissionTime = external.Scheduled != described.Submitted
 		observations = append(observations, external)
 	}
 	slices.SortFunc(observations, func(a, b *Observation) int {

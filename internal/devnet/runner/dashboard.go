@@ -45,12 +45,11 @@ func isTerminal(output io.Writer) bool {
 
 // saveFinalPage fills r.finalPage, if that is set. It needs running nodes.
 func (r *runner) saveFinalPage(ctx context.Context) {
-	if r.finalPage == nil {
+	if r.finalPage == nil || r.page == nil {
 		return
 	}
-	handler := r.newDashboard()
-	handler.Freeze(ctx)
-	*r.finalPage = finalPage{address: r.host.GetListenAddress(r.host.StatusPort), handler: handler}
+	r.page.Freeze(ctx)
+	*r.finalPage = finalPage{address: r.host.GetListenAddress(r.host.StatusPort), handler: r.page}
 }
 
 func (r *runner) newDashboard() *dashboard.Handler {

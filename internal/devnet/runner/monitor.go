@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/timing"
-	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 )
@@ -20,7 +18,7 @@ const (
 
 // monitorHistory follows this host's history and reacts to it until ctx ends.
 func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebuilds *rebuilder) {
-	isDescribed := map[history.Hash]bool{}
+	isDescribed := map[externalState]bool{}
 	for timing.Sleep(ctx, monitorInterval) {
 		r.updateBlocks(ctx)
 		for r.isProducerHost() && r.describeExternalBlocks(ctx, isDescribed) {
@@ -34,22 +32,6 @@ func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebu
 			r.recordFailure(r.writeNodesFile())
 		}
 	}
-}
-
-// describeExternalBlocks records the sizes of users' blocks that isDescribed lacks, and reports whether it found any.
-func (r *runner) describeExternalBlocks(ctx context.Context, isDescribed map[history.Hash]bool) (found bool) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for _, block := range r.listBlocks() {
-		if block.Sequence >= 0 || isDescribed[block.HeaderHash] {
-			continue
-		}
-		isDescribed[block.HeaderHash], found = true, true
-		if signed, err := r.reader.FindSignedHeader(ctx, client.Hash(block.HeaderHash)); err == nil {
-			r.recorder.Record(history.ExternalHeader{Header: block.HeaderHash, Size: signed.Commitment.BlockLength})
-		}
-	}
-	return found
 }
 
 func (r *runner) updateTally() {

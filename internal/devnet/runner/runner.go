@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/devnet/dashboard"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/process"
@@ -54,6 +55,8 @@ type runner struct {
 	honestServers        history.ServerSet
 	// stopStatusServer is idempotent. On the reader host it lets the other hosts exit.
 	stopStatusServer func()
+	// page is nil unless this host serves the live page.
+	page *dashboard.Handler
 
 	// tally holds this host's history.
 	tally *report.Tally
@@ -133,6 +136,9 @@ func runShare(ctx context.Context, config Config) (err error) {
 	defer stopClockProbes()
 	if err := r.startNetwork(ctx); err != nil {
 		return err
+	}
+	if r.page != nil {
+		defer startTasks(ctx, r.page.RecordOutages)()
 	}
 	r.runTimeline(ctx)
 	r.saveFinalPage(ctx)

@@ -97,7 +97,8 @@ func (r *runner) startStatusServer() (stop func(), err error) {
 	mux.Handle("GET "+routeBlocks, newJSONHandler(func() (any, error) { return r.listBlocks(), nil }))
 	mux.Handle("GET "+routeConnections, newJSONHandler(func() (any, error) { return scenario.LoadConnections(r.HistoryDirectory) }))
 	if !r.Plan.IsDistributed() && r.host.IsLoopback() {
-		mux.Handle("GET /", r.newDashboard())
+		r.page = r.newDashboard()
+		mux.Handle("GET /", r.page)
 		r.console.Printf("live page: http://%s/", listener.Addr())
 	}
 	server := service.NewServer(mux, slog.Default())

@@ -6,6 +6,9 @@
  * @property {string} [header_hash]
  * @property {number} sequence -1 for a block that the devnet did not submit
  * @property {boolean} honest
+ * @property {boolean} [released] whether the producer has published a block that it withheld
+ * @property {boolean} is_sampling whether the block is too new for its missing verdicts to count as unknown
+ * @property {boolean} is_during_outage
  * @property {number} variant
  * @property {number} size_bytes
  * @property {string} behavior
@@ -44,6 +47,15 @@
  */
 
 /**
+ * @typedef {object} Outage
+ * @property {string} role
+ * @property {number} max_down_count
+ * @property {number} node_count
+ * @property {number} start_unix_micro
+ * @property {number} [end_unix_micro] absent while the outage lasts
+ */
+
+/**
  * @typedef {object} Square
  * @property {number} width
  * @property {number} cell_size
@@ -65,6 +77,7 @@
  * @property {boolean} has_load
  * @property {boolean} has_ended
  * @property {Block[]} blocks the recent blocks, oldest first
+ * @property {Outage[]} outages oldest first
  */
 
 const requestTimeoutMs = 15000;

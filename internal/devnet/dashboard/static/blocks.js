@@ -2,7 +2,7 @@
 
 /** @import { Block } from "./api.js" */
 import { createElement, updateChildren } from "./dom.js";
-import { formatHeight, formatLatency, formatNumber } from "./format.js";
+import { formatBehavior, formatHeight, formatLatency, formatNumber } from "./format.js";
 
 const statuses = /** @type {const} */ (["available", "unknown", "rejected"]);
 const axisStepCount = 4;
@@ -17,6 +17,7 @@ export function renderBlocks(blocks, selected) {
   const markSelectable = (element, block) => {
     if (block.header_hash) element.dataset.headerHash = block.header_hash;
     element.classList.toggle("selected", block === selected);
+    element.classList.toggle("during-outage", block.is_during_outage);
     return element;
   };
   const axisLimit = computeAxisLimit(blocks);
@@ -59,7 +60,7 @@ function renderAxis(axisLimit) {
 function createColumn(block, axisLimit, labelInterval) {
   const column = createElement("div", "");
   const bars = {
-    infinite: block.verdict_p99_ms === null && block.unknown > 0 ? axisLimit : null,
+    infinite: block.verdict_p99_ms === null && block.unknown > 0 && !block.is_sampling ? axisLimit : null,
     rejected: block.rejection_max_ms,
     p99: block.verdict_p99_ms,
     p50: block.verdict_p50_ms,
@@ -75,16 +76,23 @@ function createColumn(block, axisLimit, labelInterval) {
 }
 
 /** @param {Block} block */
+function createVerdictCells(block) {
+  if (!block.is_sampling)
+    return statuses.map((status) => createElement("td", block[status] ? "" : "note", formatNumber(block[status])));
+  return [Object.assign(createElement("td", "note sampling", "sampling…"), { colSpan: statuses.length })];
+}
+
+/** @param {Block} block */
 function createRow(block) {
-  const share = createElement("div", "share");
+  const share = createElement("div", block.is_sampling ? "share sampling" : "share");
   for (const status of statuses) share.appendChild(createElement("span", status)).style.flexGrow = `${block[status]}`;
   const row = createElement(
     "tr",
     "",
     createElement("td", "text", createElement(block.header_hash ? "button" : "span", "", formatHeight(block))),
-    createElement("td", "text", block.behavior),
+    createElement("td", "text", formatBehavior(block)),
     createElement("td", "optional", share),
-    ...statuses.map((status) => createElement("td", block[status] ? "" : "note", formatNumber(block[status]))),
+    ...createVerdictCells(block),
     createElement("td", "optional", formatLatency(block.verdict_p50_ms)),
     createElement("td", "wide-only", formatLatency(block.verdict_p99_ms)),
   );

@@ -31,3 +31,8 @@ export function formatCounts(counts) {
     .map(([name, count]) => `${name} (${formatNumber(count)})`)
     .join(", ");
 }
+
+/** @param {import("./api.js").Block} block */
+export function formatBehavior(block) {
+  return block.released ? `${block.behavior}, released` : block.behavior;
+}

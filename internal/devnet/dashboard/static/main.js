@@ -5,8 +5,8 @@ import { fetchBlocks, fetchNodes, fetchSquare } from "./api.js";
 import { renderBlocks } from "./blocks.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatHeight, formatLatency, formatNumber, formatSize, noValue } from "./format.js";
-import { renderNodes } from "./nodes.js";
-import { initializeSquare, renderSquare } from "./square.js";
+import { renderNodes, renderOutageHistory } from "./nodes.js";
+import { initializeSquare, renderSquare, scrollToSquare } from "./square.js";
 
 /** @type {Block[]} */
 let blocks = [];
@@ -32,7 +32,8 @@ function findAttackedBlock() {
 }
 
 function findNewestSquareBlock() {
-  return blocks.findLast((block) => block.header_hash);
+  const signed = blocks.filter((block) => block.header_hash);
+  return signed.findLast((block) => !block.is_sampling) ?? signed.at(-1);
 }
 
 function getSelectedBlock() {
@@ -40,11 +41,12 @@ function getSelectedBlock() {
 }
 
 /** @param {string | undefined} headerHash undefined follows the newest block */
-function selectBlock(headerHash) {
+async function selectBlock(headerHash) {
   pinnedBlock = headerHash ? blocks.find((block) => block.header_hash === headerHash) : undefined;
   isFollowingNewest = !headerHash;
   renderSelection();
-  refreshSquare();
+  await refreshSquare();
+  scrollToSquare();
 }
 
 function renderSelection() {
@@ -71,7 +73,7 @@ function renderNetwork({ run, has_load }) {
 /** @param {Block | undefined} block */
 function renderFigures(block) {
   const figures = {
-    "Newest block": block && formatHeight(block),
+    "Last sampled block": block && formatHeight(block),
     "Light nodes online": block && formatNumber(block.light_nodes),
     Available: block && formatNumber(block.available),
     Unknown: block && formatNumber(block.unknown),
@@ -103,7 +105,8 @@ async function refreshBlocks() {
     if (![pinnedBlock, ...blocks].some((block) => block?.header_hash === headerHash)) squares.delete(headerHash);
   }
   renderNetwork(reply);
-  renderFigures(blocks.findLast((block) => block.height > 0 || block.error));
+  renderFigures(blocks.findLast((block) => !block.is_sampling && (block.height > 0 || block.error)));
+  renderOutageHistory(reply.outages);
   renderSelection();
 }
 

@@ -1,8 +1,9 @@
 // Node health, grouped by role.
 
-/** @import { NodeHealth } from "./api.js" */
+/** @import { NodeHealth, Outage } from "./api.js" */
 import { createElement, getElement, updateChildren } from "./dom.js";
 
+/** @type {Record<string, string>} */
 const roleTitles = { producer: "Producer", storage: "Storage nodes", relay: "Relays", swarm: "Light node swarms" };
 
 /** @param {NodeHealth[]} nodes */
@@ -31,6 +32,21 @@ function renderOutage(nodes) {
   });
   updateChildren("outage", sentences.join(" "));
   getElement("outage").hidden = sentences.length === 0;
+}
+
+/** @param {Outage[]} outages oldest first */
+export function renderOutageHistory(outages) {
+  updateChildren("outages", ...outages.map((outage) => createElement("li", "", describeOutage(outage))).reverse());
+  getElement("outage-history").hidden = outages.length === 0;
+}
+
+/** @param {Outage} outage */
+function describeOutage({ role, max_down_count, node_count, start_unix_micro, end_unix_micro }) {
+  const start = new Date(start_unix_micro / 1000).toLocaleTimeString("en-GB");
+  const period = end_unix_micro
+    ? `from ${start} for ${Math.round((end_unix_micro - start_unix_micro) / 1e6)} s`
+    : `since ${start}`;
+  return `${roleTitles[role]}: up to ${max_down_count} of ${node_count} down ${period}`;
 }
 
 /** @param {NodeHealth} node */

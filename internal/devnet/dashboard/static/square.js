@@ -2,7 +2,15 @@
 
 /** @import { Block, Defect, Square } from "./api.js" */
 import { getElement, updateChildren } from "./dom.js";
-import { formatCounts, formatHeight, formatLatency, formatNumber, formatSize, noValue } from "./format.js";
+import {
+  formatBehavior,
+  formatCounts,
+  formatHeight,
+  formatLatency,
+  formatNumber,
+  formatSize,
+  noValue,
+} from "./format.js";
 
 // The flags of a cell, mirrored in ../square.go.
 const flags = { sampled: 1, withheld: 2, recovered: 4 };
@@ -16,11 +24,14 @@ const layers = [
   { name: "sampled", mask: flags.sampled },
 ];
 
+const copyFeedbackMs = 1500;
 const quadrantHint = "The top left quadrant is the block. The other three are parity.";
 const canvas = /** @type {HTMLCanvasElement} */ (getElement("square"));
 
 /** @type {Square | undefined} */
 let displayedSquare;
+/** @type {Block | undefined} */
+let displayedBlock;
 
 export function initializeSquare() {
   updateChildren("square-position", quadrantHint);
@@ -28,6 +39,21 @@ export function initializeSquare() {
   canvas.addEventListener("pointerleave", () => updateChildren("square-position", quadrantHint));
   getElement("layers").addEventListener("change", drawCells);
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", drawCells);
+  getElement("copy-hash").addEventListener("click", copyHeaderHash);
+}
+
+/** Scrolls only in the one-column layout of layout.css, in which the square is far above the table. */
+export function scrollToSquare() {
+  if (matchMedia("(max-width: 1000px)").matches) getElement("square-panel").scrollIntoView();
+}
+
+async function copyHeaderHash() {
+  const feedback = await navigator.clipboard.writeText(displayedBlock?.header_hash ?? "").then(
+    () => "Copied",
+    () => "Copy failed",
+  );
+  updateChildren("copy-hash", feedback);
+  setTimeout(updateChildren, copyFeedbackMs, "copy-hash", "Copy");
 }
 
 /**
@@ -36,14 +62,15 @@ export function initializeSquare() {
  */
 export function renderSquare(block, square) {
   displayedSquare = square;
+  displayedBlock = block;
   const summary = [
     square
       ? `${square.width} × ${square.width} cells of ${formatSize(square.cell_size)}`
       : "The square could not be loaded",
     block.size_bytes > 0 && `${formatSize(block.size_bytes)} block`,
-    `header ${block.header_hash?.slice(0, 12)}`,
   ];
   const details = [
+    block.released && "The producer withheld the marked cells at first, and then released enough to rebuild the block.",
     block.unknown > 0 && block.unknown_reasons && `Reasons given for unknown: ${formatCounts(block.unknown_reasons)}.`,
     block.rejection_max_ms !== null &&
       `Rejected by the last light node after ${formatLatency(block.rejection_max_ms)}.`,
@@ -52,7 +79,12 @@ export function renderSquare(block, square) {
       `Recovery at storage nodes: ${formatCounts(square.recoveries)}.`,
     block.rebuild_ms !== null && `Rebuilt from honest nodes in ${formatLatency(block.rebuild_ms)}.`,
   ];
-  updateChildren("square-title", `Block ${formatHeight(block)}: ${block.behavior}`);
+  updateChildren("square-title", `Block ${formatHeight(block)}: ${formatBehavior(block)}`);
+  updateChildren("header-hash", block.header_hash ?? "");
+  getElement("header").hidden = false;
+  getElement("square-panel").classList.toggle("released", Boolean(block.released));
+  updateChildren("label-withheld", block.released ? "Released or repaired" : "Withheld by the producer");
+  updateChildren("label-hit", block.released ? "Sampled after the release" : "Sampled and withheld");
   updateChildren("square-summary", summary.filter(Boolean).join(" · "));
   updateChildren("square-details", details.filter(Boolean).join(" "));
   for (const { name, mask } of layers)
@@ -140,6 +172,7 @@ function describeCell(event) {
   const column = getIndex(event.offsetX);
   const cell = cells[row * width + column] ?? 0;
   const names = Object.entries(flags).flatMap(([name, flag]) => (cell & flag ? [name] : []));
+  if (displayedBlock?.released && cell & flags.withheld) names.push("then released");
   const kind = Math.max(row, column) < width / 2 ? "data" : "parity";
   updateChildren("square-position", `Row ${row}, column ${column}: ${[kind, ...names].join(", ")}`);
 }
