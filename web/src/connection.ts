@@ -42,6 +42,7 @@ export class WorkerConnection {
     const { signal } = this.#termination;
     globalThis.document?.addEventListener("freeze", () => this.#host.terminate(), { signal });
     globalThis.document?.addEventListener("resume", () => (this.#host = createHost()), { signal });
+    globalThis.addEventListener("online", () => this.#handleOnline(), { signal });
   }
 
   async setPaused(isPaused: boolean): Promise<void> {
@@ -77,6 +78,11 @@ export class WorkerConnection {
   close(): Promise<void> {
     this.#terminate(new Error("the light node is closed"));
     return this.#host.close();
+  }
+
+  /** Every tab receives the event, so only the one that runs the worker forwards it. */
+  #handleOnline(): void {
+    if (this.#host.isRunningWorker) this.#sendMessage(this.#createCall("notifyNetworkChange", null));
   }
 
   #terminate(cause: Error): void {

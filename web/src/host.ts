@@ -15,6 +15,10 @@ export class WorkerHost {
       });
   }
 
+  get isRunningWorker(): boolean {
+    return this.#worker !== undefined && !this.#termination.signal.aborted;
+  }
+
   /** Lets the worker finish its writes, then terminates it. */
   close(): Promise<void> {
     if (this.#worker) this.#worker.postMessage({ type: "close" } satisfies HostMessage);

@@ -27,12 +27,20 @@ export class LightNode {
   /** Starts a node, or joins that of another tab. It resolves before the node has connected to a relay. */
   static async start(options: LightNodeOptions): Promise<LightNode> {
     if (!isSecureContext) throw new Error("the light node needs a page served from https:// or localhost");
-    const { network, databaseName = "dasnet", retentionMs = 0, onDemand, skipBacklog = false } = options;
+    const {
+      network,
+      databaseName = "dasnet",
+      retentionMs = 0,
+      onDemand,
+      skipBacklog = false,
+      paused = false,
+    } = options;
     if (typeof network !== "string")
       throw new TypeError(`network has type ${typeof network}, expected the text of a network file`);
     checkInteger("retentionMs", retentionMs);
     checkBoolean("onDemand", onDemand ?? false);
     checkBoolean("skipBacklog", skipBacklog);
+    checkBoolean("paused", paused);
     const wasmUrl = new URL(options.wasmUrl ?? new URL("./light.wasm", import.meta.url), location.href).href;
 
     const channelName = await computeChannelName(network, databaseName);
@@ -40,7 +48,7 @@ export class LightNode {
     const node = new LightNode(await WorkerConnection.open(parameters));
     if (onDemand !== undefined) await node.setOnDemand(onDemand);
     if (skipBacklog) await node.skipBacklog();
-    await node.resume();
+    if (!paused) await node.resume();
     return node;
   }
 
@@ -105,6 +113,11 @@ export class LightNode {
   /** Reconnects, and samples the newest block, then the missed ones. */
   resume(): Promise<void> {
     return this.#connection.setPaused(false);
+  }
+
+  /** Closes the node's connections and reconnects at once. The browser's `online` event has the same effect. */
+  async notifyNetworkChange(): Promise<void> {
+    await this.#connection.callMethod("notifyNetworkChange", null);
   }
 
   /** Rejects pending calls. Closing the last LightNode stops the worker and releases its database. It is idempotent. */

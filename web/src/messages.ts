@@ -2,7 +2,7 @@
 import type { NodeStatus, Verdict } from "./types.js";
 
 /** Part of the channel's name, so that tabs with incompatible messages never share a worker. */
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 
 export interface StartParameters {
   /** Names the BroadcastChannel, and the Web Lock whose holder runs the worker. */
@@ -20,6 +20,7 @@ export interface Methods {
   setPaused: [boolean, null];
   setOnDemand: [boolean, null];
   skipBacklog: [null, null];
+  notifyNetworkChange: [null, null];
   listVerdicts: [null, Verdict[]];
   getVerdict: [number, Verdict];
   getHeaderVerdict: [string, Verdict];

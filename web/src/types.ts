@@ -29,6 +29,8 @@ export interface NodeStatus {
   readonly subscribed: boolean;
   /** Whether the node samples only awaited blocks. */
   readonly onDemand: boolean;
+  /** Whether every LightNode that shares the worker is paused. */
+  readonly paused: boolean;
   /** The bytes of WebSocket messages, without framing, HTTP and TLS, since the current worker started. */
   readonly downloadBytes: number;
   readonly uploadBytes: number;
@@ -41,12 +43,17 @@ export interface LightNodeOptions {
   network: string;
   /** The IndexedDB database, which belongs to one network. The default is "dasnet". */
   databaseName?: string;
-  /** How long verdicts and cells are kept, while this tab runs the worker. The default is one hour. */
+  /**
+   * How long verdicts and cells are kept, while this tab runs the worker. The default is one hour.
+   * The network's retention applies if it is shorter.
+   */
   retentionMs?: number;
   /** Calls `setOnDemand`. By default a new node samples every block, and that of another tab keeps its mode. */
   onDemand?: boolean;
   /** Calls `skipBacklog`, so that the node starts at the newest block. */
   skipBacklog?: boolean;
+  /** Starts this LightNode paused, so that it causes no traffic before `resume`. */
+  paused?: boolean;
   /** The location of light.wasm. The default is beside this module. */
   wasmUrl?: string | URL;
 }

@@ -157,6 +157,26 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     await assert.rejects(getStatus(node), /closed/);
   });
 
+  it("reconnects when the browser goes online, and when the wallet reports a network change", async (test) => {
+    const page = await site.openPage(test);
+    /** @type {import("playwright-core").WebSocket[]} */
+    const sockets = [];
+    page.on("websocket", (socket) => sockets.push(socket));
+    const node = await site.startNode(page);
+    const notifiers = [
+      () => page.evaluate(() => dispatchEvent(new Event("online"))),
+      () => node.evaluate((node) => node.notifyNetworkChange()),
+    ];
+    for (const notifyNode of notifiers) {
+      await waitUntil("the node has two connections", async () => (await getStatus(node)).connections >= 2);
+      const earlierSockets = sockets.splice(0);
+      assert.ok(earlierSockets.length > 0);
+      await notifyNode();
+      await waitUntil("every earlier socket is closed", () => earlierSockets.every((socket) => socket.isClosed()));
+    }
+    await waitUntil("the node is connected", async () => (await getStatus(node)).connected);
+  });
+
   it("names the cause when it cannot start", async (test) => {
     const page = await site.openPage(test);
     await assert.rejects(site.startNode(page, { wasmUrl: "/missing.wasm" }), /cannot load .*missing\.wasm/);

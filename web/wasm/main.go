@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall/js"
 	"time"
 
@@ -31,7 +32,10 @@ func main() {
 }
 
 // binding holds the node of this worker. The page calls "start" first, and once.
-type binding struct{ node *light.Node }
+type binding struct {
+	node     *light.Node
+	isPaused atomic.Bool
+}
 
 // callMethod implements the interface Methods of ../src/messages.ts.
 func (b *binding) callMethod(ctx context.Context, method string, parameter js.Value) (result any, err error) {
@@ -54,13 +58,15 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 	case "listVerdicts":
 		result = convertVerdicts(b.node.ListVerdicts())
 	case "getStatus":
-		result = convertStatus(b.node.GetStatus())
+		result = convertStatus(b.node.GetStatus(), b.isPaused.Load())
 	case "setPaused":
 		b.setPaused(parameter.Bool())
 	case "setOnDemand":
 		b.node.SetOnDemand(parameter.Bool())
 	case "skipBacklog":
 		b.node.SkipBacklog()
+	case "notifyNetworkChange":
+		b.node.NotifyNetworkChange()
 	case "close":
 		b.node.Close()
 	default:
@@ -75,6 +81,7 @@ func (b *binding) setPaused(isPaused bool) {
 	} else {
 		b.node.Resume()
 	}
+	b.isPaused.Store(isPaused)
 }
 
 // startNode returns a paused node, because every tab that shares it may be paused.
@@ -123,11 +130,11 @@ func convertWaitResult(verdict light.Verdict, err error) (any, error) {
 	return convertVerdict(verdict), err
 }
 
-func convertStatus(status light.NodeStatus) map[string]any {
+func convertStatus(status light.NodeStatus, isPaused bool) map[string]any {
 	return map[string]any{
 		"head": status.Head, "firstHeight": status.FirstHeight, "availableThrough": status.AvailableThrough,
 		"backlog": status.Backlog, "connected": status.Connected, "subscribed": status.Subscribed,
 		"connections": status.Connections, "onDemand": status.OnDemand, "error": status.Error,
-		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes,
+		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes, "paused": isPaused,
 	}
 }
