@@ -4,6 +4,15 @@ export const getElement = (id) => /** @type {HTMLElement} */ (document.getElemen
 /** @param {string} id */
 export const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
 
+/**
+ * Leaves equal text in place, so that it stays selected and a screen reader does not repeat it.
+ * @param {HTMLElement} element
+ * @param {string} text
+ */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
 /** @param {Error} error */
 export function showError(error) {
   if (error.name !== "AbortError") getElement("error").textContent = error.message;

@@ -1,18 +1,20 @@
 // The form that confirms a payment.
 import { PrunedError } from "@dasnet/light";
-import { getElement, getInput, showError, waitForRefresh } from "./dom.js";
+import { getElement, getInput, setText, showError, waitForRefresh } from "./dom.js";
 
 /** @import { LightNode, Verdict } from "@dasnet/light" */
 
 const OUTCOMES = { unknown: "Waiting", available: "Confirmed", rejected: "Refused" };
+/** A wait needs a timeout, because relays cannot tell an expired or mistyped hash from one that does not exist yet. */
+const TIMEOUT_SECONDS = 30;
 
 let confirmation = new AbortController();
 
 /** @param {Verdict} verdict */
 function showConfirmation({ height, headerHash, status, reason }, outcome = OUTCOMES[status]) {
-  const names = [height > 0 && `block ${height}`, headerHash && `header ${headerHash.slice(0, 8)}`];
+  const names = [height > 0 && `block ${height}`, headerHash && `header ${headerHash}`];
   const output = getElement("confirmation");
-  output.textContent = `${outcome}: ${names.filter(Boolean).join(", ")}: ${reason}`;
+  setText(output, `${outcome}: ${names.filter(Boolean).join(", ")}: ${reason}`);
   output.className = status;
 }
 
@@ -21,6 +23,20 @@ function clearConfirmation() {
   confirmation.abort();
   confirmation = new AbortController();
   Object.assign(getElement("confirmation"), { textContent: "", className: "" });
+}
+
+/**
+ * @param {Verdict} verdict the unknown verdict at the timeout
+ * @param {boolean} isConnected
+ */
+function showTimeout(verdict, isConnected) {
+  clearConfirmation();
+  if (isConnected && verdict.height === 0) {
+    const reason = "the hash is mistyped, or its block has expired or is not published yet";
+    showConfirmation({ ...verdict, reason }, `Not found after ${TIMEOUT_SECONDS} s`);
+  } else {
+    showConfirmation(verdict, `Not confirmed after ${TIMEOUT_SECONDS} s`);
+  }
 }
 
 /**
@@ -34,13 +50,17 @@ async function confirmPayment(node, block) {
   const getVerdict = () => (isHash ? node.getHeaderVerdict(block) : node.getVerdict(Number(block)));
   getElement("confirmation").textContent = "Checking…";
   const wait = isHash ? node.waitForHeader(block, { signal }) : node.waitForHeight(Number(block), { signal });
+  const deadline = performance.now() + TIMEOUT_SECONDS * 1000;
   try {
     // While the verdict is unknown, its reason changes.
-    for (let isFinal = false; !isFinal;) {
+    for (;;) {
       const verdict = (await Promise.race([wait, waitForRefresh()])) ?? (await getVerdict());
+      const { paused, connected } = await node.getStatus();
       signal.throwIfAborted();
-      showConfirmation(verdict);
-      isFinal = verdict.status !== "unknown";
+      if (verdict.status !== "unknown") return showConfirmation(verdict);
+      const explained = paused ? { ...verdict, reason: "sampling is paused" } : verdict;
+      if (performance.now() >= deadline) return showTimeout(explained, connected);
+      showConfirmation(explained);
     }
   } catch (error) {
     if (!(error instanceof PrunedError)) throw error;

@@ -2,18 +2,18 @@ import { LightNode } from "@dasnet/light";
 import { showBlocks } from "./blocks.js";
 import { getElement, getInput, showError, waitForRefresh } from "./dom.js";
 import { initializePaymentForm } from "./payment.js";
-
-const ON_DEMAND_KEY = "onDemand";
+import { initializeSettings, loadSettings } from "./settings.js";
 
 /** @param {import("@dasnet/light").NodeStatus} status */
-function showStatus({ connected, onDemand, error, head, backlog, downloadBytes, uploadBytes }) {
+function showStatus({ paused, connected, onDemand, error, head, backlog, downloadBytes, uploadBytes }) {
   let state = "Not connected";
-  if (connected) state = "Connected";
+  if (paused) state = "Paused";
+  else if (getInput("paused").checked) state = "Pausing: waiting for the other tabs";
+  else if (connected) state = "Connected";
   else if (onDemand && !error) state = "Idle";
-  const cause = error && ` (${error})`;
+  const cause = error && !paused ? ` (${error})` : "";
   const kilobytes = Math.round((downloadBytes + uploadBytes) / 1000).toLocaleString("en-US");
   getElement("status").textContent = `${state}${cause}. Head: ${head}. Backlog: ${backlog}. Data: ${kilobytes} kB.`;
-  getInput("on-demand").checked = onDemand;
 }
 
 /** @param {LightNode} node */
@@ -31,18 +31,9 @@ async function startWallet() {
   const network = await response.text();
   // Each devnet has a new ID, and a database belongs to one network.
   const databaseName = `dasnet-${network.match(/^id\W+(\w+)/m)?.[1]}`;
-  const node = await LightNode.start({
-    network,
-    databaseName,
-    onDemand: localStorage.getItem(ON_DEMAND_KEY) === "true",
-  });
+  const node = await LightNode.start({ network, databaseName, ...loadSettings() });
 
-  getInput("on-demand").onchange = () => {
-    const { checked } = getInput("on-demand");
-    localStorage.setItem(ON_DEMAND_KEY, String(checked));
-    node.setOnDemand(checked).catch(showError);
-  };
-  getInput("paused").onchange = () => (getInput("paused").checked ? node.pause() : node.resume()).catch(showError);
+  initializeSettings(node);
   initializePaymentForm(node);
   getElement("controls").removeAttribute("disabled");
   refreshPeriodically(node).catch((error) => showFailure("The light node has stopped.", error));

@@ -24,6 +24,7 @@ block = [
 async function openWallet(devnet) {
   const page = await (await launchChromium()).newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
+  await page.clock.install();
   const server = createServer(createWalletHandler(devnet.getPath("devnet/network.toml")));
   await page.goto(`http://${await listenOnLoopback(server.unref())}`);
   return page;
@@ -36,6 +37,25 @@ async function openWallet(devnet) {
 async function enterBlock(page, block) {
   await page.getByLabel("Height or header hash").fill(String(block));
   await page.getByRole("button", { name: "Confirm" }).click();
+}
+
+/**
+ * Fills the table with one verdict per height from 1 on, and returns each row's status or summary.
+ * @param {Page} page
+ * @param {(string | null)[]} statuses null for a height without a header
+ */
+function showStatuses(page, statuses) {
+  const verdicts = statuses.flatMap((status, index) =>
+    status ? [{ height: index + 1, headerHash: String(index).padStart(64, "0"), status }] : [],
+  );
+  return page.evaluate(
+    async ({ moduleUrl, verdicts }) => {
+      (await import(moduleUrl)).showBlocks(verdicts);
+      const rows = document.querySelectorAll("#verdicts tr");
+      return Array.from(rows, (row) => (row.children[2] ?? row).textContent);
+    },
+    { moduleUrl: "/blocks.js", verdicts },
+  );
 }
 
 describe("the example wallet", { timeout: 5 * TIMEOUT_MS }, () => {
@@ -78,15 +98,63 @@ describe("the example wallet", { timeout: 5 * TIMEOUT_MS }, () => {
 
   it("keeps available and rejected blocks in the table under a flood of uncertified headers", async () => {
     const statuses = ["available", "rejected", ...Array(100).fill("unknown")];
-    const verdicts = statuses.map((status, index) => ({ height: index + 1, status }));
-    const shown = await page.evaluate(
-      async ({ moduleUrl, verdicts }) => {
-        (await import(moduleUrl)).showBlocks(verdicts);
-        return Array.from(document.querySelectorAll("td[class]"), (cell) => cell.className);
-      },
-      { moduleUrl: "/blocks.js", verdicts },
-    );
-    assert.deepEqual(shown, ["unknown", "unknown", "unknown", "rejected", "available"]);
+    const expected = [...Array(20).fill("unknown"), "Not shown: 80 unknown.", "rejected", "available"];
+    assert.deepEqual(await showStatuses(page, statuses), expected);
+  });
+
+  it("shows every recent block, whatever its verdict", async () => {
+    const statuses = Array(6).fill(["available", "unknown", "rejected"]).flat();
+    assert.deepEqual(await showStatuses(page, statuses), statuses.toReversed());
+  });
+
+  it("counts the blocks and heights that the table omits", async () => {
+    const statuses = ["unknown", "rejected", null, "available", "unknown", ...Array(20).fill("available")];
+    assert.deepEqual((await showStatuses(page, statuses)).slice(20), [
+      "Not shown: 1 available, 1 unknown, 1 without a header.",
+      "rejected",
+      "Not shown: 1 unknown.",
+    ]);
+  });
+
+  it("copies a whole header hash, and keeps the focus across refreshes", async () => {
+    const button = page.getByRole("button", { name: "Copy the header hash of block 3" });
+    await button.click();
+    await page.getByText("Copied").waitFor();
+    const headerHash = await page.evaluate(() => navigator.clipboard.readText());
+    await page.getByText("Copied").waitFor({ state: "hidden" });
+    assert.ok(await button.evaluate((element) => element === document.activeElement));
+    assert.match(headerHash, /^[0-9a-f]{64}$/);
+    await enterBlock(page, headerHash);
+    await page.getByText(`Refused: block 3, header ${headerHash}`).waitFor();
+  });
+
+  it("ends the wait for a mistyped hash and for a withheld block", async () => {
+    await enterBlock(page, "ab".repeat(32));
+    await page.getByText(/Waiting: header abab.* not been received/).waitFor();
+    await page.clock.fastForward(30_000);
+    await page.getByText(/Not found after 30 s: header abab.*mistyped.*expired/).waitFor();
+    await enterBlock(page, 2);
+    await page.getByText("Waiting: block 2").waitFor();
+    await page.clock.fastForward(30_000);
+    await page.getByText(/Not confirmed after 30 s: block 2.* certificates/).waitFor();
+  });
+
+  it("pauses every tab, also after a reload, and says so", async () => {
+    await page.getByLabel("Save data").click();
+    const secondPage = await page.context().newPage();
+    await secondPage.goto(page.url());
+    /** @param {RegExp} expected */
+    const waitForBothTabs = (expected) =>
+      Promise.all([page, secondPage].map((tab) => tab.getByText(expected).waitFor()));
+    await waitForBothTabs(/^Connected\./);
+    await page.getByLabel("Pause sampling").check();
+    await waitForBothTabs(/^Paused\./);
+    await secondPage.reload();
+    await enterBlock(secondPage, 99);
+    await secondPage.getByText("Waiting: block 99: sampling is paused").waitFor();
+    await secondPage.getByLabel("Pause sampling").uncheck();
+    await waitForBothTabs(/^Connected\./);
+    await secondPage.close();
   });
 
   it("says that a start failed, and why", async () => {
