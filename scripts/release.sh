@@ -20,17 +20,32 @@ mkdir -p "$output_directory"
 output_directory=$(cd "$output_directory" && pwd)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
+documents_directory=$staging_directory/documents
+
+# stage_document PATH copies a file or directory of the repository to $documents_directory,
+# together with everything that its Markdown pages link to, directly or through other pages.
+stage_document() {
+	local source=$repository/$1 target=$documents_directory/$1 child link
+	if [[ -d $source ]]; then
+		for child in "$source"/*; do
+			stage_document "$1/${child##*/}"
+		done
+	elif [[ ! -e $target ]]; then
+		mkdir -p "${target%/*}"
+		cp "$source" "$target"
+		[[ $1 == *.md ]] || return 0
+		for link in $(sed '/^ *```/,/^ *```/d' "$source" | grep -oE '\]\([^):# ]+[)#]'); do
+			stage_document "$(dirname "$1")/${link:2:${#link}-3}"
+		done
+	fi
+}
 
 # stage_files GOOS GOARCH DIRECTORY fills DIRECTORY with one archive's content.
 stage_files() {
 	mkdir -p "$3"
 	CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -C "$repository" -trimpath \
 		-ldflags "-s -w -X main.releaseVersion=$version" -o "$3/" ./cmd/dasnet
-	for path in LICENSE README.md docs deploy; do
-		if [[ -e $repository/$path ]]; then
-			cp -R "$repository/$path" "$3/"
-		fi
-	done
+	cp -R "$documents_directory/." "$3/"
 }
 
 # write_zip NAME archives the staged directory NAME. It uses git as the archiver
@@ -41,6 +56,10 @@ write_zip() (
 	git -c core.autocrlf=false add --force .
 	git -c core.autocrlf=false archive --prefix "$1/" -o "$output_directory/$1.zip" "$(git write-tree)"
 )
+
+for path in LICENSE README.md CHANGELOG.md docs deploy; do
+	stage_document "$path"
+done
 
 archives=()
 for platform in $platforms; do

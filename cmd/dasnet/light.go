@@ -27,7 +27,7 @@ func newLightCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	registerDurationFlag(command, &retention, "retention", "how long verdicts and retained cells are kept")
+	registerDurationFlag(command, &retention, "retention", "how long verdicts and retained cells are kept, at most the network's retention")
 	command.Flags().BoolVar(&isOnDemand, "on-demand", false,
 		"sample only the blocks requested with POST /v1/verdicts/{height}")
 	command.Flags().BoolVar(&shouldSkipBacklog, "skip-backlog", false,
