@@ -49,7 +49,7 @@ func NewFetcher(requester transport.Requester, network *roster.Network, options 
 	return &Fetcher{requester: requester, network: network, nodes: nodes, health: newHealthTable(), isServer: isMesh}
 }
 
-// WithRelayMajority returns a Fetcher whose ErrNotFound and FindLatest also need answers from more
+// WithRelayMajority returns a Fetcher whose ErrNotFound also needs answers from more
 // than half of the relays. Every such majority has a relay that knows each block with a verdict,
 // even if the storage nodes that answer were restored from old disks.
 func (f *Fetcher) WithRelayMajority() *Fetcher {

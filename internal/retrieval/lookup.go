@@ -183,10 +183,25 @@ func (l *Latest) addEntry(entry Entry) {
 // FindLatest asks every server for its highest headers. It returns
 // ErrUnavailable unless a quorum of caught-up storage nodes answers.
 func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
+	return f.findLatest(ctx, func(hasAnswered func(roster.NodeID) bool) error {
+		if count := f.network.CountNodes(roster.RoleStorage, hasAnswered); count < f.network.Quorum() {
+			return fmt.Errorf("%d storage nodes answered, %d are required", count, f.network.Quorum())
+		}
+		return nil
+	})
+}
+
+// FindWitnessedLatest is FindLatest with answers from a witness quorum, which knows every header with a receipt.
+func (f *Fetcher) FindWitnessedLatest(ctx context.Context) (Latest, error) {
+	return f.findLatest(ctx, f.network.CheckWitnessQuorum)
+}
+
+// findLatest fails unless checkQuorum accepts the servers that answered, which must imply a quorum of storage nodes.
+func (f *Fetcher) findLatest(ctx context.Context, checkQuorum func(hasAnswered func(roster.NodeID) bool) error) (Latest, error) {
 	r := request{kind: KindGetLatest}
 	var latest Latest
 	var storageHeads []uint64
-	counts := replyCounts{}
+	answered := roster.NodeSet{}
 	err := f.runQuery(ctx, query{
 		request: r, maxReplySize: maxEntryListSize, initialCount: len(f.nodes),
 		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
@@ -203,18 +218,20 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 				}
 				latest.addEntry(entry)
 			}
-			counts[node.Role]++
+			answered[node] = true
 			if node.Role == roster.RoleStorage {
 				storageHeads = append(storageHeads, list.bounds.Head)
 			}
 			return false, nil
 		},
-		isSufficient: func() bool { return f.hasQuorum(counts) },
+		isSufficient: func() bool { return checkQuorum(answered.Has) == nil },
 		gracePeriod:  latestGracePeriod,
 	})
+	if shortfall := checkQuorum(answered.Has); shortfall != nil {
+		err = fmt.Errorf("%w: %w", shortfall, err)
+	}
 	if err != nil {
-		return Latest{}, fmt.Errorf("%d storage nodes and %d relays answered, %d and %d are required: %w",
-			len(storageHeads), counts[roster.RoleRelay], f.network.Quorum(), f.requiredRelayCount, err)
+		return Latest{}, err
 	}
 	slices.Sort(storageHeads)
 	latest.ReportedHead = storageHeads[len(storageHeads)-1-len(f.network.Storage)/3]

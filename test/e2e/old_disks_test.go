@@ -79,3 +79,33 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 	})
 	network.requireGetOutput(1, "first")
 }
+
+func TestServersThatMissedABlockDoNotAcknowledgeItsHeightAgain(t *testing.T) {
+	t.Parallel()
+	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1", "--storage", "9", "--relays", "9")...)
+	storage, relays := network.listNodes("storage"), network.listNodes("relay")
+	current, absent := slices.Concat(storage[:3], relays[:4]), slices.Concat(storage[6:], relays[4:])
+	restored := slices.Concat(storage[3:6], network.listNodes("producer"))
+
+	restoreDisks := saveDisks(t, restored)
+	network.killNodes(absent...)
+	submitter := http.Client{Timeout: 3 * time.Second}
+	response, err := submitter.Post(network.getProducerURL()+"/v1/blocks", "", strings.NewReader("first"))
+	isAcknowledged := err == nil && response.StatusCode == http.StatusOK
+	if err == nil {
+		response.Body.Close()
+	}
+	network.killNodes(slices.Concat(current, restored)...)
+	restoreDisks()
+	for _, node := range slices.Concat(absent, restored) {
+		startProcess(t, node.Command...)
+	}
+
+	// No running server knows the first block, and they are enough to continue.
+	waitUntil(t, "the producer is ready", func() bool {
+		return fetchStatusCode(network.getProducerURL()+"/readyz") == http.StatusOK
+	})
+	if receipt := network.submitContent("second"); isAcknowledged && receipt.Height == 1 {
+		t.Error("two blocks were acknowledged at height 1")
+	}
+}

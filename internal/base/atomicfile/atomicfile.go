@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // temporaryNamePattern matches the names that writeTemporaryFile creates.
@@ -55,6 +57,16 @@ func SyncDirectory(directory string) error {
 		return err
 	}
 	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// SyncFile makes the content of file and the entries of directories durable. The
+// fsyncs run concurrently, so a journaling file system commits them together.
+func SyncFile(file *os.File, directories ...string) error {
+	var group errgroup.Group
+	for _, directory := range directories {
+		group.Go(func() error { return SyncDirectory(directory) })
+	}
+	return errors.Join(file.Sync(), group.Wait())
 }
 
 // RemoveTemporaryFiles deletes the temporary files of interrupted writes in directory, but not in

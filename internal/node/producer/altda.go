@@ -20,8 +20,12 @@ func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) 
 		joint, err := p.fetcher.WaitForJointCertificate(ctx, certified.Hash())
 		if err != nil {
 			network := p.runtime.Network
-			return fmt.Errorf("%w: height %d needs the votes of %d of %d relays, and submitting the same bytes again joins it",
+			err = fmt.Errorf("%w: height %d needs the votes of %d of %d relays, and submitting the same bytes again joins it",
 				errRelayTimeout, certified.Height, network.RelayQuorum(), len(network.Relays))
+			if cause := network.CheckRelayQuorum(p.runtime.Mesh.IsConnected); cause != nil {
+				err = fmt.Errorf("%w (too few are connected: %w)", err, cause)
+			}
+			return err
 		}
 		commitment = altda.Encode(certified, joint)
 		return nil

@@ -38,11 +38,12 @@ var (
 	errOverloaded   = &apiError{http.StatusServiceUnavailable, "overloaded", "producer is overloaded"}
 	errTimeout      = &apiError{http.StatusServiceUnavailable, "timeout", "block was not certified in time"}
 	errRelayTimeout = &apiError{http.StatusServiceUnavailable, "relay_timeout", "block got no joint certificate in time"}
+	errUnconfirmed  = &apiError{http.StatusServiceUnavailable, "unconfirmed", "block is certified, but too few servers have stored its header"}
 	errDisk         = &apiError{http.StatusServiceUnavailable, "disk", "cannot persist the block"}
 	errAbandoned    = &apiError{http.StatusServiceUnavailable, "abandoned", "block was abandoned and must be submitted again"}
 	errUnavailable  = &apiError{http.StatusServiceUnavailable, "unavailable", "unavailable"}
 
-	errQueued = fmt.Errorf("%w: no height was assigned, because earlier submissions are queued or the producer has not reached a quorum since it started", errTimeout)
+	errQueued = fmt.Errorf("%w: no height was assigned, because earlier submissions are queued or the producer is starting", errTimeout)
 )
 
 // apiHandler writes a successful reply itself. With an error it writes nothing,
@@ -100,10 +101,6 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 		key:             key,
 		prepareReply:    prepareReply,
 	})
-	if errors.Is(err, errTimeout) {
-		network := p.runtime.Network
-		err = fmt.Errorf("%w (%d of %d storage nodes are connected, quorum is %d)", err, p.countConnectedStorage(), len(network.Storage), network.Quorum())
-	}
 	if signed.Height == 0 || errors.Is(err, errAbandoned) {
 		return blockID{}, err
 	}

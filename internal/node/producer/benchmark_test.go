@@ -2,6 +2,7 @@ package producer
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,6 +18,10 @@ import (
 type immediateCertifier struct{ producer *producer }
 
 func (immediateCertifier) SetLatestCertificate(header.Header, header.Certificate) {}
+
+func (immediateCertifier) ConfirmHeader(context.Context, header.Header, header.Certificate) error {
+	return nil
+}
 
 func (c immediateCertifier) Disperse(signed header.Header, _ *square.Square, _ int) {
 	c.producer.handleCertificate(signed, nil)

@@ -123,6 +123,11 @@ func (f *fixture) SetLatestCertificate(certified header.Header, certificate head
 	}
 }
 
+// ConfirmHeader takes every running server as a witness.
+func (f *fixture) ConfirmHeader(context.Context, header.Header, header.Certificate) error {
+	return f.Network.CheckWitnessQuorum(f.producer.runtime.Mesh.IsConnected)
+}
+
 func (f *fixture) readBlockFile(id blockID) ([]byte, error) {
 	paths, _ := filepath.Glob(filepath.Join(f.producer.store.pendingDirectory, id.formatName()+"*"+blockSuffix))
 	if len(paths) != 1 {

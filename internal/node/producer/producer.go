@@ -3,8 +3,8 @@
 //
 // It never signs a second header at a height that its disk or any reachable
 // server knows: a block is durably bound to its height before it is signed, and
-// nothing is signed after a start until a quorum of storage nodes and a majority
-// of the relays have reported their highest headers.
+// nothing is signed after a start until a witness quorum has reported its highest
+// headers. A receipt is given only once a witness quorum has stored the header.
 package producer
 
 import (
@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -53,6 +54,7 @@ type Options struct {
 type disperser interface {
 	Disperse(h header.Header, extended *square.Square, attempt int)
 	SetLatestCertificate(h header.Header, certificate header.Certificate)
+	ConfirmHeader(ctx context.Context, h header.Header, certificate header.Certificate) error
 }
 
 type producer struct {
@@ -75,6 +77,8 @@ type producer struct {
 	nextHeight uint64
 
 	arrivals arrivalLog
+	// startupError is why synchronizeHeight has not finished, or nil.
+	startupError atomic.Pointer[error]
 }
 
 // Run serves the producer's API on runtime until ctx ends.

@@ -102,15 +102,17 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	return nil
 }
 
-// waitForLatest asks the relays too, because the producer cannot tell whether its disk and those of
-// the storage nodes that answer are old. It returns false if ctx ends first.
+// waitForLatest needs a witness quorum at every start, because the producer cannot tell whether its
+// disk is old. It returns false if ctx ends first.
 func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
+	defer p.startupError.Store(nil)
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		latest, err := p.fetcher.WithRelayMajority().FindLatest(ctx)
+		latest, err := p.fetcher.FindWitnessedLatest(ctx)
 		if err == nil || !timing.Sleep(ctx, synchronizeInterval) {
 			return latest, err == nil
 		}
+		p.startupError.Store(&err)
 		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
 	}
 }

@@ -147,6 +147,38 @@ func TestOldDisksOfProducerAndStorageNodesWaitForRelays(t *testing.T) {
 	})
 }
 
+func TestProducerStartsWithHalfOrAllOfTheRelaysDown(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		for index, downCount := range []int{3, 6} {
+			f.SetFault(retrievaltest.FaultCrashed, f.Servers[len(f.Storage):][:downCount]...)
+			f.restartProducer(f.copyDisk())
+			f.submitData(fmt.Sprint("block ", index), http.StatusOK, uint64(index+1))
+		}
+	})
+}
+
+func TestRefusalNamesTheMembersThatTheProducerWaitsFor(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		requireCause := func(refusal reply, expected string) {
+			t.Helper()
+			if !strings.Contains(refusal.Error, expected) {
+				t.Errorf("error is %q, expected it to contain %q", refusal.Error, expected)
+			}
+		}
+		const eitherRole = "1 more of the storage nodes storage-4, storage-5, or for 1 more of the relay nodes relay-0, relay-1, relay-2"
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:9]...)
+		requireCause(f.submitData("unconfirmed", http.StatusServiceUnavailable, 1), eitherRole)
+		f.restartProducer(f.copyDisk())
+		requireCause(f.submitData("during the start", http.StatusServiceUnavailable, 0), eitherRole)
+
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.submitData("unconfirmed", http.StatusOK, 1)
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[:3]...)
+		f.dropsBlocks.Store(true)
+		requireCause(f.submitData("uncertified", http.StatusServiceUnavailable, 2), "1 more of the storage nodes storage-0, storage-1, storage-2")
+	})
+}
+
 func TestCorruptLastHeightIsRepairedFromNetwork(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.submitData("first", http.StatusOK, 1)

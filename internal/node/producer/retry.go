@@ -70,13 +70,8 @@ func (p *producer) runRetries(ctx context.Context) {
 	}
 }
 
-func (p *producer) countConnectedStorage() (count int) {
-	for _, node := range p.runtime.Network.ListNodes(roster.RoleStorage) {
-		if p.runtime.Mesh.IsConnected(node) {
-			count++
-		}
-	}
-	return count
+func (p *producer) countConnectedStorage() int {
+	return p.runtime.Network.CountNodes(roster.RoleStorage, p.runtime.Mesh.IsConnected)
 }
 
 // resolveFromNetwork finishes a block whose outcome the network already knows:

@@ -24,7 +24,7 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	defer cancel()
 	block, err := p.admitUpload(certifyCtx, received)
 	if err != nil {
-		return header.Header{}, err
+		return header.Header{}, p.addTimeoutCause(err)
 	}
 	err = block.waitForCertificate(certifyCtx)
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
@@ -32,13 +32,37 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		request.setReadDeadline = func(time.Time) error { return nil }
 		return p.submitBlock(certifyCtx, request)
 	}
-	if err == nil && request.prepareReply != nil {
+	if err != nil {
+		return block.header, p.addTimeoutCause(err)
+	}
+	start = time.Now()
+	if err := p.sender.ConfirmHeader(certifyCtx, block.header, block.certificate); err != nil {
+		return block.header, fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, err, block.header.Height)
+	}
+	p.runtime.ObserveStage("confirm", time.Since(start))
+	if request.prepareReply != nil {
 		err = request.prepareReply(certifyCtx, block.header)
 	}
 	if err == nil && ctx.Err() == nil {
 		p.pending.markDelivered(block)
 	}
 	return block.header, err
+}
+
+// addTimeoutCause adds to a timeout the members that the producer waits for. It returns other errors unchanged.
+func (p *producer) addTimeoutCause(err error) error {
+	if !errors.Is(err, errTimeout) {
+		return err
+	}
+	if cause := p.startupError.Load(); cause != nil {
+		return fmt.Errorf("%w: no height was assigned, because the producer has not learned the highest height since its start: %w", errTimeout, *cause)
+	}
+	network := p.runtime.Network
+	if cause := network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected); cause != nil {
+		return fmt.Errorf("%w (too few servers are connected: %w)", err, cause)
+	}
+	return fmt.Errorf("%w (%d of %d storage nodes are connected, and a certificate needs the votes of %d)",
+		err, p.countConnectedStorage(), len(network.Storage), network.Quorum())
 }
 
 // admitUpload returns the pending block for received. It disperses the block

@@ -69,7 +69,7 @@ func (v *voter) restoreVotes() (readErrors error) {
 	claims := v.record.listClaims()
 	slices.SortFunc(claims, func(left, right shardstore.Key) int { return cmp.Compare(right.Height, left.Height) })
 	for index, key := range claims {
-		if !v.needsVote(key) {
+		if !v.needsCertificate(key) {
 			continue
 		}
 		if record, found := headers.Get(key.Hash); found {
@@ -112,11 +112,6 @@ func (v *voter) newRestoreTask() func(context.Context) error {
 	}
 }
 
-func (v *voter) needsVote(key shardstore.Key) bool {
-	record, _ := v.replica.Ledger().Get(key.Hash)
-	return !record.Rejected && len(record.Certificate) == 0 && !v.replica.Ledger().IsPruned(key.Height, key.Hash)
-}
-
 // retryDeferredVotes goes up from the lowest height, because the ledger admits
 // headers only a bounded distance above the certified head. Downloads come last.
 func (v *voter) retryDeferredVotes(ctx context.Context) {
@@ -127,7 +122,7 @@ func (v *voter) retryDeferredVotes(ctx context.Context) {
 	var downloads []*deferredVote
 	for _, entry := range entries[:min(len(entries), voting.MaxHeaderCount)] {
 		switch key := shardstore.NewKey(entry.header); {
-		case !v.needsVote(key):
+		case !v.needsCertificate(key):
 			v.removeDeferredVote(key.Hash)
 		case ctx.Err() != nil || !v.health.isDiskHealthy() || !v.replica.IsCaughtUp():
 			return

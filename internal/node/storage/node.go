@@ -6,6 +6,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -24,8 +25,9 @@ import (
 
 // Names within the data directory.
 const (
-	ShardDirectoryName    = "shards"
-	SigningRecordFileName = "signing-record"
+	ShardDirectoryName     = "shards"
+	SigningRecordFileName  = "signing-record"
+	CertificateLogFileName = "certificate-log"
 )
 
 // Defaults of Options, in bytes per second. At the reference load they restore
@@ -52,6 +54,7 @@ type node struct {
 	shards    *shardstore.Store
 	replica   *dispersal.Replica
 	certifier *voting.Certifier
+	publisher *publisher
 	recoverer *recovery.Recoverer
 	health    *health
 	voter     *voter
@@ -79,7 +82,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.replica.Run, n.shards.Run, n.certifier.Run, n.recoverer.Run, n.health.run, n.voter.run,
+		n.replica.Run, n.shards.Run, n.certifier.Run, n.publisher.run, n.recoverer.Run, n.health.run, n.voter.run,
 		n.voter.newRestoreTask(),
 		newScanner(n).run,
 		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
@@ -112,7 +115,10 @@ func newNode(runtime *service.Runtime) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publishCertificate})
+	if n.publisher, err = newPublisher(n, filepath.Join(runtime.DataDirectory, CertificateLogFileName)); err != nil {
+		return nil, errors.Join(err, n.replica.Close())
+	}
+	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publisher.enqueueCertificate})
 	n.recoverer = recovery.NewRecoverer(runtime, n.replica)
 	n.health = newHealth(runtime, n.shards, record)
 	n.voter = newVoter(n, record)
@@ -181,6 +187,8 @@ func (n *node) admitHeader(blockHeader header.Header) bool {
 	return found || n.replica.OfferHeader(blockHeader) == nil
 }
 
-func (n *node) publishCertificate(blockHeader header.Header, certificate header.Certificate) {
-	n.replica.PublishCertificate(blockHeader.Hash(), certificate)
+// needsCertificate reports whether key's header is neither certified, rejected nor pruned.
+func (n *node) needsCertificate(key shardstore.Key) bool {
+	record, _ := n.replica.Ledger().Get(key.Hash)
+	return !record.Rejected && len(record.Certificate) == 0 && !n.replica.Ledger().IsPruned(key.Height, key.Hash)
 }

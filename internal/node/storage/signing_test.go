@@ -18,7 +18,8 @@ const votesMetric = "dasnet_storage_votes_total"
 func TestCertifiedBlockSurvivesLossOfEveryLedger(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		blocks := []storagetest.Block{cluster.CertifyBlock(1), cluster.CertifyBlock(2)}
-		cluster.StopNodes(cluster.Producer)
+		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.RemovePath(storage.CertificateLogFileName, cluster.Storage...)
 		cluster.RestartWithout("ledger", slices.Concat(cluster.Storage, cluster.Relays)...)
 		for _, block := range blocks {
 			cluster.WaitForCertificate(block)
@@ -120,6 +121,7 @@ func TestSigningRecordAloneRefusesSecondHeader(t *testing.T) {
 		cluster.CertifyBlock(1)
 		cluster.StopNodes(cluster.ListNodes()...)
 		cluster.RemovePath(storage.ShardDirectoryName, signers...)
+		cluster.RemovePath(storage.CertificateLogFileName, signers...)
 		cluster.RestartWithout("ledger", cluster.ListNodes()...)
 		cluster.WaitUntilReady(cluster.Storage...)
 
@@ -208,6 +210,7 @@ func TestReadErrorAtStartLosesNoSignedBlock(t *testing.T) {
 		block := cluster.CertifyBlock(1)
 		cluster.WaitForCustody(block, cluster.Storage...)
 		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.RemovePath(storage.CertificateLogFileName, cluster.Storage...)
 		var restoreFunctions []func()
 		for _, node := range cluster.Storage {
 			restoreFunctions = append(restoreFunctions, hideShardFiles(cluster, node))

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -137,11 +135,11 @@ func (r *signingRecord) persistSlots(firstIndex, count int) error {
 		return fmt.Errorf("open signing record: %w", err)
 	}
 	isRewritten, err := r.writeSlots(file, firstIndex, count)
-	var directorySync errgroup.Group
+	var directories []string
 	if isRewritten {
-		directorySync.Go(func() error { return atomicfile.SyncDirectory(filepath.Dir(r.path)) })
+		directories = []string{filepath.Dir(r.path)}
 	}
-	err = errors.Join(err, file.Sync(), directorySync.Wait(), file.Close())
+	err = errors.Join(err, atomicfile.SyncFile(file, directories...), file.Close())
 
 	r.lock.Lock()
 	defer r.lock.Unlock()

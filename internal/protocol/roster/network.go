@@ -296,9 +296,3 @@ func (n *Network) StorageKeys() *bls.KeySet { return n.storageKeys }
 
 // RelayKeys returns the BLS keys of the relays, in index order, or nil if RequireRelayKeys fails.
 func (n *Network) RelayKeys() *bls.KeySet { return n.relayKeys }
-
-// Quorum returns the number of votes in a certificate: n - ceil(n/3) of n storage nodes.
-func (n *Network) Quorum() int { return len(n.Storage) - (len(n.Storage)+2)/3 }
-
-// RelayQuorum returns the number of relay votes in a joint certificate: ceil(r/2) of r relays.
-func (n *Network) RelayQuorum() int { return (len(n.Relays) + 1) / 2 }

@@ -32,6 +32,8 @@ const (
 	KindGetRows      transport.Kind = 33 // EncodeRowSelection; the reply is concatenated half-rows
 	KindGetInventory transport.Kind = 34 // HeightRange; the reply is an Inventory
 	KindGetRecords   transport.Kind = 35 // a list of hashes; the reply is a list of records
+
+	KindWitnessHeader transport.Kind = 39 // EncodeRecord, from the producer; the empty reply follows an fsync
 )
 
 const (

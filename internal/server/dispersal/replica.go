@@ -114,6 +114,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.HandleRequest(KindGetRows, transport.RequestOptions{MaxSize: hashMessageSize + len(RowSet{})}, r.serveRows)
 	mesh.HandleRequest(KindGetInventory, transport.RequestOptions{MaxSize: heightRangeSize}, r.serveInventory)
 	mesh.HandleRequest(KindGetRecords, transport.RequestOptions{MaxSize: maxHashListSize}, r.serveRecords)
+	mesh.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, r.serveWitnessRequest)
 	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
 }

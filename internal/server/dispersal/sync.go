@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -22,10 +24,12 @@ const (
 	// syncRetryInterval follows a failed request that catch-up depends on.
 	syncRetryInterval = 250 * time.Millisecond
 	syncTimeout       = 3 * time.Second
+	// catchUpLogInterval separates the log lines that name the members which catch-up waits for.
+	catchUpLogInterval = 10 * time.Second
 	// syncHedgeDelay is how long one peer may delay asking the next.
 	syncHedgeDelay = 300 * time.Millisecond
 	// pagePeersPerRole storage nodes, and as many relays, are asked for a page
-	// before its missing heights are taken as skipped.
+	// one after another.
 	pagePeersPerRole = 3
 
 	// downloadedHeightCount is the number of newest certified heights whose
@@ -132,23 +136,28 @@ func (r *Replica) IsCaughtUp() bool {
 // collectTips merges the tip of each peer as it connects, until enough have
 // answered. It returns false if the Replica closes first.
 func (r *Replica) collectTips() bool {
-	var storageCount, relayCount atomic.Int64
-	start := time.Now()
-	isEnough := func() bool {
-		return r.hasEnoughTips(int(storageCount.Load()), int(relayCount.Load()), time.Since(start))
+	var answered sync.Map
+	hasAnswered := func(node roster.NodeID) bool {
+		_, found := answered.Load(node)
+		return found || node == r.runtime.Self
 	}
-	asked := make(map[roster.NodeID]bool)
+	start := time.Now()
+	isEnough := func() bool { return r.hasEnoughTips(hasAnswered, time.Since(start)) }
+	asked, logLimit := roster.NodeSet{}, rate.Sometimes{Interval: catchUpLogInterval}
 	for !isEnough() {
-		for _, peer := range r.peers.listConnected() {
-			if asked[peer] {
-				continue
-			}
+		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), asked.Has) {
 			asked[peer] = true
-			answerCount := &storageCount
-			if peer.Role == roster.RoleRelay {
-				answerCount = &relayCount
-			}
-			r.startTask(func() { r.collectTip(peer, answerCount, isEnough) })
+			r.startTask(func() {
+				if r.collectTip(peer, isEnough) {
+					answered.Store(peer, true)
+					timing.SendSignal(r.syncState.linkUp)
+				}
+			})
+		}
+		if time.Since(start) > syncTimeout {
+			logLimit.Do(func() {
+				r.runtime.Logger.Info("not caught up", "error", r.runtime.Network.CheckWitnessQuorum(hasAnswered))
+			})
 		}
 		if !waitForSignal(r.ctx, r.syncState.linkUp, tipInterval) {
 			return false
@@ -157,38 +166,33 @@ func (r *Replica) collectTips() bool {
 	return true
 }
 
-func (r *Replica) collectTip(peer roster.NodeID, answerCount *atomic.Int64, isEnough func() bool) {
+func (r *Replica) collectTip(peer roster.NodeID, isEnough func() bool) (isCollected bool) {
 	for !isEnough() {
 		// A tip whose head exceeds this node's height limit does not count yet.
 		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{})
 		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
-			answerCount.Add(1)
-			timing.SendSignal(r.syncState.linkUp)
-			return
+			return true
 		}
 		if !timing.Sleep(r.ctx, syncRetryInterval) {
-			return
+			break
 		}
 	}
+	return false
 }
 
-// hasEnoughTips reports whether the peers that answered within elapsed include
-// one that knows each certified header.
+// hasEnoughTips reports whether the servers that answered within elapsed, including this one, end catch-up.
 //
-// One more storage node than may lack a header includes a signer, but that
-// signer's disk may be as old as this node's. A storage node therefore also needs
-// a majority of the relays, which intersects the signers of any verdict, or else
-// every storage node. A relay needs only one of the two roles, so that storage
-// nodes cannot keep it from starting.
-func (r *Replica) hasEnoughTips(storageCount, relayCount int, elapsed time.Duration) bool {
+// A storage node needs a witness quorum, which knows every header with a receipt. It gives the relays
+// syncTimeout even if the storage nodes suffice, because they know the headers if every storage disk is old.
+// A relay's vote excludes no other header, so it needs only one of the two roles, and storage nodes
+// cannot keep it from starting.
+func (r *Replica) hasEnoughTips(hasAnswered func(roster.NodeID) bool, elapsed time.Duration) bool {
 	network := r.runtime.Network
-	faultCount := len(network.Storage) - network.Quorum()
-	hasSigner := storageCount >= min(faultCount+1, len(r.peers.storage)-faultCount)
-	hasRelayMajority := relayCount > len(network.Relays)/2
+	relayCount := network.CountNodes(roster.RoleRelay, hasAnswered)
 	if r.runtime.Self.Role == roster.RoleRelay {
-		return hasSigner || hasRelayMajority
+		return network.CountNodes(roster.RoleStorage, hasAnswered) > network.StorageFaultCount() || relayCount-1 > len(network.Relays)/2
 	}
-	return hasSigner && hasRelayMajority || storageCount == len(r.peers.storage) && elapsed >= syncTimeout
+	return network.HasWitnessQuorum(hasAnswered) && (relayCount > len(network.Relays)/2 || elapsed >= syncTimeout)
 }
 
 // fillGaps fetches, newest first, each page that has a height without a record
@@ -220,6 +224,9 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 // until two have answered and no height is missing. It returns the highest
 // height below the page at which one of them has a record, or 0. If nobody
 // answers, it returns lastHeight after a delay.
+//
+// A storage node that is catching up asks all remaining peers before it takes a
+// height as skipped, because a single one may have a disk that is not old.
 func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	page := r.getPage(lastHeight)
 	if page.First > page.Last {
@@ -230,7 +237,9 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
 	previousHeight, answerCount, finished := r.ledger.FindHeightBelow(page.First), 0, make(chan struct{}, 1)
-	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
+	asked := roster.NodeSet{}
+	askPeer := func(peer roster.NodeID) {
+		asked[peer] = true
 		requests.Go(func() {
 			defer timing.SendSignal(finished)
 			inventory, isMerged := r.syncWithPeer(ctx, peer, page)
@@ -244,11 +253,20 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 				cancel()
 			}
 		})
+	}
+	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
+		askPeer(peer)
 		if !waitForSignal(ctx, finished, syncHedgeDelay) {
 			break
 		}
 	}
 	requests.Wait()
+	if r.runtime.Self.Role == roster.RoleStorage && !r.IsCaughtUp() && !r.hasEveryHeight(page) {
+		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), asked.Has) {
+			askPeer(peer)
+		}
+		requests.Wait()
+	}
 	if answerCount == 0 {
 		timing.Sleep(r.ctx, syncRetryInterval)
 		return lastHeight

@@ -79,6 +79,7 @@ type Ledger struct {
 	tombstones        []header.Hash // pruned headers above bounds.floor, oldest first
 
 	wake      chan struct{}
+	flushes   chan chan<- bool // see Flush
 	stop      chan struct{}
 	writer    sync.WaitGroup
 	closeOnce func() error
@@ -104,6 +105,7 @@ func Open(directory string, options Options) (*Ledger, error) {
 		failureLog: rate.Sometimes{Interval: failureLogInterval},
 		entries:    make(map[header.Hash]entry),
 		wake:       make(chan struct{}, 1),
+		flushes:    make(chan chan<- bool),
 		stop:       make(chan struct{}),
 	}
 	var err error

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
@@ -142,8 +140,7 @@ func (s *Store) createFile(blockHeader header.Header) (blockFile, error) {
 	return blockFile{File: handle, metadata: &metadata{header: blockHeader, writeTime: now}}, err
 }
 
-// syncFile makes file and the directory entries that lead to it durable. The
-// fsyncs run concurrently, so a journaling file system commits them together.
+// syncFile makes file and the directory entries that lead to it durable.
 func (s *Store) syncFile(file blockFile, bucket uint64) error {
 	directories := []string{s.getBucketPath(bucket)}
 	s.bucketLock.Lock()
@@ -152,11 +149,7 @@ func (s *Store) syncFile(file blockFile, bucket uint64) error {
 	}
 	s.bucketLock.Unlock()
 
-	var group errgroup.Group
-	for _, directory := range directories {
-		group.Go(func() error { return atomicfile.SyncDirectory(directory) })
-	}
-	if err := errors.Join(file.Sync(), group.Wait()); err != nil {
+	if err := atomicfile.SyncFile(file.File, directories...); err != nil {
 		return err
 	}
 	s.bucketLock.Lock()

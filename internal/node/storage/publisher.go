@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/voting"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+const (
+	// kindLogCertificate is a request between storage nodes: dispersal.EncodeRecord. The reply is empty.
+	kindLogCertificate transport.Kind = 60
+
+	replicationTimeout = 5 * time.Second
+)
+
+// errLogWrite replaces an error whose text contains a local path.
+var errLogWrite = errors.New("cannot write the certificate log")
+
+// publisher withholds each storage certificate until more than a third of the storage nodes have it
+// on disk. Whichever third is down after a crash, readers then find the certificate behind any verdict.
+type publisher struct {
+	*node
+	log *certificateLog
+	// queue carries verified certificates to run.
+	queue   chan ledger.Record
+	appends singleflight.Group
+	// logWrites keeps the writes in progress within one turn of the ring buffer.
+	logWrites writeLimiter
+}
+
+// newPublisher queues the logged certificates that the ledger lost in a crash.
+func newPublisher(n *node, logPath string) (*publisher, error) {
+	log, records, err := openCertificateLog(logPath)
+	if err != nil {
+		return nil, err
+	}
+	p := &publisher{node: n, log: log, queue: make(chan ledger.Record, len(records)+voting.MaxHeaderCount)}
+	for _, record := range records {
+		if p.needsPublication(record) && p.verifyRecord(record) == nil {
+			p.queue <- record
+		}
+	}
+	n.runtime.Mesh.HandleRequest(kindLogCertificate, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, p.serveLogRequest)
+	return p, nil
+}
+
+// enqueueCertificate takes a certificate that this node aggregated. It does not block.
+func (p *publisher) enqueueCertificate(blockHeader header.Header, certificate header.Certificate) {
+	select {
+	case p.queue <- ledger.Record{Header: blockHeader, Certificate: certificate}:
+	default:
+		p.runtime.CountDrop("certificate_queue_full")
+	}
+}
+
+func (p *publisher) run(ctx context.Context) error {
+	var publications sync.WaitGroup
+	defer publications.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case record := <-p.queue:
+			publications.Go(func() { p.publishCertificate(ctx, record) })
+		}
+	}
+}
+
+func (p *publisher) needsPublication(record ledger.Record) bool {
+	return p.needsCertificate(shardstore.NewKey(record.Header)) && record.Header.Height > p.replica.GetPeerPrunedHeight()
+}
+
+func (p *publisher) publishCertificate(ctx context.Context, record ledger.Record) {
+	for p.needsPublication(record) {
+		if p.replicateCertificate(ctx, record) && p.admitHeader(record.Header) {
+			p.replica.PublishCertificate(record.Header.Hash(), record.Certificate)
+		}
+		if !timing.WaitForTick(ctx, idlePollInterval) {
+			return
+		}
+	}
+}
+
+// replicateCertificate asks the signers first, because they were running a moment ago.
+func (p *publisher) replicateCertificate(ctx context.Context, record ledger.Record) (isReplicated bool) {
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	network, payload, startTime := p.runtime.Network, dispersal.EncodeRecord(record), time.Now()
+	isNonSigner := func(node roster.NodeID) bool { return !record.Certificate.HasSigner(node.Index) }
+	replication := dispersal.Replication{
+		Nodes:     network.ListNodes(roster.RoleStorage),
+		Preferred: slices.DeleteFunc(network.ListNodes(roster.RoleStorage), isNonSigner),
+		StoreAt: func(ctx context.Context, node roster.NodeID) error {
+			if node == p.runtime.Self {
+				return p.logCertificate(ctx, record)
+			}
+			_, err := p.runtime.Mesh.Request(ctx, node, kindLogCertificate, payload, 0)
+			return err
+		},
+		IsSufficient: func(holders roster.NodeSet) bool { return len(holders) > network.StorageFaultCount() },
+	}
+	holders := replication.Run(ctx)
+	p.runtime.ObserveStage("replicate", time.Since(startTime))
+	return replication.IsSufficient(holders)
+}
+
+func (p *publisher) serveLogRequest(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+	if from.Role != roster.RoleStorage {
+		return nil, fmt.Errorf("certificate from %s, which is not a storage node", from)
+	}
+	record, err := dispersal.DecodeRecord(payload)
+	if err != nil {
+		return nil, err
+	}
+	return nil, p.logCertificate(ctx, record)
+}
+
+// logCertificate returns nil once a certificate of record's header is in the log, or is
+// published and therefore in enough other logs.
+func (p *publisher) logCertificate(ctx context.Context, record ledger.Record) error {
+	hash := record.Header.Hash()
+	if p.replica.Ledger().IsPruned(record.Header.Height, hash) {
+		return ledger.ErrPruned
+	}
+	if p.appendOnce(ctx, string(hash[:]), record) == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// The shared attempt may have been for another node's invalid certificate.
+	return p.appendOnce(ctx, string(dispersal.EncodeRecord(record)), record)
+}
+
+// appendOnce lets concurrent calls with one key share a verification and a write.
+func (p *publisher) appendOnce(ctx context.Context, key string, record ledger.Record) error {
+	select {
+	case <-ctx.Done(): // A stalled disk must not delay a publication for which other disks suffice.
+		return ctx.Err()
+	case result := <-p.appends.DoChan(key, func() (any, error) { return nil, p.appendRecord(record) }):
+		return result.Err
+	}
+}
+
+func (p *publisher) appendRecord(record ledger.Record) error {
+	hash := record.Header.Hash()
+	if stored, _ := p.replica.Ledger().Get(hash); stored.Certificate != nil || p.log.hasDurableEntry(hash) {
+		return nil
+	}
+	if err := p.verifyRecord(record); err != nil {
+		p.runtime.CountDrop("invalid_record")
+		return err
+	}
+	if err := p.logWrites.runWrite(maxWritingBytes/logEntryCount, func() error { return p.log.appendEntry(record) }); err != nil {
+		p.health.reportWriteFailure(logEntrySize, err)
+		return errLogWrite
+	}
+	return nil
+}
+
+func (p *publisher) verifyRecord(record ledger.Record) error {
+	network := p.runtime.Network
+	return cmp.Or(record.Header.Verify(network), record.Certificate.VerifyStorageOnly(network, record.Header.Hash()))
+}
