@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -54,16 +55,8 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 	startNodes(absent, restored)
 
 	// No running server knows the first block.
-	waitUntil(t, "the producer runs", func() bool {
-		return fetchStatusCode(network.getProducerURL()+"/healthz") == http.StatusOK
-	})
-	submitter := http.Client{Timeout: 5 * time.Second}
-	response, err := submitter.Post(network.getProducerURL()+"/v1/blocks", "", strings.NewReader("second"))
-	if err == nil {
-		response.Body.Close()
-		if response.StatusCode != http.StatusServiceUnavailable {
-			t.Errorf("the producer answered %d before any server caught up, expected 503", response.StatusCode)
-		}
+	if statusCode, _ := network.trySubmission("second"); statusCode != 0 && statusCode != http.StatusServiceUnavailable {
+		t.Errorf("the producer answered %d before any server caught up, expected 503", statusCode)
 	}
 	if statusCode := fetchStatusCode(commitmentURL); statusCode != http.StatusServiceUnavailable {
 		t.Errorf("the gateway answered %d for an acknowledged block, expected 503", statusCode)
@@ -80,32 +73,46 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 	network.requireGetOutput(1, "first")
 }
 
+// trySubmission returns the status code and the body of the producer's reply, or 0 if there is none within 5 s.
+func (d *devnet) trySubmission(content string) (statusCode int, body string) {
+	waitUntil(d.t, "the producer runs", func() bool {
+		return fetchStatusCode(d.getProducerURL()+"/healthz") == http.StatusOK
+	})
+	submitter := http.Client{Timeout: 5 * time.Second}
+	response, err := submitter.Post(d.getProducerURL()+"/v1/blocks", "", strings.NewReader(content))
+	if err != nil {
+		return 0, ""
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	requireNoError(d.t, err)
+	return response.StatusCode, string(reply)
+}
+
+// With 3 of 9 relays up for the first block, the others are enough to continue without it. With 4 they are not.
 func TestServersThatMissedABlockDoNotAcknowledgeItsHeightAgain(t *testing.T) {
 	t.Parallel()
-	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1", "--storage", "9", "--relays", "9")...)
-	storage, relays := network.listNodes("storage"), network.listNodes("relay")
-	current, absent := slices.Concat(storage[:3], relays[:4]), slices.Concat(storage[6:], relays[4:])
-	restored := slices.Concat(storage[3:6], network.listNodes("producer"))
+	for _, relayCount := range []int{3, 4} {
+		t.Run(fmt.Sprint("Relays", relayCount), func(t *testing.T) {
+			t.Parallel()
+			network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1", "--storage", "9", "--relays", "9")...)
+			storage, relays := network.listNodes("storage"), network.listNodes("relay")
+			current, absent := slices.Concat(storage[:3], relays[:relayCount]), slices.Concat(storage[6:], relays[relayCount:])
+			restored := slices.Concat(storage[3:6], network.listNodes("producer"))
 
-	restoreDisks := saveDisks(t, restored)
-	network.killNodes(absent...)
-	submitter := http.Client{Timeout: 3 * time.Second}
-	response, err := submitter.Post(network.getProducerURL()+"/v1/blocks", "", strings.NewReader("first"))
-	isAcknowledged := err == nil && response.StatusCode == http.StatusOK
-	if err == nil {
-		response.Body.Close()
-	}
-	network.killNodes(slices.Concat(current, restored)...)
-	restoreDisks()
-	for _, node := range slices.Concat(absent, restored) {
-		startProcess(t, node.Command...)
-	}
+			restoreDisks := saveDisks(t, restored)
+			network.killNodes(absent...)
+			firstStatusCode, _ := network.trySubmission("first")
+			network.killNodes(slices.Concat(current, restored)...)
+			restoreDisks()
+			for _, node := range slices.Concat(absent, restored) {
+				startProcess(t, node.Command...)
+			}
 
-	// No running server knows the first block, and they are enough to continue.
-	waitUntil(t, "the producer is ready", func() bool {
-		return fetchStatusCode(network.getProducerURL()+"/readyz") == http.StatusOK
-	})
-	if receipt := network.submitContent("second"); isAcknowledged && receipt.Height == 1 {
-		t.Error("two blocks were acknowledged at height 1")
+			statusCode, body := network.trySubmission("second")
+			if firstStatusCode == http.StatusOK && statusCode == http.StatusOK && strings.Contains(body, `"height":1,`) {
+				t.Error("two blocks were acknowledged at height 1")
+			}
+		})
 	}
 }

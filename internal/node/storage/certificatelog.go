@@ -85,9 +85,10 @@ func (l *certificateLog) appendEntry(record ledger.Record) error {
 	return nil
 }
 
+// encodeLogEntry requires a verified certificate, whose current version always fits.
 func encodeLogEntry(sequence uint64, record ledger.Record) []byte {
 	entry := binary.BigEndian.AppendUint64([]byte{logEntryVersion}, sequence)
-	entry = wire.AppendVariable(record.Header.Append(entry), record.Certificate)
+	entry = wire.AppendVariable(record.Header.Append(entry), record.Certificate.Upgrade())
 	padding := make([]byte, logEntrySize-wire.ChecksumSize-len(entry))
 	return wire.AppendChecksum(append(entry, padding...))
 }

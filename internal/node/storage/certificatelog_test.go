@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -16,7 +17,7 @@ func TestCertificateLogReplacesItsOldestEntryAndSkipsATornOne(t *testing.T) {
 	newRecord := func(height uint64) ledger.Record {
 		return ledger.Record{
 			Header:      header.Header{Height: height, Commitment: square.Commitment{BlockLength: 1}},
-			Certificate: bytes.Repeat([]byte{byte(height)}, header.MaxCertificateSize),
+			Certificate: bytes.Repeat([]byte{byte(height)}, 1+header.VoteSize+(roster.MaxStorageCount+7)/8),
 		}
 	}
 	// The log has wrapped around: it holds heights 3 to lastHeight, with height 100 torn.

@@ -23,7 +23,6 @@ func TestNoCertificateWithoutFsync(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 				block := cluster.NewBlock(1, 0)
-				// A shard file is deleted whenever a read finds it corrupt, so the block's first write is observed.
 				for _, node := range cluster.Storage {
 					path := cluster.GetPath(node, getFileName(block))
 					cluster.RemovePath(getFileName(block), node)
