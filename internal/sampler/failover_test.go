@@ -286,7 +286,7 @@ func TestEveryBlockIsAvailableAfterRandomFaultsEnd(t *testing.T) {
 					s.RequestHeight(s.clock, random.Uint64N(s.getNextHeight()+3))
 				case 9:
 					s.deliverMessage(relayIndex, []lightproto.Message{s.newHints(), &lightproto.Refusal{}, &lightproto.Status{Pruned: 1 << 53},
-						&lightproto.RecoveryCall{HeaderHash: s.published[0].hash}}[random.IntN(4)])
+						newRecoveryCall(s.published[0])}[random.IntN(4)])
 				default:
 					s.publishBlocks(2)
 				}

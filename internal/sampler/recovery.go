@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -18,69 +20,133 @@ const (
 	// For recoveryCallLifetime, which exceeds the time for which exits hold cells, repeated uploads keep their exits.
 	// These discard the duplicates, so storage nodes cannot count how often a cell's owner was called.
 	recoveryCallLifetime = 18 * time.Second
-	maxRecoveryCallCount = 128
+	// An entry can make a node answer for calledBlockBurst blocks at once, and for calledBlockRate per second.
+	calledBlockRate, calledBlockBurst = 16, 192
 	// maxOfferCount bounds the headers offered on one connection. Half are the newest, and half are random.
 	maxOfferCount = 32
 )
 
-type recoveryCall struct {
+// uploadHistory remembers the answers to recent recovery calls.
+type uploadHistory struct {
+	answers map[header.Hash]callAnswer
+	quota   *rate.Limiter
+}
+
+type callAnswer struct {
 	exits               []int // For the retained cells, in order of shard.
 	entryIndex          int
 	repeatAt, expiresAt time.Time
 }
 
-// handleRecoveryCall uploads each retained cell in an onion of its own.
-func (s *Sampler) handleRecoveryCall(hash header.Hash) {
-	b := s.blocks[hash]
-	if b == nil || b.storedCellCount <= 0 || !s.hasEntry() {
+func newUploadHistory() uploadHistory {
+	return uploadHistory{answers: map[header.Hash]callAnswer{}, quota: rate.NewLimiter(calledBlockRate, calledBlockBurst)}
+}
+
+// heldBlock is a called block of which the node retains cells.
+type heldBlock struct {
+	onion.CalledBlock
+	slotIndex int
+	// previous is the zero value unless the node has answered a call for the block within recoveryCallLifetime.
+	previous callAnswer
+}
+
+// handleRecoveryCall sends one upload for each cell of a block. Upload i carries cell i of every called block.
+func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
+	held := s.listHeldBlocks(called)
+	isDue := func(b heldBlock) bool {
+		return b.previous.entryIndex != s.entry.relayIndex || !s.now.Before(b.previous.repeatAt)
+	}
+	if !s.hasEntry() || !slices.ContainsFunc(held, isDue) || !s.uploads.quota.AllowN(s.now, len(called)) {
 		return
 	}
-	call := s.admitRecoveryCall(hash)
-	if call == nil {
-		return
+	var cellsByUpload [][][]byte
+	var previousExits []int
+	partialGroups := s.listPartialGroups(called, held)
+	for _, b := range held {
+		if len(b.previous.exits) > len(previousExits) {
+			previousExits = b.previous.exits
+		}
+		if b.previous.expiresAt.IsZero() && slices.Contains(partialGroups, b.Height/onion.GroupLength) {
+			continue
+		}
+		for index, cell := range s.encodeRetainedCells(b.CalledBlock) {
+			if index == len(cellsByUpload) {
+				cellsByUpload = append(cellsByUpload, make([][]byte, len(called)))
+			}
+			cellsByUpload[index][b.slotIndex] = cell
+		}
 	}
+	answer := callAnswer{entryIndex: s.entry.relayIndex, repeatAt: s.now.Add(uploadRepeatDelay)}
+	for index, path := range s.chooseUploadPaths(previousExits, len(cellsByUpload)) {
+		upload := onion.SealUpload(s.Network, path, called, cellsByUpload[index])
+		s.sendMessage(s.entry.connection, &lightproto.Upload{MiddleIndex: path.Middle, Upload: upload})
+		answer.exits = append(answer.exits, path.Exit)
+	}
+	for _, b := range held {
+		answer.expiresAt = cmp.Or(b.previous.expiresAt, s.now.Add(recoveryCallLifetime))
+		s.uploads.answers[b.HeaderHash] = answer
+	}
+}
+
+func (s *Sampler) listHeldBlocks(called onion.CalledBlocks) (held []heldBlock) {
+	maps.DeleteFunc(s.uploads.answers, func(_ header.Hash, answer callAnswer) bool { return s.now.After(answer.expiresAt) })
+	for index, calledBlock := range called {
+		if b := s.blocks[calledBlock.HeaderHash]; b != nil && b.storedCellCount > 0 && b.height == calledBlock.Height {
+			held = append(held, heldBlock{CalledBlock: calledBlock, slotIndex: index, previous: s.uploads.answers[b.hash]})
+		}
+	}
+	return held
+}
+
+// listPartialGroups returns the aligned groups of heights in which the node's blocks begin or end, while the called ones
+// continue. An exit sees which slots are empty, so a first answer omits these groups, and shows no more than a circuit does
+// of when the node joined or left. Lacking only the highest block shows nothing: the outage may have interrupted its samples.
+func (s *Sampler) listPartialGroups(called onion.CalledBlocks, held []heldBlock) (groups []uint64) {
+	first, last, highest := held[0].Height, held[0].Height, uint64(0)
+	for _, b := range s.blocks {
+		if b.storedCellCount > 0 {
+			first = min(first, b.height)
+		}
+	}
+	for _, b := range held {
+		last = max(last, b.Height)
+	}
+	for _, b := range called {
+		highest = max(highest, b.Height)
+	}
+	for _, b := range called {
+		group := b.Height / onion.GroupLength
+		if b.Height < first && group == first/onion.GroupLength || b.Height > last && group == last/onion.GroupLength && highest > last+1 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// encodeRetainedCells returns the proven cells of a block in order of shard.
+func (s *Sampler) encodeRetainedCells(called onion.CalledBlock) (encoded [][]byte) {
 	var cells map[int]square.ProvenCell
-	record, err := s.readRecord(getBlockKey(hash))
-	if err == nil {
+	record, err := s.readRecord(getBlockKey(called.HeaderHash))
+	if err == nil && record.Header.Commitment.Geometry().ProvenCellSize() == called.CellSize {
 		cells, err = record.ProveCells(func(shardIndex int) int { return s.Secret.deriveStoredCellIndex(record, shardIndex) })
 	}
 	if err != nil {
-		s.Logger.Warn("cannot read retained cells", "height", b.height, "error", err)
-		return
+		s.Logger.Warn("cannot read retained cells", "height", called.Height, "error", err)
 	}
-	paths, routed := s.chooseUploadPaths(call, len(cells)), make([]onion.RoutedCell, len(cells))
-	for index, shardIndex := range slices.Sorted(maps.Keys(cells)) {
-		routed[index] = onion.RoutedCell{Path: paths[index], Cell: cells[shardIndex].Append(nil)}
+	for _, shardIndex := range slices.Sorted(maps.Keys(cells)) {
+		encoded = append(encoded, cells[shardIndex].Append(make([]byte, 0, called.CellSize)))
 	}
-	for index, upload := range onion.SealUploads(s.Network, hash, routed) {
-		s.sendMessage(s.entry.connection, &lightproto.Upload{MiddleIndex: paths[index].Middle, Upload: upload})
-	}
+	return encoded
 }
 
-// admitRecoveryCall returns nil if the node has answered the call recently, or too many others.
-func (s *Sampler) admitRecoveryCall(hash header.Hash) *recoveryCall {
-	maps.DeleteFunc(s.recoveryCalls, func(_ header.Hash, call *recoveryCall) bool { return s.now.After(call.expiresAt) })
-	call := s.recoveryCalls[hash]
-	switch {
-	case call == nil && len(s.recoveryCalls) < maxRecoveryCallCount:
-		call = &recoveryCall{expiresAt: s.now.Add(recoveryCallLifetime)}
-		s.recoveryCalls[hash] = call
-	case call == nil || (call.entryIndex == s.entry.relayIndex && s.now.Before(call.repeatAt)):
-		return nil
-	}
-	call.entryIndex, call.repeatAt = s.entry.relayIndex, s.now.Add(uploadRepeatDelay)
-	return call
-}
-
-// chooseUploadPaths draws new middles, and exits for the cells that have no usable one in call.
+// chooseUploadPaths draws new middles, and exits for the cells that have no usable one in previousExits.
 //
 // Storage nodes see each cell's exit, so two cells of one node must share an exit as often as those
 // of two nodes. Each cell draws one of as many slots as there are live relays, and each distinct
 // slot gets the next relay, which leaves the contacts at the end of the list unused.
-func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.Path {
-	relays, previousExits := s.listUploadRelays(), call.exits
+func (s *Sampler) chooseUploadPaths(previousExits []int, cellCount int) []onion.Path {
+	relays := s.listUploadRelays()
 	paths := make([]onion.Path, cellCount)
-	call.exits = make([]int, cellCount)
 	var slots []int
 	for index := range paths {
 		slot := s.Random.IntN(len(relays) + 1)
@@ -93,7 +159,6 @@ func (s *Sampler) chooseUploadPaths(call *recoveryCall, cellCount int) []onion.P
 		}
 		middles := removeElement(slices.Clone(relays), exitIndex)
 		paths[index] = onion.Path{Entry: s.entry.relayIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
-		call.exits[index] = exitIndex
 	}
 	return paths
 }

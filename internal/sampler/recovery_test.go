@@ -12,23 +12,81 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// callForCells sends a recovery call, verifies the uploaded cells and returns their exits.
-func (s *simulation) callForCells(b *testBlock) (exitIndices []int) {
-	s.uplink = nil
-	s.deliverMessage(s.entry.relayIndex, &lightproto.RecoveryCall{HeaderHash: b.hash})
-	s.settleEvents()
-	for _, message := range s.uplink {
-		upload := message.(*lightproto.Upload)
-		received := []onion.ReceivedUpload{{Upload: upload.Upload, PreviousHop: s.entry.relayIndex}}
-		forward := onion.OpenMiddleUploads(s.Network, s.getRelayKey(upload.MiddleIndex), received)[0]
-		s.requireNoError(forward.Err)
-		received[0].Layer, received[0].PreviousHop = forward.Content, upload.MiddleIndex
-		cell, err := square.DecodeProvenCell(b.cells.Geometry(), onion.OpenExitUploads(s.getRelayKey(forward.ExitIndex), received)[0].Content)
-		s.requireNoError(err)
-		s.requireNoError(cell.Verify(b.Header.Commitment))
-		exitIndices = append(exitIndices, forward.ExitIndex)
+func newRecoveryCall(blocks ...*testBlock) *lightproto.RecoveryCall {
+	call := &lightproto.RecoveryCall{}
+	for _, b := range blocks {
+		call.Blocks = append(call.Blocks, onion.NewCalledBlock(b.Header))
 	}
+	return call
+}
+
+// callForBlocks sends a recovery call and verifies the uploaded cells. It returns the exit of each upload and the number of cells of each block.
+func (s *simulation) callForBlocks(blocks ...*testBlock) (exitIndices, cellCounts []int) {
+	s.uplink, cellCounts = nil, make([]int, len(blocks))
+	s.deliverMessage(s.entry.relayIndex, newRecoveryCall(blocks...))
+	s.settleEvents()
+	newKeys := func(relayIndex int) *onion.KeyCache {
+		return onion.NewKeyCache(s.Network, s.getRelayKey(relayIndex).Onion, 0)
+	}
+	for _, message := range s.uplink {
+		upload, isUpload := message.(*lightproto.Upload)
+		if !isUpload {
+			continue
+		}
+		exitIndex, inner, err := newKeys(upload.MiddleIndex).OpenMiddleUpload(upload.Upload, s.entry.relayIndex)
+		s.requireNoError(err)
+		cells, err := newKeys(exitIndex).OpenExitUpload(inner, upload.MiddleIndex)
+		s.requireNoError(err)
+		for index, encoded := range cells {
+			if encoded != nil {
+				cell, err := square.DecodeProvenCell(blocks[index].cells.Geometry(), encoded)
+				s.requireNoError(err)
+				s.requireNoError(cell.Verify(blocks[index].Header.Commitment))
+				cellCounts[index]++
+			}
+		}
+		exitIndices = append(exitIndices, exitIndex)
+	}
+	return exitIndices, cellCounts
+}
+
+func (s *simulation) callForCells(b *testBlock) (exitIndices []int) {
+	exitIndices, _ = s.callForBlocks(b)
 	return exitIndices
+}
+
+func TestUploadsCarryWholeGroupsOfHeightsUntilTheCallIsRepeated(t *testing.T) {
+	for _, test := range []struct{ held, expected []int }{ // Cell counts of the heights 1 to 12.
+		{[]int{7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7}, []int{7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7}},
+		{[]int{0, 7, 7, 7, 7, 7, 7, 7, 7, 0, 0, 0}, []int{0, 0, 0, 7, 7, 7, 7, 0, 0, 0, 0, 0}},
+		{[]int{0, 0, 0, 7, 7, 0, 7, 7, 7, 7, 7, 0}, []int{0, 0, 0, 7, 7, 0, 7, 7, 7, 7, 7, 0}},
+		{[]int{7, 7, 7, 7, 7, 0}, []int{7, 7, 7, 7, 7, 0}},
+	} {
+		s := newSteadySimulation(t, 21, 1)
+		blocks := s.published[:len(test.held)]
+		for index, b := range blocks {
+			s.blocks[b.hash].storedCellCount = test.held[index]
+		}
+		for _, expected := range [][]int{test.expected, test.held} {
+			if exitIndices, cellCounts := s.callForBlocks(blocks...); len(exitIndices) != retained.MaxCellCount || !slices.Equal(cellCounts, expected) {
+				t.Errorf("%d uploads carried %v of the cells %v, expected %d with %v", len(exitIndices), cellCounts, test.held, retained.MaxCellCount, expected)
+			}
+			s.advanceClock(uploadRepeatDelay)
+		}
+	}
+}
+
+func TestEntryCannotInflateUploadsWithUnknownBlocks(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	blocks, answerCount := slices.Repeat([]*testBlock{s.newBlock(100)}, onion.MaxCalledBlockCount), 0
+	for _, blocks[0] = range s.published {
+		if exitIndices, _ := s.callForBlocks(blocks...); len(exitIndices) > 0 {
+			answerCount++
+		}
+	}
+	if expected := calledBlockBurst / onion.MaxCalledBlockCount; answerCount != expected {
+		t.Errorf("%d of %d calls were answered, expected %d", answerCount, len(s.published), expected)
+	}
 }
 
 func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
@@ -64,7 +122,7 @@ func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T
 	}
 	sharedCount := 0
 	for range trialCount {
-		paths := s.chooseUploadPaths(&recoveryCall{}, retained.MaxCellCount)
+		paths := s.chooseUploadPaths(nil, retained.MaxCellCount)
 		for _, path := range paths {
 			if slices.Contains(avoided, path.Exit) || path.Middle == path.Entry || path.Middle == path.Exit {
 				t.Fatalf("path %+v, expected distinct relays and an exit outside %v", path, avoided)

@@ -79,7 +79,7 @@ type Sampler struct {
 	pathState
 	fraudState
 	retentionEvidence
-	recoveryCalls      map[header.Hash]*recoveryCall
+	uploads            uploadHistory
 	retentionClock     timing.RetentionClock
 	startedAt, pruneAt time.Time
 }
@@ -95,7 +95,7 @@ func New(config Config) (*Sampler, error) {
 			relayRanks:  config.Secret.derivePermutation("entries", nil, relayCount),
 			targetCount: GetConnectionCount(relayCount),
 		},
-		recoveryCalls: map[header.Hash]*recoveryCall{},
+		uploads: newUploadHistory(),
 	}
 	s.closeAllConnections()
 	return s, s.loadStore()
@@ -232,7 +232,7 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.CircuitStatus:
 		s.handleCircuitStatus(typed)
 	case *lightproto.RecoveryCall:
-		s.handleRecoveryCall(typed.HeaderHash)
+		s.handleRecoveryCall(typed.Blocks)
 	default:
 		return fmt.Errorf("unexpected message %T from an entry", message)
 	}

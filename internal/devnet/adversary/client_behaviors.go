@@ -86,36 +86,3 @@ func (c *client) replaceCircuits() error {
 	}
 	return sendMessages(c, closes...)
 }
-
-// uploadGarbage answers every recovery call with 32 invalid uploads of the right size.
-func (c *client) uploadGarbage(context.Context) (err error) {
-	for err == nil {
-		var calls []*lightproto.RecoveryCall
-		calls, err = waitForMessage[*lightproto.RecoveryCall](c)
-		for _, call := range calls {
-			if geometry, isKnown := c.geometries[call.HeaderHash]; isKnown {
-				err = sendMessages(c, c.forgeUploads(call.HeaderHash, geometry)...)
-			}
-		}
-	}
-	return err
-}
-
-// forgeUploads seals random cells with valid coordinates, which would displace the true
-// cells if a pool deduplicated first. It corrupts the middle's layer of every fourth.
-func (c *client) forgeUploads(hash header.Hash, geometry square.Geometry) (uploads []*lightproto.Upload) {
-	cells := make([]onion.RoutedCell, square.ShardCount)
-	for index := range cells {
-		width := geometry.Width()
-		cell := square.ProvenCell{Row: rand.IntN(width), Column: rand.IntN(width)}.Append(nil)
-		cell = append(cell, generateBytes(geometry.ProvenCellSize()-len(cell))...)
-		cells[index] = onion.RoutedCell{Path: c.drawPath(), Cell: cell}
-	}
-	for index, upload := range onion.SealUploads(c.network, hash, cells) {
-		if index%4 == 0 {
-			upload.Layer[rand.IntN(len(upload.Layer))] ^= 1
-		}
-		uploads = append(uploads, &lightproto.Upload{MiddleIndex: cells[index].Middle, Upload: upload})
-	}
-	return uploads
-}

@@ -50,7 +50,6 @@ type entry struct {
 	noticeDelayCount int
 	scheduled        map[header.Hash]time.Time
 	announced        map[header.Hash]*announcedHeader
-	calls            map[header.Hash]recoveryCall
 }
 
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
@@ -62,7 +61,6 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 		clients: map[*client]struct{}{}, applicants: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
 		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
 		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]*announcedHeader{},
-		calls: map[header.Hash]recoveryCall{},
 	}
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.promptAt.Store(&time.Time{})
@@ -93,5 +91,6 @@ func (e *entry) listTasks() []task {
 		batchTask(e.hasNotices, noticeBatchDelay, e.flushNotices),
 		repeatTask(sweepInterval, e.flushOverdue),
 		repeatTask(expiryInterval, e.expireCircuits),
+		e.newCallTask(),
 	}
 }

@@ -62,8 +62,9 @@ func (f *entryFuzzer) drawClientMessage() lightproto.Message {
 		block.Header.Height += f.Uint64N(2)
 		return &lightproto.Offer{Header: block.Header}
 	case 5:
-		layer := make([]byte, drawElement(f, 0, block.Square.Geometry().ProvenCellSize()+onion.UploadOverhead))
-		return &lightproto.Upload{MiddleIndex: f.IntN(8), Upload: onion.Upload{HeaderHash: block.Hash, Layer: layer}}
+		blocks := onion.CalledBlocks{onion.NewCalledBlock(block.Header)}
+		layer := make([]byte, drawElement(f, 0, blocks.MiddleLayerSize()))
+		return &lightproto.Upload{MiddleIndex: f.IntN(8), Upload: onion.Upload{Blocks: blocks, Layer: layer}}
 	case 6, 7, 8:
 		return &lightproto.Close{CircuitID: uint16(f.IntN(circuitIDCount))}
 	}

@@ -1,8 +1,23 @@
 package relay
 
-import "time"
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/server/recovery"
+)
 
 const (
+	// callTickInterval is the period at which open calls reach new subscribers.
+	callTickInterval = 100 * time.Millisecond
+	// maxCallBatchDelay bounds how long a new call waits for calls that the relay is still checking.
+	// Blocks that are called together share their onions.
+	maxCallBatchDelay = time.Second
 	// The time between two calls to all clients triples from minCallInterval to maxCallInterval.
 	// Exits keep their cells meanwhile, so a repeat only replaces lost uploads.
 	minCallInterval, maxCallInterval = 10 * time.Second, 90 * time.Second
@@ -10,21 +25,84 @@ const (
 	callLapseTimeout = 15 * time.Second
 )
 
-// recoveryCall is the schedule on which an entry asks its clients for one block.
+// newCallTask passes the open recovery calls to the subscribers. It is idle while there are none.
+func (e *entry) newCallTask() task {
+	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
+	return batchTask(e.uploads.hasOpenCalls, callTickInterval, func() {
+		if open := e.uploads.pool.GetOpenCalls(); len(open) > 0 {
+			e.callForCells(&schedule, open, e.uploads.pool.IsChecking())
+			e.uploads.hasOpenCalls.notify()
+		}
+	})
+}
+
+func (e *entry) callForCells(schedule *callSchedule, open recovery.OpenCalls, expectsMore bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	round := schedule.advance(time.Now(), open, expectsMore)
+	dueMessages, allMessages := encodeCalls(round.due), encodeCalls(round.all)
+	for s := range e.subscribers {
+		messages := allMessages
+		if s.subscribedAt.Before(round.calledBefore) {
+			messages = dueMessages
+		}
+		for _, message := range messages {
+			s.outbox.enqueue(message)
+			s.outbox.startFlush()
+		}
+	}
+}
+
+// encodeCalls sorts blocks newest first, so that entries with the same calls send the same lists.
+func encodeCalls(blocks onion.CalledBlocks) (messages []queuedMessage) {
+	slices.SortFunc(blocks, func(a, b onion.CalledBlock) int {
+		return cmp.Or(cmp.Compare(b.Height, a.Height), bytes.Compare(a.HeaderHash[:], b.HeaderHash[:]))
+	})
+	for batch := range slices.Chunk(blocks, onion.MaxCalledBlockCount) {
+		messages = append(messages, encodeSharedMessage(&lightproto.RecoveryCall{Blocks: batch}))
+	}
+	return messages
+}
+
+// callSchedule decides when an entry asks its subscribers for each block.
+type callSchedule struct {
+	calls map[onion.CalledBlock]recoveryCall
+	// delayTickCount is the number of ticks for which new calls have waited.
+	delayTickCount int
+}
+
 type recoveryCall struct {
 	interval            time.Duration
 	repeatAt, updatedAt time.Time
 }
 
-// advance returns the time before which a client must have connected to need no call now.
-func (c *recoveryCall) advance(now time.Time) (calledBefore time.Time) {
-	calledBefore, c.updatedAt = c.updatedAt, now
-	if now.Before(c.repeatAt) {
-		return calledBefore
-	}
-	c.interval = min(max(3*c.interval, minCallInterval), maxCallInterval)
-	c.repeatAt = now.Add(c.interval)
-	return time.Time{}
+// callRound is the calls of one tick: due for those who subscribed before calledBefore, and all for the others.
+type callRound struct {
+	due, all     onion.CalledBlocks
+	calledBefore time.Time
 }
 
-func (c *recoveryCall) isExpired(now time.Time) bool { return now.Sub(c.updatedAt) > callLapseTimeout }
+// advance runs once per callTickInterval. expectsMore means that further calls may open soon.
+func (s *callSchedule) advance(now time.Time, open recovery.OpenCalls, expectsMore bool) callRound {
+	maps.DeleteFunc(s.calls, func(_ onion.CalledBlock, call recoveryCall) bool { return now.Sub(call.updatedAt) > callLapseTimeout })
+	round, delayTickCount := callRound{calledBefore: now}, s.delayTickCount
+	s.delayTickCount = 0
+	for block := range open {
+		call, isKnown := s.calls[block]
+		switch {
+		case !isKnown && expectsMore && delayTickCount < int(maxCallBatchDelay/callTickInterval):
+			s.delayTickCount = delayTickCount + 1
+			continue
+		case !now.Before(call.repeatAt):
+			call.interval = min(max(3*call.interval, minCallInterval), maxCallInterval)
+			call.repeatAt = now.Add(call.interval)
+			round.due = append(round.due, block)
+		case call.updatedAt.Before(round.calledBefore):
+			round.calledBefore = call.updatedAt
+		}
+		call.updatedAt = now
+		s.calls[block] = call
+		round.all = append(round.all, block)
+	}
+	return round
+}

@@ -1,22 +1,51 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/server/recovery"
 )
 
 func TestRepeatedRecoveryCallsBackOff(t *testing.T) {
-	var call recoveryCall
+	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
 	var broadcastSeconds []int64
 	for second := range int64(300) {
-		if calledBefore := call.advance(time.Unix(second, 0)); calledBefore.IsZero() {
+		if round := schedule.advance(time.Unix(second, 0), recovery.OpenCalls{{}: true}, false); len(round.due) > 0 {
 			broadcastSeconds = append(broadcastSeconds, second)
-		} else if calledBefore.Unix() != second-1 {
-			t.Errorf("at second %d, clients since second %d are called", second, calledBefore.Unix())
+		} else if round.calledBefore.Unix() != second-1 || len(round.all) != 1 {
+			t.Errorf("at second %d, clients since second %d are called for %v", second, round.calledBefore.Unix(), round.all)
 		}
 	}
 	if expected := []int64{0, 10, 40, 130, 220}; !slices.Equal(broadcastSeconds, expected) {
 		t.Errorf("all clients were called at %v, expected %v", broadcastSeconds, expected)
 	}
+}
+
+func TestNewCallsWaitBrieflyForThoseBeingChecked(t *testing.T) {
+	schedule, open := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}, recovery.OpenCalls{}
+	blockCounts := map[int]int{}
+	for tick := range 15 {
+		open[onion.CalledBlock{Height: uint64(tick)}] = true
+		if round := schedule.advance(time.Unix(0, 0).Add(time.Duration(tick)*callTickInterval), open, tick < 14); len(round.due) > 0 {
+			blockCounts[tick] = len(round.due)
+		}
+	}
+	if expected := map[int]int{10: 11, 14: 4}; !maps.Equal(blockCounts, expected) {
+		t.Errorf("called %v blocks by tick, expected %v", blockCounts, expected)
+	}
+}
+
+func TestUploadsTakeHalfOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		processInTimeSlices(t.Context(), slices.Repeat([]time.Duration{time.Millisecond}, 1000), time.Sleep)
+		if elapsed := time.Since(start); elapsed != 2*time.Second {
+			t.Errorf("1s of work took %v, expected 2s", elapsed)
+		}
+	})
 }

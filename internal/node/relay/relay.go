@@ -81,7 +81,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 		return nil, err
 	}
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
-	r.pool = recovery.NewPool(runtime, r.replica, func(called header.Header) { r.entry.callForCells(called.Hash()) })
+	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
 	links.preparations = newPreparationRouter(links)
 	r.monitor = newMonitor(links)

@@ -166,7 +166,7 @@ func (e *entry) chargeMessage(c *client, message lightproto.Message) error {
 			}
 		}
 	case *lightproto.Upload:
-		cost = uploadCost
+		cost = uploadCost + messageCost*(len(typed.Blocks)-1)
 	case *lightproto.Subscribe, *lightproto.Prepare, *lightproto.Poll, *lightproto.GetHeaders, *lightproto.GetRecord:
 		cost = queryCost
 	}

@@ -2,12 +2,10 @@ package relay
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"sort"
 	"time"
 
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -119,22 +117,4 @@ func (e *entry) answerApplicants() {
 // selectFromHeight returns the records from firstHeight on. records are in ascending order of height.
 func selectFromHeight(records []ledger.Record, firstHeight uint64) []ledger.Record {
 	return records[sort.Search(len(records), func(index int) bool { return records[index].Header.Height >= firstHeight }):]
-}
-
-// callForCells passes a recovery call to the subscribers that have not had it recently.
-func (e *entry) callForCells(hash header.Hash) {
-	message := encodeSharedMessage(&lightproto.RecoveryCall{HeaderHash: hash})
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(e.calls, func(_ header.Hash, call recoveryCall) bool { return call.isExpired(now) })
-	call := e.calls[hash]
-	calledBefore := call.advance(now)
-	for s := range e.subscribers {
-		if !s.subscribedAt.Before(calledBefore) {
-			s.outbox.enqueue(message)
-			s.outbox.startFlush()
-		}
-	}
-	e.calls[hash] = call
 }

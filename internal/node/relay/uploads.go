@@ -1,159 +1,131 @@
 package relay
 
 import (
-	"bytes"
+	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/server/recovery"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
 	// uploadFlushInterval is the period at which an entry or a middle forwards uploads, so that a link carries few frames.
 	uploadFlushInterval = 400 * time.Millisecond
-	// uploadHoldTimeout is how long an upload waits for this relay to open the recovery call itself.
-	uploadHoldTimeout = 10 * time.Second
-	// maxQueuedUploadCount bounds one hop's queue. Each peer has an equal share.
-	maxQueuedUploadCount = 128 << 10
+	// uploadBatchDelay lets the frames that peers sent at one flush arrive before the relay decrypts them.
+	uploadBatchDelay = 50 * time.Millisecond
+	// After uploadTimeSlice of work on uploads, a relay pauses that work for as long.
+	uploadTimeSlice = 5 * time.Millisecond
 )
 
-// uploadRouter is all three hops of recovery uploads. Each hop has its own queue
-// and goroutine, so that a backlog of circuit requests does not delay a recovery.
+// uploadRouter is all three hops of recovery uploads. It has its own queues and goroutines, so that a backlog
+// of samples does not delay a recovery, and it uses half of one core at most, so that a recovery does not delay samples.
 type uploadRouter struct {
 	*peers
-	pool                               *recovery.Pool
-	entryQueue, middleQueue, exitQueue *uploadQueue
+	pool *recovery.Pool
+	keys *onion.KeyCache
+	// The queues are in the order in which an upload passes them on its three relays.
+	toMiddles, fromEntries, toExits, fromMiddles *uploadQueue
+	hasOpenCalls, hasIncoming, hasOutgoing       signal
 }
 
 func newUploadRouter(links *peers, pool *recovery.Pool) *uploadRouter {
-	u := &uploadRouter{peers: links, pool: pool, entryQueue: newUploadQueue(links), middleQueue: newUploadQueue(links), exitQueue: newUploadQueue(links)}
-	handleFrames(links, relayproto.KindMiddleUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.middleQueue.addUploads)
-	handleFrames(links, relayproto.KindExitUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.exitQueue.addUploads)
+	u := &uploadRouter{
+		peers: links, pool: pool, keys: onion.NewKeyCache(links.runtime.Network, links.runtime.Key.Onion, 0),
+		hasOpenCalls: newSignal(), hasIncoming: newSignal(), hasOutgoing: newSignal(),
+	}
+	u.toMiddles, u.toExits = newUploadQueue(links, u.hasOutgoing), newUploadQueue(links, u.hasOutgoing)
+	u.fromEntries, u.fromMiddles = newUploadQueue(links, u.hasIncoming), newUploadQueue(links, u.hasIncoming)
+	handleFrames(links, relayproto.KindMiddleUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromEntries.addCopies)
+	handleFrames(links, relayproto.KindExitUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromMiddles.addCopies)
 	return u
 }
 
 func (u *uploadRouter) listTasks() []task {
-	return []task{
-		alignedTask(u.entryQueue.pending, uploadFlushInterval, u.forwardToMiddles),
-		alignedTask(u.middleQueue.pending, uploadFlushInterval, u.forwardToExits),
-		batchTask(u.exitQueue.pending, uploadFlushInterval/4, u.poolCells),
-	}
+	return []task{alignedTask(u.hasOutgoing, uploadFlushInterval, u.flushUploads), u.decryptUploads}
 }
 
-// queueClientUpload accepts only the one size of the called block, which thus identifies no light node.
+// queueClientUpload accepts only the one size that the called blocks determine, which thus identifies no light node.
 func (u *uploadRouter) queueClientUpload(upload *lightproto.Upload) {
-	geometry, isOpen := u.pool.GetOpenCall(upload.HeaderHash)
-	if !isOpen || len(upload.Layer) != geometry.ProvenCellSize()+onion.UploadOverhead || upload.MiddleIndex >= u.relayCount() || !u.isConnected(upload.MiddleIndex) {
+	if len(upload.Layer) != upload.Blocks.MiddleLayerSize() || upload.MiddleIndex >= u.relayCount() || !u.isConnected(upload.MiddleIndex) ||
+		!slices.ContainsFunc(upload.Blocks, u.pool.IsOpen) {
 		u.runtime.CountDrop("upload_refused")
 		return
 	}
-	u.entryQueue.addUploads(upload.MiddleIndex, []onion.Upload{upload.Upload})
+	u.toMiddles.addCopies(upload.MiddleIndex, []onion.Upload{upload.Upload})
 }
 
-func (u *uploadRouter) forwardToMiddles() {
-	u.sendUploads(relayproto.KindMiddleUploads, u.entryQueue.takeCalled(u.pool.MapOpenCalls()))
+func (u *uploadRouter) flushUploads() {
+	u.sendUploads(relayproto.KindMiddleUploads, u.toMiddles)
+	u.sendUploads(relayproto.KindExitUploads, u.toExits)
 }
 
-func (u *uploadRouter) forwardToExits() {
-	received, batches := u.takeReceived(u.middleQueue), make([][]onion.Upload, u.relayCount())
-	for index, opened := range onion.OpenMiddleUploads(u.runtime.Network, u.runtime.Key, received) {
-		if opened.Err != nil || opened.ExitIndex == received[index].PreviousHop || !u.isConnected(opened.ExitIndex) {
-			u.runtime.CountDrop("upload_refused")
-			continue
-		}
-		batches[opened.ExitIndex] = append(batches[opened.ExitIndex], onion.Upload{HeaderHash: received[index].HeaderHash, Layer: opened.Content})
+// sendUploads shuffles and sends each relay's uploads. Samples take priority on the link.
+func (u *uploadRouter) sendUploads(kind transport.Kind, queue *uploadQueue) {
+	queued, batches := queue.takeAll(), make([][]onion.Upload, u.relayCount())
+	shuffle(queued)
+	for _, upload := range queued {
+		batches[upload.relayIndex] = append(batches[upload.relayIndex], upload.Upload)
 	}
-	u.sendUploads(relayproto.KindExitUploads, batches)
-}
-
-func (u *uploadRouter) poolCells() {
-	received := u.takeReceived(u.exitQueue)
-	for index, opened := range onion.OpenExitUploads(u.runtime.Key, received) {
-		if opened.Err != nil || u.pool.AddUpload(received[index].HeaderHash, opened.Content) != nil {
-			u.runtime.CountDrop("upload_refused")
-		}
-	}
-}
-
-func (u *uploadRouter) takeReceived(queue *uploadQueue) (received []onion.ReceivedUpload) {
-	for relayIndex, uploads := range queue.takeCalled(u.pool.MapOpenCalls()) {
-		for _, upload := range uploads {
-			received = append(received, onion.ReceivedUpload{Upload: upload, PreviousHop: relayIndex})
-		}
-	}
-	return received
-}
-
-// sendUploads shuffles and sends each batch, by relay index. Samples take priority on the link.
-func (u *uploadRouter) sendUploads(kind transport.Kind, batches [][]onion.Upload) {
 	for relayIndex, uploads := range batches {
-		shuffle(uploads)
-		for frame := range slices.Chunk(uploads, relayproto.MaxBatchLength) {
+		for frame := range slices.Chunk(uploads, relayproto.MaxUploadCount) {
 			u.sendWithPriority(relayIndex, kind, transport.PriorityLow, relayproto.EncodeUploads(frame))
 		}
 	}
 }
 
-// uploadQueue holds the uploads from, or for, each relay.
-type uploadQueue struct {
-	*peers
-	pending signal
-
-	mutex   sync.Mutex
-	byRelay [][]queuedUpload
-}
-
-type queuedUpload struct {
-	onion.Upload
-	deadline time.Time
-}
-
-func newUploadQueue(links *peers) *uploadQueue {
-	return &uploadQueue{peers: links, pending: newSignal(), byRelay: make([][]queuedUpload, links.relayCount())}
-}
-
-// addUploads copies uploads, up to the quota of relayIndex.
-func (q *uploadQueue) addUploads(relayIndex int, uploads []onion.Upload) {
-	deadline := time.Now().Add(uploadHoldTimeout)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.pending.notify()
-	for _, upload := range uploads {
-		if len(q.byRelay[relayIndex]) >= maxQueuedUploadCount/len(q.byRelay) {
-			q.runtime.CountDrop("upload_queue_full")
-			return
-		}
-		upload.Layer = bytes.Clone(upload.Layer)
-		q.byRelay[relayIndex] = append(q.byRelay[relayIndex], queuedUpload{upload, deadline})
-	}
-}
-
-// takeCalled removes and returns, by relay index, the uploads for openCalls. Others are never processed:
-// an entry could otherwise call a single light node, and a colluding exit would see its cells.
-func (q *uploadQueue) takeCalled(openCalls map[header.Hash]square.Geometry) [][]onion.Upload {
-	called, now := make([][]onion.Upload, len(q.byRelay)), time.Now()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for relayIndex, uploads := range q.byRelay {
-		q.byRelay[relayIndex] = nil
-		for _, queued := range uploads {
-			switch _, isOpen := openCalls[queued.HeaderHash]; {
-			case isOpen:
-				called[relayIndex] = append(called[relayIndex], queued.Upload)
-			case now.Before(queued.deadline):
-				q.byRelay[relayIndex] = append(q.byRelay[relayIndex], queued)
-				q.pending.notify()
-			default:
-				q.runtime.CountDrop("upload_without_call")
+// decryptUploads does the work of the middle and of the exit, in alternating slices of work and pause.
+func (u *uploadRouter) decryptUploads(ctx context.Context) error {
+	for u.hasIncoming.wait(ctx) && timing.Sleep(ctx, uploadBatchDelay) {
+		open := u.pool.GetOpenCalls()
+		var forwarded []queuedUpload
+		processInTimeSlices(ctx, u.fromEntries.takeCalled(open), func(upload queuedUpload) {
+			if inner, isValid := u.openAsMiddle(upload, open); isValid {
+				forwarded = append(forwarded, inner)
 			}
+		})
+		// A flush in the midst of the batch would show exits which entries' uploads came first.
+		u.toExits.addUploads(forwarded)
+		processInTimeSlices(ctx, u.fromMiddles.takeCalled(u.pool.GetOpenCalls()), u.openAsExit)
+	}
+	return nil
+}
+
+// openAsMiddle erases the cells of blocks without an open call: an entry could
+// otherwise call a single light node for an available block, and a colluding exit would see its cells.
+func (u *uploadRouter) openAsMiddle(upload queuedUpload, open recovery.OpenCalls) (forwarded queuedUpload, isValid bool) {
+	exitIndex, inner, err := u.keys.OpenMiddleUpload(upload.Upload, upload.relayIndex)
+	if err != nil || exitIndex == upload.relayIndex || !u.isConnected(exitIndex) {
+		u.runtime.CountDrop("upload_refused")
+		return queuedUpload{}, false
+	}
+	inner.EraseSlots(func(block onion.CalledBlock) bool { return !open[block] })
+	return queuedUpload{Upload: inner, relayIndex: exitIndex}, true
+}
+
+func (u *uploadRouter) openAsExit(upload queuedUpload) {
+	cells, err := u.keys.OpenExitUpload(upload.Upload, upload.relayIndex)
+	if err != nil || u.pool.AddUpload(upload.Blocks, cells) != nil {
+		u.runtime.CountDrop("upload_refused")
+	}
+}
+
+// processInTimeSlices calls process for each element, and leaves every other uploadTimeSlice to other work.
+// It clears the elements that it has processed, which frees their memory.
+func processInTimeSlices[Element any](ctx context.Context, elements []Element, process func(Element)) {
+	sliceStart := time.Now()
+	for index := range elements {
+		process(elements[index])
+		clear(elements[index : index+1])
+		if time.Since(sliceStart) >= uploadTimeSlice {
+			if !timing.Sleep(ctx, uploadTimeSlice) {
+				return
+			}
+			sliceStart = time.Now()
 		}
 	}
-	return called
 }

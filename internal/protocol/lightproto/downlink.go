@@ -176,13 +176,6 @@ func (m *Refusal) readBody(reader *wire.Reader) {
 	m.RetryDelay = time.Duration(reader.ReadUint8()) * time.Second
 }
 
-// RecoveryCall asks for the cells that the light node retains of a block.
-type RecoveryCall struct{ HeaderHash header.Hash }
-
-func (*RecoveryCall) getType() messageType           { return typeRecoveryCall }
-func (m *RecoveryCall) appendBody(dst []byte) []byte { return append(dst, m.HeaderHash[:]...) }
-func (m *RecoveryCall) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
-
 // readHeight admits the height after header.MaxHeight, and leaves room for arithmetic without overflow.
 func readHeight(reader *wire.Reader) uint64 {
 	height := reader.ReadUint64()

@@ -27,7 +27,7 @@ func listTestMessages() []Message {
 		&CircuitStatus{CircuitID: 7, State: CircuitOverloaded},
 		&Hints{Incarnations: []onion.Incarnation{3, 0}},
 		&Refusal{RetryDelay: 30 * time.Second},
-		&RecoveryCall{HeaderHash: header.Hash{1}},
+		&RecoveryCall{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}, Height: 2, CellSize: 708}}},
 		&Open{Route{CircuitID: 7, MiddleIndex: 3, Heights: heights}, onion.MiddleLayer{4}},
 		&Subscribe{Head: 9, IsCancelled: true},
 		&Prepare{MiddleIndex: 3, Preparation: onion.Preparation{4}},
@@ -36,7 +36,7 @@ func listTestMessages() []Message {
 		&Poll{Head: 9},
 		&GetRecord{HeaderHash: header.Hash{1}},
 		&Offer{Header: signed},
-		&Upload{MiddleIndex: 7, Upload: onion.Upload{HeaderHash: header.Hash{1}, Layer: []byte{1}}},
+		&Upload{MiddleIndex: 7, Upload: onion.Upload{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}}}, Layer: []byte{1}}},
 	}
 }
 

@@ -5,7 +5,14 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// Upload answers a RecoveryCall with one retained cell.
+// RecoveryCall asks for the cells that the light node retains of some blocks.
+type RecoveryCall struct{ Blocks onion.CalledBlocks }
+
+func (*RecoveryCall) getType() messageType           { return typeRecoveryCall }
+func (m *RecoveryCall) appendBody(dst []byte) []byte { return m.Blocks.Append(dst) }
+func (m *RecoveryCall) readBody(reader *wire.Reader) { m.Blocks = onion.ReadCalledBlocks(reader) }
+
+// Upload answers a RecoveryCall with at most one retained cell of each block.
 type Upload struct {
 	MiddleIndex int
 	onion.Upload

@@ -73,11 +73,11 @@ func TestVectors(t *testing.T) {
 	wiretest.CheckVectors(t, map[string]any{
 		"inputs": "network ID da00..00; the private scalar of relay i is 32 bytes of value i+1; path 0, 1, 2; class 7; " +
 			"each seed is its group's first height (1 byte) and zeros; incarnation 5; " +
-			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload \"cell\"",
+			"heights 8 to 39; issue height 4; header hash bb00..00; sample \"sample\" with counter 3; upload of \"cell\", no cell and \"cell\"",
 		"middle_layer": hex.EncodeToString(f.layer[:]),
 		"middle_key":   hex.EncodeToString(f.keys.Middle[:]), "exit_key": hex.EncodeToString(f.keys.Exit[:]),
 		"exit_reply": hex.EncodeToString(exitReply), "middle_reply": hex.EncodeToString(f.keys.Middle.WrapReply(nil, 3, exitReply)),
-		"upload":                     hex.EncodeToString(f.sealUpload(hash).Layer),
+		"upload":                     hex.EncodeToString(f.sealUpload().Append(nil)),
 		"cells_of_8MiB_at_height_13": testRequest.DeriveCells(13, hash, square.Commitment{BlockLength: 8 << 20}.Geometry()),
 	})
 }

@@ -37,7 +37,7 @@ var testFrames = map[string]struct {
 	"heartbeat":    {EncodeHeartbeat(5), newReencoder(DecodeHeartbeat, EncodeHeartbeat)},
 	"preparations": {EncodePreparations([]onion.Preparation{{4}}), newReencoder(DecodePreparations, EncodePreparations)},
 	"keys":         {EncodeKeys([]onion.EncapsulatedKey{{4}}), newReencoder(DecodeKeys, EncodeKeys)},
-	"uploads":      {EncodeUploads([]onion.Upload{{HeaderHash: [32]byte{7}, Layer: []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
+	"uploads":      {EncodeUploads([]onion.Upload{{Blocks: onion.CalledBlocks{{Height: 7}}, Layer: []byte{0xaa}}}), newReencoder(DecodeUploads, EncodeUploads)},
 	"replies": {
 		encodeReplies(&Replies{HeaderHash: header.Hash{1}, Height: 9, FirstBatchID: 2, LastBatchID: 3, ReplySize: 1, Entries: []byte{7: 7, 8: 0xaa}}),
 		newReencoder(DecodeReplies, encodeReplies),

@@ -5,12 +5,20 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// MaxUploadsFrameSize bounds a frame of uploads.
-const MaxUploadsFrameSize = 4 + MaxBatchLength*onion.MaxUploadSize
+const (
+	// MaxUploadCount is the number of uploads after which a sender starts another frame.
+	MaxUploadCount = 64
+	// MaxUploadsFrameSize bounds a frame of uploads.
+	MaxUploadsFrameSize = 4 + MaxUploadCount*onion.MaxUploadSize
+)
 
 // EncodeUploads encodes one batch.
 func EncodeUploads(uploads []onion.Upload) []byte {
-	return wire.AppendList(nil, uploads, onion.Upload.Append)
+	size := 4
+	for _, upload := range uploads {
+		size += upload.Size()
+	}
+	return wire.AppendList(make([]byte, 0, size), uploads, onion.Upload.Append)
 }
 
 // DecodeUploads decodes one batch.

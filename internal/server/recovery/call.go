@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/square"
@@ -19,7 +20,7 @@ const (
 	checkTimeout = 3 * time.Second
 	// minCheckDuration lets the call reach every exit before an entry passes it on.
 	minCheckDuration = 300 * time.Millisecond
-	// tickInterval is the period at which an open call reaches newly connected light nodes and may release cells.
+	// tickInterval is the period at which an open call may release cells.
 	tickInterval = 500 * time.Millisecond
 	// leaseDuration is how long after a caller's last request light nodes are still asked.
 	leaseDuration = 3 * time.Second
@@ -28,21 +29,24 @@ const (
 	// evictionAge is how long a call without a new cell keeps its slot against a new call.
 	evictionAge = emptyTimeout
 
-	// A storage node's new calls are rate limited. A call for a block that servers
+	// A storage node's new calls are rate limited. A call for a certified block that servers
 	// hold costs the relay a download, and the caller falseCallPenalty more calls.
 	callsPerSecond   = 4
 	callBurst        = 64
 	falseCallPenalty = 16
 )
 
-// maxCallCounts is the number of calls that a relay holds, by header class.
-var maxCallCounts = [classCount]int{classCertified: 32, classOffered: 32, classUncertified: 4}
+// maxCallCounts is the number of calls that a relay holds, by header class. It exceeds the slots of a storage
+// node, because nodes that learn headers in different orders select different ones.
+var maxCallCounts = [classCount]int{classCertified: maxSlotCount * 5 / 4, classOffered: maxSlotCount * 5 / 4, classUncertified: 4}
 
 // call is a relay's state for one header. Pool.lock guards the fields from status on.
 type call struct {
 	header      header.Header
+	block       onion.CalledBlock
 	class       headerClass
-	callerIndex int // the storage node that created the call
+	callerIndex int  // the storage node that created the call
+	wasVerified bool // by this relay, before the call
 
 	status       CallStatus
 	cells        *cellPool // nil once closed or evicted
@@ -56,7 +60,13 @@ func (c *call) isEvictable() bool {
 	return c.status == CallClosed || c.status == CallOpen && time.Since(c.progressTime) >= evictionAge
 }
 
-func (c *call) close() { c.status, c.cells = CallClosed, nil }
+// closeCall requires p.lock.
+func (p *Pool) closeCall(entry *call) {
+	if entry.cells != nil {
+		p.pooledBytes -= entry.cells.countBytes()
+	}
+	entry.status, entry.cells = CallClosed, nil
+}
 
 func (p *Pool) handleCall(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 	if from.Role != roster.RoleStorage {
@@ -114,8 +124,10 @@ func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
 	}
 	entry := &call{
 		header:      record.Header,
+		block:       onion.NewCalledBlock(record.Header),
 		class:       class,
 		callerIndex: callerIndex,
+		wasVerified: record.Verified,
 		status:      CallChecking,
 		cells:       newCellPool(record.Header.Commitment.Geometry(), len(p.runtime.Network.Relays)),
 	}
@@ -144,7 +156,7 @@ func (p *Pool) findSlot(class headerClass) (evicted *call, hasSlot bool) {
 
 // removeCall requires p.lock. The call's goroutine ends at its next step.
 func (p *Pool) removeCall(entry *call) {
-	entry.close()
+	p.closeCall(entry)
 	if hash := entry.header.Hash(); p.calls[hash] == entry {
 		delete(p.calls, hash)
 	}
@@ -154,9 +166,12 @@ func (p *Pool) removeCall(entry *call) {
 func (p *Pool) runCall(ctx context.Context, entry *call) {
 	p.checkCall(ctx, entry)
 	for ctx.Err() == nil {
-		shouldAnnounce, isRemoved := p.advanceCall(entry)
+		scattered, shouldAnnounce, isRemoved := p.advanceCall(entry)
 		if isRemoved {
 			return
+		}
+		if len(scattered) > 0 {
+			p.scatterCells(entry.block.HeaderHash, scattered)
 		}
 		if shouldAnnounce {
 			p.onCall(entry.header)
@@ -173,7 +188,7 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	defer cancel()
 	p.replica.ResetFetchBackoff(entry.header.Hash())
 	err := p.replica.FetchBlock(fetchContext, entry.header)
-	if err == nil {
+	if err == nil && entry.class == classCertified {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
 	}
 	timing.Sleep(ctx, time.Until(earliestOpenTime))
@@ -181,36 +196,38 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	defer p.lock.Unlock()
 	entry.status, entry.progressTime = CallOpen, time.Now()
 	if !errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded) {
-		entry.close()
+		p.closeCall(entry)
 	}
 }
 
 // advanceCall releases pending cells, closes the call once its block or fraud
 // proof has arrived, and removes it when it has expired. A closed call expires
 // even while requests continue, so that the next request checks again.
-func (p *Pool) advanceCall(entry *call) (shouldAnnounce, isRemoved bool) {
-	hash := entry.header.Hash()
+func (p *Pool) advanceCall(entry *call) (scattered [][]byte, shouldAnnounce, isRemoved bool) {
+	hash, relayCount := entry.block.HeaderHash, len(p.listConnectedRelays())
 	p.lock.Lock()
 	isOpen := entry.status == CallOpen
 	p.lock.Unlock()
-	isSettled := isOpen && p.isSettled(hash)
+	isSettled := isOpen && p.isSettled(entry)
 
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	if isSettled {
-		entry.close()
+		p.closeCall(entry)
 		entry.progressTime = time.Now()
 	}
 	if entry.status == CallOpen && time.Since(entry.requestTime) < callLifetime {
-		entry.cells.releasePending()
-		return entry.isLeased(), false
+		return entry.cells.advance(relayCount), entry.isLeased(), false
 	}
 	if entry.status == CallOpen || time.Since(entry.progressTime) >= leaseDuration {
 		p.removeCall(entry)
 	}
-	return false, p.calls[hash] != entry
+	return nil, false, p.calls[hash] != entry
 }
 
-func (p *Pool) isSettled(hash header.Hash) bool {
-	return !NeedsBlock(p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
+// isSettled consults the ledger too, because the cache may drop one of many rebuilt blocks within a tick.
+func (p *Pool) isSettled(entry *call) bool {
+	hash := entry.block.HeaderHash
+	record, _ := p.replica.Ledger().Get(hash)
+	return record.Verified && !entry.wasVerified || !NeedsBlock(p.replica, hash) || p.replica.UseSquare(hash, func(*square.Square) {})
 }

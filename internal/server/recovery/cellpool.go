@@ -22,15 +22,65 @@ const (
 	// gatherTimeout bounds the time from the first cell to the first release.
 	gatherTimeout = 10 * time.Second
 	// releaseInterval is the least time between releases. A recovery normally ends before the second.
-	releaseInterval = 4 * time.Second
+	releaseInterval  = 4 * time.Second
+	releaseTickCount = int(releaseInterval / tickInterval)
+	// stragglerTickCount is how long a mixer that has the cells of two thirds of the exits waits for another exit.
+	stragglerTickCount = int(time.Second / tickInterval)
+	// After rescatterTickCount, an exit scatters its first cells once more, because faulty relays may have dropped some.
+	rescatterTickCount = 2 * releaseTickCount
 )
 
-// cellPool holds one relay's verified uploads for one block and releases them
-// in an order that is independent of their arrival. It is not safe for
-// concurrent use.
-type cellPool struct {
-	id       uint64
-	cellSize int
+// cellSource is the way in which a cell reached a relay.
+type cellSource uint8
+
+const (
+	sourceUpload      cellSource = iota // an upload for one block
+	sourceBatchUpload                   // an upload for several blocks
+	sourceScatter                       // another exit
+)
+
+// cellBuffer deduplicates verified cells and holds them until they are taken.
+type cellBuffer struct {
+	received cellSet
+	pending  map[int][]byte // encoded cells by row-major index
+}
+
+func newCellBuffer(geometry square.Geometry) cellBuffer {
+	return cellBuffer{received: newCellSet(geometry), pending: make(map[int][]byte)}
+}
+
+// addCell copies the encoding of a verified cell and reports whether the cell was new.
+func (b *cellBuffer) addCell(cell square.ProvenCell, encoded []byte) bool {
+	isNew := b.received.addCell(cell)
+	if isNew {
+		b.pending[b.received.getIndex(cell)] = bytes.Clone(encoded)
+	}
+	return isNew
+}
+
+// takeSorted returns the pending cells in row-major order, which is independent of their arrival.
+func (b *cellBuffer) takeSorted() [][]byte {
+	cells := make([][]byte, 0, len(b.pending))
+	for _, index := range slices.Sorted(maps.Keys(b.pending)) {
+		cells = append(cells, b.pending[index])
+	}
+	b.pending = make(map[int][]byte)
+	return cells
+}
+
+// joinCells concatenates cells of equal size into batches of at most maxBatchSize bytes.
+func joinCells(cells [][]byte) (batches [][]byte) {
+	if len(cells) > 0 {
+		for batch := range slices.Chunk(cells, maxBatchSize/len(cells[0])) {
+			batches = append(batches, slices.Concat(batch...))
+		}
+	}
+	return batches
+}
+
+// exitHold holds the cells that light nodes uploaded to this exit until their arrivals subside.
+type exitHold struct {
+	cellBuffer
 	// minReleaseCount is the fewest cells released together. A smaller
 	// remainder is never released: it could be linked to a late joiner.
 	minReleaseCount int
@@ -40,68 +90,99 @@ type cellPool struct {
 	gatheredCounts []int
 	// holdTickCount is the number of ticks until another release is allowed.
 	holdTickCount int
-	received      cellSet
-	pending       map[int][]byte // encoded cells by row-major index
-	batches       [][]byte       // immutable once appended
+	hasReleased   bool
+}
+
+// isGathering reports whether the exit has cells, and its first release waits for more.
+func (h *exitHold) isGathering() bool {
+	tickCount, cellCount := len(h.gatheredCounts), len(h.pending)
+	if cellCount == 0 || h.hasReleased || tickCount >= int(gatherTimeout/tickInterval) {
+		return false
+	}
+	windowTickCount := longWindowTickCount
+	if cellCount >= h.decodableCount {
+		windowTickCount = shortWindowTickCount
+	}
+	return tickCount < windowTickCount || (cellCount-h.gatheredCounts[tickCount-windowTickCount])*subsidedRatio > cellCount
+}
+
+// takeDue runs once per tickInterval, and returns the cells that may leave the exit now.
+func (h *exitHold) takeDue() [][]byte {
+	if h.isGathering() {
+		h.gatheredCounts = append(h.gatheredCounts, len(h.pending))
+		return nil
+	}
+	if h.holdTickCount--; h.holdTickCount > 0 || len(h.pending) < h.minReleaseCount {
+		return nil
+	}
+	h.holdTickCount, h.hasReleased = releaseTickCount, true
+	return h.takeSorted()
+}
+
+// cellPool holds one relay's verified cells of one block. It is not safe for concurrent use.
+type cellPool struct {
+	id       uint64
+	cellSize int
+	hold     exitHold
+	mixer    mixer
+	// mustScatter is set once a cell has shared its upload with other blocks.
+	mustScatter bool
+	// firstScattered holds the first scattered cells for rescatterTickCount, which scatterTickCount counts.
+	firstScattered   [][]byte
+	scatterTickCount int
+	batches          [][]byte // released to storage nodes, and immutable
 }
 
 func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
-	// All relays together hold back at most 1/32 of the square, except that a
-	// release always exceeds the 7 cells of one light node.
-	minReleaseCount := min(max(geometry.Width()*geometry.Width()/(32*relayCount), 8), 128)
+	cellCount := geometry.Width() * geometry.Width()
 	return &cellPool{
-		id:              rand.Uint64(),
-		cellSize:        geometry.ProvenCellSize(),
-		minReleaseCount: minReleaseCount,
-		decodableCount:  geometry.Width() * geometry.Width() * 3 / (5 * relayCount),
-		received:        newCellSet(geometry),
-		pending:         make(map[int][]byte),
+		id:       rand.Uint64(),
+		cellSize: geometry.ProvenCellSize(),
+		hold: exitHold{
+			cellBuffer: newCellBuffer(geometry),
+			// All relays together hold back at most 1/32 of the square, except that a
+			// release always exceeds the 7 cells of one light node.
+			minReleaseCount: min(max(cellCount/(32*relayCount), 8), 128),
+			decodableCount:  cellCount * 3 / (5 * relayCount),
+		},
+		mixer: mixer{cellBuffer: newCellBuffer(geometry), senders: make(map[int]struct{})},
 	}
 }
 
-// countBytes returns the size of all pending and released cells.
-func (p *cellPool) countBytes() int { return p.received.count * p.cellSize }
+// countBytes bounds the size of all pending and released cells.
+func (p *cellPool) countBytes() int {
+	return (p.hold.received.count + p.mixer.received.count) * p.cellSize
+}
 
 // addCell copies the encoding of a verified cell and reports whether the cell was new.
-func (p *cellPool) addCell(cell square.ProvenCell, encoded []byte) bool {
-	isNew := p.received.addCell(cell)
-	if isNew {
-		p.pending[p.received.getIndex(cell)] = bytes.Clone(encoded)
+func (p *cellPool) addCell(cell square.ProvenCell, encoded []byte, source cellSource) bool {
+	if source == sourceScatter {
+		return p.mixer.addCell(cell, encoded)
 	}
-	return isNew
+	p.mustScatter = p.mustScatter || source == sourceBatchUpload
+	return p.hold.addCell(cell, encoded)
 }
 
 // isGathering reports whether the pool has cells, and its first release waits for more.
 func (p *cellPool) isGathering() bool {
-	tickCount, cellCount := len(p.gatheredCounts), len(p.pending)
-	if cellCount == 0 || len(p.batches) > 0 || tickCount >= int(gatherTimeout/tickInterval) {
-		return false
-	}
-	windowTickCount := longWindowTickCount
-	if cellCount >= p.decodableCount {
-		windowTickCount = shortWindowTickCount
-	}
-	return tickCount < windowTickCount || (cellCount-p.gatheredCounts[tickCount-windowTickCount])*subsidedRatio > cellCount
+	return len(p.batches) == 0 && (p.hold.isGathering() || len(p.mixer.pending) > 0)
 }
 
-// releasePending turns the pending cells into sorted batches if a release is due. It runs once per tickInterval.
-func (p *cellPool) releasePending() {
-	if p.isGathering() {
-		p.gatheredCounts = append(p.gatheredCounts, len(p.pending))
-		return
+// advance runs once per tickInterval while relayCount relays are connected.
+// It releases the cells that are due, and returns those that the caller must scatter.
+func (p *cellPool) advance(relayCount int) (scattered [][]byte) {
+	p.batches = append(p.batches, joinCells(p.mixer.takeDue(relayCount))...)
+	due := p.hold.takeDue()
+	if !p.mustScatter {
+		p.batches = append(p.batches, joinCells(due)...)
+		return nil
 	}
-	if p.holdTickCount--; p.holdTickCount > 0 || len(p.pending) < p.minReleaseCount {
-		return
+	if p.scatterTickCount == 0 && p.firstScattered == nil {
+		p.firstScattered = due
+	} else if p.scatterTickCount++; p.scatterTickCount == rescatterTickCount {
+		due, p.firstScattered = slices.SortedFunc(slices.Values(append(due, p.firstScattered...)), bytes.Compare), nil
 	}
-	p.holdTickCount = int(releaseInterval / tickInterval)
-	for indices := range slices.Chunk(slices.Sorted(maps.Keys(p.pending)), maxBatchSize/p.cellSize) {
-		batch := make([]byte, 0, len(indices)*p.cellSize)
-		for _, index := range indices {
-			batch = append(batch, p.pending[index]...)
-		}
-		p.batches = append(p.batches, batch)
-	}
-	p.pending = make(map[int][]byte)
+	return due
 }
 
 // readBatch returns the released batch at cursor, if any, and the next cursor.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,16 +18,16 @@ func TestCellPoolReleasesOnlyLargeSortedDeduplicatedBatches(t *testing.T) {
 	}
 	pool := newCellPool(extended.Geometry(), 6)
 	var expected []byte
-	for order, rowIndex := range rand.New(rand.NewPCG(1, 2)).Perm(pool.minReleaseCount) {
+	for order, rowIndex := range rand.New(rand.NewPCG(1, 2)).Perm(pool.hold.minReleaseCount) {
 		if batch, _ := pool.readBatch(Cursor{}); batch != nil {
-			t.Fatalf("%d cells released, minimum %d", order, pool.minReleaseCount)
+			t.Fatalf("%d cells released, minimum %d", order, pool.hold.minReleaseCount)
 		}
 		cell := extended.ProveCell(rowIndex, 3)
-		if !pool.addCell(cell, cell.Append(nil)) || pool.addCell(cell, cell.Append(nil)) {
+		if !pool.addCell(cell, cell.Append(nil), sourceUpload) || pool.addCell(cell, cell.Append(nil), sourceUpload) {
 			t.Fatalf("cell of row %d was not accepted exactly once", rowIndex)
 		}
 		for range longWindowTickCount + 1 {
-			pool.releasePending()
+			pool.advance(6)
 		}
 		expected = extended.ProveCell(order, 3).Append(expected)
 	}
@@ -57,14 +58,58 @@ func TestFirstReleaseWaitsUntilArrivalsSubside(t *testing.T) {
 		var releaseTimes []time.Duration
 		for tick, arrivalCount := range append(test.arrivalCounts, make([]int, 20)...) {
 			for range arrivalCount {
-				pool.addCell(square.ProvenCell{Row: pool.received.count / geometry.Width(), Column: pool.received.count % geometry.Width()}, nil)
+				pool.addCell(square.ProvenCell{Row: pool.hold.received.count / geometry.Width(), Column: pool.hold.received.count % geometry.Width()}, make([]byte, 1), sourceUpload)
 			}
-			if pool.releasePending(); len(pool.batches) > len(releaseTimes) {
+			if pool.advance(6); len(pool.batches) > len(releaseTimes) {
 				releaseTimes = append(releaseTimes, time.Duration(tick)*tickInterval)
 			}
 		}
 		if !slices.Equal(releaseTimes, test.expected) {
 			t.Errorf("%s: releases at %v, expected %v", name, releaseTimes, test.expected)
 		}
+	}
+}
+
+func TestMixerWaitsForNearlyAllExits(t *testing.T) {
+	geometry := square.Geometry{BlockLength: 1, K: 16, CellSize: 64}
+	for name, test := range map[string]struct{ scatterTicks, expectedTicks []int }{ // One scatter tick for each exit of 6.
+		"all exits":          {[]int{0, 0, 0, 0, 1, 2}, []int{2}},
+		"one silent exit":    {[]int{0, 0, 0, 0, 1}, []int{1 + stragglerTickCount}},
+		"a few early exits":  {[]int{0, 0, 6, 6, 6, 6}, []int{6}},
+		"three silent exits": {[]int{0, 0, 0}, []int{releaseTickCount}},
+		"two late exits":     {[]int{0, 0, 0, 0, 5, 7}, []int{stragglerTickCount, 5 + releaseTickCount}},
+	} {
+		pool := newCellPool(geometry, 6)
+		var releaseTicks []int
+		for tick := range 30 {
+			for exitIndex, scatterTick := range test.scatterTicks {
+				if scatterTick == tick {
+					pool.addCell(square.ProvenCell{Row: exitIndex}, make([]byte, 1), sourceScatter)
+					pool.mixer.addSender(exitIndex)
+				}
+			}
+			if pool.advance(6); len(pool.batches) > len(releaseTicks) {
+				releaseTicks = append(releaseTicks, tick)
+			}
+		}
+		if !slices.Equal(releaseTicks, test.expectedTicks) {
+			t.Errorf("%s: releases at ticks %v, expected %v", name, releaseTicks, test.expectedTicks)
+		}
+	}
+}
+
+func TestExitScattersCellsOfSharedUploadsAfterItsHoldAndOnceMore(t *testing.T) {
+	pool := newCellPool(square.Geometry{BlockLength: 1, K: 16, CellSize: 64}, 6)
+	for row := range 20 {
+		pool.addCell(square.ProvenCell{Row: row}, make([]byte, 1), cellSource(row%2))
+	}
+	cellCounts := map[int]int{}
+	for tick := range 100 {
+		if cells := pool.advance(6); len(cells) > 0 {
+			cellCounts[tick] = len(cells)
+		}
+	}
+	if expected := map[int]int{longWindowTickCount: 20, longWindowTickCount + rescatterTickCount: 20}; !maps.Equal(cellCounts, expected) || len(pool.batches) > 0 {
+		t.Errorf("scattered %v cells by tick and released %d batches, expected %v and none", cellCounts, len(pool.batches), expected)
 	}
 }

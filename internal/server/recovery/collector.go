@@ -170,7 +170,7 @@ func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 			case CallOpen:
 				recordOpen()
 			case CallGathering:
-				if recordOpen(); time.Since(getGatherStartTime()) < gatherTimeout {
+				if recordOpen(); time.Since(getGatherStartTime()) < gatherTimeout+releaseInterval {
 					c.recordProgress()
 				}
 			case CallClosed:

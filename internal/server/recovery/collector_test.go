@@ -24,10 +24,9 @@ func BenchmarkCollectReferenceBlock(b *testing.B) {
 		pool := newCellPool(extended.Geometry(), 64)
 		for range 245_000 / 64 {
 			cell := extended.ProveCell(random.IntN(width), random.IntN(width))
-			pool.addCell(cell, cell.Append(nil))
+			pool.addCell(cell, cell.Append(nil), sourceUpload)
 		}
-		pool.releasePending()
-		batches = append(batches, pool.batches...)
+		batches = append(batches, joinCells(pool.hold.takeSorted())...)
 	}
 	for b.Loop() {
 		attempt := newCollector(nil, header.Header{Commitment: extended.Commitment()}, nil)

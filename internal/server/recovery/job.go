@@ -49,6 +49,10 @@ type job struct {
 
 func (j *job) isInRound() bool { return j.state == StateStandby || j.state == StateCollecting }
 
+func (j *job) countSlots() int {
+	return min((j.header.Commitment.BlockLength+slotBlockLength-1)/slotBlockLength, slotCounts[j.class])
+}
+
 // listCollectors returns the nodes that have taken part in the round by now.
 func (j *job) listCollectors(now time.Time) []roster.NodeID {
 	collectorCount := initialCollectorCount << (min(now.Sub(j.roundStartTime), roundDuration) / takeoverInterval)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -41,9 +43,11 @@ type Pool struct {
 
 	lock  sync.Mutex
 	calls map[header.Hash]*call
+	// pooledBytes is the sum of countBytes over the calls.
+	pooledBytes int
 }
 
-// NewPool registers the KindCall handler. While a storage node calls for a
+// NewPool registers the KindCall and KindScatter handlers. While a storage node calls for a
 // block that this relay cannot get from servers, onCall is invoked every
 // tickInterval, without locks and concurrently for different headers.
 func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(header.Header)) *Pool {
@@ -55,7 +59,7 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 		acceptedCells: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_recovery_uploads_total", Help: "Distinct verified cells uploaded by light nodes.",
 		}),
-		newCalls: make(chan *call, 32),
+		newCalls: make(chan *call, 2*maxSlotCount),
 		calls:    make(map[header.Hash]*call),
 	}
 	for range runtime.Network.Storage {
@@ -63,8 +67,9 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_recovery_open_calls", Help: "Blocks for which this relay asks light nodes for cells.",
-	}, func() float64 { return float64(len(p.MapOpenCalls())) })
+	}, func() float64 { return float64(len(p.GetOpenCalls())) })
 	runtime.Mesh.HandleRequest(KindCall, transport.RequestOptions{MaxSize: callRequestSize}, p.handleCall)
+	runtime.Mesh.Handle(KindScatter, maxScatterSize, p.handleScatter)
 	return p
 }
 
@@ -82,42 +87,86 @@ func (p *Pool) Run(ctx context.Context) error {
 	}
 }
 
-// MapOpenCalls returns the geometry of each block that light nodes are asked about.
-func (p *Pool) MapOpenCalls() map[header.Hash]square.Geometry {
-	p.lock.Lock()
-	defer p.lock.Unlock()
-	geometries := map[header.Hash]square.Geometry{}
-	for hash, entry := range p.calls {
-		if entry.asksLightNodes() {
-			geometries[hash] = entry.header.Commitment.Geometry()
+// OpenCalls is the set of the blocks that light nodes are asked about.
+type OpenCalls map[onion.CalledBlock]bool
+
+// CountBlocks returns how many of blocks are in the set.
+func (o OpenCalls) CountBlocks(blocks onion.CalledBlocks) (count int) {
+	for _, block := range blocks {
+		if o[block] {
+			count++
 		}
 	}
-	return geometries
+	return count
 }
 
-// GetOpenCall returns the element of MapOpenCalls for hash, without building the map.
-func (p *Pool) GetOpenCall(hash header.Hash) (geometry square.Geometry, isOpen bool) {
+// GetOpenCalls returns a snapshot.
+func (p *Pool) GetOpenCalls() OpenCalls {
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	if entry := p.calls[hash]; entry != nil && entry.asksLightNodes() {
-		return entry.header.Commitment.Geometry(), true
+	open := OpenCalls{}
+	for _, entry := range p.calls {
+		if entry.asksLightNodes() {
+			open[entry.block] = true
+		}
 	}
-	return geometry, false
+	return open
+}
+
+// IsOpen reports whether GetOpenCalls would contain block.
+func (p *Pool) IsOpen(block onion.CalledBlock) bool {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	entry := p.calls[block.HeaderHash]
+	return entry != nil && entry.block == block && entry.asksLightNodes()
+}
+
+// IsChecking reports whether a call may be about to open.
+func (p *Pool) IsChecking() bool {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	for _, entry := range p.calls {
+		if entry.status == CallChecking {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *call) asksLightNodes() bool { return c.status == CallOpen && c.isLeased() }
 
-// AddUpload verifies a light node's cell and copies it into the block's pool.
-// A duplicate is not an error.
-func (p *Pool) AddUpload(hash header.Hash, encodedProvenCell []byte) error {
-	p.lock.Lock()
-	entry := p.calls[hash]
-	isAccepting := entry != nil && entry.status == CallOpen
-	p.lock.Unlock()
-	if !isAccepting {
-		p.runtime.CountDrop("upload_without_call")
-		return ErrNoCall
+// AddUpload verifies a light node's encoded proven cells, one or nil for each of blocks, and copies
+// them into their pools. It returns the first error, and continues after it. A duplicate is not an error.
+func (p *Pool) AddUpload(blocks onion.CalledBlocks, cells [][]byte) (err error) {
+	source := sourceUpload
+	if len(blocks) > 1 {
+		source = sourceBatchUpload
 	}
+	for index, cell := range cells {
+		if cell == nil {
+			continue
+		}
+		if entry := p.findAcceptingCall(blocks[index].HeaderHash); entry != nil {
+			err = cmp.Or(err, p.poolCell(entry, cell, source))
+		} else {
+			err = cmp.Or(err, ErrNoCall)
+		}
+	}
+	return err
+}
+
+// findAcceptingCall counts a drop and returns nil unless the block has a call that is not closed.
+func (p *Pool) findAcceptingCall(hash header.Hash) *call {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	if entry := p.calls[hash]; entry != nil && entry.cells != nil {
+		return entry
+	}
+	p.runtime.CountDrop("upload_without_call")
+	return nil
+}
+
+func (p *Pool) poolCell(entry *call, encodedProvenCell []byte, source cellSource) error {
 	cell, err := square.DecodeProvenCell(entry.header.Commitment.Geometry(), encodedProvenCell)
 	if err == nil {
 		err = cell.Verify(entry.header.Commitment)
@@ -129,23 +178,16 @@ func (p *Pool) AddUpload(hash header.Hash, encodedProvenCell []byte) error {
 
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	if p.countPooledBytes()+len(encodedProvenCell) > maxPooledBytes {
+	if p.pooledBytes+len(encodedProvenCell) > maxPooledBytes {
 		p.runtime.CountDrop("recovery_pool_full")
 		return ErrPoolFull
 	}
-	if entry.cells != nil && entry.cells.addCell(cell, encodedProvenCell) {
+	if entry.cells != nil && entry.cells.addCell(cell, encodedProvenCell, source) {
 		entry.progressTime = time.Now()
-		p.acceptedCells.Inc()
-	}
-	return nil
-}
-
-// countPooledBytes requires p.lock.
-func (p *Pool) countPooledBytes() (byteCount int) {
-	for _, entry := range p.calls {
-		if entry.cells != nil {
-			byteCount += entry.cells.countBytes()
+		p.pooledBytes += len(encodedProvenCell)
+		if source != sourceScatter {
+			p.acceptedCells.Inc()
 		}
 	}
-	return byteCount
+	return nil
 }

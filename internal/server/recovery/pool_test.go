@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -32,7 +33,7 @@ func TestRelayDoesNotAskLightNodesForObtainableBlock(t *testing.T) {
 			reply, err := sendCall(cluster, cluster.Storage[0], block.Header)
 			return err == nil && reply.Status == recovery.CallClosed
 		})
-		err := cluster.GetPool(0).AddUpload(block.Hash, block.Square.ProveCell(0, 0).Append(nil))
+		err := cluster.GetPool(0).AddUpload(onion.CalledBlocks{onion.NewCalledBlock(block.Header)}, [][]byte{block.Square.ProveCell(0, 0).Append(nil)})
 		if callCount := cluster.CountCalls(block); callCount != 0 || !errors.Is(err, recovery.ErrNoCall) {
 			t.Errorf("%d calls reached light nodes and the upload gave %v, expected 0 and ErrNoCall", callCount, err)
 		}
@@ -55,15 +56,15 @@ func TestRelayRefusesUnauthorizedCalls(t *testing.T) {
 func TestRelayBoundsConcurrentCalls(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		admittedCount := 0
-		for height := uint64(1); height <= 50; height++ {
-			reply, err := sendCall(cluster, cluster.Storage[0], cluster.NewBlock(height, 0).Header)
+		for index := range 90 {
+			reply, err := sendCall(cluster, cluster.Storage[index%len(cluster.Storage)], cluster.NewBlock(uint64(index+1), 0).Header)
 			cluster.RequireNoError(err)
 			if reply.Status != recovery.CallBusy {
 				admittedCount++
 			}
 		}
-		if admittedCount != 32 {
-			t.Errorf("%d calls admitted, expected 32", admittedCount)
+		if admittedCount != 80 {
+			t.Errorf("%d calls admitted, expected 80", admittedCount)
 		}
 	})
 }

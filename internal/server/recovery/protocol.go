@@ -7,6 +7,7 @@ package recovery
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -19,6 +20,8 @@ const (
 	KindCall transport.Kind = 64
 	// KindReport tells storage nodes how a collector's attempt ended.
 	KindReport transport.Kind = 65
+	// KindScatter passes cells from an exit to the relay that releases them.
+	KindScatter transport.Kind = 66
 )
 
 const (
@@ -27,6 +30,7 @@ const (
 	reportSize      = 1 + len(header.Hash{}) + 1 + 4
 	cursorSize      = 8 + 4
 	maxBatchSize    = 1 << 20
+	maxScatterSize  = 1 + len(header.Hash{}) + maxBatchSize
 	// MaxCallReplySize is the largest reply to KindCall, in bytes.
 	MaxCallReplySize = 2 + cursorSize + maxBatchSize
 )
@@ -102,6 +106,25 @@ func DecodeCallReply(payload []byte) (CallReply, error) {
 		reader.Fail(fmt.Errorf("unknown call status %d", reply.Status))
 	}
 	return reply, finishMessage(reader, "recovery call reply")
+}
+
+// Scatter is the payload of KindScatter.
+type Scatter struct {
+	HeaderHash header.Hash
+	// Cells holds encoded proven cells in row-major order. It may be empty.
+	Cells []byte
+}
+
+// Encode returns the wire form.
+func (s Scatter) Encode() []byte {
+	return slices.Concat([]byte{protocolVersion}, s.HeaderHash[:], s.Cells)
+}
+
+// DecodeScatter parses a KindScatter payload. Cells aliases payload and is unverified.
+func DecodeScatter(payload []byte) (Scatter, error) {
+	reader := newMessageReader(payload)
+	message := Scatter{HeaderHash: reader.ReadHash(), Cells: reader.ReadRemaining()}
+	return message, finishMessage(reader, "scattered cells")
 }
 
 // report is the payload of KindReport. It is an unverifiable hint.

@@ -24,8 +24,9 @@ import (
 const (
 	// maxJobCount covers the hour that light nodes retain, at one block every 2 s.
 	maxJobCount = 2048
-	// startDelay lets the headers of one incident accumulate, so that the newest goes first.
-	startDelay = 200 * time.Millisecond
+	// A job starts once no other has been added for startDelay, or after maxStartDelay. The headers
+	// of one incident thus accumulate, so that all nodes select the newest and these share their uploads.
+	startDelay, maxStartDelay = 200 * time.Millisecond, time.Second
 	// staleReportDuration is how long after a job finished its block may still
 	// be reported unavailable by a download that began earlier.
 	staleReportDuration = 5 * time.Second
@@ -43,7 +44,6 @@ type Recoverer struct {
 
 	lock             sync.Mutex
 	jobs             map[header.Hash]*job
-	extraSlotCount   int          // see adjustSlots
 	finished         []Status     // the last maxFinishedCount, oldest first
 	recentCollectors []*collector // the last maxBitmapCount, oldest first
 }
@@ -92,6 +92,11 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		return
 	}
 	now := time.Now()
+	for _, entry := range r.jobs {
+		if entry.failureCount == 0 && entry.dueTime.After(now) {
+			entry.dueTime = now.Add(min(startDelay, maxStartDelay-now.Sub(entry.startTime)))
+		}
+	}
 	r.jobs[hash] = &job{
 		header: record.Header, hash: hash, class: classifyHeader(record),
 		state: StateQueued, startTime: now, dueTime: now.Add(startDelay),
@@ -112,9 +117,6 @@ func (r *Recoverer) FinishRecovery(hash header.Hash, state State) {
 	if entry == nil {
 		return
 	}
-	if entry.isInRound() {
-		r.adjustSlots(time.Since(entry.roundStartTime))
-	}
 	entry.state = state
 	status := r.describeJob(entry)
 	status.FinishedAt = time.Now()
@@ -128,9 +130,6 @@ func (r *Recoverer) removeJob(entry *job) {
 		entry.cancelAttempt()
 	}
 	delete(r.jobs, entry.hash)
-	if len(r.jobs) == 0 {
-		r.extraSlotCount = 0
-	}
 	r.wakeScheduler()
 }
 

@@ -20,20 +20,17 @@ const (
 	maxScheduleInterval = time.Second
 	maxFetchCount       = 2
 
-	// A block of largeBlockLength bytes or more occupies two slots of its class.
-	largeBlockLength = 4 << 20
-
-	// The cost of a recovery grows with the number of light nodes, which storage nodes
-	// do not know. Each successful round therefore adds one slot per slotStepDuration
-	// by which it was shorter than targetRoundDuration, or removes them if it was longer.
-	targetRoundDuration = 7500 * time.Millisecond
-	slotStepDuration    = time.Second
-	maxExtraSlotCount   = 26
+	// A block occupies one slot of its class for each slotBlockLength bytes.
+	// maxSlotCount of them are as much block data as a server decodes at once.
+	slotBlockLength = 1 << 20
+	maxSlotCount    = 64
+	// Rounds that start within waveJoinDuration of each other reach light nodes in one call.
+	waveJoinDuration = time.Second
 )
 
 // slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
 // the same jobs select the same ones, so the bound holds for the whole network.
-var slotCounts = [classCount]int{classCertified: 6, classOffered: 6, classUncertified: 2}
+var slotCounts = [classCount]int{classCertified: maxSlotCount, classOffered: maxSlotCount, classUncertified: 2}
 
 // Run schedules recoveries until ctx is cancelled, and then returns nil.
 func (r *Recoverer) Run(ctx context.Context) error {
@@ -84,7 +81,7 @@ func computeScheduleDelay(jobs map[header.Hash]*job, now time.Time) time.Duratio
 // selectJobs splits the due jobs into those that get a slot and the rest. A
 // running attempt keeps its slot. Then come jobs with fewer failures, so that
 // withheld blocks rotate, and one header of every height before a second of any.
-func selectJobs(jobs map[header.Hash]*job, extraSlotCount int, now time.Time) (selected, waiting []*job) {
+func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*job) {
 	var due []*job
 	for _, entry := range jobs {
 		if !entry.dueTime.After(now) {
@@ -101,15 +98,11 @@ func selectJobs(jobs map[header.Hash]*job, extraSlotCount int, now time.Time) (s
 	}
 	slices.SortStableFunc(due, func(left, right *job) int { return cmp.Compare(penalties[left], penalties[right]) })
 
-	freeSlots := slotCounts
-	freeSlots[classCertified] += extraSlotCount
-	freeSlots[classOffered] += extraSlotCount
+	freeSlots, isWaveRunning := slotCounts, findRunningWaves(due, now)
 	for _, entry := range due {
-		slotCount := 1
-		if entry.header.Commitment.BlockLength >= largeBlockLength {
-			slotCount = 2
-		}
-		if freeSlots[entry.class] -= slotCount; freeSlots[entry.class] >= 0 {
+		if !entry.isInRound() && isWaveRunning[entry.class] {
+			waiting = append(waiting, entry)
+		} else if freeSlots[entry.class] -= entry.countSlots(); freeSlots[entry.class] >= 0 {
 			selected = append(selected, entry)
 		} else {
 			waiting = append(waiting, entry)
@@ -118,10 +111,23 @@ func selectJobs(jobs map[header.Hash]*job, extraSlotCount int, now time.Time) (s
 	return selected, waiting
 }
 
+// findRunningWaves reports, by class, whether rounds that are older than waveJoinDuration occupy over half of the slots.
+// Further jobs then wait, so that they start together and share their uploads, and not one for each slot that is freed.
+func findRunningWaves(due []*job, now time.Time) (isRunning [classCount]bool) {
+	var usedCounts [classCount]int
+	for _, entry := range due {
+		if entry.isInRound() && now.Sub(entry.roundStartTime) > waveJoinDuration {
+			usedCounts[entry.class] += entry.countSlots()
+			isRunning[entry.class] = 2*usedCounts[entry.class] > slotCounts[entry.class]
+		}
+	}
+	return isRunning
+}
+
 // advanceJobs requires r.lock, as do the functions below.
 func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 	now := time.Now()
-	selected, waiting := selectJobs(r.jobs, r.extraSlotCount, now)
+	selected, waiting := selectJobs(r.jobs, now)
 	for _, entry := range waiting {
 		if entry.state == StateStandby {
 			entry.state = StateQueued
@@ -139,12 +145,6 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 			r.startAttempt(ctx, entry, attempts)
 		}
 	}
-}
-
-// adjustSlots accounts for a round that succeeded after duration.
-func (r *Recoverer) adjustSlots(duration time.Duration) {
-	step := int((targetRoundDuration - duration).Round(slotStepDuration) / slotStepDuration)
-	r.extraSlotCount = min(max(r.extraSlotCount+step, 0), maxExtraSlotCount)
 }
 
 // startRound ranks the round's collectors, or removes a job whose block has expired.

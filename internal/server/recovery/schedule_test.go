@@ -21,12 +21,12 @@ func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 		}
 		jobs[entry.header.Hash()] = entry
 	}
-	selected, _ := selectJobs(jobs, 0, time.Now())
+	selected, _ := selectJobs(jobs, time.Now())
 	var heights []uint64
 	for _, entry := range selected {
 		heights = append(heights, entry.header.Height)
 	}
-	if expected := []uint64{8, 7, 6, 500}; !slices.Equal(heights, expected) {
+	if expected := []uint64{8, 7, 6, 5, 4, 3, 2, 1, 500}; !slices.Equal(heights, expected) {
 		t.Errorf("selected heights %v, expected %v", heights, expected)
 	}
 }
@@ -37,6 +37,23 @@ func TestOnlyDistinctCollectorsOfTheRoundCanEndIt(t *testing.T) {
 	for _, rank := range []int{2, 3, 11, 0, 0, 1} {
 		if isEnded := entry.addFailureReport(nodes[rank], 0, now); isEnded != (rank == 1) {
 			t.Errorf("report of rank %d ended the round: %t", rank, isEnded)
+		}
+	}
+}
+
+func TestQueuedJobsStartTogetherOnceHalfOfTheSlotsAreFree(t *testing.T) {
+	now := time.Now()
+	for runningCount, expectedCount := range map[int]int{63: 63, 33: 33, 32: 64, 0: 64} {
+		jobs := make(map[header.Hash]*job)
+		for index := range 200 {
+			entry := &job{header: header.Header{Height: uint64(1000 - index), Commitment: square.Commitment{BlockLength: 1}}}
+			if index < runningCount {
+				entry.state, entry.roundStartTime = StateStandby, now.Add(-5*time.Second)
+			}
+			jobs[entry.header.Hash()] = entry
+		}
+		if selected, _ := selectJobs(jobs, now); len(selected) != expectedCount {
+			t.Errorf("%d jobs selected while %d are running, expected %d", len(selected), runningCount, expectedCount)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	maxFinishedCount = 256
 	// maxBitmapCount exceeds the number of attempts that can run at once.
-	maxBitmapCount = 128
+	maxBitmapCount = 3 * maxSlotCount
 )
 
 // State is the progress of one block's recovery at one storage node.

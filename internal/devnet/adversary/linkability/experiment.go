@@ -47,6 +47,8 @@ type experiment struct {
 	pairCount int
 	// isAboutUploads restricts the cells to those that storage nodes received, and chance to the block's holders.
 	isAboutUploads bool
+	// isAcrossBlocks restricts pairs of uploaded cells to those of two blocks, which one upload may carry.
+	isAcrossBlocks bool
 
 	// runners holds the trials of each coalition.
 	runners []*trialRunner
@@ -101,6 +103,10 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 			askerClaim: uploadClaim, pairClaim: uploadClaim, isAboutUploads: true,
 		},
 		{
+			name: "one relay, uploaded cells of two blocks", coalitions: singles,
+			pairClaim: uploadClaim, isAboutUploads: true, isAcrossBlocks: true,
+		},
+		{
 			name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true),
 			askerClaim: measured, pairClaim: measured,
 		},
@@ -150,15 +156,18 @@ func runExperiments(known *truth, experiments []*experiment, seed uint64) (resul
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var previousUploaded []sample
 	for height := uint64(1); height <= known.head; height++ {
 		samples, askers := known.listSamples(height)
+		uploaded := selectUploaded(samples)
 		for _, current := range experiments {
 			if recovered, found := known.recoveries[height]; !current.isAboutUploads {
 				current.startBlockTrials(&workers, samples, askers, int(known.head))
 			} else if found {
-				current.startBlockTrials(&workers, selectUploaded(samples), recovered.holders, len(known.recoveries))
+				current.startBlockTrials(&workers, current.listUploadPopulation(previousUploaded, uploaded), recovered.holders, len(known.recoveries))
 			}
 		}
+		previousUploaded = uploaded
 		_ = workers.Wait() // No function of the group fails.
 	}
 	for _, current := range experiments {
@@ -204,6 +213,8 @@ func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample,
 // admitsPairs reports whether first is compared with sibling, which has its asker, and with decoy, which has another.
 func (e *experiment) admitsPairs(first, sibling, decoy sample) bool {
 	switch {
+	case e.isAcrossBlocks:
+		return sibling.height != first.height && decoy.height == sibling.height
 	case decoy.shardIndex == first.shardIndex: // Two cells of one shard never have one asker.
 		return false
 	case e.isAboutUploads: // A node retains cells of one group of shards.

@@ -28,8 +28,10 @@ type pairEvidence struct {
 	hasOneClass bool
 	// retentionGroup compares the shard groups of uploaded cells. A node retains cells of one group.
 	retentionGroup comparison
-	// Storage nodes see the exit of an upload, and whether the cell missed that exit's first release.
+	// Storage nodes see which relay released a cell, and whether the cell missed that relay's first release.
 	uploadExit, isLate comparison
+	// upload compares the onions that a colluding exit received.
+	upload comparison
 	// The gaps are the base-4 logarithms of the shortest time between the cells' events, or 0 if unknown.
 	requestGap, uploadGap, releaseGap uint8
 }
@@ -38,7 +40,7 @@ type pairEvidence struct {
 type cellAttributes struct {
 	tracedNodes, suspects     []nodeID
 	entries                   []int
-	circuitTags               []Tag
+	circuitTags, uploadTags   []Tag
 	retentionGroups           []int
 	exits                     []int32
 	purposes                  []purpose
@@ -63,7 +65,7 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
 		uploadExit:     compareValues(a.uploadExits, b.uploadExits), isLate: compareValues(a.isLate, b.isLate),
 		requestGap: measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
-		releaseGap: measureGap(a.releaseTimes, b.releaseTimes),
+		releaseGap: measureGap(a.releaseTimes, b.releaseTimes), upload: compareValues(a.uploadTags, b.uploadTags),
 	}
 }
 
@@ -84,13 +86,14 @@ func (c *coalition) describeCell(asked challenge) cellAttributes {
 	}
 	for _, arrived := range asked.arrivals {
 		known.retentionGroups = []int{asked.shardIndex / retentionGroupSize}
-		known.uploadExits = append(known.uploadExits, arrived.exitIndex)
+		known.uploadExits = append(known.uploadExits, c.findLastKnownHop(arrived))
 		isLate := arrived.release.previousTime != 0
 		if known.isLate = append(known.isLate, isLate); isLate {
 			known.releaseTimes = append(known.releaseTimes, arrived.release.time)
 		}
 		if c.views[arrived.exitIndex] != nil {
 			known.uploadTimes = append(known.uploadTimes, arrived.time)
+			known.uploadTags = append(known.uploadTags, arrived.keyTag)
 		}
 	}
 	if len(guess.circuits) > 0 {

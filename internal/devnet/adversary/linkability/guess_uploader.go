@@ -37,7 +37,7 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 		guess.suspects[ruleLateAnswer] = newcomers[len(newcomers)*3/4:]
 	}
 	if len(c.members) > 1 {
-		guess.suspects[ruleUploadExit] = c.listSendersToExit(route{first.block, first.exitIndex})
+		guess.suspects[ruleUploadExit] = c.listSendersToExit(route{first.block, c.findLastKnownHop(first)})
 	}
 	for _, arrived := range arrivals {
 		if c.views[arrived.exitIndex] == nil {
@@ -53,6 +53,14 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 			guess.suspects[ruleUploadStandby] = c.findRecentNodes(arrived.time.Add(standbyDialDelay))
 		}
 	}
+}
+
+// findLastKnownHop returns the exit of arrived if the coalition knows it, and otherwise the relay that released the cell.
+func (c *coalition) findLastKnownHop(arrived *arrival) int {
+	if c.views[arrived.exitIndex] != nil || c.views[arrived.release.relayIndex] != nil {
+		return arrived.exitIndex
+	}
+	return arrived.release.relayIndex
 }
 
 // findRecentNodes returns the nodes that connected last before an upload reached

@@ -70,7 +70,7 @@ func TestDownloadFailsWhenLinkCloses(t *testing.T) {
 func FuzzLogBuildsView(f *testing.F) {
 	var file bytes.Buffer
 	encoder := gob.NewEncoder(&file)
-	for kind := RelayStarted; kind <= ExitReleasedCells; kind++ {
+	for kind := RelayStarted; kind <= RelayReleasedCells; kind++ {
 		items := []Item{{Tag: 1, Seeds: make([]byte, 16)}}
 		if err := encoder.Encode([]Observation{{Kind: kind, Time: 1, Items: items}}); err != nil {
 			f.Fatal(err)

@@ -68,6 +68,12 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{joinHeight: true, standbyCount: 4}: {
 			{served, asker, 0.8 * joinChance, 1.2 * joinChance},
 		},
+		{batchedUploads: true}: {
+			{uploaded + " of two blocks", pair, 0.55, 0.58},
+		},
+		{batchedUploads: true, isScattered: true}: { // The colluding exit still links the cells of its own uploads.
+			{uploaded + " of two blocks", pair, 0.505, 0.53},
+		},
 		{distinctUploadExits: true}: {
 			{uploaded, pair, 0.53, 0.56},
 		},

@@ -21,6 +21,7 @@ var (
 		relayproto.KindMiddlePreparations: EntrySentPreparations,
 		relayproto.KindMiddleUploads:      EntrySentUploads,
 		relayproto.KindMiddleReplies:      ExitSentReplies,
+		recovery.KindScatter:              ExitScatteredCells,
 	}
 	receivedKinds = map[transport.Kind]ObservationKind{
 		relayproto.KindEntryReplies:       EntryReceivedReplies,
@@ -47,6 +48,8 @@ type recordingMesh struct {
 	log     *observationLog
 	// unanswered holds the linkCircuit of each entry and exit circuit until its first reply.
 	unanswered sync.Map
+	// calledHeaders holds the header of each recovery call by its hash.
+	calledHeaders sync.Map
 }
 
 func newRecordingMesh(runtime *service.Runtime, log *observationLog) *recordingMesh {
@@ -96,6 +99,8 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 		m.log.add(observed, func() []Item { return describeKeys(payload) })
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
 		m.log.add(observed, func() []Item { return m.describeUploads(observed, payload) })
+	case ExitScatteredCells:
+		m.recordScatter(observed, payload)
 	}
 }
 

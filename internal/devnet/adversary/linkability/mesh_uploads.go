@@ -3,34 +3,42 @@ package linkability
 import (
 	"slices"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func describeUpload(upload onion.Upload) Item {
-	return Item{Tag: ComputeTag(upload.Layer), Block: ComputeTag(upload.HeaderHash[:])}
+// describeUpload returns one item for each block of upload.
+func describeUpload(upload onion.Upload) []Item {
+	// A middle may erase slots, so only the key identifies a layer.
+	key := ComputeTag(upload.Layer[:min(len(upload.Layer), len(onion.EncapsulatedKey{}))])
+	return mapSlice(upload.Blocks, func(called onion.CalledBlock) Item {
+		block := ComputeTag(called.HeaderHash[:])
+		return Item{Tag: key ^ block, KeyTag: key, Block: block}
+	})
 }
 
 // describeUploads decrypts the layers of a frame that are sealed to this relay, if any.
-func (m *recordingMesh) describeUploads(observed Observation, payload []byte) []Item {
+func (m *recordingMesh) describeUploads(observed Observation, payload []byte) (items []Item) {
 	uploads, _ := relayproto.DecodeUploads(payload)
-	received := mapSlice(uploads, func(upload onion.Upload) onion.ReceivedUpload {
-		return onion.ReceivedUpload{Upload: upload, PreviousHop: observed.PeerIndex}
-	})
-	var results []onion.OpenedUpload
-	switch observed.Kind {
-	case MiddleReceivedUploads:
-		results = onion.OpenMiddleUploads(m.runtime.Network, m.runtime.Key, received)
-	case ExitReceivedUploads:
-		results = onion.OpenExitUploads(m.runtime.Key, received)
-	}
-	items := mapSlice(uploads, describeUpload)
-	for index, opened := range results {
-		if opened.Err == nil {
-			items[index].InnerTag, items[index].ExitIndex = ComputeTag(opened.Content), opened.ExitIndex
+	keys := onion.NewKeyCache(m.runtime.Network, m.runtime.Key.Onion, 0)
+	for _, upload := range uploads {
+		slots := describeUpload(upload)
+		switch observed.Kind {
+		case MiddleReceivedUploads:
+			exitIndex, inner, _ := keys.OpenMiddleUpload(upload, observed.PeerIndex)
+			for index, innerSlot := range describeUpload(inner) {
+				slots[index].InnerTag, slots[index].ExitIndex = innerSlot.Tag, exitIndex
+			}
+		case ExitReceivedUploads:
+			cells, _ := keys.OpenExitUpload(upload, observed.PeerIndex)
+			for index, cell := range cells {
+				slots[index].InnerTag = ComputeTag(cell)
+			}
 		}
+		items = append(items, slots...)
 	}
 	return items
 }
@@ -39,12 +47,25 @@ func (m *recordingMesh) recordRelease(encodedRequest, encodedReply []byte) {
 	// The relay has accepted the request and encoded the reply.
 	request, _ := recovery.DecodeCallRequest(encodedRequest)
 	reply, _ := recovery.DecodeCallReply(encodedReply)
-	if len(reply.Cells) == 0 {
+	m.calledHeaders.LoadOrStore(request.Header.Hash(), request.Header)
+	m.recordCells(Observation{Kind: RelayReleasedCells}, request.Header, reply.Cells)
+}
+
+func (m *recordingMesh) recordScatter(observed Observation, payload []byte) {
+	message, _ := recovery.DecodeScatter(payload) // The relay has encoded it.
+	if called, found := m.calledHeaders.Load(message.HeaderHash); found {
+		m.recordCells(observed, called.(header.Header), message.Cells)
+	}
+}
+
+func (m *recordingMesh) recordCells(observed Observation, called header.Header, cells []byte) {
+	if len(cells) == 0 {
 		return
 	}
-	hash, geometry := request.Header.Hash(), request.Header.Commitment.Geometry()
-	block, observed := ComputeTag(hash[:]), Observation{Kind: ExitReleasedCells, Height: request.Header.Height}
-	for encoded := range slices.Chunk(reply.Cells, geometry.ProvenCellSize()) {
+	hash, geometry := called.Hash(), called.Commitment.Geometry()
+	block := ComputeTag(hash[:])
+	observed.Height = called.Height
+	for encoded := range slices.Chunk(cells, geometry.ProvenCellSize()) {
 		cell, _ := square.DecodeProvenCell(geometry, encoded) // The relay has verified the cell.
 		observed.Items = append(observed.Items, Item{
 			Tag: ComputeTag(encoded), Block: block,

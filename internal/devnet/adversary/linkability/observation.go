@@ -41,8 +41,9 @@ const (
 	ExitReceivedRequests
 	ExitSentReplies
 	ExitReceivedUploads
-	// ExitReleasedCells is a reply to a recovery call. Storage nodes see it too.
-	ExitReleasedCells
+	ExitScatteredCells
+	// RelayReleasedCells is a reply to a recovery call. Storage nodes see it too.
+	RelayReleasedCells
 )
 
 // Observation is one frame, or one event of a connection, in a relay's log.

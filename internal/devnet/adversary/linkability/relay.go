@@ -87,7 +87,7 @@ func (c recordingConn) Read() ([]byte, error) {
 			preparation := Item{Tag: computeKeyTag(typed.Preparation[:])}
 			items[EntryReceivedPreparations] = append(items[EntryReceivedPreparations], preparation)
 		case *lightproto.Upload:
-			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload))
+			items[EntryReceivedUploads] = append(items[EntryReceivedUploads], describeUpload(typed.Upload)...)
 		}
 		return nil
 	})

@@ -41,6 +41,8 @@ type leaks struct {
 	releaseTiming bool
 	// distinctUploadExits gives each of a node's uploads another exit.
 	distinctUploadExits bool
+	// batchedUploads puts the cells of two blocks into each upload. Their exit releases them unless isScattered.
+	batchedUploads, isScattered bool
 }
 
 type syntheticRun struct {
@@ -125,30 +127,38 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 	firstShard := retentionGroupSize * random.IntN(square.ShardCount/retentionGroupSize)
 	for exits := []int{}; len(exits) < retained.MaxCellCount; {
 		if path := drawPath(); !r.distinctUploadExits || !slices.Contains(exits, path.Exit) {
-			r.addUpload(connection, firstShard+len(exits), path)
+			r.addUpload(connection, firstShard+len(exits), path, random)
 			exits = append(exits, path.Exit)
 		}
 	}
 }
 
 // addUpload makes each node upload at a time of its own.
-func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, path onion.Path) {
-	r.circuitID++
-	outerTag, innerTag := Tag(2*r.circuitID), Tag(2*r.circuitID+1)
-	sent := history.Time(0).Add(time.Hour + time.Duration(client.Light)*time.Second)
-	r.addClientEvent(path.Entry, EntryReceivedUploads, sent, client, Item{Tag: outerTag})
-	r.addFrame(path.Entry, EntrySentUploads, sent, path.Middle,
-		Item{Tag: outerTag})
-	r.addFrame(path.Middle, MiddleReceivedUploads, sent, path.Entry,
-		Item{Tag: outerTag, InnerTag: innerTag, ExitIndex: path.Exit})
-	cell := Item{Tag: Tag(r.circuitID), ShardIndex: shardIndex, CellIndex: int(r.circuitID)}
-	r.addFrame(path.Exit, ExitReceivedUploads, sent.Add(250*time.Millisecond), path.Middle,
-		Item{Tag: innerTag, InnerTag: cell.Tag})
-	released := Observation{Kind: ExitReleasedCells, Time: history.Time(0).Add(24 * time.Hour), Height: 1}
-	if r.releaseTiming {
-		released.Time, cell.CellIndex = sent.Add(300*time.Millisecond), 0
+func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, path onion.Path, random *rand.Rand) {
+	keyTag := keyTagOffset + Tag(r.circuitID)
+	for block := Tag(1); block == 1 || block == 2 && r.batchedUploads; block++ {
+		r.circuitID++
+		outer, innerTag := Item{Block: block, Tag: Tag(2 * r.circuitID)}, Tag(2*r.circuitID+1)
+		sent := history.Time(0).Add(time.Hour + time.Duration(client.Light)*time.Second)
+		r.addClientEvent(path.Entry, EntryReceivedUploads, sent, client, outer)
+		r.addFrame(path.Entry, EntrySentUploads, sent, path.Middle, outer)
+		r.addFrame(path.Middle, MiddleReceivedUploads, sent, path.Entry,
+			Item{Block: block, Tag: outer.Tag, InnerTag: innerTag, ExitIndex: path.Exit})
+		cell := Item{Block: block, Tag: Tag(r.circuitID), ShardIndex: shardIndex, CellIndex: int(r.circuitID)}
+		r.addFrame(path.Exit, ExitReceivedUploads, sent.Add(250*time.Millisecond), path.Middle,
+			Item{Block: block, Tag: innerTag, KeyTag: keyTag, InnerTag: cell.Tag})
+		released := Observation{Kind: RelayReleasedCells, Time: history.Time(0).Add(24 * time.Hour), Height: uint64(block)}
+		if r.releaseTiming {
+			released.Time, cell.CellIndex = sent.Add(300*time.Millisecond), 0
+		}
+		relayIndex := path.Exit
+		if r.isScattered {
+			relayIndex = random.IntN(len(r.logs))
+			r.addFrame(path.Exit, ExitScatteredCells, released.Time, relayIndex, cell)
+		}
+		r.addObservation(relayIndex, released, cell)
+		shardIndex = (shardIndex + retentionGroupSize*int(client.Light)) % square.ShardCount // Each block has its own group.
 	}
-	r.addObservation(path.Exit, released, cell)
 }
 
 func (r *syntheticRun) addCircuit(

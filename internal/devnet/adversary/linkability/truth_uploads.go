@@ -3,6 +3,8 @@ package linkability
 import (
 	"cmp"
 	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 // recoveryTruth is who uploaded the cells of one block.
@@ -15,11 +17,15 @@ type recoveryTruth struct {
 // traceRecoveries attributes each released cell to its uploader, from the logs of all relays.
 func traceRecoveries(views []*view) map[uint64]recoveryTruth {
 	var released []*arrival
+	departureTimes := map[*arrival]history.Time{}
 	for _, exit := range views {
 		for _, seen := range exit.recoveries {
-			for _, arrivals := range seen.arrivals {
-				if arrivals[0].release != nil {
-					released = append(released, arrivals...)
+			for cellTag, arrivals := range seen.arrivals {
+				found, departureTime := findRelease(views, arrivals[0], cellTag)
+				for _, arrived := range arrivals {
+					if arrived.releasedCell = found; found.release != nil {
+						released, departureTimes[arrived] = append(released, arrived), departureTime
+					}
 				}
 			}
 		}
@@ -33,12 +39,26 @@ func traceRecoveries(views []*view) map[uint64]recoveryTruth {
 		}
 		node, found := everyone.traceUpload(arrived)
 		arrivals, key := recoveries[height].arrivals, ownedShard{node, arrived.shardIndex}
-		// A first arrival after the release is of a cell that another node uploaded too.
-		if found && (arrived.time <= arrived.release.time || arrivals[key] != nil) {
+		// A first arrival after the departure is of a cell that another node uploaded too.
+		if found && (arrived.time <= departureTimes[arrived] || arrivals[key] != nil) {
 			arrivals[key] = append(arrivals[key], arrived)
 		}
 	}
 	return recoveries
+}
+
+// findRelease follows a cell from the exit of arrived to the storage nodes, and also returns when it left that exit.
+func findRelease(views []*view, arrived *arrival, cellTag Tag) (releasedCell, history.Time) {
+	departures := views[arrived.exitIndex].recoveries[arrived.block].departures[cellTag]
+	if len(departures) == 0 {
+		departures = []departure{{relayIndex: arrived.exitIndex}}
+	}
+	for _, sent := range departures {
+		if seen := views[sent.relayIndex].recoveries[arrived.block]; seen != nil && seen.released[cellTag].release != nil {
+			return seen.released[cellTag], cmp.Or(sent.time, seen.released[cellTag].release.time)
+		}
+	}
+	return releasedCell{}, 0
 }
 
 // listHolders returns the nodes that answered the call, and those that were online both before the block and
@@ -63,4 +83,12 @@ func listHolders(views []*view, first *arrival) anonymitySet {
 	holders = append(holders, slices.DeleteFunc(laterNodes, func(node nodeID) bool { return !hasSampled[node] })...)
 	slices.Sort(holders)
 	return anonymitySet{slices.Compact(holders), isCurrent}
+}
+
+// listUploadPopulation returns the cells of one block's trials, grouped by owner. previous holds the uploaded cells of the block before.
+func (e *experiment) listUploadPopulation(previous, uploaded []sample) []sample {
+	if !e.isAcrossBlocks {
+		return uploaded
+	}
+	return slices.SortedStableFunc(slices.Values(slices.Concat(previous, uploaded)), func(a, b sample) int { return cmp.Compare(a.owner, b.owner) })
 }

@@ -78,7 +78,9 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		b.addClientUploads(observed)
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:
 		b.addUploadFrame(observed)
-	case ExitReleasedCells:
+	case ExitScatteredCells:
+		b.addScatter(observed)
+	case RelayReleasedCells:
 		b.addRelease(observed)
 	}
 }

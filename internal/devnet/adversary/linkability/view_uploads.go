@@ -15,24 +15,39 @@ type recoveryView struct {
 	// As a middle.
 	forwardsByExit map[int][]forward
 	// As an exit, by the tag of the cell.
-	arrivals    map[Tag][]*arrival
+	arrivals   map[Tag][]*arrival
+	departures map[Tag][]departure
+	// As the relay that storage nodes read, by the tag of the cell.
+	released    map[Tag]releasedCell
 	lastRelease *release
 }
 
-// arrival is one upload at its exit.
+// arrival is one cell of an upload at its exit.
 type arrival struct {
-	block, tag             Tag
+	// keyTag is the same for all blocks of one upload.
+	block, tag, keyTag     Tag
 	middleIndex, exitIndex int
 	time                   history.Time
-	// release and shardIndex are set once storage nodes have read the cell from this exit.
+	// releasedCell is set by traceRecoveries if storage nodes have read the cell that this exit received.
+	releasedCell
+}
+
+// departure is a cell's way from its exit to the relay that releases it.
+type departure struct {
+	relayIndex int
+	time       history.Time
+}
+
+type releasedCell struct {
 	release    *release
 	shardIndex int
 }
 
-// release is one sorted run of cells that an exit gave to the storage nodes.
+// release is one sorted run of cells that a relay gave to the storage nodes.
 type release struct {
-	height uint64
-	// The cells reached the exit between previousTime, which is zero for the first release, and time.
+	height     uint64
+	relayIndex int
+	// The cells reached the relay between previousTime, which is zero for the first release, and time.
 	previousTime, time history.Time
 	lastCellIndex      int
 }
@@ -42,6 +57,7 @@ func (b *viewBuilder) getRecovery(block Tag) *recoveryView {
 		b.recoveries[block] = &recoveryView{
 			hasAnswered: map[nodeID]bool{}, senders: map[Tag]nodeID{}, sentByMiddle: map[int]timeline{},
 			forwardsByExit: map[int][]forward{}, arrivals: map[Tag][]*arrival{},
+			departures: map[Tag][]departure{}, released: map[Tag]releasedCell{},
 		}
 	}
 	return b.recoveries[block]
@@ -83,14 +99,18 @@ func (b *viewBuilder) addUploadFrame(observed Observation) {
 			seen.forwardsByExit[upload.ExitIndex] = append(seen.forwardsByExit[upload.ExitIndex], hop)
 		case ExitReceivedUploads:
 			arrived := &arrival{
-				block: upload.Block, tag: upload.Tag,
+				block: upload.Block, tag: upload.Tag, keyTag: upload.KeyTag,
 				middleIndex: observed.PeerIndex, exitIndex: int(b.relayIndex), time: observed.Time,
-			}
-			if earlier := seen.arrivals[upload.InnerTag]; len(earlier) > 0 {
-				arrived.release, arrived.shardIndex = earlier[0].release, earlier[0].shardIndex
 			}
 			seen.arrivals[upload.InnerTag] = append(seen.arrivals[upload.InnerTag], arrived)
 		}
+	}
+}
+
+func (b *viewBuilder) addScatter(observed Observation) {
+	for _, sent := range observed.Items {
+		seen := b.getRecovery(sent.Block)
+		seen.departures[sent.Tag] = append(seen.departures[sent.Tag], departure{observed.PeerIndex, observed.Time})
 	}
 }
 
@@ -98,8 +118,7 @@ func (b *viewBuilder) addUploadFrame(observed Observation) {
 func (b *viewBuilder) addRelease(observed Observation) {
 	for _, released := range observed.Items {
 		seen := b.getRecovery(released.Block)
-		arrivals := seen.arrivals[released.Tag]
-		if len(arrivals) == 0 || arrivals[0].release != nil {
+		if seen.released[released.Tag].release != nil {
 			continue
 		}
 		switch previous := seen.lastRelease; {
@@ -108,9 +127,7 @@ func (b *viewBuilder) addRelease(observed Observation) {
 		case released.CellIndex <= previous.lastCellIndex:
 			seen.lastRelease = &release{height: observed.Height, previousTime: previous.time, time: observed.Time}
 		}
-		seen.lastRelease.lastCellIndex = released.CellIndex
-		for _, arrived := range arrivals {
-			arrived.release, arrived.shardIndex = seen.lastRelease, released.ShardIndex
-		}
+		seen.lastRelease.relayIndex, seen.lastRelease.lastCellIndex = int(b.relayIndex), released.CellIndex
+		seen.released[released.Tag] = releasedCell{seen.lastRelease, released.ShardIndex}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -80,7 +81,7 @@ func (c *Cluster) uploadRetainedCells(entryIndex int, hash header.Hash) {
 	c.lock.Unlock()
 	for index := entryIndex; index < len(uploads); index += RelayCount {
 		if exit := pools[index/RelayCount%RelayCount]; exit != nil {
-			_ = exit.AddUpload(hash, uploads[index]) // a light node learns no result
+			_ = exit.AddUpload(onion.CalledBlocks{{HeaderHash: hash}}, uploads[index:index+1]) // a light node learns no result
 		}
 	}
 }

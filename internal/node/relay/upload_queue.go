@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/server/recovery"
+)
+
+const (
+	// An upload waits for uploadHoldTimeout until this relay opens the call of any of its blocks,
+	// and for partialHoldTimeout until it opens those of all.
+	uploadHoldTimeout, partialHoldTimeout = 10 * time.Second, 2 * uploadFlushInterval
+	// maxQueuedUploadSize bounds the bytes in one queue. Each peer has an equal share.
+	maxQueuedUploadSize = 64 << 20
+)
+
+// uploadQueue holds the uploads from, or for, other relays.
+type uploadQueue struct {
+	*peers
+	pending signal
+
+	mutex   sync.Mutex
+	uploads []queuedUpload
+	sizes   []int // In bytes, by relay index.
+}
+
+type queuedUpload struct {
+	onion.Upload
+	// relayIndex is the sender of a received upload, and the recipient of an outgoing one.
+	relayIndex int
+	queuedAt   time.Time
+}
+
+func newUploadQueue(links *peers, pending signal) *uploadQueue {
+	return &uploadQueue{peers: links, pending: pending, sizes: make([]int, links.relayCount())}
+}
+
+// addCopies is addUploads for uploads that alias a read buffer.
+func (q *uploadQueue) addCopies(relayIndex int, uploads []onion.Upload) {
+	copies := make([]queuedUpload, len(uploads))
+	for index, upload := range uploads {
+		upload.Layer = bytes.Clone(upload.Layer)
+		copies[index] = queuedUpload{Upload: upload, relayIndex: relayIndex}
+	}
+	q.addUploads(copies)
+}
+
+// addUploads drops the uploads that exceed the share of their relay.
+func (q *uploadQueue) addUploads(uploads []queuedUpload) {
+	now := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, upload := range uploads {
+		if q.sizes[upload.relayIndex]+upload.Size() > maxQueuedUploadSize/len(q.sizes) {
+			q.runtime.CountDrop("upload_queue_full")
+			continue
+		}
+		upload.queuedAt = now
+		q.uploads = append(q.uploads, upload)
+		q.sizes[upload.relayIndex] += upload.Size()
+		q.pending.notify()
+	}
+}
+
+func (q *uploadQueue) takeAll() (uploads []queuedUpload) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	uploads, q.uploads = q.uploads, nil
+	clear(q.sizes)
+	return uploads
+}
+
+// takeCalled removes and returns the uploads that need not wait longer for a call. It discards those that wait in vain.
+func (q *uploadQueue) takeCalled(open recovery.OpenCalls) (called []queuedUpload) {
+	now := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.uploads = slices.DeleteFunc(q.uploads, func(upload queuedUpload) bool {
+		switch openCount, age := open.CountBlocks(upload.Blocks), now.Sub(upload.queuedAt); {
+		case openCount == len(upload.Blocks), openCount > 0 && age >= partialHoldTimeout:
+			called = append(called, upload)
+		case age < uploadHoldTimeout:
+			q.pending.notify()
+			return false
+		default:
+			q.runtime.CountDrop("upload_without_call")
+		}
+		q.sizes[upload.relayIndex] -= upload.Size()
+		return true
+	})
+	return called
+}
