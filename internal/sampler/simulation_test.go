@@ -62,7 +62,7 @@ type simulation struct {
 
 func newTestNetwork(t testing.TB, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
-	network.MinBlockInterval = roster.DefaultMinBlockInterval
+	network.MinBlockInterval = 3 * time.Second
 	return network, keys
 }
 

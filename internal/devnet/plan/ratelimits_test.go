@@ -39,11 +39,11 @@ func TestRateLimitsComeFromTheScenarioOrTheLoad(t *testing.T) {
 	const outage = "block = [{ count = 9, delayed = true }]\nevent = [{ action = 'pause', group = 'storage' }]"
 	for text, expected := range map[string]string{
 		``:                         "250ms 32 128MiB 1GiB",
-		`block = [{ count = 50 }]`: "3s 6 3MiB 48MiB",
-		`extends = "burst"`:        "3s 6 3MiB 48MiB",
-		"extends = 'burst'\nrate_limits = { min_block_interval = '4s', burst_size = '32MiB' }":      "4s 6 3MiB 32MiB",
-		"extends = 'burst'\nrate_limits = { burst_block_count = 2, max_bytes_per_second = '1MiB' }": "3s 2 1MiB 48MiB",
-		outage: "3s 10 3MiB 80MiB",
+		`block = [{ count = 50 }]`: "2s 6 4MiB 48MiB",
+		`extends = "burst"`:        "2s 6 4MiB 48MiB",
+		"extends = 'burst'\nrate_limits = { min_block_interval = '4s', burst_size = '32MiB' }":      "4s 6 4MiB 32MiB",
+		"extends = 'burst'\nrate_limits = { burst_block_count = 2, max_bytes_per_second = '1MiB' }": "2s 2 1MiB 48MiB",
+		outage: "2s 10 4MiB 80MiB",
 	} {
 		_, network := createNetwork(t, text)
 		actual := fmt.Sprint(network.MinBlockInterval, network.BurstBlockCount,

@@ -31,12 +31,12 @@ const (
 )
 
 // Parameter defaults. DefaultMaxBlockSize is also the largest supported value. The rate limits
-// admit a block of 8 MiB every 4 s, and five such blocks at once, with some headroom.
+// admit a block of 8 MiB every 2 s, with which a rollup at the reference load drains a backlog, and six at once.
 const (
 	DefaultMaxBlockSize      = 32 << 20
 	DefaultRetention         = 7 * 24 * time.Hour
-	DefaultMinBlockInterval  = 3 * time.Second
-	DefaultMaxBytesPerSecond = 3 << 20
+	DefaultMinBlockInterval  = 2 * time.Second
+	DefaultMaxBytesPerSecond = 4 << 20
 	DefaultBurstBlockCount   = 6
 	DefaultBurstSize         = 48 << 20
 )

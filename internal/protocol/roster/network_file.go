@@ -90,12 +90,12 @@ func refuseRelayKeys(relays []Member) error {
 	return nil
 }
 
+// version4RateLimits apply to a file that omits a limit. Unlike the defaults of a new network, which Encode states, they never change.
+var version4RateLimits = Parameters{MinBlockInterval: 3 * time.Second, BurstBlockCount: 6, MaxBytesPerSecond: 3 << 20, BurstSize: 48 << 20}
+
 // copyRateLimits sets network's rate limits to those that f states, or else to the defaults of f.Version.
 func (f *networkFile) copyRateLimits(network *Network) {
-	defaults := Parameters{
-		MinBlockInterval: DefaultMinBlockInterval, BurstBlockCount: DefaultBurstBlockCount,
-		MaxBytesPerSecond: DefaultMaxBytesPerSecond, BurstSize: DefaultBurstSize,
-	}
+	defaults := version4RateLimits
 	if f.Version == publicFileVersions.oldest {
 		statedInterval := time.Duration(getOrDefault(f.MinBlockInterval, 0))
 		defaults = Parameters{MaxBlockSize: network.MaxBlockSize, MinBlockInterval: statedInterval}.WithVersion3Limits()
