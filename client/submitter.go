@@ -11,7 +11,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
@@ -48,6 +50,8 @@ type SubmitError struct {
 	// StatusCode is the HTTP status. After 503 the same bytes may be submitted again.
 	StatusCode int
 	Message    string
+	// RetryAfter is how long the producer asks the caller to wait before it submits again, or 0.
+	RetryAfter time.Duration
 	// Receipt has a non-zero Height if the block was assigned one. The producer
 	// then keeps dispersing the block, and a repeated submission joins it.
 	Receipt Receipt
@@ -132,15 +136,15 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	if response.StatusCode == http.StatusNotFound {
 		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", s.endpoint)
 	}
-	return parseSubmitReply(response.StatusCode, response.Header.Get("Dasnet-Header"), content)
+	return parseSubmitReply(response.StatusCode, response.Header, content)
 }
 
-func parseSubmitReply(statusCode int, headerText string, content []byte) (Receipt, error) {
+func parseSubmitReply(statusCode int, fields http.Header, content []byte) (Receipt, error) {
 	var reply struct {
 		Receipt
 		Error string `json:"error"`
 	}
-	if encoded, err := hex.DecodeString(headerText); err == nil {
+	if encoded, err := hex.DecodeString(fields.Get("Dasnet-Header")); err == nil {
 		if signed, err := header.Decode(encoded); err == nil {
 			reply.Header = signed
 		}
@@ -148,10 +152,22 @@ func parseSubmitReply(statusCode int, headerText string, content []byte) (Receip
 	err := json.Unmarshal(content, &reply)
 	if statusCode != http.StatusOK {
 		message := cmp.Or(reply.Error, fmt.Sprintf("%.200q", bytes.TrimSpace(content)))
-		return Receipt{}, &SubmitError{StatusCode: statusCode, Message: message, Receipt: reply.Receipt}
+		retryAfter := parseRetryAfter(fields.Get("Retry-After"))
+		return Receipt{}, &SubmitError{StatusCode: statusCode, Message: message, RetryAfter: retryAfter, Receipt: reply.Receipt}
 	}
 	if err != nil || reply.Height == 0 || reply.HeaderHash == (Hash{}) {
 		return Receipt{}, fmt.Errorf("reply %.200q is not a receipt", content)
 	}
 	return reply.Receipt, nil
+}
+
+// parseRetryAfter accepts seconds, or the date that a proxy may send. It returns 0 for anything else.
+func parseRetryAfter(text string) time.Duration {
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(text); err == nil {
+		return max(0, time.Until(date))
+	}
+	return 0
 }

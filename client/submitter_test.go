@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/baltra/dasnet/client"
 )
@@ -29,6 +31,23 @@ func TestErrorsOmitTokenInURL(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRefusalExposesTheRetryDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for text, expected := range map[string]time.Duration{
+			"7": 7 * time.Second, time.Now().UTC().Add(time.Minute).Format(http.TimeFormat): time.Minute, "": 0, "-1": 0,
+		} {
+			refuseRequest := func(*http.Request) (*http.Response, error) {
+				return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{"Retry-After": {text}}}, nil
+			}
+			options := client.SubmitterOptions{HTTPClient: &http.Client{Transport: transportFunc(refuseRequest)}}
+			_, err := requireValue(client.NewSubmitter(producerURL, options)).Submit(t.Context(), []byte("block"))
+			if refusal, isRefusal := errors.AsType[*client.SubmitError](err); !isRefusal || refusal.RetryAfter != expected {
+				t.Errorf("Retry-After %q: error is %#v, expected RetryAfter %v", text, err, expected)
+			}
+		}
+	})
 }
 
 func TestTokenInURLAuthenticates(t *testing.T) {

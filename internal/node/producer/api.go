@@ -89,7 +89,7 @@ func (p *producer) handleSubmit(writer http.ResponseWriter, request *http.Reques
 }
 
 func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Request, prepareReply prepareReplyFunc) (blockID, error) {
-	key, err := parseIdempotencyKey(request.Header)
+	key, err := parseIdempotencyKey(request.Header, p.pending.hasKey)
 	if err != nil {
 		return blockID{}, err
 	}

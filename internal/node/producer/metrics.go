@@ -6,7 +6,9 @@ func (p *producer) registerMetrics() {
 	newGauge := func(name, help string, getValue func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	p.runtime.InitializeDropCount(errDisk.getDropReason())
+	for _, class := range []*apiError{errDisk, errRateLimit, errOverloaded, errTimeout, errRelayTimeout, errUnconfirmed} {
+		p.runtime.InitializeDropCount(class.getDropReason())
+	}
 	p.runtime.Metrics.MustRegister(
 		newGauge("dasnet_producer_pending_blocks", "Blocks that have a height and no certificate.",
 			func() float64 { return float64(p.pending.getStatus().blockCount) }),

@@ -50,24 +50,23 @@ func (p *pacer) drainTokens(lastSignedAt time.Time) {
 	p.byteTokens.AllowN(lastSignedAt, p.byteTokens.Burst())
 }
 
-// enqueueBlock refuses a block whose tokens, after those of the queued blocks, are more than
-// maxDelay away. After a nil result the caller must call dequeueBlock.
-func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) error {
+// enqueueBlock returns the time until a block has its tokens, after the queued blocks have taken theirs.
+// It refuses a block whose turn is more than maxDelay away. blockLength plays no part in that, or
+// smaller blocks would keep the queue too long for a large one. After a nil error the caller must call dequeueBlock.
+func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (time.Duration, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	blockDelay := getRefillDelay(p.blockTokens, p.queuedCount+1)
-	byteDelay := getRefillDelay(p.byteTokens, p.queuedBytes+blockLength)
-	delay := max(blockDelay, byteDelay)
+	delay := max(getRefillDelay(p.blockTokens, p.queuedCount+1), getRefillDelay(p.byteTokens, p.queuedBytes))
 	if delay > maxDelay {
 		err := fmt.Errorf("%w (one block per %s and %d bytes per second): no height was assigned, "+
 			"because the block would wait %s behind %d others, and the limit is %s",
 			errRateLimit, p.network.MinBlockInterval, p.network.MaxBytesPerSecond,
 			delay.Round(time.Millisecond), p.queuedCount, maxDelay)
-		return &rateLimitError{err, delay - maxDelay}
+		return 0, &rateLimitError{err, delay - maxDelay}
 	}
 	p.queuedCount++
 	p.queuedBytes += blockLength
-	return nil
+	return max(delay, getRefillDelay(p.byteTokens, p.queuedBytes)), nil
 }
 
 func (p *pacer) dequeueBlock(blockLength int) {

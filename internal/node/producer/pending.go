@@ -137,8 +137,7 @@ func (s *pendingSet) setHeader(block *pendingBlock, signed header.Header) {
 func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pendingBlock, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	candidates := slices.DeleteFunc(slices.Clone(s.certified), s.newExpiryPredicate())
-	candidates = slices.AppendSeq(candidates, maps.Values(s.blocks))
+	candidates := s.listJoinableLocked()
 	for _, block := range candidates {
 		switch {
 		case !slices.Contains(block.keys, key) || block.header.Height == 0:
@@ -155,6 +154,16 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 		}
 	}
 	return nil, nil
+}
+
+func (s *pendingSet) listJoinableLocked() []*pendingBlock {
+	return slices.AppendSeq(slices.DeleteFunc(slices.Clone(s.certified), s.newExpiryPredicate()), maps.Values(s.blocks))
+}
+
+func (s *pendingSet) hasKey(key keyDigest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.listJoinableLocked(), func(block *pendingBlock) bool { return slices.Contains(block.keys, key) })
 }
 
 func (s *pendingSet) newExpiryPredicate() func(*pendingBlock) bool {

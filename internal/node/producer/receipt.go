@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -24,16 +26,32 @@ type keyDigest [16]byte
 
 func (d keyDigest) isZero() bool { return d == keyDigest{} }
 
-func parseIdempotencyKey(fields http.Header) (keyDigest, error) {
+// quotedKeyPattern matches a String of RFC 9651, section 3.3.3, which is how the specification of Idempotency-Key writes a key.
+var (
+	quotedKeyPattern = regexp.MustCompile(`^"((?:[ !#-\[\]-~]|\\["\\])*)"$`)
+	keyUnescaper     = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+)
+
+func hashKey(key string) keyDigest {
+	hash := sha256.Sum256([]byte(key))
+	return keyDigest(hash[:])
+}
+
+// parseIdempotencyKey takes a quoted key as its content, unless isStored reports the digest
+// of the key with its quotes, which is what receipts of commit af5d448 hold.
+func parseIdempotencyKey(fields http.Header, isStored func(keyDigest) bool) (keyDigest, error) {
 	values := fields.Values("Idempotency-Key")
 	if len(values) == 0 {
 		return keyDigest{}, nil
 	}
-	if len(values) > 1 || values[0] == "" || len(values[0]) > maxKeyLength {
+	key := values[0]
+	if match := quotedKeyPattern.FindStringSubmatch(key); match != nil && !isStored(hashKey(key)) {
+		key = keyUnescaper.Replace(match[1])
+	}
+	if len(values) > 1 || key == "" || len(key) > maxKeyLength {
 		return keyDigest{}, fmt.Errorf("%w: expected one Idempotency-Key of 1 to %d bytes", errInvalid, maxKeyLength)
 	}
-	hash := sha256.Sum256([]byte(values[0]))
-	return keyDigest(hash[:]), nil
+	return hashKey(key), nil
 }
 
 // receipt is what the producer keeps of a block to answer a repeated submission.

@@ -25,6 +25,24 @@ func (f *fixture) submitWithKey(data, key string, expectedStatus int, expectedHe
 	}
 }
 
+func TestQuotedAndBareKeysAreTheSameKey(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		for index, spellings := range [][]string{{`a`, `"a"`}, {`"b\"\\"`, `b"\`}, {`"c`}, {`"\c"`}, {`c`}} {
+			for _, key := range spellings {
+				f.submitWithKey("block", key, http.StatusOK, uint64(index+1))
+			}
+		}
+		f.submitWithKey("block", `""`, http.StatusBadRequest, 0)
+	})
+}
+
+func TestStoredKeyThatIncludesItsQuotesStillMatches(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitWithKey("block", `"\"a\""`, http.StatusOK, 1) // stores the digest that commit af5d448 stored for "a"
+		f.submitWithKey("block", `"a"`, http.StatusOK, 1)
+	})
+}
+
 func TestUndeliveredReceiptSurvivesRestart(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.dropsBlocks.Store(true)

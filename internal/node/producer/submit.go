@@ -5,11 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 )
+
+// maxSquareHoldTime is how long a submission holds its extended square while it waits for the rate limit.
+const maxSquareHoldTime = time.Second
 
 // submitBlock receives a block and returns its header once it is certified. With
 // an error, the header is non-zero if a height was assigned.
@@ -20,9 +25,11 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		return header.Header{}, err
 	}
 	p.runtime.ObserveStage("submit", time.Since(start))
-	certifyCtx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
+	certifyCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	block, err := p.admitUpload(certifyCtx, received)
+	timeout := time.AfterFunc(p.options.CertifyTimeout, cancel)
+	defer timeout.Stop()
+	block, err := p.admitUpload(certifyCtx, received, timeout)
 	if err != nil {
 		return header.Header{}, p.addTimeoutCause(err)
 	}
@@ -67,30 +74,65 @@ func (p *producer) addTimeoutCause(err error) error {
 
 // admitUpload returns the pending block for received. It disperses the block
 // unless the submission repeats an earlier one.
-func (p *producer) admitUpload(ctx context.Context, received *upload) (*pendingBlock, error) {
+func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *time.Timer) (*pendingBlock, error) {
 	defer received.releaseResources()
-	weight := int64(getReservationSize(len(received.data)))
-	if err := p.extendingBytes.Acquire(ctx, weight); err != nil {
-		return nil, errQueued
+	defer p.releaseSquare(received)
+	if err := p.extendUpload(ctx, received); err != nil {
+		return nil, err
 	}
-	defer p.extendingBytes.Release(weight)
+	// A repeated submission must not queue behind those that wait for a height.
+	commitment := received.extended.Commitment()
+	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
+		return block, err
+	}
 
-	start := time.Now()
-	extended, err := square.Extend(received.data)
+	// Half of the timeout remains for dispersal and votes, however long the block's tokens take.
+	maxDelay := p.options.CertifyTimeout / 2
+	delay, err := p.pacer.enqueueBlock(commitment.BlockLength, maxDelay)
 	if err != nil {
 		return nil, err
 	}
-	defer extended.Release()
-	p.runtime.ObserveStage("extend", time.Since(start))
-	// A repeated submission must not queue behind those that wait for a height.
-	if block, err := p.pending.joinBlock(extended.Commitment(), received.key); block != nil || err != nil {
-		return block, err
+	dequeueBlock := sync.OnceFunc(func() { p.pacer.dequeueBlock(commitment.BlockLength) })
+	defer dequeueBlock()
+	if delay > maxDelay {
+		timeout.Reset(delay + maxDelay)
 	}
-	block, isNew, err := p.assignHeight(ctx, received, extended.Commitment())
+	if delay > maxSquareHoldTime {
+		p.releaseSquare(received)
+		timing.Sleep(ctx, delay-maxSquareHoldTime)
+		if err := p.extendUpload(ctx, received); err != nil {
+			return nil, err
+		}
+	}
+	block, isNew, err := p.assignHeight(ctx, received, commitment)
+	dequeueBlock()
 	if isNew {
-		p.sender.Disperse(block.header, extended, 0)
+		p.sender.Disperse(block.header, received.extended, 0)
 	}
 	return block, err
+}
+
+// extendUpload sets received.extended, within maxExtendingBytes, until releaseSquare.
+func (p *producer) extendUpload(ctx context.Context, received *upload) (err error) {
+	weight := int64(getReservationSize(len(received.data)))
+	if p.extendingBytes.Acquire(ctx, weight) != nil {
+		return errQueued
+	}
+	start := time.Now()
+	if received.extended, err = square.Extend(received.data); err != nil {
+		p.extendingBytes.Release(weight)
+		return err
+	}
+	p.runtime.ObserveStage("extend", time.Since(start))
+	return nil
+}
+
+func (p *producer) releaseSquare(received *upload) {
+	if received.extended != nil {
+		received.extended.Release()
+		received.extended = nil
+		p.extendingBytes.Release(int64(getReservationSize(len(received.data))))
+	}
 }
 
 // assignHeight binds received to the next height on disk and then signs it.
@@ -101,11 +143,6 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	}
 	syncDuration := time.Since(start)
 
-	// The other half of the timeout remains for dispersal and votes.
-	if err := p.pacer.enqueueBlock(commitment.BlockLength, p.options.CertifyTimeout/2); err != nil {
-		return nil, false, err
-	}
-	defer p.pacer.dequeueBlock(commitment.BlockLength)
 	if err := p.sequencer.Acquire(ctx, 1); err != nil {
 		return nil, false, errQueued
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 // uploadChunkSize is the unit in which received bytes are passed to the file writer.
@@ -33,7 +34,8 @@ type upload struct {
 	key         keyDigest
 	lease       *service.Lease
 	scratch     *bufferpool.Buffer
-	data        []byte // the received prefix of scratch
+	data        []byte         // the received prefix of scratch
+	extended    *square.Square // see extendUpload
 	path        string
 	isCommitted bool // whether a pendingBlock owns the file and the lease
 
