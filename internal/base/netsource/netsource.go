@@ -17,9 +17,12 @@ func FromAddress(address net.Addr) Source {
 	return Source{prefix}
 }
 
-// IsPublic is false for loopback, private and link-local addresses, from which
+// sharedAddressSpace (RFC 6598) is not routed on the Internet. Overlay networks and container clusters use it.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// IsPublic is false for loopback, private, shared and link-local addresses, from which
 // a reverse proxy connects on behalf of all its clients.
 func (s Source) IsPublic() bool {
 	address := s.prefix.Addr()
-	return address.IsGlobalUnicast() && !address.IsPrivate()
+	return address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddressSpace.Contains(address)
 }

@@ -108,5 +108,5 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
 	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{CountDrop: runtime.CountDrop})
-	return service.RunHTTPServer(ctx, service.NewServer(handler, runtime.Logger), listener)
+	return service.RunHTTPServer(ctx, runtime.NewServer(handler), listener)
 }

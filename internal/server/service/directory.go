@@ -89,8 +89,9 @@ func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
 	case actual.Version != expected.Version:
 		return fmt.Errorf("data directory %s has format version %d, expected %d", l.path, actual.Version, expected.Version)
 	case actual.NetworkID != expected.NetworkID:
-		return fmt.Errorf("data directory %s belongs to network %q (ID %.16s), not to network %q (ID %.16s)",
-			l.path, actual.NetworkName, actual.NetworkID, expected.NetworkName, expected.NetworkID)
+		return fmt.Errorf("data directory %s belongs to network %q (ID %s), not to network %q (ID %s); "+
+			"if it does belong to this network, %s is damaged: delete that file and start again",
+			l.path, actual.NetworkName, actual.NetworkID, expected.NetworkName, expected.NetworkID, l.getMarkerPath())
 	case actual.Owner != expected.Owner:
 		return fmt.Errorf("data directory %s belongs to node %s, not to node %s", l.path, actual.Owner, expected.Owner)
 	}

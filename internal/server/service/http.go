@@ -54,7 +54,7 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", address, err)
 	}
-	s.server = NewServer(s.Mux, slog.Default())
+	s.server = newCountingServer(s.Mux, slog.Default(), s.CountDrop)
 	s.Metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

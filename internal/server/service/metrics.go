@@ -3,6 +3,8 @@ package service
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 func registerDropCounter(registry *prometheus.Registry) *prometheus.CounterVec {
@@ -30,4 +32,15 @@ func registerMeshMetrics(registry *prometheus.Registry, mesh ManagedMesh) {
 		func() float64 { return float64(mesh.GetStatistics().MemberLinkCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_anonymous_links", Help: "Open links of anonymous readers."},
 		func() float64 { return float64(mesh.GetStatistics().AnonymousLinkCount) })
+}
+
+func registerQuorumMargins(registry *prometheus.Registry, network *roster.Network, mesh ManagedMesh) {
+	isReachable := func(node roster.NodeID) bool { return node == mesh.Self() || mesh.IsConnected(node) }
+	for role, quorum := range map[roster.Role]int{roster.RoleStorage: network.Quorum(), roster.RoleRelay: network.RelayQuorum()} {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name:        "dasnet_quorum_margin",
+			Help:        "Members of a role that this server reaches, including itself, minus the votes that a certificate needs.",
+			ConstLabels: prometheus.Labels{"quorum": role.String()},
+		}, func() float64 { return float64(network.CountNodes(role, isReachable) - quorum) })
+	}
 }

@@ -123,6 +123,7 @@ func (r *Runtime) acquireResources() (err error) {
 	r.Mesh = r.managedMesh
 	r.httpServer.checkRoster = func() error { return r.managedMesh.GetStatistics().RosterError }
 	registerMeshMetrics(r.Metrics, r.managedMesh)
+	registerQuorumMargins(r.Metrics, r.Network, r.managedMesh)
 	return nil
 }
 

@@ -28,12 +28,22 @@ type connKey struct{}
 // that a client can take before handler runs, answers 400 to a query that does not parse, and
 // logs no client address. Pass it to RunHTTPServer with the result of Listen.
 func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	waiting := newWaitingSet()
+	return newCountingServer(handler, logger, func(string) {})
+}
+
+// NewServer is the package's NewServer, with the runtime's logger and drop counter.
+func (r *Runtime) NewServer(handler http.Handler) *http.Server {
+	return newCountingServer(handler, r.Logger, r.CountDrop)
+}
+
+func newCountingServer(handler http.Handler, logger *slog.Logger, countDrop func(reason string)) *http.Server {
+	waiting := newWaitingSet(countDrop)
 	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connKey{}).(net.Conn)
 		waiting.beginRequest(conn)
 		defer waiting.endRequest(conn)
 		if _, err := decodeQuery(request); err != nil {
+			countDrop("malformed_query")
 			WriteError(writer, http.StatusBadRequest, err)
 			return
 		}

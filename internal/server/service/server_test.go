@@ -28,6 +28,7 @@ type memoryServer struct {
 	*transporttest.Listener
 	t         *testing.T
 	addresses chan string
+	drops     chan string // the reasons passed to countDrop
 }
 
 type addressedConn struct {
@@ -61,9 +62,10 @@ func upgradeOnRequest(writer http.ResponseWriter, request *http.Request) {
 
 func runServerTest(t *testing.T, maxConnectionCount int, test func(*testing.T, *memoryServer)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &memoryServer{Listener: transporttest.NewListener(), t: t, addresses: make(chan string, 4096)}
-		server := NewServer(http.HandlerFunc(upgradeOnRequest), slog.New(slog.DiscardHandler))
-		listener := newQuotaListener(s, maxConnectionCount, func(string) {})
+		s := &memoryServer{Listener: transporttest.NewListener(), t: t, addresses: make(chan string, 4096), drops: make(chan string, 4096)}
+		countDrop := func(reason string) { s.drops <- reason }
+		server := newCountingServer(http.HandlerFunc(upgradeOnRequest), slog.New(slog.DiscardHandler), countDrop)
+		listener := newQuotaListener(s, maxConnectionCount, countDrop)
 		result := make(chan error)
 		go func() { result <- RunHTTPServer(t.Context(), server, listener) }()
 		t.Cleanup(func() {
@@ -161,6 +163,22 @@ func TestBurstOfSlowHandshakesFromProxyLosesNone(t *testing.T) {
 	})
 }
 
+func TestProxyInSharedAddressSpaceHasNoQuota(t *testing.T) {
+	for address, expectedCount := range map[string]int{
+		"10.9.0.2": 300, "100.64.0.2": 300, "100.127.255.254": 300, "100.128.0.1": maxWaitingCountPerSource,
+	} {
+		runServerTest(t, 2048, func(t *testing.T, s *memoryServer) {
+			var connections []net.Conn
+			for range 300 {
+				connections = append(connections, s.sendText(address, ""))
+			}
+			if count := countOpenConnections(connections); count != expectedCount || count+len(s.drops) != len(connections) {
+				t.Errorf("%d connections from %s are open after %d counted drops, expected %d", count, address, len(s.drops), expectedCount)
+			}
+		})
+	}
+}
+
 func TestPublicAddressHoldsAtMostItsShareOfConnections(t *testing.T) {
 	const sourceQuota = 2 * minSourceConnectionCount
 	runServerTest(t, sourceQuota*sourceShareDivisor, func(_ *testing.T, s *memoryServer) {
@@ -178,13 +196,16 @@ func TestPublicAddressHoldsAtMostItsShareOfConnections(t *testing.T) {
 }
 
 func TestMalformedQueryIsRefusedOnEveryRoute(t *testing.T) {
-	runServerTest(t, 16, func(_ *testing.T, s *memoryServer) {
+	runServerTest(t, 16, func(t *testing.T, s *memoryServer) {
 		for query, expectedStatus := range map[string]int{
 			"header_hash=00;": http.StatusBadRequest,
 			"header_hash=%zz": http.StatusBadRequest,
 			"header_hash=00":  http.StatusOK,
 		} {
 			s.requireStatus(s.sendText("127.0.0.1", "GET /?"+query+" HTTP/1.1\r\nHost: test\r\n\r\n"), expectedStatus)
+		}
+		if len(s.drops) != 2 {
+			t.Errorf("%d drops were counted, expected 2", len(s.drops))
 		}
 	})
 }

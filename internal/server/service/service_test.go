@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -87,6 +88,9 @@ func TestOpenExplainsEachConfigurationError(t *testing.T) {
 			writeFile(t, filepath.Join(c.DataDirectory, "ledger"), "data of an unknown node")
 		}
 	}
+	damagedID := network.ID
+	damagedID[len(damagedID)-1]++
+	useDamagedMarker := useMarker(fmt.Sprintf(`{"version":1,"network_name":%q,"network_id":"%x","owner":"storage-0"}`, network.Name, damagedID))
 	for _, test := range []struct {
 		expected string
 		modify   func(*Config)
@@ -100,6 +104,8 @@ func TestOpenExplainsEachConfigurationError(t *testing.T) {
 		{"belongs to network", func(c *Config) { c.Network, c.Key = otherNetwork, otherKeys[firstStorageID] }},
 		{"belongs to node storage-0, not to node storage-1", func(c *Config) { c.Key = keys[roster.NodeID{Role: roster.RoleStorage, Index: 1}] }},
 		{"format version 2, expected 1", useMarker(`{"version": 2}`)},
+		{fmt.Sprintf("(ID %x), not to", damagedID), useDamagedMarker},
+		{markerFileName + " is damaged", useDamagedMarker},
 		{"is malformed", useMarker(`{`)},
 		{"delete that file and start again", useMarker(`{}`)},
 	} {
@@ -171,6 +177,7 @@ func TestRuntimeServesMeshHealthAndMetrics(t *testing.T) {
 	runtime.ObserveStage("verify", time.Second/4)
 	requireResponse(t, runtime, "/readyz", http.StatusOK)
 	requireResponse(t, runtime, "/metrics", http.StatusOK, "go_goroutines", "process_cpu_seconds_total",
+		`dasnet_quorum_margin{quorum="storage"} -3`, `dasnet_quorum_margin{quorum="relay"} -3`,
 		"\ndasnet_ready 1", `dasnet_dropped_total{reason="test"} 1`, "dasnet_mesh_anonymous_links 1", `dasnet_stage_seconds_sum{stage="verify"} 0.25`)
 }
 

@@ -25,6 +25,7 @@ const (
 // controlled by unauthenticated clients. Hijacked connections are not tracked.
 type waitingSet struct {
 	slotFreed chan struct{}
+	countDrop func(reason string)
 
 	mutex       sync.Mutex
 	connections map[net.Conn]*trackedConn
@@ -39,9 +40,10 @@ type trackedConn struct {
 	element      *list.Element // nil unless the connection is waiting
 }
 
-func newWaitingSet() *waitingSet {
+func newWaitingSet(countDrop func(reason string)) *waitingSet {
 	return &waitingSet{
 		slotFreed:   make(chan struct{}, 1),
+		countDrop:   countDrop,
 		connections: map[net.Conn]*trackedConn{},
 		sources:     sourceCounts{},
 	}
@@ -131,6 +133,7 @@ func (s *waitingSet) enqueueLocked(tracked *trackedConn) {
 
 func (s *waitingSet) evictLocked(tracked *trackedConn) {
 	s.dequeueLocked(tracked)
+	s.countDrop("connection_evicted")
 	_ = tracked.socket.Close()
 }
 
