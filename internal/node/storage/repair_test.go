@@ -58,6 +58,19 @@ func TestRunningNodeRepairsDamagedFiles(t *testing.T) {
 	})
 }
 
+func TestRepairResumesSoonAfterPeersReturnFromALongOutage(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		blocks, node := certifyOldBlocks(cluster), cluster.Storage[0]
+		cluster.StopNodes(slices.Concat(cluster.Storage[1:], cluster.Relays)...)
+		cluster.RemovePath(storage.ShardDirectoryName, node)
+		time.Sleep(11 * time.Minute)
+		cluster.StartNodes(cluster.Storage[1:4]...)
+		for _, block := range blocks {
+			cluster.WaitForCustody(block, node)
+		}
+	})
+}
+
 func TestExpiredBlocksArePrunedAndNotRepaired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := storagetest.NewCluster(t, 6)

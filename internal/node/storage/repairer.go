@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/square"
@@ -25,6 +26,8 @@ const (
 	// Above maxFetchedShardCount missing shards, the whole block is fetched once,
 	// because each shard that no peer holds costs a whole block by itself.
 	maxFetchedShardCount = 3
+	// A server that connects may hold the missing shards, so it resets the backoffs, at most this often.
+	backoffResetInterval = 30 * time.Second
 )
 
 // repairer fetches the custody shards that the repair queue names.
@@ -34,6 +37,12 @@ type repairer struct {
 }
 
 func newRepairer(n *node, bytesPerSecond int) *repairer {
+	resetLimit := rate.Sometimes{Interval: backoffResetInterval}
+	n.runtime.Mesh.OnLinkChange(func(peer roster.NodeID, isConnected bool) {
+		if isConnected && peer.Role != roster.RoleProducer {
+			resetLimit.Do(n.repairs.resetBackoffs)
+		}
+	})
 	return &repairer{node: n, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), square.MaxBlockLength)}
 }
 

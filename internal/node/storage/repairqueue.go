@@ -119,6 +119,17 @@ func (q *repairQueue) finishTask(key shardstore.Key, hasSucceeded bool) {
 	}
 }
 
+// resetBackoffs retries every failed task after repairDelay.
+func (q *repairQueue) resetBackoffs() {
+	q.lock.Lock()
+	defer q.lock.Unlock()
+	for _, task := range q.tasks {
+		if task.failureCount > 0 {
+			task.backoff = backoff{dueTime: time.Now().Add(repairDelay)}
+		}
+	}
+}
+
 func (q *repairQueue) countBacklog() int {
 	q.lock.Lock()
 	defer q.lock.Unlock()

@@ -29,4 +29,22 @@ func (r *Replica) registerMetrics() {
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "dasnet_ledger_joint_head", Help: "Highest height with a joint certificate."},
 		func() float64 { return float64(r.ledger.JointHead()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "dasnet_blocks_without_joint_certificate",
+		Help: "Blocks of the newest 1,024 heights that have only a storage certificate.",
+	}, r.countBlocksWithoutJointCertificate)
+	for _, reason := range []string{"block_rate_limit", "header_rate_limit"} {
+		r.runtime.InitializeDropCount(reason)
+	}
+}
+
+func (r *Replica) countBlocksWithoutJointCertificate() (count float64) {
+	const heightCount = 1024
+	head := r.ledger.Head()
+	for _, summary := range r.ledger.ListSummaries(head-min(head, heightCount)+1, head, maxInventoryCount) {
+		if summary.Flags.NeedsJointCertificate() {
+			count++
+		}
+	}
+	return count
 }

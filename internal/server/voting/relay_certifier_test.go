@@ -209,6 +209,20 @@ func TestReturningRelaysFetchAndCertifyMissedBlocks(t *testing.T) {
 	})
 }
 
+func TestRelaysThatAllMissedManyBlocksRepairSixPerSecond(t *testing.T) {
+	runRelayTest(t, 0, func(t *testing.T, c *relayCluster) {
+		const metric = "dasnet_blocks_without_joint_certificate"
+		_, heights := c.certifyBlocks(48)
+		countBefore := c.SumMetric(metric, c.Storage[0])
+		c.startRelays(c.Relays...)
+		time.Sleep(8 * time.Second)
+		c.expectJointHeights(c.Relays, heights...)
+		if countAfter := c.SumMetric(metric, c.Relays[0]); countBefore != len(heights) || countAfter != 0 {
+			t.Errorf("%s was %d and is %d, expected %d and 0", metric, countBefore, countAfter, len(heights))
+		}
+	})
+}
+
 func TestRepairIsRateLimitedAndStartsAtTheHead(t *testing.T) {
 	runRelayTest(t, 0, func(t *testing.T, c *relayCluster) {
 		c.StartNodes(c.Relays...) // These relays verify blocks and never vote, as before the upgrade.

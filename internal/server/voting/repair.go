@@ -22,10 +22,8 @@ const (
 	// each repair costs every relay a signature and a pairing check.
 	networkRepairsPerSecond = 16
 	// repairBytesPerSecond bounds the block data that one relay fetches in order to vote.
-	repairBytesPerSecond = 2 << 20
+	repairBytesPerSecond = 16 << 20
 	voteRequestTimeout   = 2 * time.Second
-	// aggregationDelay lets Run aggregate requested votes before their insufficiency causes a fetch.
-	aggregationDelay = 100 * time.Millisecond
 	// voteRequestBurst lets the requests of one relay arrive together after a network delay.
 	voteRequestBurst = 4
 )
@@ -54,62 +52,56 @@ func newRepairer(certifier *RelayCertifier) *repairer {
 	return r
 }
 
+// run fetches blocks and collects votes independently, because most relays must fetch
+// each block that they all missed, whereas one of them suffices to collect its votes.
 func (r *repairer) run(ctx context.Context) {
 	if !timing.WaitForSignal(ctx, r.replica.Ready()) {
 		return
 	}
-	records := r.replica.Ledger()
-	scan := repairScan{ledger: records}
-	for {
-		// A height certified during the delay is left to the votes that are in transit.
-		head := records.Head()
-		// The random delay makes relays select different blocks.
-		if !timing.Sleep(ctx, r.meanInterval/2+rand.N(r.meanInterval)) {
-			return
+	var fetcher sync.WaitGroup
+	defer fetcher.Wait()
+	fetcher.Go(func() { r.runScan(ctx, repairScan{ledger: r.replica.Ledger()}, r.fetchBlock) })
+	r.runScan(ctx, repairScan{ledger: r.replica.Ledger(), isVerified: true}, r.collectVotes)
+}
+
+// runScan passes each record of scan to repairRecord, which returns the delay before the next one.
+func (r *repairer) runScan(ctx context.Context, scan repairScan, repairRecord func(context.Context, ledger.Record) time.Duration) {
+	// A height certified since the previous step is left to the rows and votes that are in transit.
+	head, delay := scan.ledger.Head(), r.drawDelay()
+	for timing.Sleep(ctx, delay) {
+		delay = r.drawDelay()
+		if r.isQuorumConnected() {
+			if record, found := scan.findNextRecord(head); found {
+				delay = repairRecord(ctx, record)
+			}
 		}
-		if !r.isQuorumConnected() {
-			continue
-		}
-		if record, found := scan.findNextRecord(head); found {
-			r.repairRecord(ctx, record)
-		}
+		head = scan.ledger.Head()
 	}
 }
+
+// drawDelay is random, so that relays collect the votes of different blocks.
+func (r *repairer) drawDelay() time.Duration { return r.meanInterval/2 + rand.N(r.meanInterval) }
 
 func (r *repairer) isQuorumConnected() bool {
-	connectedCount := 1
-	for _, peer := range r.peers {
-		if r.runtime.Mesh.IsConnected(peer) {
-			connectedCount++
-		}
-	}
-	return connectedCount >= r.runtime.Network.RelayQuorum()
+	isReachable := func(node roster.NodeID) bool { return node == r.runtime.Self || r.runtime.Mesh.IsConnected(node) }
+	return r.runtime.Network.CheckRelayQuorum(isReachable) == nil
 }
 
-// repairRecord fetches the block only if the relays that have verified it are not a quorum.
-func (r *repairer) repairRecord(ctx context.Context, record ledger.Record) {
-	hash := record.Header.Hash()
-	if record.Verified {
-		r.addOwnVote(hash)
-	}
-	r.requestVotes(ctx, hash)
-	r.votes.scheduleTally(hash) // Votes that were already recorded do not schedule it.
-	if record.Verified || !timing.Sleep(ctx, aggregationDelay) {
-		return
-	}
-	if current, _ := r.replica.Ledger().Get(hash); current.JointCertificate != nil {
-		return
-	}
+func (r *repairer) fetchBlock(ctx context.Context, record ledger.Record) (delay time.Duration) {
+	delay = time.Second / networkRepairsPerSecond
 	if err := r.replica.FetchBlock(ctx, record.Header); err != nil {
 		r.runtime.CountDrop("relay_vote_block_unavailable")
-	} else {
-		r.addOwnVote(hash)
+		delay = r.drawDelay()
 	}
-	timing.Sleep(ctx, time.Duration(record.Header.Commitment.BlockLength)*time.Second/repairBytesPerSecond)
+	return max(delay, time.Duration(record.Header.Commitment.BlockLength)*time.Second/repairBytesPerSecond)
 }
 
-func (r *repairer) addOwnVote(hash header.Hash) {
+func (r *repairer) collectVotes(ctx context.Context, record ledger.Record) (delay time.Duration) {
+	hash := record.Header.Hash()
 	r.votes.addVote(r.runtime.Self.Index, r.signVote(hash))
+	r.requestVotes(ctx, hash)
+	r.votes.scheduleTally(hash) // Votes that were already recorded do not schedule it.
+	return r.drawDelay()
 }
 
 // requestVotes records the votes of the other relays that have verified the block.

@@ -16,6 +16,8 @@ const scanPageHeightCount = 1024
 // It returns to the head whenever a new height needs one.
 type repairScan struct {
 	ledger *ledger.Ledger
+	// isVerified selects the blocks that this relay has verified, or else the others.
+	isVerified bool
 	// previousHead is the head argument of the previous call of findNextRecord.
 	previousHead uint64
 	// nextHeight is the last height of the next page, or 0 if that page ends at the head.
@@ -36,7 +38,7 @@ func (s *repairScan) findNextRecord(head uint64) (ledger.Record, bool) {
 	}
 	for index, hash := range slices.Backward(s.page) {
 		s.page = s.page[:index]
-		if record, found := s.ledger.Get(hash); found && needsJointCertificate(record.Flags()) {
+		if record, found := s.ledger.Get(hash); found && s.isSelected(record.Flags()) {
 			return record, true
 		}
 	}
@@ -51,13 +53,13 @@ func (s *repairScan) loadPage(lastHeight uint64) {
 
 func (s *repairScan) listIncompleteHeaders(firstHeight, lastHeight uint64) (hashes []header.Hash) {
 	for _, summary := range s.ledger.ListSummaries(firstHeight, lastHeight, math.MaxInt) {
-		if needsJointCertificate(summary.Flags) {
+		if s.isSelected(summary.Flags) {
 			hashes = append(hashes, summary.Hash)
 		}
 	}
 	return hashes
 }
 
-func needsJointCertificate(flags ledger.Flags) bool {
-	return flags.Has(ledger.FlagCertified) && !flags.Has(ledger.FlagJointCertified|ledger.FlagRejected)
+func (s *repairScan) isSelected(flags ledger.Flags) bool {
+	return flags.NeedsJointCertificate() && flags.Has(ledger.FlagVerified) == s.isVerified
 }

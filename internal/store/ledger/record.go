@@ -193,3 +193,8 @@ func decodeEnvelope(value []byte) ([]byte, error) {
 	}
 	return body, nil
 }
+
+// NeedsJointCertificate reports whether a header has a storage certificate, but neither a joint certificate nor a fraud proof.
+func (f Flags) NeedsJointCertificate() bool {
+	return f.Has(FlagCertified) && !f.Has(FlagJointCertified|FlagRejected)
+}
