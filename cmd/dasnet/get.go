@@ -20,6 +20,7 @@ import (
 
 type getFlags struct {
 	networkFile, output string
+	proofFile           string
 	height, headerHash  string
 	offset, length      tomlfile.Size
 	hasLength           bool
@@ -36,23 +37,30 @@ func newGetCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.hasLength = command.Flags().Changed("length")
+			if options.output == options.proofFile {
+				return errors.New("--output and --proof must not be equal or both empty")
+			}
 			ctx, cancel := applyTimeoutFlag(command.Context(), options.timeout)
 			defer cancel()
-			data, err := options.readData(ctx, progress.NewLine(command.ErrOrStderr()))
+			data, proof, err := options.readData(ctx, progress.NewLine(command.ErrOrStderr()))
 			if errors.Is(err, context.DeadlineExceeded) {
 				return fmt.Errorf("read did not finish within --timeout %s: %w", options.timeout, err)
 			}
 			if err != nil {
 				return err
 			}
-			return options.writeOutput(data, command.OutOrStdout())
+			if err := writeOutput(options.proofFile, proof, command.OutOrStdout()); err != nil {
+				return err
+			}
+			return writeOutput(options.output, data, command.OutOrStdout())
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.networkFile, "network", "", "network `FILE` (required)")
 	flags.StringVar(&options.height, "height", "", "height `H` of the block")
 	flags.StringVar(&options.headerHash, "header-hash", "", "select the block by its header `HASH` instead of its height")
-	flags.StringVarP(&options.output, "output", "o", "", "output `FILE`, or - for standard output (required)")
+	flags.StringVarP(&options.output, "output", "o", "", "output `FILE`, or - for standard output (required without --proof)")
+	flags.StringVar(&options.proofFile, "proof", "", "`FILE` for a proof of the range, which \"dasnet verify\" checks offline")
 	flags.Var(&options.offset, "offset", "offset of the range in `BYTES`, such as 4096 or 64KiB")
 	flags.Var(&options.length, "length", "length of the range in `BYTES`")
 	flags.Lookup("length").DefValue = "to the end of the block"
@@ -60,35 +68,45 @@ func newGetCommand() *cobra.Command {
 		"limit for the whole read; with 0 it continues while data arrives")
 	command.MarkFlagsOneRequired("height", "header-hash")
 	command.MarkFlagsMutuallyExclusive("height", "header-hash")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("network"), command.MarkFlagRequired("output")))
+	command.MarkFlagsOneRequired("output", "proof")
+	cobra.CheckErr(command.MarkFlagRequired("network"))
 	return command
 }
 
-func (f getFlags) readData(ctx context.Context, line *progress.Line) ([]byte, error) {
+func (f getFlags) readData(ctx context.Context, line *progress.Line) (data, proof []byte, err error) {
 	defer line.Clear()
 	network, err := client.LoadNetwork(f.networkFile)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reader := client.NewReader(network, client.ReaderOptions{})
 	defer reader.Close()
 	line.SetText("looking up the header")
 	certified, err := f.findHeader(ctx, reader)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	line.SetText("height %d: downloading", certified.Header.Height)
 	ctx = client.WithProgress(ctx, func(verifiedCount, requiredCount int) {
 		line.SetText("height %d: verified %d of %d shards", certified.Header.Height, verifiedCount, requiredCount)
 	})
-	if f.offset == 0 && !f.hasLength {
-		return reader.ReadBlock(ctx, certified.Header)
-	}
 	offset, length := int(f.offset), int(f.length)
 	if !f.hasLength {
 		length = max(0, certified.Header.Commitment.BlockLength-offset)
 	}
-	return reader.ReadRange(ctx, certified.Header, offset, length)
+	switch {
+	case f.proofFile != "":
+		if proof, err = reader.ProveRange(ctx, certified, offset, length); err != nil {
+			return nil, nil, err
+		}
+		proven, err := client.VerifyRangeProof(network, proof)
+		return proven.Data, proof, err
+	case f.offset == 0 && !f.hasLength:
+		data, err = reader.ReadBlock(ctx, certified.Header)
+	default:
+		data, err = reader.ReadRange(ctx, certified.Header, offset, length)
+	}
+	return data, nil, err
 }
 
 func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client.CertifiedHeader, error) {
@@ -108,20 +126,23 @@ func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client
 }
 
 // writeOutput replaces a regular file atomically and keeps its permissions. It
-// writes through a symbolic link, device or pipe instead of replacing it.
-func (f getFlags) writeOutput(data []byte, standardOutput io.Writer) error {
-	if f.output == "-" {
+// writes through a symbolic link, device or pipe instead of replacing it. An empty path discards data.
+func writeOutput(path string, data []byte, standardOutput io.Writer) error {
+	if path == "" {
+		return nil
+	}
+	if path == "-" {
 		_, err := standardOutput.Write(data)
 		return err
 	}
-	info, err := os.Stat(f.output)
+	info, err := os.Stat(path)
 	if err != nil {
-		return atomicfile.Write(f.output, data, 0o644)
+		return atomicfile.Write(path, data, 0o644)
 	}
 	if !info.Mode().IsRegular() {
-		return os.WriteFile(f.output, data, 0o644)
+		return os.WriteFile(path, data, 0o644)
 	}
-	target, err := filepath.EvalSymlinks(f.output)
+	target, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}

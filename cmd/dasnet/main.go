@@ -33,7 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newProducerCommand(), newStorageCommand(), newRelayCommand(), newLightCommand())
 
 	// Clients.
-	root.AddCommand(newSubmitCommand(), newGetCommand(), newGatewayCommand())
+	root.AddCommand(newSubmitCommand(), newGetCommand(), newVerifyCommand(), newGatewayCommand())
 
 	// Operator tools.
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())

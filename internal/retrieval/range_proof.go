@@ -1,6 +1,7 @@
 package retrieval
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -28,6 +29,18 @@ func (c cellRange) split(groupSize int) iter.Seq2[int, cellRange] {
 	}
 }
 
+var errEmptyRange = errors.New("range has length 0")
+
+func findCoveringCells(g square.Geometry, offset, length int) (cellRange, error) {
+	if offset < 0 || length < 0 || length > g.BlockLength-offset {
+		return cellRange{}, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", offset, length, g.BlockLength)
+	}
+	if length == 0 {
+		return cellRange{}, errEmptyRange
+	}
+	return cellRange{offset / g.CellSize, (offset+length-1)/g.CellSize + 1}, nil
+}
+
 func countDataCellsPerShard(g square.Geometry) int { return g.RowsPerShard() * g.K }
 
 // getTreeDepth returns the number of levels from a cell up to the RowRoot.
@@ -52,15 +65,21 @@ func (s server) proveCells(h header.Header, roots *square.RootList, cells cellRa
 	if err != nil {
 		return nil, err
 	}
+	return appendProvenCells(nil, g, roots, cells, halfRows)
+}
+
+// appendProvenCells takes a range within one shard, and the left halves of the rows that it touches.
+func appendProvenCells(dst []byte, g square.Geometry, roots *square.RootList, cells cellRange, halfRows []byte) (_ []byte, err error) {
+	firstRow, shardIndex := cells.start/g.K, cells.start/countDataCellsPerShard(g)
 	prover := rowProver{g, roots, shardIndex, roots.ShardRoots().ComputeShardPath(shardIndex)}
-	reply := make([]byte, 0, getMaxProvenSize(g, cells))
+	dst = slices.Grow(dst, getMaxProvenSize(g, cells))
 	for row, segment := range cells.split(g.K) {
 		halfRow := halfRows[(row-firstRow)*g.HalfRowSize():][:g.HalfRowSize()]
-		if reply, err = prover.appendSegment(reply, halfRow, row, segment.start%g.K, (segment.end-1)%g.K); err != nil {
+		if dst, err = prover.appendSegment(dst, halfRow, row, segment.start%g.K, (segment.end-1)%g.K); err != nil {
 			return nil, err
 		}
 	}
-	return reply, nil
+	return dst, nil
 }
 
 // rowProver proves segments of the rows of one shard.
@@ -99,7 +118,21 @@ func (p rowProver) appendSegment(dst, halfRow []byte, row, firstColumn, lastColu
 	return dst, nil
 }
 
-// verifyCells checks a reply of proveCells against the commitment and the
+// VerifyProvenRange checks the result of Fetcher.FetchProvenRange and returns the range's bytes.
+func VerifyProvenRange(commitment square.Commitment, offset, length int, proven []byte) ([]byte, error) {
+	g := commitment.Geometry()
+	cells, err := findCoveringCells(g, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	data, err := verifyCells(commitment, cells, proven)
+	if err != nil {
+		return nil, err
+	}
+	return data[offset%g.CellSize:][:length:length], nil
+}
+
+// verifyCells checks consecutive replies of proveCells against the commitment and the
 // requested range, and returns the cells' bytes.
 func verifyCells(commitment square.Commitment, cells cellRange, reply []byte) ([]byte, error) {
 	g := commitment.Geometry()

@@ -149,51 +149,68 @@ func (f *Fetcher) FetchShard(ctx context.Context, h header.Header, shardIndex in
 	return decoded.RootList(), decoded.AppendShard(nil, shardIndex), nil
 }
 
-// FetchRange returns length bytes of the block from offset, verified by Merkle
-// range proofs. It downloads the whole block only if no server has one of the
-// shards that contain the range.
+// FetchRange returns length bytes of the block from offset, verified by Merkle range proofs.
 func (f *Fetcher) FetchRange(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
-	if offset < 0 || length < 0 || length > h.Commitment.BlockLength-offset {
-		return nil, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", offset, length, h.Commitment.BlockLength)
-	}
-	if length == 0 {
+	proven, err := f.FetchProvenRange(ctx, h, offset, length)
+	switch {
+	case errors.Is(err, errEmptyRange):
 		return []byte{}, nil
-	}
-	cellSize := h.Commitment.Geometry().CellSize
-	data, err := f.fetchCells(ctx, h, cellRange{offset / cellSize, (offset+length-1)/cellSize + 1})
-	if err == nil {
-		return data[offset%cellSize:][:length:length], nil
-	}
-	if !errors.Is(err, ErrUnavailable) {
+	case err != nil:
 		return nil, err
 	}
-	block, err := f.FetchBlock(ctx, h)
+	return VerifyProvenRange(h.Commitment, offset, length, proven)
+}
+
+// FetchProvenRange returns the cells that cover a byte range, with proofs that VerifyProvenRange
+// accepts. It downloads the whole block only if no server has one of the shards that contain them.
+func (f *Fetcher) FetchProvenRange(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
+	geometry := h.Commitment.Geometry()
+	cells, err := findCoveringCells(geometry, offset, length)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Clone(block[offset : offset+length]), nil
+	if proven, err := f.fetchProvenCells(ctx, h, cells); !errors.Is(err, ErrUnavailable) {
+		return proven, err
+	}
+	decoded, err := f.FetchSquare(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	defer decoded.Release()
+	var proven []byte
+	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
+		firstRow := part.start / geometry.K % geometry.RowsPerShard()
+		halfRows := decoded.AppendShard(nil, shardIndex)[firstRow*geometry.HalfRowSize():]
+		if proven, err = appendProvenCells(proven, geometry, decoded.RootList(), part, halfRows); err != nil {
+			return nil, err
+		}
+	}
+	return proven, nil
 }
 
-func (f *Fetcher) fetchCells(ctx context.Context, h header.Header, cells cellRange) ([]byte, error) {
+func (f *Fetcher) fetchProvenCells(ctx context.Context, h header.Header, cells cellRange) ([]byte, error) {
 	geometry := h.Commitment.Geometry()
 	job := shardJob{hash: h.Hash()}
 	var parts [square.RequiredShardCount]cellRange
+	var replies [square.RequiredShardCount][]byte
 	var stored [square.RequiredShardCount]sync.Once
 	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
 		parts[shardIndex] = part
 		job.usableShards |= 1 << shardIndex
 		job.requiredCount++
 	}
-	data := make([]byte, (cells.end-cells.start)*geometry.CellSize)
 	job.buildRequest = func(shardIndex int) (request, int) {
 		return request{kind: KindReadCells, hash: job.hash, cells: parts[shardIndex]}, getMaxProvenSize(geometry, parts[shardIndex])
 	}
 	job.acceptReply = func(shardIndex int, reply []byte) error {
-		verified, err := verifyCells(h.Commitment, parts[shardIndex], reply)
+		_, err := verifyCells(h.Commitment, parts[shardIndex], reply)
 		if err == nil {
-			stored[shardIndex].Do(func() { copy(data[(parts[shardIndex].start-cells.start)*geometry.CellSize:], verified) })
+			stored[shardIndex].Do(func() { replies[shardIndex] = reply })
 		}
 		return err
 	}
-	return data, f.runShardJob(withReadActivity(ctx), job)
+	if err := f.runShardJob(withReadActivity(ctx), job); err != nil {
+		return nil, err
+	}
+	return slices.Concat(replies[:]...), nil
 }

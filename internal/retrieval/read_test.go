@@ -104,14 +104,16 @@ func TestReadsAreUnavailableWhenEveryStorageNodeFails(t *testing.T) {
 
 func TestMissingShardIsRegenerated(t *testing.T) {
 	cluster := retrievaltest.NewCluster(t, 6)
-	data := retrievaltest.GenerateData(4, 10_000)
-	signed := cluster.AddBlock(1, data)
+	data, largeData := retrievaltest.GenerateData(4, 10_000), retrievaltest.GenerateData(4, 1<<20)
+	signed, largeHeader := cluster.AddBlock(1, data), cluster.AddBlock(2, largeData)
 	for _, fault := range []retrievaltest.Fault{retrievaltest.FaultNone, retrievaltest.FaultCrashed, retrievaltest.FaultCorrupt} {
 		cluster.SetFault(fault, listCustodians(cluster, 0)...)
 		_, shard, err := cluster.NewFetcher().FetchShard(t.Context(), signed, 0)
 		requireData(t, shard, err, cluster.ExtendData(data).AppendShard(nil, 0))
 		actual, err := cluster.NewFetcher().FetchRange(t.Context(), signed, 3, 40)
 		requireData(t, actual, err, data[3:43])
+		actual, err = cluster.NewFetcher().FetchRange(t.Context(), largeHeader, 50_000, 100_000)
+		requireData(t, actual, err, largeData[50_000:150_000])
 	}
 }
 

@@ -106,6 +106,9 @@ func TestSubmittedFileIsAvailableAndOutlivesProducer(t *testing.T) {
 		}
 	}
 
+	proofPath := filepath.Join(t.TempDir(), "proof")
+	network.requireGetOutput(receipt.Height, content[65_000:][:1024], "--offset", "65000", "--length", "1KiB", "--proof", proofPath)
+
 	existingPath := writeTestFile(t, "output", "previous")
 	requireFailedGet := func(height uint64, expectedError string, flags ...string) {
 		if output := network.startGetCommand(height, existingPath, flags...).requireExitCode(1); !strings.Contains(output, expectedError) {
@@ -117,6 +120,9 @@ func TestSubmittedFileIsAvailableAndOutlivesProducer(t *testing.T) {
 	requireFailedGet(99, "does not exist")
 	network.killNodes(slices.Concat(network.listNodes("relay"), storage[len(storage)/3:])...)
 	requireFailedGet(receipt.Height, "currently unavailable")
+	for expectedExitCode, data := range []string{content[65_000:][:1024], content[65_001:][:1024]} {
+		startDasnet(t, "verify", "--network", network.getNetworkPath(), "--data", writeTestFile(t, "data", data), proofPath).requireExitCode(expectedExitCode)
+	}
 	if statusCode := fetchStatusCode(commitmentURL); statusCode != http.StatusServiceUnavailable {
 		t.Errorf("during the outage the gateway answered %d, expected 503", statusCode)
 	}
