@@ -27,7 +27,7 @@ func newNetworkCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newNetworkCreateCommand(), newNetworkUpgradeCommand(), newNetworkShowCommand(),
-		newNetworkVerifyCommand(), newNetworkMemberCommand())
+		newNetworkVerifyCommand(), newNetworkMemberCommand(), newNetworkExportRosterCommand())
 	return command
 }
 

@@ -39,6 +39,11 @@ func TestOPStackClient(t *testing.T) {
 	for name, address := range map[string]string{"Gateway": gatewayAddress, "Producer": network.getProducerAddress()} {
 		t.Run("DerivationPassesInvalidCommitmentsAt"+name, func(t *testing.T) { checkInvalidCommitments(t, producer, address) })
 	}
+	t.Run("DerivationDropsAnOversizedFrame", func(t *testing.T) {
+		largest := generateData(maxFrameLength)
+		inbox := batchInbox{submitFrame(t, producer, generateData(maxFrameLength+1)), submitFrame(t, producer, largest)}
+		requireFrames(t, gatewayAddress, inbox, largest)
+	})
 	storage := network.listNodes("storage")
 	t.Run("GatewayReadsWithoutProducerAndOneThirdOfStorage", func(t *testing.T) {
 		killNodes(t, append(network.listNodes("producer"), storage[:len(storage)/3]...))

@@ -33,6 +33,9 @@ const (
 	relaySignersOffset   = storageSignersOffset + 1
 )
 
+// maxFrameLength is the limit that docs/op-stack.md states.
+const maxFrameLength = 1_000_000
+
 var discardLogger = log.NewLogger(log.DiscardHandler())
 
 func newClient(address string) *altda.DAClient {

@@ -1,15 +1,12 @@
 package header_test
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"encoding/hex"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/baltra/dasnet/internal/base/wire/wiretest"
-	"github.com/baltra/dasnet/internal/crypto/bls"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -24,28 +21,9 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
-// newVectorNetwork returns a network whose producer has a zero Ed25519 seed, and
-// in which the BLS secrets of storage node i and relay i are 32 bytes of value i+1 and i+7.
-func newVectorNetwork(t *testing.T) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
-	random, keys := rostertest.NewNetwork(t, 6, 6)
-	producerKey := keys[roster.NodeID{Role: roster.RoleProducer}]
-	producerKey.Identity = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	members := []roster.Member{producerKey.NewMember(random.Producer.Address, "")}
-	for position, id := range random.ListNodes(roster.RoleStorage, roster.RoleRelay) {
-		var err error
-		keys[id].BLS, err = bls.DecodePrivateKey(bytes.Repeat([]byte{byte(position + 1)}, bls.PrivateKeySize))
-		requireSuccess(t, err)
-		member, _ := random.GetMember(id)
-		members = append(members, keys[id].NewMember(member.Address, member.LightURL))
-	}
-	network, err := roster.NewNetwork(roster.Parameters{Name: "vectors"}, members)
-	requireSuccess(t, err)
-	return network, keys
-}
-
 func newVectorFixture(t *testing.T) *fixture {
 	f := new(fixture)
-	f.network, f.keys = newVectorNetwork(t)
+	f.network, f.keys = rostertest.NewVectorNetwork(t)
 	extended, err := square.Extend([]byte{0})
 	requireSuccess(t, err)
 	f.header = header.Sign(f.network, f.keys[roster.NodeID{Role: roster.RoleProducer}], 7, extended.Commitment())
