@@ -31,8 +31,10 @@ type (
 	Hash = header.Hash
 	// Status is StatusUnknown, StatusAvailable or StatusRejected.
 	Status = sampler.Status
-	// Verdict is the answer about one block: Height, HeaderHash, Status and Reason.
+	// Verdict is the answer about one block: Height, HeaderHash, Status, Reason and Evidence.
 	Verdict = sampler.Verdict
+	// Evidence is what a rejection rests on: EvidenceFraudProof or EvidenceCertificate. It is empty for other verdicts.
+	Evidence = sampler.Evidence
 )
 
 const (
@@ -40,8 +42,13 @@ const (
 	StatusUnknown = sampler.StatusUnknown
 	// StatusAvailable means that honest nodes can rebuild the block.
 	StatusAvailable = sampler.StatusAvailable
-	// StatusRejected means that a fraud proof shows the block to be encoded incorrectly.
+	// StatusRejected means that the block is encoded incorrectly. Verdict.Evidence says how the node knows.
 	StatusRejected = sampler.StatusRejected
+
+	// EvidenceFraudProof means that the node verified a fraud proof itself.
+	EvidenceFraudProof = sampler.EvidenceFraudProof
+	// EvidenceCertificate means that two thirds of the storage nodes and half of the relays signed a rejection.
+	EvidenceCertificate = sampler.EvidenceCertificate
 
 	// DefaultRetention is the default of Config.Retention.
 	DefaultRetention = time.Hour

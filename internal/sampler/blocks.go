@@ -40,6 +40,8 @@ type block struct {
 	status           Status
 	isFirstAvailable bool
 	storedCellCount  int // -1 until a record is stored.
+	// isRejectionCertified is set if a certificate, and not a fraud proof, rejected the block.
+	isRejectionCertified bool
 	// sampling is nil once the status is final, and until a stored block is announced again.
 	*sampling
 }

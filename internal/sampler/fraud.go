@@ -33,6 +33,8 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 		}
 	case *lightproto.FraudPart:
 		err = c.proofs.addPart(s.now, typed.Data, s.handleFraud)
+	case *lightproto.Rejection:
+		err = s.handleRejection(typed)
 	}
 	if err != nil {
 		if s.forgedAt == nil {
@@ -51,7 +53,7 @@ func (s *Sampler) requestFraudProofs() {
 		if request != nil {
 			s.sendMessage(c, request)
 		}
-		s.requestProofAt = selectEarlierDeadline(s.requestProofAt, dueAt)
+		s.requestProofAt = selectEarlierTime(s.requestProofAt, dueAt)
 	}
 }
 
@@ -74,16 +76,39 @@ func (s *Sampler) handleFraud(fraud lightproto.Fraud) error {
 	if err := square.VerifyFraudProof(fraud.Header.Commitment, fraud.Proof); err != nil {
 		return fmt.Errorf("fraud proof at height %d: %w", height, err)
 	}
+	s.rejectHeader(fraud.Header, EvidenceFraudProof)
+	return nil
+}
+
+// handleRejection never overturns "available", which rests on the same quorums and on the node's own samples.
+func (s *Sampler) handleRejection(rejection *lightproto.Rejection) error {
+	hash, height := rejection.Header.Hash(), rejection.Header.Height
+	if b := s.blocks[hash]; !s.canReject(height, hash) || (b != nil && b.status == StatusAvailable) {
+		return nil
+	}
+	if err := rejection.Header.Verify(s.Network); err != nil {
+		return err
+	}
+	if err := rejection.Certificate.Verify(s.Network, hash); err != nil {
+		return fmt.Errorf("rejection at height %d: %w", height, err)
+	}
+	s.rejectHeader(rejection.Header, EvidenceCertificate)
+	return nil
+}
+
+// rejectHeader is the only source of StatusRejected.
+func (s *Sampler) rejectHeader(rejected header.Header, verified Evidence) {
+	hash := rejected.Hash()
 	b := s.blocks[hash]
 	if b == nil {
-		b = s.addBlock(hash, height)
+		b = s.addBlock(hash, rejected.Height)
 	}
 	if b.sampling == nil {
-		b.sampling = &sampling{header: fraud.Header}
+		b.sampling = &sampling{header: rejected}
 	}
+	b.isRejectionCertified = verified == EvidenceCertificate
 	s.finishBlock(b, StatusRejected)
 	s.cancelProof(hash)
-	return nil
 }
 
 func (s *Sampler) cancelProof(hash header.Hash) {

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 // journal/fraud-proofs-once.md derives these values.
@@ -17,9 +18,13 @@ const (
 	maxProofOfferCount = 2 * header.HeightWindow
 	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
 	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
+	// certificateTimeout precedes that span for a large proof, which a rejection certificate usually makes unnecessary.
+	certificateTimeout = 2500 * time.Millisecond
 	// A hedged transfer gives another one yieldFactor times its own expected duration to finish,
 	// and waits at most maxYieldFactor times that duration in all.
 	yieldFactor, maxYieldFactor = 3, 6
+	// proofProbeInterval separates the measurements of a waiting transfer, so that its wait ends soon after an overload.
+	proofProbeInterval = time.Second
 )
 
 // proofOffer is a relay's unverified claim to have a fraud proof.
@@ -33,14 +38,19 @@ type proofOffer struct {
 // after half of the span, after two thirds, and so on.
 func (o proofOffer) getDueTime(transferCount int) time.Time {
 	span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
-	return o.noticedAt.Add(span - span/time.Duration(transferCount+1))
+	delay := span - span/time.Duration(transferCount+1)
+	if !square.IsCompactProofSize(o.proofSize) {
+		delay += certificateTimeout
+	}
+	return o.noticedAt.Add(delay)
 }
 
 // proofTransfer is the download of one proof from one relay.
 type proofTransfer struct {
 	proofOffer
-	requestedCount, receivedCount int // Of parts.
-	requestedAt, answeredAt       time.Time
+	requestedCount, receivedCount int       // Of parts.
+	requestedAt, answeredAt       time.Time // Of the last request.
+	firstAnsweredAt               time.Time
 	// bulkStartedAt is the time of the first request for more than the header, or zero.
 	bulkStartedAt time.Time
 	// isCancelled makes the transfer discard the outstanding parts, and end with the last of them.
@@ -66,17 +76,26 @@ func (s *transferSummary) addTransfer(t *proofTransfer) {
 	}
 }
 
-// getDueTime returns when to request the next parts of t, which has none outstanding. A hedged transfer has
-// measured a round trip with the header, so a slow network lengthens its wait, but no other relay can.
-func (t *proofTransfer) getDueTime(others transferSummary) time.Time {
+// takeRequest is proofSource.takeRequest for a transfer that has started.
+func (t *proofTransfer) takeRequest(now time.Time, all transferSummary) (_ *lightproto.GetFraudParts, nextDueAt time.Time) {
 	if !t.bulkStartedAt.IsZero() {
-		return t.answeredAt
+		return t.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
 	}
+	// The header has measured a round trip, so a slow network lengthens the wait, but no other relay can.
 	windowCount := 1 + (lightproto.CountFraudParts(t.proofSize)-2)/lightproto.FraudWindowPartCount
 	expectedDuration := t.answeredAt.Sub(t.requestedAt) * time.Duration(windowCount)
-	return slices.MinFunc([]time.Time{
-		others.lastBulkStartedAt.Add(yieldFactor * expectedDuration), t.answeredAt.Add(maxYieldFactor * expectedDuration),
+	bulkAt := slices.MinFunc([]time.Time{
+		all.lastBulkStartedAt.Add(yieldFactor * expectedDuration), t.firstAnsweredAt.Add(maxYieldFactor * expectedDuration),
 	}, time.Time.Compare)
+	switch probeAt := t.answeredAt.Add(proofProbeInterval); {
+	case !bulkAt.After(now):
+		return t.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
+	case !probeAt.After(now):
+		t.requestedCount, t.receivedCount, t.data = 0, 0, nil
+		return t.requestParts(now, 1), time.Time{}
+	default:
+		return nil, selectEarlierTime(bulkAt, probeAt)
+	}
 }
 
 func (t *proofTransfer) requestParts(now time.Time, maxPartCount int) *lightproto.GetFraudParts {
@@ -133,15 +152,12 @@ func (p *proofSource) takeRequest(
 		if t.receivedCount < t.requestedCount {
 			return nil, time.Time{}
 		}
-		if dueAt := t.getDueTime(summarize(t.hash)); dueAt.After(now) {
-			return nil, dueAt
-		}
-		return t.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
+		return t.takeRequest(now, summarize(t.hash))
 	}
 	for index, offer := range p.offers {
 		transferCount := summarize(offer.hash).count
 		if dueAt := offer.getDueTime(transferCount); dueAt.After(now) {
-			nextDueAt = selectEarlierDeadline(nextDueAt, dueAt)
+			nextDueAt = selectEarlierTime(nextDueAt, dueAt)
 			continue
 		}
 		p.offers, p.transfer = slices.Delete(p.offers, index, index+1), &proofTransfer{proofOffer: offer}
@@ -166,7 +182,7 @@ func (p *proofSource) addPart(now time.Time, data []byte, handleFraud func(light
 		t.storePart(data)
 	}
 	t.receivedCount++
-	t.answeredAt = now
+	t.answeredAt, t.firstAnsweredAt = now, selectEarlierTime(t.firstAnsweredAt, now)
 	if t.isCancelled || t.receivedCount < lightproto.CountFraudParts(t.proofSize) {
 		p.removeCancelledTransfer()
 		return nil
@@ -199,8 +215,8 @@ func (p *proofSource) removeCancelledTransfer() {
 	}
 }
 
-// selectEarlierDeadline treats the zero time as no deadline.
-func selectEarlierDeadline(a, b time.Time) time.Time {
+// selectEarlierTime ignores a zero time.
+func selectEarlierTime(a, b time.Time) time.Time {
 	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
 		return b
 	}

@@ -133,7 +133,7 @@ func (r *modelRun) processEvents() {
 		wakeAt = time.Time{}
 		for index := range r.sources {
 			request, dueAt := r.sources[index].takeRequest(r.now, r.summarizeTransfers)
-			if wakeAt = selectEarlierDeadline(wakeAt, dueAt); request != nil {
+			if wakeAt = selectEarlierTime(wakeAt, dueAt); request != nil {
 				r.answerRequest(index, request)
 			}
 		}

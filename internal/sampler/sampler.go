@@ -216,7 +216,7 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
 		return s.handleAnnouncement(c, typed)
-	case *lightproto.FraudNotice, *lightproto.FraudPart:
+	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
 		return s.handleFraudMessage(c, message)
 	}
 	if c != s.entry.connection {

@@ -23,6 +23,7 @@ const (
 	progressVersion = 2
 	// firstAvailableFlag is set in the stored status of the first available header of a height.
 	firstAvailableFlag = 0x80
+	statusFlags        = firstAvailableFlag | rejectionCertifiedFlag
 
 	maxPruneInterval = 30 * time.Second
 )
@@ -38,6 +39,9 @@ func (s *Sampler) storeBlock(b *block) {
 	record := retained.Record{Header: b.header, Status: uint8(b.status), FirstSeen: b.firstSeen}
 	if b.isFirstAvailable {
 		record.Status |= firstAvailableFlag
+	}
+	if b.isRejectionCertified {
+		record.Status |= rejectionCertifiedFlag
 	}
 	var mask uint32
 	for _, shardIndex := range s.Secret.deriveRetentionOrder(b.hash) {
@@ -111,7 +115,8 @@ func (s *Sampler) loadBlock(key string) {
 	}
 	b := s.addBlock(record.Header.Hash(), record.Header.Height)
 	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
-	b.status, b.isFirstAvailable = Status(record.Status&^firstAvailableFlag), record.Status == uint8(StatusAvailable)|firstAvailableFlag
+	b.status, b.isFirstAvailable = Status(record.Status&^statusFlags), record.Status == uint8(StatusAvailable)|firstAvailableFlag
+	b.isRejectionCertified = record.Status&rejectionCertifiedFlag != 0
 	if b.status == StatusAvailable && b.height > s.head {
 		s.head, s.headAdvancedAt = b.height, b.firstSeen
 	}
@@ -123,7 +128,7 @@ func (s *Sampler) readRecord(key string) (*retained.Record, error) {
 		return nil, err
 	}
 	record, err := retained.Decode(s.Network.ID, value)
-	if err == nil && (getBlockKey(record.Header.Hash()) != key || Status(record.Status&^firstAvailableFlag) > StatusRejected) {
+	if err == nil && (getBlockKey(record.Header.Hash()) != key || Status(record.Status&^statusFlags) > StatusRejected) {
 		return nil, fmt.Errorf("header hash %v does not match the key, or status %d is invalid", record.Header.Hash(), record.Status)
 	}
 	return record, err

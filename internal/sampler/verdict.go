@@ -42,7 +42,6 @@ func (s *Status) UnmarshalText(text []byte) error {
 
 const (
 	reasonAvailable    = "both certificates and all 32 samples are valid"
-	reasonRejected     = "a fraud proof shows that the block is encoded incorrectly"
 	reasonUncertified  = "the header lacks the certificates of storage nodes and relays"
 	reasonIncomplete   = "some of the 32 samples have not arrived"
 	reasonNoHeader     = "the header has not been received"
@@ -61,6 +60,8 @@ type Verdict struct {
 	Status     Status      `json:"status"`
 	// Reason is never empty.
 	Reason string `json:"reason"`
+	// Evidence is empty unless Status is StatusRejected.
+	Evidence Evidence `json:"evidence,omitempty"`
 }
 
 // Progress describes how far a light node has got.
@@ -144,7 +145,7 @@ func (s *Sampler) newVerdict(b *block) Verdict {
 	case b.status == StatusAvailable:
 		verdict.Reason = reasonAvailable
 	case b.status == StatusRejected:
-		verdict.Reason = reasonRejected
+		verdict.Evidence, verdict.Reason = b.explainRejection()
 	case s.IsPruned(b.height):
 		verdict.Reason = reasonPruned
 	case b.isAwaitingSamples() && b.verifiedShards == allShards:

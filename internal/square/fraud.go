@@ -13,6 +13,12 @@ import (
 // MaxFraudProofSize bounds the length in bytes of every fraud proof.
 const MaxFraudProofSize = 1280 << 10
 
+// MaxCompactProofSize bounds the length in bytes of every line proof and padding proof.
+const MaxCompactProofSize = 256 << 10
+
+// IsCompactProofSize reports whether size is that of a fraud proof which every light node can afford to download.
+func IsCompactProofSize(size int) bool { return size > 0 && size <= MaxCompactProofSize }
+
 // A fraud proof starts with fraudProofVersion and its kind.
 const (
 	fraudProofVersion    = 2

@@ -26,6 +26,8 @@ type Verdict struct {
 	HeaderHash string
 	Status     string
 	Reason     string
+	// Evidence is "fraud_proof" or "rejection_certificate" if Status is StatusRejected, and otherwise empty.
+	Evidence string
 	// Pruned is set by a wait that ended because the block is past the network's retention.
 	Pruned bool
 }
@@ -185,6 +187,7 @@ func convertMillis(millis int64) time.Duration {
 
 func convertVerdict(verdict light.Verdict) *Verdict {
 	converted := &Verdict{Height: int64(verdict.Height), Status: verdict.Status.String(), Reason: verdict.Reason}
+	converted.Evidence = string(verdict.Evidence)
 	if verdict.HeaderHash != (light.Hash{}) {
 		converted.HeaderHash = verdict.HeaderHash.String()
 	}

@@ -92,6 +92,19 @@ func TestBurstOfFraudDoesNotHideEarlierFraud(t *testing.T) {
 		]`), smallNetwork...)
 }
 
+func TestHiddenRootAndStalledProofsAreRejectedInTime(t *testing.T) {
+	t.Parallel()
+	runScenario(t, writeTestFile(t, "stalled.toml", `
+		require = ["P3"]
+		group = [{ name = "silent-entries", role = "relay", fraction = "1/3", collude = true }]
+		block = [
+		  { behavior = "honest" },
+		  { behavior = "bad-encoding", size = "2MiB", options = { defect = "column-root", hide_roots = true, silent_entries = true } },
+		  { behavior = "bad-encoding", every = "0s", options = { delivery = "truncated" } },
+		  { behavior = "bad-encoding", every = "0s", options = { delivery = "slow" } },
+		]`), smallNetwork...)
+}
+
 // This control shows that the attack and the check of P1 both work.
 func TestColludingMajorityDeceivesOneVictim(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,8 @@ export interface Verdict {
   readonly status: Status;
   /** Never empty. For "unknown" it says what is missing. */
   readonly reason: string;
+  /** What a "rejected" verdict rests on. Other verdicts lack it. */
+  readonly evidence?: "fraud_proof" | "rejection_certificate";
 }
 
 export interface NodeStatus {

@@ -109,9 +109,13 @@ func convertVerdict(verdict light.Verdict) map[string]any {
 	if verdict.HeaderHash != (light.Hash{}) {
 		headerHash = verdict.HeaderHash.String()
 	}
-	return map[string]any{
+	converted := map[string]any{
 		"height": verdict.Height, "headerHash": headerHash, "status": verdict.Status.String(), "reason": verdict.Reason,
 	}
+	if verdict.Evidence != "" {
+		converted["evidence"] = string(verdict.Evidence)
+	}
+	return converted
 }
 
 func convertVerdicts(verdicts []light.Verdict) []any {

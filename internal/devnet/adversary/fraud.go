@@ -128,6 +128,12 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 }
 
 func revealsFraud(message lightproto.Message, hash header.Hash) bool {
-	notice, isNotice := message.(*lightproto.FraudNotice)
-	return isNotice && notice.HeaderHash == hash
+	switch typed := message.(type) {
+	case *lightproto.Rejection:
+		return typed.Header.Hash() == hash
+	case *lightproto.FraudNotice:
+		return typed.HeaderHash == hash
+	default:
+		return false
+	}
 }

@@ -18,14 +18,15 @@ type api struct{ node *light.Node }
 
 // verdictReply has an empty header_hash where the node knows no header.
 type verdictReply struct {
-	Height     uint64       `json:"height"`
-	HeaderHash string       `json:"header_hash"`
-	Status     light.Status `json:"status"`
-	Reason     string       `json:"reason"`
+	Height     uint64         `json:"height"`
+	HeaderHash string         `json:"header_hash"`
+	Status     light.Status   `json:"status"`
+	Reason     string         `json:"reason"`
+	Evidence   light.Evidence `json:"evidence,omitempty"`
 }
 
 func newVerdictReply(verdict light.Verdict) verdictReply {
-	reply := verdictReply{Height: verdict.Height, Status: verdict.Status, Reason: verdict.Reason}
+	reply := verdictReply{Height: verdict.Height, Status: verdict.Status, Reason: verdict.Reason, Evidence: verdict.Evidence}
 	if verdict.HeaderHash != (light.Hash{}) {
 		reply.HeaderHash = verdict.HeaderHash.String()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -18,15 +19,38 @@ const (
 )
 
 // newEvidence returns the message that tells a light node of the rejection of a header, or nil if there is none.
+// It prefers a compact proof to a certificate, and that to a large proof.
 func (e *entry) newEvidence(summary ledger.Summary) lightproto.Message {
-	if !summary.Flags.Has(ledger.FlagRejected) {
-		return nil
+	proofSize := 0
+	if summary.Flags.Has(ledger.FlagRejected) {
+		proofSize = e.ledger.GetFraudProofSize(summary.Hash)
 	}
-	proofSize := e.ledger.GetFraudProofSize(summary.Hash)
+	if hasCredibleRejection(summary.Flags) && !square.IsCompactProofSize(proofSize) {
+		if record, _ := e.ledger.Get(summary.Hash); record.RejectionCertificate != nil {
+			return &lightproto.Rejection{Header: record.Header, Certificate: record.RejectionCertificate}
+		}
+	}
 	if proofSize == 0 {
 		return nil
 	}
 	return &lightproto.FraudNotice{Height: summary.Height, HeaderHash: summary.Hash, ProofSize: proofSize}
+}
+
+// hasCredibleRejection reports whether flags include a rejection certificate that no other fact contradicts.
+func hasCredibleRejection(flags ledger.Flags) bool {
+	return flags.Has(ledger.FlagRejectionCertified) && !flags.Has(ledger.FlagVerified|ledger.FlagJointCertified)
+}
+
+func (e *entry) handleFraudProof(record ledger.Record) {
+	if notice, isNotice := e.newEvidence(record.Summarize()).(*lightproto.FraudNotice); isNotice {
+		e.broadcastEvidence(notice)
+	}
+}
+
+func (e *entry) handleRejectionCertificate(record ledger.Record) {
+	if rejection, isRejection := e.newEvidence(record.Summarize()).(*lightproto.Rejection); isRejection {
+		e.broadcastEvidence(rejection)
+	}
 }
 
 // queueEvidence reports whether there is evidence against the header, which it then queues for c.
@@ -38,13 +62,9 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 	return evidence != nil
 }
 
-// broadcastEvidence sends the evidence against record on every connection. The schedule depends on neither
+// broadcastEvidence sends evidence on every connection. The schedule depends on neither
 // the relay's load nor other headers. The message is queued at once, so a burst of them shares its writes.
-func (e *entry) broadcastEvidence(record ledger.Record) {
-	evidence := e.newEvidence(record.Summarize())
-	if evidence == nil {
-		return
-	}
+func (e *entry) broadcastEvidence(evidence lightproto.Message) {
 	message := encodeSharedMessage(evidence)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -54,25 +54,34 @@ func TestEveryConnectionGetsANoticeAndTheProofOnlyOnRequest(t *testing.T) {
 	})
 }
 
-func TestRestartedRelaySendsTheNoticeAndTheProof(t *testing.T) {
+// runRestartTests runs test twice. Its restartRelay leaves relay 0 either only its disk or only its peers.
+func runRestartTests(t *testing.T, test func(t *testing.T, c *relaytest.Cluster, restartRelay func())) {
 	for name, removeSource := range map[string]func(*relaytest.Cluster){
 		"from its disk":  func(c *relaytest.Cluster) { c.StopNodes(c.ListNodes()...) },
 		"from its peers": func(c *relaytest.Cluster) { c.RemovePath("", c.Relays[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-				subscriber := connectRawClient(t, c, 0)
-				rejected := c.NewMisencodedBlock(1)
-				c.DisperseBlock(rejected)
-				c.CertifyBlock(2)
-				waitForMessage[*lightproto.FraudNotice](subscriber)
-				c.StopNodes(c.Relays[0])
-				removeSource(c)
-				c.StartRelays(c.Relays[0])
-				requireNoticeAndProof(t, connectStandby(t, c, 0), rejected)
+				test(t, c, func() {
+					c.StopNodes(c.Relays[0])
+					removeSource(c)
+					c.StartRelays(c.Relays[0])
+				})
 			})
 		})
 	}
+}
+
+func TestRestartedRelaySendsTheNoticeAndTheProof(t *testing.T) {
+	runRestartTests(t, func(t *testing.T, c *relaytest.Cluster, restartRelay func()) {
+		subscriber := connectRawClient(t, c, 0)
+		rejected := c.NewMisencodedBlock(1)
+		c.DisperseBlock(rejected)
+		c.CertifyBlock(2)
+		waitForMessage[*lightproto.FraudNotice](subscriber)
+		restartRelay()
+		requireNoticeAndProof(t, connectStandby(t, c, 0), rejected)
+	})
 }
 
 func TestRejectedBlockHasNoAnnouncementAndNoSamples(t *testing.T) {

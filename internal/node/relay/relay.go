@@ -48,6 +48,7 @@ type Relay struct {
 	exit    *exit
 	uploads *uploadRouter
 
+	rejections  *voting.RejectionCollector
 	becameReady signal
 }
 
@@ -75,13 +76,17 @@ func New(runtime *service.Runtime) (*Relay, error) {
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
 		OnJointCertificate: r.handleRecord,
 		OnBlock:            r.handleBlock,
-		OnFraud:            func(record ledger.Record, _ []byte) { r.entry.broadcastEvidence(record) },
+		OnFraud:            func(record ledger.Record, _ []byte) { r.entry.handleFraudProof(record) },
+		OnMisencoded:       func(rejected header.Header) { r.rejections.HandleMisencoded(rejected) },
+
+		OnRejectionCertificate: func(record ledger.Record) { r.entry.handleRejectionCertificate(record) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
+	r.rejections = voting.NewRejectionCollector(runtime, r.replica)
 	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
 	links.preparations = newPreparationRouter(links)
 	r.monitor = newMonitor(links)
@@ -130,7 +135,7 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
-		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.pool.Run},
+		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
 		[]task{r.monitor.newTask(r.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
 		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks(),
 		r.entry.preparations.listTasks())

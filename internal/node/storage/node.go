@@ -55,6 +55,7 @@ type node struct {
 	replica   *dispersal.Replica
 	certifier *voting.Certifier
 	publisher *publisher
+	rejector  *voting.RejectionVoter
 	recoverer *recovery.Recoverer
 	health    *health
 	voter     *voter
@@ -110,6 +111,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		OnBlock:       n.handleBlock,
 		OnCertificate: n.handleCertificate,
 		OnFraud:       n.handleFraud,
+		OnMisencoded:  func(rejected header.Header) { n.rejector.HandleMisencoded(rejected) },
 		OnUnavailable: func(record ledger.Record) { n.recoverer.StartRecovery(record) },
 	})
 	if err != nil {
@@ -119,6 +121,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		return nil, errors.Join(err, n.replica.Close())
 	}
 	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publisher.enqueueCertificate})
+	n.rejector = voting.NewRejectionVoter(runtime, n.replica.Ledger())
 	n.recoverer = recovery.NewRecoverer(runtime, n.replica)
 	n.health = newHealth(runtime, n.shards, record)
 	n.voter = newVoter(n, record)

@@ -13,7 +13,7 @@ type Aggregator struct{ votes *voteSet }
 
 // NewAggregator returns an empty Aggregator for the header identified by hash.
 func NewAggregator(network *roster.Network, hash Hash) *Aggregator {
-	return &Aggregator{newVoteSet(network.StorageKeys(), network.Quorum(), hash)}
+	return &Aggregator{newVoteSet(network.StorageKeys(), network.Quorum(), encodeVoteMessage(hash))}
 }
 
 // Add records the vote of the storage node at storageIndex. It returns nil until
@@ -41,7 +41,7 @@ type RelayAggregator struct {
 // NewRelayAggregator returns an empty RelayAggregator for the header identified by hash.
 // network must have relay keys.
 func NewRelayAggregator(network *roster.Network, hash Hash) *RelayAggregator {
-	return &RelayAggregator{network, newVoteSet(network.RelayKeys(), network.RelayQuorum(), hash)}
+	return &RelayAggregator{network, newVoteSet(network.RelayKeys(), network.RelayQuorum(), encodeVoteMessage(hash))}
 }
 
 // Add records the vote of the relay at relayIndex, and returns the indices of the relays whose votes

@@ -90,7 +90,7 @@ func (c Certificate) Verify(network *roster.Network, hash Hash) error {
 	if err != nil {
 		return err
 	}
-	return fields.verify(network, hash)
+	return fields.verify(network, hash, encodeVoteMessage(hash))
 }
 
 // VerifyStorageOnly is Verify, except that it refuses a certificate with relay signers,
@@ -103,7 +103,7 @@ func (c Certificate) VerifyStorageOnly(network *roster.Network, hash Hash) error
 	if fields.relaySigners != nil {
 		return errHasRelaySigners
 	}
-	return fields.verify(network, hash)
+	return fields.verify(network, hash, encodeVoteMessage(hash))
 }
 
 var errHasRelaySigners = errors.New("certificate has relay signers, expected a storage certificate")
@@ -111,6 +111,10 @@ var errHasRelaySigners = errors.New("certificate has relay signers, expected a s
 // VerifyJoint checks, with one pairing check, that a quorum of network's storage nodes
 // and a quorum of its relays voted for hash.
 func (c Certificate) VerifyJoint(network *roster.Network, hash Hash) error {
+	return c.verifyBothQuorums(network, hash, encodeVoteMessage(hash))
+}
+
+func (c Certificate) verifyBothQuorums(network *roster.Network, hash Hash, message []byte) error {
 	fields, err := c.decode(network)
 	if err != nil {
 		return err
@@ -118,11 +122,11 @@ func (c Certificate) VerifyJoint(network *roster.Network, hash Hash) error {
 	if count := fields.relaySigners.Count(); count < network.RelayQuorum() {
 		return fmt.Errorf("certificate has %d relay signers, expected at least %d", count, network.RelayQuorum())
 	}
-	return fields.verify(network, hash)
+	return fields.verify(network, hash, message)
 }
 
-// verify checks the storage quorum, and the signature under the keys of all signers.
-func (f certificateFields) verify(network *roster.Network, hash Hash) error {
+// verify checks the storage quorum, and the signature of message under the keys of all signers.
+func (f certificateFields) verify(network *roster.Network, hash Hash, message []byte) error {
 	if count := f.storageSigners.Count(); count < network.Quorum() {
 		return fmt.Errorf("certificate has %d storage signers, expected at least %d", count, network.Quorum())
 	}
@@ -131,7 +135,6 @@ func (f certificateFields) verify(network *roster.Network, hash Hash) error {
 			return err
 		}
 	}
-	message := encodeVoteMessage(hash)
 	isValid := network.CheckSignature(message, f.encode(), func() bool {
 		key := network.StorageKeys().SumKeys(f.storageSigners)
 		if f.relaySigners != nil {

@@ -43,14 +43,15 @@ func TestEncodingsMatchCommittedVectors(t *testing.T) {
 	hash := f.header.Hash()
 	vote := f.signVote(0, hash)
 	wiretest.CheckVectors(t, map[string]any{
-		"producer_key":      hex.EncodeToString(f.network.Producer.IdentityKey),
-		"storage_keys":      encodeBLSKeys(f.network.Storage),
-		"relay_keys":        encodeBLSKeys(f.network.Relays),
-		"header":            hex.EncodeToString(f.header.Append(nil)),
-		"header_hash":       hash,
-		"vote_of_node_0":    hex.EncodeToString(vote[:]),
-		"certificate":       hex.EncodeToString(f.certificate),
-		"joint_certificate": hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, hash)),
+		"producer_key":          hex.EncodeToString(f.network.Producer.IdentityKey),
+		"storage_keys":          encodeBLSKeys(f.network.Storage),
+		"relay_keys":            encodeBLSKeys(f.network.Relays),
+		"header":                hex.EncodeToString(f.header.Append(nil)),
+		"header_hash":           hash,
+		"vote_of_node_0":        hex.EncodeToString(vote[:]),
+		"certificate":           hex.EncodeToString(f.certificate),
+		"rejection_certificate": hex.EncodeToString(headertest.Reject(t, f.network, f.keys, hash)),
+		"joint_certificate":     hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, hash)),
 	})
 }
 

@@ -30,11 +30,11 @@ type voteSet struct {
 	discardedSigners []int
 }
 
-func newVoteSet(keys *bls.KeySet, quorum int, hash Hash) *voteSet {
+func newVoteSet(keys *bls.KeySet, quorum int, message []byte) *voteSet {
 	return &voteSet{
 		keys:       keys,
 		quorum:     quorum,
-		message:    encodeVoteMessage(hash),
+		message:    message,
 		signatures: make(map[int]bls.Signature),
 	}
 }

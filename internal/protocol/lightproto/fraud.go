@@ -14,6 +14,7 @@ import (
 const (
 	typeFraudNotice   messageType = 16
 	typeFraudPart     messageType = 17
+	typeRejection     messageType = 18
 	typeGetFraudParts messageType = 48
 )
 
@@ -70,6 +71,22 @@ type FraudPart struct{ Data []byte }
 func (*FraudPart) getType() messageType           { return typeFraudPart }
 func (m *FraudPart) appendBody(dst []byte) []byte { return append(dst, m.Data...) }
 func (m *FraudPart) readBody(reader *wire.Reader) { m.Data = reader.ReadRemaining() }
+
+// Rejection states that both quorums found a block to be encoded incorrectly.
+type Rejection struct {
+	Header      header.Header
+	Certificate header.RejectionCertificate
+}
+
+func (*Rejection) getType() messageType { return typeRejection }
+
+func (m *Rejection) appendBody(dst []byte) []byte {
+	return append(m.Header.Append(dst), m.Certificate...)
+}
+
+func (m *Rejection) readBody(reader *wire.Reader) {
+	*m = Rejection{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
+}
 
 // CountFraudParts returns the number of parts of a proof of proofSize bytes.
 func CountFraudParts(proofSize int) int { return 1 + (proofSize+fraudPartSize-1)/fraudPartSize }

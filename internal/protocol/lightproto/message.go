@@ -48,6 +48,7 @@ var constructors = map[messageType]func() Message{
 	typeAnnouncement:  func() Message { return new(Announcement) },
 	typeFraudNotice:   func() Message { return new(FraudNotice) },
 	typeFraudPart:     func() Message { return new(FraudPart) },
+	typeRejection:     func() Message { return new(Rejection) },
 	typeGetFraudParts: func() Message { return new(GetFraudParts) },
 	typeReplies:       func() Message { return new(Replies) },
 	typeCircuitStatus: func() Message { return new(CircuitStatus) },

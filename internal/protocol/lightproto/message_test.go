@@ -21,6 +21,7 @@ func listTestMessages() []Message {
 		&Status{Head: 9, Oldest: 3, Pruned: 2, IsBusy: true, DownRelays: wire.Bitmap{5}},
 		&Announcement{Header: signed, ShardRoots: square.ShardRoots{{1}}, Certificate: []byte{2}},
 		&FraudNotice{Height: 9, HeaderHash: header.Hash{1}, ProofSize: 70_000},
+		&Rejection{Header: signed, Certificate: []byte{2}},
 		&FraudPart{Data: []byte{1}},
 		&GetFraudParts{HeaderHash: header.Hash{1}, FirstIndex: 1, PartCount: 3},
 		&Replies{HeaderHash: header.Hash{1}, ReplySize: 2, Entries: []byte{0, 7, 0xaa, 0xbb}},

@@ -105,6 +105,9 @@ func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, er
 		if stored.Certificate != nil {
 			c.record.Certificate = stored.Certificate
 		}
+		if stored.RejectionCertificate != nil {
+			c.record.RejectionCertificate = stored.RejectionCertificate
+		}
 		if stored.JointCertificate != nil {
 			c.record.JointCertificate = stored.JointCertificate
 		}
@@ -194,6 +197,11 @@ func (a *admission) verifyFacts(c candidate, hash header.Hash, missing ledger.Fl
 			return err
 		}
 	}
+	if missing.Has(ledger.FlagRejectionCertified) {
+		if err := c.record.RejectionCertificate.Verify(a.network, hash); err != nil {
+			return err
+		}
+	}
 	if missing.Has(ledger.FlagRejected) {
 		return square.VerifyFraudProof(commitment, c.fraudProof)
 	}
@@ -226,10 +234,14 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 
 // getDecision returns FlagCertified, else FlagRejected, else 0 for an undecided header.
 func getDecision(flags ledger.Flags) ledger.Flags {
-	if flags.Has(ledger.FlagCertified) {
+	switch {
+	case flags.Has(ledger.FlagCertified):
 		return ledger.FlagCertified
+	case flags.Has(ledger.FlagRejected | ledger.FlagRejectionCertified):
+		return ledger.FlagRejected
+	default:
+		return 0
 	}
-	return flags & ledger.FlagRejected
 }
 
 func isHeightFull(c candidate, siblings []ledger.Summary) bool {

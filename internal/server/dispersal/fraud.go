@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -124,6 +125,45 @@ func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
 	return ignoreRefusal(err)
 }
 
+// reportRejection passes the facts in added that reject record to Events. proof is set if they include one.
+func (r *Replica) reportRejection(record ledger.Record, added ledger.Flags, proof []byte) {
+	if added.Has(ledger.FlagRejected) && r.events.OnFraud != nil {
+		r.events.OnFraud(record, bytes.Clone(proof))
+	}
+	if added.Has(ledger.FlagRejected) && !square.IsCompactProofSize(len(proof)) {
+		r.admission.blocks.chargeLargeProof(record.Header.Height, len(proof))
+		r.reportMisencoded(record.Header)
+	}
+	if added.Has(ledger.FlagRejectionCertified) && r.events.OnRejectionCertificate != nil {
+		r.events.OnRejectionCertificate(record)
+	}
+}
+
+// chargeLargeProof takes proofSize bytes from the producer's allowance, in addition to those of the block, because
+// every light node may have to download them. It delays later blocks, never the proof. Catch-up is free.
+func (l *blockLimiter) chargeLargeProof(height uint64, proofSize int) {
+	if height+header.HeightWindow > l.ledger.Head() {
+		l.newBlocks.bytes.ReserveN(time.Now(), proofSize)
+	}
+}
+
+func (r *Replica) reportMisencoded(rejected header.Header) {
+	if r.events.OnMisencoded != nil {
+		r.events.OnMisencoded(rejected)
+	}
+}
+
+// reportFraud acts on a result of Decoder.Decode that shows an incorrect encoding, and ignores any other.
+func (s *scheduler) reportFraud(decodeError error) {
+	fraud, hasProof := errors.AsType[*square.FraudError](decodeError)
+	if errors.Is(decodeError, square.ErrUnprovable) || hasProof && !square.IsCompactProofSize(len(fraud.Proof)) {
+		s.replica.reportMisencoded(s.download.header)
+	}
+	if hasProof {
+		s.publishFraud(fraud)
+	}
+}
+
 func (s *scheduler) publishFraud(fraud *square.FraudError) {
 	r, rejected := s.replica, s.download.header
 	if !fraud.IsFallback() {
@@ -142,4 +182,10 @@ func (s *scheduler) publishFraud(fraud *square.FraudError) {
 // server. It does nothing if the header is already rejected.
 func (r *Replica) PublishFraud(blockHeader header.Header, proof []byte) {
 	r.publishCandidate(candidate{record: ledger.Record{Header: blockHeader}, fraudProof: proof})
+}
+
+// PublishRejectionCertificate verifies, stores and gossips a certificate. It does nothing if the header has one.
+// A certificate only informs light nodes: no server stops downloading, serving or recovering a block because of it.
+func (r *Replica) PublishRejectionCertificate(rejected header.Header, certificate header.RejectionCertificate) {
+	r.publishCandidate(candidate{record: ledger.Record{Header: rejected, RejectionCertificate: certificate}})
 }

@@ -41,9 +41,7 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	if added.Has(ledger.FlagJointCertified) && r.events.OnJointCertificate != nil {
 		r.events.OnJointCertificate(record)
 	}
-	if added.Has(ledger.FlagRejected) && r.events.OnFraud != nil {
-		r.events.OnFraud(record, bytes.Clone(c.fraudProof))
-	}
+	r.reportRejection(record, added, c.fraudProof)
 	return record, added, nil
 }
 

@@ -126,6 +126,7 @@ func selectProvableFields(record ledger.Record) ledger.Record {
 	return ledger.Record{
 		Header: record.Header, ShardRoots: record.ShardRoots,
 		Certificate: record.Certificate, JointCertificate: record.JointCertificate,
+		RejectionCertificate: record.RejectionCertificate,
 	}
 }
 

@@ -39,6 +39,11 @@ type Events struct {
 	OnJointCertificate func(ledger.Record)
 	// OnFraud reports a header's first fraud proof, which the callee may retain.
 	OnFraud func(record ledger.Record, proof []byte)
+	// OnMisencoded reports that this node has verified that a block is encoded incorrectly, but has
+	// no compact proof of it. It may repeat, and must not block.
+	OnMisencoded func(header.Header)
+	// OnRejectionCertificate reports a header's first rejection certificate. It must not block.
+	OnRejectionCertificate func(ledger.Record)
 	// OnBlock reports each verification of a whole block. It may block. The
 	// square is valid during the call.
 	OnBlock func(ledger.Record, *square.Square)

@@ -1,7 +1,6 @@
 package dispersal
 
 import (
-	"errors"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -281,9 +280,7 @@ func (s *scheduler) decodeBlock(state progress) {
 	start := time.Now()
 	block, err := s.runDecoder(hasEnoughRows)
 	slots.Release(1)
-	if fraud, isFraud := errors.AsType[*square.FraudError](err); isFraud {
-		s.publishFraud(fraud)
-	}
+	s.reportFraud(err)
 	if err != nil {
 		s.decodeBackoff = time.Now().Add(max(minDecodeBackoff, decodeBackoffFactor*time.Since(start)))
 		return

@@ -36,7 +36,8 @@ const (
 	// blocks are downloaded when anti-entropy finds them.
 	downloadedHeightCount = 2
 
-	transferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified | ledger.FlagJointCertified
+	transferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified | ledger.FlagJointCertified |
+		ledger.FlagRejectionCertified
 )
 
 // syncState is shared by the goroutines of catch-up and anti-entropy.

@@ -2,7 +2,6 @@ package voting
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/store/ledger"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -47,8 +45,7 @@ func newRepairer(certifier *RelayCertifier) *repairer {
 	for range relayCount {
 		r.requestLimits = append(r.requestLimits, rate.NewLimiter(rate.Every(r.meanInterval/2), voteRequestBurst))
 	}
-	options := transport.RequestOptions{MaxSize: len(dispersal.EncodeHash(header.Hash{}))}
-	r.runtime.Mesh.HandleRequest(KindGetRelayVote, options, r.serveVote)
+	r.runtime.Mesh.HandleRequest(KindGetRelayVote, voteRequestOptions, r.serveVote)
 	return r
 }
 
@@ -123,15 +120,9 @@ func (r *repairer) requestVotes(ctx context.Context, hash header.Hash) {
 
 // serveVote returns this relay's vote, or an empty reply if it has not verified the block or has pruned it.
 func (r *repairer) serveVote(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
-	if from.Role != roster.RoleRelay {
-		return nil, fmt.Errorf("vote request from %s, which is not a relay", from)
-	}
-	hash, err := dispersal.DecodeHash(payload)
+	hash, err := admitVoteRequest(from, payload, r.requestLimits)
 	if err != nil {
 		return nil, err
-	}
-	if !r.requestLimits[from.Index].Allow() {
-		return nil, transport.ErrBusy
 	}
 	if record, _ := r.replica.Ledger().Get(hash); !record.Verified {
 		return nil, nil

@@ -176,6 +176,9 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte,
 		current.record.JointCertificate = update.JointCertificate
 		l.bounds.jointHead = max(l.bounds.jointHead, update.Header.Height)
 	}
+	if added.Has(FlagRejectionCertified) {
+		current.record.RejectionCertificate = update.RejectionCertificate
+	}
 	if added.Has(FlagRejected) {
 		current.record.Rejected, current.proof = true, bytes.Clone(fraudProof)
 	}

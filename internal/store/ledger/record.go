@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// formatVersion 2 adds optional fields to version 1, so one decoder reads both.
-	formatVersion = 2
+	// Each formatVersion only adds optional fields to the previous one, so one decoder reads all.
+	formatVersion = 3
 	checksumSize  = 4
 
 	// MaxRecordSize is the largest number of bytes that Record.Append adds.
 	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize +
-		2 + header.MaxJointCertificateSize
+		2*(2+header.MaxJointCertificateSize)
 )
 
 // Flags is the set of facts that a node knows about one header. Facts are only
@@ -35,6 +35,7 @@ const (
 	FlagRejected
 	FlagVerified
 	FlagJointCertified
+	FlagRejectionCertified
 )
 
 // Has reports whether f contains at least one flag of mask.
@@ -50,6 +51,8 @@ type Record struct {
 	Certificate header.Certificate
 	// JointCertificate also has the votes of a quorum of the relays. It is nil until known, and implies Certificate.
 	JointCertificate header.Certificate
+	// RejectionCertificate is nil until known. It does not imply Rejected, which needs this node's own verification.
+	RejectionCertificate header.RejectionCertificate
 	// Rejected means that a fraud proof is stored.
 	Rejected bool
 	// Verified means that this node verified the whole block.
@@ -86,6 +89,9 @@ func (r Record) Flags() Flags {
 	if len(r.JointCertificate) > 0 {
 		flags |= FlagJointCertified
 	}
+	if len(r.RejectionCertificate) > 0 {
+		flags |= FlagRejectionCertified
+	}
 	if r.Rejected {
 		flags |= FlagRejected
 	}
@@ -104,11 +110,12 @@ func (r Record) Append(dst []byte) []byte {
 			dst = append(dst, root[:]...)
 		}
 	}
-	return appendCertificate(appendCertificate(dst, r.Certificate), r.JointCertificate)
+	dst = appendCertificate(appendCertificate(dst, r.Certificate), r.JointCertificate)
+	return appendCertificate(dst, r.RejectionCertificate)
 }
 
 // appendCertificate appends nothing for an absent certificate.
-func appendCertificate(dst []byte, certificate header.Certificate) []byte {
+func appendCertificate(dst, certificate []byte) []byte {
 	if len(certificate) == 0 {
 		return dst
 	}
@@ -139,6 +146,9 @@ func ReadRecord(reader *wire.Reader) Record {
 		if flags.Has(FlagJointCertified) {
 			record.JointCertificate = readCertificate(reader, header.MaxJointCertificateSize)
 		}
+	}
+	if flags.Has(FlagRejectionCertified) {
+		record.RejectionCertificate = header.RejectionCertificate(readCertificate(reader, header.MaxJointCertificateSize))
 	}
 	if record.Flags() != flags {
 		reader.Fail(fmt.Errorf("record flags %#x do not match its fields %#x", flags, record.Flags()))

@@ -13,7 +13,7 @@ import (
 const (
 	// urgentFlags are committed at once. Servers can recreate the other facts
 	// from a header and the stored shards, so those wait for commitInterval.
-	urgentFlags        = FlagHeader | FlagRejected
+	urgentFlags        = FlagHeader | FlagRejected | FlagRejectionCertified
 	commitInterval     = time.Second
 	failureLogInterval = time.Minute
 

@@ -157,11 +157,23 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 		return Attack{}, fmt.Errorf("height %d out of range [1, %d]", options.Height, header.MaxHeight)
 	}
 	options.SilentEntries = options.SilentEntries || options.Delivery != ""
-	if options.HideRoots {
+	if options.HideRoots && canPreventCertificates(timeline) {
 		definition.expected = history.ExpectNeverAvailable
 	}
 	block.Expect = cmp.Or(block.Expect, definition.expected)
 	return Attack{Options: options, Block: block, timeline: timeline}, nil
+}
+
+// canPreventCertificates reports whether the honest storage nodes are fewer than a quorum.
+func canPreventCertificates(timeline *scenario.Timeline) bool {
+	storageCount, colluderCount := timeline.Network.StorageCount, 0
+	for index := range storageCount {
+		groups := timeline.ListGroups(scenario.Node{Role: scenario.RoleStorage, Index: index})
+		if slices.ContainsFunc(groups, func(group scenario.Group) bool { return group.Collude }) {
+			colluderCount++
+		}
+	}
+	return colluderCount > (storageCount+2)/3
 }
 
 func (v optionValues) checkOptions(behaviorName string, options scenario.Options) error {

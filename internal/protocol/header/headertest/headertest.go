@@ -53,3 +53,18 @@ func CertifyWithRelays(
 	}
 	return certificate
 }
+
+// Reject returns a rejection certificate for hash, signed by the first Quorum storage nodes and the first RelayQuorum relays.
+func Reject(
+	t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey, hash header.Hash,
+) (certificate header.RejectionCertificate) {
+	t.Helper()
+	aggregator := header.NewRejectionAggregator(network, hash)
+	for _, id := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
+		var err error
+		if certificate, err = aggregator.Add(id, header.SignRejection(keys[id], hash)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return certificate
+}
