@@ -6,12 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// Low-priority messages are flow-controlled and handled on their own goroutine. The
+// Low-priority messages are flow-controlled and handled apart from the reader. The
 // reader therefore always drains the socket, and a receiver's backlog stays in the
 // sender's queue, where high-priority frames overtake it. See journal/control-first.md.
 const (
@@ -34,8 +33,10 @@ type bulkFlow struct {
 	// handledCost is the part of receivedCost that the next record returns as a credit.
 	handledCost atomic.Int64
 
-	// signal announces an addition to received. The reader closes it when it ends.
-	signal   chan struct{}
+	// handler runs handleBulkMessages, which sets hasFailed after an invalid message.
+	handler   serialTask
+	hasFailed bool
+
 	mutex    sync.Mutex
 	received []incomingFrame
 }
@@ -49,7 +50,7 @@ func (l *link) handleCredit(payload []byte) error {
 	reader := wire.NewReader(payload)
 	l.bulk.sentCost.Add(-int64(reader.ReadUint32()))
 	if _, isDue := l.queues.peek(PriorityLow); isDue {
-		timing.SendSignal(l.queues.writeSignal)
+		l.writer.trigger()
 	}
 	return reader.Finish()
 }
@@ -68,29 +69,27 @@ func (l *link) enqueueBulkMessage(frame *incomingFrame) {
 	l.bulk.received = append(l.bulk.received, *frame)
 	l.bulk.mutex.Unlock()
 	frame.borrowed = nil
-	timing.SendSignal(l.bulk.signal)
+	l.bulk.handler.trigger()
 }
 
-// handleBulkMessages runs until it has handled every message that the reader enqueued.
-func (l *link) handleBulkMessages() error {
-	var frames []incomingFrame
-	for range l.bulk.signal {
-		l.bulk.mutex.Lock()
-		frames, l.bulk.received = l.bulk.received, frames[:0]
-		l.bulk.mutex.Unlock()
-		for index := range frames {
-			frame := &frames[index]
-			if err := l.handleMessage(frame); err != nil {
-				return fmt.Errorf("%w: %w", errProtocol, err)
-			}
-			l.bulk.handledCost.Add(frame.header.getCost())
-			frame.reset()
-			if l.isCreditDue() {
-				timing.SendSignal(l.queues.writeSignal)
-			}
+// handleBulkMessages handles the messages that the reader has enqueued.
+func (l *link) handleBulkMessages() {
+	l.bulk.mutex.Lock()
+	frames := l.bulk.received
+	l.bulk.received = nil
+	l.bulk.mutex.Unlock()
+	for index := 0; index < len(frames) && !l.bulk.hasFailed; index++ {
+		frame := &frames[index]
+		if err := l.handleMessage(frame); err != nil {
+			l.bulk.hasFailed = true
+			l.cancel(fmt.Errorf("%w: %w", errProtocol, err))
+		}
+		l.bulk.handledCost.Add(frame.header.getCost())
+		frame.reset()
+		if l.isCreditDue() {
+			l.writer.trigger()
 		}
 	}
-	return nil
 }
 
 // isCreditDue reports whether the credit needs a write of its own. A smaller one waits for the link's next write.

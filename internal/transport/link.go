@@ -50,12 +50,19 @@ type endpoint struct {
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
 	goroutines    sync.WaitGroup
+	workers       workerPool
 
 	relayWriteCount atomic.Uint64
 }
 
-// link multiplexes frames over a session, with one goroutine each to read, to
-// write, and to handle low-priority messages.
+// initialize prepares e for the links of a node with role, until ctx ends.
+func (e *endpoint) initialize(ctx context.Context, network *roster.Network, role roster.Role, countDrop func(reason string)) {
+	e.role, e.countDrop, e.budget = role, countDrop, newSendBudget(countPeers(network))
+	e.workers = workerPool{goroutines: &e.goroutines, done: ctx.Done(), wakeSignal: make(chan struct{})}
+}
+
+// link multiplexes frames over a session. It reads on a goroutine of its own. The endpoint's
+// workers write, and handle low-priority messages.
 type link struct {
 	*session
 	endpoint *endpoint
@@ -67,8 +74,11 @@ type link struct {
 	// maxBatchSize bounds one write, and with it the PriorityLow bytes that are
 	// encrypted ahead of a newly queued PriorityHigh frame.
 	maxBatchSize int
-	// probeSignal tells the writer to send a keepalive now.
-	probeSignal chan struct{}
+	// writer runs writeFrames.
+	writer serialTask
+	// keepaliveTimer calls sendKeepalive, which sets isKeepaliveDue until the next write.
+	keepaliveTimer *time.Timer
+	isKeepaliveDue atomic.Bool
 	// incoming belongs to the reader goroutine.
 	incoming [priorityCount]incomingFrame
 
@@ -80,8 +90,8 @@ type link struct {
 // newLink returns a link that runs the peer's requests in pool. pool may be nil
 // if endpoint has no request handlers.
 func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *requestPool) *link {
-	l := &link{session: session, endpoint: endpoint, probeSignal: make(chan struct{}, 1)}
-	l.queues.budget, l.queues.writeSignal = endpoint.budget, make(chan struct{}, 1)
+	l := &link{session: session, endpoint: endpoint}
+	l.queues.budget, l.queues.writer = endpoint.budget, &l.writer
 	if !session.isAnonymous() {
 		l.queues.reservedSize = endpoint.budget.reservedSize
 	}
@@ -89,25 +99,28 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 	if endpoint.role == roster.RoleRelay && session.peer.Role == roster.RoleRelay {
 		l.maxBatchSize, l.records.recordsPerRead = relayBatchSize, relayRecordsPerRead
 	}
-	l.bulk.signal = make(chan struct{}, 1)
+	l.writer = serialTask{pool: &endpoint.workers, run: l.writeFrames}
+	l.bulk.handler = serialTask{pool: &endpoint.workers, run: l.handleBulkMessages}
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	l.keepaliveTimer = time.AfterFunc(getKeepaliveDelay(), l.sendKeepalive)
 	return l
 }
 
 // run transfers frames until the link closes, and returns the reason.
 func (l *link) run() error {
-	stop := context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
-	defer stop()
+	release := func() {
+		_ = l.conn.Close()
+		l.queues.close()
+	}
+	defer context.AfterFunc(l.ctx, release)()
 	defer l.endpoint.budget.addLink(l)()
 	configureSocket(l.conn, l.maxBatchSize/2)
-	var workers sync.WaitGroup
-	workers.Go(func() { l.cancel(l.writeFrames()) })
-	workers.Go(func() { l.cancel(l.handleBulkMessages()) })
 	l.cancel(l.readFrames())
-	_ = l.conn.Close()
-	close(l.bulk.signal)
-	workers.Wait()
+	release()
+	l.writer.stop()
+	l.keepaliveTimer.Stop()
+	l.bulk.handler.stop()
 	l.served.releaseAllReplies()
 	cause := context.Cause(l.ctx)
 	if errors.Is(cause, errProtocol) {

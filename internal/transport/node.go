@@ -74,13 +74,13 @@ func NewNode(config Config) (*Node, error) {
 		credentials: newCredentials(config.Network, config.Key.Identity),
 		mismatchLog: rate.Sometimes{Interval: mismatchLogInterval},
 		redialLimit: rate.Sometimes{Interval: minRedialInterval},
-		endpoint:    endpoint{role: self.Role, countDrop: config.CountDrop, budget: newSendBudget(countPeers(config.Network))},
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
 		memberPool:  newRequestPool(memberRequestLimits),
 		anonymous:   newAnonymousLinks(),
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.endpoint.initialize(n.ctx, config.Network, self.Role, config.CountDrop)
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
 			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}

@@ -177,7 +177,7 @@ func (n *Node) installLink(p *peer, s *session) error {
 		isPreviousLost := !isSameProcess || s.isInbound && s.createdAt.Sub(previous.createdAt) > handshakeTimeout
 		if isArbiter && previous.isOpen() && !isPreviousLost {
 			// If the peer has lost the previous link, its host resets it in reply.
-			timing.SendSignal(previous.probeSignal)
+			previous.sendKeepalive()
 			_ = s.conn.Close()
 			return errDuplicateLink
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
-	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 var (
@@ -79,8 +78,8 @@ type sendQueues struct {
 	budget *sendBudget
 	// reservedSize is that of budget, or 0 for an anonymous reader.
 	reservedSize int64
-	// writeSignal tells the writer that frames are due.
-	writeSignal chan struct{}
+	// writer is triggered when frames are due.
+	writer *serialTask
 
 	mutex      sync.Mutex
 	byPriority [priorityCount]frameQueue
@@ -135,7 +134,7 @@ func (q *sendQueues) flushLocked() {
 	for priority := range q.byPriority {
 		q.byPriority[priority].dueCount = len(q.byPriority[priority].frames)
 	}
-	timing.SendSignal(q.writeSignal)
+	q.writer.trigger()
 }
 
 func (q *sendQueues) stopFlushTimerLocked() {

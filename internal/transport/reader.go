@@ -60,10 +60,10 @@ func NewReader(network *roster.Network, dial DialFunc) *Reader {
 	r := &Reader{
 		credentials: newCredentials(network, nil),
 		dial:        dial,
-		endpoint:    endpoint{countDrop: func(string) {}, budget: newSendBudget(countPeers(network))},
 		attempts:    make(map[roster.NodeID]*dialAttempt),
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	r.endpoint.initialize(r.ctx, network, roster.RoleAnonymous, func(string) {})
 	return r
 }
 

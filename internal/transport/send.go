@@ -7,30 +7,19 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 )
 
-// writeFrames is the link's writer goroutine.
-func (l *link) writeFrames() (err error) {
-	defer l.queues.close()
-	keepalive := time.NewTimer(getKeepaliveDelay())
-	defer keepalive.Stop()
-	for err == nil {
-		select {
-		case <-l.ctx.Done():
-			return nil
-		case <-keepalive.C:
-			err = l.writeBatch()
-		case <-l.probeSignal:
-			err = l.writeBatch()
-		case <-l.queues.writeSignal:
-			if !l.isWriteDue() {
-				continue
-			}
+// writeFrames writes until nothing is due.
+func (l *link) writeFrames() {
+	for l.isOpen() && (l.isKeepaliveDue.Swap(false) || l.isWriteDue()) {
+		if err := l.writeBatch(); err != nil {
+			l.cancel(err)
 		}
-		for err == nil && l.isWriteDue() {
-			err = l.writeBatch()
-		}
-		keepalive.Reset(getKeepaliveDelay())
+		l.keepaliveTimer.Reset(getKeepaliveDelay())
 	}
-	return err
+}
+
+func (l *link) sendKeepalive() {
+	l.isKeepaliveDue.Store(true)
+	l.writer.trigger()
 }
 
 // getKeepaliveDelay aligns keepalives to the wall clock, so that a server sends

@@ -82,8 +82,8 @@ type RemoteError struct {
 
 func (e *RemoteError) Error() string { return e.Message }
 
-// MessageHandler processes a one-way message on one of the link's two goroutines:
-// calls are sequential per peer and priority, and the two priorities run concurrently.
+// MessageHandler processes a one-way message.
+// Calls are sequential per peer and priority, and the two priorities run concurrently.
 // payload is valid only during the call, and may be modified in place. An error
 // closes the link. The handler must not wait for a reply from the same peer.
 type MessageHandler = func(from roster.NodeID, payload []byte) error

@@ -36,7 +36,13 @@ func (c *writeCounter) Write(data []byte) (int, error) {
 func newDetachedLink(ctx context.Context, conn net.Conn) *link {
 	s := &session{conn: conn, peer: roster.NodeID{Role: roster.RoleStorage}, sendCipher: noise.UnsafeNewCipherState(noisecipher.AESGCM, [32]byte{}, 0)}
 	s.windowSize, s.records = minWindowSize, newRecordReader(conn)
-	return newLink(ctx, s, &endpoint{countDrop: func(string) {}, budget: newSendBudget(1)}, newRequestPool(memberRequestLimits))
+	shared := new(endpoint)
+	shared.initialize(ctx, &roster.Network{Storage: make([]roster.Member, 1)}, roster.RoleStorage, func(string) {})
+	l := newLink(ctx, s, shared, newRequestPool(memberRequestLimits))
+	l.writer.stop()
+	l.bulk.handler.stop()
+	l.keepaliveTimer.Stop()
+	return l
 }
 
 // The vector is the example in docs/formats/transport.md.
