@@ -36,7 +36,7 @@ func (r *Replica) announceBlock(block *cachedBlock) error {
 	}
 	r.reportBlock(record, block.extended)
 	if !block.isHistorical {
-		r.peers.sendControl(r.peers.sampleEachRole(gossipFanout), KindBlockNotice, EncodeHash(block.hash))
+		r.peers.sendGossip(block.hash, KindBlockNotice, EncodeHash(block.hash))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -56,17 +57,14 @@ func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source 
 	if !added.Has(ledger.FlagShardRoots) && source != originLocal {
 		record.ShardRoots = nil
 	}
-	var recipients []roster.NodeID
-	switch {
+	switch payload := EncodeRecord(record); {
 	case source == originLocal && added.Has(ledger.FlagCertified):
-		recipients = append([]roster.NodeID{producerID}, r.peers.relays...)
-		recipients = append(recipients, r.peers.storage...)
+		r.peers.sendControl(slices.Concat([]roster.NodeID{producerID}, r.peers.relays, r.peers.storage), KindRecord, payload)
 	case source == originLocal && added.Has(ledger.FlagHeader):
-		recipients = r.peers.listConnected()
+		r.peers.sendControl(r.peers.listConnected(), KindRecord, payload)
 	case added.Has(transferableFlags):
-		recipients = r.peers.sampleEachRole(gossipFanout)
+		r.peers.sendGossip(record.Header.Hash(), KindRecord, payload)
 	}
-	r.peers.sendControl(recipients, KindRecord, EncodeRecord(record))
 }
 
 // ignoreRefusal keeps a link open when its peer sent a header over a local limit.

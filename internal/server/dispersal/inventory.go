@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -90,6 +92,22 @@ func decodeRecordList(reply []byte) ([]ledger.Record, error) {
 	reader := wire.NewReader(reply)
 	records := wire.ReadList(reader, header.Size+1, readPeerRecord)
 	return records, reader.Finish()
+}
+
+// getInventoryDelay returns how long a request to peer and its reply may wait for the writes of other frames.
+func (r *Replica) getInventoryDelay(peer roster.NodeID, isPeriodic bool) time.Duration {
+	if isPeriodic && r.peers.isRelayLink(peer) {
+		return 2 * transport.MaxDeferral
+	}
+	return 0
+}
+
+func (r *Replica) requestInventory(ctx context.Context, peer roster.NodeID, heights HeightRange, isPeriodic bool) ([]byte, error) {
+	delay := r.getInventoryDelay(peer, isPeriodic)
+	if delay > 0 {
+		ctx = transport.WithDeferral(ctx)
+	}
+	return r.sendRequest(ctx, syncTimeout+delay, peer, KindGetInventory, heights.Encode(), maxInventorySize)
 }
 
 // serveInventory answers before Ready too, or a new network could never start.

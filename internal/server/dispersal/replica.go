@@ -154,7 +154,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) runMaintenance() {
 	for timing.WaitForTick(r.ctx, tipInterval) {
 		for _, peer := range r.peers.sampleEachRole(1) {
-			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}) })
+			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}, true) })
 		}
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now())

@@ -108,7 +108,7 @@ func (r *Replica) runSync() {
 			if cursor <= r.getSyncFloor() {
 				cursor = syncedHead - min(syncedHead, tipHeightCount)
 			}
-			pageTime, cursor = time.Now(), r.syncPage(cursor)
+			pageTime, cursor = time.Now(), r.syncPage(cursor, true)
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (r *Replica) collectTips() bool {
 func (r *Replica) collectTip(peer roster.NodeID, isEnough func() bool) (isCollected bool) {
 	for !isEnough() {
 		// A tip whose head exceeds this node's height limit does not count yet.
-		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{})
+		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{}, false)
 		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
 			return true
 		}
@@ -205,7 +205,7 @@ func (r *Replica) fillGaps(syncedHead uint64) uint64 {
 		if page := r.getPage(cursor); cursor+header.HeightWindow < syncedHead && r.hasEveryHeight(page) {
 			cursor = page.First - 1
 		} else {
-			cursor = r.syncPage(cursor)
+			cursor = r.syncPage(cursor, false)
 		}
 	}
 	return head
@@ -228,7 +228,7 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 //
 // A storage node that is catching up asks all remaining peers before it takes a
 // height as skipped, because a single one may have a disk that is not old.
-func (r *Replica) syncPage(lastHeight uint64) uint64 {
+func (r *Replica) syncPage(lastHeight uint64, isPeriodic bool) uint64 {
 	page := r.getPage(lastHeight)
 	if page.First > page.Last {
 		return 0
@@ -243,7 +243,7 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 		asked[peer] = true
 		requests.Go(func() {
 			defer timing.SendSignal(finished)
-			inventory, isMerged := r.syncWithPeer(ctx, peer, page)
+			inventory, isMerged := r.syncWithPeer(ctx, peer, page, isPeriodic)
 			if !isMerged {
 				return
 			}
@@ -257,7 +257,7 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 	}
 	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
 		askPeer(peer)
-		if !waitForSignal(ctx, finished, syncHedgeDelay) {
+		if !waitForSignal(ctx, finished, syncHedgeDelay+r.getInventoryDelay(peer, isPeriodic)) {
 			break
 		}
 	}
@@ -276,8 +276,8 @@ func (r *Replica) syncPage(lastHeight uint64) uint64 {
 }
 
 // syncWithPeer fetches the facts in heights that peer has and this node lacks.
-func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights HeightRange) (_ Inventory, isMerged bool) {
-	reply, err := r.sendRequest(ctx, syncTimeout, peer, KindGetInventory, heights.Encode(), maxInventorySize)
+func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights HeightRange, isPeriodic bool) (_ Inventory, isMerged bool) {
+	reply, err := r.requestInventory(ctx, peer, heights, isPeriodic)
 	if err != nil {
 		return Inventory{}, false
 	}

@@ -57,11 +57,12 @@ func (c *RelayCertifier) HandleCertificate(record ledger.Record) {
 }
 
 // Vote signs blockHeader and sends the vote to every relay. The vote states that the caller verified the whole block.
+// It shares the write of the samples that the relay sends next.
 func (c *RelayCertifier) Vote(blockHeader header.Header) {
 	message := c.signVote(blockHeader.Hash())
 	payload := message.Encode()
 	for _, peer := range c.peers {
-		c.runtime.Mesh.Send(peer, KindRelayVote, transport.PriorityHigh, payload)
+		c.runtime.Mesh.Send(peer, KindRelayVote, transport.PriorityBatched, payload)
 	}
 	c.votes.addVote(c.runtime.Self.Index, message)
 }
