@@ -17,6 +17,8 @@ import (
 // immediateCertifier certifies each block instead of dispersing it.
 type immediateCertifier struct{ producer *producer }
 
+func (immediateCertifier) IsWaiting(header.Hash) bool { return false }
+
 func (immediateCertifier) SetLatestCertificate(header.Header, header.Certificate) {}
 
 func (immediateCertifier) ConfirmHeader(context.Context, header.Header, header.Certificate) error {

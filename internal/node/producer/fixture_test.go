@@ -115,6 +115,8 @@ func (f *fixture) restartProducer(dataDirectory string) {
 	f.requireNoError(f.startProducer(dataDirectory, f.producer.options))
 }
 
+func (*fixture) IsWaiting(header.Hash) bool { return false }
+
 func (f *fixture) SetLatestCertificate(certified header.Header, certificate header.Certificate) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -54,6 +54,7 @@ type Options struct {
 type disperser interface {
 	Disperse(h header.Header, extended *square.Square, attempt int)
 	SetLatestCertificate(h header.Header, certificate header.Certificate)
+	IsWaiting(hash header.Hash) bool
 	ConfirmHeader(ctx context.Context, h header.Header, certificate header.Certificate) error
 }
 

@@ -47,7 +47,9 @@ func (p *producer) runRetries(ctx context.Context) {
 	for timing.Sleep(ctx, retryPollInterval) {
 		var due []*pendingBlock
 		for _, block := range p.pending.listBlocks() {
-			if time.Now().After(block.retryAt) {
+			if p.sender.IsWaiting(block.file.Hash) {
+				block.retryAt = time.Now().Add(getRetryDelay(1))
+			} else if time.Now().After(block.retryAt) {
 				due = append(due, block)
 			}
 		}

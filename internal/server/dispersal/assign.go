@@ -3,6 +3,7 @@ package dispersal
 import (
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -71,19 +72,22 @@ func selectForwarders(peers peerSet, latest header.Certificate) []roster.NodeID 
 	return append(signers, others...)
 }
 
-// assignRows sends one share of consecutive half-rows to each forwarder in
-// turn, so the first ones get the systematic rows. It returns all encoded rows
-// of the broadcast by index, including those for which no forwarder was left.
-func assignRows(runtime *service.Runtime, forwarders []roster.NodeID, blockHeader header.Header, extended *square.Square, flags RowFlags) [][]byte {
-	geometry := extended.Geometry()
-	rows, share := make([][]byte, getPushedRowCount(geometry)), getRowShare(runtime.Network, geometry)
-	for shareIndex, assigned := range slices.Collect(slices.Chunk(rows, share)) {
-		for offset := range assigned {
-			assigned[offset] = extended.HalfRow(shareIndex*share + offset).Append(make([]byte, 0, geometry.EncodedHalfRowSize()))
-		}
-		if shareIndex < len(forwarders) {
-			sendRows(runtime, forwarders[shareIndex:][:1], blockHeader, flags|RowsAssigned, assigned)
-		}
-	}
+// encodePushedRows returns the encoded half-rows of a broadcast by index.
+func encodePushedRows(extended *square.Square) [][]byte {
+	rows := make([][]byte, getPushedRowCount(extended.Geometry()))
+	parallel.RunTasks(len(rows), func(rowIndex int) { rows[rowIndex] = extended.HalfRow(rowIndex).Append(nil) })
 	return rows
+}
+
+// assignRows sends one share of consecutive rows to each forwarder in turn, so the
+// first ones get the systematic rows. It returns the shares that it sent.
+func assignRows(
+	runtime *service.Runtime, forwarders []roster.NodeID, blockHeader header.Header, rows [][]byte, flags RowFlags,
+) [][][]byte {
+	shares := slices.Collect(slices.Chunk(rows, getRowShare(runtime.Network, blockHeader.Commitment.Geometry())))
+	shares = shares[:min(len(shares), len(forwarders))]
+	for index, share := range shares {
+		sendRows(runtime, forwarders[index:][:1], blockHeader, flags|RowsAssigned, share)
+	}
+	return shares
 }

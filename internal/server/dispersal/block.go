@@ -74,7 +74,7 @@ func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
 		return errors.New("block does not match the header's commitment")
 	}
 	if hash := blockHeader.Hash(); r.cache.getBlock(hash) == nil {
-		assignRows(r.runtime, selectForwarders(r.peers, nil), blockHeader, extended, RowsRepair)
+		assignRows(r.runtime, selectForwarders(r.peers, nil), blockHeader, encodePushedRows(extended), RowsRepair)
 	}
 	return r.acceptBlock(blockHeader, extended, false)
 }

@@ -71,6 +71,22 @@ func TestThirdOfStorageNodesFailsDuringBroadcast(t *testing.T) {
 	}
 }
 
+func TestCrashedForwardersAreReplacedWithoutAStall(t *testing.T) {
+	runCluster(t, 9, func(_ *testing.T, c *cluster) {
+		c.hub.SetConditions(transporttest.Conditions{Delay: linkDelay})
+		// The failing nodes sign this header, so they get systematic rows.
+		previous := c.certifyHeader(c.signHeader(1, 0))
+		c.sender.SetLatestCertificate(previous.Header, previous.Certificate)
+		block := c.newBlock(2, largeBlockLength)
+		c.sender.Disperse(block.header, block.extended, 0)
+		_, ids := c.excludeNodes(3)
+		c.hub.Partition(ids) // It returns once the producer has noticed.
+		c.waitForNodes("verified", 2*linkDelay, block.isVerifiedBy)
+		c.requireTrafficWithinBudget(largeBlockLength)
+		c.waitForNodes("no pull rounds", 0, func(n *testNode) bool { return testutil.ToFloat64(n.metrics.pullRounds) == 0 })
+	})
+}
+
 func TestPausedNodesThatMissedACertificateAddNoLatency(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		c.hub.SetConditions(transporttest.Conditions{Delay: linkDelay, Paused: c.network.ListNodes(roster.RoleStorage)[4:]})

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -114,16 +113,6 @@ func (t *downloadTable) removeDownload(d *download) {
 func (t *downloadTable) cancelDownload(hash header.Hash) {
 	if d := t.getDownload(hash); d != nil {
 		d.cancel()
-	}
-}
-
-// reportLinkFailure shortens the stall timeout of the blocks in progress.
-func (t *downloadTable) reportLinkFailure() {
-	t.stall.recordLinkFailure(time.Now())
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for _, d := range t.reserved {
-		timing.SendSignal(d.wake)
 	}
 }
 

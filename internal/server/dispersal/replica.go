@@ -137,8 +137,6 @@ func newHashHandler(handle func(from roster.NodeID, hash header.Hash)) transport
 func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 	if connected {
 		timing.SendSignal(r.syncState.linkUp)
-	} else if peer.Role == roster.RoleStorage {
-		r.downloads.reportLinkFailure()
 	}
 }
 

@@ -191,11 +191,7 @@ func (s *scheduler) getStallTime(state progress, timeout time.Duration) time.Tim
 	lastRow, broadcastCount := downloads.findLastBroadcast(header.MaxHeight, d.start)
 	maxWait := maxTimeoutExtensions * timeout * time.Duration(max(1, broadcastCount))
 	maxWait = max(maxWait, state.guaranteedTime.Sub(d.start))
-	idleTimeout := timeout
-	if downloads.stall.hasLinkFailedSince(d.start.Add(-timeout)) {
-		idleTimeout /= shortTimeoutDivisor
-	}
-	wait := selectLaterTime(lastRow, state.lastData).Sub(state.guaranteedTime) + idleTimeout
+	wait := selectLaterTime(lastRow, state.lastData).Sub(state.guaranteedTime) + timeout
 	return selectLaterTime(state.guaranteedTime.Add(min(wait, maxWait)), d.start.Add(timeout))
 }
 

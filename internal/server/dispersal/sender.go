@@ -21,18 +21,13 @@ const (
 	// root list. It is needed only to prove fraud, and one prover is enough.
 	rootListFanout = 8
 
-	// skippedReportCount reports of a node get no rows after one that did. Otherwise
-	// nodes that report first but never forward would get the rows of every round.
-	skippedReportCount = 2
-
 	// While no link has changed, a block's rows are more likely late than lost. A retry
 	// renews their repair budget only after a delay that doubles within these limits.
 	minRenewalDelay = 8 * time.Second
 	maxRenewalDelay = 32 * time.Second
 )
 
-// Sender is the producer's side of dispersal. It is safe for concurrent use and
-// has no goroutines.
+// Sender is the producer's side of dispersal. It is safe for concurrent use.
 type Sender struct {
 	runtime       *service.Runtime
 	peers         peerSet
@@ -45,12 +40,19 @@ type Sender struct {
 
 // outgoingBlock is the repair state of one uncertified block.
 type outgoingBlock struct {
-	header     header.Header
-	hash       header.Hash
-	rows       [][]byte              // encoded half-rows by index; nil after eviction
-	skipCounts map[roster.NodeID]int // reports still to skip
+	header   header.Header
+	hash     header.Hash
+	geometry square.Geometry
+	// record and rootList are the payloads of each attempt.
+	record, rootList []byte
+	rows             [][]byte              // encoded half-rows by index; nil after eviction
+	skipCounts       map[roster.NodeID]int // reports still to skip
 
-	guaranteedRowCount int // of the first broadcast; see getGuaranteedRowCount
+	// The next fields describe the first broadcast.
+	windowExpiry       time.Time                    // zero until it starts
+	guaranteedRowCount int                          // see getGuaranteedRowCount
+	systematicShares   map[roster.NodeID][][][]byte // by forwarder: the parts of rows that begin below row K
+	replacedCount      int                          // rows that replaceForwarderLocked sent
 
 	// The remaining fields are reset by each attempt from renewalTime on.
 	renewalTime     time.Time
@@ -73,22 +75,31 @@ func NewSender(runtime *service.Runtime, onCertificate func(header.Header, heade
 	return s
 }
 
-// Disperse announces the header to every server and assigns its half-rows to
-// the connected storage nodes. An attempt above 0 sends rows only to nodes that
-// report a stall, unless the Sender no longer tracks the block. Disperse does
-// not block, and does not use extended after it returns.
+// Disperse announces the header to every server and assigns its half-rows to the connected
+// storage nodes, once the block fits the window. An attempt above 0 sends rows only to nodes
+// that report a stall, unless the Sender no longer has them. Disperse does not block, and does
+// not use extended after it returns.
 func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, attempt int) {
-	shardRoots := extended.RootList().ShardRoots()
-	block, hasRows := s.beginAttempt(blockHeader, attempt > 0)
-	s.peers.sendControl(s.peers.listConnected(), KindRecord, EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: &shardRoots}))
-	if attempt == 0 || !hasRows {
-		forwarders := selectForwarders(s.peers, s.getLatest().Certificate)
-		s.retainRows(block, assignRows(s.runtime, forwarders, blockHeader, extended, 0), len(forwarders))
+	if attempt > 0 && s.repeatAttempt(blockHeader.Hash()) {
+		return
 	}
-	rootList := EncodeRootList(blockHeader, extended.RootList())
-	for _, node := range s.peers.sampleEachRole(rootListFanout) {
-		s.runtime.Mesh.Send(node, KindRootList, transport.PriorityLow, rootList)
+	block := &outgoingBlock{
+		header:           blockHeader,
+		hash:             blockHeader.Hash(),
+		geometry:         extended.Geometry(),
+		record:           EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: new(extended.RootList().ShardRoots())}),
+		rootList:         EncodeRootList(blockHeader, extended.RootList()),
+		rows:             encodePushedRows(extended),
+		skipCounts:       make(map[roster.NodeID]int),
+		systematicShares: make(map[roster.NodeID][][][]byte),
+		renewalDelay:     minRenewalDelay,
+		isRetry:          attempt > 0,
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addBlockLocked(block)
+	s.advanceWindowLocked()
+	s.evictRowsLocked()
 }
 
 // SetLatestCertificate records a certified header. The highest one is sent on
@@ -116,6 +127,9 @@ func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 	if peer.Role == roster.RoleStorage {
 		for _, block := range s.blocks {
 			block.renewalTime = time.Time{}
+			if !connected && block.isInWindow() {
+				s.replaceForwarderLocked(block, peer)
+			}
 		}
 	}
 }
@@ -124,112 +138,63 @@ func (s *Sender) findIndexLocked(hash header.Hash) int {
 	return slices.IndexFunc(s.blocks, func(block *outgoingBlock) bool { return block.hash == hash })
 }
 
-func (s *Sender) beginAttempt(blockHeader header.Header, isRetry bool) (block *outgoingBlock, hasRows bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	block = &outgoingBlock{
-		header:          blockHeader,
-		hash:            blockHeader.Hash(),
-		isRetry:         isRetry,
-		renewalDelay:    minRenewalDelay,
-		skipCounts:      make(map[roster.NodeID]int),
-		reportCounts:    make(map[roster.NodeID]int),
-		reassignedRound: make([]int, getPushedRowCount(blockHeader.Commitment.Geometry())),
-	}
+func (s *Sender) addBlockLocked(block *outgoingBlock) {
 	if index := s.findIndexLocked(block.hash); index >= 0 {
-		previous := s.blocks[index]
-		if time.Now().Before(previous.renewalTime) {
-			return previous, true
-		}
-		block.rows, block.skipCounts = previous.rows, previous.skipCounts
-		block.renewalDelay = min(2*previous.renewalDelay, maxRenewalDelay)
 		s.blocks = slices.Delete(s.blocks, index, index+1)
 	} else if len(s.blocks) == maxOutgoingBlockCount {
 		s.runtime.CountDrop("outgoing_block_limit")
 		s.blocks = slices.Delete(s.blocks, 0, 1)
 	}
-	block.renewalTime = time.Now().Add(block.renewalDelay)
 	s.blocks = append(s.blocks, block)
-	return block, block.rows != nil
 }
 
-// retainRows keeps rows for repair, and evicts those of the oldest blocks.
-func (s *Sender) retainRows(block *outgoingBlock, rows [][]byte, forwarderCount int) {
+// repeatAttempt returns false if the Sender lacks the block's rows.
+func (s *Sender) repeatAttempt(hash header.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	block.rows = rows
-	geometry := block.header.Commitment.Geometry()
-	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, geometry, forwarderCount)
+	index := s.findIndexLocked(hash)
+	if index < 0 || s.blocks[index].rows == nil {
+		return false
+	}
+	if block := s.blocks[index]; !block.isWaiting() {
+		block.isRetry = block.isRetry || !time.Now().Before(block.renewalTime)
+		s.beginAttemptLocked(block)
+	}
+	return true
+}
+
+// beginAttemptLocked sends the header and the root list, and renews the repair budget if that is due.
+func (s *Sender) beginAttemptLocked(block *outgoingBlock) {
+	if !time.Now().Before(block.renewalTime) {
+		block.renewalTime, block.renewalDelay = time.Now().Add(block.renewalDelay), min(2*block.renewalDelay, maxRenewalDelay)
+		block.reportCounts, block.reassignedRound, block.reassignedCount = make(map[roster.NodeID]int), make([]int, len(block.rows)), 0
+	}
+	s.peers.sendControl(s.peers.listConnected(), KindRecord, block.record)
+	for _, node := range s.peers.sampleEachRole(rootListFanout) {
+		s.runtime.Mesh.Send(node, KindRootList, transport.PriorityLow, block.rootList)
+	}
+}
+
+func (s *Sender) assignRowsLocked(block *outgoingBlock) {
+	forwarders := selectForwarders(s.peers, s.latest.Certificate)
+	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, block.geometry, len(forwarders))
+	firstRow := 0
+	for index, rows := range assignRows(s.runtime, forwarders, block.header, block.rows, 0) {
+		if firstRow < block.geometry.K {
+			block.systematicShares[forwarders[index]] = [][][]byte{rows}
+		}
+		firstRow += len(rows)
+	}
+}
+
+// evictRowsLocked drops the rows of the oldest blocks beyond maxOutgoingRowBytes.
+func (s *Sender) evictRowsLocked() {
 	totalBytes := 0
-	for _, retained := range slices.Backward(s.blocks) {
-		totalBytes += len(retained.rows) * retained.header.Commitment.Geometry().EncodedHalfRowSize()
-		if totalBytes > maxOutgoingRowBytes {
-			retained.rows = nil
+	for _, block := range slices.Backward(s.blocks) {
+		totalBytes += len(block.rows) * block.geometry.EncodedHalfRowSize()
+		if totalBytes > maxOutgoingRowBytes && !block.isWaiting() {
+			block.rows, block.systematicShares = nil, nil
 		}
-	}
-}
-
-// handleStallReport assigns rows that the reporter lacks to the reporter
-// itself, which has just shown that it is running.
-func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
-	hash, heldRows, err := DecodeRowSelection(payload)
-	if err != nil || from.Role != roster.RoleStorage {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if index := s.findIndexLocked(hash); index >= 0 {
-		block := s.blocks[index]
-		if !block.isRetry && heldRows.Count() < block.guaranteedRowCount {
-			return nil
-		}
-		block.reportCounts[from]++
-		if block.skipCounts[from] > 0 {
-			block.skipCounts[from]--
-			return nil
-		}
-		rows := block.reassignRows(s.runtime.Network, &heldRows, block.reportCounts[from])
-		if len(rows) > 0 {
-			block.skipCounts[from] = skippedReportCount
-		}
-		sendRows(s.runtime, []roster.NodeID{from}, block.header, RowsAssigned|RowsRepair, rows)
-	}
-	return nil
-}
-
-// reassignRows selects the rows for a reporter that holds heldRows. Rows already
-// reassigned in this round count as delivered.
-func (b *outgoingBlock) reassignRows(network *roster.Network, heldRows *RowSet, round int) [][]byte {
-	geometry := b.header.Commitment.Geometry()
-	var missingIndices []int
-	for rowIndex := range b.rows {
-		if !heldRows.Has(rowIndex) && b.reassignedRound[rowIndex] < round {
-			missingIndices = append(missingIndices, rowIndex)
-		}
-	}
-	deficit := geometry.K + geometry.K/16 - (len(b.rows) - len(missingIndices))
-	budget := b.getRepairLimit(network, round) - b.reassignedCount
-	var rows [][]byte
-	for _, rowIndex := range missingIndices[:max(0, min(len(missingIndices), deficit, budget, getRowShare(network, geometry)))] {
-		b.reassignedRound[rowIndex] = round
-		rows = append(rows, b.rows[rowIndex])
-	}
-	b.reassignedCount += len(rows)
-	return rows
-}
-
-// getRepairLimit returns the most rows reassigned in one attempt, up to round.
-// Spurious reports of a few nodes keep each receiver within 1.5 times the block,
-// one round replaces any third of the nodes, and the producer stays within 3 times.
-func (b *outgoingBlock) getRepairLimit(network *roster.Network, round int) int {
-	k := b.header.Commitment.Geometry().K
-	switch {
-	case b.isRetry:
-		return k * 3 / 2
-	case len(b.reportCounts) <= len(network.Storage)-network.Quorum():
-		return k / 5
-	default:
-		return min(round*round*k/3, k*3/2)
 	}
 }
 
@@ -241,6 +206,7 @@ func (s *Sender) handleRecord(_ roster.NodeID, payload []byte) error {
 	block, err := s.removeCertifiedBlock(record.Header.Hash(), record.Certificate)
 	if block != nil {
 		s.SetLatestCertificate(block.header, record.Certificate)
+		s.advanceWindow()
 		s.onCertificate(block.header, record.Certificate)
 	}
 	return err

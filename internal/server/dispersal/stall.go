@@ -10,17 +10,16 @@ const (
 	minStallTimeout          = 60 * time.Millisecond
 	stallTimeoutPerMiB       = 8 * time.Millisecond // added to the minimum
 	maxStallTimeout          = 1500 * time.Millisecond
-	// shortTimeoutDivisor applies after a forwarder's link has failed or a stall has begun.
+	// shortTimeoutDivisor applies after a stall has begun.
 	shortTimeoutDivisor = 4
 )
 
 // stallEstimator derives the stall timeout from the duration of recent
 // broadcasts. A loaded machine or a slow network therefore waits longer.
 type stallEstimator struct {
-	mutex           sync.Mutex
-	duration        time.Duration
-	hasSample       bool
-	lastLinkFailure time.Time
+	mutex     sync.Mutex
+	duration  time.Duration
+	hasSample bool
 }
 
 func newStallEstimator() *stallEstimator { return &stallEstimator{duration: initialBroadcastDuration} }
@@ -37,23 +36,11 @@ func (e *stallEstimator) recordBroadcast(duration time.Duration) {
 	e.duration = min(maxStallTimeout, max(duration, (3*e.duration+duration)/4))
 }
 
-func (e *stallEstimator) recordLinkFailure(now time.Time) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.lastLinkFailure = now
-}
-
 // getTimeout returns the time without a new row after which a broadcast has stalled.
 func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return max(e.duration*5/4, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
-}
-
-func (e *stallEstimator) hasLinkFailedSince(start time.Time) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.lastLinkFailure.After(start)
 }
 
 func scaleByMiB(durationPerMiB time.Duration, byteCount int) time.Duration {

@@ -1,0 +1,72 @@
+package dispersal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+// The Sender limits the blocks that are being broadcast, so that those of a burst finish in the order
+// of their heights and servers hold few decoders. See journal/dispersal-costs.md.
+const (
+	// maxBroadcastBytes bounds the uncertified blocks in the window, unless there is only one.
+	maxBroadcastBytes = 8 << 20
+	// maxWindowDuration is how long a block without a certificate stays in the window.
+	maxWindowDuration = 2 * time.Second
+	// Blocks beyond maxWaitingBytes start at once, which bounds the rows that cannot be evicted.
+	maxWaitingBytes = maxOutgoingRowBytes / 2
+)
+
+// IsWaiting reports whether the block's first broadcast waits for the certificates of other blocks.
+func (s *Sender) IsWaiting(hash header.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findIndexLocked(hash)
+	return index >= 0 && s.blocks[index].isWaiting()
+}
+
+func (b *outgoingBlock) isWaiting() bool { return b.windowExpiry.IsZero() }
+
+func (b *outgoingBlock) isInWindow() bool { return time.Now().Before(b.windowExpiry) }
+
+func (s *Sender) advanceWindow() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceWindowLocked()
+}
+
+// advanceWindowLocked starts the waiting blocks that fit the window, the lowest first.
+// Retries come last, so that they cannot starve new blocks.
+func (s *Sender) advanceWindowLocked() {
+	var waiting []*outgoingBlock
+	var waitingBytes, broadcastBytes int
+	for _, block := range s.blocks {
+		if block.isWaiting() {
+			waiting, waitingBytes = append(waiting, block), waitingBytes+block.geometry.QuadrantSize()
+		} else if block.isInWindow() {
+			broadcastBytes += block.geometry.QuadrantSize()
+		}
+	}
+	slices.SortFunc(waiting, func(left, right *outgoingBlock) int {
+		switch {
+		case left.isRetry == right.isRetry:
+			return cmp.Compare(left.header.Height, right.header.Height)
+		case left.isRetry:
+			return 1
+		}
+		return -1
+	})
+	for _, block := range waiting {
+		size := block.geometry.QuadrantSize()
+		if broadcastBytes > 0 && broadcastBytes+size > maxBroadcastBytes && waitingBytes <= maxWaitingBytes {
+			return
+		}
+		broadcastBytes, waitingBytes = broadcastBytes+size, waitingBytes-size
+		block.windowExpiry = time.Now().Add(maxWindowDuration)
+		time.AfterFunc(maxWindowDuration, s.advanceWindow)
+		s.beginAttemptLocked(block)
+		s.assignRowsLocked(block)
+	}
+}

@@ -1,0 +1,39 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+func TestBlocksOfABurstStartInHeightOrderAfterACertificateOrTimeout(t *testing.T) {
+	runCluster(t, 6, func(_ *testing.T, c *cluster) {
+		c.hub.Partition(c.network.ListNodes(roster.RoleStorage)) // Relays then receive headers but no rows.
+		c.excludeNodes(6)
+		first := c.newBlock(1, 8<<20)
+		second, third := c.signSquare(2, first.extended), c.signSquare(3, first.extended)
+		requireStartedCount := func(expected int) {
+			c.waitForNodes("has only the started headers", 0, func(n *testNode) bool {
+				for index, block := range []testBlock{first, second, third} {
+					if _, found := n.ledger.Get(block.hash); found != (index < expected) {
+						return false
+					}
+				}
+				return true
+			})
+		}
+		for attempt := range 2 {
+			for _, block := range []testBlock{first, third, second} {
+				c.sender.Disperse(block.header, block.extended, attempt)
+			}
+		}
+		time.Sleep(time.Second)
+		requireStartedCount(1)
+		c.nodes[0].PublishCertificate(first.hash, c.certifyHeader(first.header).Certificate)
+		time.Sleep(2*time.Second - time.Millisecond)
+		requireStartedCount(2)
+		time.Sleep(time.Millisecond)
+		requireStartedCount(3)
+	})
+}
