@@ -128,6 +128,15 @@ func (n *Node) Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]b
 	return true
 }
 
+// FlushBatched implements Mesh.
+func (n *Node) FlushBatched() {
+	for _, p := range n.peers {
+		if l := p.link.Load(); l != nil {
+			l.queues.flushIfDueWithin(MaxBatchDelay)
+		}
+	}
+}
+
 // Request implements Mesh. It fails at once if the link is down.
 func (n *Node) Request(ctx context.Context, to roster.NodeID, kind Kind, payload []byte, maxReplySize int) ([]byte, error) {
 	l := n.getLink(to)

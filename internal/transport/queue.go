@@ -129,6 +129,14 @@ func (q *sendQueues) flush() {
 	q.flushLocked()
 }
 
+func (q *sendQueues) flushIfDueWithin(delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.flushTimer != nil && time.Until(q.flushTime) <= delay {
+		q.flushLocked()
+	}
+}
+
 func (q *sendQueues) flushLocked() {
 	q.stopFlushTimerLocked()
 	for priority := range q.byPriority {

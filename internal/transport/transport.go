@@ -122,6 +122,8 @@ type Mesh interface {
 	// sent to many peers counts once toward the limit of all queues. A link that
 	// closes loses its queued messages.
 	Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool
+	// FlushBatched ends the wait of all PriorityBatched frames.
+	FlushBatched()
 	// Handle sets the handler for messages of kind from roster members. A
 	// message above maxSize bytes closes its link.
 	Handle(kind Kind, maxSize int, handler MessageHandler)

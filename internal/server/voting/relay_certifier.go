@@ -53,16 +53,21 @@ func (c *RelayCertifier) HandleBlock(record ledger.Record) {
 
 // HandleCertificate completes the joint certificate of record if its relay votes are present. It does not block.
 func (c *RelayCertifier) HandleCertificate(record ledger.Record) {
-	c.votes.scheduleTally(record.Header.Hash())
+	if hasQuorum := c.votes.scheduleTally(record.Header.Hash()); !hasQuorum && record.JointCertificate == nil {
+		c.runtime.Mesh.FlushBatched()
+	}
 }
 
 // Vote signs blockHeader and sends the vote to every relay. The vote states that the caller verified the whole block.
-// It shares the write of the samples that the relay sends next.
+// Until the storage certificate exists, the vote waits for the write of the samples that the relay sends next.
 func (c *RelayCertifier) Vote(blockHeader header.Header) {
 	message := c.signVote(blockHeader.Hash())
 	payload := message.Encode()
 	for _, peer := range c.peers {
 		c.runtime.Mesh.Send(peer, KindRelayVote, transport.PriorityBatched, payload)
+	}
+	if record, _ := c.replica.Ledger().Get(message.Hash); record.Certificate != nil {
+		c.runtime.Mesh.FlushBatched()
 	}
 	c.votes.addVote(c.runtime.Self.Index, message)
 }

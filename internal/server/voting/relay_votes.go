@@ -107,10 +107,11 @@ func (t *relayVoteTable) excludeRelay(relayIndex int) {
 }
 
 // scheduleTally adds the tally of hash to scheduled if a quorum of the relays has voted.
-func (t *relayVoteTable) scheduleTally(hash header.Hash) {
+func (t *relayVoteTable) scheduleTally(hash header.Hash) (hasQuorum bool) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	t.scheduleTallyLocked(hash)
+	return t.scheduled[hash] != nil
 }
 
 func (t *relayVoteTable) scheduleTallyLocked(hash header.Hash) {
