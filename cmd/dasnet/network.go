@@ -121,8 +121,9 @@ func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Netw
 
 func newNetworkUpgradeCommand() *cobra.Command {
 	var options networkOutputFlags
+	var allowsMissing bool
 	command := &cobra.Command{
-		Use:   "upgrade [--output FILE] OLD_FILE MEMBER...",
+		Use:   "upgrade [--output FILE] [--allow-missing] OLD_FILE MEMBER...",
 		Short: "Add the relays' BLS keys to a network file of version 3",
 		Long: `Convert a network file of version 3 to version 4. The network ID, the parameters
 and the node indices stay the same, so all data directories remain valid. Each
@@ -139,6 +140,13 @@ relay's operator first regenerates its member file from the existing key with
 			if err != nil {
 				return err
 			}
+			if allowsMissing {
+				placeholders, err := network.CreatePlaceholders(members)
+				if err != nil {
+					return err
+				}
+				members = append(members, placeholders...)
+			}
 			upgraded, err := network.Upgrade(members)
 			if err != nil {
 				return err
@@ -146,6 +154,8 @@ relay's operator first regenerates its member file from the existing key with
 			return options.writeNetwork(command.OutOrStdout(), upgraded)
 		},
 	}
+	command.Flags().BoolVar(&allowsMissing, "allow-missing", false,
+		"keep up to a third of the relays without a member file; they carry samples but never vote")
 	options.registerFlags(command)
 	return command
 }
@@ -269,6 +279,11 @@ func printNetworkSummary(output io.Writer, network *roster.Network) error {
 	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
 		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
 	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
+	for _, id := range network.ListNodes(roster.RoleRelay) {
+		if relay := network.Relays[id.Index]; relay.NonVoting {
+			fmt.Fprintf(table, "non-voting\t%s (%s)\n", id, relay.Address)
+		}
+	}
 	return table.Flush()
 }
 

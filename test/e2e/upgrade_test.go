@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/baltra/dasnet/internal/devnet/plan"
@@ -17,11 +18,16 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
 
-// releasedDataPath holds the data directories that commit 680bb75 wrote for the network of
-// rostertest.CopyVersion3Files. Its servers hold formatReleasedBlock(1) to (4), the first two in
-// their ledger database and the others in its log. Its light node was stopped after block 2.
-// The network's retention is 100 years, so the age of the files prunes nothing.
-const releasedDataPath = "testdata/data-680bb75.zip"
+// The archives hold the data directories that released commits wrote with the keys of
+// rostertest.CopyVersion3Files. Their servers hold formatReleasedBlock(1) to (4), and their light node
+// was stopped after block 2. The network's retention is 100 years, so the age of the files prunes nothing.
+const (
+	// The first two blocks are in the ledger database and the others in its log.
+	data680bb75Path = "testdata/data-680bb75.zip"
+	// This archive also has the network file upgraded.toml. The servers were killed. Block 3 has the
+	// Idempotency-Key key-3, and block 4 "key-4" with the quotes. Block 5 is pending on the producer only.
+	dataAf5d448Path = "testdata/data-af5d448.zip"
+)
 
 func formatReleasedBlock(height int) string {
 	return strings.Repeat(fmt.Sprintf("released block %d\n", height), 500)
@@ -35,25 +41,27 @@ type releasedNetwork struct {
 	oldPath, currentPath string // the network file before and after the upgrade
 }
 
-func extractReleasedNetwork(t *testing.T) *releasedNetwork {
+// extractReleasedNetwork gives free ports to the members of the network file called networkName.
+func extractReleasedNetwork(t *testing.T, archivePath, networkName string) *releasedNetwork {
 	n := &releasedNetwork{t: t, directory: rostertest.CopyVersion3Files(t)}
 	n.oldPath = filepath.Join(n.directory, "network.toml")
 	n.currentPath = filepath.Join(n.directory, "upgraded.toml")
-	archive, err := zip.OpenReader(releasedDataPath)
+	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close()
 	requireNoError(t, os.CopyFS(n.directory, archive))
 
 	ports := plan.NewPortReservation(0)
 	t.Cleanup(ports.Close)
-	content, err := os.ReadFile(n.oldPath)
+	networkPath := filepath.Join(n.directory, networkName)
+	content, err := os.ReadFile(networkPath)
 	requireNoError(t, err)
 	content = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(content, func([]byte) []byte {
 		port, err := ports.NextPort("127.0.0.1")
 		requireNoError(t, err)
 		return []byte(plan.JoinAddress("127.0.0.1", port))
 	})
-	requireNoError(t, os.WriteFile(n.oldPath, content, 0o600))
+	requireNoError(t, os.WriteFile(networkPath, content, 0o600))
 	n.Network, err = roster.ParseNetwork(content)
 	requireNoError(t, err)
 	return n
@@ -73,10 +81,10 @@ func (n *releasedNetwork) listArguments(name, networkPath string) []string {
 	return append(arguments, "--key", n.getKeyPath(name))
 }
 
-// upgradeNetworkFile follows docs/deployment.md.
+// upgradeNetworkFile follows docs/deployment.md, without the operator of relay-0.
 func (n *releasedNetwork) upgradeNetworkFile() {
-	arguments := []string{"network", "upgrade", "--output", n.currentPath, n.oldPath}
-	for _, id := range n.ListNodes(roster.RoleRelay) {
+	arguments := []string{"network", "upgrade", "--allow-missing", "--output", n.currentPath, n.oldPath}
+	for _, id := range n.ListNodes(roster.RoleRelay)[1:] {
 		relay := n.Relays[id.Index]
 		memberFile := runDasnet(n.t, "network", "member", "--key", n.getKeyPath(id.String()),
 			"--address", relay.Address, "--light-url", relay.LightURL)
@@ -89,54 +97,114 @@ func (n *releasedNetwork) upgradeNetworkFile() {
 
 // startNode returns the node's URL, without waiting until it is ready.
 func (n *releasedNetwork) startNode(name string) string {
-	node := startDasnet(n.t, n.listArguments(name, n.currentPath)...)
-	node.waitForOutput(`"http":"`)
-	return "http://" + loggedHTTPAddressPattern.FindStringSubmatch(node.readOutput())[1]
+	return startDasnet(n.t, n.listArguments(name, n.currentPath)...).waitForURL()
 }
 
-func TestReleasedNetworkUpgradesWithAllData(t *testing.T) {
-	t.Parallel()
-	network := extractReleasedNetwork(t)
-	for _, name := range []string{"relay-0", "light"} {
-		output := startDasnet(t, network.listArguments(name, network.oldPath)...).requireExitCode(1)
-		if !strings.Contains(output, "dasnet network upgrade") {
-			t.Errorf("%s refused the old network file with %q, expected the remedy", name, output)
-		}
-	}
-	network.upgradeNetworkFile()
+// waitForURL returns the URL of the HTTP address that a node logs.
+func (p *process) waitForURL() string {
+	p.waitForOutput(`"http":"`)
+	return "http://" + loggedHTTPAddressPattern.FindStringSubmatch(p.readOutput())[1]
+}
 
-	lightURL := network.startNode("light")
-	isAvailable := func(height int) bool {
-		verdict := fetchResponseBody(t, http.MethodGet, fmt.Sprint(lightURL, "/v1/verdicts/", height), "")
+func (n *releasedNetwork) startServers() (urls []string) {
+	for _, id := range n.ListNodes(roster.RoleStorage, roster.RoleRelay) {
+		urls = append(urls, n.startNode(id.String()))
+	}
+	return urls
+}
+
+// startLightNode requires the stored verdicts. Call it before any server runs.
+func (n *releasedNetwork) startLightNode() (isAvailable func(height int) bool) {
+	lightURL := n.startNode("light")
+	isAvailable = func(height int) bool {
+		verdict := fetchResponseBody(n.t, http.MethodGet, fmt.Sprint(lightURL, "/v1/verdicts/", height), "")
 		return strings.Contains(verdict, `"status":"available"`)
 	}
 	for height := 1; height <= 3; height++ {
 		if actual, expected := isAvailable(height), height <= 2; actual != expected {
-			t.Errorf("before any server runs, height %d is available: %t, expected %t", height, actual, expected)
+			n.t.Errorf("before any server runs, height %d is available: %t, expected %t", height, actual, expected)
 		}
 	}
+	return isAvailable
+}
 
-	var serverURLs []string
-	for _, id := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
-		serverURLs = append(serverURLs, network.startNode(id.String()))
+// requireBlocks reads heights 1 to lastHeight with the network file at networkPath.
+func (n *releasedNetwork) requireBlocks(networkPath string, lastHeight int) {
+	for height := 1; height <= lastHeight; height++ {
+		path := filepath.Join(n.t.TempDir(), "block")
+		runDasnet(n.t, "get", "--network", networkPath, "--height", fmt.Sprint(height), "--output", path)
+		requireOnlyFile(n.t, path, formatReleasedBlock(height))
 	}
-	for _, url := range serverURLs {
+}
+
+// submitBlock requires that formatReleasedBlock(height) gets a receipt for height.
+func (n *releasedNetwork) submitBlock(producerURL string, height int, idempotencyKey string) {
+	path := writeTestFile(n.t, "block", formatReleasedBlock(height))
+	receipt := runDasnet(n.t, "submit", "--producer", producerURL, "--idempotency-key", idempotencyKey, path)
+	if !strings.Contains(receipt, fmt.Sprintf(`"height":%d,`, height)) {
+		n.t.Errorf("the receipt for key %s is %s, expected height %d", idempotencyKey, receipt, height)
+	}
+}
+
+func TestReleasedNetworkUpgradesWithAllData(t *testing.T) {
+	t.Parallel()
+	network := extractReleasedNetwork(t, data680bb75Path, "network.toml")
+	for _, name := range []string{"relay-0", "light"} {
+		output := startDasnet(t, network.listArguments(name, network.oldPath)...).requireExitCode(1)
+		if !strings.Contains(output, "dasnet network upgrade") || !strings.Contains(output, "run the previous binary") {
+			t.Errorf("%s refused the old network file with %q, expected the remedy", name, output)
+		}
+	}
+	// The refusal migrated nothing, so the previous binary can still use the directory.
+	_, err := os.Stat(filepath.Join(network.directory, "relay-0", "ledger", "ledger.log"))
+	requireNoError(t, err)
+	network.upgradeNetworkFile()
+
+	isAvailable := network.startLightNode()
+	for _, url := range network.startServers() {
 		waitUntil(t, url+" has the joint certificates of all 4 blocks", func() bool {
 			metrics := fetchResponseBody(t, http.MethodGet, url+"/metrics", "")
+			if regexp.MustCompile(`"invalid_relay_vote"} [1-9]`).MatchString(metrics) {
+				t.Fatalf("%s verified a vote of the non-voting relay", url)
+			}
 			return strings.Contains(metrics, "dasnet_joint_certificates_total 4\n") &&
 				strings.Contains(metrics, "dasnet_ledger_joint_head 4\n")
 		})
 	}
 	waitUntil(t, "the light node has sampled the missed blocks", func() bool { return isAvailable(3) && isAvailable(4) })
 
-	producerURL := startHTTPNode(t, network.listArguments("producer", network.currentPath)...)
-	runDasnet(t, "submit", "--producer", producerURL, writeTestFile(t, "block", formatReleasedBlock(5)))
+	network.submitBlock(startHTTPNode(t, network.listArguments("producer", network.currentPath)...), 5, "new")
 	waitUntil(t, "the light node has sampled the new block", func() bool { return isAvailable(5) })
-	for height := 1; height <= 5; height++ {
-		for _, networkPath := range []string{network.oldPath, network.currentPath} {
-			path := filepath.Join(t.TempDir(), "block")
-			runDasnet(t, "get", "--network", networkPath, "--height", fmt.Sprint(height), "--output", path)
-			requireOnlyFile(t, path, formatReleasedBlock(height))
+	network.requireBlocks(network.oldPath, 5)
+	network.requireBlocks(network.currentPath, 5)
+}
+
+func TestReleasedDataOfAf5d448OpensWhole(t *testing.T) {
+	t.Parallel()
+	network := extractReleasedNetwork(t, dataAf5d448Path, "upgraded.toml")
+	// A server that runs alone has nothing but its own disk.
+	for _, name := range []string{"storage-0", "relay-0"} {
+		node := startDasnet(t, network.listArguments(name, network.currentPath)...)
+		metrics := fetchResponseBody(t, http.MethodGet, node.waitForURL()+"/metrics", "")
+		if !strings.Contains(metrics, "dasnet_ledger_joint_head 4\n") {
+			t.Errorf("%s lost its joint certificates", name)
+		}
+		node.sendSignal(syscall.SIGTERM)
+		node.requireExitCode(0)
+	}
+	isAvailable := network.startLightNode()
+	serverURLs := network.startServers()
+	network.requireBlocks(network.currentPath, 4)
+
+	producerURL := startHTTPNode(t, network.listArguments("producer", network.currentPath)...)
+	for offset, key := range []string{`key-3`, `"key-4"`, "joins the pending block", "new"} {
+		network.submitBlock(producerURL, 3+offset, key)
+		waitUntil(t, "the light node has sampled the block with key "+key, func() bool { return isAvailable(3 + offset) })
+	}
+	network.requireBlocks(network.currentPath, 6)
+	for _, url := range serverURLs[:len(network.Storage)] {
+		if !strings.Contains(fetchResponseBody(t, http.MethodGet, url+"/metrics", ""), "dasnet_storage_corrupt_files_total 0\n") {
+			t.Errorf("%s discarded a shard file", url)
 		}
 	}
 }

@@ -26,6 +26,7 @@ type Member struct {
 	OnionKey    *ecdh.PublicKey   // relays only: X25519, encrypts circuit layers
 	LinkKey     [32]byte          // relays only: X25519, authenticates light node links
 	BLSKey      *bls.PublicKey    // storage nodes and relays: verifies votes; nil for a relay of file version 3
+	NonVoting   bool              // relays only: BLSKey is a placeholder whose secret was discarded
 }
 
 var (
@@ -71,6 +72,7 @@ func (m Member) validateRoleFields() error {
 	return cmp.Or(
 		checkLength("identity_key", m.IdentityKey, ed25519.PublicKeySize),
 		m.checkBLSKeyPresence(),
+		m.checkNonVotingRole(),
 		checkPresence("light_url", m.LightURL != "", m.Role, RoleRelay),
 		checkPresence("onion_key", m.OnionKey != nil, m.Role, RoleRelay),
 		checkPresence("link_key", m.LinkKey != [32]byte{}, m.Role, RoleRelay))
@@ -82,6 +84,13 @@ func (m Member) checkBLSKeyPresence() error {
 		return nil
 	}
 	return checkPresence("bls_key", m.BLSKey != nil, m.Role, RoleStorage)
+}
+
+func (m Member) checkNonVotingRole() error {
+	if !m.NonVoting {
+		return nil
+	}
+	return checkPresence("non_voting", true, m.Role, RoleRelay)
 }
 
 func (m Member) lacksBLSKey() bool { return m.BLSKey == nil }

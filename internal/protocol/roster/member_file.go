@@ -19,6 +19,7 @@ type memberTable struct {
 	LinkKey     hexString `toml:"link_key,omitzero"`
 	BLSKey      hexString `toml:"bls_key,omitzero"`
 	BLSProof    hexString `toml:"bls_proof,omitzero"`
+	NonVoting   bool      `toml:"non_voting,omitempty"`
 	// SchnorrKey and SchnorrProof are present in version 3, and ignored.
 	SchnorrKey   hexString `toml:"schnorr_key,omitzero"`
 	SchnorrProof hexString `toml:"schnorr_proof,omitzero"`
@@ -33,6 +34,7 @@ type memberFile struct {
 
 func newMemberTable(member Member) memberTable {
 	table := memberTable{Address: member.Address, LightURL: member.LightURL, IdentityKey: newHexString(member.IdentityKey)}
+	table.NonVoting = member.NonVoting
 	if member.OnionKey != nil {
 		table.OnionKey, table.LinkKey = newHexString(member.OnionKey.Bytes()), newHexString(member.LinkKey[:])
 	}
@@ -56,6 +58,7 @@ var (
 // decodeMember decodes the keys that are present; Member.Validate decides which are required.
 func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Member, err error) {
 	member = Member{Role: role, Address: t.Address, LightURL: t.LightURL, IdentityKey: t.IdentityKey.Bytes()}
+	member.NonVoting = t.NonVoting
 	if !t.OnionKey.IsZero() {
 		if member.OnionKey, err = decoders.decodeOnionKey(t.OnionKey.Bytes()); err != nil {
 			return Member{}, fmt.Errorf("onion_key: %w", err)

@@ -285,7 +285,11 @@ func (n *Network) IdentifyKey(key *PrivateKey) (NodeID, error) {
 		}
 	}
 	member, _ := n.GetMember(id)
-	if key.Role != id.Role || newMemberTable(member) != newMemberTable(key.NewMember(member.Address, member.LightURL)) {
+	derived := key.NewMember(member.Address, member.LightURL)
+	if member.NonVoting {
+		derived.BLSKey, derived.NonVoting = member.BLSKey, true
+	}
+	if key.Role != id.Role || newMemberTable(member) != newMemberTable(derived) {
 		return NodeID{}, fmt.Errorf("%s key does not match the public keys of %s in network %q", key.Role, id, n.Name)
 	}
 	return id, nil

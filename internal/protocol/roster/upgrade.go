@@ -19,7 +19,7 @@ const regenerateMemberCommand = `"dasnet network member --key FILE --address HOS
 
 var errNoRelayKeys = errors.New("the network file has version 3 and lacks the relays' BLS keys: " +
 	"regenerate each relay's member file with " + regenerateMemberCommand +
-	`, run "dasnet network upgrade", and use the file that it writes`)
+	`, run "dasnet network upgrade", and use the file that it writes; until all servers switch to that file, run the previous binary`)
 
 // RequireRelayKeys returns an error that names the remedy if n comes from a network file of
 // version 3. Relays and light nodes cannot run on such a network; all other roles can.
@@ -62,7 +62,8 @@ func (n *Network) Upgrade(members []Member) (*Network, error) {
 		relays[id.Index] = member
 	}
 	if index := slices.IndexFunc(relays, Member.lacksBLSKey); index >= 0 {
-		return nil, fmt.Errorf("%s (%s) has no member file", NodeID{RoleRelay, index}, relays[index].Address)
+		return nil, fmt.Errorf("%s (%s) has no member file; --allow-missing keeps it as a relay that does not vote",
+			NodeID{RoleRelay, index}, relays[index].Address)
 	}
 	upgraded := *n
 	upgraded.Relays = relays
@@ -75,6 +76,25 @@ func (n *Network) Upgrade(members []Member) (*Network, error) {
 	return &upgraded, nil
 }
 
+// CreatePlaceholders returns, for Upgrade, a non-voting member for each relay that is not among members.
+// At most a third of the relays may be missing, because the relay quorum stays the same.
+func (n *Network) CreatePlaceholders(members []Member) ([]Member, error) {
+	missing := slices.DeleteFunc(slices.Clone(n.Relays), func(relay Member) bool {
+		return slices.ContainsFunc(members, func(member Member) bool { return member.IdentityKey.Equal(relay.IdentityKey) })
+	})
+	if limit := len(n.Relays) / 3; len(missing) > limit {
+		return nil, fmt.Errorf("%d of %d relays have no member file, the limit is %d", len(missing), len(n.Relays), limit)
+	}
+	for index, relay := range missing {
+		discarded, err := GenerateKey(RoleRelay)
+		if err != nil {
+			return nil, err
+		}
+		missing[index].BLSKey, missing[index].NonVoting = discarded.NewMember(relay.Address, relay.LightURL).BLSKey, true
+	}
+	return missing, nil
+}
+
 // matchVersion3Member returns the node that equals member in everything except a relay's BLS key.
 func (n *Network) matchVersion3Member(member Member) (NodeID, error) {
 	id, found := n.FindNode(member.IdentityKey)
@@ -82,7 +102,7 @@ func (n *Network) matchVersion3Member(member Member) (NodeID, error) {
 		return id, fmt.Errorf("the %s at %s is not in network %q", member.Role, member.Address, n.Name)
 	}
 	if member.Role == RoleRelay {
-		member.BLSKey = nil
+		member.BLSKey, member.NonVoting = nil, false
 	}
 	listed, _ := n.GetMember(id)
 	switch {

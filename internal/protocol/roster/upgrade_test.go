@@ -94,6 +94,31 @@ func TestUpgradeKeepsNetworkIDAndRateLimits(t *testing.T) {
 	}
 }
 
+func TestUpgradeKeepsUpToAThirdOfTheRelaysAsNonVoting(t *testing.T) {
+	directory := rostertest.CopyVersion3Files(t)
+	network, relays := loadVersion3Network(t, directory)
+	_, err := network.CreatePlaceholders(relays[:3])
+	expectErrorText(t, err, "3 of 6 relays have no member file")
+
+	placeholders, err := network.CreatePlaceholders(relays[:4])
+	requireSuccess(t, err)
+	upgraded, err := network.Upgrade(slices.Concat(relays[:4], placeholders))
+	requireSuccess(t, err)
+	parsed, err := roster.ParseNetwork(encodeNetwork(t, upgraded))
+	requireSuccess(t, err)
+	for _, id := range parsed.ListNodes(roster.RoleRelay) {
+		key, err := roster.LoadKey(filepath.Join(directory, "keys", id.String()))
+		requireSuccess(t, err)
+		_, err = parsed.IdentifyKey(key)
+		if isNonVoting := parsed.Relays[id.Index].NonVoting; err != nil || isNonVoting != (id.Index >= 4) {
+			t.Errorf("%s: NonVoting is %t, and IdentifyKey returned %v", id, isNonVoting, err)
+		}
+	}
+	storage := parsed.Storage[0]
+	storage.NonVoting = true
+	expectErrorText(t, storage.Validate(), "non_voting is not allowed for role storage")
+}
+
 func TestUpgradeRefusesInconsistentMembers(t *testing.T) {
 	network, relays := loadVersion3Network(t, rostertest.CopyVersion3Files(t))
 	unprovenKey, err := bls.DecodePublicKey(relays[5].BLSKey.Bytes(), relays[0].BLSKey.ProofBytes())

@@ -21,6 +21,7 @@ const (
 
 // relayVoteTable holds the recent votes of each relay, grouped by header hash.
 type relayVoteTable struct {
+	relays []roster.Member
 	quorum int
 	// hasScheduledTallies has capacity 1, and is signalled when scheduled gains an element.
 	hasScheduledTallies chan struct{}
@@ -51,6 +52,7 @@ type relayTally struct {
 
 func newRelayVoteTable(network *roster.Network) *relayVoteTable {
 	return &relayVoteTable{
+		relays:              network.Relays,
 		quorum:              network.RelayQuorum(),
 		hasScheduledTallies: make(chan struct{}, 1),
 		voters:              make([]relayVoter, len(network.Relays)),
@@ -64,7 +66,7 @@ func (t *relayVoteTable) addVote(relayIndex int, message RelayVoteMessage) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	voter := &t.voters[relayIndex]
-	if time.Now().Before(voter.excludedUntil) || slices.Contains(voter.hashes, message.Hash) {
+	if t.relays[relayIndex].NonVoting || time.Now().Before(voter.excludedUntil) || slices.Contains(voter.hashes, message.Hash) {
 		return
 	}
 	if len(voter.hashes) == maxVotesPerRelay {
