@@ -25,6 +25,38 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} heights behind"
+      - alert: DasnetQuorumMarginExhausted
+        expr: dasnet_quorum_margin <= 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no more {{ $labels.quorum }} nodes than a certificate needs"
+      - alert: DasnetJointCertificatesStalled
+        expr: dasnet_ledger_joint_head < dasnet_ledger_head offset 1m
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has new blocks without a joint certificate, so light nodes report them unknown"
+      - alert: DasnetJointCertificatesMissing
+        expr: dasnet_blocks_without_joint_certificate > 6 # the default burst
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} recent blocks without a joint certificate"
+      - alert: DasnetVerificationSlow
+        expr: >
+          sum without (stage) (
+            rate(dasnet_stage_seconds_sum{stage=~"disperse|verify"}[2m]) / rate(dasnet_stage_seconds_count[2m])
+          ) > 2
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} needs more than 2 s to receive and verify a block; check its CPU and link"
+      - alert: DasnetRateLimitExceeded
+        expr: increase(dasnet_dropped_total{reason=~"(api|block|header)_rate_limit"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses blocks because they exceed the network's rate limits"
       - alert: DasnetFileDescriptorsLow
         expr: process_open_fds{job="dasnet"} / process_max_fds > 0.8
         for: 5m
@@ -40,6 +72,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Blocks get no certificate; more than a third of the storage nodes may be down"
+      - alert: DasnetSubmissionsFailing
+        expr: increase(dasnet_dropped_total{reason=~"api_(timeout|relay_timeout|unconfirmed|overloaded)"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} answers submissions with 503"
       - alert: DasnetProducerDiskFailing
         expr: increase(dasnet_dropped_total{reason="api_disk"}[5m]) > 0
         labels: { severity: critical }
@@ -93,6 +130,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} finds {{ $value }} relays down or slow"
+      - alert: DasnetRelayLostClients
+        expr: dasnet_relay_clients == 0 and max_over_time(dasnet_relay_clients[1d]) >= 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has lost all of its light nodes; check its speed and its light port"
       - alert: DasnetRelayNearlyFull
         expr: dasnet_relay_clients > 0.8 * 16000 # the default of --max-clients on four cores
         for: 10m

@@ -87,3 +87,104 @@ tests:
           - exp_labels: { job: dasnet, instance: relay, severity: warning }
             exp_annotations: { summary: The TLS certificate of relay expires within 7 days; renew it and reload }
       - { alertname: DasnetCertificateExpiring, eval_time: 25m }
+
+  - name: blocks get no joint certificate, while another server only has one in progress at every scrape
+    interval: 15s
+    input_series:
+      - series: dasnet_ledger_head{job="dasnet", instance="storage"}
+        values: 0+4x60
+      - series: dasnet_ledger_joint_head{job="dasnet", instance="storage"}
+        values: 0+4x20 80x40
+      - series: dasnet_blocks_without_joint_certificate{job="dasnet", instance="storage"}
+        values: 0x20 51x40
+      - series: dasnet_ledger_head{job="dasnet", instance="healthy"}
+        values: 1+4x60
+      - series: dasnet_ledger_joint_head{job="dasnet", instance="healthy"}
+        values: 0+4x60
+      - series: dasnet_blocks_without_joint_certificate{job="dasnet", instance="healthy"}
+        values: 1x60
+    alert_rule_test:
+      - { alertname: DasnetJointCertificatesStalled, eval_time: 5m }
+      - alertname: DasnetJointCertificatesStalled
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: storage, severity: critical }
+            exp_annotations:
+              summary: storage has new blocks without a joint certificate, so light nodes report them unknown
+      - { alertname: DasnetJointCertificatesMissing, eval_time: 5m }
+      - alertname: DasnetJointCertificatesMissing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: storage, severity: warning }
+            exp_annotations:
+              summary: storage has 51 recent blocks without a joint certificate
+
+  - name: the storage quorum has no margin
+    interval: 15s
+    input_series:
+      - series: dasnet_quorum_margin{job="dasnet", instance="relay", quorum="storage"}
+        values: 3x20 0x20
+      - series: dasnet_quorum_margin{job="dasnet", instance="relay", quorum="relay"}
+        values: 1x40
+    alert_rule_test:
+      - { alertname: DasnetQuorumMarginExhausted, eval_time: 6m }
+      - alertname: DasnetQuorumMarginExhausted
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: relay, quorum: storage, severity: critical }
+            exp_annotations:
+              summary: relay reaches no more storage nodes than a certificate needs
+
+  - name: a relay verifies in 4 s and loses its clients, while another has never had any
+    interval: 15s
+    input_series:
+      - series: dasnet_stage_seconds_sum{job="dasnet", instance="relay", stage="verify"}
+        values: 0+1x20 36+16x40
+      - series: dasnet_stage_seconds_count{job="dasnet", instance="relay", stage="verify"}
+        values: 0+4x60
+      - series: dasnet_stage_seconds_sum{job="dasnet", instance="relay", stage="disperse"}
+        values: 0+1x60
+      - series: dasnet_stage_seconds_count{job="dasnet", instance="relay", stage="disperse"}
+        values: 0+4x60
+      - series: dasnet_relay_clients{job="dasnet", instance="relay"}
+        values: 30x20 0x40
+      - series: dasnet_relay_clients{job="dasnet", instance="new"}
+        values: 0x60
+    alert_rule_test:
+      - { alertname: DasnetVerificationSlow, eval_time: 6m }
+      - alertname: DasnetVerificationSlow
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: relay, severity: warning }
+            exp_annotations:
+              summary: relay needs more than 2 s to receive and verify a block; check its CPU and link
+      - { alertname: DasnetRelayLostClients, eval_time: 6m }
+      - alertname: DasnetRelayLostClients
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: relay, severity: warning }
+            exp_annotations:
+              summary: relay has lost all of its light nodes; check its speed and its light port
+
+  - name: the producer refuses one submission at the rate limit, and fails another
+    interval: 15s
+    input_series:
+      - series: dasnet_dropped_total{job="dasnet", instance="producer", reason="api_rate_limit"}
+        values: 0x8 1x40
+      - series: dasnet_dropped_total{job="dasnet", instance="producer", reason="api_unconfirmed"}
+        values: 0x8 1x40
+    alert_rule_test:
+      - { alertname: DasnetRateLimitExceeded, eval_time: 2m }
+      - alertname: DasnetRateLimitExceeded
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: producer, reason: api_rate_limit, severity: warning }
+            exp_annotations:
+              summary: producer refuses blocks because they exceed the network's rate limits
+      - { alertname: DasnetSubmissionsFailing, eval_time: 2m }
+      - alertname: DasnetSubmissionsFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: producer, reason: api_unconfirmed, severity: warning }
+            exp_annotations:
+              summary: producer answers submissions with 503
