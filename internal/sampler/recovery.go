@@ -20,6 +20,8 @@ const (
 	// For recoveryCallLifetime, which exceeds the time for which exits hold cells, repeated uploads keep their exits.
 	// These discard the duplicates, so storage nodes cannot count how often a cell's owner was called.
 	recoveryCallLifetime = 18 * time.Second
+	// omissionLifetime is how long a node remembers that it omitted a block. It exceeds the time between two calls.
+	omissionLifetime = 2 * time.Minute
 	// An entry can make a node answer for calledBlockBurst blocks at once, and for calledBlockRate per second.
 	calledBlockRate, calledBlockBurst = 16, 192
 	// maxOfferCount bounds the headers offered on one connection. Half are the newest, and half are random.
@@ -62,11 +64,15 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 	var cellsByUpload [][][]byte
 	var previousExits []int
 	partialGroups := s.listPartialGroups(called, held)
+	isOmitted := func(b heldBlock) bool {
+		return b.previous.expiresAt.IsZero() && slices.Contains(partialGroups, b.Height/onion.GroupLength)
+	}
 	for _, b := range held {
 		if len(b.previous.exits) > len(previousExits) {
 			previousExits = b.previous.exits
 		}
-		if b.previous.expiresAt.IsZero() && slices.Contains(partialGroups, b.Height/onion.GroupLength) {
+		if isOmitted(b) {
+			s.uploads.answers[b.HeaderHash] = callAnswer{expiresAt: s.now.Add(omissionLifetime)}
 			continue
 		}
 		for index, cell := range s.encodeRetainedCells(b.CalledBlock) {
@@ -82,7 +88,7 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 		s.sendMessage(s.entry.connection, &lightproto.Upload{MiddleIndex: path.Middle, Upload: upload})
 		answer.exits = append(answer.exits, path.Exit)
 	}
-	for _, b := range held {
+	for _, b := range slices.DeleteFunc(held, isOmitted) {
 		answer.expiresAt = cmp.Or(b.previous.expiresAt, s.now.Add(recoveryCallLifetime))
 		s.uploads.answers[b.HeaderHash] = answer
 	}

@@ -71,7 +71,7 @@ func TestUploadsCarryWholeGroupsOfHeightsUntilTheCallIsRepeated(t *testing.T) {
 			if exitIndices, cellCounts := s.callForBlocks(blocks...); len(exitIndices) != retained.MaxCellCount || !slices.Equal(cellCounts, expected) {
 				t.Errorf("%d uploads carried %v of the cells %v, expected %d with %v", len(exitIndices), cellCounts, test.held, retained.MaxCellCount, expected)
 			}
-			s.advanceClock(uploadRepeatDelay)
+			s.advanceClock(2 * recoveryCallLifetime)
 		}
 	}
 }

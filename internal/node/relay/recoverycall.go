@@ -21,6 +21,8 @@ const (
 	// The time between two calls to all clients triples from minCallInterval to maxCallInterval.
 	// Exits keep their cells meanwhile, so a repeat only replaces lost uploads.
 	minCallInterval, maxCallInterval = 10 * time.Second, 90 * time.Second
+	// maxRepeatDelay bounds how long a repeat waits for the result of the first answers, whose work it would double.
+	maxRepeatDelay = 6 * time.Second
 	// After callLapseTimeout without an open call, exits are about to discard their cells, so the next call starts anew.
 	callLapseTimeout = 15 * time.Second
 )
@@ -30,16 +32,16 @@ func (e *entry) newCallTask() task {
 	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
 	return batchTask(e.uploads.hasOpenCalls, callTickInterval, func() {
 		if open := e.uploads.pool.GetOpenCalls(); len(open) > 0 {
-			e.callForCells(&schedule, open, e.uploads.pool.IsChecking())
+			e.callForCells(&schedule, open, e.uploads.pool.GetActivity())
 			e.uploads.hasOpenCalls.notify()
 		}
 	})
 }
 
-func (e *entry) callForCells(schedule *callSchedule, open recovery.OpenCalls, expectsMore bool) {
+func (e *entry) callForCells(schedule *callSchedule, open recovery.OpenCalls, activity recovery.Activity) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	round := schedule.advance(time.Now(), open, expectsMore)
+	round := schedule.advance(time.Now(), open, activity)
 	dueMessages, allMessages := encodeCalls(round.due), encodeCalls(round.all)
 	for s := range e.subscribers {
 		messages := allMessages
@@ -82,18 +84,18 @@ type callRound struct {
 	calledBefore time.Time
 }
 
-// advance runs once per callTickInterval. expectsMore means that further calls may open soon.
-func (s *callSchedule) advance(now time.Time, open recovery.OpenCalls, expectsMore bool) callRound {
+// advance runs once per callTickInterval.
+func (s *callSchedule) advance(now time.Time, open recovery.OpenCalls, activity recovery.Activity) callRound {
 	maps.DeleteFunc(s.calls, func(_ onion.CalledBlock, call recoveryCall) bool { return now.Sub(call.updatedAt) > callLapseTimeout })
 	round, delayTickCount := callRound{calledBefore: now}, s.delayTickCount
 	s.delayTickCount = 0
 	for block := range open {
 		call, isKnown := s.calls[block]
 		switch {
-		case !isKnown && expectsMore && delayTickCount < int(maxCallBatchDelay/callTickInterval):
+		case !isKnown && activity.IsChecking && delayTickCount < int(maxCallBatchDelay/callTickInterval):
 			s.delayTickCount = delayTickCount + 1
 			continue
-		case !now.Before(call.repeatAt):
+		case !now.Before(call.repeatAt) && (!activity.IsDelivering || now.Sub(call.repeatAt) >= maxRepeatDelay):
 			call.interval = min(max(3*call.interval, minCallInterval), maxCallInterval)
 			call.repeatAt = now.Add(call.interval)
 			round.due = append(round.due, block)

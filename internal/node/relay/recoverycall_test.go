@@ -11,18 +11,21 @@ import (
 	"github.com/baltra/dasnet/internal/server/recovery"
 )
 
-func TestRepeatedRecoveryCallsBackOff(t *testing.T) {
-	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
-	var broadcastSeconds []int64
-	for second := range int64(300) {
-		if round := schedule.advance(time.Unix(second, 0), recovery.OpenCalls{{}: true}, false); len(round.due) > 0 {
-			broadcastSeconds = append(broadcastSeconds, second)
-		} else if round.calledBefore.Unix() != second-1 || len(round.all) != 1 {
-			t.Errorf("at second %d, clients since second %d are called for %v", second, round.calledBefore.Unix(), round.all)
+func TestRepeatedRecoveryCallsBackOffAndWaitForADelivery(t *testing.T) {
+	for deliverySeconds, expected := range map[int64][]int64{0: {0, 10, 40, 130, 220}, 13: {0, 13, 43, 133, 223}, 300: {0, 16, 52, 148, 244}} {
+		schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
+		var broadcastSeconds []int64
+		for second := range int64(300) {
+			round := schedule.advance(time.Unix(second, 0), recovery.OpenCalls{{}: true}, recovery.Activity{IsDelivering: second < deliverySeconds})
+			if len(round.due) > 0 {
+				broadcastSeconds = append(broadcastSeconds, second)
+			} else if round.calledBefore.Unix() != second-1 || len(round.all) != 1 {
+				t.Errorf("at second %d, clients since second %d are called for %v", second, round.calledBefore.Unix(), round.all)
+			}
 		}
-	}
-	if expected := []int64{0, 10, 40, 130, 220}; !slices.Equal(broadcastSeconds, expected) {
-		t.Errorf("all clients were called at %v, expected %v", broadcastSeconds, expected)
+		if !slices.Equal(broadcastSeconds, expected) {
+			t.Errorf("with a delivery of %d s, all clients were called at %v, expected %v", deliverySeconds, broadcastSeconds, expected)
+		}
 	}
 }
 
@@ -31,7 +34,8 @@ func TestNewCallsWaitBrieflyForThoseBeingChecked(t *testing.T) {
 	blockCounts := map[int]int{}
 	for tick := range 15 {
 		open[onion.CalledBlock{Height: uint64(tick)}] = true
-		if round := schedule.advance(time.Unix(0, 0).Add(time.Duration(tick)*callTickInterval), open, tick < 14); len(round.due) > 0 {
+		now := time.Unix(0, 0).Add(time.Duration(tick) * callTickInterval)
+		if round := schedule.advance(now, open, recovery.Activity{IsChecking: tick < 14}); len(round.due) > 0 {
 			blockCounts[tick] = len(round.due)
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	leaseDuration = 3 * time.Second
 	// callLifetime is how long after that request the cells are kept for the next collector.
 	callLifetime = 20 * time.Second
+	// deliveryDuration is the usual time from the first release to the arrival of the rebuilt block.
+	deliveryDuration = 3 * time.Second
 	// evictionAge is how long a call without a new cell keeps its slot against a new call.
 	evictionAge = emptyTimeout
 
@@ -52,6 +54,7 @@ type call struct {
 	cells        *cellPool // nil once closed or evicted
 	requestTime  time.Time // of the last request from any storage node
 	progressTime time.Time // of the last status change or new cell
+	gatherTime   time.Time // of the last tick at which cells awaited the first release
 }
 
 func (c *call) isLeased() bool { return time.Since(c.requestTime) < leaseDuration }
@@ -217,6 +220,9 @@ func (p *Pool) advanceCall(entry *call) (scattered [][]byte, shouldAnnounce, isR
 		entry.progressTime = time.Now()
 	}
 	if entry.status == CallOpen && time.Since(entry.requestTime) < callLifetime {
+		if entry.cells.isGathering() {
+			entry.gatherTime = time.Now()
+		}
 		return entry.cells.advance(relayCount), entry.isLeased(), false
 	}
 	if entry.status == CallOpen || time.Since(entry.progressTime) >= leaseDuration {

@@ -121,16 +121,23 @@ func (p *Pool) IsOpen(block onion.CalledBlock) bool {
 	return entry != nil && entry.block == block && entry.asksLightNodes()
 }
 
-// IsChecking reports whether a call may be about to open.
-func (p *Pool) IsChecking() bool {
+// Activity summarizes a relay's calls.
+type Activity struct {
+	// IsChecking means that a call may be about to open.
+	IsChecking bool
+	// IsDelivering means that the first cells of a block are on their way to the collectors, and may suffice.
+	IsDelivering bool
+}
+
+// GetActivity returns a snapshot.
+func (p *Pool) GetActivity() (activity Activity) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	for _, entry := range p.calls {
-		if entry.status == CallChecking {
-			return true
-		}
+		activity.IsChecking = activity.IsChecking || entry.status == CallChecking
+		activity.IsDelivering = activity.IsDelivering || entry.status == CallOpen && time.Since(entry.gatherTime) < deliveryDuration
 	}
-	return false
+	return activity
 }
 
 func (c *call) asksLightNodes() bool { return c.status == CallOpen && c.isLeased() }
