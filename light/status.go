@@ -70,6 +70,8 @@ func (n *Node) GetStatus() NodeStatus {
 	status.DownloadBytes, status.UploadBytes = n.dialer.GetTraffic()
 	if err := cmp.Or(n.failures.storeError, n.failures.linkError); err != nil {
 		status.Error = err.Error()
+	} else if progress.IsUnanswered {
+		status.Error = "the relays do not answer; the network may be down"
 	}
 	return status
 }

@@ -52,7 +52,6 @@ type sampling struct {
 	startedAt  time.Time
 	// isCertified is set once the joint certificate is verified. isOld is set if the block was not recent then.
 	isCertified, isOld bool
-	certifiedAt        evidence
 	// Bit i of these masks is for shard i. storedShards is the value of verifiedShards at the last write.
 	requestedShards, verifiedShards, storedShards uint32
 	// samples holds the verified samples that rank highest for retention.
@@ -60,8 +59,10 @@ type sampling struct {
 	// servingRelays holds the relays of the circuits that delivered samples.
 	servingRelays  []int
 	reportedReason string
-	failureCount   int
-	retryAt        time.Time
+	// faultScore is the sum of the faults of the block's replies.
+	faultScore int
+	// Samples are not requested before retryAt. Those that are have timed out at overdueAt.
+	retryAt, overdueAt time.Time
 }
 
 func (b *block) isAwaitingSamples() bool { return b.sampling != nil && b.isCertified }
@@ -201,9 +202,16 @@ func (s *Sampler) markCertified(b *block) {
 	b.isCertified = true
 	b.isOld = s.isOldHeight(b.height)
 	b.startedAt = s.now
-	b.certifiedAt = s.evidence
+	s.restartTimeout(b)
 	s.openHeight(b.height, s.now)
 	s.decideVerdict(b)
+}
+
+func (s *Sampler) restartTimeout(b *block) {
+	b.overdueAt = s.now.Add(blockTimeout)
+	if s.isOldHeight(b.height) {
+		b.overdueAt = s.now.Add(oldBlockTimeout)
+	}
 }
 
 // decideVerdict is the only source of StatusAvailable.
@@ -216,7 +224,10 @@ func (s *Sampler) decideVerdict(b *block) {
 	}
 	s.finishBlock(b, StatusAvailable)
 	s.replaceFailedCircuits(b.height)
-	s.postponePoll()
+	if !s.isOldHeight(b.height) && s.hasEntry() {
+		s.expectNextBlock()
+		s.scheduleBackground()
+	}
 }
 
 func (s *Sampler) finishBlock(b *block, status Status) {
@@ -234,9 +245,7 @@ func (s *Sampler) reportOverdueBlocks() {
 		if !s.hasPassed(b.startedAt.Add(reportDelay)) {
 			continue
 		}
-		if !s.isNetworkBusy() {
-			s.storeBlock(b)
-		}
+		s.storeBlock(b)
 		if verdict := s.newVerdict(b); verdict.Reason != b.reportedReason && s.hasEntry() {
 			b.reportedReason = verdict.Reason
 			s.output.Verdicts = append(s.output.Verdicts, verdict)

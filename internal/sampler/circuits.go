@@ -13,7 +13,6 @@ type circuitTable struct {
 	lastCircuitID uint16
 	// renewalLeads holds, by class, how many heights before its start the next renewal is sent.
 	renewalLeads [onion.ClassCount]uint64
-	renewAt      time.Time
 	// reopenAt is the end of the retry delay of an overloaded circuit: at index 1 if it was urgent, and else at 0.
 	reopenAt [2]time.Time
 }
@@ -33,11 +32,8 @@ type circuit struct {
 	state circuitState
 	// isRenewal marks a circuit that middles forward in one batch with other nodes' renewals.
 	isRenewal bool
-	// progressAt is when the circuit was opened, or last delivered the samples of a late block.
-	progressAt evidence
-	// Bit i of these masks is for height Heights.First+i. A corrupt reply does not decrypt, and an invalid one has
-	// a wrong sample, which only the exit can cause. At an abandoned height, another circuit takes over.
-	corruptMask, invalidMask, abandonedMask uint32
+	// Bit i of abandonedMask is set if another circuit takes over at height Heights.First+i.
+	abandonedMask uint32
 }
 
 func (c *circuit) getHeightBit(height uint64) uint32 { return 1 << (height - c.Heights.First) }
@@ -82,7 +78,7 @@ func (s *Sampler) openCircuit(class onion.Class, heights onion.HeightRange, isRe
 	for s.findCircuit(s.lastCircuitID) != nil {
 		s.lastCircuitID++
 	}
-	c := &circuit{id: s.lastCircuitID, isRenewal: isRenewal, progressAt: s.evidence}
+	c := &circuit{id: s.lastCircuitID, isRenewal: isRenewal}
 	c.Subscription = onion.NewSubscription(class, heights, s.Secret.DeriveSeed)
 	c.Entry = s.entry.relayIndex
 	exit := s.takeKey(c, &s.exitKeys, s.chooseExit(c))
@@ -122,5 +118,5 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 		s.reopenAt[encodePenalties(s.isUrgent(c.Heights))] = s.addJitter(lightproto.OverloadRetryDelay)
 	}
 	s.removeLostCircuit(c)
-	s.chargeEntry(1)
+	s.chargeEntry(lostCircuitCost)
 }

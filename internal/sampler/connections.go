@@ -26,34 +26,22 @@ type connectionTable struct {
 	connections []*connection // In the order of their dials.
 	// closedAt holds the relays whose connection or dial ended within contactLifetime.
 	closedAt map[int]time.Time
-	// isFilling is set from the time at which at most a third of the connections are open until all are.
-	isFilling        bool
+	// isBootstrapping is set from the time at which at most a third of the connections are open until all are.
+	isBootstrapping  bool
 	dialFailureCount int // Since the last greeting.
 	dialAt           time.Time
 	rebalanceAt      time.Time
-	// replaceAt is when a standby is replaced because the node has no entry or hears from no relay.
+	// replaceAt is when a standby is replaced because the node has no entry, or one that does not answer.
 	replaceAt        time.Time
-	replacementCount int // Since the node last heard from a relay while it had an entry.
+	replacementCount int // Since an entry last answered.
 	// hasLostAll is set if the last open connection ended, and the node did not end it.
 	hasLostAll bool
 }
 
-type connectionState uint8
-
-const (
-	connectionDialing connectionState = iota // Until the Status that ends the greeting.
-	connectionIdle
-	connectionPolled // Until the Status that answers the poll.
-)
-
 type connection struct {
 	relayIndex int
-	state      connectionState
-	polledAt   evidence
-	isBusy     bool // From the last answer to a poll.
-	// askedAt is the time of the dial or the last poll. roundTrip follows the shortest recent time to the answer.
-	askedAt   time.Time
-	roundTrip time.Duration
+	isGreeted  bool // Set by the Status that ends the greeting.
+	requestState
 	// head is the highest certified height that the relay has reported or announced.
 	head, oldestHeight, prunedHeight uint64
 	downRelays                       wire.Bitmap
@@ -66,9 +54,7 @@ type connection struct {
 	shouldFlush            bool
 }
 
-func (c *connection) isOpen() bool { return c.state != connectionDialing }
-
-func (c *connection) isPrompt() bool { return c.state == connectionIdle && !c.isBusy }
+func (c *connection) isOpen() bool { return c.isGreeted }
 
 func (s *Sampler) findConnection(relayIndex int) *connection {
 	for _, c := range s.connections {
@@ -92,13 +78,18 @@ func (s *Sampler) wasRecentlyClosed(relayIndex int) bool {
 
 func (s *Sampler) maintainConnections() {
 	for _, c := range slices.Backward(s.connections) {
-		if c.state == connectionPolled && s.evidence-c.polledAt >= archiveTimeout {
+		if !c.closeAt.IsZero() && s.hasPassed(c.closeAt) {
 			s.closeConnection(c)
 		}
 	}
+	if s.hasEntry() && s.entry.askedAt.IsZero() {
+		s.replaceAt, s.replacementCount = s.now.Add(repairDelay*3/4), 0
+	}
 	if s.hasPassed(s.replaceAt) {
 		s.replaceAt = s.addJitter(computeBackoff(repairDelay, rebalanceInterval, s.replacementCount))
-		s.replacementCount++
+		if s.replacementCount++; s.replacementCount == 1 && s.isUnanswered() {
+			s.pollAllConnections() // The others may have died with the entry's.
+		}
 		s.replaceStandby()
 	}
 	if s.hasPassed(s.rebalanceAt) {
@@ -138,12 +129,13 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 
 func (s *Sampler) dialNextRelay() {
 	s.dialAt = s.addJitter(repairDelay)
-	if s.isFilling {
-		s.dialAt = s.addJitter(2 * answerTimeout)
+	reserve := retryReserve
+	if s.isBootstrapping {
+		s.dialAt, reserve = s.addJitter(2*answerTimeout), 0
 	}
 	relayIndex, found := s.chooseDial()
-	if found && s.spendBudget(s.isFilling) {
-		s.connections = append(s.connections, &connection{relayIndex: relayIndex, askedAt: s.now})
+	if found && s.spendBudget(1, reserve) {
+		s.connections = append(s.connections, &connection{relayIndex: relayIndex})
 		s.output.Dials = append(s.output.Dials, relayIndex)
 	}
 }
@@ -165,7 +157,7 @@ func (s *Sampler) returnToPreferredRelays() {
 	for _, c := range s.connections {
 		c.hasExcessiveHints = false
 	}
-	if s.entry.state == entryActive && s.chooseEntry() != s.entry.connection && s.hasSpareBudget() {
+	if s.hasEntry() && s.chooseEntry() != s.entry.connection && s.hasSpareBudget() {
 		s.leaveEntry("a preferred relay is usable")
 	}
 	if relayIndex, found := s.chooseDial(); found && s.isPreferred(relayIndex) {
@@ -174,17 +166,23 @@ func (s *Sampler) returnToPreferredRelays() {
 }
 
 func (s *Sampler) handleGreeting(c *connection) {
-	c.state = connectionIdle
+	c.isGreeted = true
 	openCount := s.countOpenConnections()
 	if openCount == 1 && s.dialFailureCount > getFaultLimit(len(s.relayRanks))/2 {
 		clear(s.closedAt) // After an outage, the failed dials say nothing about their relays.
+	}
+	if openCount == 1 { // Nodes that start together must not poll together.
+		s.keepaliveAt = s.now.Add(minBlockGap + s.drawDuration(lightproto.KeepaliveInterval-minBlockGap))
 	}
 	if s.hasEntry() && c.head > s.head {
 		s.pollConnection(c)
 	}
 	s.dialFailureCount = 0
-	s.isFilling = s.isFilling && openCount < s.targetCount
-	if s.isFilling {
+	if s.isBootstrapping && openCount == s.targetCount {
+		s.isBootstrapping = false
+		s.addSpareKeys(maxSpareKeyCount)
+	}
+	if s.isBootstrapping {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))
 	}
 	if s.hasLostAll && c.head == 0 && s.head > 0 {
@@ -221,8 +219,8 @@ func (s *Sampler) closeConnection(c *connection) {
 		// The entry has seen these keys, and would recognize the node by them at its next address.
 		s.middleKeys, s.exitKeys = nil, nil
 	}
-	s.isFilling = s.isFilling || 3*openCount <= s.targetCount
-	if s.isFilling {
+	s.isBootstrapping = s.isBootstrapping || 3*openCount <= s.targetCount
+	if s.isBootstrapping {
 		s.dialAt = s.addJitter(computeBackoff(answerTimeout/8, retryInterval, s.dialFailureCount))
 	} else if s.hasPassed(s.dialAt) {
 		s.dialAt = s.now.Add(repairDelay + s.drawDuration(repairDelay))
@@ -235,7 +233,7 @@ func (s *Sampler) closeAllConnections() {
 		s.closeConnection(c)
 	}
 	s.connectionTable = connectionTable{
-		relayRanks: s.relayRanks, targetCount: s.targetCount, closedAt: map[int]time.Time{}, isFilling: true,
+		relayRanks: s.relayRanks, targetCount: s.targetCount, closedAt: map[int]time.Time{}, isBootstrapping: true,
 	}
 	s.retryBudget = newRetryBudget(s.Network)
 }

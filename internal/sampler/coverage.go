@@ -64,9 +64,6 @@ func (s *Sampler) maintainCoverage() {
 	for _, plan := range plans {
 		s.executePlan(plan)
 	}
-	if !s.isOnDemand && s.hasPassed(s.renewAt) && !s.isAwaitingSamples() {
-		s.renewCircuits(tip)
-	}
 }
 
 func (s *Sampler) isAwaited(c *circuit) bool {
@@ -133,24 +130,37 @@ func (s *Sampler) planCircuits(plans []circuitPlan, class onion.Class, heights [
 // a renewal can take over. Those of a failover do not, because all nodes would then renew together.
 func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 	spanEnd := findSpanEnd(class, height)
-	if isJoining := s.isFilling && s.head > 0; isJoining {
+	if isJoining := s.isBootstrapping && s.head > 0; isJoining {
 		return min(spanEnd, (height+3*lookahead)/onion.GroupLength*onion.GroupLength-1)
 	}
 	return spanEnd
 }
 
-// renewCircuits continues each class some heights before its circuit ends. The random leads spread the work.
-func (s *Sampler) renewCircuits(tip uint64) {
-	var plans []circuitPlan
+// planRenewals continues each class some heights before its circuit ends. The random leads spread the work.
+func (s *Sampler) planRenewals() (plans []circuitPlan) {
+	if s.isOnDemand || !s.hasPassed(s.renewAt) {
+		return nil
+	}
+	tip := s.findTip()
 	for _, c := range s.circuits {
 		nextHeight := c.Heights.Last + 1
 		if c.Heights.Last > tip && nextHeight <= tip+s.renewalLeads[c.Class] && s.findCovering(c.Class, nextHeight) == nil {
 			plans = append(plans, planRenewal(c.Class, nextHeight))
 		}
 	}
-	for _, plan := range plans {
-		s.executePlan(plan)
+	return plans
+}
+
+// computeCost returns the arguments of spendBudget for a circuit that covers the pending blocks.
+func (s *Sampler) computeCost(plan circuitPlan, blocks []*block) (cost, reserve int) {
+	suspectCount := countElements(blocks, (*block).isSuspect)
+	switch {
+	case plan.Last <= s.head && suspectCount > 0 && suspectCount == len(blocks):
+		return suspectCount, suspectBlockReserve
+	case s.isUrgent(plan.HeightRange):
+		return 1, 0
 	}
+	return 1, retryReserve
 }
 
 // executePlan opens the planned circuit, unless a retry delay, the entry's quota or the budget forbids it.
@@ -161,11 +171,15 @@ func (s *Sampler) executePlan(plan circuitPlan) {
 	}
 	blocks, shardMask := s.listPending(plan.HeightRange), plan.class.ShardMask()
 	isCatchUp := slices.ContainsFunc(blocks, func(b *block) bool { return b.isOld && b.requestedShards&shardMask == 0 })
-	if !isCatchUp && !s.spendBudget(isUrgent) {
+	if !isCatchUp && !s.spendBudget(s.computeCost(plan, blocks)) {
 		return
 	}
 	for _, b := range blocks {
 		b.requestedShards |= shardMask
+		s.restartTimeout(b)
+	}
+	if !plan.isRenewal && !s.isOldHeight(plan.Last) && !slices.ContainsFunc(blocks, (*block).isSuspect) {
+		s.postponeOverdue()
 	}
 	if isUrgent {
 		s.renewalLeads[plan.class] = 2*lookahead + s.Random.Uint64N(2*lookahead)

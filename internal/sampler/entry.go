@@ -14,84 +14,77 @@ import (
 
 // entryState is the state of the node's subscription. Only the methods of this file change it.
 //
-//	entryNone         subscribe                               -> entrySubscribing
-//	entrySubscribing  handleHints                             -> entryActive
-//	entryActive       behind, and reported down by a standby  -> entryProbing
-//	entryProbing      no longer behind                        -> entryActive
-//	any               clearEntry                              -> entryNone
+//	entryNone         subscribe    -> entrySubscribing
+//	entrySubscribing  handleHints  -> entryActive
+//	any               clearEntry   -> entryNone
 type entryState uint8
 
 const (
 	entryNone entryState = iota
 	entrySubscribing
 	entryActive
-	entryProbing
 )
 
 // entry is the relay through which all circuits run.
 type entry struct {
-	*connection  // nil in entryNone.
-	state        entryState
-	subscribedAt evidence
-	receivedAt   time.Time
-	probeEndsAt  time.Time
-	// failureScore is the number of failed paths since the last verdict, less two for each valid reply.
-	failureScore int
-	failureQuota *rate.Limiter
+	*connection // nil in entryNone.
+	state       entryState
+	// overdueAt is when the answer to the Subscribe, or the next verdict, is overdue. verdictAt is the time of the last one.
+	overdueAt, verdictAt time.Time
+	delay                delay
+	// health is the token bucket that pays for failed circuits. isExhausted is set once it could not.
+	health      *rate.Limiter
+	isExhausted bool
 	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
 	incarnations []onion.Incarnation
 	isDown       []bool
+	// doubtedAt is when the hints began to have over a third of the relays down, or zero.
+	doubtedAt time.Time
 }
 
 // hasEntry reports whether an entry has accepted the node.
-func (s *Sampler) hasEntry() bool { return s.entry.state >= entryActive }
-
-// isEntryBehind reports whether another relay has proven a block that the entry has not reported.
-func (s *Sampler) isEntryBehind() bool {
-	return s.hasEntry() && s.entry.head < s.head && s.hasBlockAwaitingSamples(s.head)
-}
-
-func (s *Sampler) isReportedDown(c *connection) bool {
-	return s.lastAnswer != nil && s.lastAnswer.downRelays.Has(c.relayIndex)
-}
-
-// isEntryDownForAll reports whether every standby finds the entry down or slow. That counts once
-// per rebalanceInterval, because in a small roster the entry may be the only honest connection.
-func (s *Sampler) isEntryDownForAll() bool {
-	reportCount := countElements(s.connections, func(c *connection) bool { return c.downRelays.Has(s.entry.relayIndex) })
-	return reportCount >= s.targetCount-1 && s.now.Sub(s.entry.failedAt) > rebalanceInterval
-}
+func (s *Sampler) hasEntry() bool { return s.entry.state == entryActive }
 
 func (s *Sampler) maintainEntry() {
-	switch s.entry.state {
-	case entrySubscribing:
-		waited := s.evidence - s.entry.subscribedAt
-		if waited >= sampleTimeout || (waited > 0 && s.isReportedDown(s.entry.connection)) {
-			s.failEntry("it did not answer")
-		}
-	case entryActive:
-		if s.isEntryDownForAll() {
-			s.failEntry("all standbys report it down")
-		} else if s.isEntryBehind() && s.isReportedDown(s.entry.connection) {
-			s.probeEntry()
-		}
-	case entryProbing:
-		if !s.isEntryBehind() {
-			s.entry.state = entryActive
-		} else if s.hasPassed(s.entry.probeEndsAt) {
-			s.failEntry("it is behind and reported down")
-		}
+	switch {
+	case s.entry.state == entrySubscribing && s.hasPassed(s.entry.overdueAt):
+		s.failEntry("it did not answer")
+	case s.entry.isExhausted:
+		s.failEntry("too many circuits failed")
+	case !s.entry.doubtedAt.IsZero() && (s.isBootstrapping || slices.ContainsFunc(s.connections, s.contradictsHints)):
+		s.entry.refusedUntil = s.addJitter(retryInterval)
+		s.leaveEntry("it reports over a third of the relays down")
+	case s.hasEntry():
+		s.watchEntry()
 	}
 	if s.entry.state == entryNone {
 		s.subscribe(s.chooseEntry())
 	}
 }
 
+// getEntryTimeout doubles with every second entry that has failed recently, so a node stops moving when all are slow.
+func (s *Sampler) getEntryTimeout() time.Duration {
+	failedCount := countElements(s.connections, func(c *connection) bool { return s.now.Sub(c.failedAt) < contactLifetime })
+	return computeBackoff(entryTimeout, repairDelay, failedCount/2)
+}
+
+// isReportedDown reports whether at least half of the relays that have answered recently find c down.
+func (s *Sampler) isReportedDown(c *connection) bool {
+	answerCount, reportCount := 0, 0
+	for _, other := range s.connections {
+		if other != c && s.now.Sub(other.statusAt) < minBlockGap {
+			answerCount++
+			reportCount += encodePenalties(other.downRelays.Has(c.relayIndex))
+		}
+	}
+	return reportCount > 0 && 2*reportCount >= answerCount
+}
+
 // chooseEntry returns nil if every open connection has refused the node.
 func (s *Sampler) chooseEntry() (best *connection) {
 	getPenalty := func(c *connection) int {
-		isSilent := c.state == connectionPolled && c.polledAt < s.evidence
-		return encodePenalties(isSilent, s.isReportedDown(c), c.isBusy && !s.isNetworkBusy())
+		isBehind := c.deliveredHeight < c.watchedHeight && c.watchedHeight <= s.head
+		return encodePenalties(s.isSilentFor(c, answerTimeout), s.isReportedDown(c), isBehind)
 	}
 	for _, c := range s.connections {
 		if !c.isOpen() || !s.hasPassed(c.refusedUntil) {
@@ -112,25 +105,25 @@ func (s *Sampler) subscribe(c *connection) {
 	if c == nil {
 		return
 	}
-	s.entry = entry{connection: c, state: entrySubscribing, subscribedAt: s.evidence, receivedAt: s.now}
-	s.sendMessage(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
+	s.entry = entry{connection: c, state: entrySubscribing, overdueAt: s.addJitter(s.getEntryTimeout())}
+	s.sendRequest(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
 }
 
 // handleHints believes that at most a third of the relays are down, so that an entry cannot choose the node's paths.
-// If every connection reports more, it believes up to half, beyond which no block is certified.
+// It believes up to half, beyond which no block is certified, if no standby contradicts that.
 func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	relayCount := len(s.relayRanks)
 	if len(hints.Incarnations) != relayCount {
 		return fmt.Errorf("hints for %d relays, expected %d", len(hints.Incarnations), relayCount)
 	}
-	// A relay without an incarnation cannot be a middle, so more zeros are accepted only if all connections send them.
 	zeroCount := countElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
 	s.entry.hasExcessiveHints = zeroCount > getFaultLimit(relayCount)
-	isAlternative := func(c *connection) bool { return c.isOpen() && !c.hasExcessiveHints }
-	if s.entry.hasExcessiveHints && (s.isFilling || slices.ContainsFunc(s.connections, isAlternative)) {
-		s.entry.refusedUntil = s.addJitter(retryInterval)
-		s.leaveEntry("it reports over a third of the relays down")
-		return nil
+	if !s.entry.hasExcessiveHints {
+		s.entry.doubtedAt = time.Time{}
+	} else if s.entry.doubtedAt.IsZero() {
+		s.entry.doubtedAt = s.now
+		s.reopenAt = [2]time.Time{s.now.Add(answerTimeout), s.now.Add(answerTimeout)}
+		s.pollAllConnections()
 	}
 	s.entry.incarnations = hints.Incarnations
 	s.entry.isDown = make([]bool, relayCount)
@@ -144,11 +137,17 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	if s.entry.state == entrySubscribing {
 		s.Logger.Debug("connected", "entry", s.entry.relayIndex)
 		s.entry.state = entryActive
-		s.entry.failureQuota = rate.NewLimiter(retryRate/2, entryFailureBurst)
+		s.entry.health = rate.NewLimiter(entryHealthRate, entryHealthBurst)
+		s.entry.overdueAt = s.now.Add(minBlockGap + 2*overdueMargin)
 		s.restartQueries()
 		s.offerHeaders()
 	}
 	return nil
+}
+
+func (s *Sampler) contradictsHints(c *connection) bool {
+	isAnswered := c.askedAt.IsZero() && !c.statusAt.Before(s.entry.doubtedAt)
+	return isAnswered && !c.hasExcessiveHints && c.downRelays.Count() <= getFaultLimit(len(s.relayRanks))
 }
 
 func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {
@@ -157,19 +156,10 @@ func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {
 	s.clearEntry()
 }
 
-// probeEntry lets an entry refute a standby's false report.
-func (s *Sampler) probeEntry() {
-	s.entry.state = entryProbing
-	s.entry.probeEndsAt = s.addJitter(answerTimeout)
-	if s.entry.connection.state == connectionIdle {
-		s.pollConnection(s.entry.connection)
-	}
-}
-
 // chargeEntry counts failures of circuits. Any relay on their paths may be at fault, but only the entry is on all.
-func (s *Sampler) chargeEntry(failureCount int) {
-	if !s.entry.failureQuota.AllowN(s.now, failureCount) {
-		s.failEntry("too many circuits failed")
+func (s *Sampler) chargeEntry(cost int) {
+	if !s.entry.health.AllowN(s.now, cost) {
+		s.entry.isExhausted = true
 	}
 }
 

@@ -40,7 +40,7 @@ func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
 				t.Parallel()
 				s := newSteadySimulation(t, relayCount, seed)
 				isFaulty := s.selectThird()
-				s.isCorrupting = isFaulty
+				s.isObstructing = isFaulty
 				s.serveSamples = func(c testCircuit, b *testBlock) []byte {
 					samples := serveHonestly(c, b)
 					switch {
@@ -70,6 +70,7 @@ func TestEntryThatObstructsIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSteadySimulation(t, 21, 1)
 			entryIndex := s.entry.relayIndex
+			s.relays[entryIndex].endsNoReply = true
 			s.dropReplies(func(c testCircuit, b *testBlock) bool { return c.Entry == entryIndex && shouldDrop(c, b) })
 			s.publishBlocks(5)
 			s.requireAvailableThrough(17)
@@ -95,18 +96,19 @@ func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
 	s.configureRelays(func(index int) bool { return index != entryIndex && index != honestIndex }, func(relay *testRelay) {
 		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 			if status, isStatus := message.(*lightproto.Status); isStatus {
-				status.Head, status.DownRelays = header.MaxHeight, wire.NewBitmap(len(s.relays), []int{entryIndex})
+				status.Head, status.Delivered = header.MaxHeight, status.Head
+				status.DownRelays = wire.NewBitmap(len(s.relays), []int{entryIndex})
 			}
 			return message
 		}
 	})
 	for range 20 {
-		// The standbys prove each block a second before the entry delivers it.
+		// The standbys prove each block a second before the entry delivers it, and the producer makes each overdue.
 		b := s.newBlock(s.getNextHeight())
 		s.published = append(s.published, b)
 		s.advanceClock(time.Second)
 		s.publishBlock(b)
-		s.advanceClock(1500 * time.Millisecond)
+		s.advanceClock(maxBlockGap + 2*time.Second)
 		if s.entry.relayIndex != entryIndex {
 			t.Fatalf("the node left its entry at height %d", b.Header.Height)
 		}
@@ -279,7 +281,7 @@ func TestEveryBlockIsAvailableAfterRandomFaultsEnd(t *testing.T) {
 						s.publishBlock(s.newBlock(height + uint64(offset)))
 					}
 				case 6:
-					s.relays[relayIndex].isFull, s.relays[relayIndex].isBusy = random.IntN(2) == 0, random.IntN(2) == 0
+					s.relays[relayIndex].isFull, s.relays[relayIndex].isLate = random.IntN(2) == 0, random.IntN(2) == 0
 				case 7:
 					s.circuitState = lightproto.CircuitState(random.IntN(3))
 				case 8:
@@ -293,8 +295,8 @@ func TestEveryBlockIsAvailableAfterRandomFaultsEnd(t *testing.T) {
 				s.advanceClock(time.Duration(random.IntN(3000)) * time.Millisecond)
 			}
 			s.circuitState = lightproto.CircuitEstablished
-			s.configureRelays(selectAll, func(r *testRelay) { r.isKilled, r.isSilent, r.isFull, r.isBusy = false, false, false, false })
-			s.reportDown(func(int) bool { return false })
+			s.configureRelays(selectAll, func(r *testRelay) { r.isKilled, r.isSilent, r.isFull, r.isLate = false, false, false, false })
+			s.reportDown(selectNone)
 			s.advanceClock(15 * time.Minute)
 			for _, b := range s.published {
 				s.requireStatus(b, StatusAvailable)

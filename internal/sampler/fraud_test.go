@@ -41,7 +41,7 @@ func (s *simulation) answerGetFraudParts(relayIndex int, request *lightproto.Get
 
 // hideFraud makes a relay claim to be busy, and send notices but no proofs.
 func hideFraud(relay *testRelay) {
-	relay.isBusy = true
+	relay.isLate = true
 	relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 		if _, isFraud := message.(*lightproto.FraudPart); isFraud {
 			return nil
@@ -56,7 +56,7 @@ func TestOneHonestConnectionSufficesForARejection(t *testing.T) {
 		honestIndex := s.connections[honestPosition].relayIndex
 		s.configureRelays(func(relayIndex int) bool { return relayIndex != honestIndex }, hideFraud)
 		// An overload has exhausted the budget, and the colluders add false notices.
-		s.relays[honestIndex].isBusy = true
+		s.relays[honestIndex].isLate = true
 		s.retryBudget.ReserveN(s.clock, retryBurst)
 		misencoded, fraud := s.newFraud(1)
 		for index := range 1000 {

@@ -91,9 +91,7 @@ func (s *Sampler) advanceHead(height uint64) {
 	if s.reopenAt[1].Sub(s.now) > 2*lightproto.OverloadRetryDelay {
 		s.reopenAt[1] = s.now // The recovery is over.
 	}
-	if s.hasPassed(s.renewAt) {
-		s.renewAt = s.addJitter(renewalDelay)
-	}
+	s.scheduleBackground()
 }
 
 // lacksDecidedHeader reports whether the node follows height and has neither a certified nor a rejected header for it.

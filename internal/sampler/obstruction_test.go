@@ -27,7 +27,7 @@ func (s *simulation) discreditOtherRelays(isFaulty func(relayIndex int) bool) {
 	})
 }
 
-func TestFalseReportsOfLoadDoNotProlongAnAttack(t *testing.T) {
+func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {
 	for seed := range byte(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -35,9 +35,12 @@ func TestFalseReportsOfLoadDoNotProlongAnAttack(t *testing.T) {
 			s.publishBlocks(3) // Renewals through faulty relays are now waiting for their first height.
 			entryIndex := s.entry.relayIndex
 			isFaulty := func(relayIndex int) bool { return (relayIndex+int(seed))%3 == entryIndex%3 }
-			s.configureRelays(isFaulty, func(relay *testRelay) { relay.isBusy = true })
+			s.configureRelays(isFaulty, func(relay *testRelay) { relay.endsNoReply = true })
+			s.isObstructing = isFaulty
 			s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isFaulty) })
-			s.publishBlocks(5)
+			s.publishBlocks(2)
+			s.reportDown(isFaulty) // Relays exclude a peer that has missed two blocks.
+			s.publishBlocks(3)
 			s.requireAvailableThrough(20)
 			for range 20 {
 				s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)

@@ -11,7 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-func selectAll(int) bool { return true }
+func selectAll(int) bool  { return true }
+func selectNone(int) bool { return false }
 
 // selectThird selects the entry, and other relays up to a third of the roster.
 func (s *simulation) selectThird() func(relayIndex int) bool {
@@ -35,6 +36,8 @@ func newSteadySimulation(t testing.TB, relayCount int, seed byte) *simulation {
 
 func TestStallOfAllRelaysCausesNoDialAndNoCircuit(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
+	s.pollAllConnections() // No keepalive is due during the stall.
+	s.settleEvents()
 	getWork, initialPollCount := s.measureWork(), s.pollCount
 	announced := s.newBlock(13)
 	s.deliverMessage(s.entry.relayIndex, &announced.Announcement)
@@ -49,21 +52,22 @@ func TestStallOfAllRelaysCausesNoDialAndNoCircuit(t *testing.T) {
 	}
 }
 
-func TestBurstThatKeepsRelaysBusyCausesNoRetry(t *testing.T) {
+func TestBurstThatMakesAllRelaysLateCausesNoRetry(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
+	s.pollAllConnections()
+	s.settleEvents()
 	getWork, initialPollCount := s.measureWork(), s.pollCount
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.isBusy = true })
-	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isLate = true })
 	for height := range uint64(5) {
 		s.publishBlock(s.newBlock(13 + height))
 	}
-	s.advanceClock(20 * time.Second)
+	s.advanceClock(40 * time.Second)
 	if dialCount, circuitCount := getWork(); dialCount+circuitCount > 0 || s.pollCount-initialPollCount > 10 {
-		t.Errorf("%d dials, %d circuits and %d polls in 20 s", dialCount, circuitCount, s.pollCount-initialPollCount)
+		t.Errorf("%d dials, %d circuits and %d polls in 40 s", dialCount, circuitCount, s.pollCount-initialPollCount)
 	}
-	// A false report of load only delays the retries.
-	s.serveSamples = serveHonestly
-	s.advanceClock(30 * time.Second)
+	// The entry alone stays late.
+	s.configureRelays(func(index int) bool { return index != s.entry.relayIndex }, func(relay *testRelay) { relay.isLate = false })
+	s.advanceClock(6 * time.Second)
 	s.requireAvailableThrough(17)
 }
 
@@ -125,20 +129,6 @@ func TestSilentThirdDelaysOneBlockBriefly(t *testing.T) {
 		s.advanceClock(3 * time.Second)
 		s.requireStatus(b, StatusAvailable)
 		s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
-	}
-}
-
-func TestVerdictClearsEarlierReportsOfLoad(t *testing.T) {
-	s := newSteadySimulation(t, 21, 1)
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.isBusy = true })
-	s.advanceClock(12 * time.Second)
-	if !s.isNetworkBusy() {
-		t.Fatal("the node ignores two reports of load")
-	}
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.isBusy = false })
-	s.publishBlocks(1)
-	if s.isNetworkBusy() {
-		t.Error("the node would still poll slowly in a failover")
 	}
 }
 

@@ -20,7 +20,6 @@ type pathState struct {
 	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog.
 	fallbackContacts     wire.Bitmap
 	middleKeys, exitKeys spareKeys
-	prepareAt            time.Time // No spare keys are added before it.
 }
 
 // encodePenalties returns a number that orders lists of penalties lexicographically.
@@ -59,7 +58,10 @@ func (s *Sampler) listTraits() []relayTraits {
 	hasSuspects := s.hasSuspects()
 	for relayIndex := range traits {
 		traits[relayIndex] = relayTraits{isUntested: hasSuspects, isContact: s.isPreferred(relayIndex)}
-		traits[relayIndex].wasContact = s.wasRecentlyClosed(relayIndex) || s.fallbackContacts.Has(relayIndex)
+		traits[relayIndex].wasContact = s.fallbackContacts.Has(relayIndex)
+	}
+	for relayIndex := range s.closedAt {
+		traits[relayIndex].wasContact = traits[relayIndex].wasContact || s.wasRecentlyClosed(relayIndex)
 	}
 	for _, c := range s.connections {
 		traits[c.relayIndex].isContact = true
@@ -87,22 +89,18 @@ func (s *Sampler) recordWorkingPath(c *circuit, height uint64) {
 	}
 }
 
-// suspectPaths suspects the middles and exits of failed circuits, except one that works elsewhere while the other does not.
-func (s *Sampler) suspectPaths(failed []*circuit) {
+// suspectPath suspects the relays that may have caused fault. A middle that blames the exit is believed if it works elsewhere.
+func (s *Sampler) suspectPath(c *circuit, fault replyFault) {
 	if !s.hasSuspects() {
 		s.suspects = nil
 	}
 	s.suspects = s.suspects[max(0, len(s.suspects)-retryBurst):]
 	s.suspicionEndsAt = s.now.Add(rebalanceInterval)
-	working := s.workingRelays
-	for _, c := range failed {
-		isMiddleWorking, isExitWorking := slices.Contains(working, c.Middle), slices.Contains(working, c.Exit)
-		if !isMiddleWorking || isExitWorking {
-			s.suspects = append(s.suspects, c.Middle)
-		}
-		if !isExitWorking || isMiddleWorking {
-			s.suspects = append(s.suspects, c.Exit)
-		}
+	if fault == middleFault || (fault == exitFault && !slices.Contains(s.workingRelays, c.Middle)) {
+		s.suspects = append(s.suspects, c.Middle)
+	}
+	if fault != middleFault {
+		s.suspects = append(s.suspects, c.Exit)
 	}
 }
 

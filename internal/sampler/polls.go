@@ -2,126 +2,86 @@ package sampler
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
-// pollState schedules the polls, which go to the connections in rotation. Their answers
-// reveal a block that the entry has not announced, and advance the evidence clock.
-type pollState struct {
-	evidence         evidence
-	pollAt, polledAt time.Time
-	pollPosition     int
-	// hasUncountedPoll lets at most one answer count per poll, although several may arrive at once after a stall.
-	hasUncountedPoll bool
-	// lastAnswer is the connection that answered last.
-	lastAnswer *connection
-	// busyAnswerCount counts the reports of load since the last prompt answer.
-	busyAnswerCount int
+// requestState tracks the requests on one connection that a working relay answers.
+type requestState struct {
+	// askedAt is when the oldest request since the relay's last message was sent, or zero. Watches do not count.
+	askedAt time.Time
+	// closeAt is set once another relay has been heard while this one was unresponsive.
+	closeAt time.Time
+	// unansweredCount bounds the statuses that the relay may still send. statusAt is the time of its last one.
+	unansweredCount int
+	statusAt        time.Time
+	// watchedHeight is from the last watch, and deliveredHeight from the last status.
+	watchedHeight, deliveredHeight uint64
 }
 
-// isNetworkBusy needs two reports in a row, because a relay that drops samples gains from a false one.
-func (s *Sampler) isNetworkBusy() bool { return s.busyAnswerCount >= 2 }
-
-func (s *Sampler) isWaiting() bool {
-	return s.entry.state == entrySubscribing || s.isAwaitingSamples()
+func (s *Sampler) isSilentFor(c *connection, duration time.Duration) bool {
+	return !c.askedAt.IsZero() && s.now.Sub(c.askedAt) >= duration
 }
 
-// pollRelays polls faster while the node awaits something, and backs off once over a third of its relays report load.
-func (s *Sampler) pollRelays() {
-	maxDelay := computeBackoff(5*answerTimeout/2, idleInterval, max(s.busyAnswerCount-getFaultLimit(s.targetCount), 0))
-	if s.isWaiting() && s.pollAt.Sub(s.now) > maxDelay {
-		// The random part hides from the polled relay when the node opened its circuits.
-		s.pollAt = s.now.Add(maxDelay - s.drawDuration(answerTimeout))
-	}
-	if !s.hasPassed(s.pollAt) {
-		return
-	}
-	s.pollAt = s.addJitter(idleInterval)
-	// Relays that report load must not slow the timeouts again, if a third of those that never failed as entries do not.
-	promptCount := countElements(s.connections, (*connection).isPrompt)
-	unfailedCount := countElements(s.connections, func(c *connection) bool { return c.failedAt.IsZero() })
-	skipsBusy := s.isWaiting() && promptCount > 0 && 3*promptCount >= unfailedCount
-	for range s.connections {
-		s.pollPosition = (s.pollPosition + 1) % len(s.connections)
-		if c := s.connections[s.pollPosition]; c.isPrompt() || (c.state == connectionIdle && !skipsBusy) {
-			s.pollConnection(c)
-			break
+func (s *Sampler) isResponsive(c *connection) bool {
+	return c.isOpen() && !s.isSilentFor(c, responseTimeout)
+}
+
+// isConnected reports whether the node has an entry that answers.
+func (s *Sampler) isConnected() bool { return s.hasEntry() && s.isResponsive(s.entry.connection) }
+
+func (s *Sampler) isUnanswered() bool {
+	return !s.isConnected() && slices.ContainsFunc(s.connections, func(c *connection) bool { return s.isSilentFor(c, responseTimeout) })
+}
+
+// recordData starts the timeout of the unresponsive connections. While no relay is heard,
+// as in a stall of all of them, none is closed, because new dials would only prolong the stall.
+func (s *Sampler) recordData(source *connection) {
+	source.askedAt, source.closeAt = time.Time{}, time.Time{}
+	for _, c := range s.connections {
+		if c.closeAt.IsZero() && s.isSilentFor(c, responseTimeout) {
+			c.closeAt = s.now.Add(responseTimeout)
 		}
 	}
-	// A third of the relays may be silent. More than that is a stall, which further polls would only prolong.
-	unansweredCount := countElements(s.connections, func(c *connection) bool { return c.state == connectionPolled })
-	isEntrySilent := s.now.Sub(s.entry.receivedAt) > retryInterval
-	if isEntrySilent && !s.isNetworkBusy() && unansweredCount > 0 && unansweredCount <= getFaultLimit(s.targetCount+1) {
-		s.pollAt = s.addJitter(answerTimeout)
+}
+
+// sendRequest sends a message that the relay answers at once.
+func (s *Sampler) sendRequest(c *connection, message lightproto.Message) {
+	if c.askedAt.IsZero() {
+		c.askedAt = s.now
 	}
+	s.sendMessage(c, message)
 }
 
 func (s *Sampler) pollConnection(c *connection) {
-	c.state = connectionPolled
-	c.polledAt = s.evidence
-	s.polledAt = s.now
-	c.askedAt = s.now
-	s.hasUncountedPoll = true
-	s.sendMessage(c, &lightproto.Poll{Head: s.head})
+	c.unansweredCount++
+	s.sendRequest(c, &lightproto.Poll{Head: s.head})
 }
 
-// postponePoll keeps polls between blocks, where they do not race with the entry's announcement.
-// It also forgets reports of load, which would otherwise slow the next failover.
-func (s *Sampler) postponePoll() {
-	if s.isAwaitingSamples() {
-		return
-	}
-	s.busyAnswerCount = 0
-	if s.now.Sub(s.polledAt) < 2*idleInterval {
-		s.pollAt = s.addJitter(idleInterval)
+// pollAllConnections keeps NATs from dropping the connections, and reveals what the entry hides.
+func (s *Sampler) pollAllConnections() {
+	s.keepaliveAt = s.now.Add(lightproto.KeepaliveInterval)
+	for _, c := range s.connections {
+		if c.isOpen() {
+			s.pollConnection(c)
+		}
 	}
 }
 
 func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
-	if c.state == connectionIdle {
+	if c.isOpen() && c.unansweredCount == 0 {
 		return errors.New("status without a poll")
 	}
-	c.head = max(c.head, status.Head)
-	c.oldestHeight = status.Oldest
-	c.prunedHeight = status.Pruned
-	c.downRelays = append(c.downRelays[:0], status.DownRelays...)
-	roundTrip := s.now.Sub(c.askedAt)
-	if c.state == connectionDialing {
-		c.roundTrip = roundTrip
-		wasFilling := s.isFilling
-		s.handleGreeting(c)
-		if wasFilling && !s.isFilling && !status.IsBusy {
-			s.addSpareKeys(maxSpareKeyCount)
-		}
+	c.head, c.deliveredHeight = max(c.head, status.Head), status.Delivered
+	c.oldestHeight, c.prunedHeight = status.Oldest, status.Pruned
+	c.downRelays, c.statusAt = append(c.downRelays[:0], status.DownRelays...), s.now
+	if c.isOpen() {
+		c.unansweredCount--
 	} else {
-		// A queue at the relay, in the network or in this process delays samples as it delayed the answer.
-		isLate := roundTrip > c.roundTrip*3/2+roundTripTolerance
-		c.roundTrip = min(roundTrip, c.roundTrip+roundTripTolerance)
-		c.isBusy = status.IsBusy
-		s.handleAnswer(c, status.IsBusy || isLate)
+		s.handleGreeting(c)
 	}
 	s.updatePrunedHeight()
 	return nil
-}
-
-func (s *Sampler) handleAnswer(c *connection, isBusy bool) {
-	c.state = connectionIdle
-	s.lastAnswer = c
-	s.busyAnswerCount++
-	if !isBusy {
-		s.busyAnswerCount = 0
-	}
-	if !s.hasUncountedPoll {
-		return
-	}
-	s.hasUncountedPoll = false
-	s.pollAt = s.addJitter(idleInterval)
-	if isBusy {
-		s.evidence++
-		return
-	}
-	s.evidence += promptAnswer
-	s.addSpareKeys(1)
 }

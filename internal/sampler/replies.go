@@ -2,6 +2,8 @@ package sampler
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -9,8 +11,14 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
+// openedReply is one circuit's reply for a block.
+type openedReply struct {
+	circuit *circuit
+	fault   replyFault
+}
+
 // handleReplies verifies each sample against the cell index that the node derived itself.
-// An invalid reply may be a middle's dummy, or the fault of any relay on the path.
+// Relays replace a missing reply with a dummy, so an invalid one is all that the node needs to retry.
 func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	b := s.blocks[replies.HeaderHash]
 	if b == nil || b.sampling == nil {
@@ -20,30 +28,25 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	if replies.ReplySize != onion.GetExitReplySize(geometry)+onion.MiddleReplyOverhead {
 		return
 	}
-	answered := make([]*circuit, 0, onion.ClassCount)
+	opened := make([]openedReply, 0, onion.ClassCount)
 	checks := make([]square.SampleCheck, 0, square.ShardCount)
 	for circuitID, ciphertext := range replies.All() {
-		c := s.findCircuit(circuitID)
-		if c == nil || !c.Heights.Contains(b.height) || c.Class.ShardMask()&^b.verifiedShards == 0 {
-			continue
+		if c := s.findCircuit(circuitID); c != nil && c.Heights.Contains(b.height) && c.Class.ShardMask()&^b.verifiedShards != 0 {
+			reply := openedReply{circuit: c}
+			checks, reply.fault = appendChecks(checks, c, b, ciphertext)
+			opened = append(opened, reply)
 		}
-		samples, err := c.keys.OpenReply(&b.hash, ciphertext)
-		if err != nil && b.isCertified {
-			c.corruptMask |= c.getHeightBit(b.height)
-		}
-		for position, cell := range c.DeriveCells(b.height, b.hash, geometry) {
-			check := square.SampleCheck{ShardRoot: b.shardRoots[cell.ShardIndex], CellIndex: cell.CellIndex}
-			if samples != nil {
-				check.Sample = samples[position*geometry.SampleSize():][:geometry.SampleSize()]
-			}
-			checks = append(checks, check)
-		}
-		answered = append(answered, c)
 	}
 	square.VerifySamples(geometry, checks)
 	var samples [square.ShardCount][]byte
-	for index, c := range answered {
-		s.acceptReply(b, c, checks[index*onion.ShardsPerClass:][:onion.ShardsPerClass], &samples)
+	for index, reply := range opened {
+		s.acceptReply(b, reply.circuit, checks[index*onion.ShardsPerClass:][:onion.ShardsPerClass], &samples)
+	}
+	for _, reply := range opened {
+		c := reply.circuit
+		if b.isCertified && c.Class.ShardMask()&^b.verifiedShards != 0 && c.coversHeight(b.height) && slices.Contains(s.circuits, c) {
+			s.handleFault(c, b, reply.fault)
+		}
 	}
 	s.retainSamples(b, &samples)
 	s.decideVerdict(b)
@@ -57,6 +60,27 @@ func (s *Sampler) handleReplies(replies *lightproto.Replies) {
 	}
 }
 
+// appendChecks decrypts a reply in place and appends one check for each of its samples.
+// It returns the fault that applies if a check fails.
+func appendChecks(checks []square.SampleCheck, c *circuit, b *block, ciphertext []byte) ([]square.SampleCheck, replyFault) {
+	geometry := b.header.Commitment.Geometry()
+	samples, err := c.keys.OpenReply(&b.hash, ciphertext)
+	for position, cell := range c.DeriveCells(b.height, b.hash, geometry) {
+		check := square.SampleCheck{ShardRoot: b.shardRoots[cell.ShardIndex], CellIndex: cell.CellIndex}
+		if err == nil {
+			check.Sample = samples[position*geometry.SampleSize():][:geometry.SampleSize()]
+		}
+		checks = append(checks, check)
+	}
+	switch {
+	case errors.Is(err, onion.ErrMiddleLayer):
+		return checks, middleFault
+	case err != nil:
+		return checks, exitFault
+	}
+	return checks, sampleFault
+}
+
 // acceptReply adds the valid samples of one reply to samples. Even those of a failed circuit are retained for recovery.
 func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck, samples *[square.ShardCount][]byte) {
 	for position, check := range checks {
@@ -65,18 +89,11 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 			b.verifiedShards |= 1 << shardIndex
 		}
 	}
-	switch {
-	case c.Class.ShardMask()&^b.verifiedShards == 0:
+	if !slices.ContainsFunc(checks, func(check square.SampleCheck) bool { return !check.Valid }) {
 		c.state = circuitEstablished
-		s.entry.failureScore = max(s.entry.failureScore-2, -onion.ClassCount)
 		c.abandonedMask &^= c.getHeightBit(b.height)
 		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
 		s.recordWorkingPath(c, b.height)
-		if b.isCertified && b.certifiedAt < s.evidence {
-			c.progressAt = s.evidence
-		}
-	case b.isCertified:
-		c.invalidMask |= c.getHeightBit(b.height)
 	}
 }
 

@@ -75,7 +75,7 @@ type Sampler struct {
 	demandTable
 	connectionTable
 	circuitTable
-	pollState
+	backgroundSchedule
 	pathState
 	fraudState
 	retentionEvidence
@@ -101,23 +101,18 @@ func New(config Config) (*Sampler, error) {
 	return s, s.loadStore()
 }
 
-// HandleData processes one lightlink message from a relay. Call Advance afterwards.
+// HandleData processes one lightlink message from a relay, and overwrites data. Call Advance afterwards.
 func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 	s.setTime(now)
 	c := s.findConnection(relayIndex)
 	if c == nil {
 		return
 	}
-	if c == s.entry.connection {
-		s.entry.receivedAt = now
-	}
+	s.recordData(c)
 	err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
 	if err != nil {
 		s.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)
 		s.closeConnection(c)
-	} else if s.hasEntry() {
-		s.replaceAt = now.Add(repairDelay * 3 / 4)
-		s.replacementCount = 0
 	}
 }
 
@@ -175,24 +170,25 @@ func (s *Sampler) Advance(now time.Time) Output {
 func (s *Sampler) maintainSampling() {
 	s.maintainConnections()
 	s.requestFraudProofs()
-	s.abandonFailedSamples()
 	s.maintainEntry()
 	if s.hasEntry() {
 		s.queryOpenHeights()
 		s.queryDemands()
 		s.maintainCoverage()
 	}
-	s.pollRelays()
+	s.runBackground()
 }
 
 // computeTickDelay returns the time until the next deadline.
 func (s *Sampler) computeTickDelay() time.Duration {
 	delay := suspensionGap / 3
-	if len(s.pending)+len(s.openHeights)+len(s.demands) > 0 || (s.hasEntry() && len(s.circuits) < onion.ClassCount) {
-		delay = retryInterval // For retries, queries and reports, and for the budget to refill.
+	isWaiting := s.hasEntry() && (len(s.circuits) < onion.ClassCount || !s.entry.askedAt.IsZero() || s.entry.isExhausted)
+	if isWaiting || len(s.pending)+len(s.openHeights)+len(s.demands) > 0 {
+		delay = retryInterval // For retries, queries, watches and reports, and for the budget to refill.
 	}
 	deadlines := [...]time.Time{
-		s.pollAt, s.dialAt, s.entry.probeEndsAt, s.requestProofAt, s.renewAt, s.reopenAt[0], s.reopenAt[1],
+		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
+		s.entry.delay.startedAt.Add(answerTimeout), s.entry.delay.probeEndsAt, s.entry.delay.leaveAt,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {

@@ -10,19 +10,26 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
+// replyDeadline is how long simulated relays wait before they send a dummy for a missing reply.
+const replyDeadline = 2 * time.Second
+
 // testRelay is one relay's side of the node's connection. Its zero value is honest and prompt.
 type testRelay struct {
 	// isKilled refuses dials. isSilent leaves everything unread until it is cleared.
 	isKilled, isSilent bool
 	// isReportedDown is what the other relays say about this one.
 	isReportedDown bool
-	isBusy, isFull bool
-	prunedHeight   uint64
+	isFull         bool
+	// isLate makes the relay deliver no block and end no reply. endsNoReply only omits the dummies.
+	isLate, endsNoReply bool
+	prunedHeight        uint64
 	// alterMessage may change what the relay sends, or drop it by returning nil.
 	alterMessage func(lightproto.Message) lightproto.Message
 
 	isConnected, isSubscribed bool
 	circuits                  []testCircuit
+	watch                     *lightproto.Poll
+	deliveredHeight           uint64
 	unread                    []func()
 }
 
@@ -71,23 +78,34 @@ func (s *simulation) deliverMessage(relayIndex int, message lightproto.Message) 
 	}
 }
 
+// deliverReplies sends the replies that exist at once, and dummies for the others after replyDeadline.
 func (s *simulation) deliverReplies(entryIndex int, b *testBlock, circuits ...testCircuit) {
-	replies := &lightproto.Replies{HeaderHash: b.hash}
+	relay, exitReplySize := s.relays[entryIndex], onion.GetExitReplySize(b.cells.Geometry())
+	replies := &lightproto.Replies{HeaderHash: b.hash, ReplySize: exitReplySize + onion.MiddleReplyOverhead}
+	dummies := *replies
 	for _, c := range circuits {
-		if !c.Heights.Contains(b.Header.Height) || c.usesRelay(s.isStoppedAsHop) {
+		if !c.Heights.Contains(b.Header.Height) || relay.isLate {
 			continue
 		}
-		if samples := s.serveSamples(c, b); samples != nil {
-			reply := c.keys.Middle.WrapReply(nil, 0, c.keys.Exit.SealReply(nil, &b.hash, samples))
-			if s.isCorrupting != nil && (s.isCorrupting(c.Entry) || s.isCorrupting(c.Middle)) {
-				clear(reply)
-			}
-			replies.ReplySize = len(reply)
-			replies.Add(c.id, reply)
+		reply, target := make([]byte, exitReplySize), &dummies
+		if samples := s.serveSamples(c, b); samples != nil && !c.usesRelay(s.isStoppedAsHop) {
+			reply, target = c.keys.Exit.SealReply(nil, &b.hash, samples), replies
 		}
+		reply = c.keys.Middle.WrapReply(nil, 0, reply)
+		if s.isStoppedAsHop(c.Middle) || s.isObstructing(c.Entry) || s.isObstructing(c.Middle) {
+			clear(reply)
+		}
+		target.Add(c.id, reply)
 	}
 	if len(replies.Entries) > 0 {
 		s.deliverMessage(entryIndex, replies)
+	}
+	if node := s.Sampler; len(dummies.Entries) > 0 && b.Certificate != nil && !relay.endsNoReply {
+		s.timers = append(s.timers, testTimer{s.clock.Add(replyDeadline), func() {
+			if relay.isSubscribed && node == s.Sampler {
+				relay.unread = append(relay.unread, func() { s.deliverMessage(entryIndex, &dummies) })
+			}
+		}})
 	}
 }
 
@@ -140,7 +158,7 @@ func (s *simulation) reportDown(isSelected func(relayIndex int) bool) {
 
 func (r *testRelay) closeConnection() {
 	r.isConnected, r.isSubscribed = false, false
-	r.circuits, r.unread = nil, nil
+	r.circuits, r.unread, r.watch = nil, nil, nil
 }
 
 func (s *simulation) newHints() *lightproto.Hints {
@@ -161,13 +179,17 @@ func (s *simulation) newStatus(relay *testRelay) *lightproto.Status {
 		}
 	}
 	status := &lightproto.Status{
-		Head: relay.prunedHeight, Pruned: relay.prunedHeight, IsBusy: relay.isBusy, DownRelays: wire.NewBitmap(len(s.relays), down),
+		Head: relay.prunedHeight, Pruned: relay.prunedHeight, DownRelays: wire.NewBitmap(len(s.relays), down),
 	}
 	for _, b := range s.published {
 		if b.Certificate != nil {
 			status.Head = max(status.Head, b.Header.Height)
 		}
 	}
+	if !relay.isLate {
+		relay.deliveredHeight = status.Head
+	}
+	status.Delivered = relay.deliveredHeight
 	return status
 }
 
@@ -200,8 +222,9 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		s.answerSubscribe(relayIndex, typed, status.Head)
 	case *lightproto.Poll:
 		s.pollCount++
-		s.announceHeights(relayIndex, max(typed.Head+1, status.Head), status.Head)
-		s.deliverMessage(relayIndex, status)
+		if !s.answerPoll(relayIndex, typed) {
+			relay.watch = typed
+		}
 	case *lightproto.Open:
 		s.acceptCircuit(relayIndex, typed)
 	case *lightproto.Prepare:
@@ -216,6 +239,24 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		s.answerGetFraudParts(relayIndex, typed)
 	default:
 		s.uplink = append(s.uplink, message)
+	}
+}
+
+func (s *simulation) answerPoll(relayIndex int, poll *lightproto.Poll) (isAnswered bool) {
+	status := s.newStatus(s.relays[relayIndex])
+	if status.Delivered < poll.WatchedHeight {
+		return false
+	}
+	s.announceHeights(relayIndex, max(poll.Head+1, status.Head), status.Head)
+	s.deliverMessage(relayIndex, status)
+	return true
+}
+
+func (s *simulation) answerWatches() {
+	for relayIndex, relay := range s.relays {
+		if relay.watch != nil && !relay.isSilent && s.answerPoll(relayIndex, relay.watch) {
+			relay.watch = nil
+		}
 	}
 }
 

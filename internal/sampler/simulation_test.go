@@ -33,6 +33,11 @@ type testBlock struct {
 	cells *square.Square
 }
 
+type testTimer struct {
+	dueAt time.Time
+	run   func()
+}
+
 // simulation drives one Sampler in simulated time, and plays every server with their real keys.
 type simulation struct {
 	*Sampler
@@ -47,11 +52,13 @@ type simulation struct {
 	keyCaches         []*onion.KeyCache
 	keysSeenByEntries []onion.EncapsulatedKey
 	// serveSamples returns nil to drop a reply.
-	serveSamples                 func(testCircuit, *testBlock) []byte
-	isStoppedAsHop, isCorrupting func(relayIndex int) bool
-	circuitState                 lightproto.CircuitState // The answer to a valid request.
-	published                    []*testBlock
-	frauds                       []*lightproto.Fraud
+	serveSamples func(testCircuit, *testBlock) []byte
+	// isObstructing selects the relays that invalidate every reply as an entry or a middle.
+	isStoppedAsHop, isObstructing func(relayIndex int) bool
+	timers                        []testTimer             // In ascending order of time.
+	circuitState                  lightproto.CircuitState // The answer to a valid request.
+	published                     []*testBlock
+	frauds                        []*lightproto.Fraud
 
 	verdicts             []Verdict
 	opened               []testCircuit
@@ -81,7 +88,7 @@ func newSimulationOn(t testing.TB, network *roster.Network, keys map[roster.Node
 		t: t, keys: keys, store: mapStore{}, clock: time.Unix(1_800_000_000, 0), trace: sha256.New(),
 		serveSamples: serveHonestly, circuitState: lightproto.CircuitEstablished,
 	}
-	s.isStoppedAsHop = s.isStopped
+	s.isStoppedAsHop, s.isObstructing = s.isStopped, selectNone
 	for relayIndex := range network.Relays {
 		s.keyCaches = append(s.keyCaches, onion.NewKeyCache(network, s.getRelayKey(relayIndex).Onion, 1<<16))
 		s.relays = append(s.relays, &testRelay{})
@@ -184,16 +191,27 @@ func (s *simulation) publishBlocks(count int) (blocks []*testBlock) {
 // advanceClock calls Advance only at the times that the Sampler asks for.
 func (s *simulation) advanceClock(duration time.Duration) {
 	deadline := s.clock.Add(duration)
-	for s.settleEvents(); !s.tickAt.After(deadline); s.settleEvents() {
-		s.clock = s.tickAt
+	for s.settleEvents(); !s.getNextEventTime().After(deadline); s.settleEvents() {
+		s.clock = s.getNextEventTime()
 	}
 	s.clock = deadline
+}
+
+func (s *simulation) getNextEventTime() time.Time {
+	if len(s.timers) > 0 && s.timers[0].dueAt.Before(s.tickAt) {
+		return s.timers[0].dueAt
+	}
+	return s.tickAt
 }
 
 // settleEvents lets the running relays and the Sampler act until none has anything left to do.
 func (s *simulation) settleEvents() {
 	hasInput := func(relay *testRelay) bool { return len(relay.unread) > 0 && !relay.isSilent }
+	for ; len(s.timers) > 0 && !s.timers[0].dueAt.After(s.clock); s.timers = s.timers[1:] {
+		s.timers[0].run()
+	}
 	for isFirst := true; isFirst || slices.ContainsFunc(s.relays, hasInput); isFirst = false {
+		s.answerWatches()
 		for _, relay := range s.relays {
 			for hasInput(relay) {
 				handleInput := relay.unread[0]

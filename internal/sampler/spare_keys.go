@@ -2,13 +2,18 @@ package sampler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// maxSpareKeyCount usually leaves a key for each class after a third of the relays fail.
-const maxSpareKeyCount = 2 * onion.ClassCount
+const (
+	// maxSpareKeyCount usually leaves a key for each class after a third of the relays fail.
+	maxSpareKeyCount = 2 * onion.ClassCount
+	// spareKeyInterval spreads the keys that replace those of a failover over minutes.
+	spareKeyInterval = 8 * time.Second
+)
 
 // spareKeys are for random relays, which have been sent an onion.Preparation.
 // Both ends compute them while idle, so that a failover waits for neither.
@@ -29,14 +34,20 @@ func (s *Sampler) takeKey(c *circuit, keys *spareKeys, relayIndex int) onion.Enc
 	return onion.Encapsulate(s.Network, relayIndex)
 }
 
+func (s *Sampler) isUnusable(key onion.Encapsulation) bool { return s.entry.isDown[key.RelayIndex] }
+
+func (s *Sampler) lacksSpareKeys() bool {
+	return s.hasEntry() && !s.isOnDemand && s.hasPassed(s.prepareAt) && min(len(s.middleKeys), len(s.exitKeys)) < maxSpareKeyCount
+}
+
 // addSpareKeys adds up to count keys for middles and as many for exits, if the node is idle.
 func (s *Sampler) addSpareKeys(count int) {
-	if !s.hasEntry() || s.isOnDemand || s.isAwaitingSamples() || !s.hasPassed(s.prepareAt) {
+	if !s.lacksSpareKeys() || s.isAwaitingSamples() {
 		return
 	}
-	isUnusable := func(key onion.Encapsulation) bool { return s.entry.isDown[key.RelayIndex] }
-	s.middleKeys = slices.DeleteFunc(s.middleKeys, isUnusable)
-	s.exitKeys = slices.DeleteFunc(s.exitKeys, isUnusable)
+	s.prepareAt = s.addJitter(spareKeyInterval)
+	s.middleKeys = slices.DeleteFunc(s.middleKeys, s.isUnusable)
+	s.exitKeys = slices.DeleteFunc(s.exitKeys, s.isUnusable)
 	for range min(count, maxSpareKeyCount-min(len(s.middleKeys), len(s.exitKeys))) {
 		exit := s.addSpareKey(&s.exitKeys, s.entry.relayIndex)
 		middle := s.addSpareKey(&s.middleKeys, exit.RelayIndex)

@@ -10,20 +10,24 @@ import (
 )
 
 // This file holds every value that decides when a light node dials, polls or opens a circuit.
-// None affects whether a verdict is right. journal/overload-invariants.md derives them.
+// None affects whether a verdict is right. journal/rounds.md derives them.
 
 // Delays in real time. addJitter stretches each by up to a quarter.
 const (
-	// idleInterval exceeds the reference block interval, so a node polls mostly when a block is overdue.
-	idleInterval = 4400 * time.Millisecond
+	// The next block is overdue one to two overdueMargin after the last gap between blocks, within these limits.
+	minBlockGap, maxBlockGap, overdueMargin = 4 * time.Second, 12 * time.Second, 500 * time.Millisecond
+	// A requested block is overdue after blockTimeout or oldBlockTimeout, even if later ones arrive.
+	blockTimeout, oldBlockTimeout = 10 * time.Second, time.Minute
+	// entryTimeout is how long an entry may trail two standbys. It exceeds the time after which entries end a reply.
+	entryTimeout = 2500 * time.Millisecond
+	// responseTimeout is how long a relay may ignore a request before it no longer counts as connected.
+	responseTimeout = 12 * time.Second
 	// retryInterval is the longest delay between the dials of an offline node, and the shortest between queries.
 	retryInterval = 2100 * time.Millisecond
 	// answerTimeout is how long a request to one relay delays the same request to another.
 	answerTimeout = 400 * time.Millisecond
-	// roundTripTolerance is how much an answer may exceed the usual round trip and still count as prompt.
-	roundTripTolerance = 30 * time.Millisecond
-	// renewalDelay after a new head keeps renewals away from other nodes' samples of that block.
-	renewalDelay = 1200 * time.Millisecond
+	// backgroundDelay after a block keeps renewals away from other nodes' samples of that block.
+	backgroundDelay = time.Second
 	// repairDelay postpones the work that a failure causes but that no verdict awaits.
 	repairDelay = 20 * time.Second
 	// contactLifetime is how long a closed connection counts as a contact, and its relay is not dialed.
@@ -34,17 +38,11 @@ const (
 	suspensionGap = 30 * time.Second
 )
 
-// evidence is the clock of all timeouts that create work. It advances only when a relay answers a poll,
-// so it stands still while the relays or the node itself are stalled, and runs slowly while relays are busy.
-type evidence int
-
-// An answer from a busy relay counts 1.
+// The entry's health is a token bucket too. Eight invalid replies at once exhaust it.
 const (
-	promptAnswer evidence = 4
-	// sampleTimeout applies to recent blocks and to a Subscribe.
-	sampleTimeout = 3 * promptAnswer
-	// archiveTimeout applies to old blocks, and to a poll.
-	archiveTimeout = 12 * promptAnswer
+	lostCircuitCost, invalidReplyCost = 1, 5
+	entryHealthRate                   = retryRate / 2
+	entryHealthBurst                  = onion.ClassCount*invalidReplyCost - 1
 )
 
 // The retry budget is a token bucket. Each dial and each circuit costs one token, except for the first
@@ -54,13 +52,15 @@ const (
 	retryBurst = 16 * onion.ClassCount
 	// retryReserve is spent only on getting a connection, or circuits for the newest block.
 	retryReserve = 2 * onion.ClassCount
-	// entryFailureBurst is the number of failures, beyond half of retryRate, at which a node leaves its entry.
-	entryFailureBurst = 5 * onion.ClassCount
+	// suspectBlockReserve is not spent on blocks that seem withheld, so these starve no other.
+	suspectBlockReserve = retryBurst / 2
 )
 
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
+	// A node leaves a watch with idleWatchCount standbys when a block is overdue, and with delayWatchCount if its entry is late.
+	idleWatchCount, delayWatchCount = 2, 4
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.
@@ -88,7 +88,7 @@ func newRetryBudget(network *roster.Network) *rate.Limiter {
 
 func (s *Sampler) hasSpareBudget() bool { return s.retryBudget.TokensAt(s.now) >= retryReserve+1 }
 
-// spendBudget takes one token if there is one. Only an urgent action may use the reserve.
-func (s *Sampler) spendBudget(isUrgent bool) bool {
-	return (isUrgent || s.hasSpareBudget()) && s.retryBudget.AllowN(s.now, 1)
+// spendBudget takes cost tokens if that leaves at least reserve.
+func (s *Sampler) spendBudget(cost, reserve int) bool {
+	return s.retryBudget.TokensAt(s.now) >= float64(cost+reserve) && s.retryBudget.AllowN(s.now, cost)
 }

@@ -74,12 +74,14 @@ type Progress struct {
 	AvailableThrough uint64 `json:"available_through"`
 	// Backlog is the number of heights that await a verdict.
 	Backlog int `json:"backlog"`
-	// Connected reports whether the node has an entry relay.
+	// Connected reports whether the node has an entry relay that answers.
 	Connected bool `json:"connected"`
 	// Connections is the number of relays from which the node would learn of a fraud proof.
 	Connections int `json:"connections"`
 	// Subscribed reports whether middles have confirmed all circuits for the next block.
 	Subscribed bool `json:"subscribed"`
+	// IsUnanswered reports that the node is not connected because a relay ignores its requests.
+	IsUnanswered bool `json:"-"`
 }
 
 // GetVerdict returns the verdict on the first header at height that was found
@@ -120,8 +122,8 @@ func (s *Sampler) ListVerdicts() (verdicts []Verdict) {
 func (s *Sampler) GetProgress() Progress {
 	return Progress{
 		Head: s.head, FirstHeight: s.firstHeight, AvailableThrough: s.availableThrough,
-		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.hasEntry(), Subscribed: s.isSubscribed(),
-		Connections: s.countOpenConnections(),
+		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.isConnected(), Subscribed: s.isConnected() && s.isSubscribed(),
+		Connections: countElements(s.connections, s.isResponsive), IsUnanswered: s.isUnanswered(),
 	}
 }
 
@@ -162,7 +164,7 @@ func (s *Sampler) explainUnknown(reason string) string {
 	if s.isOnDemand && len(s.demands) == 0 {
 		return reasonNotRequested
 	}
-	if !s.hasEntry() {
+	if !s.isConnected() {
 		return reasonDisconnected
 	}
 	return reason

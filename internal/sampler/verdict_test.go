@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func TestSteadyStateCostsFewPollsAndOneCircuitPerFourBlocks(t *testing.T) {
+func TestSteadyStateCostsOnlyKeepalivesAndOneCircuitPerFourBlocks(t *testing.T) {
 	for _, relayCount := range []int{6, 64} {
 		s := newSteadySimulation(t, relayCount, 1)
 		getWork, initialPollCount := s.measureWork(), s.pollCount
@@ -21,8 +21,8 @@ func TestSteadyStateCostsFewPollsAndOneCircuitPerFourBlocks(t *testing.T) {
 		circuitCount := countElements(s.opened, func(c testCircuit) bool { return c.Heights.First > 12 && c.Heights.First <= 76 })
 		s.requireAvailableThrough(76)
 		dialCount, _ := getWork()
-		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount > 32 {
-			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and at most 32", relayCount, dialCount, circuitCount, pollCount)
+		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount > 6*s.targetCount {
+			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and at most 6 per connection", relayCount, dialCount, circuitCount, pollCount)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (r *colludingRelay) startInterference(ctx context.Context, runtime *service
 	switch interference.Behavior {
 	case attack.Obstruct:
 		runtime.Mesh = newObstructingMesh(runtime.Mesh, interference)
-		r.entry.forgeStatus(ctx, func(status *lightproto.Status) { status.IsBusy = true }) // Slows nodes' timeouts.
+		r.entry.forgeStatus(ctx, func(status *lightproto.Status) { status.Delivered = status.Head }) // Makes honest entries look late.
 	case attack.Steer:
 		r.steering.defaultMethod = interference.Method
 	}

@@ -93,7 +93,7 @@ func (e *colludingEntry) restrictAudience(ctx context.Context, hash header.Hash,
 }
 
 // concealBlock keeps the fraud proof of a block and its notice from every client, and treats each class of
-// clients differently. Its statuses claim that relays are busy, the entry is ahead, and the block is pruned.
+// clients differently. Its statuses claim that the relay is far ahead, and that the block is pruned.
 func (e *colludingEntry) concealBlock(ctx context.Context, concealed header.Header) {
 	hash := concealed.Hash()
 	e.addFilter(ctx, func(conn *filteredConn, message lightproto.Message) bool {
@@ -101,7 +101,7 @@ func (e *colludingEntry) concealBlock(ctx context.Context, concealed header.Head
 		return isHidden || revealsFraud(message, hash)
 	})
 	e.forgeStatus(ctx, func(status *lightproto.Status) {
-		status.IsBusy = true
+		status.Delivered = header.MaxHeight
 		status.Head = header.MaxHeight
 		status.Pruned = concealed.Height + header.HeightWindow
 	})

@@ -137,8 +137,8 @@ func TestEntryConcealsOnlyTheAttackedFraud(t *testing.T) {
 			&lightproto.FraudNotice{ProofSize: 1}, &lightproto.Status{})
 		checkReceived(t, entry, "FS")
 		status := conn.Conn.(*recordingConn).last.(*lightproto.Status)
-		if !status.IsBusy || min(status.Head, status.Pruned) <= attackedHeader.Height {
-			t.Errorf("status %+v, expected IsBusy and heights above %d", status, attackedHeader.Height)
+		if min(status.Head, status.Delivered, status.Pruned) <= attackedHeader.Height {
+			t.Errorf("status %+v, expected heights above %d", status, attackedHeader.Height)
 		}
 	})
 }

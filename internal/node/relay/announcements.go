@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// announcementDelay is how long a header waits for its joint certificate, so that both travel in one message.
-	announcementDelay = 2 * time.Second
 	// uncertifiedRate (per second) and uncertifiedBurst bound the headers without a certificate that
 	// subscribers get unasked. The others wait for their certificate or samples, so a flood stops here.
 	uncertifiedRate, uncertifiedBurst = 2, 8
@@ -24,8 +22,6 @@ type announcedHeader struct {
 	height      uint64
 	announcedAt time.Time
 	isCertified bool
-	// hasDelivery is set once a subscriber has been sent samples, and may lack only the certificate.
-	hasDelivery bool
 }
 
 func newAnnouncement(record ledger.Record) *lightproto.Announcement {
@@ -34,9 +30,14 @@ func newAnnouncement(record ledger.Record) *lightproto.Announcement {
 	}
 }
 
+// isSampled reports whether light nodes need samples of record's block.
+func isSampled(record ledger.Record) bool {
+	return record.JointCertificate != nil && record.ShardRoots != nil && !record.Rejected
+}
+
 // listCertified returns the records with a joint certificate and a height from firstHeight to lastHeight.
-func (e *entry) listCertified(firstHeight, lastHeight uint64) []ledger.Record {
-	records := e.ledger.List(firstHeight, lastHeight, maxListedRecordCount)
+func (p *peers) listCertified(firstHeight, lastHeight uint64) []ledger.Record {
+	records := p.ledger.List(firstHeight, lastHeight, maxListedRecordCount)
 	return slices.DeleteFunc(records, func(record ledger.Record) bool { return record.JointCertificate == nil })
 }
 
@@ -47,41 +48,59 @@ func (e *entry) isAnnouncedOnRequest(height uint64) bool {
 
 // handleRecord announces a certified header with the next samples, and schedules the announcement of any other.
 func (e *entry) handleRecord(record ledger.Record) {
+	e.filter.releaseFrames(record)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if record.JointCertificate != nil {
 		e.announceRecord(record)
 	} else if !e.isAnnouncedOnRequest(record.Header.Height) && e.uncertifiedQuota.Allow() {
-		e.scheduled[record.Header.Hash()] = time.Now().Add(announcementDelay)
+		e.scheduled[record.Header.Hash()] = e.middles.tickCount + uncertifiedTickCount
 	}
 }
 
 // announceRecord queues record for all subscribers, unless they have what it holds.
+// A certified one leaves once the subscriber's replies have arrived.
 func (e *entry) announceRecord(record ledger.Record) {
-	hash, isCertified := record.Header.Hash(), record.JointCertificate != nil
-	previous := e.announced[hash]
+	key, isCertified := newBlockKey(record.Header), record.JointCertificate != nil
+	previous := e.announced[key.hash]
 	isNew := previous == nil || (isCertified && !previous.isCertified)
-	if !isNew || record.ShardRoots == nil || record.Rejected || e.isAnnouncedOnRequest(record.Header.Height) {
+	if !isNew || record.ShardRoots == nil || record.Rejected || e.isAnnouncedOnRequest(key.height) {
 		return
 	}
-	message, now := encodeSharedMessage(newAnnouncement(record)), time.Now()
-	e.announced[hash] = &announcedHeader{height: record.Header.Height, announcedAt: now, isCertified: isCertified}
+	e.announced[key.hash] = &announcedHeader{height: key.height, announcedAt: time.Now(), isCertified: isCertified}
+	if isCertified {
+		e.middles.expectBlock(key)
+		e.certifiedHeight = max(e.certifiedHeight, key.height)
+	}
+	message := encodeSharedMessage(newAnnouncement(record))
 	for s := range e.subscribers {
 		s.outbox.enqueue(message)
-		s.scheduleFlush(now)
-		if isCertified {
-			e.sendCompleteBundle(s, hash)
+		for _, bundle := range s.bundles {
+			bundle.isCertified = bundle.isCertified || (isCertified && bundle.blockKey == key)
 		}
-		if previous != nil && previous.hasDelivery {
+		if !s.expectsReply(key.height) {
+			e.queueBundles(s, e.isComplete)
 			s.outbox.startFlush()
 		}
 	}
 }
 
-// announceScheduled announces the headers whose delay has passed, and forgets old announcements.
-func (e *entry) announceScheduled(now time.Time) {
-	for hash, deadline := range e.scheduled {
-		if now.Before(deadline) {
+// announceTo queues the header with hash for s, unless s has it. It returns false if the header is rejected or pruned.
+func (e *entry) announceTo(s *subscriber, hash header.Hash) bool {
+	record, _ := e.ledger.Get(hash)
+	if record.ShardRoots == nil || record.Rejected {
+		return false
+	}
+	if announced := e.announced[hash]; announced == nil || s.subscribedAt.After(announced.announcedAt) {
+		s.outbox.enqueue(encodeMessage(newAnnouncement(record)))
+	}
+	return true
+}
+
+// announceScheduled announces the headers whose certificate has not come, and forgets old announcements.
+func (e *entry) announceScheduled() {
+	for hash, tick := range e.scheduled {
+		if e.middles.tickCount < tick {
 			continue
 		}
 		delete(e.scheduled, hash)

@@ -26,7 +26,7 @@ type requestedCell struct {
 
 // serveJobs computes the samples of all jobs in the order of their rows, because a row costs as much as a hundred samples of it.
 func (a *archive) serveJobs(block *blockJobs, source sampleSource) {
-	hash, geometry := block.header.Hash(), block.header.Commitment.Geometry()
+	key, geometry := newBlockKey(block.header), block.header.Commitment.Geometry()
 	sampleCount, sampleSize := block.countSamples(), geometry.SampleSize()
 	buffer := bufferpool.Get(sampleCount * sampleSize)
 	defer buffer.Release()
@@ -36,7 +36,7 @@ func (a *archive) serveJobs(block *blockJobs, source sampleSource) {
 	cells := make([]requestedCell, 0, sampleCount)
 	for _, job := range block.jobs {
 		for _, circuit := range job.circuits {
-			for _, cell := range circuit.DeriveCells(block.header.Height, hash, geometry) {
+			for _, cell := range circuit.DeriveCells(key.height, key.hash, geometry) {
 				cells = append(cells, requestedCell{cell, samples[len(cells)*sampleSize:][:0:sampleSize]})
 			}
 		}
@@ -45,12 +45,13 @@ func (a *archive) serveJobs(block *blockJobs, source sampleSource) {
 		a.runtime.CountDrop("old_sample_unavailable")
 	}
 	for _, job := range block.jobs {
-		a.sendReplies(block.header, job, func(*exitCircuit) []byte {
+		a.queueReplies(key, job, func(*exitCircuit) []byte {
 			next := samples[:onion.ShardsPerClass*sampleSize]
 			samples = samples[len(next):]
 			return next
 		})
 	}
+	a.rounds.requestStep()
 }
 
 // computeSamples returns false if a row could not be loaded.

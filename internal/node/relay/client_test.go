@@ -20,7 +20,7 @@ import (
 )
 
 // answerDelay exceeds the sum of all delays for which relays batch messages.
-const answerDelay = 3 * time.Second
+const answerDelay = 5 * time.Second
 
 var (
 	validPath   = onion.Path{Entry: 0, Middle: 1, Exit: 2}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,8 +10,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
+
+var entryHop = hopConfig{
+	requestKind: relayproto.KindMiddleRequests, closeKind: relayproto.KindMiddleCloses,
+	minTimeout: 2 * time.Second, archiveTimeout: middleHop.archiveTimeout + 3*time.Second,
+}
 
 // entry serves the connections of light nodes. It knows which connection owns a
 // circuit and the circuit's middle, but not its exit or its cells.
@@ -30,26 +37,24 @@ type entry struct {
 	isReady      atomic.Bool
 	outboxSize   atomic.Int64
 	oldestHeight atomic.Uint64
-	// promptAt is the last time at which measureLoad found no block that most circuits await.
-	promptAt atomic.Pointer[time.Time]
-	// drainedAt is when the slowest relays are expected to have cleared a backlog of blocks.
-	drainedAt atomic.Pointer[time.Time]
+	filter       *replyFilter
 
-	hasRequests, hasRenewals, hasNotices signal
-
-	mutex       sync.Mutex
-	measuredAt  time.Time
-	clients     map[*client]struct{}
-	applicants  map[*client]uint64 // The heads of the clients whose Subscribe has no answer yet.
-	subscribers map[*subscriber]struct{}
-	links       []middleLink // By middle index.
-	circuitIDs  []uint64     // The last ID used toward each middle.
-	hints       queuedMessage
-	// hasRelayFailure is set by each failure of a relay, and noticeDelayCount counts the flushes that it has postponed.
-	hasRelayFailure  bool
-	noticeDelayCount int
-	scheduled        map[header.Hash]time.Time
-	announced        map[header.Hash]*announcedHeader
+	mutex                sync.Mutex
+	clients              map[*client]struct{}
+	pendingSubscriptions map[*client]uint64 // The heads of the clients whose Subscribe has no answer yet.
+	subscribers          map[*subscriber]struct{}
+	middles              *hop[entryState]
+	// bundleSize counts the bytes of all bundles. bundledHeight is the height of the last one that was written.
+	bundleSize    int
+	bundledHeight uint64
+	notices       noticeSchedule
+	hints         queuedMessage
+	// scheduled holds the tick at which each uncertified header is announced.
+	scheduled map[header.Hash]int
+	announced map[header.Hash]*announcedHeader
+	// certifiedHeight trails the head until the head's replies are expected.
+	certifiedHeight uint64
+	pollTable
 }
 
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
@@ -57,19 +62,14 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 		peers: links, monitor: monitor, uploads: uploads, offerHeader: offerHeader,
 		maxSubscriberCount: Options{}.getMaxClientCount(),
 		uncertifiedQuota:   rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
-		hasRequests:        newSignal(), hasRenewals: newSignal(), hasNotices: newSignal(),
-		clients: map[*client]struct{}{}, applicants: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
-		links: make([]middleLink, links.relayCount()), circuitIDs: newCircuitIDs(links.relayCount()),
-		scheduled: map[header.Hash]time.Time{}, announced: map[header.Hash]*announcedHeader{},
+		clients:            map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
+		middles:   newHop[entryState](links, monitor, entryHop),
+		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: links.getHead(),
+		pollTable: pollTable{watches: map[*client]lightproto.Poll{}},
 	}
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
-	e.promptAt.Store(&time.Time{})
-	e.drainedAt.Store(&time.Time{})
-	for index := range e.links {
-		e.links[index].circuits = map[uint64]*entryCircuit{}
-	}
+	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)
-	handleFrames(links, relayproto.KindEntryReplies, relayproto.MaxRepliesFrameSize, relayproto.DecodeReplies, e.handleReplies)
 	monitor.subscribers = append(monitor.subscribers, e.handleRelayChange)
 	e.registerCount("dasnet_relay_clients", "Light nodes whose entry is this relay.", func() int { return len(e.subscribers) })
 	e.registerCount("dasnet_relay_connections", "Connections of light nodes.", func() int { return len(e.clients) })
@@ -84,13 +84,40 @@ func (e *entry) registerCount(name, help string, getCount func() int) {
 	})
 }
 
-func (e *entry) listTasks() []task {
-	return []task{
-		pacedTask(e.hasRequests, requestBatchDelay, e.flushRequests),
-		batchTask(e.hasRenewals, renewalBatchDelay, e.hasRequests.notify),
-		batchTask(e.hasNotices, noticeBatchDelay, e.flushNotices),
-		repeatTask(sweepInterval, e.flushOverdue),
-		repeatTask(expiryInterval, e.expireCircuits),
-		e.newCallTask(),
+func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	check := e.middles.checkDeadlines(now)
+	for key, circuits := range check.expired {
+		for _, c := range circuits {
+			e.addReply(c, key, true, nil)
+		}
+	}
+	if e.notices.isDue(now) {
+		e.sendNotices()
+	}
+	if check.lowestPushedHeight > 0 {
+		e.advanceDeliveredHeight(check.lowestPushedHeight - 1)
+	} else {
+		e.advanceDeliveredHeight(e.certifiedHeight)
+	}
+	return check.hasDeadline || e.notices.isPending
+}
+
+func (e *entry) queueFrames(s *step) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !s.isTick {
+		e.middles.queueRequests(e.getHead() + maxUnscheduledLead)
+		return
+	}
+	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })
+	e.middles.queueRequests(math.MaxUint64)
+	e.announceScheduled()
+	for s := range e.subscribers {
+		e.sendBundles(s, e.lacksCertificate)
+	}
+	if e.monitor.liveness.Load().isSelfExcluded {
+		e.dismissSubscribers()
 	}
 }

@@ -91,18 +91,21 @@ func TestRepliesWaitForTheirHeaderUpToAQuota(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
 		circuit := client.openCircuits(firstHeight, validPath)[0]
-		block := c.NewBlock(1, 0)
-		for range 2 * relay.MaxUnknownReplyCount {
-			links.forgeReply(block)
+		held, filler, dropped := c.NewBlock(1, 0), c.NewBlock(1, 1), c.NewBlock(1, 2)
+		links.forgeReply(held)
+		for range relay.MaxHeldFrameCount / len(c.Relays) {
+			links.forgeReply(filler)
 		}
+		links.forgeReply(dropped)
 		time.Sleep(answerDelay)
-		if count := len(client.listReplies(circuit, block.Hash)); count != 0 {
-			t.Fatalf("%d replies before the header is known, expected none", count)
+		if count := len(listReceived[*lightproto.Replies](client)); count != 0 {
+			t.Fatalf("%d messages with replies before a header is known, expected none", count)
 		}
-		publishRecord(c, 0, block, nil)
+		publishRecord(c, 0, held, nil)
+		publishRecord(c, 0, dropped, nil)
 		time.Sleep(answerDelay)
-		if count := len(client.listReplies(circuit, block.Hash)); count != relay.MaxUnknownReplyCount {
-			t.Errorf("%d replies once the header is known, expected %d", count, relay.MaxUnknownReplyCount)
+		if heldCount, droppedCount := len(client.listReplies(circuit, held.Hash)), len(client.listReplies(circuit, dropped.Hash)); heldCount != 1 || droppedCount != 0 {
+			t.Errorf("%d replies from within the quota and %d from beyond it, expected 1 and 0", heldCount, droppedCount)
 		}
 	})
 }

@@ -1,13 +1,12 @@
 package relay
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -49,6 +48,7 @@ func newExit(links *peers, archive *archive) *exit {
 	x := &exit{peers: links, archive: archive, middles: make([]middleCircuits, links.relayCount())}
 	x.queue.process = x.acceptRequests
 	x.queue.handleRequests(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize)
+	handleFrames(links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)
 	links.onLinkChange(false, func(middleIndex int) {
 		x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true })
 	})
@@ -63,7 +63,7 @@ func (x *exit) listTasks() []task {
 // acceptRequests accepts or refuses a whole batch, so that an exit cannot mark one circuit for a colluding entry.
 func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 	link, batchID := &x.middles[middleIndex], requests[0].CircuitID
-	if !hasLinkCapacity(link.countCircuits(), requests[0].Heights, x.getHead()) {
+	if !x.hasLinkCapacity(link.countCircuits(), requests[0].Heights, x.getHead()) {
 		x.runtime.CountDrop("peer_circuit_quota")
 		x.refuseBatch(middleIndex, batchID)
 		return
@@ -73,7 +73,7 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 		layer := (*onion.ExitLayer)(request.Layer)
 		subscription, key, err := x.preparations.keys.OpenExitLayer(layer, middleIndex, request.Heights)
 		if err != nil {
-			// It is answered too, under the zero key, because a middle drops a frame that omits most replies.
+			// It is answered too, under the zero key, so that it does not differ from the others.
 			x.runtime.CountDrop("request_invalid")
 			subscription.Heights = request.Heights
 		}
@@ -91,40 +91,34 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 
 func (p *peers) refuseBatch(middleIndex int, batchID uint64) {
 	refusal := relayproto.Status{CircuitID: batchID, State: lightproto.CircuitOverloaded}
-	p.sendStatuses(middleIndex, relayproto.KindMiddleStatuses, []relayproto.Status{refusal})
+	p.queueStatuses(middleIndex, relayproto.KindMiddleStatuses, []relayproto.Status{refusal})
+	p.rounds.requestStep()
 }
 
-// pushBlock sends every subscribed cell of a verified block. Each middle gets
-// a frame, even an empty one, which tells it that this exit is done.
+// pushBlock sends every subscribed cell of a verified block. Each middle gets a frame, even an
+// empty one, which tells it that this exit is done. The push is a step of its own.
 func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
-	startedAt, hash := time.Now(), verified.Hash()
+	startedAt, key := time.Now(), newBlockKey(verified)
 	x.pushMutex.Lock()
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for offset := 1; offset < len(x.middles); offset++ {
-		middleIndex := (x.runtime.Self.Index + offset) % len(x.middles)
+	parallel.RunTasks(len(x.middles)-1, func(offset int) {
+		middleIndex := (x.runtime.Self.Index + 1 + offset) % len(x.middles)
 		if !x.isConnected(middleIndex) {
-			continue
+			return
 		}
-		group.Go(func() error {
-			link := &x.middles[middleIndex]
-			link.mutex.Lock()
-			job := replyJob{
-				middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, verified.Height),
+		link := &x.middles[middleIndex]
+		link.mutex.Lock()
+		job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, key.height)}
+		link.mutex.Unlock()
+		buffer := make([]byte, 0, key.exitReplySize)
+		x.queueReplies(key, job, func(circuit *exitCircuit) []byte {
+			samples := buffer
+			for _, cell := range circuit.DeriveCells(key.height, key.hash, cells.Geometry()) {
+				samples = cells.AppendSample(samples, cell.ShardIndex, cell.CellIndex)
 			}
-			link.mutex.Unlock()
-			buffer := make([]byte, 0, onion.GetExitReplySize(cells.Geometry()))
-			x.sendReplies(verified, job, func(circuit *exitCircuit) []byte {
-				samples := buffer
-				for _, cell := range circuit.DeriveCells(verified.Height, hash, cells.Geometry()) {
-					samples = cells.AppendSample(samples, cell.ShardIndex, cell.CellIndex)
-				}
-				return samples
-			})
-			return nil
+			return samples
 		})
-	}
-	_ = group.Wait() // No function of the group fails.
+		x.rounds.writeFrames(middleIndex)
+	})
 	x.pushMutex.Unlock()
 	x.runtime.RecordStage("exit", verified.Height)
 	x.runtime.ObserveStage("exit", time.Since(startedAt))
@@ -140,16 +134,25 @@ func selectCovering(circuits []*exitCircuit, height uint64) (covering []*exitCir
 	return covering
 }
 
-// sendReplies calls getSamples for each of the job's circuits in order.
-func (p *peers) sendReplies(sampled header.Header, job replyJob, getSamples func(*exitCircuit) []byte) {
-	frame := relayproto.Replies{
-		HeaderHash: sampled.Hash(), Height: sampled.Height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID,
-		ReplySize: onion.GetExitReplySize(sampled.Commitment.Geometry()),
+// queueReplies calls getSamples for each of the job's circuits in order. It does not request a step.
+func (p *peers) queueReplies(key blockKey, job replyJob, getSamples func(*exitCircuit) []byte) {
+	replies := relayproto.Replies{
+		HeaderHash: key.hash, Height: key.height, FirstBatchID: job.firstBatchID, LastBatchID: job.lastBatchID, ReplySize: key.exitReplySize,
 	}
-	p.sendReplyFrame(job.middleIndex, relayproto.KindMiddleReplies, frame, len(job.circuits), func(frame *relayproto.Replies) {
-		for _, circuit := range job.circuits {
-			frame.Entries = circuit.key.SealReply(frame.StartEntry(circuit.id), &frame.HeaderHash, getSamples(circuit))
-		}
+	buffer := bufferpool.Get(replies.GetCapacity(len(job.circuits)))
+	replies.Entries = buffer.Bytes[:0]
+	for _, circuit := range job.circuits {
+		replies.Entries = circuit.key.SealReply(replies.StartEntry(circuit.id), &replies.HeaderHash, getSamples(circuit))
+	}
+	p.rounds.queueFrame(job.middleIndex, frame{
+		kind: relayproto.KindMiddleReplies, parts: replies.Encode(), isUrgent: true, isBulk: true, buffer: buffer,
+	})
+}
+
+func (x *exit) handleCloses(middleIndex int, circuitIDs []uint64) {
+	x.middles[middleIndex].removeCircuits(func(circuit *exitCircuit) bool {
+		_, isClosed := slices.BinarySearch(circuitIDs, circuit.id)
+		return isClosed
 	})
 }
 

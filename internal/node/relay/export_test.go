@@ -3,7 +3,7 @@ package relay
 // Limits that the tests in package relay_test exceed on purpose.
 const (
 	MaxQueuedRequestCount = maxQueuedRequestCount
-	MaxUnknownReplyCount  = maxUnknownReplyCount
+	MaxHeldFrameCount     = maxHeldSize / heldFrameOverhead
 )
 
 // SetMaxClientCount replaces Options.MaxClientCount for a relay that runs through ListTasks.

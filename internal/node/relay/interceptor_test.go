@@ -149,6 +149,9 @@ func (i *interceptor) decodeReplies(f frame) *relayproto.Replies {
 func (i *interceptor) splitReplies(frames ...frame) (singles []frame) {
 	for _, f := range frames {
 		replies := i.decodeReplies(f)
+		if f.kind == relayproto.KindEntryReplies {
+			replies.LastBatchID = 0 // The entry would take the other replies as omitted.
+		}
 		for circuitID, reply := range replies.All() {
 			f.payload = encodeSingleReply(*replies, circuitID, reply)
 			singles = append(singles, f)

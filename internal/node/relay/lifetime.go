@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -16,10 +15,8 @@ const (
 	maxHeadDistance = 2 * header.HeightWindow
 	// recentHeightCount is the number of heights, from the head down, that take priority over older ones.
 	recentHeightCount = 8
-	// requestBatchDelay is how long an entry or a middle collects requests before it shuffles them.
-	requestBatchDelay = 25 * time.Millisecond
-	// renewalBatchDelay is the same for renewals.
-	renewalBatchDelay = 400 * time.Millisecond
+	// maxCircuitCount bounds a relay's circuits in one role, which take about 75 MiB. Each peer has an equal share.
+	maxCircuitCount = 256 << 10
 )
 
 // lifetime decides when a relay forgets a circuit. It depends only on heights
@@ -46,18 +43,10 @@ func isRecent(height, head uint64) bool { return height+recentHeightCount > head
 func subtractHeights(height, count uint64) uint64 { return max(height, count+1) - count }
 
 // hasLinkCapacity applies the per-peer quota. Circuits for old heights cannot use the last quarter.
-func hasLinkCapacity(circuitCount int, heights onion.HeightRange, head uint64) bool {
+func (p *peers) hasLinkCapacity(circuitCount int, heights onion.HeightRange, head uint64) bool {
+	quota := min(relayproto.MaxLinkCircuitCount, maxCircuitCount/p.relayCount())
 	if !isRecent(heights.Last, head) {
-		return circuitCount < relayproto.MaxLinkCircuitCount*3/4
+		quota = quota * 3 / 4
 	}
-	return circuitCount < relayproto.MaxLinkCircuitCount
-}
-
-// newCircuitIDs returns a counter for each link. Random starting points keep the IDs of successive processes apart.
-func newCircuitIDs(relayCount int) []uint64 {
-	counters := make([]uint64, relayCount)
-	for index := range counters {
-		counters[index] = rand.Uint64() >> 1
-	}
-	return counters
+	return circuitCount < quota
 }

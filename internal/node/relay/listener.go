@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -107,6 +108,8 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 }
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{CountDrop: runtime.CountDrop})
+	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{
+		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop,
+	})
 	return service.RunHTTPServer(ctx, runtime.NewServer(handler), listener)
 }

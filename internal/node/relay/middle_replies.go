@@ -2,197 +2,234 @@ package relay
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
-	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
-	// pushPoolTimeout is how long a middle waits for the next of the remaining exits' pushes. While
-	// all pushes leave together, their timing does not tell an entry which exit a circuit uses.
-	pushPoolTimeout   = 200 * time.Millisecond
-	maxPushPoolAge    = time.Second
-	pushSweepInterval = 25 * time.Millisecond
-	// lateReplyDelay is how long a middle collects the replies to circuits that arrived after their block.
-	lateReplyDelay = 10 * time.Millisecond
-	// maxCircuitReplyCount bounds the traffic that an exit or a middle can cause on one circuit.
-	maxCircuitReplyCount = 16 * onion.SpanLength
-	// maxDummyRatio bounds the dummies per reply of a frame, and with it the memory that an exit's bytes occupy.
+	// A middle releases a block's pushes together, so that their timing does not tell an entry which exit a circuit
+	// uses. It waits for stragglerTimeout once half of the exits have pushed, and for maxHoldDuration in all.
+	stragglerTimeout, maxHoldDuration = 400 * time.Millisecond, 1500 * time.Millisecond
+	// maxDummyRatio bounds the dummies per reply of a repeated frame, and with it the traffic that an exit's bytes cause.
 	// A frame beyond it is dropped whole, which marks no circuit.
 	maxDummyRatio = 3
 )
 
-// dummyReply replaces an absent reply. Under the middle's layer it looks like any other.
-var dummyReply [relayproto.MaxReplySize]byte
-
-// frameKey holds the fields that all replies of a frame share.
-type frameKey struct {
-	headerHash header.Hash
-	height     uint64
-	replySize  int
-}
-
-type poolKey struct {
-	frameKey
-	isPush bool
-}
-
-// wrappedFrame holds the re-encrypted replies of one exit's frame.
-type wrappedFrame struct {
-	frameKey
-	circuits []*middleCircuit   // In ascending order of exitID.
-	buffer   *bufferpool.Buffer // One reply for each circuit.
-}
-
-// replyPool holds one block's frames until they leave together.
+// replyPool holds one block's re-encrypted replies until a step.
 type replyPool struct {
-	startedAt, updatedAt time.Time
-	frames               []*wrappedFrame
+	blockKey
+	batches   []*replyBatch
+	hasPushed []bool // By exit index.
+	state     poolState
+	releaseAt roundTime
+}
+
+type poolState uint8
+
+const (
+	poolUnpushed poolState = iota // Replies leave in the next step.
+	poolHeld                      // From the first push with a reply until the others have arrived.
+	poolReleased                  // Replies leave in the next step.
+)
+
+// replyBatch holds the replies of one frame, or the dummies of one deadline.
+type replyBatch struct {
+	replies []pooledReply
+	buffer  *bufferpool.Buffer
 }
 
 type pooledReply struct {
-	entryID uint64
-	data    []byte
+	circuit *middleCircuit
+	counter uint16
+	// data is the exit's reply, or nil for a dummy. wrapReplies replaces it with an element of relayproto.Replies.Entries.
+	data []byte
 }
 
 // handleReplies forwards one reply for every circuit that the frame should
 // answer, so that an exit cannot mark a circuit by omitting it.
-func (m *middle) handleReplies(exitIndex int, replies *relayproto.Replies) {
-	key := poolKey{frameKey{replies.HeaderHash, replies.Height, replies.ReplySize + onion.MiddleReplyOverhead}, replies.FirstBatchID == 0}
-	if key.replySize > relayproto.MaxReplySize {
-		m.runtime.CountDrop("reply_oversized")
-		return
+func (m *middle) handleReplies(exitIndex int, record ledger.Record, replies *relayproto.Replies) {
+	key, isPush := newBlockKey(record.Header), replies.FirstBatchID == 0
+	if isPush {
+		m.monitor.recordPush(exitIndex, key.height)
 	}
-	// A light node takes a forwarded reply as this relay's statement that the block is within retention.
-	prunedHeight := m.ledger.PrunedHeight()
-	if replies.Height <= prunedHeight {
-		m.runtime.CountDrop("reply_for_pruned_height")
-		return
-	}
-	record, _ := m.ledger.Get(replies.HeaderHash)
+	batch := wrapReplies(key, m.admitReplies(exitIndex, key, isSampled(record), replies))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.answered = append(m.answered[:0], m.exits[exitIndex].listBatches(replies.FirstBatchID, replies.LastBatchID)...)
-	m.answered = slices.DeleteFunc(m.answered, func(circuit *middleCircuit) bool {
-		// An exit could give a pruned block another of the circuit's heights, so the ledger must confirm the height.
-		if circuit.heights.First <= prunedHeight && record.Header.Height != replies.Height {
-			return true
+	pool := m.getPool(key)
+	if isPush {
+		pool.hasPushed[exitIndex] = true
+		if pool.state == poolUnpushed && batch != nil {
+			pool.state = poolHeld
+			m.rounds.wakeUp.notify()
 		}
-		return circuit.isRemoved || !circuit.heights.Contains(replies.Height) || circuit.replyCount >= maxCircuitReplyCount
-	})
-	if len(m.answered) > (1+maxDummyRatio)*replies.Len() {
+	}
+	m.addBatch(pool, batch)
+	if pool.state == poolHeld && m.countAwaitedPushes(pool) == 0 {
+		m.releasePool(pool)
+	}
+}
+
+// admitReplies pairs a frame's replies with their circuits, and reserves a counter for each.
+func (m *middle) admitReplies(exitIndex int, key blockKey, isCertified bool, replies *relayproto.Replies) []pooledReply {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	recordReply := m.exits.startFrame(key, isCertified)
+	isExpected := replies.FirstBatchID == 0 && isRecent(key.height, m.getHead()) && !m.getPool(key).hasPushed[exitIndex]
+	admitted := make([]pooledReply, 0, replies.Len())
+	for c, reply := range pairReplies(m.listBatches(exitIndex, replies.FirstBatchID, replies.LastBatchID), replies) {
+		admitted = append(admitted, pooledReply{c, c.replyCount, reply})
+		isExpected = isExpected || (isCertified && c.expectsReply(key.height))
+	}
+	if !isExpected && len(admitted) > (1+maxDummyRatio)*replies.Len() {
 		m.runtime.CountDrop("replies_omitted")
-	} else if len(m.answered) > 0 {
-		pool := m.getPool(key)
-		pool.frames, pool.updatedAt = append(pool.frames, wrapReplies(key.frameKey, slices.Clone(m.answered), replies)), time.Now()
-		if key.isPush {
-			m.hasPushes.notify()
-		} else {
-			m.hasLateReplies.notify()
+		return nil
+	}
+	for _, reply := range admitted {
+		recordReply(reply.circuit)
+	}
+	return admitted
+}
+
+// wrapReplies needs no lock. It returns nil if there are no replies.
+func wrapReplies(key blockKey, replies []pooledReply) *replyBatch {
+	if len(replies) == 0 {
+		return nil
+	}
+	template := relayproto.Replies{ReplySize: key.getMiddleReplySize()}
+	batch, entrySize := &replyBatch{replies, bufferpool.Get(template.GetCapacity(len(replies)))}, template.GetCapacity(1)
+	for index, reply := range replies {
+		if reply.data == nil {
+			reply.data = dummyReply[:key.exitReplySize]
+		}
+		owner := &reply.circuit.owner
+		entry := binary.BigEndian.AppendUint64(batch.buffer.Bytes[index*entrySize:][:0], owner.entryID)
+		replies[index].data = owner.key.WrapReply(entry, reply.counter, reply.data)
+	}
+	return batch
+}
+
+func (m *middle) getPool(key blockKey) *replyPool {
+	index, _ := slices.BinarySearchFunc(m.pools, key.height, func(pool *replyPool, height uint64) int { return cmp.Compare(pool.height, height) })
+	for ; index < len(m.pools) && m.pools[index].height == key.height; index++ {
+		if m.pools[index].blockKey == key {
+			return m.pools[index]
 		}
 	}
-	if key.isPush && m.monitor.observePush(exitIndex, replies.HeaderHash) && m.pools[key] != nil {
-		m.releasePool(key)
+	m.pools = slices.Insert(m.pools, index, &replyPool{blockKey: key, hasPushed: make([]bool, m.relayCount())})
+	return m.pools[index]
+}
+
+func (m *middle) addBatch(pool *replyPool, batch *replyBatch) {
+	if batch == nil {
+		return
+	}
+	pool.batches = append(pool.batches, batch)
+	m.rounds.addPendingSize(len(batch.buffer.Bytes))
+	if pool.state != poolHeld {
+		m.rounds.requestStep()
 	}
 }
 
-func (m *middle) getPool(key poolKey) *replyPool {
-	if m.pools[key] == nil {
-		m.pools[key] = &replyPool{startedAt: time.Now()}
-	}
-	return m.pools[key]
-}
-
-func wrapReplies(key frameKey, answered []*middleCircuit, replies *relayproto.Replies) *wrappedFrame {
-	frame := &wrappedFrame{key, answered, bufferpool.Get(len(answered)*key.replySize + onion.ExitReplyOverhead)}
-	wrapped := frame.buffer.Bytes[:0]
-	wrapNext := func(reply []byte) {
-		wrapped = answered[0].key.WrapReply(wrapped, answered[0].replyCount, reply)
-		answered[0].replyCount++
-		answered = answered[1:]
-	}
-	for exitID, reply := range replies.All() {
-		for len(answered) > 0 && answered[0].exitID < exitID {
-			wrapNext(dummyReply[:replies.ReplySize])
-		}
-		if len(answered) > 0 && answered[0].exitID == exitID {
-			wrapNext(reply)
+func (m *middle) countAwaitedPushes(pool *replyPool) (count int) {
+	for exitIndex, hasPushed := range pool.hasPushed {
+		if !hasPushed && m.monitor.isPeerUp(exitIndex) {
+			count++
 		}
 	}
-	for len(answered) > 0 {
-		wrapNext(dummyReply[:replies.ReplySize])
+	return count
+}
+
+func (m *middle) releasePool(pool *replyPool) {
+	pool.state = poolReleased
+	m.runtime.RecordStage("middle", pool.height)
+	m.rounds.startStep()
+}
+
+func (m *middle) checkDeadlines(now roundTime) (hasDeadline bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	check := m.exits.checkDeadlines(now)
+	for key, circuits := range check.expired {
+		dummies := make([]pooledReply, len(circuits))
+		for index, c := range circuits {
+			dummies[index] = pooledReply{circuit: c, counter: c.replyCount}
+			c.replyCount++
+		}
+		m.addBatch(m.getPool(key), wrapReplies(key, dummies))
 	}
-	return frame
-}
-
-func (f *wrappedFrame) getReply(index int) pooledReply {
-	return pooledReply{f.circuits[index].entryID, f.buffer.Bytes[index*f.replySize:][:f.replySize]}
-}
-
-func (m *middle) releasePool(key poolKey) (frameCount int) {
-	pool := m.pools[key]
-	delete(m.pools, key)
-	for _, frame := range pool.frames {
-		for index, circuit := range frame.circuits {
-			link := &m.entries[circuit.entryIndex]
-			link.replies = append(link.replies, frame.getReply(index))
+	for _, pool := range m.pools {
+		if pool.state != poolHeld {
+			continue
+		}
+		check.hasDeadline = true
+		pool.releaseAt = cmp.Or(pool.releaseAt, now+maxHoldDuration)
+		if upCount := m.relayCount() - m.monitor.liveness.Load().downRelays.Count(); 2*m.countAwaitedPushes(pool) <= upCount {
+			pool.releaseAt = min(pool.releaseAt, now+stragglerTimeout)
+		}
+		if now >= pool.releaseAt || m.countAwaitedPushes(pool) == 0 {
+			m.releasePool(pool)
 		}
 	}
-	for entryIndex := range m.entries {
-		link := &m.entries[entryIndex]
-		frameCount += m.forwardReplies(entryIndex, key.frameKey, link.replies)
-		link.replies = slices.Delete(link.replies, 0, len(link.replies))
-	}
-	for _, frame := range pool.frames {
-		frame.buffer.Release()
-	}
-	if key.isPush {
-		m.runtime.RecordStage("middle", key.height)
-		m.runtime.ObserveStage("middle", time.Since(pool.startedAt))
-	}
-	return frameCount
+	return check.hasDeadline
 }
 
-// forwardReplies sends an entry its replies in the order of its own circuit IDs, which is independent of the exits.
-func (m *middle) forwardReplies(entryIndex int, key frameKey, replies []pooledReply) (frameCount int) {
-	slices.SortFunc(replies, func(a, b pooledReply) int { return cmp.Compare(a.entryID, b.entryID) })
-	for batch := range slices.Chunk(replies, relayproto.MaxLinkCircuitCount) {
-		frame := relayproto.Replies{HeaderHash: key.headerHash, Height: key.height, ReplySize: key.replySize}
-		m.sendReplyFrame(entryIndex, relayproto.KindEntryReplies, frame, len(batch), func(frame *relayproto.Replies) {
-			for _, reply := range batch {
-				frame.Entries = append(frame.StartEntry(reply.entryID), reply.data...)
+// queuePools empties the pools that are not held, from the lowest height up.
+func (m *middle) queuePools(s *step, head uint64) {
+	m.pools = slices.DeleteFunc(m.pools, func(pool *replyPool) bool {
+		if len(pool.batches) > 0 && (pool.state != poolHeld || s.isOverfull) {
+			m.queuePool(s, pool, isRecent(pool.height, head))
+		}
+		return pool.state != poolHeld && !isRecent(pool.height, head)
+	})
+}
+
+// queuePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
+func (m *middle) queuePool(s *step, pool *replyPool, isRecent bool) {
+	byEntry := make([][][]byte, len(m.entries))
+	for _, batch := range pool.batches {
+		for _, reply := range batch.replies {
+			c := reply.circuit
+			c.repliedMask |= c.getHeightBit(pool.height)
+			byEntry[c.owner.entryIndex] = append(byEntry[c.owner.entryIndex], reply.data)
+		}
+		s.buffers = append(s.buffers, batch.buffer)
+		m.rounds.addPendingSize(-len(batch.buffer.Bytes))
+	}
+	pool.batches = nil
+	answeredIDs := make([]uint64, len(m.entries))
+	if isRecent {
+		m.findAnsweredIDs(pool.height, answeredIDs)
+	}
+	for entryIndex, entries := range byEntry {
+		slices.SortStableFunc(entries, func(a, b []byte) int { return cmp.Compare(binary.BigEndian.Uint64(a), binary.BigEndian.Uint64(b)) })
+		for len(entries) > 0 {
+			count := min(len(entries), relayproto.MaxLinkCircuitCount)
+			prefix := relayproto.Replies{HeaderHash: pool.hash, Height: pool.height, ReplySize: pool.getMiddleReplySize()}
+			if count == len(entries) {
+				prefix.LastBatchID = answeredIDs[entryIndex]
 			}
-		})
-		frameCount++
-	}
-	return frameCount
-}
-
-func (m *middle) releaseOverduePushes() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for key, pool := range m.pools {
-		switch {
-		case !key.isPush:
-		case time.Since(pool.updatedAt) > pushPoolTimeout || time.Since(pool.startedAt) > maxPushPoolAge:
-			m.releasePool(key)
-		default:
-			m.hasPushes.notify()
+			parts := append(prefix.Encode(), entries[:count]...)
+			m.rounds.queueFrame(entryIndex, frame{kind: relayproto.KindEntryReplies, parts: parts, isUrgent: true, isBulk: true})
+			entries = entries[count:]
 		}
 	}
 }
 
-func (m *middle) releaseLateReplies() (packetCount int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for key := range m.pools {
-		if !key.isPush {
-			packetCount = max(packetCount, m.releasePool(key)) // The frames for one entry share a packet.
+// findAnsweredIDs sets, for each entry, the ID up to which all of its circuits have a reply at height.
+func (m *middle) findAnsweredIDs(height uint64, answeredIDs []uint64) {
+	for entryIndex := range answeredIDs {
+		answeredIDs[entryIndex] = m.entries[entryIndex].lastID
+	}
+	for exitIndex := range m.exits.links {
+		for c := range m.exits.listCircuits(exitIndex) {
+			if c.heights.Contains(height) && c.repliedMask&c.getHeightBit(height) == 0 {
+				answeredIDs[c.owner.entryIndex] = min(answeredIDs[c.owner.entryIndex], c.owner.entryID-1)
+			}
 		}
 	}
-	return packetCount
 }

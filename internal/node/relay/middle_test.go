@@ -1,22 +1,46 @@
-package relay
+package relay_test
 
 import (
-	"slices"
+	"bytes"
 	"testing"
+	"time"
 
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
 
 func TestExitCannotMarkOneCircuitWithAStatus(t *testing.T) {
-	m := &middle{entries: make([]entryLink, 1), exits: make([]exitLink, 1), hasRequests: newSignal()}
-	for index, batchID := range []uint64{1, 1, 3, 3, 5} {
-		id := uint64(index + 1)
-		m.exits[0].circuits = append(m.exits[0].circuits, &middleCircuit{entryID: id, exitID: id, batchID: batchID})
-	}
-	m.handleStatuses(0, []relayproto.Status{{CircuitID: 2}, {CircuitID: 3}, {CircuitID: 4}})
-	expected := []relayproto.Status{{CircuitID: 3, State: lightproto.CircuitOverloaded}, {CircuitID: 4, State: lightproto.CircuitOverloaded}}
-	if statuses := m.entries[0].statuses; !slices.Equal(statuses, expected) {
-		t.Fatalf("the entry gets %+v, expected %+v", statuses, expected)
-	}
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		kept, refused := client.openCircuits(firstSpan, validPath, validPath), client.openCircuits(firstSpan, validPath, validPath)
+		requests := links.listRequests(relayproto.KindExitRequests)
+		payload := relayproto.EncodeStatuses([]relayproto.Status{{CircuitID: requests[1].CircuitID}, {CircuitID: requests[2].CircuitID}})
+		links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleStatuses, payload})
+		time.Sleep(answerDelay)
+		client.requireState(t, lightproto.CircuitEstablished, kept...)
+		client.requireState(t, lightproto.CircuitOverloaded, refused...)
+	})
+}
+
+func TestMiddleSealsARepeatedReplyUnderANewNonce(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		circuit, block := client.openCircuits(firstSpan, validPath)[0], c.NewBlock(1, 0)
+		push := interceptPush(c, links, block)
+		time.Sleep(answerDelay) // The middle sends a dummy.
+		for range 2 {
+			links.injectFrames(push)
+			time.Sleep(answerDelay)
+		}
+		replies := client.listReplies(circuit, block.Hash)
+		if len(replies) != 3 {
+			t.Fatalf("%d replies, expected 3", len(replies))
+		}
+		for index, reply := range replies {
+			if next := replies[(index+1)%len(replies)]; bytes.Equal(reply[:2], next[:2]) || bytes.Equal(reply[2:], next[2:]) {
+				t.Errorf("reply %d shares its counter or its ciphertext with the next", index)
+			}
+		}
+	})
 }

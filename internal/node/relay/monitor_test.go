@@ -30,26 +30,87 @@ func requireDownRelays(t *testing.T, client *rawClient, expected ...int) {
 	}
 }
 
-func TestSilentThirdIsFoundDownAndOnlyItsCircuitsEnd(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		client := connectRawClient(t, c, 0)
-		circuits := client.openCircuits(firstSpan, listAllPaths()...)
-		// Detection takes longest if the silence starts just after a heartbeat.
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + time.Millisecond)))
-		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[faultyThird[0]:]})
-		time.Sleep(2 * time.Second)
-		for _, circuit := range circuits {
-			expected := lightproto.CircuitEstablished
-			path := circuit.request.Path
-			if slices.Contains(faultyThird, path.Middle) || slices.Contains(faultyThird, path.Exit) {
-				expected = lightproto.CircuitLost
-			}
-			client.requireState(t, expected, circuit)
-		}
-		requireDownRelays(t, client, faultyThird...)
+func TestSilentRelaysAreFoundDownAndOnlyTheirCircuitsEnd(t *testing.T) {
+	for name, test := range map[string]struct {
+		silent   []int
+		hasBlock bool
+		timeout  time.Duration
+	}{
+		"a third":             {faultyThird, true, 2 * time.Second},
+		"half":                {[]int{3, 4, 5}, true, 2 * time.Second},
+		"a third, while idle": {faultyThird, false, 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				client := connectRawClient(t, c, 0)
+				circuits := client.openCircuits(firstSpan, listAllPaths()...)
+				otherClient := connectRawClient(t, c, 1) // Under load, every entry is a middle too.
+				for _, exitIndex := range test.silent {
+					otherClient.openCircuits(firstSpan, onion.Path{Entry: 1, Middle: 0, Exit: exitIndex})
+				}
+				c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[test.silent[0]:]})
+				if test.hasBlock {
+					c.DisperseBlock(c.NewBlock(1, 0))
+					c.WaitUntil("the block is certified", func() bool { return c.SumMetric("dasnet_ledger_joint_head", c.Relays[0]) == 1 })
+				}
+				time.Sleep(test.timeout)
+				for _, circuit := range circuits {
+					expected := lightproto.CircuitEstablished
+					if path := circuit.request.Path; slices.Contains(test.silent, path.Middle) || slices.Contains(test.silent, path.Exit) {
+						expected = lightproto.CircuitLost
+					}
+					client.requireState(t, expected, circuit)
+				}
+				requireDownRelays(t, client, test.silent...)
 
-		c.Hub.SetConditions(transporttest.Conditions{})
-		time.Sleep(time.Second)
+				c.Hub.SetConditions(transporttest.Conditions{})
+				time.Sleep(time.Second)
+				requireDownRelays(t, client)
+			})
+		})
+	}
+}
+
+func dropPushes(links *interceptor, exitIndices ...int) {
+	links.dropFrames(func(f frame) bool {
+		return f.kind == relayproto.KindMiddleReplies && slices.Contains(exitIndices, f.senderIndex)
+	})
+}
+
+// A relay that the producer starves of rows pushes nothing.
+func TestStarvingOneThirdAfterAnotherCausesOneFailover(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		openAllPaths(t, c)
+		client := connectRawClient(t, c, validPath.Middle)
+		for height := uint64(1); height <= 12; height++ {
+			dropPushes(links, [][]int{faultyThird, {2, 3}}[(height-1)/3%2]...)
+			c.CertifyBlock(height)
+			if time.Sleep(blockInterval); height == 1 {
+				requireDownRelays(t, client)
+			} else {
+				requireDownRelays(t, client, faultyThird...)
+			}
+		}
+		links.stopDropping()
+		time.Sleep(time.Minute)
+		requireDownRelays(t, client)
+	})
+}
+
+func TestRelayThatStallsTwiceStaysExcludedAndDismissesItsSubscribers(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client, dismissed := connectRawClient(t, c, 0), connectRawClient(t, c, 5)
+		for _, expectedDown := range [][]int{nil, {5}} {
+			c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[5:]})
+			time.Sleep(10 * time.Second)
+			c.Hub.SetConditions(transporttest.Conditions{})
+			time.Sleep(answerDelay)
+			requireDownRelays(t, client, expectedDown...)
+			if count := len(listReceived[*lightproto.Refusal](dismissed)); count != len(expectedDown) {
+				t.Errorf("%d refusals, expected %d", count, len(expectedDown))
+			}
+		}
+		time.Sleep(time.Minute)
 		requireDownRelays(t, client)
 	})
 }
@@ -61,12 +122,9 @@ func TestPauseOfAllRelaysMarksNoneDown(t *testing.T) {
 		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays})
 		time.Sleep(12 * time.Second)
 		// A minority resumes earlier than the others.
-		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[3:]})
+		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[c.Network.RelayQuorum()-1:]})
 		time.Sleep(answerDelay)
 		requireDownRelays(t, client)
-		if !client.pollStatus().IsBusy {
-			t.Error("IsBusy is not set while most relays are paused")
-		}
 
 		c.Hub.SetConditions(transporttest.Conditions{})
 		client.waitForSamples(c.CertifyBlock(1), circuits...)
@@ -120,11 +178,10 @@ func TestResumedRelayIsReadyOnceCaughtUp(t *testing.T) {
 
 func TestPenaltyForMissingPushesEndsWithARestart(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		links.dropFrames(func(f frame) bool {
-			return f.kind == relayproto.KindMiddleReplies && f.senderIndex == validPath.Exit
-		})
+		openAllPaths(t, c)
+		dropPushes(links, validPath.Exit)
 		certifyFiveBlocks(c)
-		requireDownRelays(t, connectRawClient(t, c, 0), validPath.Exit)
+		requireDownRelays(t, connectRawClient(t, c, validPath.Middle), validPath.Exit)
 		c.StopNodes(c.Relays[validPath.Exit])
 		links.stopDropping()
 		c.StartRelays(c.Relays[validPath.Exit])
@@ -132,7 +189,7 @@ func TestPenaltyForMissingPushesEndsWithARestart(t *testing.T) {
 	})
 }
 
-func TestHeartbeatsWithoutAnIncarnationEndNoRound(t *testing.T) {
+func TestHeartbeatWithoutAnIncarnationLeavesItsSenderDown(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
 		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindHeartbeat })
@@ -140,7 +197,7 @@ func TestHeartbeatsWithoutAnIncarnationEndNoRound(t *testing.T) {
 		c.Hub.Heal()
 		for range 12 {
 			for _, senderIndex := range faultyThird {
-				links.injectFrames(frame{senderIndex, 0, relayproto.KindHeartbeat, relayproto.EncodeHeartbeat(0)})
+				links.injectFrames(frame{senderIndex, 0, relayproto.KindHeartbeat, relayproto.EncodeHeartbeat(relayproto.Heartbeat{})})
 			}
 			time.Sleep(250 * time.Millisecond)
 		}

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -73,12 +72,13 @@ func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 
 func TestBundleIsQueuedAsSamplesOfItsHeight(t *testing.T) {
 	o, conn := newTestOutbox(new(atomic.Int64))
-	s := &subscriber{outbox: o}
+	e, s := &entry{middles: &hop[entryState]{}}, &subscriber{outbox: o}
 	var expected []byte
 	for height := range byte(3) {
-		key := frameKey{headerHash: header.Hash{height}, height: 1 + uint64(height)}
-		s.queueBundle(s.getBundle(key, time.Now()))
-		expected = append(lightproto.Append(nil, &lightproto.Replies{HeaderHash: key.headerHash}), expected...)
+		key := blockKey{hash: header.Hash{height}, height: 1 + uint64(height)}
+		e.getBundle(s, key).isCertified, e.bundledHeight = true, key.height
+		e.queueBundles(s, e.isComplete)
+		expected = append(lightproto.Append(nil, &lightproto.Replies{HeaderHash: key.hash, ReplySize: key.getMiddleReplySize()}), expected...)
 	}
 	notice := encodeSharedMessage(&lightproto.FraudNotice{})
 	o.enqueue(notice)

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -37,7 +38,7 @@ func TestHeartbeatsOvertakeSampleFrames(t *testing.T) {
 					replyCount++
 				}
 			}
-			return replyCount == len(circuits)*len(blocks)
+			return replyCount >= len(circuits)*len(blocks) && client.hasSamples(circuits[len(circuits)-1], blocks[0])
 		})
 		client.requireState(t, lightproto.CircuitEstablished, circuits...)
 		if elapsed := time.Since(startedAt); elapsed < 5*time.Second {
@@ -85,6 +86,7 @@ func TestFullRelayRefusesWithARetryTimeAndServesTheAdmitted(t *testing.T) {
 		requireNoticeAndProof(t, refused, rejected)
 
 		admitted.Close()
+		synctest.Wait()
 		refused.sendMessages(&lightproto.Subscribe{})
 		waitForMessage[*lightproto.Hints](refused)
 	})
@@ -148,15 +150,9 @@ func TestFullRequestQueueAnswersOverloadedToThatPeerOnly(t *testing.T) {
 	}
 }
 
-func TestWritesPerSubscriberDoNotGrowWhenRepliesArriveOneByOne(t *testing.T) {
-	for name, test := range map[string]struct {
-		replyInterval time.Duration
-		maxWriteCount int64
-	}{
-		"within 1 s": {25 * time.Millisecond, 1},
-		"within 4 s": {100 * time.Millisecond, 4}, // One per 1.25 s, and one for the complete block.
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestSubscriberGetsOneWriteWhenRepliesArriveOneByOne(t *testing.T) {
+	for _, replyInterval := range []time.Duration{25 * time.Millisecond, 100 * time.Millisecond} {
+		t.Run(replyInterval.String(), func(t *testing.T) {
 			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 				client := connectRawClient(t, c, 0)
 				circuits := client.openCircuits(firstSpan, slices.Repeat(listAllPaths(), 2)...)
@@ -164,19 +160,15 @@ func TestWritesPerSubscriberDoNotGrowWhenRepliesArriveOneByOne(t *testing.T) {
 				links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindEntryReplies })
 				block := c.CertifyBlock(1)
 				time.Sleep(50 * time.Millisecond)
-				for _, single := range links.splitReplies(links.stopDropping()...) {
-					time.Sleep(test.replyInterval)
-					links.injectFrames(single)
+				singles := links.splitReplies(links.stopDropping()...)
+				for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(singles)) {
+					time.Sleep(replyInterval)
+					links.injectFrames(singles[index])
 				}
-				synctest.Wait()
-				for _, circuit := range circuits {
-					if !client.hasSamples(circuit, block) {
-						t.Fatalf("circuit %d lacks its samples after the last reply", circuit.open.CircuitID)
-					}
-				}
+				client.waitForSamples(block, circuits...)
 				time.Sleep(answerDelay)
-				if count := client.writeCount.Load(); count > test.maxWriteCount {
-					t.Errorf("%d writes for %d replies, expected at most %d", count, len(circuits), test.maxWriteCount)
+				if count := client.writeCount.Load(); count != 1 {
+					t.Errorf("%d writes for %d replies, expected 1", count, len(circuits))
 				}
 			})
 		})
@@ -188,62 +180,6 @@ func openAllPaths(t *testing.T, c *relaytest.Cluster) {
 	for paths := range slices.Chunk(listAllPaths(), onion.ClassCount) {
 		connectRawClient(t, c, 0).openCircuits(firstSpan, paths...)
 	}
-}
-
-func TestIsBusyOnlyWhileMostCircuitsWait(t *testing.T) {
-	for name, test := range map[string]struct {
-		lateExits, lateMiddles []int
-		isBusy                 bool
-	}{
-		"a third of the exits":   {lateExits: faultyThird},
-		"a third of the middles": {lateMiddles: faultyThird},
-		"a third in both roles":  {lateExits: faultyThird, lateMiddles: faultyThird},
-		"most exits":             {lateExits: []int{2, 3, 4, 5}, isBusy: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-				openAllPaths(t, c)
-				standby := connectStandby(t, c, 0)
-				lateSenders := map[transport.Kind][]int{
-					relayproto.KindMiddleReplies: test.lateExits, relayproto.KindEntryReplies: test.lateMiddles,
-				}
-				links.dropFrames(func(f frame) bool { return slices.Contains(lateSenders[f.kind], f.senderIndex) })
-				c.CertifyBlock(1)
-				time.Sleep(2 * time.Second)
-				if isBusy := standby.pollStatus().IsBusy; isBusy != test.isBusy {
-					t.Errorf("IsBusy is %t while the replies are late, expected %t", isBusy, test.isBusy)
-				}
-				links.injectFrames(links.stopDropping()...)
-				time.Sleep(4 * time.Second)
-				if standby.pollStatus().IsBusy {
-					t.Error("IsBusy is set 4 s after the last reply")
-				}
-			})
-		})
-	}
-}
-
-func TestCongestionOutlastsABacklogAndDelaysDownReports(t *testing.T) {
-	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		openAllPaths(t, c)
-		client := connectRawClient(t, c, 0)
-		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindMiddleReplies })
-		c.CertifyBlock(1)
-		time.Sleep(6 * time.Second)
-		links.injectFrames(links.stopDropping()...)
-		links.dropFrames(func(f frame) bool { return f.kind == relayproto.KindHeartbeat && f.senderIndex == 1 })
-		time.Sleep(4 * time.Second)
-		requireDownRelays(t, client)
-		time.Sleep(4 * time.Second)
-		requireDownRelays(t, client, 1)
-		if !client.pollStatus().IsBusy {
-			t.Error("IsBusy is not set 8 s after a backlog of 6 s")
-		}
-		time.Sleep(4 * time.Second)
-		if client.pollStatus().IsBusy {
-			t.Error("IsBusy is set 12 s after a backlog of 6 s")
-		}
-	})
 }
 
 func TestUncertifiedAnnouncementsHaveAQuotaAndCertifiedOnesDoNot(t *testing.T) {
@@ -270,35 +206,20 @@ func TestUncertifiedAnnouncementsHaveAQuotaAndCertifiedOnesDoNot(t *testing.T) {
 	})
 }
 
-func TestOneSubscriberCannotMakeItsEntryBusy(t *testing.T) {
+func TestRepeatedEmptyFramesOfAnExitCauseOneDummyPerCircuit(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		openAllPaths(t, c)
-		client := connectRawClient(t, c, 0)
-		client.openCircuits(firstSpan, slices.Repeat([]onion.Path{validPath}, 100)...)
-		links.dropFrames(isReplyOnValidPath)
-		c.CertifyBlock(1)
-		time.Sleep(answerDelay)
-		if client.pollStatus().IsBusy {
-			t.Error("IsBusy is set although only one path is late")
+		circuits := connectRawClient(t, c, 0).openCircuits(firstSpan, slices.Repeat([]onion.Path{validPath}, 100)...)
+		block := c.NewBlock(1, 0)
+		publishRecord(c, validPath.Middle, block, nil)
+		empty := relayproto.Replies{
+			HeaderHash: block.Hash, Height: 1, LastBatchID: math.MaxUint64, ReplySize: onion.GetExitReplySize(block.Square.Geometry()),
 		}
-	})
-}
-
-func TestEmptyFramesOfAnExitCauseNoDummies(t *testing.T) {
-	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		connectRawClient(t, c, 0).openCircuits(firstSpan, slices.Repeat([]onion.Path{validPath}, 100)...)
-		empty := relayproto.Replies{Height: 1, LastBatchID: math.MaxUint64, ReplySize: 2000}
-		payload := slices.Concat(empty.Encode()...)
 		for range 50 {
-			links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleReplies, payload})
+			links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleReplies, slices.Concat(empty.Encode()...)})
 		}
 		time.Sleep(answerDelay)
-		forwardedSize := 0
-		for _, f := range links.listSent(relayproto.KindEntryReplies) {
-			forwardedSize += len(f.payload)
-		}
-		if forwardedSize != 0 {
-			t.Errorf("the middle forwarded %d bytes for %d bytes without a reply", forwardedSize, 50*len(payload))
+		if count := len(links.splitReplies(links.listSent(relayproto.KindEntryReplies)...)); count != len(circuits) {
+			t.Errorf("the middle forwarded %d dummies, expected %d", count, len(circuits))
 		}
 	})
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -22,6 +22,16 @@ type peers struct {
 	runtime      *service.Runtime
 	ledger       *ledger.Ledger
 	preparations *preparationRouter
+	rounds       *rounds
+	// isHeard is set, by relay index, by each frame. The monitor clears it.
+	isHeard []atomic.Bool
+}
+
+func newPeers(runtime *service.Runtime, records *ledger.Ledger) *peers {
+	p := &peers{runtime: runtime, ledger: records, rounds: newRounds(runtime), isHeard: make([]atomic.Bool, len(runtime.Network.Relays))}
+	p.preparations = newPreparationRouter(p)
+	p.onLinkChange(false, p.rounds.discardFrames)
+	return p
 }
 
 func getRelayID(relayIndex int) roster.NodeID {
@@ -37,42 +47,27 @@ func (p *peers) isConnected(relayIndex int) bool {
 	return relayIndex != p.runtime.Self.Index && p.runtime.Mesh.IsConnected(getRelayID(relayIndex))
 }
 
-// send defers a frame that is not urgent to the link's next one, which is at the latest a heartbeat.
-func (p *peers) send(relayIndex int, kind transport.Kind, isUrgent bool, parts ...[]byte) {
-	priority := transport.PriorityDeferred
-	if isUrgent {
-		priority = transport.PriorityHigh
-	}
-	p.sendWithPriority(relayIndex, kind, priority, parts...)
-}
-
-func (p *peers) sendWithPriority(relayIndex int, kind transport.Kind, priority transport.Priority, parts ...[]byte) {
-	if !p.runtime.Mesh.Send(getRelayID(relayIndex), kind, priority, parts...) {
-		p.runtime.CountDrop("relay_link_unavailable")
+// queueControl does not request a step.
+func (p *peers) queueControl(relayIndex int, kind transport.Kind, isUrgent bool, payload []byte) {
+	if p.isConnected(relayIndex) {
+		p.rounds.queueFrame(relayIndex, frame{kind: kind, parts: [][]byte{payload}, isUrgent: isUrgent})
 	}
 }
 
-// sendStatuses reports whether it sent a refusal. Confirmations delay no verdict, so they are not urgent.
-func (p *peers) sendStatuses(relayIndex int, kind transport.Kind, statuses []relayproto.Status) (isUrgent bool) {
-	isUrgent = slices.ContainsFunc(statuses, func(status relayproto.Status) bool {
+// queueBulk sends payload in the next step, behind all control frames.
+func (p *peers) queueBulk(relayIndex int, kind transport.Kind, payload []byte) {
+	p.rounds.queueFrame(relayIndex, frame{kind: kind, parts: [][]byte{payload}, isUrgent: true, isBulk: true})
+	p.rounds.requestStep()
+}
+
+// queueStatuses treats only refusals as urgent, because confirmations delay no verdict.
+func (p *peers) queueStatuses(relayIndex int, kind transport.Kind, statuses []relayproto.Status) {
+	isUrgent := slices.ContainsFunc(statuses, func(status relayproto.Status) bool {
 		return status.State != lightproto.CircuitEstablished
 	})
 	for batch := range slices.Chunk(statuses, relayproto.MaxBatchLength) {
-		p.send(relayIndex, kind, isUrgent, relayproto.EncodeStatuses(batch))
+		p.queueControl(relayIndex, kind, isUrgent, relayproto.EncodeStatuses(batch))
 	}
-	return isUrgent
-}
-
-// sendReplyFrame sends frame after fill has appended at most replyCount entries to it.
-// Its low priority lets votes, heartbeats and requests overtake it.
-func (p *peers) sendReplyFrame(
-	relayIndex int, kind transport.Kind, frame relayproto.Replies, replyCount int, fill func(*relayproto.Replies),
-) {
-	buffer := bufferpool.Get(frame.GetCapacity(replyCount))
-	defer buffer.Release()
-	frame.Entries = buffer.Bytes[:0]
-	fill(&frame)
-	p.sendWithPriority(relayIndex, kind, transport.PriorityLowCopied, frame.Encode()...)
 }
 
 // onLinkChange calls handler whenever the link to a relay starts (isConnected) or ends.
@@ -90,16 +85,17 @@ func (p *peers) registerGauge(name, help string, getValue func() int) {
 }
 
 // handleFrames passes decoded frames of kind from relays to handler. Any other sender, or a malformed frame, closes the link.
-func handleFrames[T any](p *peers, kind transport.Kind, maxSize int, decode func([]byte) (T, error), handler func(relayIndex int, frame T)) {
+func handleFrames[T any](p *peers, kind transport.Kind, maxSize int, decode func([]byte) (T, error), handler func(relayIndex int, decoded T)) {
 	p.runtime.Mesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
 		if from.Role != roster.RoleRelay {
 			return fmt.Errorf("frame of kind %d from %v, expected a relay", kind, from)
 		}
-		frame, err := decode(payload)
+		decoded, err := decode(payload)
 		if err != nil {
 			return fmt.Errorf("decode frame of kind %d: %w", kind, err)
 		}
-		handler(from.Index, frame)
+		p.isHeard[from.Index].Store(true)
+		handler(from.Index, decoded)
 		return nil
 	})
 }

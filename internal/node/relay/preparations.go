@@ -39,13 +39,14 @@ func newPreparationRouter(links *peers) *preparationRouter {
 	return p
 }
 
-func (p *preparationRouter) listTasks() []task {
-	return []task{repeatTask(mixInterval, p.forwardKeys), repeatTask(heartbeatInterval, p.decapsulateKeys)}
-}
+func (p *preparationRouter) checkDeadlines(roundTime) (hasDeadline bool) { return false }
 
-func (p *preparationRouter) forwardKeys() {
-	p.toMiddles.sendShuffled(relayproto.KindMiddlePreparations, relayproto.EncodePreparations)
-	p.toExits.sendShuffled(relayproto.KindExitKeys, relayproto.EncodeKeys)
+// queueFrames forwards keys only in ticks, so that many share a shuffled batch.
+func (p *preparationRouter) queueFrames(s *step) {
+	if s.isTick {
+		p.toMiddles.queueShuffled(relayproto.KindMiddlePreparations, relayproto.EncodePreparations)
+		p.toExits.queueShuffled(relayproto.KindExitKeys, relayproto.EncodeKeys)
+	}
 }
 
 // decapsulateKeys yields after each key, because no verdict waits for it.
@@ -100,11 +101,11 @@ func (q *peerQueue[T]) takeElements() [][]T {
 	return taken
 }
 
-func (q *peerQueue[T]) sendShuffled(kind transport.Kind, encode func([]T) []byte) {
+func (q *peerQueue[T]) queueShuffled(kind transport.Kind, encode func([]T) []byte) {
 	for relayIndex, elements := range q.takeElements() {
 		shuffle(elements)
 		for batch := range slices.Chunk(elements, relayproto.MaxBatchLength) {
-			q.send(relayIndex, kind, false, encode(batch))
+			q.queueControl(relayIndex, kind, false, encode(batch))
 		}
 	}
 }

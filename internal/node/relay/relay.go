@@ -22,7 +22,10 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
-const shardCacheRetention = 24 * time.Hour
+const (
+	shardCacheRetention = 24 * time.Hour
+	healthInterval      = 500 * time.Millisecond
+)
 
 // Options holds the settings particular to a relay.
 type Options struct {
@@ -87,13 +90,13 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
 	r.rejections = voting.NewRejectionCollector(runtime, r.replica)
-	links := &peers{runtime: runtime, ledger: r.replica.Ledger()}
-	links.preparations = newPreparationRouter(links)
+	links := newPeers(runtime, r.replica.Ledger())
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
 	r.middle = newMiddle(links, r.monitor)
 	r.exit = newExit(links, newArchive(links, r.replica, shards))
+	links.rounds.participants = []participant{r.monitor, r.middle, r.entry, links.preparations}
 	return r, nil
 }
 
@@ -136,9 +139,9 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
-		[]task{r.monitor.newTask(r.measureLoad), repeatTask(sweepInterval, r.updateHealth), acceptClients},
-		r.entry.listTasks(), r.middle.listTasks(), r.exit.listTasks(), r.uploads.listTasks(),
-		r.entry.preparations.listTasks())
+		[]task{r.entry.rounds.run, repeatTask(healthInterval, r.updateHealth), acceptClients},
+		[]task{r.entry.newCallTask(), r.middle.queue.run, repeatTask(healthInterval, r.entry.preparations.decapsulateKeys)},
+		r.exit.listTasks(), r.uploads.listTasks())
 }
 
 // ServeClient serves one light node until its connection ends.
@@ -148,7 +151,7 @@ func (r *Relay) handleRecord(record ledger.Record) {
 	if record.JointCertificate != nil {
 		r.runtime.RecordStage("certified", record.Header.Height)
 	}
-	r.middle.observeHeader(record.Header.Height)
+	r.middle.handleRecord(record)
 	r.entry.handleRecord(record)
 }
 
@@ -158,14 +161,9 @@ func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.exit.pushBlock(record.Header, verified)
 }
 
-func (r *Relay) measureLoad() {
-	r.entry.measureLoad(r.middle.queue.hasBacklog() || r.exit.queue.hasBacklog())
-	r.monitor.isCongested.Store(r.entry.isCongested())
-}
-
 // updateHealth admits light nodes only while this relay can serve them.
 func (r *Relay) updateHealth() {
-	isReady := r.replica.IsCaughtUp() && r.monitor.hasEnoughPeers()
+	isReady := r.replica.IsCaughtUp() && r.monitor.canServe()
 	r.entry.oldestHeight.Store(r.replica.Ledger().Oldest())
 	r.entry.isReady.Store(isReady)
 	r.runtime.SetReady(isReady)

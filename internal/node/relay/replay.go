@@ -6,8 +6,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-// maxReplayTagCount bounds the remembered requests over all entries.
-const maxReplayTagCount = 8 << 20
+// maxReplayTagCount bounds the remembered requests over all entries, which take about 80 MiB.
+const maxReplayTagCount = 8 * maxCircuitCount
 
 // replayFilter makes a middle forward each of one entry's requests at most
 // once. Otherwise a colluding exit would recognize a repeated request's seed.

@@ -47,7 +47,8 @@ func (q *requestQueue) handleRequests(links *peers, requestKind, statusKind tran
 		for index, request := range requests {
 			statuses[index] = relayproto.Status{CircuitID: request.CircuitID, State: lightproto.CircuitOverloaded}
 		}
-		links.sendStatuses(relayIndex, statusKind, statuses)
+		links.queueStatuses(relayIndex, statusKind, statuses)
+		links.rounds.requestStep()
 	})
 	links.onLinkChange(false, q.discardBatches)
 }
@@ -76,7 +77,7 @@ func (q *requestQueue) discardBatches(relayIndex int) {
 
 func (q *requestQueue) run(ctx context.Context) error {
 	var workers sync.WaitGroup
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
+	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for {
 				select {
@@ -94,17 +95,6 @@ func (q *requestQueue) run(ctx context.Context) error {
 	}
 	workers.Wait()
 	return nil
-}
-
-// hasBacklog reports whether new requests wait noticeably.
-func (q *requestQueue) hasBacklog() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	requestCount := 0
-	for _, backlog := range q.backlogs {
-		requestCount += backlog.requestCount
-	}
-	return requestCount > maxQueuedRequestCount/64
 }
 
 // takeBatch returns nil, and ends the peer's turns, if it has no batch.

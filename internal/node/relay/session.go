@@ -14,7 +14,7 @@ import (
 
 // Quotas of one connection. A client that exceeds one is read more slowly.
 const (
-	// Circuits for future heights cost work on every block of their span, even after they are closed.
+	// Circuits for future heights cost work on every block of their span, even after a disconnection.
 	liveCircuitRate, liveCircuitBurst = onion.ClassCount, 16 * onion.ClassCount
 	// Everything else is counted in units of one sample of an old height.
 	workRate, workBurst = 4000, 16384
@@ -68,7 +68,8 @@ func (e *entry) removeClient(c *client) {
 	c.outbox.close()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.cancelSubscription(c)
+	e.removeSubscription(c)
+	delete(e.watches, c)
 	delete(e.clients, c)
 	e.sessions.Done()
 }
@@ -91,15 +92,7 @@ func (e *entry) greetClient(c *client) {
 	for _, summary := range summaries {
 		e.queueEvidence(c, summary)
 	}
-	c.outbox.enqueue(encodeMessage(e.getStatus()))
-	c.outbox.flush()
-}
-
-func (e *entry) getStatus() *lightproto.Status {
-	return &lightproto.Status{
-		Head: e.getHead(), Oldest: e.oldestHeight.Load(), Pruned: e.ledger.PrunedHeight(),
-		IsBusy: e.isCongested(), DownRelays: e.monitor.getDownRelays(),
-	}
+	e.handlePoll(c, lightproto.Poll{Head: header.MaxHeight})
 }
 
 func (e *entry) handleData(c *client, data []byte) error {
@@ -133,12 +126,7 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 			e.runtime.CountDrop("offer_refused")
 		}
 	case *lightproto.Poll:
-		status := e.getStatus()
-		if status.Head > typed.Head {
-			e.queueRecords(c, e.listCertified(status.Head, status.Head))
-		}
-		c.outbox.enqueue(encodeMessage(status))
-		c.outbox.flush()
+		e.handlePoll(c, *typed)
 	case *lightproto.GetHeaders:
 		e.queueRecords(c, e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount))
 		c.outbox.flush()

@@ -2,7 +2,7 @@ package relay
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 	"sort"
 	"time"
 
@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// noticeBatchDelay is how long an entry collects changes of hints, lost circuits and new
-	// subscribers, so that relays that fail together cost a light node one round of circuits.
-	noticeBatchDelay = 100 * time.Millisecond
-	// maxNoticeDelayCount bounds the repetitions of that delay while further relays fail.
-	maxNoticeDelayCount = 5
+	// An entry reports lost circuits and admits subscribers once no circuit or relay has been lost for noticeDelay,
+	// or after maxNoticeDelay. Relays that fail together then cost a light node one round of circuits.
+	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
 	// These are the retry delays of a Refusal.
 	notReadyRetryDelay, fullRetryDelay = time.Second, 30 * time.Second
 )
@@ -28,76 +26,122 @@ type subscriber struct {
 	bundles      []*replyBundle
 	// endedCircuits holds the encoded statuses that wait for the next notices.
 	endedCircuits []byte
-	// flushAt is when messages leave that wait for a complete bundle. It is zero if there are none.
-	flushAt time.Time
+}
+
+// noticeSchedule decides when entry.sendNotices runs.
+type noticeSchedule struct {
+	isPending, hasNewLoss bool
+	dueAt, deadline       roundTime
+}
+
+// isDue resets the schedule when it returns true.
+func (n *noticeSchedule) isDue(now roundTime) bool {
+	if n.hasNewLoss {
+		n.deadline = cmp.Or(n.deadline, now+maxNoticeDelay)
+		n.dueAt, n.hasNewLoss = min(now+noticeDelay, n.deadline), false
+	}
+	if !n.isPending || now < n.dueAt {
+		return false
+	}
+	*n = noticeSchedule{}
+	return true
+}
+
+func (e *entry) scheduleNotices(hasLoss bool) {
+	if !e.notices.isPending {
+		e.rounds.wakeUp.notify()
+	}
+	e.notices.isPending, e.notices.hasNewLoss = true, e.notices.hasNewLoss || hasLoss
 }
 
 func (e *entry) handleSubscribe(c *client, request *lightproto.Subscribe) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.cancelSubscription(c)
+	e.closeSubscription(c)
 	if !request.IsCancelled {
-		e.applicants[c] = request.Head
-		e.hasNotices.notify()
+		e.pendingSubscriptions[c] = request.Head
+		e.scheduleNotices(false)
 	}
 }
 
-func (e *entry) cancelSubscription(c *client) {
-	delete(e.applicants, c)
-	if c.subscriber == nil {
+// closeSubscription is removeSubscription, and tells the middles.
+func (e *entry) closeSubscription(c *client) {
+	if c.subscriber != nil {
+		for _, closed := range c.subscriber.circuits {
+			e.middles.queueClose(closed)
+		}
+	}
+	e.removeSubscription(c)
+}
+
+// removeSubscription leaves the circuits to expire at their middles and exits. All of a node's
+// standbys see it disconnect, and could match the closes with the help of a colluding exit.
+func (e *entry) removeSubscription(c *client) {
+	delete(e.pendingSubscriptions, c)
+	s := c.subscriber
+	if s == nil {
 		return
 	}
-	for _, circuit := range slices.Backward(c.subscriber.circuits) {
-		e.removeCircuit(circuit)
+	for _, removed := range s.circuits {
+		e.middles.removeCircuit(removed)
 	}
-	delete(e.subscribers, c.subscriber)
-	c.subscriber = nil
+	for _, bundle := range s.bundles {
+		e.bundleSize -= cap(bundle.message)
+		bundle.buffer.Release()
+	}
+	delete(e.subscribers, s)
+	*s, c.subscriber = subscriber{}, nil
 }
 
-// flushNotices sends the statuses of ended circuits together with the hints that keep their
+// dismissSubscribers sends all subscribers to other entries.
+func (e *entry) dismissSubscribers() {
+	for c := range e.clients {
+		if c.subscriber != nil {
+			e.closeSubscription(c)
+			e.refuseClient(c, "client_dismissed", fullRetryDelay)
+		}
+	}
+}
+
+func (e *entry) refuseClient(c *client, dropReason string, retryDelay time.Duration) {
+	e.runtime.CountDrop(dropReason)
+	c.outbox.enqueue(encodeMessage(&lightproto.Refusal{RetryDelay: retryDelay}))
+	c.outbox.startFlush()
+}
+
+// sendNotices sends the statuses of ended circuits together with the hints that keep their
 // replacements off the failed relays. Other subscribers get the hints with their next write.
-func (e *entry) flushNotices() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.hasRelayFailure && e.noticeDelayCount < maxNoticeDelayCount {
-		e.hasRelayFailure = false
-		e.noticeDelayCount++
-		e.hasNotices.notify()
-		return
-	}
-	e.noticeDelayCount = 0
-	hints := encodeSharedMessage(e.monitor.getHints())
+func (e *entry) sendNotices() {
+	hints := encodeSharedMessage(&lightproto.Hints{Incarnations: e.monitor.liveness.Load().incarnations})
 	hasNewHints := !bytes.Equal(hints.data, e.hints.data)
 	e.hints = hints
 	for s := range e.subscribers {
 		if hasNewHints {
 			s.outbox.enqueue(hints)
 		}
-		if s.endedCircuits != nil {
-			// The lowest sample height sorts the statuses after the last replies of their circuits.
-			e.queueBundles(s)
-			s.outbox.enqueue(queuedMessage{data: s.endedCircuits, sampleHeight: 1})
-			s.outbox.startFlush()
+		if statuses := s.endedCircuits; statuses != nil {
+			// The node ignores a reply that follows the end of its circuit. The lowest sample height sorts the statuses last.
 			s.endedCircuits = nil
+			e.queueBundles(s, func(*subscriber, *replyBundle) bool { return true })
+			s.outbox.enqueue(queuedMessage{data: statuses, sampleHeight: 1})
+			s.outbox.startFlush()
 		}
 	}
-	if len(e.applicants) > 0 {
-		e.answerApplicants()
+	if len(e.pendingSubscriptions) > 0 {
+		e.answerSubscriptions()
 	}
 }
 
-// answerApplicants admits subscribers up to the relay's capacity, and tells the others when to ask again.
-func (e *entry) answerApplicants() {
+// answerSubscriptions admits subscribers up to the relay's capacity, and tells the others when to ask again.
+func (e *entry) answerSubscriptions() {
 	head := e.getHead()
 	recent := e.listCertified(subtractHeights(head, recentHeightCount-1), head)
-	for c, clientHead := range e.applicants {
+	for c, clientHead := range e.pendingSubscriptions {
 		switch {
 		case !e.isReady.Load():
-			e.runtime.CountDrop("client_refused_not_ready")
-			c.outbox.enqueue(encodeMessage(&lightproto.Refusal{RetryDelay: notReadyRetryDelay}))
+			e.refuseClient(c, "client_refused_not_ready", notReadyRetryDelay)
 		case len(e.subscribers) >= e.maxSubscriberCount:
-			e.runtime.CountDrop("client_refused_full")
-			c.outbox.enqueue(encodeMessage(&lightproto.Refusal{RetryDelay: fullRetryDelay}))
+			e.refuseClient(c, "client_refused_full", fullRetryDelay)
 		default:
 			// A node without a head starts at the newest block.
 			if clientHead == 0 {
@@ -105,13 +149,13 @@ func (e *entry) answerApplicants() {
 			} else {
 				e.queueRecords(c, selectFromHeight(recent, clientHead+1))
 			}
-			c.outbox.enqueue(e.hints)
 			c.subscriber = &subscriber{outbox: &c.outbox, subscribedAt: time.Now()}
 			e.subscribers[c.subscriber] = struct{}{}
+			c.outbox.enqueue(e.hints)
+			c.outbox.startFlush()
 		}
-		c.outbox.startFlush()
 	}
-	clear(e.applicants)
+	clear(e.pendingSubscriptions)
 }
 
 // selectFromHeight returns the records from firstHeight on. records are in ascending order of height.

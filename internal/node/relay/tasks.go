@@ -40,15 +40,6 @@ func batchTask(trigger signal, delay time.Duration, flush func()) task {
 	}
 }
 
-// pacedTask is batchTask for a flush that returns how many packets it caused. It then pauses for packetPause per
-// packet, so under load the batches grow and the packet rate does not: a packet costs as much as several circuits.
-func pacedTask(trigger signal, delay time.Duration, flush func() (packetCount int)) task {
-	const packetPause, maxPause = 5 * time.Millisecond, 250 * time.Millisecond
-	return func(ctx context.Context) error {
-		return batchTask(trigger, delay, func() { timing.Sleep(ctx, min(time.Duration(flush())*packetPause, maxPause)-delay) })(ctx)
-	}
-}
-
 // alignedTask is batchTask at wall-clock multiples of interval, so that one wake-up of a peer receives the frames of many relays.
 func alignedTask(trigger signal, interval time.Duration, flush func()) task {
 	return func(ctx context.Context) error {

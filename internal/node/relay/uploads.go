@@ -73,7 +73,7 @@ func (u *uploadRouter) sendUploads(kind transport.Kind, queue *uploadQueue) {
 	}
 	for relayIndex, uploads := range batches {
 		for frame := range slices.Chunk(uploads, relayproto.MaxUploadCount) {
-			u.sendWithPriority(relayIndex, kind, transport.PriorityLow, relayproto.EncodeUploads(frame))
+			u.queueBulk(relayIndex, kind, relayproto.EncodeUploads(frame))
 		}
 	}
 }

@@ -19,8 +19,8 @@ type Status struct {
 	// Head is the highest height with a joint certificate, Oldest the lowest height with
 	// a record, and Pruned the highest height that left retention. Each is 0 if there is none.
 	Head, Oldest, Pruned uint64
-	// IsBusy reports that most of the relay's own circuits await samples, so a late sample is no evidence of a fault.
-	IsBusy bool
+	// Delivered is the height up to which the relay has sent its subscribers every reply, or a dummy for it.
+	Delivered uint64
 	// DownRelays holds the indices of the relays that the sender finds down or slow.
 	DownRelays wire.Bitmap
 }
@@ -28,16 +28,16 @@ type Status struct {
 func (*Status) getType() messageType { return typeStatus }
 
 func (m *Status) appendBody(dst []byte) []byte {
-	for _, height := range []uint64{m.Head, m.Oldest, m.Pruned} {
+	for _, height := range []uint64{m.Head, m.Oldest, m.Pruned, m.Delivered} {
 		dst = binary.BigEndian.AppendUint64(dst, height)
 	}
-	return wire.AppendVariable(wire.AppendBool(dst, m.IsBusy), m.DownRelays)
+	return wire.AppendVariable(dst, m.DownRelays)
 }
 
 func (m *Status) readBody(reader *wire.Reader) {
 	*m = Status{
 		Head: readHeight(reader), Oldest: readHeight(reader), Pruned: readHeight(reader),
-		IsBusy: reader.ReadBool(), DownRelays: reader.ReadVariable(wire.GetBitmapSize(roster.MaxRelayCount)),
+		Delivered: readHeight(reader), DownRelays: reader.ReadVariable(wire.GetBitmapSize(roster.MaxRelayCount)),
 	}
 }
 
@@ -77,6 +77,13 @@ type Replies struct {
 // Add appends one reply of ReplySize bytes.
 func (m *Replies) Add(circuitID uint16, reply []byte) {
 	m.Entries = append(binary.BigEndian.AppendUint16(m.Entries, circuitID), reply...)
+}
+
+// ExtendReplies appends one reply to message, which holds exactly one encoded Replies.
+func ExtendReplies(message []byte, circuitID uint16, reply []byte) []byte {
+	message = append(binary.BigEndian.AppendUint16(message, circuitID), reply...)
+	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-5))
+	return message
 }
 
 // All iterates over circuit IDs and their replies.

@@ -18,7 +18,7 @@ func listTestMessages() []Message {
 	heights := onion.HeightRange{First: 8, Last: 39}
 	signed := header.Header{Epoch: 1, Height: 9, Commitment: square.Commitment{BlockLength: 100}}
 	return []Message{
-		&Status{Head: 9, Oldest: 3, Pruned: 2, IsBusy: true, DownRelays: wire.Bitmap{5}},
+		&Status{Head: 9, Oldest: 3, Pruned: 2, Delivered: 8, DownRelays: wire.Bitmap{5}},
 		&Announcement{Header: signed, ShardRoots: square.ShardRoots{{1}}, Certificate: []byte{2}},
 		&FraudNotice{Height: 9, HeaderHash: header.Hash{1}, ProofSize: 70_000},
 		&Rejection{Header: signed, Certificate: []byte{2}},
@@ -34,7 +34,7 @@ func listTestMessages() []Message {
 		&Prepare{MiddleIndex: 3, Preparation: onion.Preparation{4}},
 		&Close{CircuitID: 7},
 		&GetHeaders{Heights: heights},
-		&Poll{Head: 9},
+		&Poll{Head: 9, WatchedHeight: 10},
 		&GetRecord{HeaderHash: header.Hash{1}},
 		&Offer{Header: signed},
 		&Upload{MiddleIndex: 7, Upload: onion.Upload{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}}}, Layer: []byte{1}}},

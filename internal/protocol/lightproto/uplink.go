@@ -16,6 +16,9 @@ const (
 	MaxUplinkBatchSize = 32 << 10
 	// CircuitLinger is how long relays keep a circuit once its last height is certified.
 	CircuitLinger = 40 * time.Second
+	// KeepaliveInterval is the longest time between two messages of a light node on a connection.
+	// It is below the idle timeout of common NATs and proxies, which is 60 s or more.
+	KeepaliveInterval = 52 * time.Second
 )
 
 // Route is what an entry learns about a circuit. CircuitID must differ from the connection's open circuits.
@@ -64,7 +67,7 @@ func (m *Prepare) readBody(reader *wire.Reader) {
 	reader.ReadInto(m.Preparation[:])
 }
 
-// Close stops the delivery of a circuit's replies. The middle and the exit are not told.
+// Close stops the delivery of a circuit's replies. The middle and the exit learn of it a few blocks later.
 type Close struct{ CircuitID uint16 }
 
 func (*Close) getType() messageType           { return typeClose }
@@ -86,11 +89,22 @@ func (m *GetRecord) appendBody(dst []byte) []byte { return append(dst, m.HeaderH
 func (m *GetRecord) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
 
 // Poll asks for a Status, preceded by the announcement of the relay's head if that is above the node's Head.
-type Poll struct{ Head uint64 }
+type Poll struct {
+	Head uint64
+	// WatchedHeight postpones the answer until the relay has delivered that height. Such a poll
+	// is a watch, and replaces the connection's previous one.
+	WatchedHeight uint64
+}
 
-func (*Poll) getType() messageType           { return typePoll }
-func (m *Poll) appendBody(dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, m.Head) }
-func (m *Poll) readBody(reader *wire.Reader) { m.Head = readHeight(reader) }
+func (*Poll) getType() messageType { return typePoll }
+
+func (m *Poll) appendBody(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, m.Head), m.WatchedHeight)
+}
+
+func (m *Poll) readBody(reader *wire.Reader) {
+	*m = Poll{Head: readHeight(reader), WatchedHeight: readHeight(reader)}
+}
 
 // Subscribe asks a relay to become the node's entry. The answer is a Refusal, or
 // the newest announcements above the node's Head followed by Hints.

@@ -7,10 +7,8 @@ package relayproto
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -29,9 +27,11 @@ const (
 	KindEntryReplies                   // Replies from a middle.
 	KindMiddleUploads                  // Uploads from an entry.
 	KindExitUploads                    // Uploads from a middle.
-	KindHeartbeat                      // The sender's onion.Incarnation.
+	KindHeartbeat                      // A Heartbeat.
 	KindMiddlePreparations             // Preparations from an entry.
 	KindExitKeys                       // Their second keys, from a middle.
+	KindMiddleCloses                   // IDs of closed circuits, from an entry.
+	KindExitCloses                     // IDs of closed circuits, from a middle.
 )
 
 const (
@@ -91,6 +91,18 @@ func DecodeStatuses(data []byte) ([]Status, error) {
 	})
 }
 
+// EncodeCloses encodes one batch of circuit IDs.
+func EncodeCloses(circuitIDs []uint64) []byte {
+	return wire.AppendList(nil, circuitIDs, func(circuitID uint64, dst []byte) []byte {
+		return binary.BigEndian.AppendUint64(dst, circuitID)
+	})
+}
+
+// DecodeCloses decodes one batch.
+func DecodeCloses(data []byte) ([]uint64, error) {
+	return decodeBatch(data, circuitIDSize, (*wire.Reader).ReadUint64)
+}
+
 func decodeBatch[T any](data []byte, minElementSize int, readElement func(*wire.Reader) T) ([]T, error) {
 	reader := wire.NewReader(data)
 	elements := wire.ReadList(reader, minElementSize, readElement)
@@ -106,17 +118,16 @@ type Replies struct {
 	Height     uint64
 	// An exit's frame answers every circuit of the request batches FirstBatchID
 	// to LastBatchID that covers Height. FirstBatchID is 0 in the push that
-	// follows the verification of a block. Both are 0 in a middle's frame.
+	// follows the verification of a block. A middle's frame and its earlier ones answer
+	// every circuit with an ID of at most LastBatchID that covers Height; its FirstBatchID is 0.
 	FirstBatchID, LastBatchID uint64
 	ReplySize                 int
 	// Entries is a sequence of 8-byte circuit IDs, each followed by ReplySize bytes.
 	Entries []byte
 }
 
-// GetCapacity returns the size of replyCount entries and of a cipher's scratch space after them.
-func (r *Replies) GetCapacity(replyCount int) int {
-	return replyCount*(circuitIDSize+r.ReplySize) + onion.ExitReplyOverhead
-}
+// GetCapacity returns the size of replyCount entries.
+func (r *Replies) GetCapacity(replyCount int) int { return replyCount * (circuitIDSize + r.ReplySize) }
 
 // Len returns the number of entries.
 func (r *Replies) Len() int { return len(r.Entries) / (circuitIDSize + r.ReplySize) }
@@ -126,11 +137,17 @@ func (r *Replies) StartEntry(circuitID uint64) []byte {
 	return binary.BigEndian.AppendUint64(r.Entries, circuitID)
 }
 
+// GetEntry returns the circuit ID and the reply at index, which is below Len.
+func (r *Replies) GetEntry(index int) (circuitID uint64, reply []byte) {
+	entry := r.Entries[r.GetCapacity(index):r.GetCapacity(index+1)]
+	return binary.BigEndian.Uint64(entry), entry[circuitIDSize:]
+}
+
 // All iterates over circuit IDs and their replies.
 func (r *Replies) All() iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		for entry := range slices.Chunk(r.Entries, circuitIDSize+r.ReplySize) {
-			if !yield(binary.BigEndian.Uint64(entry), entry[circuitIDSize:]) {
+		for index := range r.Len() {
+			if !yield(r.GetEntry(index)) {
 				return
 			}
 		}
@@ -158,22 +175,4 @@ func DecodeReplies(data []byte) (*Replies, error) {
 		reader.Fail(fmt.Errorf("replySize %d exceeds %d or does not divide %d bytes of entries", replies.ReplySize, MaxReplySize, len(replies.Entries)))
 	}
 	return replies, reader.Finish()
-}
-
-// HeartbeatSize is the size of a frame of KindHeartbeat.
-const HeartbeatSize = 4
-
-// EncodeHeartbeat encodes a frame of KindHeartbeat.
-func EncodeHeartbeat(incarnation onion.Incarnation) []byte {
-	return binary.BigEndian.AppendUint32(nil, uint32(incarnation))
-}
-
-// DecodeHeartbeat decodes a frame of KindHeartbeat.
-func DecodeHeartbeat(data []byte) (onion.Incarnation, error) {
-	reader := wire.NewReader(data)
-	incarnation := onion.Incarnation(reader.ReadUint32())
-	if incarnation == 0 {
-		reader.Fail(errors.New("incarnation is 0"))
-	}
-	return incarnation, reader.Finish()
 }

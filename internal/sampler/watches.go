@@ -1,0 +1,120 @@
+package sampler
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+// delay is a period in which the entry has not delivered one height. Its zero value means that there is none.
+type delay struct {
+	height    uint64
+	startedAt time.Time
+	// leaveAt is set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
+	leaveAt, probeEndsAt time.Time
+}
+
+// expectNextBlock sets when the next block is overdue, from the time between the last two.
+func (s *Sampler) expectNextBlock() {
+	gap := minBlockGap
+	if !s.entry.verdictAt.IsZero() {
+		gap = min(max(s.now.Sub(s.entry.verdictAt), minBlockGap), maxBlockGap)
+	}
+	s.entry.verdictAt = s.now
+	s.entry.overdueAt = s.now.Add(gap + overdueMargin + s.drawDuration(overdueMargin))
+}
+
+// postponeOverdue gives the entry time to serve new circuits. It pays for that time,
+// so it cannot hold a node by losing one circuit after another.
+func (s *Sampler) postponeOverdue() {
+	remaining := max(s.entry.overdueAt.Sub(s.now), 0)
+	if added := minBlockGap + overdueMargin - remaining; added > 0 {
+		s.entry.overdueAt = s.now.Add(remaining + added)
+		s.chargeEntry(int(added.Round(time.Second) / time.Second))
+	}
+}
+
+// findOverdueHeight returns the lowest height that the entry should have delivered, or 0. It may not exist yet.
+func (s *Sampler) findOverdueHeight() uint64 {
+	isOverdue := s.hasPassed(s.entry.overdueAt)
+	for _, b := range s.pending {
+		if (s.hasPassed(b.overdueAt) || (isOverdue && !s.isOldHeight(b.height))) &&
+			slices.ContainsFunc(s.circuits, func(c *circuit) bool { return s.awaitsSamples(c, b) }) {
+			return b.height
+		}
+	}
+	if isOverdue && !s.isOnDemand {
+		return s.head + 1
+	}
+	return 0
+}
+
+// watchEntry leaves an entry that has not delivered a block some time after standbys have.
+// Nothing expires while they are late too, or while no block exists.
+func (s *Sampler) watchEntry() {
+	d := &s.entry.delay
+	if height := s.findOverdueHeight(); height == 0 {
+		*d = delay{}
+		return
+	} else if height != d.height {
+		*d = delay{height: height, startedAt: s.now}
+		s.pollConnection(s.entry.connection)
+	}
+	deliveredCount, isReportedDown := s.countDeliveries(d.height)
+	s.addWatches(d.height, s.getWatchCount(d)-deliveredCount)
+	if deliveredCount == 0 {
+		return
+	}
+	// The word of a single standby counts half, and the lateness of the standbys stretches the timeout.
+	leaveAt := s.now.Add(s.getEntryTimeout()*2/time.Duration(min(deliveredCount, 2)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
+	if d.leaveAt.IsZero() || leaveAt.Before(d.leaveAt) {
+		d.leaveAt = leaveAt
+	}
+	// An entry refutes a false report by showing that it knows the block.
+	lacksBlock := s.entry.head < d.height
+	if isReportedDown && lacksBlock && d.probeEndsAt.IsZero() {
+		s.pollConnection(s.entry.connection)
+		d.probeEndsAt = s.entry.askedAt.Add(answerTimeout)
+	}
+	// A block that no entry delivers must not drain the budget for the next one.
+	if (s.hasPassed(d.leaveAt) && s.hasSpareBudget()) || (lacksBlock && !d.probeEndsAt.IsZero() && s.hasPassed(d.probeEndsAt)) {
+		s.failEntry("standbys have delivered a block that it has not")
+	}
+}
+
+// countDeliveries counts the standbys that have delivered height. It ignores claims for a height without a certificate.
+func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown bool) {
+	for _, c := range s.connections {
+		if c != s.entry.connection && height <= min(c.deliveredHeight, s.head) {
+			count++
+			isEntryReportedDown = isEntryReportedDown || c.downRelays.Has(s.entry.relayIndex)
+		}
+	}
+	return count, isEntryReportedDown
+}
+
+// getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block
+// exists. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
+func (s *Sampler) getWatchCount(d *delay) int {
+	if d.height > s.head && !s.isSilentFor(s.entry.connection, answerTimeout) {
+		return idleWatchCount
+	}
+	return delayWatchCount + bits.Len(uint(s.now.Sub(d.startedAt)/retryInterval))
+}
+
+// addWatches makes count standbys answer once they have delivered height.
+func (s *Sampler) addWatches(height uint64, count int) {
+	for _, c := range s.connections {
+		if count <= 0 || c == s.entry.connection || c.deliveredHeight >= height || !s.isResponsive(c) {
+			continue
+		}
+		count--
+		if c.watchedHeight <= c.deliveredHeight || c.watchedHeight > height {
+			c.watchedHeight = height
+			c.unansweredCount++
+			s.sendMessage(c, &lightproto.Poll{Head: s.head, WatchedHeight: height})
+		}
+	}
+}
