@@ -16,19 +16,21 @@ const (
 	statusReplySize   = 60
 )
 
+// getCPUTime returns the user and system time of the process in nanoseconds.
+func getCPUTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	requireError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage), nil)
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 // measureCPU runs operation in b.Loop and reports the user and system time of both ends.
 func measureCPU(b *testing.B, operation func()) {
-	getCPUTime := func() int64 {
-		var usage syscall.Rusage
-		requireError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage), nil)
-		return usage.Utime.Nano() + usage.Stime.Nano()
-	}
 	b.ReportAllocs()
-	startTime := getCPUTime()
+	startTime := getCPUTime(b)
 	for b.Loop() {
 		operation()
 	}
-	b.ReportMetric(float64(getCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(getCPUTime(b)-startTime)/float64(b.N), "cpu-ns/op")
 }
 
 func transferMessage(t testing.TB, writer, reader Conn, message []byte) {
