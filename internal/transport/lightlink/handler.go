@@ -76,7 +76,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		h.CountDrop("client_mismatch")
 		answer = []byte{statusInvalidHello}
 	}
-	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.idle.startTimeout(h.IdleTimeout) != nil {
+	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.stream.startTimeout(h.IdleTimeout) != nil {
 		socket.close()
 		return
 	}

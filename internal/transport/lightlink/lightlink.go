@@ -31,6 +31,8 @@ const (
 	// chunkSize is the plaintext size of every chunk but a message's last, which
 	// is shorter and may be empty.
 	chunkSize = noisecipher.MaxPlaintextSize
+	// maxHeaderSize is the size of the longest WebSocket frame header.
+	maxHeaderSize = 14
 )
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
@@ -62,8 +64,8 @@ type socket interface {
 	// readMessage appends the next message to buffer. It fails if that exceeds
 	// maxSize bytes.
 	readMessage(buffer *messageBuffer, maxSize int) error
-	// writeMessage may overwrite message.
-	writeMessage(message []byte) error
+	// writeMessage sends buffer[maxHeaderSize:]. It may overwrite all of buffer.
+	writeMessage(buffer []byte) error
 	close()
 }
 
@@ -133,13 +135,13 @@ func (c *encryptedConn) Write(message []byte) error {
 	if len(message) > c.maxWriteSize {
 		return fmt.Errorf("message of %d bytes exceeds the limit of %d", len(message), c.maxWriteSize)
 	}
-	buffer := bufferpool.Get(min(len(message), chunkSize) + noisecipher.TagSize)
+	buffer := bufferpool.Get(maxHeaderSize + min(len(message), chunkSize) + noisecipher.TagSize)
 	defer buffer.Release()
 	for offset := 0; offset <= len(message); offset += chunkSize {
 		chunk := message[offset:min(offset+chunkSize, len(message))]
-		ciphertext, err := c.sendCipher.Encrypt(buffer.Bytes[:0], nil, chunk)
+		frame, err := c.sendCipher.Encrypt(buffer.Bytes[:maxHeaderSize], nil, chunk)
 		if err == nil {
-			err = c.socket.writeMessage(ciphertext)
+			err = c.socket.writeMessage(frame)
 		}
 		if err != nil {
 			c.socket.close()

@@ -211,7 +211,7 @@ func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 			c.maxWriteSize++
 			return c.Write(make([]byte, MaxUplinkSize+1))
 		},
-		"decrypt chunk": func(c *encryptedConn) error { return c.socket.writeMessage([]byte("short")) },
+		"decrypt chunk": func(c *encryptedConn) error { return c.socket.writeMessage(make([]byte, maxHeaderSize+5)) },
 		"expected binary": func(c *encryptedConn) error {
 			return writeClientFrames(c, ws.NewTextFrame(nil))
 		},

@@ -4,16 +4,14 @@ package lightlink
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
-
-	"github.com/baltra/dasnet/internal/base/bufferpool"
 )
 
 const (
@@ -26,8 +24,21 @@ const (
 	initialReadSize = 32 << 10
 )
 
-// messageReaders lends a parser to each connection that is receiving a message.
-var messageReaders = sync.Pool{New: func() any { return new(wsutil.Reader) }}
+// messageParser is a wsutil.Reader whose callback is bound once, so that a message allocates no closure.
+type messageParser struct {
+	wsutil.Reader
+	socket           *nativeSocket
+	handleExtraFrame wsutil.FrameHandlerFunc
+}
+
+// messageParsers lends a parser to each connection that is receiving a message.
+var messageParsers = sync.Pool{New: func() any {
+	parser := new(messageParser)
+	parser.handleExtraFrame = func(header ws.Header, payload io.Reader) error {
+		return parser.socket.handleExtraFrame(header, payload)
+	}
+	return parser
+}}
 
 // nativeSocket implements socket with gobwas/ws, which keeps no state between messages.
 type nativeSocket struct {
@@ -36,8 +47,7 @@ type nativeSocket struct {
 	// side is ws.StateClientSide or ws.StateServerSide.
 	side   ws.State
 	frames frameQuota
-	// Only a relay sets idle, which is the source of input, and countDrop.
-	idle      idleReader
+	// countDrop is nil at a light node.
 	countDrop func(reason string)
 }
 
@@ -52,7 +62,7 @@ func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 			return s.countFailure(err)
 		}
 		if !isControl {
-			s.idle.recordMessage()
+			s.stream.recordMessage()
 			return nil
 		}
 	}
@@ -72,12 +82,12 @@ func (s *nativeSocket) countFailure(err error) error {
 
 // readFrames either handles one control frame or appends one message to buffer.
 func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl bool, err error) {
-	reader := messageReaders.Get().(*wsutil.Reader)
-	*reader = wsutil.Reader{Source: s.input, State: s.side, OnIntermediate: s.handleExtraFrame}
-	reader.OnContinuation = reader.OnIntermediate
+	reader := messageParsers.Get().(*messageParser)
+	reader.socket = s
+	reader.Reader = wsutil.Reader{Source: s.input, State: s.side, OnIntermediate: reader.handleExtraFrame, OnContinuation: reader.handleExtraFrame}
 	defer func() {
-		*reader = wsutil.Reader{}
-		messageReaders.Put(reader)
+		reader.socket, reader.Reader = nil, wsutil.Reader{}
+		messageParsers.Put(reader)
 	}()
 	header, err := reader.NextFrame()
 	switch {
@@ -122,22 +132,30 @@ func appendPayload(buffer *messageBuffer, payload io.Reader, maxSize int) error 
 	}
 }
 
-func (s *nativeSocket) writeMessage(message []byte) error { return s.writeMessageAfter(nil, message) }
+func (s *nativeSocket) writeMessage(buffer []byte) error {
+	_, err := s.stream.Write(s.encodeFrame(buffer))
+	return removeAddresses(err)
+}
 
 // writeMessageAfter sends prefix and the frame of message in one write.
 func (s *nativeSocket) writeMessageAfter(prefix, message []byte) error {
-	frame := ws.NewBinaryFrame(message)
+	frame := s.encodeFrame(slices.Concat(make([]byte, maxHeaderSize), message))
+	_, err := s.stream.Write(append(prefix, frame...))
+	return removeAddresses(err)
+}
+
+// encodeFrame turns the message buffer[maxHeaderSize:] into a frame in place, and returns that suffix of buffer.
+func (s *nativeSocket) encodeFrame(buffer []byte) []byte {
+	frame := ws.NewBinaryFrame(buffer[maxHeaderSize:])
 	if s.side.ClientSide() {
 		frame = ws.MaskFrameInPlace(frame)
 	}
-	borrowed := bufferpool.Get(len(prefix) + ws.MaxHeaderSize + len(message))
-	defer borrowed.Release()
-	output := bytes.NewBuffer(append(borrowed.Bytes[:0], prefix...))
-	if err := ws.WriteFrame(output, frame); err != nil {
-		return err
-	}
-	_, err := s.stream.Write(output.Bytes())
-	return removeAddresses(err)
+	// The library encodes the header at the start of its zeroed buffer. It fails only on a shorter buffer.
+	header, headerSize := buffer[:maxHeaderSize], ws.HeaderSize(frame.Header)
+	clear(header)
+	_ = ws.WriteHeaderBuffer(io.Discard, frame.Header, header)
+	copy(header[maxHeaderSize-headerSize:], header[:headerSize])
+	return buffer[maxHeaderSize-headerSize:]
 }
 
 func (s *nativeSocket) close() { s.stream.close() }

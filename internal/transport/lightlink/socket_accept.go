@@ -20,8 +20,8 @@ func acceptSocket(writer http.ResponseWriter, request *http.Request) (_ *nativeS
 	if conn == nil {
 		return nil, nil, err
 	}
-	socket := &nativeSocket{stream: stream{conn: conn}, side: ws.StateServerSide, idle: idleReader{conn: conn}}
-	socket.input = bufio.NewReaderSize(&socket.idle, readBufferSize)
+	socket := &nativeSocket{stream: stream{conn: conn}, side: ws.StateServerSide}
+	socket.input = bufio.NewReaderSize(&socket.stream, readBufferSize)
 	if err != nil {
 		_, _ = socket.stream.Write(upgrade.response.Bytes())
 		socket.close()

@@ -9,8 +9,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
-	"math"
 	"net"
 	"net/url"
 	"strings"
@@ -20,6 +18,8 @@ import (
 
 // maxResponseSize bounds the HTTP response of a relay or a proxy, in bytes.
 const maxResponseSize = 16 << 10
+
+var errResponseSize = fmt.Errorf("HTTP response exceeds the limit of %d bytes", maxResponseSize)
 
 var defaultPorts = map[string]string{
 	"ws": "80", "wss": "443", "http": "80", "https": "443", "socks5": "1080", "socks5h": "1080",
@@ -115,21 +115,15 @@ func requestUpgrade(conn net.Conn, target *url.URL) (*nativeSocket, error) {
 		// Some reverse proxies refuse a request without this field.
 		Header: ws.HandshakeHeaderString("User-Agent: dasnet\r\n"),
 	}
-	limited := &io.LimitedReader{R: conn, N: maxResponseSize}
-	input, _, err := dialer.Upgrade(struct {
-		io.Reader
-		io.Writer
-	}{limited, conn}, target)
-	if err != nil && limited.N == 0 {
-		return nil, fmt.Errorf("HTTP response exceeds the limit of %d bytes", maxResponseSize)
-	}
-	if err != nil {
+	socket := &nativeSocket{stream: stream{conn: conn, isUpgrading: true}, side: ws.StateClientSide}
+	var err error
+	if socket.input, _, err = dialer.Upgrade(&socket.stream, target); err != nil {
 		return nil, err
 	}
+	socket.stream.isUpgrading = false
 	// The library returns its reader only if that holds the start of the first frame.
-	limited.N = math.MaxInt64
-	if input == nil {
-		input = bufio.NewReaderSize(conn, readBufferSize)
+	if socket.input == nil {
+		socket.input = bufio.NewReaderSize(&socket.stream, readBufferSize)
 	}
-	return &nativeSocket{stream: stream{conn: conn}, input: input, side: ws.StateClientSide}, nil
+	return socket, nil
 }

@@ -128,7 +128,8 @@ func (s *browserSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	return nil
 }
 
-func (s *browserSocket) writeMessage(message []byte) error {
+func (s *browserSocket) writeMessage(buffer []byte) error {
+	message := buffer[maxHeaderSize:]
 	select {
 	case <-s.closed:
 		return s.closeCause

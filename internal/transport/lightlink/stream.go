@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -17,6 +18,31 @@ type stream struct {
 	conn net.Conn
 	// writeMutex is needed because the reading goroutine writes pong frames.
 	writeMutex sync.Mutex
+
+	// The remaining fields belong to the reading goroutine.
+	idleTimeout   time.Duration
+	lastMessageAt time.Time
+	// responseSize counts the bytes read while isUpgrading is set.
+	isUpgrading  bool
+	responseSize int32
+}
+
+// Read enforces maxResponseSize during a light node's upgrade, and idleTimeout.
+func (s *stream) Read(buffer []byte) (int, error) {
+	for {
+		count, err := s.conn.Read(buffer)
+		if s.isUpgrading {
+			if s.responseSize += int32(count); s.responseSize > maxResponseSize {
+				return 0, errResponseSize
+			}
+		}
+		if count > 0 || s.idleTimeout == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if err := s.extendDeadline(); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // Write sends whole frames within writeTimeout.

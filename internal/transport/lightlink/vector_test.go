@@ -69,8 +69,8 @@ func (s *scriptedSocket) readMessage(buffer *messageBuffer, _ int) error {
 	return nil
 }
 
-func (s *scriptedSocket) writeMessage(message []byte) error {
-	s.written = append(s.written, bytes.Clone(message))
+func (s *scriptedSocket) writeMessage(buffer []byte) error {
+	s.written = append(s.written, bytes.Clone(buffer[maxHeaderSize:]))
 	return nil
 }
 
