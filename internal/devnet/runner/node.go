@@ -50,6 +50,9 @@ func (n *node) startProcess() error {
 	if n.swarm != nil && len(n.runner.host.Swarms) > 1 {
 		command = process.WithLowPriority(command)
 	}
+	if n.swarm == nil {
+		defer process.UseServerTimerSlack()()
+	}
 	started, err := n.runner.group.Start(command, n.environment, n.logPath)
 	if err != nil {
 		return err
