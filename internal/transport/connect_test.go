@@ -66,8 +66,10 @@ func TestRestartedNodeReplacesHalfOpenLinksImmediately(t *testing.T) {
 func TestDialsBackOffWhilePeersAreDown(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		node := c.startNode(0)
-		time.Sleep(160 * time.Second)
-		// Four dials during the ramp, then one per 8 to 16 s.
+		time.Sleep(time.Second)
+		requireEqual(t, "dials in the first second", c.dialCount.Load(), 12)
+		time.Sleep(159 * time.Second)
+		// Three dials during the ramp, then one per 8 to 16 s.
 		if perPeer := c.dialCount.Load() / 12; perPeer < 10 || perPeer > 24 {
 			t.Errorf("%d dials per peer, expected 10 to 24", perPeer)
 		}

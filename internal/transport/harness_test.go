@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -59,7 +60,7 @@ func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, 
 		}
 		return conn, err
 	}
-	return nil, errors.New("connection refused")
+	return nil, syscall.ECONNREFUSED
 }
 
 // testNode records messages of kindData and answers requests of kindEcho.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -23,6 +24,8 @@ const (
 	// timeoutBackoff follows a dial that timed out. Nobody announces the end of
 	// a partition, and the timeout has already limited the dial rate.
 	timeoutBackoff = time.Second
+	// minRefusalBackoff follows a refused dial, which shows that the peer's process has ended.
+	minRefusalBackoff = 3 * time.Second
 	// stableLinkAge is the lifetime after which a link resets the backoff.
 	stableLinkAge = time.Second
 
@@ -76,6 +79,9 @@ func (n *Node) maintainLink(p *peer) {
 		}
 		p.mismatch.Store(nil)
 		backoff = min(backoff*backoffFactor, maxBackoff)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			backoff = max(backoff, minRefusalBackoff)
+		}
 		l := p.link.Load()
 		p.hasDialFailed.Store(err != nil && !l.isOpen())
 		if l.isOpen() {
