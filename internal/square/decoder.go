@@ -134,11 +134,11 @@ func (d *Decoder) AddHalfRow(halfRow HalfRow) error {
 		}
 		copy(left, halfRow.Data)
 		rowRoot := d.grid.hashRow(halfRow.Row)
-		if err := halfRow.checkRoot(rowRoot, d.commitment); err != nil {
+		if d.computeTopRoot(rowRoot, halfRow.Row, halfRow.Proof) != d.commitment.RowRoot {
 			if d.refusedRow.Load() == nil {
 				d.refusedRow.Store(&HalfRow{Row: halfRow.Row, Data: bytes.Clone(halfRow.Data)})
 			}
-			return err
+			return newRowMismatchError(halfRow.Row)
 		}
 		d.addRowRoot(halfRow.Row, rowRoot, halfRow.Proof)
 		d.markRowVerified(halfRow.Row)
@@ -196,9 +196,14 @@ func (d *Decoder) verifyCell(cell ProvenCell, leaf Hash, partial *partialRow) (r
 		computeRoot = partial.nodes.computeRoot
 	}
 	rowRoot = computeRoot(leaf, cell.Column, cell.Proof[:depth])
+	return rowRoot, cell.checkRoot(d.computeTopRoot(rowRoot, cell.Row, cell.Proof[depth:]), d.commitment)
+}
+
+// computeTopRoot returns the root to which path leads from the root of a row.
+func (d *Decoder) computeTopRoot(rowRoot Hash, rowIndex int, path []Hash) Hash {
 	d.rowRootsMutex.Lock()
 	defer d.rowRootsMutex.Unlock()
-	return rowRoot, cell.checkRoot(d.rowRoots.computeRoot(rowRoot, cell.Row, cell.Proof[depth:]), d.commitment)
+	return d.rowRoots.computeRoot(rowRoot, rowIndex, path)
 }
 
 // updateRow calls update with exclusive access to one row.

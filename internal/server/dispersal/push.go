@@ -3,7 +3,7 @@ package dispersal
 import (
 	"bytes"
 	"errors"
-	"runtime"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -105,11 +105,11 @@ func (r *Replica) addPushedRows(d *download, message BlockMessage) error {
 }
 
 // forwardRows serves relays first: they have three more hops to go, and are idle
-// while storage nodes forward. Yielding lets their links' writers run first.
+// while storage nodes forward.
 func (r *Replica) forwardRows(blockHeader header.Header, flags RowFlags, rows [][]byte) {
-	sendRows(r.runtime, r.peers.sampleConnected(r.peers.relays, len(r.peers.relays)), blockHeader, flags, rows)
-	runtime.Gosched()
-	sendRows(r.runtime, r.peers.sampleConnected(r.peers.storage, len(r.peers.storage)), blockHeader, flags, rows)
+	recipients := r.peers.listConnected()
+	slices.Reverse(recipients)
+	sendRows(r.runtime, recipients, blockHeader, flags, rows)
 }
 
 func (r *Replica) addPushedCells(d *download, message BlockMessage) error {
