@@ -73,14 +73,12 @@ func encodePushedRows(extended *square.Square) [][]byte {
 }
 
 // assignRows sends one share of consecutive rows to each forwarder in turn, so the
-// first ones get the systematic rows. It returns the shares that it sent.
+// first ones get the systematic rows.
 func assignRows(
 	runtime *service.Runtime, forwarders []roster.NodeID, blockHeader header.Header, rows [][]byte, flags RowFlags,
-) [][][]byte {
+) {
 	shares := slices.Collect(slices.Chunk(rows, getRowShare(runtime.Network, blockHeader.Commitment.Geometry())))
-	shares = shares[:min(len(shares), len(forwarders))]
-	for index, share := range shares {
+	for index, share := range shares[:min(len(shares), len(forwarders))] {
 		sendRows(runtime, forwarders[index:][:1], blockHeader, flags|RowsAssigned, share)
 	}
-	return shares
 }

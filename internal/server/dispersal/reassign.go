@@ -13,17 +13,24 @@ const skippedReportCount = 2
 // replaceForwarderLocked gives the systematic rows of a storage node whose link has closed to the connected
 // nodes with the fewest of them. Servers then wait for no timeout and need no erasure decoding.
 func (s *Sender) replaceForwarderLocked(block *outgoingBlock, failed roster.NodeID) {
-	shares := block.systematicShares[failed]
-	delete(block.systematicShares, failed)
-	for _, rows := range shares {
-		candidates := selectForwarders(s.peers, s.latest.Certificate)
-		if len(candidates) == 0 || block.replacedCount+block.reassignedCount+len(rows) > block.geometry.K {
+	share := getRowShare(s.runtime.Network, block.geometry)
+	for shareIndex, forwarder := range block.systematicForwarders {
+		if forwarder != failed || block.replacedCount+block.reassignedCount+share > block.geometry.K {
+			continue
+		}
+		candidates, shareCounts := selectForwarders(s.peers, s.latest.Certificate), make(map[roster.NodeID]int)
+		if len(candidates) == 0 {
 			return
 		}
-		replacement := slices.MinFunc(candidates, func(left, right roster.NodeID) int {
-			return len(block.systematicShares[left]) - len(block.systematicShares[right])
-		})
-		block.systematicShares[replacement] = append(block.systematicShares[replacement], rows)
+		for _, node := range block.systematicForwarders {
+			shareCounts[node]++
+		}
+		replacement := slices.MinFunc(candidates, func(left, right roster.NodeID) int { return shareCounts[left] - shareCounts[right] })
+		rows := block.rows[shareIndex*share : min((shareIndex+1)*share, len(block.rows))]
+		for offset := range rows { // The first stall reports may precede these rows.
+			block.reassignedRound[shareIndex*share+offset] = 1
+		}
+		block.systematicForwarders[shareIndex] = replacement
 		block.replacedCount += len(rows)
 		sendRows(s.runtime, []roster.NodeID{replacement}, block.header, RowsAssigned|RowsRepair, rows)
 	}

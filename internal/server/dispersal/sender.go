@@ -49,10 +49,10 @@ type outgoingBlock struct {
 	skipCounts       map[roster.NodeID]int // reports still to skip
 
 	// The next fields describe the first broadcast.
-	windowExpiry       time.Time                    // zero until it starts
-	guaranteedRowCount int                          // see getGuaranteedRowCount
-	systematicShares   map[roster.NodeID][][][]byte // by forwarder: the parts of rows that begin below row K
-	replacedCount      int                          // rows that replaceForwarderLocked sent
+	windowExpiry         time.Time       // zero until it starts
+	guaranteedRowCount   int             // see getGuaranteedRowCount
+	systematicForwarders []roster.NodeID // of each share that begins below row K
+	replacedCount        int             // rows that replaceForwarderLocked sent
 
 	// The remaining fields are reset by each attempt from renewalTime on.
 	renewalTime     time.Time
@@ -84,16 +84,15 @@ func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, at
 		return
 	}
 	block := &outgoingBlock{
-		header:           blockHeader,
-		hash:             blockHeader.Hash(),
-		geometry:         extended.Geometry(),
-		record:           EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: new(extended.RootList().ShardRoots())}),
-		rootList:         EncodeRootList(blockHeader, extended.RootList()),
-		rows:             encodePushedRows(extended),
-		skipCounts:       make(map[roster.NodeID]int),
-		systematicShares: make(map[roster.NodeID][][][]byte),
-		renewalDelay:     minRenewalDelay,
-		isRetry:          attempt > 0,
+		header:       blockHeader,
+		hash:         blockHeader.Hash(),
+		geometry:     extended.Geometry(),
+		record:       EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: new(extended.RootList().ShardRoots())}),
+		rootList:     EncodeRootList(blockHeader, extended.RootList()),
+		rows:         encodePushedRows(extended),
+		skipCounts:   make(map[roster.NodeID]int),
+		renewalDelay: minRenewalDelay,
+		isRetry:      attempt > 0,
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -178,13 +177,9 @@ func (s *Sender) beginAttemptLocked(block *outgoingBlock) {
 func (s *Sender) assignRowsLocked(block *outgoingBlock) {
 	forwarders := selectForwarders(s.peers, s.latest.Certificate)
 	block.guaranteedRowCount = getGuaranteedRowCount(s.runtime.Network, block.geometry, len(forwarders))
-	firstRow := 0
-	for index, rows := range assignRows(s.runtime, forwarders, block.header, block.rows, 0) {
-		if firstRow < block.geometry.K {
-			block.systematicShares[forwarders[index]] = [][][]byte{rows}
-		}
-		firstRow += len(rows)
-	}
+	assignRows(s.runtime, forwarders, block.header, block.rows, 0)
+	share := getRowShare(s.runtime.Network, block.geometry)
+	block.systematicForwarders = forwarders[:min(len(forwarders), (block.geometry.K+share-1)/share)]
 }
 
 // evictRowsLocked drops the rows of the oldest blocks beyond maxOutgoingRowBytes.
@@ -193,7 +188,7 @@ func (s *Sender) evictRowsLocked() {
 	for _, block := range slices.Backward(s.blocks) {
 		totalBytes += len(block.rows) * block.geometry.EncodedHalfRowSize()
 		if totalBytes > maxOutgoingRowBytes && !block.isWaiting() {
-			block.rows, block.systematicShares = nil, nil
+			block.rows, block.systematicForwarders = nil, nil
 		}
 	}
 }
