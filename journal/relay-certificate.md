@@ -48,6 +48,10 @@ relays would have used 1.4 cores each. The limit is 16 per second for the whole 
 light node's default window of one hour takes a minute. Random delays keep relays on different blocks. A relay that must fetch blocks first is
 limited to 2 MiB/s, the reference load's own rate. Its effect on new blocks at the reference load was not measured.
 
+That loop reached only 2 to 3 blocks per second when every relay had missed the same blocks: each fetched a block inside its own share of the 16 per
+second, and all fetched the same one. Fetching is now a separate loop, at up to 16 blocks and 16 MiB per second. In simulated time, 6 relays
+repair 48 of 48 small blocks within 8 s of their start, instead of 24. The byte limit still holds 8 MiB blocks to 2 per second.
+
 ## Keys
 
 A relay's released key file has no BLS secret. Rewriting it would invalidate operators' backups, so the secret is derived from the identity seed

@@ -1,0 +1,55 @@
+# Witness quorums and logged certificates
+
+## Two receipts for one height
+
+Commit af5d448 made a start wait for a majority of the relays, because that intersects the relays behind a *verdict*. A *receipt* needed
+no relay, so 6 of 9 storage nodes could acknowledge a block, and 6 others, three of them restored, could start without it. The fix had
+been checked against one input, and the sets had never been written down. [docs/durability.md](../docs/durability.md) now has the argument.
+
+| Rule for a receipt | Rule for a start | Fault |
+|---|---|---|
+| Certificate | 2f + 1 storage nodes | After a power loss, a network with a third of storage gone never starts |
+| Joint certificate | A majority of the relays | No receipt while the relays are down, and one old relay disk breaks it |
+| Joint certificate, or 2f + 1 storage nodes | 2f + 1 storage nodes, or five sixths of the relays | Tolerates a third of both roles with old disks, but never restarts with a third of both down |
+| Witness quorum (chosen) | Witness quorum | Fails if all shared servers, a third of each role, have old disks |
+
+The last two rows are a real trade-off. With a third of each role down at the receipt, another third down at the start and the rest
+restored, the start cannot be told from a healthy one. The price of the choice is that 6 of 9 storage nodes with 5 of 9 relays give
+verdicts but no receipts.
+
+A certificate has exactly a quorum of signers, so it never is a witness quorum by itself. The producer asks 8 non-signers first and all other
+servers after 250 ms, so relays get no extra message while storage is healthy. This delays the receipt, not the verdict.
+
+Writing the argument exposed a second gap. Catch-up took tips from a quorum, but older pages from six random peers. In a test where each of 11
+old heights was on one peer, a node was ready with 27 of 32 headers. It now asks every peer before it takes a height as skipped.
+
+## An unreadable available block
+
+Ledgers commit a certificate up to 1 s after they publish it. At 680bb75, restarted signers voted again and recreated it. The stricter
+start of af5d448 blocked those votes.
+
+| Option | Fault |
+|---|---|
+| Commit certificates at once, in the background | Narrows the window and does not close it |
+| Let a node repeat a recorded vote before catch-up | The surviving two thirds may include only half of the signers |
+| Let a node vote for any stored block before catch-up | Two certificates for a height |
+| Let readers accept an uncertified header | A read by height could return a block that lost its height |
+| Log the certificate on f + 1 disks before publishing it (chosen) | A round trip and an fsync |
+
+The log is a file of its own, because gossip and anti-entropy would pass a ledger record to relays before it is durable.
+
+On 9 storage nodes and 9 relays, every server was killed as soon as a light node said "available", and 6 random storage nodes were restarted.
+Commit af5d448 served the block in 0 of 3 tries within 8 s. Now it is served in 7 of 7, after 0.2 to 0.4 s.
+
+The cost of both changes, from alternating runs of `dasnet devnet --storage 60 --relays 9 --light 50 --block-size 1MiB --interval 1s --blocks 6` on 8 cores:
+
+| | Before | After |
+|---|---|---|
+| Median verdict on loopback | 279, 272, 275 ms | 279, 300, 314 ms |
+| Storage core-seconds per block | 1.78, 1.81, 1.83 | 1.82, 2.00, 2.02 |
+| Median verdict with a 100 ms round trip between servers, one run | 454 ms | 582 ms |
+
+## Testing an fsync
+
+Linux's `/dev/null` accepts writes and fails `fsync`. A symbolic link to it in place of a shard file, the signing record or the certificate log
+therefore stops a correct node and not one that omits the call, without a hook in the code. It does not cover the fsync of a directory.
