@@ -158,6 +158,7 @@ func (r *colludingRelay) attackBlock(ctx context.Context, planned attack.Attack,
 	}
 	switch planned.Block.Behavior {
 	case attack.ForgedFraudProof:
+		defer encoding.Square.Release()
 		proofs, err := planned.ForgeFraudProofs(encoding)
 		r.entry.sendFraudProofs(attacked, proofs)
 		return err

@@ -3,6 +3,7 @@ package attack
 import (
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -55,16 +56,19 @@ func (a Attack) Encode(variant byte) (Encoding, error) {
 }
 
 func (a Attack) extendWithDefect(data []byte) (*square.Square, error) {
-	if a.Defect == defectPadding {
+	switch a.Defect {
+	case defectPadding:
 		return extendWithPadding(data)
+	case defectRowRoot, defectColumnRoot, defectSubtree:
+		return square.Extend(data)
 	}
 	geometry, cells, err := square.ExtendCells(data)
 	if err != nil {
 		return nil, err
 	}
+	defer bufferpool.Recycle(cells)
 	random, rowSize := a.newRandom(), geometry.Width()*geometry.CellSize
 	switch a.Defect {
-	case defectRowRoot, defectColumnRoot, defectSubtree:
 	case defectRow:
 		// A constant is a codeword, so the row stays valid and every column breaks.
 		row := cells[random.IntN(geometry.Width())*rowSize:][:rowSize]

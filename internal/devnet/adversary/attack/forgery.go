@@ -33,6 +33,7 @@ func (a Attack) ForgeFraudProofs(valid Encoding) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer defective.Square.Release()
 	genuine, err := defective.proveFraud()
 	return append(proofs, genuine), err
 }
