@@ -78,12 +78,6 @@ func (o *outbox) enqueue(message queuedMessage) {
 	o.countSize(message, len(message.data))
 }
 
-func (o *outbox) getSize() int {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.size
-}
-
 func (o *outbox) countSize(message queuedMessage, delta int) {
 	o.size += delta
 	if !message.isShared {
