@@ -172,11 +172,29 @@ func TestMiddleErasesOnlyTheCellsOfBlocksWithoutACall(t *testing.T) {
 	})
 }
 
-func TestBlocksThatShareUploadsAreRecovered(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+// scatterDropper is the mesh of a relay that discards the cells that exits scatter to it.
+type scatterDropper struct{ transport.Mesh }
+
+func (d scatterDropper) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
+	if kind == recovery.KindScatter {
+		handler = func(roster.NodeID, []byte) error { return nil }
+	}
+	d.Mesh.Handle(kind, maxSize, handler)
+}
+
+func TestBlocksThatShareUploadsAreRecoveredThoughARelayDropsItsPortion(t *testing.T) {
+	relaytest.RunCustomTest(t, func(c *relaytest.Cluster) {
+		c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
+			if runtime.Self.Index == 5 {
+				runtime.Mesh = scatterDropper{runtime.Mesh}
+			}
+			return relay.New(runtime)
+		}
+	}, func(t *testing.T, c *relaytest.Cluster) {
 		blocks, client := []storagetest.Block{c.NewBlock(2, 0), c.NewBlock(1, 0)}, connectUploader(t, c)
 		client.openCalls(blocks...)
-		client.uploadRows(blocks[0].Square.Geometry().K, blocks...)
+		// A column needs 16 cells. Without a sixth of its 21, one of the columns usually has fewer.
+		client.uploadRows(21, blocks...)
 		for _, block := range blocks {
 			c.WaitForCustody(block, c.Storage...)
 		}

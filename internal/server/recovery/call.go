@@ -173,8 +173,8 @@ func (p *Pool) runCall(ctx context.Context, entry *call) {
 		if isRemoved {
 			return
 		}
-		if len(scattered) > 0 {
-			p.scatterCells(entry.block.HeaderHash, scattered)
+		for _, batch := range scattered {
+			p.scatterCells(entry.block.HeaderHash, batch)
 		}
 		if shouldAnnounce {
 			p.onCall(entry.header)
@@ -206,7 +206,7 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 // advanceCall releases pending cells, closes the call once its block or fraud
 // proof has arrived, and removes it when it has expired. A closed call expires
 // even while requests continue, so that the next request checks again.
-func (p *Pool) advanceCall(entry *call) (scattered [][]byte, shouldAnnounce, isRemoved bool) {
+func (p *Pool) advanceCall(entry *call) (scattered []scatterBatch, shouldAnnounce, isRemoved bool) {
 	hash, relayCount := entry.block.HeaderHash, len(p.listConnectedRelays())
 	p.lock.Lock()
 	isOpen := entry.status == CallOpen

@@ -26,7 +26,7 @@ const (
 	releaseTickCount = int(releaseInterval / tickInterval)
 	// stragglerTickCount is how long a mixer that has the cells of two thirds of the exits waits for another exit.
 	stragglerTickCount = int(time.Second / tickInterval)
-	// After rescatterTickCount, an exit scatters its first cells once more, because faulty relays may have dropped some.
+	// After rescatterTickCount, an exit scatters its first cells to other relays, because faulty relays may have dropped some.
 	rescatterTickCount = 2 * releaseTickCount
 )
 
@@ -170,7 +170,7 @@ func (p *cellPool) isGathering() bool {
 
 // advance runs once per tickInterval while relayCount relays are connected.
 // It releases the cells that are due, and returns those that the caller must scatter.
-func (p *cellPool) advance(relayCount int) (scattered [][]byte) {
+func (p *cellPool) advance(relayCount int) (scattered []scatterBatch) {
 	p.batches = append(p.batches, joinCells(p.mixer.takeDue(relayCount))...)
 	due := p.hold.takeDue()
 	if !p.mustScatter {
@@ -180,9 +180,12 @@ func (p *cellPool) advance(relayCount int) (scattered [][]byte) {
 	if p.scatterTickCount == 0 && p.firstScattered == nil {
 		p.firstScattered = due
 	} else if p.scatterTickCount++; p.scatterTickCount == rescatterTickCount {
-		due, p.firstScattered = slices.SortedFunc(slices.Values(append(due, p.firstScattered...)), bytes.Compare), nil
+		scattered, p.firstScattered = append(scattered, scatterBatch{cells: p.firstScattered, attempt: 1}), nil
 	}
-	return due
+	if len(due) > 0 {
+		scattered = append(scattered, scatterBatch{cells: due})
+	}
+	return scattered
 }
 
 // readBatch returns the released batch at cursor, if any, and the next cursor.

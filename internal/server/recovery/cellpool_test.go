@@ -105,8 +105,8 @@ func TestExitScattersCellsOfSharedUploadsAfterItsHoldAndOnceMore(t *testing.T) {
 	}
 	cellCounts := map[int]int{}
 	for tick := range 100 {
-		if cells := pool.advance(6); len(cells) > 0 {
-			cellCounts[tick] = len(cells)
+		for _, batch := range pool.advance(6) {
+			cellCounts[tick] = len(batch.cells)
 		}
 	}
 	if expected := map[int]int{longWindowTickCount: 20, longWindowTickCount + rescatterTickCount: 20}; !maps.Equal(cellCounts, expected) || len(pool.batches) > 0 {

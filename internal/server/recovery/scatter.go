@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,14 +11,27 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// scatterCells gives each cell to a random connected relay, which may be this one, and tells all of them that
-// this exit has finished gathering. The cells of one upload have one exit, so storage nodes would link them across
-// blocks if that exit released them. The generator of package rand is ChaCha8 with a seed from the system.
-func (p *Pool) scatterCells(hash header.Hash, cells [][]byte) {
-	relays := p.listConnectedRelays()
+// scatterBatch is the cells that an exit scatters at one tick, in row-major order.
+type scatterBatch struct {
+	cells [][]byte
+	// attempt is 0 unless the cells have been scattered before.
+	attempt uint64
+}
+
+// scatterCells gives each cell to the relay that releases it, which may be this one, and tells all relays that
+// this exit has finished gathering. The cells of one upload have one exit, so storage nodes would link them
+// across blocks if that exit released them. All exits choose the same relay for a cell, which discards
+// duplicates, so storage nodes do not see either whether its owner uploaded twice.
+func (p *Pool) scatterCells(hash header.Hash, scattered scatterBatch) {
+	relays, relayCount := p.listConnectedRelays(), len(p.runtime.Network.Relays)
 	portions := make([][][]byte, len(relays))
-	for _, cell := range cells {
-		index := rand.IntN(len(relays))
+	for _, cell := range scattered.cells {
+		// A cell starts with its coordinates.
+		seed := uint64(binary.BigEndian.Uint32(cell))<<8 | scattered.attempt
+		random, index := rand.New(rand.NewPCG(binary.BigEndian.Uint64(hash[:]), seed)), -1
+		for index < 0 {
+			index = slices.Index(relays, roster.NodeID{Role: roster.RoleRelay, Index: random.IntN(relayCount)})
+		}
 		portions[index] = append(portions[index], cell)
 	}
 	for index, relay := range relays {

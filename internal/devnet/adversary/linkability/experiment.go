@@ -22,6 +22,8 @@ const (
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
+	// crossBlockPairCount applies to pairs of two blocks, of which one in 14 is admitted.
+	crossBlockPairCount = 4_000_000
 	// maxMeasuredTrialCount bounds the time spent on an asker figure that the check does not enforce.
 	maxMeasuredTrialCount = 8_000_000
 	// minHolderCount is the fewest holders of a block for which the figures on uploaded cells are bounded.
@@ -104,7 +106,7 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 		},
 		{
 			name: "one relay, uploaded cells of two blocks", coalitions: singles,
-			pairClaim: uploadClaim, isAboutUploads: true, isAcrossBlocks: true,
+			pairClaim: uploadClaim, pairCount: crossBlockPairCount, isAboutUploads: true, isAcrossBlocks: true,
 		},
 		{
 			name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true),
@@ -213,9 +215,9 @@ func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample,
 // admitsPairs reports whether first is compared with sibling, which has its asker, and with decoy, which has another.
 func (e *experiment) admitsPairs(first, sibling, decoy sample) bool {
 	switch {
-	case e.isAcrossBlocks:
-		return sibling.height != first.height && decoy.height == sibling.height
-	case decoy.shardIndex == first.shardIndex: // Two cells of one shard never have one asker.
+	case e.isAcrossBlocks && (sibling.height == first.height || decoy.height != sibling.height):
+		return false
+	case !e.isAcrossBlocks && decoy.shardIndex == first.shardIndex: // Two cells of one shard never have one asker.
 		return false
 	case e.isAboutUploads: // A node retains cells of one group of shards.
 		return decoy.shardIndex/retentionGroupSize == sibling.shardIndex/retentionGroupSize

@@ -157,7 +157,6 @@ func (r *syntheticRun) addUpload(client scenario.Connection, shardIndex int, pat
 			r.addFrame(path.Exit, ExitScatteredCells, released.Time, relayIndex, cell)
 		}
 		r.addObservation(relayIndex, released, cell)
-		shardIndex = (shardIndex + retentionGroupSize*int(client.Light)) % square.ShardCount // Each block has its own group.
 	}
 }
 

@@ -90,5 +90,8 @@ func (e *experiment) listUploadPopulation(previous, uploaded []sample) []sample 
 	if !e.isAcrossBlocks {
 		return uploaded
 	}
+	if len(previous) == 0 {
+		return nil
+	}
 	return slices.SortedStableFunc(slices.Values(slices.Concat(previous, uploaded)), func(a, b sample) int { return cmp.Compare(a.owner, b.owner) })
 }
