@@ -19,6 +19,7 @@ var allowedTrees = strings.Fields(`
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/gofrs/flock github.com/klauspost/cpuid
 	github.com/klauspost/reedsolomon github.com/pelletier/go-toml
 	github.com/gobwas/httphead github.com/gobwas/ws golang.org/x/net/internal/socks golang.org/x/net/proxy
+	golang.org/x/net/http/httpproxy golang.org/x/net/idna
 	golang.org/x/crypto golang.org/x/sys golang.org/x/text golang.org/x/time lukechampine.com/blake3
 `)
 

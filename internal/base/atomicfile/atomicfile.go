@@ -12,8 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 )
 
 // temporaryNamePattern matches the names that writeTemporaryFile creates.
@@ -62,11 +61,14 @@ func SyncDirectory(directory string) error {
 // SyncFile makes the content of file and the entries of directories durable. The
 // fsyncs run concurrently, so a journaling file system commits them together.
 func SyncFile(file *os.File, directories ...string) error {
-	var group errgroup.Group
-	for _, directory := range directories {
-		group.Go(func() error { return SyncDirectory(directory) })
+	var group sync.WaitGroup
+	errs := make([]error, 1+len(directories))
+	for index, directory := range directories {
+		group.Go(func() { errs[1+index] = SyncDirectory(directory) })
 	}
-	return errors.Join(file.Sync(), group.Wait())
+	errs[0] = file.Sync()
+	group.Wait()
+	return errors.Join(errs...)
 }
 
 // RemoveTemporaryFiles deletes the temporary files of interrupted writes in directory, but not in
