@@ -26,6 +26,7 @@ type archive struct {
 	replica        *dispersal.Replica
 	shards         *shardstore.Store
 	assignedShards []int
+	fetchQuota     fetchQuota
 
 	recent, old, shardFetches, blockFetches *jobQueue
 }
@@ -36,7 +37,9 @@ func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Sto
 		peers: links, replica: replica, shards: shards,
 		assignedShards: custody.GetRelayShards(links.relayCount(), links.runtime.Self.Index),
 		recent:         newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
+		fetchQuota: newFetchQuota(links.relayCount(), networkFetchRate/links.relayCount(), exitFetchBurst),
 	}
+	a.shardFetches.admitJob = a.admitFetch
 	links.registerGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", func() int {
 		return a.old.countBlocks() + a.shardFetches.countBlocks() + a.blockFetches.countBlocks()
 	})
@@ -170,11 +173,9 @@ func (b *blockJobs) countSamples() (count int) {
 	return count
 }
 
-func getShardMask(jobs ...replyJob) (mask uint32) {
-	for _, job := range jobs {
-		for _, circuit := range job.circuits {
-			mask |= circuit.Class.ShardMask()
-		}
+func getShardMask(job replyJob) (mask uint32) {
+	for _, circuit := range job.circuits {
+		mask |= circuit.Class.ShardMask()
 	}
 	return mask
 }

@@ -24,7 +24,7 @@ func (a *archive) serveFromFetchedShards(ctx context.Context, queue *jobQueue, b
 	defer cancel()
 	loaders := slices.Repeat([]rowLoader{a.newCacheLoader(block.header)}, square.ShardCount)
 	for loadedMask := a.getCachedShards(block.header); ; {
-		missingMask := getShardMask(queue.listJobs(block)...) &^ loadedMask
+		missingMask := queue.readShardMask(block) &^ loadedMask
 		if missingMask == 0 {
 			break
 		}

@@ -15,8 +15,10 @@ import (
 type blockJobs struct {
 	header header.Header
 	jobs   []replyJob
-	// addedAt is the time of the last job.
-	addedAt time.Time
+	// Bit i of shardMask is set if a job needs shard i.
+	shardMask uint32
+	// addedAt is the time of the last job. No worker takes the block before readyAt.
+	addedAt, readyAt time.Time
 }
 
 // jobQueue hands out blocks from the newest down, each to one worker at a time.
@@ -24,6 +26,8 @@ type blockJobs struct {
 type jobQueue struct {
 	replyQuota int
 	pending    signal
+	// admitJob is called with mutex held, before job joins block. It returns how long the job must wait.
+	admitJob func(block *blockJobs, job replyJob) (delay time.Duration, isAdmitted bool)
 
 	mutex       sync.Mutex
 	blocks      map[header.Hash]*blockJobs
@@ -35,10 +39,12 @@ func newJobQueue(relayCount, maxReplyCount int) *jobQueue {
 	return &jobQueue{
 		replyQuota: maxReplyCount / relayCount, pending: newSignal(),
 		blocks: map[header.Hash]*blockJobs{}, replyCounts: make([]int, relayCount),
+		admitJob: func(*blockJobs, replyJob) (time.Duration, bool) { return 0, true },
 	}
 }
 
-// addJob returns false if the job's middle is over its quota.
+// addJob returns false if the job's middle is over its quota, or admitJob refuses the job.
+// A block waits for the shortest delay of its jobs, so that no middle delays another's.
 func (q *jobQueue) addJob(sampled header.Header, job replyJob) bool {
 	hash := sampled.Hash()
 	q.mutex.Lock()
@@ -46,39 +52,59 @@ func (q *jobQueue) addJob(sampled header.Header, job replyJob) bool {
 	if q.replyCounts[job.middleIndex] >= q.replyQuota {
 		return false
 	}
-	q.replyCounts[job.middleIndex] += len(job.circuits)
-	block := q.blocks[hash]
-	if block == nil {
+	block, isQueued := q.blocks[hash]
+	if !isQueued {
 		block = &blockJobs{header: sampled}
+	}
+	delay, isAdmitted := q.admitJob(block, job)
+	if !isAdmitted {
+		return false
+	}
+	q.replyCounts[job.middleIndex] += len(job.circuits)
+	block.jobs = append(block.jobs, job)
+	block.shardMask |= getShardMask(job)
+	block.addedAt = time.Now()
+	if !isQueued {
 		q.blocks[hash] = block
 		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].header.Height >= sampled.Height })
 		q.waiting = slices.Insert(q.waiting, index, block)
-		q.pending.notify()
 	}
-	block.jobs = append(block.jobs, job)
-	block.addedAt = time.Now()
+	if readyAt := block.addedAt.Add(delay); !isQueued || readyAt.Before(block.readyAt) {
+		block.readyAt = readyAt
+		q.notifyAfter(delay)
+	}
 	return true
+}
+
+func (q *jobQueue) notifyAfter(delay time.Duration) {
+	if delay == 0 {
+		q.pending.notify()
+	} else {
+		time.AfterFunc(delay, q.pending.notify)
+	}
 }
 
 func (q *jobQueue) takeBlock() *blockJobs {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 {
-		return nil
+	now := time.Now()
+	for index, block := range slices.Backward(q.waiting) {
+		if block.readyAt.After(now) {
+			continue
+		}
+		if q.waiting = slices.Delete(q.waiting, index, index+1); index > 0 {
+			q.pending.notify()
+		}
+		return block
 	}
-	block := q.waiting[len(q.waiting)-1]
-	q.waiting = slices.Delete(q.waiting, len(q.waiting)-1, len(q.waiting))
-	if len(q.waiting) > 0 {
-		q.pending.notify()
-	}
-	return block
+	return nil
 }
 
-// listJobs returns the jobs of a taken block that were added so far.
-func (q *jobQueue) listJobs(block *blockJobs) []replyJob {
+// readShardMask returns the shards that the jobs of a taken block need so far.
+func (q *jobQueue) readShardMask(block *blockJobs) uint32 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.Clone(block.jobs)
+	return block.shardMask
 }
 
 // removeBlock makes a taken block's jobs final. Later jobs for its header are queued anew.
