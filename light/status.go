@@ -20,6 +20,7 @@ type NodeStatus struct {
 	// Head is the highest certified height that the node knows.
 	Head uint64 `json:"head"`
 	// FirstHeight is the height from which the node follows every block, or 0 before it has followed any.
+	// It moves past a height that ends the run of available blocks, once all connected relays report that it has no certificate.
 	FirstHeight uint64 `json:"first_height"`
 	// AvailableThrough is the end of the run of available blocks that starts at FirstHeight.
 	// It says nothing about lower heights, and is below FirstHeight if there is no such run.
@@ -39,6 +40,7 @@ type NodeStatus struct {
 	DownloadBytes uint64 `json:"download_bytes"`
 	UploadBytes   uint64 `json:"upload_bytes"`
 	// Error says why the node cannot use its store or reach a relay. It is empty once the cause has ended.
+	// It starts with "update required" if most relays have a newer protocol version.
 	Error string `json:"error"`
 }
 
@@ -81,9 +83,22 @@ func isMismatch(err error) bool {
 	return found
 }
 
-// recordLinkFailure prefers a mismatch to other causes, because only the user can resolve it. It requires stateMutex.
+// recordLinkFailure prefers a required update, and then a mismatch, to other causes, because only the user
+// can resolve them. It requires stateMutex.
 func (n *Node) recordLinkFailure(now time.Time, err error) {
 	failures := &n.failures
+	isOutdated := errors.Is(err, lightlink.ErrUpdateRequired)
+	if isOutdated {
+		n.sampler.HandleUpdateRequired()
+	}
+	if errors.Is(failures.linkError, lightlink.ErrUpdateRequired) {
+		return
+	}
+	if isOutdated {
+		failures.linkError = err
+		n.config.Logger.Error("update required: most relays refuse this version of the light node", "error", err)
+		return
+	}
 	if isMismatch(err) || !isMismatch(failures.linkError) {
 		failures.linkError = err
 	}

@@ -32,6 +32,7 @@ func TestBlocksOfAnOutageShareTheirRetryCircuits(t *testing.T) {
 
 func TestSkippedHeightIsQueriedAgainAtTheNextEntry(t *testing.T) {
 	s := newSimulation(t, 6)
+	s.skippedHeights = []uint64{1}
 	s.publishBlock(s.newBlock(2))
 	if s.advanceClock(2 * time.Minute); s.GetProgress().Backlog != 0 {
 		t.Fatalf("progress = %+v, expected height 1 to count as skipped", s.GetProgress())

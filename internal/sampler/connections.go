@@ -10,6 +10,9 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
+// A node that most relays refuse as outdated dials after minOutdatedDelay, which doubles up to maxOutdatedDelay.
+const minOutdatedDelay, maxOutdatedDelay = time.Minute, time.Hour
+
 // GetConnectionCount returns the number of relays to which a light node stays connected. At least one
 // of them is honest: certainly in a small roster, and with overwhelming probability in a large one.
 func GetConnectionCount(relayCount int) int {
@@ -29,6 +32,7 @@ type connectionTable struct {
 	// isBootstrapping is set from the time at which at most a third of the connections are open until all are.
 	isBootstrapping  bool
 	dialFailureCount int // Since the last greeting.
+	outdatedCount    int // The calls to HandleUpdateRequired since the last greeting.
 	dialAt           time.Time
 	rebalanceAt      time.Time
 	// replaceAt is when a standby is replaced because the node has no entry, or one that does not answer.
@@ -80,10 +84,11 @@ func (s *Sampler) maintainConnections() {
 	for _, c := range slices.Backward(s.connections) {
 		if !c.closeAt.IsZero() && s.hasPassed(c.closeAt) {
 			s.closeConnection(c)
+			s.dialAt = selectEarlierTime(s.dialAt, s.now.Add(s.drawDuration(repairDelay))) // The timeouts have postponed it already.
 		}
 	}
-	if s.hasEntry() && s.entry.askedAt.IsZero() {
-		s.replaceAt, s.replacementCount = s.now.Add(repairDelay*3/4), 0
+	if s.hasEntry() && s.entry.askedAt.IsZero() { // A stall of all relays for up to repairDelay causes no dial.
+		s.replaceAt, s.replacementCount = s.now.Add(repairDelay+s.drawDuration(retryInterval)), 0
 	}
 	if s.hasPassed(s.replaceAt) {
 		s.replaceAt = s.addJitter(computeBackoff(repairDelay, rebalanceInterval, s.replacementCount))
@@ -177,7 +182,7 @@ func (s *Sampler) handleGreeting(c *connection) {
 	if s.hasEntry() && c.head > s.head {
 		s.pollConnection(c)
 	}
-	s.dialFailureCount = 0
+	s.dialFailureCount, s.outdatedCount = 0, 0
 	if s.isBootstrapping && openCount == s.targetCount {
 		s.isBootstrapping = false
 		s.addSpareKeys(maxSpareKeyCount)
@@ -225,6 +230,13 @@ func (s *Sampler) closeConnection(c *connection) {
 	} else if s.hasPassed(s.dialAt) {
 		s.dialAt = s.now.Add(repairDelay + s.drawDuration(repairDelay))
 	}
+}
+
+// HandleUpdateRequired follows HandleDisconnect if most relays have refused the node's link version.
+// The node still dials, because refusals are not authenticated and relays may be downgraded.
+func (s *Sampler) HandleUpdateRequired() {
+	s.dialAt = s.addJitter(computeBackoff(minOutdatedDelay, maxOutdatedDelay, s.outdatedCount))
+	s.outdatedCount++
 }
 
 // closeAllConnections makes the node connect like a new one: at once, to its preferred relays, with a full budget.

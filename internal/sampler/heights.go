@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,17 +23,15 @@ type heightTable struct {
 	head, firstHeight, availableThrough uint64
 	headAdvancedAt                      time.Time // From the wall clock.
 
-	// backlog holds, in ascending order, the heights that wait to be opened.
+	// backlog holds the heights that wait to be opened. The last one is next.
 	backlog     []uint64
 	openHeights map[uint64]*query
+	// unusedHeights holds the heights that all connections have reported unused. They may still be certified.
+	unusedHeights map[uint64]bool
 	// shouldSkipBacklog is set until the node has an entry, and thus knows the current head.
 	shouldSkipBacklog bool
-}
-
-// query is the schedule on which the node asks for a header that it lacks.
-type query struct {
-	queryAt    time.Time
-	queryCount int
+	// followedSince is the time of the first step after the start or SkipBacklog, or zero before it.
+	followedSince time.Time
 }
 
 // isFollowed reports whether the node samples height without being asked to.
@@ -42,7 +41,7 @@ func (s *Sampler) isFollowed(height uint64) bool {
 
 // SkipBacklog gives up on the heights that the node has missed. They stay unknown. Call Advance afterwards.
 func (s *Sampler) SkipBacklog() {
-	s.shouldSkipBacklog = true
+	s.shouldSkipBacklog, s.followedSince = true, time.Time{}
 	s.backlog = nil
 	clear(s.openHeights)
 	for _, b := range slices.Backward(s.pending) {
@@ -56,7 +55,7 @@ func (s *Sampler) SkipBacklog() {
 	}
 }
 
-// restartQueries asks the entry again about every height that has no verdict. A new node starts at the head.
+// restartQueries asks the entry again about every height that has no verdict.
 func (s *Sampler) restartQueries() {
 	for _, d := range s.demands {
 		d.query = query{}
@@ -65,13 +64,21 @@ func (s *Sampler) restartQueries() {
 		return
 	}
 	if s.shouldSkipBacklog || (s.firstHeight == 0 && s.estimateHead() == s.head) {
-		s.raiseFirstHeight(max(s.head, 1))
+		s.raiseFirstHeight(s.findStartHeight())
 	}
 	s.shouldSkipBacklog = false
 	s.backlog = nil
 	maps.DeleteFunc(s.openHeights, func(height uint64, _ *query) bool { return !s.hasBlockAwaitingSamples(height) })
 	s.queueHeights(s.availableThrough+1, s.head)
 	s.openBacklog(s.now)
+}
+
+// findStartHeight returns the lowest height that may have been certified while the node waited for an entry. It counts
+// one block of a burst per answerTimeout, so that a node that connects promptly downloads only the head.
+func (s *Sampler) findStartHeight() uint64 {
+	delay := s.now.Sub(cmp.Or(s.followedSince, s.now))
+	missedCount := uint64(delay/s.Network.MinBlockInterval) + min(uint64(delay/answerTimeout), uint64(s.Network.BurstBlockCount))
+	return max(s.head, missedCount+1) - missedCount
 }
 
 // advanceHead queues the heights that a certified block skips.
@@ -114,7 +121,7 @@ func (s *Sampler) queueHeights(first, last uint64) {
 		s.raiseFirstHeight(last + 1 - maxBacklog)
 	}
 	for height := max(first, s.firstHeight); height <= last; height++ {
-		if s.openHeights[height] == nil && s.GetVerdict(height).Status != StatusAvailable {
+		if s.openHeights[height] == nil && s.getHeightStatus(height) != StatusAvailable {
 			s.backlog = append(s.backlog, height)
 		}
 	}
@@ -126,15 +133,15 @@ func (s *Sampler) raiseFirstHeight(firstHeight uint64) {
 		return
 	}
 	s.firstHeight = firstHeight
-	index, _ := slices.BinarySearch(s.backlog, firstHeight)
-	s.backlog = s.backlog[index:]
+	s.backlog = slices.DeleteFunc(s.backlog, func(height uint64) bool { return height < firstHeight })
+	maps.DeleteFunc(s.unusedHeights, func(height uint64, _ bool) bool { return height < firstHeight })
 	maps.DeleteFunc(s.openHeights, func(height uint64, _ *query) bool { return height < firstHeight })
 	s.updateAvailableThrough()
 	s.storeProgress()
 }
 
 func (s *Sampler) closeHeight(height uint64) {
-	status := s.GetVerdict(height).Status
+	status := s.getHeightStatus(height)
 	if status != StatusUnknown {
 		delete(s.openHeights, height)
 	}
@@ -142,13 +149,13 @@ func (s *Sampler) closeHeight(height uint64) {
 		s.availableThrough = 0
 	}
 	s.updateAvailableThrough()
-	if len(s.openHeights) == 0 && len(s.backlog) == 0 {
+	if len(s.backlog) == 0 && s.countActiveHeights() == 0 {
 		s.recordFallbackContacts()
 	}
 }
 
 func (s *Sampler) updateAvailableThrough() {
-	for height := max(s.availableThrough+1, s.firstHeight); s.GetVerdict(height).Status == StatusAvailable; height++ {
+	for height := max(s.availableThrough+1, s.firstHeight); s.getHeightStatus(height) == StatusAvailable; height++ {
 		s.availableThrough = height
 	}
 }
@@ -166,7 +173,7 @@ func (s *Sampler) countActiveHeights() (count int) {
 }
 
 func (s *Sampler) openHeight(height uint64, queryAt time.Time) {
-	if s.isFollowed(height) && s.openHeights[height] == nil && s.GetVerdict(height).Status != StatusAvailable {
+	if s.isFollowed(height) && s.openHeights[height] == nil && s.getHeightStatus(height) != StatusAvailable {
 		s.openHeights[height] = &query{queryAt: queryAt}
 	}
 }
@@ -182,58 +189,8 @@ func (s *Sampler) openBacklog(queryAt time.Time) {
 	}
 }
 
-// advanceQuery returns the connection to ask now: twice the entry, which may hide a header, and then each in turn.
-func (s *Sampler) advanceQuery(q *query) *connection {
-	q.queryAt = s.now.Add(computeBackoff(retryInterval, repairDelay, q.queryCount))
-	q.queryCount++
-	if c := s.connections[q.queryCount%len(s.connections)]; q.queryCount > 2 && c.isOpen() {
-		return c
-	}
-	return s.entry.connection
-}
-
-// queryOpenHeights asks for the certified headers that the node lacks. A rejected height gets one query, because
-// another header may have been certified there. Any other is given up once every connection has been asked.
-func (s *Sampler) queryOpenHeights() {
-	if len(s.backlog) > lookahead {
-		s.openBacklog(s.now)
-	} else {
-		s.openBacklog(s.now.Add(retryInterval)) // The entry is about to announce blocks that were certified out of order.
-	}
-	if len(s.openHeights) == 0 {
-		return
-	}
-	due := map[*connection][]uint64{}
-	for height, open := range s.openHeights {
-		switch {
-		case !s.hasPassed(open.queryAt) || s.hasBlockAwaitingSamples(height):
-		case open.queryCount >= 2+s.targetCount || (open.queryCount > 0 && s.GetVerdict(height).Status == StatusRejected):
-			delete(s.openHeights, height)
-		default:
-			c := s.advanceQuery(open)
-			due[c] = append(due[c], height)
-		}
-	}
-	for _, c := range s.connections {
-		s.queryHeights(c, due[c])
-	}
-}
-
 func (s *Sampler) hasBlockAwaitingSamples(height uint64) bool {
 	return slices.ContainsFunc(s.blocksByHeight[height], (*block).isAwaitingSamples)
-}
-
-// queryHeights sends one query for each run of consecutive heights, newest first.
-func (s *Sampler) queryHeights(c *connection, heights []uint64) {
-	slices.Sort(heights)
-	for end := len(heights); end > 0; {
-		start := end - 1
-		for start > 0 && heights[start-1]+1 == heights[start] && end-start < onion.SpanLength {
-			start--
-		}
-		s.sendMessage(c, &lightproto.GetHeaders{Heights: onion.HeightRange{First: heights[start], Last: heights[end-1]}})
-		end = start
-	}
 }
 
 // isOldHeight reports whether relays no longer serve height from memory.

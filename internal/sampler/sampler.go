@@ -4,9 +4,11 @@
 package sampler
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -90,7 +92,7 @@ func New(config Config) (*Sampler, error) {
 	s := &Sampler{
 		Config:      config,
 		blockTable:  blockTable{blocks: map[header.Hash]*block{}, blocksByHeight: map[uint64][]*block{}},
-		heightTable: heightTable{openHeights: map[uint64]*query{}},
+		heightTable: heightTable{openHeights: map[uint64]*query{}, unusedHeights: map[uint64]bool{}},
 		connectionTable: connectionTable{
 			relayRanks:  config.Secret.derivePermutation("entries", nil, relayCount),
 			targetCount: GetConnectionCount(relayCount),
@@ -168,6 +170,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 }
 
 func (s *Sampler) maintainSampling() {
+	s.followedSince = cmp.Or(s.followedSince, s.now)
 	s.maintainConnections()
 	s.requestFraudProofs()
 	s.maintainEntry()
@@ -182,8 +185,9 @@ func (s *Sampler) maintainSampling() {
 // computeTickDelay returns the time until the next deadline.
 func (s *Sampler) computeTickDelay() time.Duration {
 	delay := suspensionGap / 3
-	isWaiting := s.hasEntry() && (len(s.circuits) < onion.ClassCount || !s.entry.askedAt.IsZero() || s.entry.isExhausted)
-	if isWaiting || len(s.pending)+len(s.openHeights)+len(s.demands) > 0 {
+	isWaiting := s.hasEntry() && (len(s.circuits) < onion.ClassCount || s.entry.isExhausted) ||
+		slices.ContainsFunc(s.connections, func(c *connection) bool { return !c.askedAt.IsZero() })
+	if isWaiting || len(s.pending)+len(s.backlog)+len(s.openHeights)+len(s.demands) > 0 {
 		delay = retryInterval // For retries, queries, watches and reports, and for the budget to refill.
 	}
 	deadlines := [...]time.Time{
@@ -212,6 +216,9 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
 		return s.handleAnnouncement(c, typed)
+	case *lightproto.UnusedHeights:
+		s.handleUnusedHeights(c, typed.Heights)
+		return nil
 	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
 		return s.handleFraudMessage(c, message)
 	}

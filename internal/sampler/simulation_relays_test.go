@@ -74,6 +74,7 @@ func (s *simulation) deliverMessage(relayIndex int, message lightproto.Message) 
 		message = alter(message)
 	}
 	if message != nil {
+		s.radio.recordTraffic(s.clock)
 		s.HandleData(s.clock, relayIndex, lightproto.Append(nil, message))
 	}
 }
@@ -233,6 +234,7 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		relay.circuits = slices.DeleteFunc(relay.circuits, func(c testCircuit) bool { return c.id == typed.CircuitID })
 	case *lightproto.GetHeaders:
 		s.announceHeights(relayIndex, typed.Heights.First, typed.Heights.Last)
+		s.reportUnusedHeights(relayIndex, typed.Heights)
 	case *lightproto.GetRecord:
 		s.answerGetRecord(relayIndex, typed.HeaderHash)
 	case *lightproto.GetFraudParts:

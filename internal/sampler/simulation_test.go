@@ -58,12 +58,14 @@ type simulation struct {
 	timers                        []testTimer             // In ascending order of time.
 	circuitState                  lightproto.CircuitState // The answer to a valid request.
 	published                     []*testBlock
+	skippedHeights                []uint64 // Relays report these as unused.
 	frauds                        []*lightproto.Fraud
 
 	verdicts             []Verdict
 	opened               []testCircuit
 	uplink               []lightproto.Message
 	dialCount, pollCount int
+	radio                radio
 	trace                hash.Hash // Of every Output.
 }
 
@@ -227,6 +229,9 @@ func (s *simulation) performActions(output Output) {
 	s.requireNoError(json.NewEncoder(s.trace).Encode(output))
 	s.tickAt = s.clock.Add(output.TickDelay)
 	s.verdicts = append(s.verdicts, output.Verdicts...)
+	if len(output.Disconnects)+len(output.Dials)+len(output.Messages) > 0 {
+		s.radio.recordTraffic(s.clock)
+	}
 	for _, write := range output.Writes {
 		s.store[write.Key] = write.Value
 		if write.Value == nil {

@@ -64,26 +64,6 @@ type Verdict struct {
 	Evidence Evidence `json:"evidence,omitempty"`
 }
 
-// Progress describes how far a light node has got.
-type Progress struct {
-	// Head is the highest certified height that the node knows.
-	Head uint64 `json:"head"`
-	// FirstHeight is the lowest height that the node still answers for, or 0 before its first connection.
-	FirstHeight uint64 `json:"first_height"`
-	// AvailableThrough is an available height below which no height from FirstHeight on is unknown or rejected, or 0.
-	AvailableThrough uint64 `json:"available_through"`
-	// Backlog is the number of heights that await a verdict.
-	Backlog int `json:"backlog"`
-	// Connected reports whether the node has an entry relay that answers.
-	Connected bool `json:"connected"`
-	// Connections is the number of relays from which the node would learn of a fraud proof.
-	Connections int `json:"connections"`
-	// Subscribed reports whether middles have confirmed all circuits for the next block.
-	Subscribed bool `json:"subscribed"`
-	// IsUnanswered reports that the node is not connected because a relay ignores its requests.
-	IsUnanswered bool `json:"-"`
-}
-
 // GetVerdict returns the verdict on the first header at height that was found
 // available. Failing that it prefers a certified header, then a rejected one.
 func (s *Sampler) GetVerdict(height uint64) Verdict {
@@ -97,7 +77,7 @@ func (s *Sampler) GetVerdict(height uint64) Verdict {
 		}
 		return verdict
 	}
-	return s.newVerdict(slices.MaxFunc(blocks, func(a, b *block) int { return a.getPrecedence() - b.getPrecedence() }))
+	return s.newVerdict(selectByPrecedence(blocks))
 }
 
 // GetHeaderVerdict returns the verdict on the header with hash. Height is 0 if the header is not known.
@@ -118,13 +98,16 @@ func (s *Sampler) ListVerdicts() (verdicts []Verdict) {
 	return verdicts
 }
 
-// GetProgress returns the current Progress.
-func (s *Sampler) GetProgress() Progress {
-	return Progress{
-		Head: s.head, FirstHeight: s.firstHeight, AvailableThrough: s.availableThrough,
-		Backlog: len(s.backlog) + len(s.openHeights), Connected: s.isConnected(), Subscribed: s.isConnected() && s.isSubscribed(),
-		Connections: countElements(s.connections, s.isResponsive), IsUnanswered: s.isUnanswered(),
+// getHeightStatus is the Status of GetVerdict.
+func (s *Sampler) getHeightStatus(height uint64) Status {
+	if blocks := s.blocksByHeight[height]; len(blocks) > 0 {
+		return selectByPrecedence(blocks).status
 	}
+	return StatusUnknown
+}
+
+func selectByPrecedence(blocks []*block) *block {
+	return slices.MaxFunc(blocks, func(a, b *block) int { return a.getPrecedence() - b.getPrecedence() })
 }
 
 func (b *block) getPrecedence() int {

@@ -128,8 +128,7 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 	case *lightproto.Poll:
 		e.handlePoll(c, *typed)
 	case *lightproto.GetHeaders:
-		e.queueRecords(c, e.ledger.List(typed.Heights.First, typed.Heights.Last, maxListedRecordCount))
-		c.outbox.flush()
+		e.sendHeaders(c, typed.Heights)
 	case *lightproto.GetRecord:
 		e.sendRecord(c, typed.HeaderHash)
 	case *lightproto.GetFraudParts:
@@ -171,6 +170,36 @@ func (e *entry) queueRecords(c *client, records []ledger.Record) {
 			c.outbox.enqueue(encodeMessage(newAnnouncement(record)))
 		}
 	}
+}
+
+func (e *entry) sendHeaders(c *client, heights onion.HeightRange) {
+	// A relay that is catching up may lack any record, and one that fills a gap lacks the oldest ones.
+	isCaughtUp := e.isReady.Load()
+	known := onion.HeightRange{First: max(heights.First, e.oldestHeight.Load()), Last: min(heights.Last, e.getHead())}
+	records := e.ledger.List(heights.First, heights.Last, maxListedRecordCount)
+	e.queueRecords(c, records)
+	if isCaughtUp && len(records) < maxListedRecordCount {
+		for _, unused := range lightproto.SplitIntoRanges(listUnusedHeights(known, records)) {
+			c.outbox.enqueue(encodeMessage(&lightproto.UnusedHeights{Heights: unused}))
+		}
+	}
+	c.outbox.flush()
+}
+
+// listUnusedHeights omits a height with only a storage certificate, because relays have yet to certify its block.
+func listUnusedHeights(heights onion.HeightRange, records []ledger.Record) (unused []uint64) {
+	isUsed := map[uint64]bool{}
+	for _, record := range records {
+		if record.Certificate != nil || record.JointCertificate != nil || record.Rejected {
+			isUsed[record.Header.Height] = true
+		}
+	}
+	for height := heights.First; height <= heights.Last; height++ {
+		if !isUsed[height] {
+			unused = append(unused, height)
+		}
+	}
+	return unused
 }
 
 func (e *entry) sendRecord(c *client, hash header.Hash) {

@@ -55,6 +55,7 @@ var constructors = map[messageType]func() Message{
 	typeHints:         func() Message { return new(Hints) },
 	typeRefusal:       func() Message { return new(Refusal) },
 	typeRecoveryCall:  func() Message { return new(RecoveryCall) },
+	typeUnusedHeights: func() Message { return new(UnusedHeights) },
 	typeOpen:          func() Message { return new(Open) },
 	typeClose:         func() Message { return new(Close) },
 	typeGetHeaders:    func() Message { return new(GetHeaders) },

@@ -34,6 +34,7 @@ func listTestMessages() []Message {
 		&Prepare{MiddleIndex: 3, Preparation: onion.Preparation{4}},
 		&Close{CircuitID: 7},
 		&GetHeaders{Heights: heights},
+		&UnusedHeights{Heights: heights},
 		&Poll{Head: 9, WatchedHeight: 10},
 		&GetRecord{HeaderHash: header.Hash{1}},
 		&Offer{Header: signed},
