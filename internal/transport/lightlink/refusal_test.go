@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -141,9 +142,9 @@ func TestBrowserOfAnyOriginReceivesAnswerAsMessage(t *testing.T) {
 	browser := ws.Dialer{Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
 	conn, input, _, err := browser.Dial(t.Context(), startTCPRelay(t).getUndecryptableURL())
 	requireError(t, err, nil)
-	answer, err := ws.ReadFrame(input)
+	answers, err := wsutil.ReadServerMessage(input, nil)
 	requireError(t, errors.Join(err, conn.Close()), nil)
-	if !bytes.Equal(answer.Payload, []byte{statusInvalidHello}) {
-		t.Errorf("answer is %x, expected status %d", answer.Payload, statusInvalidHello)
+	if !bytes.Equal(answers[0].Payload, []byte{statusInvalidHello}) {
+		t.Errorf("answer is %x, expected status %d", answers[0].Payload, statusInvalidHello)
 	}
 }
