@@ -91,6 +91,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} answers 503, so an OP node cannot derive the chain"
+      - alert: DasnetGatewayArchiveFailing
+        expr: increase(dasnet_gateway_archive_errors_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read or fill its archive"
       - alert: DasnetGatewayInvalidCommitment
         expr: increase(dasnet_gateway_invalid_commitments_total[5m]) > 0
         labels: { severity: critical }

@@ -28,7 +28,15 @@ tests:
         values: 0x8 1+1x32
       - series: dasnet_gateway_request_duration_seconds_count{job="dasnet", instance="gateway", code="200"}
         values: 0+4x16
+      - series: dasnet_gateway_archive_errors_total{job="dasnet", instance="gateway"}
+        values: 0x8 1x8
     alert_rule_test:
+      - { alertname: DasnetGatewayArchiveFailing, eval_time: 2m }
+      - alertname: DasnetGatewayArchiveFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: gateway, severity: warning }
+            exp_annotations: { summary: "gateway cannot read or fill its archive" }
       - { alertname: DasnetGatewayInvalidCommitment, eval_time: 2m }
       - alertname: DasnetGatewayInvalidCommitment
         eval_time: 3m

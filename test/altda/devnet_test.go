@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -29,13 +30,16 @@ type devnet struct {
 	nodes             []node
 }
 
-// startDevnet builds dasnet from the enclosing checkout and runs an idle devnet.
+// startDevnet builds dasnet from the enclosing checkout and runs a devnet, which is idle without --blocks.
 func startDevnet(t *testing.T, flags ...string) *devnet {
 	network := &devnet{binary: filepath.Join(t.TempDir(), "dasnet.exe"), directory: t.TempDir()}
 	if output, err := exec.Command("go", "build", "-C", "../..", "-o", network.binary, "./cmd/dasnet").CombinedOutput(); err != nil {
 		t.Fatalf("build dasnet: %v\n%s", err, output)
 	}
-	arguments := []string{"devnet", "--no-load", "--storage", "6", "--relays", "6", "--light", "1", "--data-dir", network.directory}
+	arguments := []string{"devnet", "--storage", "6", "--relays", "6", "--light", "1", "--data-dir", network.directory}
+	if !slices.Contains(flags, "--blocks") {
+		arguments = append(arguments, "--no-load")
+	}
 	startProcess(t, network.binary, append(arguments, flags...)...)
 	waitUntil(t, "the devnet has written nodes.json", func() bool {
 		content, err := os.ReadFile(filepath.Join(network.directory, "nodes.json"))
