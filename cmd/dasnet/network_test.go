@@ -120,3 +120,15 @@ func TestVersionPrefersReleaseVersion(t *testing.T) {
 	expectOperatorOutput(t, "version", "dasnet v1.2.3 ")
 	expectOperatorOutput(t, "--version", "v1.2.3")
 }
+
+func TestReassembledNetworkKeepsItsLegacyCommitments(t *testing.T) {
+	generateMemberFiles(t)
+	expectOperatorOutput(t, "network create --name demo keys", roster.NoLegacyCommitments)
+	content, _ := os.ReadFile("network.toml")
+	digest := strings.Repeat("ab", 32)
+	if err := os.WriteFile("network.toml", bytes.Replace(content, []byte(roster.NoLegacyCommitments), []byte(digest), 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectOperatorOutput(t, "network create --name demo --retention 2d --force keys", digest)
+	expectOperatorOutput(t, "network create --name other --force keys", roster.NoLegacyCommitments)
+}

@@ -149,6 +149,7 @@ func (plan *Plan) writeNetwork() error {
 	if err != nil {
 		return err
 	}
+	network.KeepLegacyCommitments(plan.GetNetworkPath())
 	content, err := network.Encode()
 	if err != nil {
 		return err

@@ -151,3 +151,22 @@ func TestSwarmsAndRelaysMustFitTheOpenFileLimit(t *testing.T) {
 		t.Errorf("error %v, expected it to contain %q", err, expected)
 	}
 }
+
+func TestResumedNetworkKeepsItsLegacyCommitments(t *testing.T) {
+	directory := t.TempDir()
+	for _, expected := range []string{roster.NoLegacyCommitments, ""} {
+		created, err := createPlan(t, directory, exampleHosts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		network, err := roster.LoadNetwork(created.GetNetworkPath())
+		if err != nil || network.LegacyCommitments != expected {
+			t.Fatalf("network is %+.20v and error is %v, expected LegacyCommitments %q", network, err, expected)
+		}
+		network.LegacyCommitments = ""
+		content, _ := network.Encode()
+		if err := os.WriteFile(created.GetNetworkPath(), content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
