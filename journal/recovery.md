@@ -67,3 +67,5 @@ and 76. The final rule was only run at load averages up to 34. With more than 16
 as rebuilt from 0 cells.
 
 Calling only as many light nodes as a small block needs was rejected. An entry knows whom it called, so the anonymity set would shrink.
+
+[batched-uploads.md](batched-uploads.md) describes what replaced the adaptive slots and the onion per cell.

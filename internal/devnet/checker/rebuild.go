@@ -87,7 +87,7 @@ func checkRebuildTimes(in *input, block block, rebuilds []history.Rebuild, found
 // light nodes' cells, or say that they cannot. P1 covers the bytes and the time.
 func checkRecoveries(in *input, found *finding) {
 	recoveries := groupEvents(in.history, func(recovery history.Recovery) history.Hash { return recovery.Header })
-	recoveredCount, refusedCount := 0, 0
+	recoveredCount, onTimeCount, refusedCount := 0, 0, 0
 	for _, block := range in.blocks {
 		destruction, destroyed := in.destructions[block.Header]
 		if !destroyed {
@@ -112,11 +112,14 @@ func checkRecoveries(in *input, found *finding) {
 		case !block.summary.Rebuild.IsFinite():
 			found.addViolation("%s was reported recovered, but no later rebuild returned its bytes", block)
 		default:
-			recoveredCount++
+			if recoveredCount++; !in.exceedsLimit(block.summary.Rebuild, rebuildDeadline) {
+				onTimeCount++
+			}
 		}
 	}
 	found.setEvidence(recoveredCount+refusedCount > 0, "no recovery of a destroyed block",
-		"%d destroyed blocks recovered from light nodes, %d reported unrecoverable as expected", recoveredCount, refusedCount)
+		"%d destroyed blocks recovered from light nodes, %d of them within %s, %d reported unrecoverable as expected",
+		recoveredCount, onTimeCount, rebuildDeadline, refusedCount)
 }
 
 // isCredibleRecovery accepts a colluder's report only if no storage node is honest.

@@ -20,7 +20,7 @@ const (
 	layerInfo       = "dasnet/2 layer"
 	exporterContext = "dasnet/1 circuit key"
 
-	layerKEM = hpke.KEM_X25519_HKDF_SHA256
+	layerKEM = hpke.KEM_X25519_HKDF_SHA256 //nolint:staticcheck // Deprecated only for not being post-quantum.
 )
 
 var layerSuite = hpke.NewSuite(layerKEM, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305)
