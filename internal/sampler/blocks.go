@@ -55,7 +55,8 @@ type sampling struct {
 	// Bit i of these masks is for shard i. storedShards is the value of verifiedShards at the last write.
 	requestedShards, verifiedShards, storedShards uint32
 	// samples holds the verified samples that rank highest for retention.
-	samples [square.ShardCount][]byte
+	samples        [square.ShardCount][]byte
+	retentionOrder [square.ShardCount]int
 	// servingRelays holds the relays of the circuits that delivered samples.
 	servingRelays  []int
 	reportedReason string
@@ -170,6 +171,7 @@ func (s *Sampler) startSampling(b *block, announcement *lightproto.Announcement)
 		s.evictPendingBlock()
 	}
 	b.sampling = &sampling{header: announcement.Header, shardRoots: &announcement.ShardRoots, startedAt: s.now}
+	b.retentionOrder = s.Secret.deriveRetentionOrder(b.hash)
 	b.servingRelays = make([]int, 0, 3*onion.ClassCount)
 	s.pending = slices.Insert(s.pending, s.findPending(b.height), b)
 }

@@ -79,7 +79,7 @@ func (s *Sampler) openCircuit(class onion.Class, heights onion.HeightRange, isRe
 		s.lastCircuitID++
 	}
 	c := &circuit{id: s.lastCircuitID, isRenewal: isRenewal}
-	c.Subscription = onion.NewSubscription(class, heights, s.Secret.DeriveSeed)
+	c.Subscription = onion.NewSubscription(class, heights, s.Secret.newDeriver().deriveSeed)
 	c.Entry = s.entry.relayIndex
 	exit := s.takeKey(c, &s.exitKeys, s.chooseExit(c))
 	c.Exit = exit.RelayIndex
@@ -116,6 +116,10 @@ func (s *Sampler) handleCircuitStatus(status *lightproto.CircuitStatus) {
 	}
 	if status.State == lightproto.CircuitOverloaded {
 		s.reopenAt[encodePenalties(s.isUrgent(c.Heights))] = s.addJitter(lightproto.OverloadRetryDelay)
+	}
+	// The middle disagrees with the entry's hints, and would refuse the same path again.
+	if status.State == lightproto.CircuitLost && c.state == circuitOpening && !s.entry.isDown[c.Middle] && !s.entry.isDown[c.Exit] {
+		s.suspectPath(c, exitFault)
 	}
 	s.removeLostCircuit(c)
 	s.chargeEntry(lostCircuitCost)

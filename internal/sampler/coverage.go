@@ -157,7 +157,7 @@ func (s *Sampler) computeCost(plan circuitPlan, blocks []*block) (cost, reserve 
 	switch {
 	case plan.Last <= s.head && suspectCount > 0 && suspectCount == len(blocks):
 		return suspectCount, suspectBlockReserve
-	case s.isUrgent(plan.HeightRange):
+	case plan.Last > s.head:
 		return 1, 0
 	}
 	return 1, retryReserve

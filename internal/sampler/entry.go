@@ -31,6 +31,7 @@ type entry struct {
 	state       entryState
 	// overdueAt is when the answer to the Subscribe, or the next verdict, is overdue. verdictAt is the time of the last one.
 	overdueAt, verdictAt time.Time
+	verdictGap           time.Duration
 	delay                delay
 	// health is the token bucket that pays for failed circuits. isExhausted is set once it could not.
 	health      *rate.Limiter
@@ -47,7 +48,7 @@ func (s *Sampler) hasEntry() bool { return s.entry.state == entryActive }
 
 func (s *Sampler) maintainEntry() {
 	switch {
-	case s.entry.state == entrySubscribing && s.hasPassed(s.entry.overdueAt):
+	case s.entry.state == entrySubscribing && s.hasEntryMissed(s.entry.overdueAt):
 		s.failEntry("it did not answer")
 	case s.entry.isExhausted:
 		s.failEntry("too many circuits failed")
@@ -62,6 +63,11 @@ func (s *Sampler) maintainEntry() {
 	}
 }
 
+// hasEntryMissed does not blame the entry for the node's own lateness, for up to repairDelay.
+func (s *Sampler) hasEntryMissed(deadline time.Time) bool {
+	return !deadline.IsZero() && s.hasPassed(deadline) && (s.hasPassed(s.lateUntil) || s.hasPassed(deadline.Add(repairDelay)))
+}
+
 // getEntryTimeout doubles with every second entry that has failed recently, so a node stops moving when all are slow.
 func (s *Sampler) getEntryTimeout() time.Duration {
 	failedCount := countElements(s.connections, func(c *connection) bool { return s.now.Sub(c.failedAt) < contactLifetime })
@@ -72,7 +78,7 @@ func (s *Sampler) getEntryTimeout() time.Duration {
 func (s *Sampler) isReportedDown(c *connection) bool {
 	answerCount, reportCount := 0, 0
 	for _, other := range s.connections {
-		if other != c && s.now.Sub(other.statusAt) < minBlockGap {
+		if other != c && s.now.Sub(other.statusAt) < blockTimeout {
 			answerCount++
 			reportCount += encodePenalties(other.downRelays.Has(c.relayIndex))
 		}
@@ -154,6 +160,9 @@ func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {
 	s.entry.refusedUntil = s.addJitter(max(refusal.RetryDelay, time.Second))
 	s.entry.failedAt = s.now
 	s.clearEntry()
+	if s.chooseEntry() == nil && s.replacementCount == 0 {
+		s.replaceAt = s.now
+	}
 }
 
 // chargeEntry counts failures of circuits. Any relay on their paths may be at fault, but only the entry is on all.

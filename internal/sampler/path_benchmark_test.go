@@ -13,6 +13,7 @@ func BenchmarkFailover(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				s.circuits, s.middleKeys, s.exitKeys, s.retryBudget = nil, nil, nil, newRetryBudget(s.Network)
+				s.prepareAt = s.now
 				s.addSpareKeys(spareKeyCount)
 				b.StartTimer()
 				s.Advance(s.clock)

@@ -101,7 +101,7 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 // highest in a secret order, so that arrival order does not decide what is retained.
 func (s *Sampler) retainSamples(b *block, samples *[square.ShardCount][]byte) {
 	count := 0
-	for _, shardIndex := range s.Secret.deriveRetentionOrder(b.hash) {
+	for _, shardIndex := range b.retentionOrder {
 		switch {
 		case count == retained.MaxCellCount:
 			b.samples[shardIndex] = nil

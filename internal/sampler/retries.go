@@ -35,7 +35,7 @@ func (s *Sampler) handleFault(c *circuit, b *block, fault replyFault) {
 	if roundCount := b.faultScore/suspectBlockScore - 2; roundCount > 0 {
 		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 3*(roundCount-1)))
 	}
-	if fault == sampleFault {
+	if fault == sampleFault || !s.hasSpareBudget() {
 		c.abandonedMask |= c.getHeightBit(b.height)
 		return
 	}

@@ -68,9 +68,11 @@ type Sampler struct {
 	Config
 	// now and wallTime are the two clocks' readings in the current step.
 	now, wallTime time.Time
-	output        Output
-	retryBudget   *rate.Limiter
-	entry         entry
+	// tickAt is when the next step is due. After a late step, unread data may be as late until lateUntil.
+	tickAt, lateUntil time.Time
+	output            Output
+	retryBudget       *rate.Limiter
+	entry             entry
 
 	blockTable
 	heightTable
@@ -142,6 +144,9 @@ func (s *Sampler) setTime(now time.Time) {
 	hasSlept := max(now.Sub(s.now), wallTime.Sub(s.wallTime)) > suspensionGap
 	s.now = now
 	s.wallTime = wallTime
+	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && !hasSlept && now.Add(4*lateness).After(s.lateUntil) {
+		s.lateUntil = now.Add(4 * lateness)
+	}
 	if s.startedAt.IsZero() {
 		s.startRetentionClock()
 	}
@@ -166,6 +171,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 		}
 	}
 	s.output.TickDelay = s.computeTickDelay()
+	s.tickAt = now.Add(s.output.TickDelay)
 	return s.takeOutput()
 }
 
@@ -192,7 +198,7 @@ func (s *Sampler) computeTickDelay() time.Duration {
 	}
 	deadlines := [...]time.Time{
 		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
-		s.entry.delay.startedAt.Add(answerTimeout), s.entry.delay.probeEndsAt, s.entry.delay.leaveAt,
+		s.entry.delay.startedAt.Add(answerTimeout), s.entry.delay.probeEndsAt, s.entry.delay.leaveAt, s.lateUntil,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,12 +22,30 @@ const retentionGroupSize = 8
 // its cells, its order of relays and the cells that it retains.
 type Secret [32]byte
 
+// keyDeriver is HMAC-SHA256 under a Secret. Several keys from one cost half as much each.
+type keyDeriver struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
+func (s Secret) newDeriver() keyDeriver {
+	return keyDeriver{hmac.New(sha256.New, s[:]), make([]byte, 0, 64)}
+}
+
+func (d keyDeriver) deriveKey(label string, input []byte) [32]byte {
+	d.mac.Reset()
+	d.mac.Write(append(append(append(append(d.buffer, "dasnet/1 "...), label...), 0), input...))
+	return [sha256.Size]byte(d.mac.Sum(d.buffer))
+}
+
+func (d keyDeriver) deriveSeed(class onion.Class, height uint64) onion.Seed {
+	input := [9]byte{byte(class)}
+	key := d.deriveKey("class seed", binary.BigEndian.AppendUint64(input[:1], height/onion.GroupLength))
+	return onion.Seed(key[:])
+}
+
 func (s Secret) deriveKey(label string, input []byte) [32]byte {
-	prefix := append(append(make([]byte, 0, 64), "dasnet/1 "...), label...)
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write(append(prefix, 0))
-	mac.Write(input)
-	return [sha256.Size]byte(mac.Sum(nil))
+	return s.newDeriver().deriveKey(label, input)
 }
 
 // generatorPool holds zeroed generators.
@@ -43,8 +62,7 @@ func (s Secret) derivePermutation(label string, input []byte, length int) []int 
 
 // DeriveSeed returns the seed that the node sends to the exit of class for height.
 func (s Secret) DeriveSeed(class onion.Class, height uint64) onion.Seed {
-	key := s.deriveKey("class seed", binary.BigEndian.AppendUint64([]byte{byte(class)}, height/onion.GroupLength))
-	return onion.Seed(key[:])
+	return s.newDeriver().deriveSeed(class, height)
 }
 
 // DeriveCellIndex returns the index within a shard of the only cell that the node ever requests from it.

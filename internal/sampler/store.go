@@ -44,7 +44,7 @@ func (s *Sampler) storeBlock(b *block) {
 		record.Status |= rejectionCertifiedFlag
 	}
 	var mask uint32
-	for _, shardIndex := range s.Secret.deriveRetentionOrder(b.hash) {
+	for _, shardIndex := range b.retentionOrder {
 		if b.samples[shardIndex] != nil && retained.Fits(b.header.Commitment.Geometry(), mask|1<<shardIndex) {
 			record.Samples[shardIndex] = b.samples[shardIndex]
 			mask |= 1 << shardIndex

@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -12,23 +13,29 @@ import (
 type delay struct {
 	height    uint64
 	startedAt time.Time
-	// leaveAt is set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
-	leaveAt, probeEndsAt time.Time
+	// deliveredAt and leaveAt are set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
+	deliveredAt, leaveAt, probeEndsAt time.Time
 }
 
-// expectNextBlock sets when the next block is overdue, from the time between the last two.
+// expectNextBlock sets when the next block is overdue. It uses the shorter of
+// the last two gaps between verdicts, so that one late block does not excuse the next.
 func (s *Sampler) expectNextBlock() {
-	gap := minBlockGap
+	var gap time.Duration
+	deliveredAt := cmp.Or(s.entry.delay.deliveredAt, s.now)
 	if !s.entry.verdictAt.IsZero() {
-		gap = min(max(s.now.Sub(s.entry.verdictAt), minBlockGap), maxBlockGap)
+		gap = deliveredAt.Sub(s.entry.verdictAt)
 	}
-	s.entry.verdictAt = s.now
-	s.entry.overdueAt = s.now.Add(gap + overdueMargin + s.drawDuration(overdueMargin))
+	expectedGap := max(min(gap, s.entry.verdictGap, maxBlockGap), minBlockGap)
+	s.entry.verdictAt, s.entry.verdictGap = deliveredAt, gap
+	s.entry.overdueAt = deliveredAt.Add(expectedGap + overdueMargin + s.drawDuration(overdueMargin))
 }
 
 // postponeOverdue gives the entry time to serve new circuits. It pays for that time,
-// so it cannot hold a node by losing one circuit after another.
+// so it cannot hold a node by losing one circuit after another. An entry that standbys find slow gets none.
 func (s *Sampler) postponeOverdue() {
+	if !s.entry.delay.leaveAt.IsZero() && s.isReportedDown(s.entry.connection) {
+		return
+	}
 	remaining := max(s.entry.overdueAt.Sub(s.now), 0)
 	if added := minBlockGap + overdueMargin - remaining; added > 0 {
 		s.entry.overdueAt = s.now.Add(remaining + added)
@@ -67,6 +74,7 @@ func (s *Sampler) watchEntry() {
 	if deliveredCount == 0 {
 		return
 	}
+	d.deliveredAt = cmp.Or(d.deliveredAt, s.now)
 	// The word of a single standby counts half, and the lateness of the standbys stretches the timeout.
 	leaveAt := s.now.Add(s.getEntryTimeout()*2/time.Duration(min(deliveredCount, 2)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
 	if d.leaveAt.IsZero() || leaveAt.Before(d.leaveAt) {
@@ -79,7 +87,7 @@ func (s *Sampler) watchEntry() {
 		d.probeEndsAt = s.entry.askedAt.Add(answerTimeout)
 	}
 	// A block that no entry delivers must not drain the budget for the next one.
-	if (s.hasPassed(d.leaveAt) && s.hasSpareBudget()) || (lacksBlock && !d.probeEndsAt.IsZero() && s.hasPassed(d.probeEndsAt)) {
+	if (s.hasEntryMissed(d.leaveAt) && s.hasSpareBudget()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
 		s.failEntry("standbys have delivered a block that it has not")
 	}
 }

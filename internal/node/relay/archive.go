@@ -105,7 +105,7 @@ func (a *archive) selectQueue(record ledger.Record, head uint64) *jobQueue {
 	switch {
 	case record.Rejected || (!record.Verified && record.JointCertificate == nil):
 		return nil
-	case !isRecent(record.Header.Height, head):
+	case !isRecent(record.Header.Height, head), record.Verified && record.Header.Height+urgentHeightCount <= head:
 		return a.old
 	case record.Verified:
 		return a.recent

@@ -33,12 +33,11 @@ func isReplyFrame(f frame) bool {
 func TestEveryReplyEndsInOneWriteAndNamesTheFailedHop(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
-		circuits := client.openCircuits(firstSpan, listAllPaths()...)
+		block := c.CertifyBlock(1)
+		time.Sleep(time.Second) // A relay that omits its push is excluded instead.
 		links.dropFrames(func(f frame) bool { return isReplyFrame(f) && slices.Contains(faultyThird, f.senderIndex) })
 		client.writeCount.Store(0)
-		block := c.CertifyBlock(1)
-		time.Sleep(3500 * time.Millisecond)
-		for _, circuit := range circuits {
+		for _, circuit := range client.openCircuits(firstSpan, listAllPaths()...) {
 			var expected error
 			if slices.Contains(faultyThird, circuit.request.Middle) {
 				expected = onion.ErrMiddleLayer
@@ -107,6 +106,7 @@ func TestLatenessOfMostRelaysEndsNoReplyAndAnswersNoWatch(t *testing.T) {
 			client.requireOneReply(t, circuit, block, nil)
 		}
 		requireDownRelays(t, client)
+		time.Sleep(30 * time.Second) // The grace period.
 		announced := waitForMessage[*lightproto.Announcement](standby).Header
 		if status := waitForMessage[*lightproto.Status](standby); status.Delivered != 1 || announced != block.Header {
 			t.Errorf("status %+v after the announcement of %+v, expected the delivered block", status, announced)

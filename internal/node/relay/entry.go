@@ -16,7 +16,7 @@ import (
 
 var entryHop = hopConfig{
 	requestKind: relayproto.KindMiddleRequests, closeKind: relayproto.KindMiddleCloses,
-	minTimeout: 2 * time.Second, archiveTimeout: middleHop.archiveTimeout + 3*time.Second,
+	minTimeout: 2 * time.Second, archiveTimeout: middleHop.archiveTimeout + 3*time.Second, nextHopTimeout: middleHop.minTimeout,
 }
 
 // entry serves the connections of light nodes. It knows which connection owns a
@@ -84,6 +84,12 @@ func (e *entry) registerCount(name, help string, getCount func() int) {
 	})
 }
 
+func (e *entry) getProgress(key blockKey) (isCertified, isDelivered bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.middles.blocks.getProgress(key)
+}
+
 func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -96,12 +102,14 @@ func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {
 	if e.notices.isDue(now) {
 		e.sendNotices()
 	}
-	if check.lowestPushedHeight > 0 {
+	switch {
+	case e.rounds.grace.isActive(now): // Light nodes must not leave the other entries either.
+	case check.lowestPushedHeight > 0:
 		e.advanceDeliveredHeight(check.lowestPushedHeight - 1)
-	} else {
+	default:
 		e.advanceDeliveredHeight(e.certifiedHeight)
 	}
-	return check.hasDeadline || e.notices.isPending
+	return check.hasDeadline || e.notices.isPending || e.rounds.grace.isActive(now)
 }
 
 func (e *entry) queueFrames(s *step) {

@@ -19,9 +19,8 @@ type exit struct {
 	*peers
 	archive *archive
 	queue   requestQueue
-	// pushMutex makes the blocks of a burst reuse one set of buffers, and complete one after another.
-	pushMutex sync.Mutex
-	middles   []middleCircuits // By middle index.
+	window  *window
+	middles []middleCircuits // By middle index.
 }
 
 type middleCircuits struct {
@@ -44,8 +43,8 @@ type replyJob struct {
 	circuits                  []*exitCircuit // All of the batches' circuits that cover the block's height.
 }
 
-func newExit(links *peers, archive *archive) *exit {
-	x := &exit{peers: links, archive: archive, middles: make([]middleCircuits, links.relayCount())}
+func newExit(links *peers, archive *archive, window *window) *exit {
+	x := &exit{peers: links, archive: archive, window: window, middles: make([]middleCircuits, links.relayCount())}
 	x.queue.process = x.acceptRequests
 	x.queue.handleRequests(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize)
 	handleFrames(links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)
@@ -57,7 +56,7 @@ func newExit(links *peers, archive *archive) *exit {
 }
 
 func (x *exit) listTasks() []task {
-	return append(x.archive.listTasks(), x.queue.run, repeatTask(expiryInterval, x.expireCircuits))
+	return append(x.archive.listTasks(), x.queue.run, x.window.run, repeatTask(expiryInterval, x.expireCircuits))
 }
 
 // acceptRequests accepts or refuses a whole batch, so that an exit cannot mark one circuit for a colluding entry.
@@ -98,8 +97,9 @@ func (p *peers) refuseBatch(middleIndex int, batchID uint64) {
 // pushBlock sends every subscribed cell of a verified block. Each middle gets a frame, even an
 // empty one, which tells it that this exit is done. The push is a step of its own.
 func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
-	startedAt, key := time.Now(), newBlockKey(verified)
-	x.pushMutex.Lock()
+	key := newBlockKey(verified)
+	x.window.waitForSlot(key, x.countCircuits()*key.exitReplySize)
+	startedAt := time.Now()
 	parallel.RunTasks(len(x.middles)-1, func(offset int) {
 		middleIndex := (x.runtime.Self.Index + 1 + offset) % len(x.middles)
 		if !x.isConnected(middleIndex) {
@@ -119,7 +119,6 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 		})
 		x.rounds.writeFrames(middleIndex)
 	})
-	x.pushMutex.Unlock()
 	x.runtime.RecordStage("exit", verified.Height)
 	x.runtime.ObserveStage("exit", time.Since(startedAt))
 	x.archive.storeBlock(verified, cells)

@@ -29,6 +29,7 @@ type hop[Owner any] struct {
 	// tickCount dates requests. closedGroup identifies the last batch of closes.
 	tickCount   int
 	closedGroup uint64
+	checkedAt   roundTime
 }
 
 type hopConfig struct {
@@ -38,6 +39,8 @@ type hopConfig struct {
 	// minTimeout is the least time that a reply for a recent block may take,
 	// and archiveTimeout the most between a circuit's replies for old blocks.
 	minTimeout, archiveTimeout time.Duration
+	// nextHopTimeout is the latency that a few faulty relays beyond this hop can cause.
+	nextHopTimeout time.Duration
 }
 
 type hopLink[Owner any] struct {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// lagMargin is the least time by which a peer trails half of the relays before it is probed or its reply ends.
+	// lagMargin is the least time by which a peer trails half of the relays before its reply ends.
 	lagMargin = 300 * time.Millisecond
 	// blockLifetime after its certificate, a block's replies end even if most relays lack them.
 	// Later requests get the timeout of old blocks, because exits are about to drop it from memory.
@@ -27,9 +27,9 @@ const (
 type expectation struct {
 	// Bit i of these masks is for height heights.First+i.
 	recentMask, archiveMask uint32
-	// dueAt is when the oldest reply of recentMask became due, and overtakenAt when
-	// half of the relays had sent everything that was due by then.
-	addedAt, dueAt, overtakenAt roundTime
+	// dueAt is when the oldest reply of recentMask became due.
+	// deadline is set once half of the relays have sent everything that was due by then.
+	addedAt, dueAt, deadline roundTime
 	// archiveDeadline restarts with each reply of archiveMask.
 	archiveDeadline roundTime
 	isListed        bool // In hopLink.awaiting.
@@ -45,7 +45,9 @@ type blockTable[Owner any] []*trackedBlock[Owner]
 type trackedBlock[Owner any] struct {
 	blockKey
 	isCertified, isExpired bool
-	certifiedAt            roundTime
+	// isDelivered is set once half of the relays have sent their replies.
+	isDelivered bool
+	certifiedAt roundTime
 	// answered holds the circuits whose reply came before the certificate.
 	answered []*circuit[Owner]
 }
@@ -60,6 +62,11 @@ func (t *blockTable[Owner]) getOrAdd(key blockKey) *trackedBlock[Owner] {
 	}
 	*t = append(*t, &trackedBlock[Owner]{blockKey: key})
 	return (*t)[len(*t)-1]
+}
+
+func (t *blockTable[Owner]) getProgress(key blockKey) (isCertified, isDelivered bool) {
+	b := t.getOrAdd(key)
+	return b.isCertified, b.isDelivered
 }
 
 func (t *blockTable[Owner]) removeBelow(height uint64) {
@@ -97,6 +104,15 @@ func (h *hop[Owner]) expectBlock(key blockKey) {
 	h.rounds.wakeUp.notify()
 }
 
+// expectFrame expects a frame for a certified block from one relay, even without a circuit.
+// The result has no owner, and the caller clears its expectation.
+func (h *hop[Owner]) expectFrame(nextIndex int, height uint64) *circuit[Owner] {
+	c := &circuit[Owner]{nextIndex: nextIndex, addedTick: h.tickCount - settledTickCount, isRemoved: true}
+	c.heights, c.recentMask = onion.HeightRange{First: height, Last: height}, 1
+	h.listAsAwaiting(c)
+	return c
+}
+
 // expectCertifiedHeights expects the replies of a new circuit for the blocks that are already certified.
 func (h *hop[Owner]) expectCertifiedHeights(c *circuit[Owner], head uint64) {
 	for _, b := range h.blocks {
@@ -111,8 +127,8 @@ func (h *hop[Owner]) expectCertifiedHeights(c *circuit[Owner], head uint64) {
 			}
 		}
 	}
-	// Exits serve these after all recent blocks.
-	if oldCount := int64(head+1-recentHeightCount) - int64(c.heights.First); oldCount > 0 {
+	// Exits serve these in their spare time.
+	if oldCount := int64(head+1-urgentHeightCount) - int64(c.heights.First); oldCount > 0 {
 		oldMask := c.recentMask & uint32(1<<min(oldCount, onion.SpanLength)-1)
 		c.recentMask, c.archiveMask = c.recentMask&^oldMask, c.archiveMask|oldMask
 	}
@@ -156,7 +172,7 @@ type deadlineCheck[Owner any] struct {
 }
 
 // checkDeadlines ends the replies that trail those of half of the relays by as long as these took. No deadline
-// starts while most relays are late, and lateness stretches all of them, so overload causes few retries.
+// runs while most relays are late, so a retry waits until the network has time for it.
 func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) {
 	var active blockTable[Owner]
 	for _, b := range h.blocks {
@@ -179,10 +195,16 @@ func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) 
 		}
 	}
 	quorumDueAt := h.monitor.findQuorumValue(func(nextIndex int) roundTime { return oldestDueAt[nextIndex] })
+	for _, b := range active {
+		b.isDelivered = b.isDelivered || b.certifiedAt < quorumDueAt
+	}
+	if quorumDueAt != 0 && quorumDueAt != never {
+		h.rounds.grace.recordLatency(now, now-quorumDueAt-h.nextHopTimeout)
+	}
 	for nextIndex := range h.links {
 		for _, c := range h.links[nextIndex].awaiting {
-			if c.overtakenAt == 0 && c.dueAt < quorumDueAt {
-				c.overtakenAt = now
+			if age := now - c.dueAt; c.deadline == 0 && c.dueAt < quorumDueAt {
+				c.deadline = max(c.dueAt+h.minTimeout, now+age+lagMargin)
 			}
 			h.checkCircuit(c, active, now, &check)
 			check.hasDeadline = true
@@ -200,7 +222,7 @@ func (c *circuit[Owner]) updateDueTime(active blockTable[Owner], now roundTime) 
 		}
 	}
 	if dueAt != c.dueAt {
-		c.dueAt, c.overtakenAt = dueAt, 0
+		c.dueAt, c.deadline = dueAt, 0
 	}
 }
 
@@ -209,13 +231,10 @@ func (c *circuit[Owner]) expectsRecentReply(height uint64) bool {
 }
 
 func (h *hop[Owner]) checkCircuit(c *circuit[Owner], active blockTable[Owner], now roundTime, check *deadlineCheck[Owner]) {
-	isSettled, isOverdue := h.tickCount-c.addedTick >= settledTickCount, false
-	if age, quorumAge := now-c.dueAt, c.overtakenAt-c.dueAt; c.overtakenAt != 0 && age >= quorumAge*3/2+lagMargin {
-		h.monitor.probePeer(c.nextIndex, age)
-		isOverdue = age >= max(h.minTimeout, 2*quorumAge+lagMargin)
-	}
-	if isOverdue && isSettled {
-		h.monitor.recordMiss(c.nextIndex, c.dueAt)
+	isSettled := h.tickCount-c.addedTick >= settledTickCount
+	isOverdue := c.deadline != 0 && now >= c.deadline && !h.rounds.grace.isActive(now)
+	if isOverdue {
+		h.monitor.recordMiss(c.nextIndex, isSettled)
 	}
 	for _, b := range active {
 		switch {
@@ -243,7 +262,8 @@ func (h *hop[Owner]) expireReply(c *circuit[Owner], key blockKey, check *deadlin
 	if check.expired == nil {
 		check.expired = map[blockKey][]*circuit[Owner]{}
 	}
-	check.expired[key] = append(check.expired[key], c)
-	c.clearExpectation(key.height)
-	h.runtime.CountDrop("reply_overdue")
+	if c.clearExpectation(key.height); !c.isRemoved {
+		check.expired[key] = append(check.expired[key], c)
+		h.runtime.CountDrop("reply_overdue")
+	}
 }

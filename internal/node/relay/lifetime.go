@@ -15,6 +15,8 @@ const (
 	maxHeadDistance = 2 * header.HeightWindow
 	// recentHeightCount is the number of heights, from the head down, that take priority over older ones.
 	recentHeightCount = 8
+	// urgentHeightCount is the number of heights, from the head down, that exits serve to new circuits at once.
+	urgentHeightCount = 2
 	// maxCircuitCount bounds a relay's circuits in one role, which take about 75 MiB. Each peer has an equal share.
 	maxCircuitCount = 256 << 10
 )

@@ -86,6 +86,7 @@ func (m *middle) handleRecord(record ledger.Record) {
 	}
 	if isSampled(record) {
 		m.exits.expectBlock(newBlockKey(record.Header))
+		m.expectPushes(newBlockKey(record.Header))
 	}
 }
 

@@ -25,8 +25,10 @@ type replyPool struct {
 	blockKey
 	batches   []*replyBatch
 	hasPushed []bool // By exit index.
-	state     poolState
-	releaseAt roundTime
+	// expectedPushes is nil until the block is certified, and then holds the deadlines of the missing pushes.
+	expectedPushes map[int]*middleCircuit
+	state          poolState
+	releaseAt      roundTime
 }
 
 type poolState uint8
@@ -63,6 +65,12 @@ func (m *middle) handleReplies(exitIndex int, record ledger.Record, replies *rel
 	pool := m.getPool(key)
 	if isPush {
 		pool.hasPushed[exitIndex] = true
+		if expected := pool.expectedPushes[exitIndex]; expected != nil {
+			expected.clearExpectation(key.height)
+		}
+		if isSampled(record) {
+			m.expectPushes(key)
+		}
 		if pool.state == poolUnpushed && batch != nil {
 			pool.state = poolHeld
 			m.rounds.wakeUp.notify()
@@ -71,6 +79,21 @@ func (m *middle) handleReplies(exitIndex int, record ledger.Record, replies *rel
 	m.addBatch(pool, batch)
 	if pool.state == poolHeld && m.countAwaitedPushes(pool) == 0 {
 		m.releasePool(pool)
+	}
+}
+
+// expectPushes also times the exits that carry no circuit, so that a slow one is excluded before it gets any.
+// A relay that catches up on the certificate has missed the pushes, and expects none.
+func (m *middle) expectPushes(key blockKey) {
+	pool := m.getPool(key)
+	if pool.expectedPushes != nil || !m.exits.blocks.getOrAdd(key).isActive() || !m.hasMostPushes(pool) {
+		return
+	}
+	pool.expectedPushes = map[int]*middleCircuit{}
+	for exitIndex, hasPushed := range pool.hasPushed {
+		if !hasPushed && m.monitor.isSettled(exitIndex) {
+			pool.expectedPushes[exitIndex] = m.exits.expectFrame(exitIndex, key.height)
+		}
 	}
 }
 
@@ -144,6 +167,10 @@ func (m *middle) countAwaitedPushes(pool *replyPool) (count int) {
 	return count
 }
 
+func (m *middle) hasMostPushes(pool *replyPool) bool {
+	return 2*m.countAwaitedPushes(pool) <= m.relayCount()-m.monitor.liveness.Load().downRelays.Count()
+}
+
 func (m *middle) releasePool(pool *replyPool) {
 	pool.state = poolReleased
 	m.runtime.RecordStage("middle", pool.height)
@@ -168,7 +195,7 @@ func (m *middle) checkDeadlines(now roundTime) (hasDeadline bool) {
 		}
 		check.hasDeadline = true
 		pool.releaseAt = cmp.Or(pool.releaseAt, now+maxHoldDuration)
-		if upCount := m.relayCount() - m.monitor.liveness.Load().downRelays.Count(); 2*m.countAwaitedPushes(pool) <= upCount {
+		if m.hasMostPushes(pool) {
 			pool.releaseAt = min(pool.releaseAt, now+stragglerTimeout)
 		}
 		if now >= pool.releaseAt || m.countAwaitedPushes(pool) == 0 {

@@ -28,9 +28,9 @@ func TestMiddleSealsARepeatedReplyUnderANewNonce(t *testing.T) {
 		client := connectRawClient(t, c, 0)
 		circuit, block := client.openCircuits(firstSpan, validPath)[0], c.NewBlock(1, 0)
 		push := interceptPush(c, links, block)
-		time.Sleep(answerDelay) // The middle sends a dummy.
-		for range 2 {
-			links.injectFrames(push)
+		empty := frame{push.senderIndex, push.receiverIndex, push.kind, links.decodeReplies(push).Encode()[0]}
+		for _, injected := range []frame{empty, push, push} {
+			links.injectFrames(injected)
 			time.Sleep(answerDelay)
 		}
 		replies := client.listReplies(circuit, block.Hash)

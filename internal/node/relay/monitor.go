@@ -14,20 +14,19 @@ import (
 )
 
 const (
-	// minProbeTimeout is the least time that a peer gets to answer a probe.
-	minProbeTimeout = 600 * time.Millisecond
-	// A peer is slow if it misses the deadlines of two blocks that were certified minMissGap to maxMissGap apart.
-	minMissGap, maxMissGap = time.Second, 30 * time.Second
-	// A slow peer, or one that falls silent repeatedly, is excluded for minExclusion. That doubles
-	// with each repetition up to maxExclusion, until the peer has had no fault for twice as long.
-	minExclusion, maxExclusion = time.Minute, 16 * time.Minute
+	// A peer gets probeTimeout to answer a probe after a missed deadline, and idleProbeTimeout after two missed heartbeats.
+	probeTimeout, idleProbeTimeout = 1500 * time.Millisecond, 2 * time.Second
+	// A peer that misses a deadline is excluded for firstExclusion. From its second fault of either kind, that is
+	// minExclusion, which doubles each time up to maxExclusion, until the peer has had no fault for longer than that.
+	firstExclusion, minExclusion, maxExclusion = 6 * time.Second, time.Minute, 16 * time.Minute
 	// startUpTimeout is how long a new relay waits for all other relays before it settles for a quorum. Hints
 	// about relays that are merely still starting would push circuits onto exits that saw the light node's address.
 	startUpTimeout = 2 * time.Second
 )
 
 // monitor is the failure detector. A peer is down while its link is closed, and from an unanswered probe until
-// its next frame. It is probed only if it trails half of the relays, so lateness that most share marks nobody.
+// its next heartbeat. It is excluded for a while if it misses a deadline. Both require that it trails
+// half of the relays, so lateness that most share marks nobody.
 type monitor struct {
 	*peers
 	incarnation onion.Incarnation
@@ -50,13 +49,13 @@ type livenessTable struct {
 }
 
 type peerState struct {
-	incarnation            onion.Incarnation // 0 until the link's first heartbeat.
-	excludesSelf           bool
-	heardAt, probeDeadline roundTime
-	isSilent               bool
-	// missedAt is when the last block whose deadline the peer missed was certified.
-	missedAt roundTime
-	// An excluded peer returns once excludedUntil has passed and it has pushed the newest block.
+	incarnation   onion.Incarnation // 0 until the link's first heartbeat.
+	excludesSelf  bool
+	probeDeadline roundTime
+	// firstHeardAt and heardAt are the times of the first and the last frame on the link.
+	firstHeardAt, heardAt roundTime
+	isSilent              bool
+	// An excluded peer returns once excludedUntil has passed and, after a repeated fault, it has pushed the newest block.
 	excludedUntil roundTime
 	pushedHeight  uint64
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
@@ -66,9 +65,19 @@ type peerState struct {
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
 
-func (p *peerState) exclude(now roundTime) {
-	duration := max(p.nextExclusion, minExclusion)
-	p.excludedUntil, p.nextExclusion, p.faultAt = now+duration, min(2*duration, maxExclusion), now
+func (p *peerState) isExcludedAgain() bool {
+	return p.excludedUntil != 0 && p.nextExclusion > minExclusion
+}
+
+// exclude records a fault of a peer that is up. A first fault excludes it for firstDuration.
+func (p *peerState) exclude(now roundTime, firstDuration time.Duration) {
+	if !p.isUp() || (p.faultAt != 0 && now-p.faultAt <= probeTimeout+checkInterval) { // One fault has several symptoms.
+		return
+	}
+	if duration := cmp.Or(p.nextExclusion, firstDuration); duration > 0 {
+		p.excludedUntil = now + duration
+	}
+	p.nextExclusion, p.faultAt = min(max(2*p.nextExclusion, minExclusion), maxExclusion), now
 }
 
 func newMonitor(links *peers) *monitor {
@@ -91,6 +100,14 @@ func newMonitor(links *peers) *monitor {
 // isPeerUp is false for this relay itself.
 func (m *monitor) isPeerUp(relayIndex int) bool {
 	return relayIndex != m.runtime.Self.Index && m.liveness.Load().incarnations[relayIndex] != 0
+}
+
+// isSettled reports whether a peer is up, and has been connected for long enough to have received the newest block.
+func (m *monitor) isSettled(relayIndex int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &m.relays[relayIndex]
+	return state.isUp() && state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settledTickCount*tickInterval
 }
 
 // canServe reports whether enough relays work with this one for a light node to reach a verdict.
@@ -174,7 +191,7 @@ func (m *monitor) buildTable() *livenessTable {
 }
 
 func (m *monitor) queueHeartbeat(relayIndex int, isProbe bool) {
-	heartbeat := relayproto.Heartbeat{Incarnation: m.incarnation, IsProbe: isProbe, ExcludesReceiver: m.relays[relayIndex].excludedUntil != 0}
+	heartbeat := relayproto.Heartbeat{Incarnation: m.incarnation, IsProbe: isProbe, ExcludesReceiver: m.relays[relayIndex].isExcludedAgain()}
 	m.queueControl(relayIndex, relayproto.KindHeartbeat, true, relayproto.EncodeHeartbeat(heartbeat))
 }
 
@@ -196,39 +213,28 @@ func (m *monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 	})
 }
 
-// probePeer probes a peer that has been silent for age, while half of the relays have delivered what was due.
-func (m *monitor) probePeer(relayIndex int, age time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.now-m.relays[relayIndex].heardAt >= age/2 {
-		m.startProbe(relayIndex, max(minProbeTimeout, age))
-	}
-}
-
 func (m *monitor) startProbe(relayIndex int, timeout time.Duration) {
-	if state := &m.relays[relayIndex]; state.probeDeadline == 0 && state.isUp() {
+	if state := &m.relays[relayIndex]; state.probeDeadline == 0 && state.incarnation != 0 && !state.isSilent {
 		state.probeDeadline = m.now + timeout
 		m.sendHeartbeat(relayIndex, true)
 	}
 }
 
-// recordMiss notes that a peer has missed the deadline of a block that was certified at certifiedAt.
-// An exclusion takes effect at the next check.
-func (m *monitor) recordMiss(relayIndex int, certifiedAt roundTime) {
+// recordMiss notes that a peer has missed the deadline of a certified block. That takes effect at the next check.
+// Only a push excludes it, because a light node can make the replies of new circuits late.
+func (m *monitor) recordMiss(relayIndex int, isPush bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	state := &m.relays[relayIndex]
-	if gap := certifiedAt - state.missedAt; state.missedAt == 0 || gap > maxMissGap {
-		state.missedAt = certifiedAt
-	} else if gap >= minMissGap && state.excludedUntil == 0 {
-		state.exclude(m.now)
+	if isPush {
+		m.relays[relayIndex].exclude(m.now, firstExclusion)
 	}
+	m.startProbe(relayIndex, probeTimeout)
 }
 
 func (m *monitor) recordPush(relayIndex int, height uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.relays[relayIndex].pushedHeight = height
+	m.relays[relayIndex].pushedHeight = max(m.relays[relayIndex].pushedHeight, height)
 }
 
 func (m *monitor) checkDeadlines(now roundTime) (hasDeadline bool) {
@@ -237,14 +243,15 @@ func (m *monitor) checkDeadlines(now roundTime) (hasDeadline bool) {
 		m.now = now
 		for index := range m.relays {
 			if m.isHeard[index].Swap(false) {
-				m.relays[index].heardAt, m.relays[index].probeDeadline = now, 0
+				state := &m.relays[index]
+				state.firstHeardAt, state.heardAt, state.probeDeadline = cmp.Or(state.firstHeardAt, now), now, 0
 			}
 		}
 		quorumHeardAt := m.findQuorumValue(func(relayIndex int) roundTime { return m.relays[relayIndex].heardAt })
 		for index := range m.relays {
 			state := &m.relays[index]
 			if index != m.runtime.Self.Index && quorumHeardAt-state.heardAt > tickInterval*3/2 {
-				m.startProbe(index, tickInterval)
+				m.startProbe(index, idleProbeTimeout)
 			}
 			state.checkDeadlines(now, head)
 			hasDeadline = hasDeadline || state.probeDeadline != 0
@@ -254,21 +261,17 @@ func (m *monitor) checkDeadlines(now roundTime) (hasDeadline bool) {
 }
 
 func (p *peerState) checkDeadlines(now roundTime, head uint64) {
-	if now-p.faultAt > 2*maxExclusion {
+	if now-p.faultAt > p.nextExclusion+minExclusion {
 		p.nextExclusion = 0
 	}
-	if now >= p.excludedUntil && p.pushedHeight >= head {
+	if now >= p.excludedUntil && (p.pushedHeight >= head || !p.isExcludedAgain()) {
 		p.excludedUntil = 0
 	}
 	if p.probeDeadline == 0 || now < p.probeDeadline {
 		return
 	}
+	p.exclude(now, 0)
 	p.probeDeadline, p.isSilent = 0, true
-	if p.nextExclusion == 0 {
-		p.nextExclusion, p.faultAt = minExclusion, now
-	} else {
-		p.exclude(now)
-	}
 }
 
 func (m *monitor) queueFrames(s *step) {

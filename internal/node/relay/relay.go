@@ -95,8 +95,8 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
 	r.middle = newMiddle(links, r.monitor)
-	r.exit = newExit(links, newArchive(links, r.replica, shards))
-	links.rounds.participants = []participant{r.monitor, r.middle, r.entry, links.preparations}
+	r.exit = newExit(links, newArchive(links, r.replica, shards), &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress})
+	links.rounds.participants = []participant{r.monitor, r.middle, r.entry, r.exit.window, links.preparations}
 	return r, nil
 }
 

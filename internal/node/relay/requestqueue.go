@@ -48,7 +48,7 @@ func (q *requestQueue) handleRequests(links *peers, requestKind, statusKind tran
 			statuses[index] = relayproto.Status{CircuitID: request.CircuitID, State: lightproto.CircuitOverloaded}
 		}
 		links.queueStatuses(relayIndex, statusKind, statuses)
-		links.rounds.requestStep()
+		links.rounds.writeFrames(relayIndex) // The peer's own steps bound the rate of these writes.
 	})
 	links.onLinkChange(false, q.discardBatches)
 }

@@ -70,6 +70,8 @@ type rounds struct {
 	runtime      *service.Runtime
 	participants []participant
 	queues       []frameQueue // By relay index.
+	// grace belongs to the goroutine of the participants.
+	grace gracePeriod
 	// pendingSize counts the bytes of replies that await a step.
 	pendingSize atomic.Int64
 
@@ -178,6 +180,7 @@ func (r *rounds) run(ctx context.Context) error {
 		}
 		now = time.Now()
 		clock += getEarliest(now, wakeAt).Sub(previous)
+		r.grace.recordLatency(clock, now.Sub(wakeAt))
 		if !now.Before(checkAt) {
 			checkAt = time.Time{}
 			if r.checkDeadlines(clock) {

@@ -16,7 +16,7 @@ type Heartbeat struct {
 	Incarnation onion.Incarnation
 	// IsProbe asks for a Heartbeat in return.
 	IsProbe bool
-	// ExcludesReceiver reports that the sender routes no circuit through the receiver, because it is slow.
+	// ExcludesReceiver reports that the sender routes no circuit through the receiver, because it is repeatedly slow.
 	ExcludesReceiver bool
 }
 
