@@ -50,7 +50,8 @@ type endpoint struct {
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
 	goroutines    sync.WaitGroup
-	workers       workerPool
+	// Writers have their own pool, so that a control frame waits for no handler.
+	writers, bulkHandlers workerPool
 
 	relayWriteCount atomic.Uint64
 }
@@ -58,7 +59,9 @@ type endpoint struct {
 // initialize prepares e for the links of a node with role, until ctx ends.
 func (e *endpoint) initialize(ctx context.Context, network *roster.Network, role roster.Role, countDrop func(reason string)) {
 	e.role, e.countDrop, e.budget = role, countDrop, newSendBudget(countPeers(network))
-	e.workers = workerPool{goroutines: &e.goroutines, done: ctx.Done(), wakeSignal: make(chan struct{})}
+	for _, pool := range []*workerPool{&e.writers, &e.bulkHandlers} {
+		pool.goroutines, pool.done, pool.wakeSignal = &e.goroutines, ctx.Done(), make(chan struct{})
+	}
 }
 
 // link multiplexes frames over a session. It reads on a goroutine of its own. The endpoint's
@@ -99,8 +102,8 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 	if endpoint.role == roster.RoleRelay && session.peer.Role == roster.RoleRelay {
 		l.maxBatchSize, l.records.recordsPerRead = relayBatchSize, relayRecordsPerRead
 	}
-	l.writer = serialTask{pool: &endpoint.workers, run: l.writeFrames}
-	l.bulk.handler = serialTask{pool: &endpoint.workers, run: l.handleBulkMessages}
+	l.writer = serialTask{pool: &endpoint.writers, run: l.writeFrames}
+	l.bulk.handler = serialTask{pool: &endpoint.bulkHandlers, run: l.handleBulkMessages}
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	l.keepaliveTimer = time.AfterFunc(getKeepaliveDelay(), l.sendKeepalive)
