@@ -11,9 +11,13 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// rowMessageSize is the body size in bytes at which rows are split into messages.
-// A storage node forwards one message while it receives the next.
-const rowMessageSize = 160 << 10
+// The body sizes, in bytes, at which rows are split into messages.
+const (
+	// A storage node forwards one message while it receives the next.
+	assignedMessageSize = 160 << 10
+	// On a slow link, the gaps between larger messages would count as stalls.
+	forwardedMessageSize = 60 << 10
+)
 
 // getPushedRowCount returns the number of half-rows in a broadcast: the K
 // systematic rows and K/4 parity rows, so that the slowest fifth of the
@@ -36,9 +40,12 @@ func getGuaranteedRowCount(network *roster.Network, geometry square.Geometry, fo
 
 // sendRows queues encoded half-rows, which must stay unmodified, to each node.
 func sendRows(runtime *service.Runtime, nodes []roster.NodeID, blockHeader header.Header, flags RowFlags, rows [][]byte) {
-	prefix := encodeBlockPrefix(blockHeader, flags)
+	prefix, messageSize := encodeBlockPrefix(blockHeader, flags), forwardedMessageSize
+	if flags&RowsAssigned != 0 {
+		messageSize = assignedMessageSize
+	}
 	var messages [][][]byte
-	for batch := range slices.Chunk(rows, max(1, rowMessageSize/blockHeader.Commitment.Geometry().EncodedHalfRowSize())) {
+	for batch := range slices.Chunk(rows, max(1, messageSize/blockHeader.Commitment.Geometry().EncodedHalfRowSize())) {
 		messages = append(messages, append([][]byte{prefix}, batch...))
 	}
 	for _, node := range nodes {

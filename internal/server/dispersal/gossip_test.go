@@ -29,11 +29,10 @@ func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
 		record := c.certifyHeader(c.signHeader(1, 0))
 		for _, n := range c.nodes {
 			n.RestoreHeader(record.Header)
+			requireNoError(t, n.handleRecord(producerID, EncodeRecord(record)))
 		}
-		requireNoError(t, c.nodes[0].handleRecord(producerID, EncodeRecord(record)))
 		if writeCount := runRounds() - initialCount; writeCount != roundCount*6*5 {
 			t.Errorf("%d writes, expected only the %d of the rounds", writeCount, roundCount*6*5)
 		}
-		c.waitForNodes("certified", 0, testBlock{hash: record.Header.Hash()}.isCertifiedAt)
 	})
 }

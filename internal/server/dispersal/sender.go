@@ -111,12 +111,6 @@ func (s *Sender) SetLatestCertificate(blockHeader header.Header, certificate hea
 	}
 }
 
-func (s *Sender) getLatest() ledger.Record {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.latest
-}
-
 func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
