@@ -82,14 +82,17 @@ type progress struct {
 
 func (p progress) hasData() bool { return p.rowCount+p.cellCount > 0 }
 
-// canPull reports whether to request rows from a peer. Until repairDeadline,
-// pulls from an incomplete peer, or while pushed rows arrive, would duplicate
-// rows in transit.
-func (p progress) canPull(isPeerComplete bool, stallTimeout time.Duration) bool {
-	if time.Now().Before(p.repairDeadline) {
-		return isPeerComplete && time.Since(p.lastPush) >= stallTimeout/shortTimeoutDivisor
+// canPull reports whether to request rows from a peer. Pulls would duplicate rows in transit
+// while pushed rows arrive, and from an incomplete peer until repairDeadline. Faulty forwarders
+// can send rows slowly, so arrivals count only for maxRepairWait beyond that deadline.
+func (d *download) canPull(isPeerComplete bool, stallTimeout time.Duration) bool {
+	p := d.getProgress()
+	// A slow broadcast has longer gaps between rows.
+	maxGap := max(stallTimeout, p.lastPush.Sub(d.start)) / shortTimeoutDivisor
+	if time.Since(p.lastPush) < maxGap && time.Since(p.repairDeadline) < maxRepairWait {
+		return false
 	}
-	return isPeerComplete || !p.wasEvicted
+	return isPeerComplete || !p.wasEvicted && !time.Now().Before(p.repairDeadline)
 }
 
 // isEvictable reports whether another download may take this one's memory. Any

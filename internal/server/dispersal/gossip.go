@@ -62,6 +62,8 @@ func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source 
 		r.peers.sendControl(slices.Concat([]roster.NodeID{producerID}, r.peers.relays, r.peers.storage), KindRecord, payload)
 	case source == originLocal && added.Has(ledger.FlagHeader):
 		r.peers.sendControl(r.peers.listConnected(), KindRecord, payload)
+	case added.Has(ledger.FlagRejectionCertified): // A rejection has a deadline.
+		r.peers.sendControl(r.peers.sampleEachRole(gossipFanout), KindRecord, payload)
 	case added.Has(transferableFlags):
 		r.peers.sendGossip(record.Header.Hash(), KindRecord, payload)
 	}
