@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,7 +107,8 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 	l.bulk.handler = serialTask{pool: &endpoint.bulkHandlers, run: l.handleBulkMessages}
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
-	l.keepaliveTimer = time.AfterFunc(getKeepaliveDelay(), l.sendKeepalive)
+	l.keepaliveTimer = time.AfterFunc(math.MaxInt64, l.sendKeepalive) // It must not fire before the field is set.
+	l.keepaliveTimer.Reset(getKeepaliveDelay())
 	return l
 }
 

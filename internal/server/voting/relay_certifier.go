@@ -53,9 +53,8 @@ func (c *RelayCertifier) HandleBlock(record ledger.Record) {
 
 // HandleCertificate completes the joint certificate of record if its relay votes are present. It does not block.
 func (c *RelayCertifier) HandleCertificate(record ledger.Record) {
-	if hasQuorum := c.votes.scheduleTally(record.Header.Hash()); !hasQuorum && record.JointCertificate == nil {
-		c.runtime.Mesh.FlushBatched()
-	}
+	c.runtime.Mesh.FlushBatched()
+	c.votes.scheduleTally(record.Header.Hash())
 }
 
 // Vote signs blockHeader and sends the vote to every relay. The vote states that the caller verified the whole block.

@@ -109,11 +109,10 @@ func (t *relayVoteTable) excludeRelay(relayIndex int) {
 }
 
 // scheduleTally adds the tally of hash to scheduled if a quorum of the relays has voted.
-func (t *relayVoteTable) scheduleTally(hash header.Hash) (hasQuorum bool) {
+func (t *relayVoteTable) scheduleTally(hash header.Hash) {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	t.scheduleTallyLocked(hash)
-	return t.scheduled[hash] != nil
 }
 
 func (t *relayVoteTable) scheduleTallyLocked(hash header.Hash) {
