@@ -14,7 +14,7 @@ one working connection of 12 missed P3.
 | Messages from the light node, and a timeout at the relay (**chosen**) | The node sends them together, and sees the answers |
 
 The relay's timeout counts only whole messages, because a reverse proxy may send control frames for a client that is gone. It stores the
-time of each message and moves the socket's deadline only when that passes, which is one timer operation per 150 s.
+time of each message and moves the socket's deadline only when that passes, which is one timer operation per 156 s.
 
 On HTTP ports, reads had timeouts. A write to a vanished client succeeded until the socket's buffer was full, so a stream of events
 lasted until the kernel stopped retransmitting. `TCP_USER_TIMEOUT` on the listener now limits that to 2 minutes. It has no effect with

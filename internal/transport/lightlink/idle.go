@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// IdleTimeout is a relay's HandlerOptions.IdleTimeout. It lets a light node miss two keepalives.
-const IdleTimeout = 150 * time.Second
-
 var errIdle = errors.New("no message arrived within the idle timeout")
 
 // startTimeout makes Read fail once no message has ended for timeout, unless that is 0. A message costs

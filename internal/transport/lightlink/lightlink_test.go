@@ -78,7 +78,7 @@ func startRelay(t testing.TB, listener net.Listener, dial DialFunc, modifiers ..
 		relay.accepted <- conn
 		<-ctx.Done()
 	}
-	options := HandlerOptions{IdleTimeout: IdleTimeout, CountDrop: relay.recordDrop}
+	options := HandlerOptions{IdleTimeout: testIdleTimeout, CountDrop: relay.recordDrop}
 	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], serve, options)}
 	for _, modifyHandler := range modifiers {
 		modifyHandler(server.Handler.(*handler))

@@ -16,6 +16,8 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
+const testIdleTimeout = 150 * time.Second
+
 func (r *testRelay) requireDrops(t *testing.T, expected ...string) {
 	t.Helper()
 	r.dropMutex.Lock()
@@ -26,8 +28,8 @@ func (r *testRelay) requireDrops(t *testing.T, expected ...string) {
 }
 
 func TestRelayFreesConnectionAfterIdleTimeout(t *testing.T) {
-	const keepaliveInterval, keepaliveCount = IdleTimeout - time.Second, 5
-	runWithPipeRelay(t, keepaliveCount*keepaliveInterval+IdleTimeout, func(t *testing.T, relay *testRelay) {
+	const keepaliveInterval, keepaliveCount = testIdleTimeout - time.Second, 5
+	runWithPipeRelay(t, keepaliveCount*keepaliveInterval+testIdleTimeout, func(t *testing.T, relay *testRelay) {
 		client, server := relay.connect(t)
 		go func() {
 			for range keepaliveCount {
