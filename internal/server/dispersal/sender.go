@@ -152,17 +152,21 @@ func (s *Sender) repeatAttempt(hash header.Hash) bool {
 	if block := s.blocks[index]; !block.isWaiting() {
 		block.isRetry = block.isRetry || !time.Now().Before(block.renewalTime)
 		s.beginAttemptLocked(block)
+		s.sendRootList(block)
 	}
 	return true
 }
 
-// beginAttemptLocked sends the header and the root list, and renews the repair budget if that is due.
+// beginAttemptLocked sends the header, and renews the repair budget if that is due.
 func (s *Sender) beginAttemptLocked(block *outgoingBlock) {
 	if !time.Now().Before(block.renewalTime) {
 		block.renewalTime, block.renewalDelay = time.Now().Add(block.renewalDelay), min(2*block.renewalDelay, maxRenewalDelay)
 		block.reportCounts, block.reassignedRound, block.reassignedCount = make(map[roster.NodeID]int), make([]int, len(block.rows)), 0
 	}
 	s.peers.sendControl(s.peers.listConnected(), KindRecord, block.record)
+}
+
+func (s *Sender) sendRootList(block *outgoingBlock) {
 	for _, node := range s.peers.sampleEachRole(rootListFanout) {
 		s.runtime.Mesh.Send(node, KindRootList, transport.PriorityLow, block.rootList)
 	}

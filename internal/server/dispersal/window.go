@@ -68,5 +68,6 @@ func (s *Sender) advanceWindowLocked() {
 		time.AfterFunc(maxWindowDuration, s.advanceWindow)
 		s.beginAttemptLocked(block)
 		s.assignRowsLocked(block)
+		s.sendRootList(block)
 	}
 }
