@@ -54,7 +54,8 @@ The relays still sent heartbeats twice a second.
 
 - **One message per share** saved a sixth of the writes with 60 nodes, but no time, and its longer gaps caused pulls on slow links. It was reverted.
 - **Workers write in the order queued,** so relays now get their rows strictly first. After a sudden slowdown, storage nodes then pulled from
-  relays what was still in transit: up to 1.06 times the steady bytes instead of 1.01. The gap that permits a pull now grows with the broadcast's duration.
+  relays what was still in transit: up to 1.06 times the steady bytes instead of 1.01. The gap that permits a pull now grows with the broadcast's duration,
+  and a node without data waits 1 s longer before it pulls from an incomplete peer.
 - **Huge pages for the block buffers alone,** while the cache grows: 154 ms against 141. `MADV_POPULATE_WRITE` gave 137 for storage nodes, and 159 against 157 for relays.
 - **Batching every relay's vote** delayed the joint certificate by 150 ms where no samples flow. A vote now waits only until the storage certificate exists.
 

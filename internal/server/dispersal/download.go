@@ -89,7 +89,9 @@ func (d *download) canPull(isPeerComplete bool, stallTimeout time.Duration) bool
 	p := d.getProgress()
 	// A slow broadcast has longer gaps between rows.
 	maxGap := max(stallTimeout, p.lastPush.Sub(d.start)) / shortTimeoutDivisor
-	if time.Since(p.lastPush) < maxGap && time.Since(p.repairDeadline) < maxRepairWait {
+	// Forwarders serve relays first, so a node without data may only be the last in their queues.
+	expectsRows := time.Since(p.lastPush) < maxGap || !p.hasData() && !isPeerComplete
+	if expectsRows && time.Since(p.repairDeadline) < maxRepairWait {
 		return false
 	}
 	return isPeerComplete || !p.wasEvicted && !time.Now().Before(p.repairDeadline)
