@@ -13,12 +13,13 @@ Each of 264 links had two queues of 64 MiB, so stalled peers could make a server
 Only the last was built. Charging every reference to a payload would have refused honest traffic: one of 6 storage nodes forwards 8 MiB of
 a 32 MiB block to 69 peers, which is 552 MiB on paper and 8 MiB in memory. The budget therefore counts references to each part.
 
-The limit leaves out one encrypted batch per blocked link: 512 KiB between relays and 128 KiB otherwise, or 57 MiB if all of a relay's members stall.
+The limit leaves out one encrypted batch per blocked link: 320 KiB between relays and 128 KiB otherwise, or 45 MiB if all of a relay's members stall.
 
 ## Shared writes
 
 A step of three small frames and 220 KB of replies took two writes, and its receiver a third for the credit. A batch between relays is now
-512 KiB, and every write carries the pending credit.
+320 KiB, and every write carries the pending credit. With 512 KiB, a probe on a link of 4 Mbit/s could wait longer than its timeout of 1.5 s,
+and `TestHeartbeatsOvertakeSampleFrames` failed once in 14 runs.
 
 | | Before | After |
 |---|---|---|

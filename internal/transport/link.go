@@ -23,7 +23,7 @@ const (
 // One write and one read carry a forwarder's rows of one block, or a relay's replies for another relay.
 const (
 	defaultBatchSize, defaultRecordsPerRead = 128 << 10, 2
-	relayBatchSize, relayRecordsPerRead     = 512 << 10, 4
+	relayBatchSize, relayRecordsPerRead     = 320 << 10, 4
 )
 
 var errEvicted = errors.New("evicted by a quota")
