@@ -41,6 +41,8 @@ type entry struct {
 	isDown       []bool
 	// doubtedAt is when the hints began to have over a third of the relays down, or zero.
 	doubtedAt time.Time
+	// isUnverifiable is set if the node then lacked standbys that could contradict them.
+	isUnverifiable bool
 }
 
 // hasEntry reports whether an entry has accepted the node.
@@ -52,7 +54,7 @@ func (s *Sampler) maintainEntry() {
 		s.failEntry("it did not answer")
 	case s.entry.isExhausted:
 		s.failEntry("too many circuits failed")
-	case !s.entry.doubtedAt.IsZero() && (s.isBootstrapping || slices.ContainsFunc(s.connections, s.contradictsHints)):
+	case !s.entry.doubtedAt.IsZero() && (s.entry.isUnverifiable || slices.ContainsFunc(s.connections, s.contradictsHints)):
 		s.entry.refusedUntil = s.addJitter(retryInterval)
 		s.leaveEntry("it reports over a third of the relays down")
 	case s.hasEntry():
@@ -124,13 +126,6 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	}
 	zeroCount := countElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
 	s.entry.hasExcessiveHints = zeroCount > getFaultLimit(relayCount)
-	if !s.entry.hasExcessiveHints {
-		s.entry.doubtedAt = time.Time{}
-	} else if s.entry.doubtedAt.IsZero() {
-		s.entry.doubtedAt = s.now
-		s.reopenAt = [2]time.Time{s.now.Add(answerTimeout), s.now.Add(answerTimeout)}
-		s.pollAllConnections()
-	}
 	s.entry.incarnations = hints.Incarnations
 	s.entry.isDown = make([]bool, relayCount)
 	downCount := 0
@@ -148,7 +143,22 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 		s.restartQueries()
 		s.offerHeaders()
 	}
+	if !s.entry.hasExcessiveHints {
+		s.entry.doubtedAt = time.Time{}
+	} else if s.entry.doubtedAt.IsZero() {
+		s.verifyHints()
+	}
 	return nil
+}
+
+// verifyHints polls the standbys before the node opens another circuit. The entry pays for that,
+// so it cannot use up the node's quotas at the standbys, which requests for fraud proofs need.
+func (s *Sampler) verifyHints() {
+	s.entry.doubtedAt, s.entry.isUnverifiable = s.now, s.isBootstrapping
+	s.reopenAt = [2]time.Time{s.now.Add(answerTimeout), s.now.Add(answerTimeout)}
+	if s.chargeEntry(lostCircuitCost); !s.entry.isExhausted {
+		s.pollAllConnections()
+	}
 }
 
 func (s *Sampler) contradictsHints(c *connection) bool {

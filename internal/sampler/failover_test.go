@@ -53,10 +53,7 @@ func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
 				}
 				s.publishBlocks(5)
 				s.requireAvailableThrough(17)
-				for range 45 { // These span the renewals of every class.
-					s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
-					s.advanceClock(blockInterval)
-				}
+				s.requirePromptVerdicts(45) // These span the renewals of every class.
 			})
 		}
 	}
@@ -102,13 +99,13 @@ func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
 			return message
 		}
 	})
-	for range 20 {
-		// The standbys prove each block a second before the entry delivers it, and the producer makes each overdue.
+	for index := range 40 {
+		// The standbys prove each block a second before the entry delivers it, and the producer makes the last 20 overdue.
 		b := s.newBlock(s.getNextHeight())
 		s.published = append(s.published, b)
 		s.advanceClock(time.Second)
 		s.publishBlock(b)
-		s.advanceClock(maxBlockGap + 2*time.Second)
+		s.advanceClock([]time.Duration{1500 * time.Millisecond, maxBlockGap + 2*time.Second}[index/20])
 		if s.entry.relayIndex != entryIndex {
 			t.Fatalf("the node left its entry at height %d", b.Header.Height)
 		}
@@ -132,10 +129,7 @@ func TestRetriesOfAWithheldCertifiedBlockBackOffAndDelayNoOther(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
 	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height == 13 })
 	s.publishBlocks(1)
-	for range 20 {
-		s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
-		s.advanceClock(blockInterval)
-	}
+	s.requirePromptVerdicts(20)
 	s.advanceClock(3 * time.Minute)
 	getWork := s.measureWork()
 	s.advanceClock(5 * time.Minute)
@@ -302,5 +296,90 @@ func TestEveryBlockIsAvailableAfterRandomFaultsEnd(t *testing.T) {
 				s.requireStatus(b, StatusAvailable)
 			}
 		})
+	}
+}
+
+func TestNodeStartsWithUpToHalfOfTheRelaysDown(t *testing.T) {
+	for _, counts := range [][2]int{{6, 3}, {9, 4}, {24, 12}} {
+		t.Run(fmt.Sprint(counts), func(t *testing.T) {
+			s := newSteadySimulation(t, counts[0], 1)
+			s.killRelays(func(relayIndex int) bool { return relayIndex < counts[1] })
+			s.restartNode()
+			s.publishBlocks(3)
+			s.requirePromptVerdicts(10)
+		})
+	}
+}
+
+// requirePromptVerdicts publishes count blocks, each of which must be available without a retry.
+func (s *simulation) requirePromptVerdicts(count int) {
+	s.t.Helper()
+	for range count {
+		s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+		s.advanceClock(blockInterval)
+	}
+}
+
+func TestPauseOfUpToHalfOfTheRelaysDelaysOneBlockBriefly(t *testing.T) {
+	for _, counts := range [][2]int{{6, 3}, {9, 4}} {
+		for runningPosition := range 3 { // Only this connection's relay keeps running. The first is the entry.
+			t.Run(fmt.Sprint(counts, runningPosition), func(t *testing.T) {
+				s := newSteadySimulation(t, counts[0], byte(runningPosition))
+				runningIndex := s.connections[runningPosition].relayIndex
+				var paused []int
+				for _, c := range s.connections {
+					paused = append(paused, c.relayIndex)
+				}
+				others := slices.DeleteFunc(s.Random.Perm(counts[0]), func(relayIndex int) bool { return slices.Contains(paused, relayIndex) })
+				paused = append(removeElement(paused, runningIndex), others...)[:counts[1]]
+				isPaused := func(relayIndex int) bool { return slices.Contains(paused, relayIndex) }
+				s.configureRelays(isPaused, func(relay *testRelay) { relay.isSilent = true })
+				b := s.publishBlock(s.newBlock(13))
+				s.advanceClock(3500 * time.Millisecond)
+				s.reportDown(isPaused)
+				s.advanceClock(2 * entryTimeout) // The node may try two paused standbys.
+				s.requireStatus(b, StatusAvailable)
+				s.requirePromptVerdicts(20) // The node closes the silent connections meanwhile.
+			})
+		}
+	}
+}
+
+func TestRetriesOfWithheldBlocksStarveNoBlockBetweenThem(t *testing.T) {
+	for name, isDropped := range map[string]bool{"invalid samples": false, "dropped replies": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const period = 4
+			s := newSteadySimulation(t, 9, 1)
+			s.serveSamples = func(c testCircuit, b *testBlock) []byte {
+				samples := serveHonestly(c, b)
+				switch {
+				case b.Header.Height%period == 0:
+					return samples
+				case isDropped:
+					return nil
+				}
+				return make([]byte, len(samples))
+			}
+			s.publishBlocks(1)
+			for range 15 {
+				s.requireStatus(s.publishBlocks(period)[period-2], StatusAvailable) // Within two block intervals.
+			}
+		})
+	}
+}
+
+// A standby reads a flood of polls slowly, which would delay the request for a fraud proof.
+func TestEntryThatAlternatesItsHintsCausesFewPollsAndIsReplaced(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	entryIndex, initialPollCount := s.entry.relayIndex, s.pollCount
+	for range 1000 {
+		s.deliverMessage(entryIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays))})
+		s.deliverMessage(entryIndex, s.newHints())
+	}
+	s.settleEvents()
+	if count := (s.pollCount - initialPollCount) / s.targetCount; count > entryHealthBurst || s.entry.relayIndex == entryIndex {
+		t.Errorf("%d polls per connection with entry %d, expected at most %d with another entry than %d",
+			count, s.entry.relayIndex, entryHealthBurst, entryIndex)
 	}
 }

@@ -27,7 +27,8 @@ func (s *simulation) discreditOtherRelays(isFaulty func(relayIndex int) bool) {
 	})
 }
 
-func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {
+// runObstructionTest runs test once a third of the relays have begun to drop all replies without a dummy.
+func runObstructionTest(t *testing.T, test func(s *simulation, isFaulty func(relayIndex int) bool)) {
 	for seed := range byte(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -38,16 +39,31 @@ func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {
 			s.configureRelays(isFaulty, func(relay *testRelay) { relay.endsNoReply = true })
 			s.isObstructing = isFaulty
 			s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isFaulty) })
-			s.publishBlocks(2)
-			s.reportDown(isFaulty) // Relays exclude a peer that has missed two blocks.
-			s.publishBlocks(3)
-			s.requireAvailableThrough(20)
-			for range 20 {
-				s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
-				s.advanceClock(blockInterval)
-			}
+			test(s, isFaulty)
 		})
 	}
+}
+
+func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {
+	runObstructionTest(t, func(s *simulation, isFaulty func(int) bool) {
+		s.publishBlocks(2)
+		s.reportDown(isFaulty) // Relays exclude a peer that omits its pushes.
+		s.publishBlocks(3)
+		s.requireAvailableThrough(20)
+		s.requirePromptVerdicts(20)
+	})
+}
+
+// No relay excludes a peer that sends invalid replies in time.
+func TestObstructingRelaysThatAreNotExcludedDelayFewBlocks(t *testing.T) {
+	runObstructionTest(t, func(s *simulation, _ func(int) bool) {
+		s.publishBlocks(7)
+		s.requireAvailableThrough(22)
+		for range 3 * lookahead { // Each renewal that was sent before the attack may cost one retry.
+			s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
+		}
+		s.requirePromptVerdicts(20)
+	})
 }
 
 func TestOnlyHonestConnectionStaysTheEntryDespiteFalseHints(t *testing.T) {

@@ -85,7 +85,10 @@ func TestOneBudgetBoundsDialsAndCircuits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const blockCount = 50
-			s := newSteadySimulation(t, 21, 1)
+			network, keys := newTestNetwork(t, 21)
+			network.MinBlockInterval = 3 * time.Second // The budget's rate, and thus limit, depends on it.
+			s := newSimulationOn(t, network, keys, 1)
+			s.publishBlocks(12)
 			getWork := s.measureWork()
 			for range blockCount {
 				injectFault(s)

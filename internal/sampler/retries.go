@@ -15,12 +15,12 @@ const (
 	exitFault   replyFault = 2 // Or the middle's.
 	sampleFault replyFault = 4 // The exit has sealed an invalid sample.
 
-	// suspectBlockScore is the sum of faults from which a block's retries have the lowest priority.
-	// Each multiple from the third on lengthens their backoff.
+	// suspectBlockScore is the sum of faults above which a block's retries have the lowest priority.
+	// One dummy per class, as in an outage, does not exceed it. Each multiple from the third on lengthens their backoff.
 	suspectBlockScore = 2 * onion.ClassCount
 )
 
-func (b *block) isSuspect() bool { return b.faultScore >= suspectBlockScore }
+func (b *block) isSuspect() bool { return b.faultScore > suspectBlockScore }
 
 func (s *Sampler) awaitsSamples(c *circuit, b *block) bool {
 	return c.coversHeight(b.height) && s.needsSamples(b, c.Class)

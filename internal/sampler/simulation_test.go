@@ -71,7 +71,7 @@ type simulation struct {
 
 func newTestNetwork(t testing.TB, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
-	network.MinBlockInterval = 3 * time.Second
+	network.MinBlockInterval = roster.DefaultMinBlockInterval
 	return network, keys
 }
 
