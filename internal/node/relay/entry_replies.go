@@ -44,6 +44,11 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 			recordReply(c)
 			e.addReply(c, key, isCertified, reply)
 		}
+		// An exit can use up the quota, and the next reply would then count as the middle's miss.
+		if !c.acceptsReply(key.height) {
+			e.endCircuit(c, lightproto.CircuitLost)
+			e.middles.queueClose(c)
+		}
 	}
 }
 

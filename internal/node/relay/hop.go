@@ -29,7 +29,6 @@ type hop[Owner any] struct {
 	// tickCount dates requests. closedGroup identifies the last batch of closes.
 	tickCount   int
 	closedGroup uint64
-	checkedAt   roundTime
 }
 
 type hopConfig struct {

@@ -33,6 +33,8 @@ type expectation struct {
 	// archiveDeadline restarts with each reply of archiveMask.
 	archiveDeadline roundTime
 	isListed        bool // In hopLink.awaiting.
+	// isSettled is set if the circuit had reached its exit before the blocks of recentMask were certified.
+	isSettled bool
 }
 
 func (c *circuit[Owner]) expectsReply(height uint64) bool {
@@ -45,9 +47,8 @@ type blockTable[Owner any] []*trackedBlock[Owner]
 type trackedBlock[Owner any] struct {
 	blockKey
 	isCertified, isExpired bool
-	// isDelivered is set once half of the relays have sent their replies.
-	isDelivered bool
-	certifiedAt roundTime
+	// deliveredAt is set once half of the relays have sent their replies.
+	certifiedAt, deliveredAt roundTime
 	// answered holds the circuits whose reply came before the certificate.
 	answered []*circuit[Owner]
 }
@@ -66,7 +67,18 @@ func (t *blockTable[Owner]) getOrAdd(key blockKey) *trackedBlock[Owner] {
 
 func (t *blockTable[Owner]) getProgress(key blockKey) (isCertified, isDelivered bool) {
 	b := t.getOrAdd(key)
-	return b.isCertified, b.isDelivered
+	return b.isCertified, b.deliveredAt != 0
+}
+
+// findQuorumLatency returns how long half of the relays took for the replies that were due at dueAt.
+// It excludes the time for which a circuit waited for earlier blocks, or a peer could double its lag with each.
+func (t *blockTable[Owner]) findQuorumLatency(dueAt, now roundTime) time.Duration {
+	for _, b := range *t {
+		if b.certifiedAt == dueAt {
+			return b.deliveredAt - dueAt
+		}
+	}
+	return now - dueAt
 }
 
 func (t *blockTable[Owner]) removeBelow(height uint64) {
@@ -92,6 +104,7 @@ func (h *hop[Owner]) expectBlock(key blockKey) {
 	for nextIndex := range h.links {
 		for c := range h.listCircuits(nextIndex) {
 			if c.heights.Contains(b.height) {
+				c.isSettled = c.isSettled || (c.recentMask == 0 && h.tickCount-c.addedTick >= settledTickCount)
 				c.recentMask |= c.getHeightBit(b.height)
 				h.listAsAwaiting(c)
 			}
@@ -107,8 +120,8 @@ func (h *hop[Owner]) expectBlock(key blockKey) {
 // expectFrame expects a frame for a certified block from one relay, even without a circuit.
 // The result has no owner, and the caller clears its expectation.
 func (h *hop[Owner]) expectFrame(nextIndex int, height uint64) *circuit[Owner] {
-	c := &circuit[Owner]{nextIndex: nextIndex, addedTick: h.tickCount - settledTickCount, isRemoved: true}
-	c.heights, c.recentMask = onion.HeightRange{First: height, Last: height}, 1
+	c := &circuit[Owner]{nextIndex: nextIndex, isRemoved: true}
+	c.heights, c.recentMask, c.isSettled = onion.HeightRange{First: height, Last: height}, 1, true
 	h.listAsAwaiting(c)
 	return c
 }
@@ -196,15 +209,17 @@ func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) 
 	}
 	quorumDueAt := h.monitor.findQuorumValue(func(nextIndex int) roundTime { return oldestDueAt[nextIndex] })
 	for _, b := range active {
-		b.isDelivered = b.isDelivered || b.certifiedAt < quorumDueAt
+		if b.certifiedAt < quorumDueAt {
+			b.deliveredAt = cmp.Or(b.deliveredAt, now)
+		}
 	}
 	if quorumDueAt != 0 && quorumDueAt != never {
 		h.rounds.grace.recordLatency(now, now-quorumDueAt-h.nextHopTimeout)
 	}
 	for nextIndex := range h.links {
 		for _, c := range h.links[nextIndex].awaiting {
-			if age := now - c.dueAt; c.deadline == 0 && c.dueAt < quorumDueAt {
-				c.deadline = max(c.dueAt+h.minTimeout, now+age+lagMargin)
+			if c.deadline == 0 && c.dueAt < quorumDueAt {
+				c.deadline = c.dueAt + max(h.minTimeout, 2*active.findQuorumLatency(c.dueAt, now)+lagMargin)
 			}
 			h.checkCircuit(c, active, now, &check)
 			check.hasDeadline = true
@@ -231,17 +246,16 @@ func (c *circuit[Owner]) expectsRecentReply(height uint64) bool {
 }
 
 func (h *hop[Owner]) checkCircuit(c *circuit[Owner], active blockTable[Owner], now roundTime, check *deadlineCheck[Owner]) {
-	isSettled := h.tickCount-c.addedTick >= settledTickCount
 	isOverdue := c.deadline != 0 && now >= c.deadline && !h.rounds.grace.isActive(now)
 	if isOverdue {
-		h.monitor.recordMiss(c.nextIndex, isSettled)
+		h.monitor.recordMiss(c.nextIndex, c.isSettled)
 	}
 	for _, b := range active {
 		switch {
 		case !c.expectsRecentReply(b.height):
 		case isOverdue || b.isExpired:
 			h.expireReply(c, b.blockKey, check)
-		case isSettled:
+		case c.isSettled:
 			check.lowestPushedHeight = min(cmp.Or(check.lowestPushedHeight, b.height), b.height)
 		}
 	}

@@ -183,10 +183,9 @@ func TestResumedRelayIsReadyOnceCaughtUp(t *testing.T) {
 
 func TestPenaltyForMissingPushesEndsWithARestart(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		openAllPaths(t, c)
 		dropPushes(links, validPath.Exit)
 		certifyFiveBlocks(c)
-		requireDownRelays(t, connectRawClient(t, c, validPath.Middle), validPath.Exit)
+		requireDownRelays(t, connectRawClient(t, c, 0), validPath.Exit)
 		c.StopNodes(c.Relays[validPath.Exit])
 		links.stopDropping()
 		c.StartRelays(c.Relays[validPath.Exit])

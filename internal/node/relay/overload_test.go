@@ -32,14 +32,11 @@ func TestHeartbeatsOvertakeSampleFrames(t *testing.T) {
 			if count := c.SumMetric("dasnet_relay_peers_unhealthy", c.Relays[:3]...); count != 0 {
 				t.Fatalf("%d reports of unhealthy peers after %v of sample frames", count, time.Since(startedAt))
 			}
-			replyCount := 0
-			for _, replies := range listReceived[*lightproto.Replies](client) {
-				for range replies.All() {
-					replyCount++
-				}
-			}
-			return replyCount >= len(circuits)*len(blocks) && client.hasSamples(circuits[len(circuits)-1], blocks[0])
+			return client.hasSamples(circuits[len(circuits)-1], blocks[0])
 		})
+		for _, block := range blocks {
+			client.waitForSamples(block, circuits...)
+		}
 		client.requireState(t, lightproto.CircuitEstablished, circuits...)
 		if elapsed := time.Since(startedAt); elapsed < 5*time.Second {
 			t.Errorf("the sample frames took %v, expected a backlog of at least 5 s", elapsed)
@@ -165,7 +162,12 @@ func TestSubscriberGetsOneWriteWhenRepliesArriveOneByOne(t *testing.T) {
 					time.Sleep(replyInterval)
 					links.injectFrames(singles[index])
 				}
-				client.waitForSamples(block, circuits...)
+				synctest.Wait()
+				for _, circuit := range circuits {
+					if !client.hasSamples(circuit, block) {
+						t.Fatalf("circuit %d lacks its samples after the last reply", circuit.open.CircuitID)
+					}
+				}
 				time.Sleep(answerDelay)
 				if count := client.writeCount.Load(); count != 1 {
 					t.Errorf("%d writes for %d replies, expected 1", count, len(circuits))
@@ -214,8 +216,10 @@ func TestRepeatedEmptyFramesOfAnExitCauseOneDummyPerCircuit(t *testing.T) {
 		empty := relayproto.Replies{
 			HeaderHash: block.Hash, Height: 1, LastBatchID: math.MaxUint64, ReplySize: onion.GetExitReplySize(block.Square.Geometry()),
 		}
-		for range 50 {
-			links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleReplies, slices.Concat(empty.Encode()...)})
+		unknown := empty
+		unknown.HeaderHash[0] ^= 1
+		for _, replies := range slices.Repeat([]relayproto.Replies{empty, unknown}, 50) {
+			links.injectFrames(frame{validPath.Exit, validPath.Middle, relayproto.KindMiddleReplies, slices.Concat(replies.Encode()...)})
 		}
 		time.Sleep(answerDelay)
 		if count := len(links.splitReplies(links.listSent(relayproto.KindEntryReplies)...)); count != len(circuits) {
