@@ -54,6 +54,7 @@ func (s *Sampler) maintainEntry() {
 		s.failEntry("it did not answer")
 	case s.entry.isExhausted:
 		s.failEntry("too many circuits failed")
+		s.pollAllConnections() // The standbys may have failed with the circuits.
 	case !s.entry.doubtedAt.IsZero() && (s.entry.isUnverifiable || slices.ContainsFunc(s.connections, s.contradictsHints)):
 		s.entry.refusedUntil = s.addJitter(retryInterval)
 		s.leaveEntry("it reports over a third of the relays down")
@@ -90,7 +91,8 @@ func (s *Sampler) isReportedDown(c *connection) bool {
 
 // chooseEntry returns nil if every open connection has refused the node.
 func (s *Sampler) chooseEntry() (best *connection) {
-	getPenalty := func(c *connection) int {
+	getMajorPenalty := func(c *connection) int { return encodePenalties(s.isSilentFor(c, entryTimeout), c.hasExcessiveHints) }
+	getMinorPenalty := func(c *connection) int {
 		isBehind := c.deliveredHeight < c.watchedHeight && c.watchedHeight <= s.head
 		return encodePenalties(s.isSilentFor(c, answerTimeout), s.isReportedDown(c), isBehind)
 	}
@@ -99,9 +101,9 @@ func (s *Sampler) chooseEntry() (best *connection) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			encodePenalties(c.hasExcessiveHints)-encodePenalties(best.hasExcessiveHints),
+			getMajorPenalty(c)-getMajorPenalty(best),
 			c.failedAt.Compare(best.failedAt),
-			getPenalty(c)-getPenalty(best),
+			getMinorPenalty(c)-getMinorPenalty(best),
 			s.relayRanks[c.relayIndex]-s.relayRanks[best.relayIndex]) < 0 {
 			best = c
 		}

@@ -378,8 +378,8 @@ func TestEntryThatAlternatesItsHintsCausesFewPollsAndIsReplaced(t *testing.T) {
 		s.deliverMessage(entryIndex, s.newHints())
 	}
 	s.settleEvents()
-	if count := (s.pollCount - initialPollCount) / s.targetCount; count > entryHealthBurst || s.entry.relayIndex == entryIndex {
+	if count := (s.pollCount - initialPollCount) / s.targetCount; count > entryHealthBurst+1 || s.entry.relayIndex == entryIndex {
 		t.Errorf("%d polls per connection with entry %d, expected at most %d with another entry than %d",
-			count, s.entry.relayIndex, entryHealthBurst, entryIndex)
+			count, s.entry.relayIndex, entryHealthBurst+1, entryIndex)
 	}
 }
