@@ -1,6 +1,7 @@
 package relaytest
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -88,18 +89,25 @@ func (c *faultyConn) waitForState() LinkState {
 	return LinkWorking
 }
 
+// forwardData buffers like a socket, so that a small write succeeds during a pause.
 func (c *faultyConn) forwardData(destination, source net.Conn) {
-	for buffer := make([]byte, 4096); ; {
-		count, err := source.Read(buffer)
-		isWorking := c.waitForState() == LinkWorking
-		if err != nil {
-			if isWorking {
-				_ = destination.Close()
+	chunks := make(chan []byte, 64)
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, 4096); ; {
+			count, err := source.Read(buffer)
+			if err != nil {
+				return
 			}
-			return
+			chunks <- bytes.Clone(buffer[:count])
 		}
-		if isWorking {
-			_, _ = destination.Write(buffer[:count]) // The opposite direction notices a closed destination.
+	}()
+	for chunk := range chunks {
+		if c.waitForState() == LinkWorking {
+			_, _ = destination.Write(chunk) // The opposite direction notices a closed destination.
 		}
+	}
+	if c.waitForState() == LinkWorking {
+		_ = destination.Close()
 	}
 }
