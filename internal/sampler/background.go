@@ -11,7 +11,7 @@ type backgroundSchedule struct {
 	renewAt, prepareAt time.Time
 }
 
-// scheduleBackground is called when a block arrives.
+// scheduleBackground is called when a block arrives, and when the node has all its connections.
 func (s *Sampler) scheduleBackground() {
 	if s.backgroundAt.IsZero() && (s.isKeepaliveNear() || s.lacksSpareKeys() || len(s.planRenewals()) > 0) {
 		s.backgroundAt = s.addJitter(backgroundDelay)
@@ -31,9 +31,6 @@ func (s *Sampler) runBackground() {
 	isIdle := s.hasEntry() && !s.isAwaitingSamples()
 	if s.hasPassed(s.keepaliveAt) || (isIdle && s.isKeepaliveNear()) {
 		s.pollAllConnections()
-	}
-	if !isIdle {
-		return
 	}
 	for _, plan := range s.planRenewals() {
 		s.executePlan(plan)

@@ -186,6 +186,7 @@ func (s *Sampler) handleGreeting(c *connection) {
 	if s.isBootstrapping && openCount == s.targetCount {
 		s.isBootstrapping = false
 		s.addSpareKeys(maxSpareKeyCount)
+		s.scheduleBackground()
 	}
 	if s.isBootstrapping {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))

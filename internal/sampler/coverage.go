@@ -137,14 +137,18 @@ func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 }
 
 // planRenewals continues each class some heights before its circuit ends. The random leads spread the work.
+// Lateness postpones a renewal only so far, because one that misses its batch costs the exit far more.
 func (s *Sampler) planRenewals() (plans []circuitPlan) {
-	if s.isOnDemand || !s.hasPassed(s.renewAt) {
+	if s.isOnDemand || !s.hasEntry() {
 		return nil
 	}
-	tip := s.findTip()
+	tip, maxLead := s.findTip(), uint64(onion.SpanLength)
+	if !s.hasPassed(s.renewAt) || s.isAwaitingSamples() {
+		maxLead = minRenewalLead
+	}
 	for _, c := range s.circuits {
 		nextHeight := c.Heights.Last + 1
-		if c.Heights.Last > tip && nextHeight <= tip+s.renewalLeads[c.Class] && s.findCovering(c.Class, nextHeight) == nil {
+		if c.Heights.Last > tip && nextHeight <= tip+min(s.renewalLeads[c.Class], maxLead) && s.findCovering(c.Class, nextHeight) == nil {
 			plans = append(plans, planRenewal(c.Class, nextHeight))
 		}
 	}

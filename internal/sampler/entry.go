@@ -165,7 +165,7 @@ func (s *Sampler) verifyHints() {
 
 func (s *Sampler) contradictsHints(c *connection) bool {
 	isAnswered := c.askedAt.IsZero() && !c.statusAt.Before(s.entry.doubtedAt)
-	return isAnswered && !c.hasExcessiveHints && c.downRelays.Count() <= getFaultLimit(len(s.relayRanks))
+	return isAnswered && c.head >= s.head && !c.hasExcessiveHints && c.downRelays.Count() <= getFaultLimit(len(s.relayRanks))
 }
 
 func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {

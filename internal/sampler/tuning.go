@@ -63,6 +63,8 @@ const (
 	idleWatchCount, delayWatchCount = 2, 4
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
+	// minRenewalLead is the lead at which middles forward renewals.
+	minRenewalLead = 6
 	// recentHeightCount is the number of heights, from the head down, that relays serve from memory.
 	recentHeightCount = 8
 )

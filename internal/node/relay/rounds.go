@@ -59,6 +59,19 @@ type frame struct {
 	buffer *bufferpool.Buffer
 }
 
+// getPriority makes only the last frame of a step start the write.
+func (f frame) getPriority(isLast bool) transport.Priority {
+	switch {
+	case f.isBulk && isLast:
+		return transport.PriorityLowCopied
+	case f.isBulk:
+		return transport.PriorityLowDeferred
+	case isLast:
+		return transport.PriorityHigh
+	}
+	return transport.PriorityDeferred
+}
+
 type frameQueue struct {
 	mutex    sync.Mutex
 	frames   []frame
@@ -128,13 +141,8 @@ func (r *rounds) writeFrames(relayIndex int) (hasWritten bool) {
 			if queued.isBulk != isBulk {
 				continue
 			}
-			priority := transport.PriorityDeferred
-			if remainingCount--; isBulk {
-				priority = transport.PriorityLowCopied
-			} else if remainingCount == 0 {
-				priority = transport.PriorityHigh
-			}
-			if !r.runtime.Mesh.Send(getRelayID(relayIndex), queued.kind, priority, queued.parts...) {
+			remainingCount--
+			if !r.runtime.Mesh.Send(getRelayID(relayIndex), queued.kind, queued.getPriority(remainingCount == 0), queued.parts...) {
 				r.runtime.CountDrop("relay_link_unavailable")
 			}
 		}
