@@ -85,13 +85,13 @@ func (a *archive) storeBlock(verified header.Header, cells *square.Square) {
 
 // serveBatch queues the replies that one batch of new circuits is owed for known blocks.
 // It returns false if the middle is over a quota.
-func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCircuit) bool {
+func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCircuit, pushes *window) bool {
 	head := a.getHead()
 	for _, heights := range listCoveredRanges(circuits) {
 		for _, record := range a.ledger.List(heights.First, heights.Last, maxListedRecordCount) {
 			job := replyJob{middleIndex, batchID, batchID, selectCovering(circuits, record.Header.Height)}
 			queue := a.selectQueue(record, head)
-			if queue != nil && len(job.circuits) > 0 && !queue.addJob(record.Header, job) {
+			if queue != nil && len(job.circuits) > 0 && !pushes.isWaiting(record.Header.Hash()) && !queue.addJob(record.Header, job) {
 				a.runtime.CountDrop("old_height_quota")
 				return false
 			}

@@ -83,7 +83,7 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 	link.lastBatchID = batchID
 	link.mutex.Unlock()
 	// A block verified from here on is pushed; the archive serves those verified earlier.
-	if !x.archive.serveBatch(middleIndex, batchID, accepted) {
+	if !x.archive.serveBatch(middleIndex, batchID, accepted, x.window) {
 		x.refuseBatch(middleIndex, batchID)
 	}
 }

@@ -26,6 +26,9 @@ type hop[Owner any] struct {
 	monitor *monitor
 	links   []hopLink[Owner] // By the index of the next relay.
 	blocks  blockTable[Owner]
+	// catchingUp holds the circuits that may await replies for old blocks.
+	catchingUp     []*circuit[Owner]
+	archiveCheckAt roundTime
 	// tickCount dates requests. closedGroup identifies the last batch of closes.
 	tickCount   int
 	closedGroup uint64
@@ -45,8 +48,8 @@ type hopConfig struct {
 type hopLink[Owner any] struct {
 	// Removed circuits stay in these slices until their next compaction.
 	unsent       []*circuit[Owner]
-	sent         []*circuit[Owner] // In ascending order of id.
-	awaiting     []*circuit[Owner] // Those with an expected reply.
+	sent         []*circuit[Owner]    // In ascending order of id.
+	groups       []*replyGroup[Owner] // Oldest first.
 	circuitCount int
 	lastID       uint64
 	closedIDs    []uint64

@@ -92,7 +92,7 @@ func (m *middle) expectPushes(key blockKey) {
 	pool.expectedPushes = map[int]*middleCircuit{}
 	for exitIndex, hasPushed := range pool.hasPushed {
 		if !hasPushed && m.monitor.isSettled(exitIndex) {
-			pool.expectedPushes[exitIndex] = m.exits.expectFrame(exitIndex, key.height)
+			pool.expectedPushes[exitIndex] = m.exits.expectFrame(exitIndex, key)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 // maxWindowSize bounds the bytes of the replies that an exit has in flight, unless they are those of one block.
@@ -46,12 +48,13 @@ func (w *window) waitForSlot(key blockKey, size int) {
 }
 
 // admitWaiting lets a certified block pass uncertified ones, so a producer that equivocates holds up nothing.
+// No block waits for a higher one, because relays that verified them in different orders would wait for each other.
 func (w *window) admitWaiting() {
 	for len(w.waiting) > 0 {
 		next := slices.MinFunc(w.waiting, compareSlots)
 		size := 0
 		for _, other := range w.admitted {
-			if other.isCertified || !next.isCertified {
+			if other.height <= next.height && (other.isCertified || !next.isCertified) {
 				size += other.size
 			}
 		}
@@ -62,6 +65,13 @@ func (w *window) admitWaiting() {
 		w.admitted = append(w.admitted, next)
 		close(next.admission)
 	}
+}
+
+// isWaiting reports whether the block with hash will be pushed later, also on the circuits that exist by then.
+func (w *window) isWaiting(hash header.Hash) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.ContainsFunc(w.waiting, func(s *slot) bool { return s.hash == hash })
 }
 
 func compareSlots(a, b *slot) int {
