@@ -11,7 +11,7 @@ type backgroundSchedule struct {
 	renewAt, prepareAt time.Time
 }
 
-// scheduleBackground is called when a block arrives, and when the node has all its connections.
+// scheduleBackground is called when a block arrives.
 func (s *Sampler) scheduleBackground() {
 	if s.backgroundAt.IsZero() && (s.isKeepaliveNear() || s.lacksSpareKeys() || len(s.planRenewals()) > 0) {
 		s.backgroundAt = s.addJitter(backgroundDelay)

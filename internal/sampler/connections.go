@@ -186,7 +186,7 @@ func (s *Sampler) handleGreeting(c *connection) {
 	if s.isBootstrapping && openCount == s.targetCount {
 		s.isBootstrapping = false
 		s.addSpareKeys(maxSpareKeyCount)
-		s.scheduleBackground()
+		s.backgroundAt = s.now.Add(backgroundDelay) // The first renewals may be due already.
 	}
 	if s.isBootstrapping {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))

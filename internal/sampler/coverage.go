@@ -139,7 +139,8 @@ func (s *Sampler) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 // planRenewals continues each class some heights before its circuit ends. The random leads spread the work.
 // Lateness postpones a renewal only so far, because one that misses its batch costs the exit far more.
 func (s *Sampler) planRenewals() (plans []circuitPlan) {
-	if s.isOnDemand || !s.hasEntry() {
+	isSeekingPaths := s.hasSuspects() && s.isAwaitingSamples() // A renewal would use untested relays.
+	if s.isOnDemand || !s.hasEntry() || isSeekingPaths {
 		return nil
 	}
 	tip, maxLead := s.findTip(), uint64(onion.SpanLength)

@@ -116,8 +116,12 @@ func TestFailoverNeedsNoDialAndNoKeyAgreement(t *testing.T) {
 		t.Errorf("%d layers used a cached key, expected all %d", usedCount, 2*onion.ClassCount)
 	}
 	s.advanceClock(4 * time.Second)
-	if dialCount, circuitCount := getWork(); dialCount != 0 || circuitCount != onion.ClassCount {
-		t.Errorf("%d dials and %d circuits, expected 0 and %d", dialCount, circuitCount, onion.ClassCount)
+	// One class is due for its renewal at height 16, which a failover does not postpone.
+	if dialCount, circuitCount := getWork(); dialCount != 0 || circuitCount != onion.ClassCount+1 {
+		t.Errorf("%d dials and %d circuits, expected 0 and %d", dialCount, circuitCount, onion.ClassCount+1)
+	}
+	if last := s.opened[len(s.opened)-1]; last.Heights.First != 16 {
+		t.Errorf("the last circuit covers %v, expected the renewal from height 16", last.Heights)
 	}
 }
 
