@@ -56,7 +56,8 @@ func (s *Sampler) maintainCoverage() {
 	}
 	var plans []circuitPlan
 	for class := range onion.Class(onion.ClassCount) {
-		plans = s.planCircuits(plans, class, s.listUncoveredHeights(class, expected), tip)
+		heights, suspectHeights := s.listUncoveredHeights(class, expected)
+		plans = s.planCircuits(s.planCircuits(plans, class, heights, tip), class, suspectHeights, tip)
 	}
 	// The newest heights get the budget first. Beyond that, the order must not tell the entry a circuit's class.
 	s.Random.Shuffle(len(plans), func(i, j int) { plans[i], plans[j] = plans[j], plans[i] })
@@ -72,9 +73,14 @@ func (s *Sampler) isAwaited(c *circuit) bool {
 
 func (s *Sampler) isAwaitingSamples() bool { return slices.ContainsFunc(s.circuits, s.isAwaited) }
 
-func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights []uint64) {
+// listUncoveredHeights lists the blocks that seem withheld separately, so that no other shares a circuit with them.
+func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights, suspectHeights []uint64) {
 	for _, b := range s.pending {
-		if s.needsSamples(b, class) && s.findCovering(class, b.height) == nil {
+		switch {
+		case !s.needsSamples(b, class) || s.findCovering(class, b.height) != nil:
+		case b.isSuspect():
+			suspectHeights = append(suspectHeights, b.height)
+		default:
 			heights = append(heights, b.height)
 		}
 	}
@@ -84,7 +90,8 @@ func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (he
 		}
 	}
 	slices.Sort(heights)
-	return heights
+	slices.Sort(suspectHeights)
+	return heights, suspectHeights
 }
 
 type circuitPlan struct {
