@@ -67,7 +67,9 @@ func checkReceived(t *testing.T, entry *colludingEntry, expected ...string) {
 	synctest.Wait()
 	var received []string
 	for _, conn := range entry.listConns() {
+		conn.writeMutex.Lock()
 		received = append(received, conn.Conn.(*recordingConn).initials)
+		conn.writeMutex.Unlock()
 	}
 	if !slices.Equal(received, expected) {
 		t.Errorf("clients received %q, expected %q", received, expected)
