@@ -1,5 +1,7 @@
 package relay
 
+import "github.com/baltra/dasnet/internal/protocol/header"
+
 // Limits that the tests in package relay_test exceed on purpose.
 const (
 	MaxQueuedRequestCount = maxQueuedRequestCount
@@ -16,11 +18,17 @@ func (r *Relay) SetFetchQuota(bytesPerSecond, burstSize int) {
 	r.exit.archive.fetchQuota = newFetchQuota(r.exit.relayCount(), bytesPerSecond, burstSize)
 }
 
-// FillWindow makes every push with a reply wait for as long as an undelivered certified block can.
-func (r *Relay) FillWindow() {
+// FillWindow makes every push from height on wait for as long as an undelivered certified block can.
+func (r *Relay) FillWindow(height uint64) {
 	w := r.exit.window
 	w.mutex.Lock()
 	w.getProgress = func(blockKey) (isCertified, isDelivered bool) { return true, false }
 	w.mutex.Unlock()
-	w.waitForSlot(blockKey{}, maxWindowSize)
+	w.waitForSlot(blockKey{height: height}, maxWindowSize)
+}
+
+// IsDelivered reports whether the window may admit the successor of the block with the given header.
+func (r *Relay) IsDelivered(pushed header.Header) bool {
+	_, isDelivered := r.entry.getProgress(newBlockKey(pushed))
+	return isDelivered
 }

@@ -43,7 +43,7 @@ func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) 
 		if b.isActive() {
 			b.certifiedAt = cmp.Or(b.certifiedAt, now)
 			b.isExpired = now-b.certifiedAt > blockLifetime
-			b.isDelivered = b.isDelivered || b.certifiedAt < quorumDueAt
+			b.isDelivered = b.isDelivered || h.hasMostReplies(b)
 		}
 	}
 	for nextIndex := range h.links {
@@ -56,6 +56,18 @@ func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) 
 	}
 	h.checkOldBlocks(now, &check)
 	return check
+}
+
+// hasMostReplies reports whether half of the relays owe no reply for b. It ignores all other blocks, which may wait for b.
+func (h *hop[Owner]) hasMostReplies(b *trackedBlock[Owner]) bool {
+	return never == h.monitor.findQuorumValue(func(nextIndex int) roundTime {
+		for _, group := range h.links[nextIndex].groups {
+			if group.block == b {
+				return group.dueAt
+			}
+		}
+		return never
+	})
 }
 
 // updateGroups dates new groups and removes finished ones. It returns when the oldest remaining one became due.
@@ -93,6 +105,7 @@ func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now rou
 	}
 }
 
+// checkOldBlocks ends no reply during a backlog, in which exits have no spare time for old blocks.
 func (h *hop[Owner]) checkOldBlocks(now roundTime, check *deadlineCheck[Owner]) {
 	check.hasDeadline = check.hasDeadline || len(h.catchingUp) > 0
 	if now < h.archiveCheckAt {
@@ -101,7 +114,7 @@ func (h *hop[Owner]) checkOldBlocks(now roundTime, check *deadlineCheck[Owner]) 
 	h.archiveCheckAt = now + archiveCheckInterval
 	h.catchingUp = slices.DeleteFunc(h.catchingUp, func(c *circuit[Owner]) bool {
 		c.archiveDeadline = cmp.Or(c.archiveDeadline, now+h.archiveTimeout)
-		if c.archiveMask != 0 && now >= c.archiveDeadline {
+		if c.archiveMask != 0 && now >= c.archiveDeadline && !h.rounds.grace.isActive(now) {
 			for _, record := range h.listCertified(c.heights.First, c.heights.Last) {
 				if c.archiveMask&c.getHeightBit(record.Header.Height) != 0 {
 					h.expireReply(c, newBlockKey(record.Header), check)

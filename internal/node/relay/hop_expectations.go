@@ -128,10 +128,10 @@ func (h *hop[Owner]) expectFrame(nextIndex int, key blockKey) *circuit[Owner] {
 }
 
 // expectCertifiedHeights expects the replies of a new circuit for the blocks that are already certified.
-// Exits serve all but the newest in their spare time.
+// Exits serve all but the newest and those of a backlog in their spare time.
 func (h *hop[Owner]) expectCertifiedHeights(c *circuit[Owner], head uint64) {
 	for _, b := range h.blocks {
-		if b.isActive() && b.height+urgentHeightCount > head && c.heights.Contains(b.height) {
+		if b.isActive() && (b.height+urgentHeightCount > head || !b.isDelivered) && c.heights.Contains(b.height) {
 			h.expectReply(c, b, false)
 		}
 	}

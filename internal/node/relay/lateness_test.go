@@ -20,7 +20,7 @@ import (
 	"github.com/baltra/dasnet/light"
 )
 
-func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
+func runTestWithRelays(t *testing.T, test func(*testing.T, *relaytest.Cluster, []*relay.Relay)) {
 	var relays []*relay.Relay
 	relaytest.RunCustomTest(t, func(c *relaytest.Cluster) {
 		c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
@@ -28,13 +28,17 @@ func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
 			relays = append(relays, started)
 			return started, err
 		}
-	}, func(t *testing.T, c *relaytest.Cluster) {
+	}, func(t *testing.T, c *relaytest.Cluster) { test(t, c, relays) })
+}
+
+func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
+	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
 		const blockCount = 5
 		openAllPaths(t, c)
 		client := connectRawClient(t, c, 0)
 		client.openCircuits(firstSpan, validPath)
 		for _, started := range relays {
-			started.FillWindow()
+			started.FillWindow(0)
 		}
 		for height := uint64(1); height <= blockCount; height++ {
 			c.DisperseBlock(c.NewBlock(height, 0))
@@ -45,6 +49,23 @@ func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
 		noticeCount, replyCount := len(listReceived[*lightproto.FraudNotice](client)), len(listReceived[*lightproto.Replies](client))
 		if head != blockCount || noticeCount != 1 || replyCount != 0 {
 			t.Errorf("head %d with %d fraud notices and %d replies, expected %d with 1 and 0", head, noticeCount, replyCount, blockCount)
+		}
+	})
+}
+
+// The pushes of the higher block wait in the window until the lower one is delivered.
+func TestBlockIsDeliveredWhileAHigherOneThatWasCertifiedEarlierWaits(t *testing.T) {
+	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
+		openAllPaths(t, c)
+		for _, started := range relays {
+			started.FillWindow(2)
+		}
+		higher := c.CertifyBlock(2)
+		time.Sleep(200 * time.Millisecond)
+		lower := c.CertifyBlock(1)
+		time.Sleep(time.Second)
+		if !relays[0].IsDelivered(lower.Header) || relays[0].IsDelivered(higher.Header) {
+			t.Error("expected height 1 to be delivered, and height 2 to wait")
 		}
 	})
 }
