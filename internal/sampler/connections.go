@@ -162,7 +162,9 @@ func (s *Sampler) returnToPreferredRelays() {
 	for _, c := range s.connections {
 		c.hasExcessiveHints = false
 	}
-	if s.hasEntry() && s.chooseEntry() != s.entry.connection && s.hasSpareBudget() {
+	// The comparison of ranks keeps a standby from displacing a working entry by reporting it down.
+	best := s.chooseEntry()
+	if s.hasEntry() && best != nil && s.relayRanks[best.relayIndex] < s.relayRanks[s.entry.relayIndex] && s.hasSpareBudget() {
 		s.leaveEntry("a preferred relay is usable")
 	}
 	if relayIndex, found := s.chooseDial(); found && s.isPreferred(relayIndex) {

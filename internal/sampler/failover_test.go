@@ -35,9 +35,9 @@ func TestRetriesReconnectsAndRestartsRequestTheSameCells(t *testing.T) {
 
 func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
 	for _, relayCount := range []int{6, 21, 64} {
-		for seed := range byte(6) {
-			t.Run(fmt.Sprintf("%d relays, seed %d", relayCount, seed), func(t *testing.T) {
-				t.Parallel()
+		t.Run(fmt.Sprint(relayCount, " relays"), func(t *testing.T) {
+			t.Parallel()
+			runWithSeeds(t, 6, nil, func(t *testing.T, seed byte) {
 				s := newSteadySimulation(t, relayCount, seed)
 				isFaulty := s.selectThird()
 				s.isObstructing = isFaulty
@@ -55,7 +55,7 @@ func TestThirdOfRelaysThatDropOrCorruptSamplesDelaysFewBlocks(t *testing.T) {
 				s.requireAvailableThrough(17)
 				s.requirePromptVerdicts(45) // These span the renewals of every class.
 			})
-		}
+		})
 	}
 }
 
@@ -88,28 +88,30 @@ func TestEntryThatHidesAllBlocksIsReplaced(t *testing.T) {
 }
 
 func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
-	s := newSteadySimulation(t, 21, 1)
-	entryIndex, honestIndex := s.entry.relayIndex, s.connections[1].relayIndex
-	s.configureRelays(func(index int) bool { return index != entryIndex && index != honestIndex }, func(relay *testRelay) {
-		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
-			if status, isStatus := message.(*lightproto.Status); isStatus {
-				status.Head, status.Delivered = header.MaxHeight, status.Head
-				status.DownRelays = wire.NewBitmap(len(s.relays), []int{entryIndex})
+	runWithSeeds(t, 2, []byte{10, 13}, func(t *testing.T, seed byte) {
+		s := newSteadySimulation(t, 21, seed)
+		entryIndex, honestIndex := s.entry.relayIndex, s.connections[1].relayIndex
+		s.configureRelays(func(index int) bool { return index != entryIndex && index != honestIndex }, func(relay *testRelay) {
+			relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+				if status, isStatus := message.(*lightproto.Status); isStatus {
+					status.Head, status.Delivered = header.MaxHeight, status.Head
+					status.DownRelays = wire.NewBitmap(len(s.relays), []int{entryIndex})
+				}
+				return message
 			}
-			return message
+		})
+		for index := range 40 {
+			// The standbys prove each block a second before the entry delivers it, and the producer makes the last 20 overdue.
+			b := s.newBlock(s.getNextHeight())
+			s.published = append(s.published, b)
+			s.advanceClock(time.Second)
+			s.publishBlock(b)
+			s.advanceClock([]time.Duration{1500 * time.Millisecond, maxBlockGap + 2*time.Second}[index/20])
+			if s.entry.relayIndex != entryIndex {
+				t.Fatalf("the node left its entry at height %d", b.Header.Height)
+			}
 		}
 	})
-	for index := range 40 {
-		// The standbys prove each block a second before the entry delivers it, and the producer makes the last 20 overdue.
-		b := s.newBlock(s.getNextHeight())
-		s.published = append(s.published, b)
-		s.advanceClock(time.Second)
-		s.publishBlock(b)
-		s.advanceClock([]time.Duration{1500 * time.Millisecond, maxBlockGap + 2*time.Second}[index/20])
-		if s.entry.relayIndex != entryIndex {
-			t.Fatalf("the node left its entry at height %d", b.Header.Height)
-		}
-	}
 }
 
 func TestHeaderWithoutAJointCertificateCausesNoWork(t *testing.T) {

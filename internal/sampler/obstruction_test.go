@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -29,19 +28,16 @@ func (s *simulation) discreditOtherRelays(isFaulty func(relayIndex int) bool) {
 
 // runObstructionTest runs test once a third of the relays have begun to drop all replies without a dummy.
 func runObstructionTest(t *testing.T, test func(s *simulation, isFaulty func(relayIndex int) bool)) {
-	for seed := range byte(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s := newSteadySimulation(t, 21, seed)
-			s.publishBlocks(3) // Renewals through faulty relays are now waiting for their first height.
-			entryIndex := s.entry.relayIndex
-			isFaulty := func(relayIndex int) bool { return (relayIndex+int(seed))%3 == entryIndex%3 }
-			s.configureRelays(isFaulty, func(relay *testRelay) { relay.endsNoReply = true })
-			s.isObstructing = isFaulty
-			s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isFaulty) })
-			test(s, isFaulty)
-		})
-	}
+	runWithSeeds(t, 8, nil, func(t *testing.T, seed byte) {
+		s := newSteadySimulation(t, 21, seed)
+		s.publishBlocks(3) // Renewals through faulty relays are now waiting for their first height.
+		entryIndex := s.entry.relayIndex
+		isFaulty := func(relayIndex int) bool { return (relayIndex+int(seed))%3 == entryIndex%3 }
+		s.configureRelays(isFaulty, func(relay *testRelay) { relay.endsNoReply = true })
+		s.isObstructing = isFaulty
+		s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isFaulty) })
+		test(s, isFaulty)
+	})
 }
 
 func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {

@@ -126,7 +126,7 @@ func TestFailoverNeedsNoDialAndNoKeyAgreement(t *testing.T) {
 }
 
 func TestSilentThirdDelaysOneBlockBriefly(t *testing.T) {
-	for seed := range byte(8) {
+	runWithSeeds(t, 8, []byte{249}, func(t *testing.T, seed byte) {
 		s := newSteadySimulation(t, 21, seed)
 		isSelected := s.selectThird()
 		s.configureRelays(isSelected, func(relay *testRelay) { relay.isSilent = true })
@@ -136,7 +136,7 @@ func TestSilentThirdDelaysOneBlockBriefly(t *testing.T) {
 		s.advanceClock(3 * time.Second)
 		s.requireStatus(b, StatusAvailable)
 		s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
-	}
+	})
 }
 
 func TestNodeReturnsToHealedRelays(t *testing.T) {

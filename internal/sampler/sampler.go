@@ -196,9 +196,10 @@ func (s *Sampler) computeTickDelay() time.Duration {
 	if isWaiting || len(s.pending)+len(s.backlog)+len(s.openHeights)+len(s.demands) > 0 {
 		delay = retryInterval // For retries, queries, watches and reports, and for the budget to refill.
 	}
+	d := &s.entry.delay
 	deadlines := [...]time.Time{
 		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
-		s.entry.delay.startedAt.Add(answerTimeout), s.entry.delay.probeEndsAt, s.entry.delay.leaveAt, s.lateUntil,
+		d.startedAt.Add(answerTimeout), d.startedAt.Add(retryInterval), d.deliveredAt.Add(answerTimeout), d.probeEndsAt, d.leaveAt, s.lateUntil,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {

@@ -3,6 +3,7 @@ package sampler
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"hash"
 	"log/slog"
 	"maps"
@@ -102,6 +103,20 @@ func newSimulationOn(t testing.TB, network *roster.Network, keys map[roster.Node
 	s.restartNode()
 	s.advanceClock(10 * time.Second)
 	return s
+}
+
+// runWithSeeds runs test in parallel for each seed below seedCount, and for each of regressionSeeds.
+func runWithSeeds(t *testing.T, seedCount byte, regressionSeeds []byte, test func(t *testing.T, seed byte)) {
+	seeds := slices.Clone(regressionSeeds)
+	for seed := range seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
 }
 
 func (s *simulation) configureRelays(isSelected func(relayIndex int) bool, configure func(*testRelay)) {

@@ -70,7 +70,7 @@ func (s *Sampler) watchEntry() {
 		s.pollConnection(s.entry.connection)
 	}
 	deliveredCount, isReportedDown := s.countDeliveries(d.height)
-	s.addWatches(d.height, s.getWatchCount(d)-deliveredCount)
+	s.addWatches(d.height, s.getWatchCount(d, deliveredCount)-deliveredCount)
 	if deliveredCount == 0 {
 		return
 	}
@@ -105,9 +105,14 @@ func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown
 
 // getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block
 // exists. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
-func (s *Sampler) getWatchCount(d *delay) int {
-	if d.height > s.head && !s.isSilentFor(s.entry.connection, answerTimeout) {
+// All are asked if the entry is silent and no second standby confirms the first delivery within answerTimeout.
+func (s *Sampler) getWatchCount(d *delay, deliveredCount int) int {
+	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
+	switch {
+	case d.height > s.head && !isEntrySilent:
 		return idleWatchCount
+	case isEntrySilent && deliveredCount == 1 && !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout)):
+		return len(s.connections)
 	}
 	return delayWatchCount + bits.Len(uint(s.now.Sub(d.startedAt)/retryInterval))
 }
