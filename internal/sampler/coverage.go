@@ -73,7 +73,7 @@ func (s *Sampler) isAwaited(c *circuit) bool {
 
 func (s *Sampler) isAwaitingSamples() bool { return slices.ContainsFunc(s.circuits, s.isAwaited) }
 
-// listUncoveredHeights lists the blocks that seem withheld separately, so that no other shares a circuit with them.
+// listUncoveredHeights lists the heights up to the last block that seems withheld separately, so that no later height shares their circuits.
 func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights, suspectHeights []uint64) {
 	for _, b := range s.pending {
 		switch {
@@ -90,6 +90,10 @@ func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (he
 		}
 	}
 	slices.Sort(heights)
+	if len(suspectHeights) > 0 {
+		lowerCount, _ := slices.BinarySearch(heights, slices.Max(suspectHeights))
+		heights, suspectHeights = heights[lowerCount:], append(suspectHeights, heights[:lowerCount]...)
+	}
 	slices.Sort(suspectHeights)
 	return heights, suspectHeights
 }
