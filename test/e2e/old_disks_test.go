@@ -90,9 +90,10 @@ func (d *devnet) trySubmission(content string) (statusCode int, body string) {
 }
 
 // With 3 of 9 relays up for the first block, the others are enough to continue without it. With 4 they are not.
+// Only with 6 does the first block get a receipt.
 func TestServersThatMissedABlockDoNotAcknowledgeItsHeightAgain(t *testing.T) {
 	t.Parallel()
-	for _, relayCount := range []int{3, 4} {
+	for _, relayCount := range []int{3, 4, 6} {
 		t.Run(fmt.Sprint("Relays", relayCount), func(t *testing.T) {
 			t.Parallel()
 			network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1", "--storage", "9", "--relays", "9")...)
@@ -102,7 +103,12 @@ func TestServersThatMissedABlockDoNotAcknowledgeItsHeightAgain(t *testing.T) {
 
 			restoreDisks := saveDisks(t, restored)
 			network.killNodes(absent...)
-			firstStatusCode, _ := network.trySubmission("first")
+			firstStatusCode := http.StatusOK
+			if relayCount == 6 {
+				network.submitContent("first")
+			} else {
+				firstStatusCode, _ = network.trySubmission("first")
+			}
 			network.killNodes(slices.Concat(current, restored)...)
 			restoreDisks()
 			for _, node := range slices.Concat(absent, restored) {

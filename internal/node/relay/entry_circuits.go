@@ -49,6 +49,7 @@ func (e *entry) openCircuit(owner *client, open *lightproto.Open) error {
 		e.runtime.CountDrop("peer_circuit_quota")
 		e.reportEnd(s, open.CircuitID, lightproto.CircuitOverloaded)
 	case !e.monitor.isPeerUp(open.MiddleIndex):
+		e.runtime.CountDrop("middle_unreachable")
 		e.reportEnd(s, open.CircuitID, lightproto.CircuitLost)
 	default:
 		isUnscheduled := open.Heights.First <= head+maxUnscheduledLead

@@ -1,6 +1,9 @@
 package relay
 
-import "github.com/baltra/dasnet/internal/protocol/header"
+import (
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
+)
 
 // Limits that the tests in package relay_test exceed on purpose.
 const (
@@ -31,4 +34,30 @@ func (r *Relay) FillWindow(height uint64) {
 func (r *Relay) IsDelivered(pushed header.Header) bool {
 	_, isDelivered := r.entry.getProgress(newBlockKey(pushed))
 	return isDelivered
+}
+
+// FillEntryLink leaves the entry room for one more circuit through middleIndex.
+func (r *Relay) FillEntryLink(middleIndex int) {
+	r.entry.mutex.Lock()
+	defer r.entry.mutex.Unlock()
+	r.entry.middles.links[middleIndex].circuitCount = relayproto.MaxLinkCircuitCount - 1
+}
+
+// FillMiddleLink leaves the middle room for one more circuit from entryIndex.
+func (r *Relay) FillMiddleLink(entryIndex int) {
+	r.middle.mutex.Lock()
+	defer r.middle.mutex.Unlock()
+	for entryID := range uint64(relayproto.MaxLinkCircuitCount - 1) {
+		r.middle.entries[entryIndex].circuits[entryID] = &middleCircuit{owner: middleState{entryIndex: entryIndex, entryID: entryID}}
+	}
+}
+
+// FillPools makes the middle's next reply exceed maxPendingSize.
+func (r *Relay) FillPools() { r.middle.rounds.addPendingSize(maxPendingSize) }
+
+// FillBundles makes the entry's next reply exceed the limit of its bundles.
+func (r *Relay) FillBundles() {
+	r.entry.mutex.Lock()
+	defer r.entry.mutex.Unlock()
+	r.entry.bundleSize = baseBundleSize + subscriberBundleSize*len(r.entry.subscribers)
 }

@@ -35,6 +35,7 @@ type requestHook func(ctx context.Context, kind transport.Kind, payload []byte) 
 type interceptor struct {
 	cluster   *relaytest.Cluster
 	meshes    [storagetest.RelayCount]transport.Mesh
+	relays    [storagetest.RelayCount]*relay.Relay
 	onRequest atomic.Pointer[requestHook]
 
 	mutex         sync.Mutex
@@ -58,7 +59,9 @@ func (i *interceptor) wrapRelays(c *relaytest.Cluster) {
 	c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
 		i.meshes[runtime.Self.Index] = runtime.Mesh
 		runtime.Mesh = interceptedMesh{runtime.Mesh, i}
-		return relay.New(runtime)
+		started, err := relay.New(runtime)
+		i.relays[runtime.Self.Index] = started
+		return started, err
 	}
 }
 

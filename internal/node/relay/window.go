@@ -10,7 +10,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-// maxWindowSize bounds the bytes of the replies that an exit has in flight, unless they are those of one block.
+// maxWindowSize bounds the bytes of the replies that an exit has in flight, unless they are those of one block
+// or admitWaiting lets a block pass others.
 const maxWindowSize = 16 << 20
 
 // A block leaves the window after certifiedSlotTimeout, or after uncertifiedSlotTimeout without a certificate.

@@ -91,3 +91,10 @@ func TestCertifiedBlockPassesUncertifiedOnesInTheWindow(t *testing.T) {
 		w.requireAdmitted(checkInterval, 3)
 	})
 }
+
+func TestWindowMakesNoBlockWaitForAHigherOne(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize, true, 2, 3, 1)
+		w.requireAdmitted(checkInterval, 1, 2)
+	})
+}
