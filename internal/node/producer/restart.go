@@ -112,6 +112,10 @@ func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
 		if err == nil || !timing.Sleep(ctx, synchronizeInterval) {
 			return latest, err == nil
 		}
+		// Running servers do not answer while they wait for the same quorum, so err would name them too.
+		if cause := p.runtime.Network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected); cause != nil {
+			err = cause
+		}
 		p.startupError.Store(&err)
 		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
 	}

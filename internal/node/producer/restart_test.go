@@ -170,6 +170,8 @@ func TestRefusalNamesTheMembersThatTheProducerWaitsFor(t *testing.T) {
 		requireCause(f.submitData("unconfirmed", http.StatusServiceUnavailable, 1), eitherRole)
 		f.restartProducer(f.copyDisk())
 		requireCause(f.submitData("during the start", http.StatusServiceUnavailable, 0), eitherRole)
+		f.SetFault(retrievaltest.FaultEmptyDisk, f.Storage[:4]...)
+		requireCause(f.submitData("before storage nodes catch up", http.StatusServiceUnavailable, 0), eitherRole)
 
 		f.SetFault(retrievaltest.FaultNone, f.Servers...)
 		f.submitData("unconfirmed", http.StatusOK, 1)
