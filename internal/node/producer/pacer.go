@@ -22,6 +22,8 @@ type pacer struct {
 	mutex       sync.Mutex
 	queuedCount int
 	queuedBytes int
+	// lastRetryAt is when the most recently refused submission may return.
+	lastRetryAt time.Time
 }
 
 // rateLimitError refuses a submission that would wait too long for its tokens.
@@ -62,11 +64,19 @@ func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (time.Dura
 			"because the block would wait %s behind %d others, and the limit is %s",
 			errRateLimit, p.network.MinBlockInterval, p.network.MaxBytesPerSecond,
 			delay.Round(time.Millisecond), p.queuedCount, maxDelay)
-		return 0, &rateLimitError{err, delay - maxDelay}
+		return 0, &rateLimitError{err, p.scheduleRetry(delay-maxDelay, delay)}
 	}
 	p.queuedCount++
 	p.queuedBytes += blockLength
 	return max(delay, getRefillDelay(p.byteTokens, p.queuedBytes)), nil
+}
+
+// scheduleRetry returns a delay in [minDelay, maxDelay] that makes refused submissions return in the order of their
+// refusals, instead of racing for one position in the queue. Retry-After has a resolution of a second. The caller holds mutex.
+func (p *pacer) scheduleRetry(minDelay, maxDelay time.Duration) time.Duration {
+	delay := min(max(minDelay, time.Until(p.lastRetryAt.Add(time.Second))), maxDelay)
+	p.lastRetryAt = time.Now().Add(delay)
+	return delay
 }
 
 func (p *pacer) dequeueBlock(blockLength int) {
