@@ -1,5 +1,7 @@
 # The overload invariants
 
+[Rounds](rounds.md) replaced the evidence clock and the timeouts per circuit that this page describes.
+
 ## Problem
 
 In commit 680bb75, lateness expired beacons, which caused dials, hints and retries, which caused more lateness. Every timeout was in
