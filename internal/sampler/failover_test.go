@@ -371,6 +371,24 @@ func TestRetriesOfWithheldBlocksStarveNoBlockBetweenThem(t *testing.T) {
 	}
 }
 
+// Such a circuit would be charged as urgent, and drain the budget that renewals need.
+func TestRetriesOfWithheldBlocksShareNoCircuitWithTheNextHeight(t *testing.T) {
+	s := newSteadySimulation(t, 9, 1)
+	s.serveSamples = func(c testCircuit, b *testBlock) []byte { return make([]byte, len(serveHonestly(c, b))) }
+	for range 40 {
+		openedCount := len(s.opened)
+		height := s.publishBlock(s.newBlock(s.getNextHeight())).Header.Height
+		if s.advanceClock(2 * time.Second); height%10 == 0 {
+			s.disconnectEntry()
+		}
+		for _, c := range s.opened[openedCount:] {
+			if c.Heights.First+lookahead < height && c.Heights.Last > height {
+				t.Fatalf("a circuit opened at height %d covers %v", height, c.Heights)
+			}
+		}
+	}
+}
+
 // A standby reads a flood of polls slowly, which would delay the request for a fraud proof.
 func TestEntryThatAlternatesItsHintsCausesFewPollsAndIsReplaced(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
