@@ -128,6 +128,7 @@ func TestStalledRequestsAreBoundedAndOthersAreServed(t *testing.T) {
 						stalled = append(stalled, s.sendText(address, text))
 					}
 					s.requireStatus(s.sendText(address, validRequest), http.StatusOK)
+					synctest.Wait() // The limit does not apply while a handler runs.
 					openCount := countOpenConnections(stalled)
 					if elapsed := time.Since(start); openCount > limit || elapsed > minWaitingAge {
 						t.Errorf("%d stalled connections are open after %v, limit is %d", openCount, elapsed, limit)

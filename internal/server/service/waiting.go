@@ -85,12 +85,14 @@ func (s *waitingSet) beginRequest(conn net.Conn) {
 	s.dequeueLocked(s.connections[conn])
 }
 
+// endRequest may evict a connection, because a new one can take the slot of conn while its handler runs.
 func (s *waitingSet) endRequest(conn net.Conn) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if tracked, isTracked := s.connections[conn]; isTracked {
 		s.enqueueLocked(tracked)
 	}
+	s.mutex.Unlock()
+	s.evictExcess()
 }
 
 func (s *waitingSet) waitForFreeSlot() {
