@@ -62,6 +62,7 @@ Both packages grew, partly from the fixes of known faults: the relay from 3,670 
 
 ## Known weaknesses
 
+- At R, `bad-encoding` overloads the machine from its second block on, the one with forged fraud proofs. The one run of three that recovered did so after the silent entries' block. This was not profiled.
 - During a backlog of the whole network, two lying standbys can move a node. A late third together with a starved third keeps the grace period on.
 - Two certified headers of one height share one expected reply. A reconnection resets a relay's exclusion backoff.
 - With 64 relays of which a third obstruct, 2 of 100 simulated nodes met three to five faulty entries in a row, and took over 20 s.
