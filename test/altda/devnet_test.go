@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -113,13 +115,22 @@ func killNodes(t *testing.T, nodes []node) {
 	}
 }
 
+var reservedPortCount atomic.Int32
+
+// reserveAddress uses ports below those of the devnet and of outgoing connections, which could take one before its server starts.
 func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	const firstPort, lastPort = 7000, 9999
+	for {
+		port := firstPort + reservedPortCount.Add(1)
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err == nil {
+			requireNoError(t, listener.Close())
+			return listener.Addr().String()
+		}
+		if port >= lastPort {
+			t.Fatal(err)
+		}
 	}
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 // sendRequest returns the status code 0 if it gets no reply.
