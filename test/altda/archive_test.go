@@ -39,6 +39,11 @@ func startS3Server(t *testing.T) (endpoint string) {
 		statusCode, _ := sendRequest(http.MethodPost, addresses["filer.port"], "/buckets/rollup/")
 		return statusCode == http.StatusCreated
 	})
+	// The first volume can take 15 s, which exceeds the timeout of the gateway's first write.
+	waitUntil(t, "the bucket has a writable volume", func() bool {
+		_, assignment := sendRequest(http.MethodGet, addresses["master.port"], "/dir/assign?collection=rollup")
+		return strings.Contains(assignment, `"fid"`)
+	})
 	waitUntil(t, "the S3 server refuses an anonymous request", func() bool {
 		statusCode, _ := sendRequest(http.MethodGet, addresses["s3.port"], "/rollup/object")
 		return statusCode == http.StatusForbidden

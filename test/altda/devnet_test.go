@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -135,7 +136,8 @@ func reserveAddress(t *testing.T) string {
 
 // sendRequest returns the status code 0 if it gets no reply.
 func sendRequest(method, address, path string) (statusCode int, body string) {
-	request := &http.Request{Method: method, URL: &url.URL{Scheme: "http", Host: address, Path: path}, Close: true}
+	path, query, _ := strings.Cut(path, "?")
+	request := &http.Request{Method: method, URL: &url.URL{Scheme: "http", Host: address, Path: path, RawQuery: query}, Close: true}
 	response, err := (&http.Client{Timeout: 5 * time.Second}).Do(request)
 	if err != nil {
 		return 0, ""
