@@ -2,7 +2,6 @@ package altda_test
 
 import (
 	"crypto/rand"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -11,44 +10,23 @@ import (
 	"testing"
 )
 
-// startS3Server runs SeaweedFS on loopback with the bucket "rollup", and exports its credentials.
+// startS3Server runs MinIO on loopback with the bucket "rollup", and exports its credentials.
 func startS3Server(t *testing.T) (endpoint string) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", rand.Text())
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	t.Setenv("AWS_REGION", "us-east-1")
-	// The path of a Unix socket is too short for a t.TempDir.
-	directory, err := os.MkdirTemp("", "s3")
-	requireNoError(t, err)
-	t.Cleanup(func() { os.RemoveAll(directory) })
-	arguments := []string{
-		"-logtostderr", "server", "-s3", "-dir", directory, "-ip", "127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0", "-volume.preStopSeconds=0", "-s3.port.iceberg=0",
-		"-filer.localSocket", filepath.Join(directory, "filer.sock"), "-s3.localSocket", filepath.Join(directory, "s3.sock"),
+	secret := rand.Text()
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": "", "AWS_REGION": "us-east-1",
+		"MINIO_ROOT_USER": "test", "MINIO_ROOT_PASSWORD": secret, "MINIO_BROWSER": "off", "MINIO_UPDATE": "off",
+	} {
+		t.Setenv(name, value)
 	}
-	addresses := map[string]string{}
-	for _, service := range []string{"master", "volume", "filer", "s3"} {
-		for _, flag := range []string{service + ".port", service + ".port.grpc"} {
-			addresses[flag] = reserveAddress(t)
-			_, port, _ := net.SplitHostPort(addresses[flag])
-			arguments = append(arguments, "-"+flag, port)
-		}
-	}
-	startProcessWithSignal(t, os.Kill, "weed", arguments...)
-	waitUntil(t, "the filer has created the bucket", func() bool {
-		statusCode, _ := sendRequest(http.MethodPost, addresses["filer.port"], "/buckets/rollup/")
-		return statusCode == http.StatusCreated
+	directory, address := t.TempDir(), reserveAddress(t)
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "rollup"), 0o700))
+	startProcess(t, "minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), directory)
+	waitUntil(t, "the S3 server is initialized and has a write quorum", func() bool {
+		statusCode, _ := sendRequest(http.MethodGet, address, "/minio/health/cluster")
+		return statusCode == http.StatusOK
 	})
-	// The first volume can take 15 s, which exceeds the timeout of the gateway's first write.
-	waitUntil(t, "the bucket has a writable volume", func() bool {
-		_, assignment := sendRequest(http.MethodGet, addresses["master.port"], "/dir/assign?collection=rollup")
-		return strings.Contains(assignment, `"fid"`)
-	})
-	waitUntil(t, "the S3 server refuses an anonymous request", func() bool {
-		statusCode, _ := sendRequest(http.MethodGet, addresses["s3.port"], "/rollup/object")
-		return statusCode == http.StatusForbidden
-	})
-	return "http://" + addresses["s3.port"]
+	return "http://" + address
 }
 
 func TestFreshDerivationFromArchiveAfterRetention(t *testing.T) {

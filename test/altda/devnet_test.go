@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,13 +72,9 @@ func (d *devnet) listNodes(role string) (nodes []node) {
 
 // startProcess runs a command until stop is called or the test ends, and logs its output on failure.
 func startProcess(t *testing.T, binary string, arguments ...string) (stop func()) {
-	return startProcessWithSignal(t, os.Interrupt, binary, arguments...)
-}
-
-func startProcessWithSignal(t *testing.T, stopSignal os.Signal, binary string, arguments ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	command := exec.CommandContext(ctx, binary, arguments...)
-	command.Cancel = func() error { return command.Process.Signal(stopSignal) }
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.WaitDelay = 30 * time.Second
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
@@ -136,8 +131,7 @@ func reserveAddress(t *testing.T) string {
 
 // sendRequest returns the status code 0 if it gets no reply.
 func sendRequest(method, address, path string) (statusCode int, body string) {
-	path, query, _ := strings.Cut(path, "?")
-	request := &http.Request{Method: method, URL: &url.URL{Scheme: "http", Host: address, Path: path, RawQuery: query}, Close: true}
+	request := &http.Request{Method: method, URL: &url.URL{Scheme: "http", Host: address, Path: path}, Close: true}
 	response, err := (&http.Client{Timeout: 5 * time.Second}).Do(request)
 	if err != nil {
 		return 0, ""
