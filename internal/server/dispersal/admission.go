@@ -112,20 +112,16 @@ func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, er
 			c.record.JointCertificate = stored.JointCertificate
 		}
 	}
-	if err := a.enforceLimits(c, hash, missing, false); err != nil {
-		return ledger.Record{}, 0, err
+	a.mutex.Lock()
+	_, reason := a.checkLimits(c, hash, missing)
+	a.mutex.Unlock()
+	if reason != "" {
+		return ledger.Record{}, 0, &RefusalError{Height: c.record.Header.Height, Reason: reason}
 	}
 	if err := a.verifyFacts(c, hash, missing); err != nil {
 		return ledger.Record{}, 0, fmt.Errorf("header at height %d: %w", c.record.Header.Height, err)
 	}
-	if err := a.enforceLimits(c, hash, missing, true); err != nil {
-		return ledger.Record{}, 0, err
-	}
-	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
-	if err != nil {
-		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
-	}
-	return stored, added, err
+	return a.storeFacts(c, hash, missing)
 }
 
 // lockHeader serializes the admissions for one header, so that copies of a fact
@@ -149,24 +145,28 @@ func (a *admission) lockHeader(hash header.Hash) (unlock func()) {
 	}
 }
 
-// enforceLimits returns a *RefusalError if the missing facts exceed a limit.
-// Only verified facts take tokens.
-func (a *admission) enforceLimits(c candidate, hash header.Hash, missing ledger.Flags, isVerified bool) error {
+// storeFacts charges and stores verified facts. It holds the mutex from the check of the
+// limits to the merge, so that concurrent headers of one height cannot take the same slot.
+func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Flags) (ledger.Record, ledger.Flags, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	tokens, reason := a.checkLimits(c, hash, missing)
 	// Every light node downloads a fraud proof, so it counts like its block.
-	needsBlockTokens := isVerified && missing.Has(ledger.FlagRejected) && c.origin == originGossip
+	needsBlockTokens := missing.Has(ledger.FlagRejected) && c.origin == originGossip
 	if reason == "" && needsBlockTokens && !a.blocks.admitBlock(c.record.Header, len(c.fraudProof)) {
 		reason = "block_rate_limit"
 	}
 	if reason != "" {
-		return &RefusalError{Height: c.record.Header.Height, Reason: reason}
+		return ledger.Record{}, 0, &RefusalError{Height: c.record.Header.Height, Reason: reason}
 	}
-	if tokens != nil && isVerified {
+	if tokens != nil {
 		tokens.Allow()
 	}
-	return nil
+	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
+	if err != nil {
+		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
+	}
+	return stored, added, err
 }
 
 func (a *admission) findMissingFacts(hash header.Hash, offered ledger.Flags) (ledger.Record, ledger.Flags) {

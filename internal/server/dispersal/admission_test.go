@@ -30,6 +30,31 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 	})
 }
 
+func TestConcurrentHeadersDoNotExceedTheLimitOfAHeight(t *testing.T) {
+	const heightCount = headerBurst / maxHeadersPerHeight
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		for height := uint64(1); height <= heightCount; height++ {
+			start := make(chan struct{})
+			for variant := range 2 * maxHeadersPerHeight {
+				offered := candidate{record: ledger.Record{Header: c.signHeader(height, variant)}}
+				for _, n := range c.nodes[:4] {
+					go func() {
+						<-start
+						_, _, _ = n.admission.admitCandidate(offered)
+					}()
+				}
+			}
+			close(start)
+			synctest.Wait()
+		}
+		for _, n := range c.nodes[:4] {
+			if actual, expected := n.countRecords(), heightCount*maxHeadersPerHeight; actual != expected {
+				t.Errorf("%v stored %d headers, expected %d", n.runtime.Self, actual, expected)
+			}
+		}
+	})
+}
+
 func TestHugeHeightIsRefusedEvenWithACertificate(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		c.commitBlock(1, smallBlockLength)
