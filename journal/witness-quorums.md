@@ -11,11 +11,23 @@ been checked against one input, and the sets had never been written down. [docs/
 | Certificate | 2f + 1 storage nodes | After a power loss, a network with a third of storage gone never starts |
 | Joint certificate | A majority of the relays | No receipt while the relays are down, and one old relay disk breaks it |
 | Joint certificate, or 2f + 1 storage nodes | 2f + 1 storage nodes, or five sixths of the relays | Tolerates a third of both roles with old disks, but never restarts with a third of both down |
-| Witness quorum (chosen) | Witness quorum | Fails if all shared servers, a third of each role, have old disks |
+| Witness quorum | Witness quorum | Fails if all shared servers, a third of each role, have old disks |
+| Witness quorum | 2f + 1 storage nodes, or n - f and 2g + 1 relays | With a third of both roles down, even a restart of the producer alone waits |
+| Witness quorum (chosen) | The same, or a witness quorum in which more than a third of one role is current | Waits after a restart of everything with a third of both roles down |
 
-The last two rows are a real trade-off. With a third of each role down at the receipt, another third down at the start and the rest
-restored, the start cannot be told from a healthy one. The price of the choice is that 6 of 9 storage nodes with 5 of 9 relays give
-verdicts but no receipts.
+With a third of each role down at the receipt, another third down at the start and the rest restored, the start cannot be told from a healthy one.
+The fourth row was built first, and preferred to start. On 9 storage nodes and 9 relays as processes it gave two receipts for one height, so the start now waits.
+A test over all subsets of 6 and 6 shows that no witness quorum waits unless some third of each role could hide a header.
+The price of the rule for receipts is that 6 of 9 storage nodes with 5 of 9 relays give verdicts but no receipts. A receipt with 5 relays would make
+a start need 8, and 5 current relays instead of 4.
+
+Trusting a current server opened a gap that the counting does not show. A relay confirms a header, loses its disk, and becomes current before the
+rest of the quorum has the header. It is then a trusted member of the quorum that lacks the header. The producer therefore repeats the requests of a mixed quorum until
+a quorum has answered twice without a restart. That costs a receipt at least two more round trips to every server, and only while fewer than 2f + 1 storage nodes answer.
+A lease on confirmations was rejected, because a repeated submission can join a certificate of any age.
+
+One more path led to two receipts. A certified block without a receipt stays on the producer's disk, a producer with another disk reuses its height, and the first
+disk returns. Witnesses stored both headers. A restored block now gets a receipt only if no server knows another header at its height.
 
 A certificate has exactly a quorum of signers, so it never is a witness quorum by itself. The producer asks 8 non-signers first and all other
 servers after 250 ms, so relays get no extra message while storage is healthy. This delays the receipt, not the verdict.

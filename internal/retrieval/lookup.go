@@ -183,7 +183,7 @@ func (l *Latest) addEntry(entry Entry) {
 // FindLatest asks every server for its highest headers. It returns
 // ErrUnavailable unless a quorum of caught-up storage nodes answers.
 func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
-	return f.findLatest(ctx, func(hasAnswered func(roster.NodeID) bool) error {
+	return f.FindLatestWithQuorum(ctx, func(hasAnswered func(roster.NodeID) bool) error {
 		if count := f.network.CountNodes(roster.RoleStorage, hasAnswered); count < f.network.Quorum() {
 			return fmt.Errorf("%d storage nodes answered, %d are required", count, f.network.Quorum())
 		}
@@ -191,13 +191,9 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 	})
 }
 
-// FindWitnessedLatest is FindLatest with answers from a witness quorum, which knows every header with a receipt.
-func (f *Fetcher) FindWitnessedLatest(ctx context.Context) (Latest, error) {
-	return f.findLatest(ctx, f.network.CheckWitnessQuorum)
-}
-
-// findLatest fails unless checkQuorum accepts the servers that answered, which must imply a quorum of storage nodes.
-func (f *Fetcher) findLatest(ctx context.Context, checkQuorum func(hasAnswered func(roster.NodeID) bool) error) (Latest, error) {
+// FindLatestWithQuorum is FindLatest, but fails unless checkQuorum accepts the servers that answered,
+// which must imply a quorum of storage nodes.
+func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(hasAnswered func(roster.NodeID) bool) error) (Latest, error) {
 	r := request{kind: KindGetLatest}
 	var latest Latest
 	var storageHeads []uint64

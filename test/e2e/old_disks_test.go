@@ -122,3 +122,50 @@ func TestServersThatMissedABlockDoNotAcknowledgeItsHeightAgain(t *testing.T) {
 		})
 	}
 }
+
+// waitForUnreadyCause waits until the reply of node's /readyz contains cause, and fails the test if node is ready first.
+func waitForUnreadyCause(t *testing.T, node runner.NodeEntry, cause string) {
+	t.Helper()
+	waitUntil(t, node.String()+" reports "+cause, func() bool {
+		response, err := http.Get("http://" + node.HTTP + "/readyz")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			t.Errorf("%v is ready, expected it to report %q", node, cause)
+		}
+		body, _ := io.ReadAll(response.Body)
+		return response.StatusCode == http.StatusOK || strings.Contains(string(body), cause)
+	})
+}
+
+// A third of each role is down at the receipt, a third is down at the start, and the last third has old disks.
+func TestOldDisksOfAThirdOfEachRoleDoNotRepeatAReceipt(t *testing.T) {
+	t.Parallel()
+	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1", "--storage", "9", "--relays", "9")...)
+	storage, relays, producer := network.listNodes("storage"), network.listNodes("relay"), network.listNodes("producer")
+	current, absent := slices.Concat(storage[:3], relays[:3]), slices.Concat(storage[6:], relays[6:])
+	restored := slices.Concat(storage[3:6], relays[3:6], producer)
+
+	restoreDisks := saveDisks(t, restored)
+	network.killNodes(absent...)
+	network.submitContent("first")
+	network.killNodes(slices.Concat(current, restored)...)
+	restoreDisks()
+	for _, node := range slices.Concat(absent, restored) {
+		startProcess(t, node.Command...)
+	}
+
+	const cause = "waiting for 1 more of the storage nodes storage-0, storage-1, storage-2, " +
+		"or for 1 more of the relay nodes relay-0, relay-1, relay-2"
+	for _, node := range slices.Concat(storage[3:], producer) {
+		waitForUnreadyCause(t, node, cause)
+	}
+	if !t.Failed() {
+		startProcess(t, relays[0].Command...)
+	}
+	if receipt := network.submitContent("second"); receipt.Height != 2 {
+		t.Errorf("the second block has a receipt for height %d, expected 2", receipt.Height)
+	}
+}

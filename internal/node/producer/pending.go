@@ -33,10 +33,11 @@ func getReservationSize(blockLength int) int { return max(blockLength, minReserv
 
 // pendingBlock is a block that is bound to a height on disk.
 type pendingBlock struct {
-	file  blockFile
-	lease *service.Lease
-	done  chan struct{} // closed when the block is certified or abandoned
-	err   error         // why it was abandoned; valid after done
+	file       blockFile
+	lease      *service.Lease
+	done       chan struct{} // closed when the block is certified or abandoned
+	err        error         // why it was abandoned; valid after done
+	isRestored bool          // by this process, from the disk
 
 	// Guarded by pendingSet.mutex, except submittedAt. The header of a restored
 	// block is zero until its file has been checked, and immutable afterwards.
@@ -115,7 +116,7 @@ func (s *pendingSet) addBlock(block *pendingBlock) {
 
 // addReceipt registers a block that an earlier process certified. Call it in ascending order of height.
 func (s *pendingSet) addReceipt(restored receipt) {
-	block := &pendingBlock{file: blockFile{blockID: getBlockID(restored.header)}, receipt: restored}
+	block := &pendingBlock{file: blockFile{blockID: getBlockID(restored.header)}, receipt: restored, isRestored: true}
 	block.done = make(chan struct{})
 	close(block.done)
 	s.mutex.Lock()
@@ -187,6 +188,20 @@ func (s *pendingSet) markDelivered(block *pendingBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block.isDelivered = true
+	s.finished[block] = struct{}{}
+}
+
+func (s *pendingSet) isDelivered(block *pendingBlock) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return block.isDelivered
+}
+
+// removeReceipt makes the bytes and the keys of a certified block new for every submission.
+func (s *pendingSet) removeReceipt(block *pendingBlock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.certified = slices.DeleteFunc(s.certified, func(other *pendingBlock) bool { return other == block })
 	s.finished[block] = struct{}{}
 }
 

@@ -12,7 +12,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -78,8 +77,6 @@ type producer struct {
 	nextHeight uint64
 
 	arrivals arrivalLog
-	// startupError is why synchronizeHeight has not finished, or nil.
-	startupError atomic.Pointer[error]
 }
 
 // Run serves the producer's API on runtime until ctx ends.

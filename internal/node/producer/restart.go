@@ -1,7 +1,10 @@
 package producer
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 )
 
@@ -66,7 +70,7 @@ func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err erro
 	// The blocks on disk exceed the limit if the operator has lowered it.
 	freeBytes := p.pending.maxBytes - p.pending.budget.CountLeasedBytes()
 	err = lease.Resize(context.Background(), min(getReservationSize(int(info.Size())), freeBytes))
-	p.pending.addBlock(&pendingBlock{file: file, lease: lease, receipt: receipt{submittedAt: info.ModTime()}})
+	p.pending.addBlock(&pendingBlock{file: file, lease: lease, receipt: receipt{submittedAt: info.ModTime()}, isRestored: true})
 	return info.ModTime(), err
 }
 
@@ -102,22 +106,46 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	return nil
 }
 
-// waitForLatest needs a witness quorum at every start, because the producer cannot tell whether its
+// waitForLatest needs a start quorum at every start, because the producer cannot tell whether its
 // disk is old. It returns false if ctx ends first.
 func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
-	defer p.startupError.Store(nil)
+	defer p.runtime.SetUnreadyCause(nil)
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		latest, err := p.fetcher.FindWitnessedLatest(ctx)
+		latest, err := p.fetcher.FindLatestWithQuorum(ctx, p.checkStartQuorum)
 		if err == nil || !timing.Sleep(ctx, synchronizeInterval) {
 			return latest, err == nil
 		}
-		// Running servers do not answer while they wait for the same quorum, so err would name them too.
-		if cause := p.runtime.Network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected); cause != nil {
-			err = cause
-		}
-		p.startupError.Store(&err)
+		p.runtime.SetUnreadyCause(err)
 		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
+	}
+}
+
+// checkStartQuorum takes the storage nodes that answered as current, because no other storage node answers GetLatest.
+// Its error prefers to name the members that are not connected, since the running ones wait for those too.
+func (p *producer) checkStartQuorum(hasAnswered func(roster.NodeID) bool) error {
+	network := p.runtime.Network
+	isCurrent := func(node roster.NodeID) bool { return node.Role == roster.RoleStorage && hasAnswered(node) }
+	if err := network.CheckStartQuorum(hasAnswered, isCurrent); err != nil {
+		return cmp.Or(network.CheckStartQuorum(p.runtime.Mesh.IsConnected, isCurrent), err)
+	}
+	return nil
+}
+
+// checkRestoredBlock fails if a certified block's height may have a receipt for another header. No witness
+// quorum protected the height, so a process between the one that signed the block and this one may have reused it.
+func (p *producer) checkRestoredBlock(ctx context.Context, block *pendingBlock) error {
+	if !block.isRestored || p.pending.isDelivered(block) {
+		return nil
+	}
+	switch other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); {
+	case errors.Is(err, retrieval.ErrNotFound):
+		return nil
+	case err != nil:
+		return fmt.Errorf("%w: %w", errUnconfirmed, cmp.Or(p.runtime.Network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected), err))
+	default:
+		p.pending.removeReceipt(block)
+		return fmt.Errorf("%w: header %s contests height %d", errAbandoned, other.Hash(), other.Height)
 	}
 }
 

@@ -171,13 +171,29 @@ func TestRefusalNamesTheMembersThatTheProducerWaitsFor(t *testing.T) {
 		f.restartProducer(f.copyDisk())
 		requireCause(f.submitData("during the start", http.StatusServiceUnavailable, 0), eitherRole)
 		f.SetFault(retrievaltest.FaultEmptyDisk, f.Storage[:4]...)
-		requireCause(f.submitData("before storage nodes catch up", http.StatusServiceUnavailable, 0), eitherRole)
+		requireCause(f.submitData("before storage nodes catch up", http.StatusServiceUnavailable, 0),
+			"1 more of the storage nodes storage-4, storage-5, or for 2 more of the relay nodes relay-0, relay-1, relay-2")
 
 		f.SetFault(retrievaltest.FaultNone, f.Servers...)
 		f.submitData("unconfirmed", http.StatusOK, 1)
 		f.SetFault(retrievaltest.FaultCrashed, f.Storage[:3]...)
 		f.dropsBlocks.Store(true)
 		requireCause(f.submitData("uncertified", http.StatusServiceUnavailable, 2), "1 more of the storage nodes storage-0, storage-1, storage-2")
+	})
+}
+
+func TestRestoredCertificateGetsNoReceiptIfItsHeightWasReused(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		f.submitData("unconfirmed", http.StatusServiceUnavailable, 1)
+		time.Sleep(time.Second)
+		oldDisk := f.copyDisk()
+
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.AddBlock(1, []byte("acknowledged by a producer with an empty disk"))
+		f.restartProducer(oldDisk)
+		f.submitData("unconfirmed", http.StatusServiceUnavailable, 0)
+		f.submitData("unconfirmed", http.StatusOK, 2)
 	})
 }
 

@@ -42,6 +42,9 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	if err != nil {
 		return block.header, p.addTimeoutCause(err)
 	}
+	if err := p.checkRestoredBlock(certifyCtx, block); err != nil {
+		return block.header, err
+	}
 	start = time.Now()
 	if err := p.sender.ConfirmHeader(certifyCtx, block.header, block.certificate); err != nil {
 		return block.header, fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, err, block.header.Height)
@@ -61,8 +64,8 @@ func (p *producer) addTimeoutCause(err error) error {
 	if !errors.Is(err, errTimeout) {
 		return err
 	}
-	if cause := p.startupError.Load(); cause != nil {
-		return fmt.Errorf("%w: no height was assigned, because the producer has not learned the highest height since its start: %w", errTimeout, *cause)
+	if cause := p.runtime.GetUnreadyCause(); cause != nil {
+		return fmt.Errorf("%w: no height was assigned, because the producer has not learned the highest height since its start: %w", errTimeout, cause)
 	}
 	network := p.runtime.Network
 	if cause := network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected); cause != nil {

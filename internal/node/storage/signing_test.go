@@ -155,7 +155,8 @@ func TestNodeWithEmptyDiskSignsOnlyAfterCatchUp(t *testing.T) {
 
 func TestOldDisksWaitForTheRelaysBeforeTheyVoteOrAnswer(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		restored, absent := cluster.Storage[2:4], cluster.Storage[4:]
+		restored := slices.Concat(cluster.Storage[2:4], cluster.Relays[:2])
+		absent := slices.Concat(cluster.Storage[4:], cluster.Relays[2:4])
 		cluster.StopNodes(absent...)
 		first := cluster.CertifyBlock(1)
 		time.Sleep(time.Second)
@@ -171,8 +172,9 @@ func TestOldDisksWaitForTheRelaysBeforeTheyVoteOrAnswer(t *testing.T) {
 		if slices.ContainsFunc(cluster.Storage[2:], cluster.IsReady) {
 			t.Error("a storage node is ready although no running server knows the certified header")
 		}
-		cluster.StartNodes(cluster.Relays[:4]...)
+		cluster.StartNodes(cluster.Relays[4])
 		cluster.WaitUntilReady(cluster.Storage[2:]...)
+		cluster.StopNodes(cluster.Relays[4])
 		cluster.WaitForCertificate(first)
 		cluster.CertifyBlock(2) // A third of each role is still down.
 		if cluster.IsCertified(second) {

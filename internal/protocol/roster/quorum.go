@@ -37,27 +37,51 @@ func (n *Network) CountNodes(role Role, isPresent func(NodeID) bool) (count int)
 	return count
 }
 
-// getWitnessCounts returns the sizes of the two forms of a witness quorum; see HasWitnessQuorum.
-func (n *Network) getWitnessCounts() (storageCount, relayCount int) {
-	return 2*n.StorageFaultCount() + 1, len(n.Relays) - computeThird(len(n.Relays))
+// computeIntersectingCount returns 2t+1, where t is a third of count. That many members share more than t with any two thirds.
+func computeIntersectingCount(count int) int { return 2*computeThird(count) + 1 }
+
+// getWitnessRelayCount returns the number of relays in a mixed witness quorum.
+func (n *Network) getWitnessRelayCount() int { return len(n.Relays) - computeThird(len(n.Relays)) }
+
+// HasStorageWitnessQuorum reports whether isPresent holds for 2f+1 storage nodes, where f is StorageFaultCount.
+func (n *Network) HasStorageWitnessQuorum(isPresent func(NodeID) bool) bool {
+	return n.CountNodes(RoleStorage, isPresent) >= computeIntersectingCount(len(n.Storage))
 }
 
-// HasWitnessQuorum reports whether the servers for which isPresent holds include 2f+1 storage nodes,
-// where f is StorageFaultCount, or else Quorum storage nodes and two thirds of the relays.
-//
-// One such set stores a header before its receipt, and another answers a starting node. The two share
-// more than f storage nodes, or else members of both roles. docs/durability.md has the argument.
+// HasWitnessQuorum reports whether HasStorageWitnessQuorum holds, or else isPresent holds for two thirds
+// of each role. Such a set stores a header before its receipt.
 func (n *Network) HasWitnessQuorum(isPresent func(NodeID) bool) bool {
-	storageCount, relayCount := n.getWitnessCounts()
-	presentCount := n.CountNodes(RoleStorage, isPresent)
-	return presentCount >= storageCount || presentCount >= n.Quorum() && n.CountNodes(RoleRelay, isPresent) >= relayCount
+	return n.hasServers(n.getWitnessRelayCount(), isPresent)
 }
 
 // CheckWitnessQuorum returns nil if HasWitnessQuorum holds, and otherwise an error that names the missing members.
 func (n *Network) CheckWitnessQuorum(isPresent func(NodeID) bool) error {
-	storageCount, relayCount := n.getWitnessCounts()
+	return n.checkServers(n.getWitnessRelayCount(), isPresent)
+}
+
+// CheckStartQuorum returns an error that names the missing members, unless the servers that answered are a
+// witness quorum that shares, with every other one, a member whose disk is not old. Any third of each role may have
+// old disks, except the servers for which isCurrent holds. docs/durability.md has the argument.
+func (n *Network) CheckStartQuorum(hasAnswered, isCurrent func(NodeID) bool) error {
+	for _, role := range []Role{RoleStorage, RoleRelay} {
+		currentCount := n.CountNodes(role, func(node NodeID) bool { return hasAnswered(node) && isCurrent(node) })
+		if currentCount > computeThird(len(n.listMembers(role))) {
+			return n.CheckWitnessQuorum(hasAnswered)
+		}
+	}
+	return n.checkServers(computeIntersectingCount(len(n.Relays)), hasAnswered)
+}
+
+// hasServers reports whether HasStorageWitnessQuorum holds, or else isPresent holds for Quorum storage nodes and relayCount relays.
+func (n *Network) hasServers(relayCount int, isPresent func(NodeID) bool) bool {
+	return n.HasStorageWitnessQuorum(isPresent) ||
+		n.CountNodes(RoleStorage, isPresent) >= n.Quorum() && n.CountNodes(RoleRelay, isPresent) >= relayCount
+}
+
+func (n *Network) checkServers(relayCount int, isPresent func(NodeID) bool) error {
+	storageCount := computeIntersectingCount(len(n.Storage))
 	switch {
-	case n.HasWitnessQuorum(isPresent):
+	case n.hasServers(relayCount, isPresent):
 		return nil
 	case n.CountNodes(RoleRelay, isPresent) >= relayCount:
 		storageCount = n.Quorum()
@@ -65,15 +89,20 @@ func (n *Network) CheckWitnessQuorum(isPresent func(NodeID) bool) error {
 		return fmt.Errorf("waiting for %s, or for %s",
 			n.formatShortfall(RoleStorage, storageCount, isPresent), n.formatShortfall(RoleRelay, relayCount, isPresent))
 	}
-	return fmt.Errorf("waiting for %s", n.formatShortfall(RoleStorage, storageCount, isPresent))
+	return n.CheckCount(RoleStorage, storageCount, isPresent)
 }
 
-// CheckRelayQuorum returns an error that names the missing relays unless isPresent holds for RelayQuorum of them.
+// CheckRelayQuorum is CheckCount for RelayQuorum relays.
 func (n *Network) CheckRelayQuorum(isPresent func(NodeID) bool) error {
-	if n.CountNodes(RoleRelay, isPresent) >= n.RelayQuorum() {
+	return n.CheckCount(RoleRelay, n.RelayQuorum(), isPresent)
+}
+
+// CheckCount returns an error that names the missing members of role, unless isPresent holds for requiredCount of them.
+func (n *Network) CheckCount(role Role, requiredCount int, isPresent func(NodeID) bool) error {
+	if n.CountNodes(role, isPresent) >= requiredCount {
 		return nil
 	}
-	return fmt.Errorf("waiting for %s", n.formatShortfall(RoleRelay, n.RelayQuorum(), isPresent))
+	return fmt.Errorf("waiting for %s", n.formatShortfall(role, requiredCount, isPresent))
 }
 
 // formatShortfall returns, for example, "1 more of the relay nodes relay-0, relay-4".

@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -27,31 +28,66 @@ func selectFirstNodes(storageCount, relayCount int) func(NodeID) bool {
 	}
 }
 
-// The old disks are those of a third of the storage nodes and of fewer than a third of the relays, or
-// those of every relay and of fewer than a third of the storage nodes.
-func TestEveryTwoWitnessQuorumsShareACurrentDisk(t *testing.T) {
-	const size, third = 6, 2
-	network := newSizedNetwork(size, size)
-	var quorums, oldDiskSets []serverSubset
-	for storage := range uint(1 << size) {
-		for relays := range uint(1 << size) {
-			subset := serverSubset{storage, relays}
-			if network.HasWitnessQuorum(subset.has) {
-				quorums = append(quorums, subset)
-			}
-			if count := bits.OnesCount(storage); count < third || count == third && bits.OnesCount(relays) < third {
-				oldDiskSets = append(oldDiskSets, subset)
-			}
+func (s serverSubset) isEmpty() bool { return s == serverSubset{} }
+
+func (s serverSubset) intersectWith(other serverSubset) serverSubset {
+	return serverSubset{s.storage & other.storage, s.relays & other.relays}
+}
+
+func listSubsets(storageCount, relayCount int) (subsets []serverSubset) {
+	for storage := range uint(1 << storageCount) {
+		for relays := range uint(1 << relayCount) {
+			subsets = append(subsets, serverSubset{storage, relays})
 		}
 	}
+	return subsets
+}
+
+// The test covers every set that stored a header, every set that answers a start, and every set of current servers
+// among the latter. It also requires that no witness quorum waits unless some third of each role could hide a header.
+func TestStartQuorumsAreExactlyTheWitnessQuorumsThatOldDisksCannotDeceive(t *testing.T) {
+	const size, third = 6, 2
+	network, subsets := newSizedNetwork(size, size), listSubsets(size, size)
+	quorums := slices.DeleteFunc(slices.Clone(subsets), func(s serverSubset) bool { return !network.HasWitnessQuorum(s.has) })
 	if expected := 7*64 + 15*22; len(quorums) != expected {
 		t.Errorf("%d subsets are witness quorums, expected %d", len(quorums), expected)
 	}
-	for _, stored := range quorums {
-		for _, answered := range quorums {
-			for _, old := range oldDiskSets {
-				if stored.storage&answered.storage&^old.storage == 0 && stored.relays&answered.relays&^old.relays == 0 {
-					t.Fatalf("%06b and %06b share only the old disks %06b", stored, answered, old)
+	canMissHeader := func(answered, current serverSubset) bool {
+		return slices.ContainsFunc(quorums, func(stored serverSubset) bool {
+			shared := stored.intersectWith(answered)
+			return shared.intersectWith(current).isEmpty() && max(bits.OnesCount(shared.storage), bits.OnesCount(shared.relays)) <= third
+		})
+	}
+	for _, answered := range subsets {
+		isWitnessQuorum := network.HasWitnessQuorum(answered.has)
+		for _, current := range subsets {
+			if current.intersectWith(answered) != current || !isWitnessQuorum && current != answered {
+				continue
+			}
+			expected := isWitnessQuorum && !canMissHeader(answered, current)
+			if err := network.CheckStartQuorum(answered.has, current.has); (err == nil) != expected {
+				t.Fatalf("%06b answered and %06b are current: error is %v, expected a start: %t", answered, current, err, expected)
+			}
+		}
+	}
+}
+
+func TestStartQuorumsTolerateAThirdOfEachRoleAtEverySize(t *testing.T) {
+	for storageSize := MinStorageCount; storageSize <= 14; storageSize++ {
+		for relaySize := MinRelayCount; relaySize <= 14; relaySize++ {
+			network, isCurrent := newSizedNetwork(storageSize, relaySize), selectFirstNodes(0, 0)
+			storageThird, relayThird := (storageSize+2)/3, (relaySize+2)/3
+			canStart := func(storageCount, relayCount int) bool {
+				return network.CheckStartQuorum(selectFirstNodes(storageCount, relayCount), isCurrent) == nil
+			}
+			if !canStart(storageSize-storageThird, relaySize) || !canStart(storageSize, 0) {
+				t.Errorf("sizes %d and %d: no start with a third of the storage nodes down, or with every relay down", storageSize, relaySize)
+			}
+			for index := range (storageSize + 1) * (relaySize + 1) {
+				storageCount, relayCount := index%(storageSize+1), index/(storageSize+1)
+				isAbsentOrOld := selectFirstNodes(storageSize-storageCount+storageThird, relaySize-relayCount+relayThird)
+				if canStart(storageCount, relayCount) == network.HasWitnessQuorum(isAbsentOrOld) {
+					t.Fatalf("sizes %d and %d: wrong result for %d storage nodes and %d relays", storageSize, relaySize, storageCount, relayCount)
 				}
 			}
 		}

@@ -24,7 +24,7 @@ const (
 
 	heightRangeSize   = 1 + 8 + 8
 	summarySize       = 8 + len(header.Hash{}) + 1
-	maxInventorySize  = 3*8 + 4 + maxInventoryCount*summarySize
+	maxInventorySize  = 3*8 + 1 + 4 + maxInventoryCount*summarySize
 	maxHashListSize   = 1 + 4 + maxRecordsPerRequest*len(header.Hash{})
 	maxRecordListSize = 4 + maxRecordsPerRequest*ledger.MaxRecordSize
 )
@@ -52,6 +52,8 @@ type Inventory struct {
 	PrunedHeight uint64
 	// PreviousHeight is its highest height below the range with a record, or 0.
 	PreviousHeight uint64
+	// IsCurrent means that the server has run without a loss of records since it fetched those of a start quorum.
+	IsCurrent bool
 	// Summaries are in ascending order of height.
 	Summaries []ledger.Summary
 }
@@ -62,7 +64,7 @@ func (i Inventory) Encode() []byte {
 	for _, height := range []uint64{i.Head, i.PrunedHeight, i.PreviousHeight} {
 		reply = binary.BigEndian.AppendUint64(reply, height)
 	}
-	return wire.AppendList(reply, i.Summaries, func(summary ledger.Summary, dst []byte) []byte {
+	return wire.AppendList(wire.AppendBool(reply, i.IsCurrent), i.Summaries, func(summary ledger.Summary, dst []byte) []byte {
 		return append(appendHash(summary.Hash, binary.BigEndian.AppendUint64(dst, summary.Height)), byte(summary.Flags))
 	})
 }
@@ -70,6 +72,7 @@ func (i Inventory) Encode() []byte {
 func decodeInventory(reply []byte) (Inventory, error) {
 	reader := wire.NewReader(reply)
 	inventory := Inventory{Head: reader.ReadUint64(), PrunedHeight: reader.ReadUint64(), PreviousHeight: reader.ReadUint64()}
+	inventory.IsCurrent = reader.ReadBool()
 	inventory.Summaries = wire.ReadList(reader, summarySize, func(reader *wire.Reader) ledger.Summary {
 		return ledger.Summary{Height: reader.ReadUint64(), Hash: reader.ReadHash(), Flags: ledger.Flags(reader.ReadUint8())}
 	})
@@ -116,7 +119,7 @@ func (r *Replica) serveInventory(_ context.Context, _ roster.NodeID, payload []b
 	if err != nil {
 		return nil, err
 	}
-	head := r.ledger.Head()
+	wasCurrent, head := r.isCurrent(), r.ledger.Head()
 	if heights == (HeightRange{}) {
 		heights = HeightRange{First: head - min(head, tipHeightCount), Last: math.MaxUint64}
 	}
@@ -125,6 +128,7 @@ func (r *Replica) serveInventory(_ context.Context, _ roster.NodeID, payload []b
 		PrunedHeight:   r.ledger.PrunedHeight(),
 		PreviousHeight: r.ledger.FindHeightBelow(heights.First),
 		Summaries:      r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount),
+		IsCurrent:      wasCurrent && r.isCurrent(), // The reads above may have met an I/O error.
 	}.Encode(), nil
 }
 

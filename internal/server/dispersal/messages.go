@@ -33,7 +33,7 @@ const (
 	KindGetInventory transport.Kind = 34 // HeightRange; the reply is an Inventory
 	KindGetRecords   transport.Kind = 35 // a list of hashes; the reply is a list of records
 
-	KindWitnessHeader transport.Kind = 36 // EncodeRecord, from the producer; the empty reply follows an fsync
+	KindWitnessHeader transport.Kind = 36 // EncodeRecord, from the producer; the reply, an incarnation, follows an fsync
 )
 
 const (

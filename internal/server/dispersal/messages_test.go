@@ -96,5 +96,5 @@ func FuzzDecodeHeightRange(f *testing.F) {
 
 func FuzzDecodeInventory(f *testing.F) {
 	summaries := []ledger.Summary{{Height: 9, Hash: header.Hash{1}, Flags: ledger.FlagHeader}}
-	fuzzRoundTrip(f, Inventory{Head: 9, PrunedHeight: 2, PreviousHeight: 7, Summaries: summaries}, Inventory.Encode, decodeInventory)
+	fuzzRoundTrip(f, Inventory{Head: 9, PrunedHeight: 2, PreviousHeight: 7, IsCurrent: true, Summaries: summaries}, Inventory.Encode, decodeInventory)
 }

@@ -3,12 +3,11 @@ package dispersal
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -24,8 +23,6 @@ const (
 	// syncRetryInterval follows a failed request that catch-up depends on.
 	syncRetryInterval = 250 * time.Millisecond
 	syncTimeout       = 3 * time.Second
-	// catchUpLogInterval separates the log lines that name the members which catch-up waits for.
-	catchUpLogInterval = 10 * time.Second
 	// syncHedgeDelay is how long one peer may delay asking the next.
 	syncHedgeDelay = 300 * time.Millisecond
 	// pagePeersPerRole storage nodes, and as many relays, are asked for a page
@@ -40,11 +37,24 @@ const (
 		ledger.FlagRejectionCertified
 )
 
+// pageMode selects how syncPage asks peers.
+type pageMode uint8
+
+const (
+	pageFromSample pageMode = iota
+	// pagePeriodic is pageFromSample with requests that may be deferred.
+	pagePeriodic
+	// pageFromAll asks all remaining peers before it takes a height as skipped,
+	// because a single one may have a disk that is not old.
+	pageFromAll
+)
+
 // syncState is shared by the goroutines of catch-up and anti-entropy.
 type syncState struct {
 	initialHead uint64 // the head on disk at start
 	ready       chan struct{}
-	generation  atomic.Uint64 // of the ledger, when the last complete catch-up began
+	catchUp     atomic.Pointer[catchUp] // the latest one
+	runID       uint64                  // random
 	linkUp      chan struct{}
 	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
 
@@ -55,7 +65,7 @@ type syncState struct {
 func newSyncState(initialHead uint64) *syncState {
 	return &syncState{
 		initialHead: initialHead, ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1),
-		prunedHeights: make(map[roster.NodeID]uint64),
+		runID: rand.Uint64(), prunedHeights: make(map[roster.NodeID]uint64),
 	}
 }
 
@@ -88,7 +98,7 @@ func (r *Replica) getSyncFloor() uint64 { return max(r.ledger.PrunedHeight(), r.
 
 // runSync catches up, closes Ready, and then compares history with peers forever.
 func (r *Replica) runSync() {
-	syncedHead := r.catchUp(r.syncState.initialHead)
+	syncedHead := r.runCatchUp(r.syncState.initialHead)
 	if r.ctx.Err() != nil {
 		return
 	}
@@ -97,10 +107,10 @@ func (r *Replica) runSync() {
 	var cursor uint64
 	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
 		if _, isIntact := r.ledger.GetGeneration(); isIntact && !r.IsCaughtUp() {
-			syncedHead = r.catchUp(0)
+			syncedHead = r.runCatchUp(0)
 		}
 		if head := r.ledger.Head(); head > syncedHead+tipHeightCount/2 {
-			syncedHead = r.fillGaps(syncedHead)
+			syncedHead = r.fillGaps(r.ctx, syncedHead, pageFromSample)
 		} else {
 			syncedHead = head
 		}
@@ -108,104 +118,21 @@ func (r *Replica) runSync() {
 			if cursor <= r.getSyncFloor() {
 				cursor = syncedHead - min(syncedHead, tipHeightCount)
 			}
-			pageTime, cursor = time.Now(), r.syncPage(cursor, true)
+			pageTime, cursor = time.Now(), r.syncPage(r.ctx, cursor, pagePeriodic)
 		}
 	}
-}
-
-// catchUp fetches what the peers have learned since the head was syncedHead,
-// and returns the new synced head.
-func (r *Replica) catchUp(syncedHead uint64) uint64 {
-	generation, _ := r.ledger.GetGeneration()
-	if r.collectTips() {
-		syncedHead = r.fillGaps(syncedHead)
-	}
-	if r.ctx.Err() == nil {
-		r.syncState.generation.Store(generation)
-	}
-	return syncedHead
-}
-
-// IsCaughtUp reports whether Ready is closed and the ledger has lost no record
-// since it caught up. Only then does a lookup that found nothing, made before
-// this call, show that the record does not exist.
-func (r *Replica) IsCaughtUp() bool {
-	generation, isIntact := r.ledger.GetGeneration()
-	return isClosed(r.syncState.ready) && isIntact && generation == r.syncState.generation.Load()
-}
-
-// collectTips merges the tip of each peer as it connects, until enough have
-// answered. It returns false if the Replica closes first.
-func (r *Replica) collectTips() bool {
-	var answered sync.Map
-	hasAnswered := func(node roster.NodeID) bool {
-		_, found := answered.Load(node)
-		return found || node == r.runtime.Self
-	}
-	start := time.Now()
-	isEnough := func() bool { return r.hasEnoughTips(hasAnswered, time.Since(start)) }
-	asked, logLimit := roster.NodeSet{}, rate.Sometimes{Interval: catchUpLogInterval}
-	for !isEnough() {
-		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), asked.Has) {
-			asked[peer] = true
-			r.startTask(func() {
-				if r.collectTip(peer, isEnough) {
-					answered.Store(peer, true)
-					timing.SendSignal(r.syncState.linkUp)
-				}
-			})
-		}
-		if time.Since(start) > syncTimeout {
-			logLimit.Do(func() {
-				r.runtime.Logger.Info("not caught up", "error", r.runtime.Network.CheckWitnessQuorum(hasAnswered))
-			})
-		}
-		if !waitForSignal(r.ctx, r.syncState.linkUp, tipInterval) {
-			return false
-		}
-	}
-	return true
-}
-
-func (r *Replica) collectTip(peer roster.NodeID, isEnough func() bool) (isCollected bool) {
-	for !isEnough() {
-		// A tip whose head exceeds this node's height limit does not count yet.
-		tip, isMerged := r.syncWithPeer(r.ctx, peer, HeightRange{}, false)
-		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) {
-			return true
-		}
-		if !timing.Sleep(r.ctx, syncRetryInterval) {
-			break
-		}
-	}
-	return false
-}
-
-// hasEnoughTips reports whether the servers that answered within elapsed, including this one, end catch-up.
-//
-// A storage node needs a witness quorum, which knows every header with a receipt. It gives the relays
-// syncTimeout even if the storage nodes suffice, because they know the headers if every storage disk is old.
-// A relay's vote excludes no other header, so it needs only one of the two roles, and storage nodes
-// cannot keep it from starting.
-func (r *Replica) hasEnoughTips(hasAnswered func(roster.NodeID) bool, elapsed time.Duration) bool {
-	network := r.runtime.Network
-	relayCount := network.CountNodes(roster.RoleRelay, hasAnswered)
-	if r.runtime.Self.Role == roster.RoleRelay {
-		return network.CountNodes(roster.RoleStorage, hasAnswered) > network.StorageFaultCount() || relayCount-1 > len(network.Relays)/2
-	}
-	return network.HasWitnessQuorum(hasAnswered) && (relayCount > len(network.Relays)/2 || elapsed >= syncTimeout)
 }
 
 // fillGaps fetches, newest first, each page that has a height without a record
 // or that may have changed since the head was syncedHead. It returns the head
 // at which it began.
-func (r *Replica) fillGaps(syncedHead uint64) uint64 {
+func (r *Replica) fillGaps(ctx context.Context, syncedHead uint64, mode pageMode) uint64 {
 	head := r.ledger.Head()
-	for cursor := head; cursor > r.getSyncFloor() && r.ctx.Err() == nil; {
+	for cursor := head; cursor > r.getSyncFloor() && ctx.Err() == nil; {
 		if page := r.getPage(cursor); cursor+header.HeightWindow < syncedHead && r.hasEveryHeight(page) {
 			cursor = page.First - 1
 		} else {
-			cursor = r.syncPage(cursor, false)
+			cursor = r.syncPage(ctx, cursor, mode)
 		}
 	}
 	return head
@@ -225,15 +152,12 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 // until two have answered and no height is missing. It returns the highest
 // height below the page at which one of them has a record, or 0. If nobody
 // answers, it returns lastHeight after a delay.
-//
-// A storage node that is catching up asks all remaining peers before it takes a
-// height as skipped, because a single one may have a disk that is not old.
-func (r *Replica) syncPage(lastHeight uint64, isPeriodic bool) uint64 {
-	page := r.getPage(lastHeight)
+func (r *Replica) syncPage(ctx context.Context, lastHeight uint64, mode pageMode) uint64 {
+	page, isPeriodic := r.getPage(lastHeight), mode == pagePeriodic
 	if page.First > page.Last {
 		return 0
 	}
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
@@ -262,14 +186,14 @@ func (r *Replica) syncPage(lastHeight uint64, isPeriodic bool) uint64 {
 		}
 	}
 	requests.Wait()
-	if r.runtime.Self.Role == roster.RoleStorage && !r.IsCaughtUp() && !r.hasEveryHeight(page) {
+	if mode == pageFromAll && !r.hasEveryHeight(page) {
 		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), asked.Has) {
 			askPeer(peer)
 		}
 		requests.Wait()
 	}
 	if answerCount == 0 {
-		timing.Sleep(r.ctx, syncRetryInterval)
+		timing.Sleep(ctx, syncRetryInterval)
 		return lastHeight
 	}
 	return previousHeight

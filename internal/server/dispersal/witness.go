@@ -2,42 +2,98 @@ package dispersal
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// preferredWitnessCount exceeds the at most 3 storage nodes by which a certificate's signers miss a witness quorum.
-const preferredWitnessCount = 8
+const (
+	// preferredWitnessCount exceeds the at most 3 storage nodes by which a certificate's signers miss a witness quorum.
+	preferredWitnessCount = 8
+	incarnationSize       = 8
+	// maxIncarnationCount bounds the rounds that one server can cause by reporting restarts.
+	maxIncarnationCount = 3
+)
+
+// confirmation asks servers, in rounds, to store one header.
+type confirmation struct {
+	sender      *Sender
+	certificate header.Certificate
+	payload     []byte
+
+	mutex        sync.Mutex
+	incarnations map[roster.NodeID][]string // the distinct replies of each server
+	// repeated holds the servers whose reply in this round equals one in an earlier round.
+	// All of them had the header when this round began.
+	repeated roster.NodeSet
+}
 
 // ConfirmHeader returns nil once a witness quorum holds a certified header durably. The certificate's
 // signers already do. If ctx ends first, the error names the members that did not answer.
+//
+// The members of a mixed quorum must hold the header at one moment. Otherwise a member could lose its disk
+// and become current without the header, before the last one has stored it.
 func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
 	network := s.runtime.Network
-	isSigner := func(node roster.NodeID) bool {
-		return node.Role == roster.RoleStorage && certificate.HasSigner(node.Index)
+	c := &confirmation{
+		sender: s, certificate: certificate, payload: EncodeRecord(ledger.Record{Header: blockHeader, Certificate: certificate}),
+		incarnations: map[roster.NodeID][]string{},
 	}
-	includeSigners := func(holders roster.NodeSet) func(roster.NodeID) bool {
-		return func(node roster.NodeID) bool { return isSigner(node) || holders[node] }
+	nonSigners := slices.DeleteFunc(slices.Clone(s.peers.storage), c.includeSigners(nil))
+	holders := c.runRound(ctx, slices.Concat(nonSigners, s.peers.relays), s.peers.sampleConnected(nonSigners, preferredWitnessCount),
+		func(holders roster.NodeSet) bool { return network.HasWitnessQuorum(c.includeSigners(holders)) })
+	if err := network.CheckWitnessQuorum(c.includeSigners(holders)); err != nil {
+		return err
 	}
-	nonSigners := slices.DeleteFunc(slices.Clone(s.peers.storage), isSigner)
-	payload := EncodeRecord(ledger.Record{Header: blockHeader, Certificate: certificate})
-	holders := Replication{
-		Nodes:     slices.Concat(nonSigners, s.peers.relays),
-		Preferred: s.peers.sampleConnected(nonSigners, preferredWitnessCount),
-		StoreAt: func(ctx context.Context, node roster.NodeID) error {
-			_, err := s.runtime.Mesh.Request(ctx, node, KindWitnessHeader, payload, 0)
-			return err
-		},
-		IsSufficient: func(holders roster.NodeSet) bool { return network.HasWitnessQuorum(includeSigners(holders)) },
-	}.Run(ctx)
-	return network.CheckWitnessQuorum(includeSigners(holders))
+	isStorageOnly := func(holders roster.NodeSet) bool { return network.HasStorageWitnessQuorum(c.includeSigners(holders)) }
+	isSufficient := func(holders roster.NodeSet) bool {
+		return isStorageOnly(holders) || network.HasWitnessQuorum(holders.Has)
+	}
+	servers := slices.Concat(s.peers.storage, s.peers.relays)
+	for !isStorageOnly(holders) && !network.HasWitnessQuorum(c.repeated.Has) {
+		if holders = c.runRound(ctx, servers, servers, isSufficient); !isSufficient(holders) {
+			return network.CheckWitnessQuorum(holders.Has)
+		}
+	}
+	return nil
 }
 
-// serveWitnessRequest answers once the record is on this server's disk.
+func (c *confirmation) includeSigners(holders roster.NodeSet) func(roster.NodeID) bool {
+	return func(node roster.NodeID) bool {
+		return holders[node] || node.Role == roster.RoleStorage && c.certificate.HasSigner(node.Index)
+	}
+}
+
+func (c *confirmation) runRound(ctx context.Context, nodes, preferred []roster.NodeID, isSufficient func(roster.NodeSet) bool) roster.NodeSet {
+	c.repeated = roster.NodeSet{}
+	return Replication{Nodes: nodes, Preferred: preferred, StoreAt: c.storeAt, IsSufficient: isSufficient}.Run(ctx)
+}
+
+func (c *confirmation) storeAt(ctx context.Context, node roster.NodeID) error {
+	reply, err := c.sender.runtime.Mesh.Request(ctx, node, KindWitnessHeader, c.payload, incarnationSize)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch known := c.incarnations[node]; {
+	case slices.Contains(known, string(reply)):
+		c.repeated[node] = true
+	case len(known) == maxIncarnationCount:
+		return fmt.Errorf("%s reported more than %d incarnations", node, maxIncarnationCount)
+	default:
+		c.incarnations[node] = append(known, string(reply))
+	}
+	return nil
+}
+
+// serveWitnessRequest answers once the record is on this server's disk. The reply is
+// an incarnation, which changes when the server restarts or its ledger loses records.
 func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 	if from != producerID {
 		return nil, fmt.Errorf("witness request from %s, which is not the producer", from)
@@ -46,6 +102,7 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 	if err != nil {
 		return nil, err
 	}
+	generation, _ := r.ledger.GetGeneration()
 	record, added, err := r.storeCandidate(candidate{record: announced, origin: originGossip, fromProducer: true})
 	if err != nil {
 		return nil, err
@@ -53,5 +110,5 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 	if added != 0 && !record.Verified {
 		r.startDownload(record)
 	}
-	return nil, r.ledger.Flush(ctx)
+	return binary.BigEndian.AppendUint64(nil, r.syncState.runID+generation), r.ledger.Flush(ctx)
 }

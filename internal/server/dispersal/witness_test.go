@@ -2,14 +2,18 @@ package dispersal
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // hasOnDisk reports whether a crash at this moment would leave the certificate of record in the ledger.
@@ -51,6 +55,68 @@ func TestConfirmationWaitsUntilAWitnessQuorumHasTheHeaderOnDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first relay confirms the header and loses its disk before the fourth one starts.
+func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		record := c.certifyHeader(c.signHeader(1, 0)) // by storage nodes 0 to 3
+		for _, n := range c.nodes[4:9] {
+			n.stop()
+		}
+		result := make(chan error, 1)
+		go func() { result <- c.sender.ConfirmHeader(t.Context(), record.Header, record.Certificate) }()
+		time.Sleep(time.Second)
+		c.nodes[9].stop()
+		c.startNode(c.nodes[8].runtime.Self, t.TempDir())
+		time.Sleep(2 * maxReplicationRetryDelay)
+		if len(result) > 0 {
+			t.Fatal("the header was confirmed, although at most 3 relays held it at any moment")
+		}
+
+		restarting := c.hub.Join(c.nodes[9].runtime.Self)
+		defer restarting.Close()
+		restarting.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize},
+			func(context.Context, roster.NodeID, []byte) ([]byte, error) {
+				return []byte(rand.Text()[:incarnationSize]), nil
+			})
+		restarting.Start()
+		time.Sleep(2 * maxReplicationRetryDelay)
+		if len(result) > 0 {
+			t.Fatal("the header was confirmed by a relay that restarted after each of its replies")
+		}
+		c.startNode(c.nodes[7].runtime.Self, t.TempDir())
+		requireNoError(t, <-result)
+	})
+}
+
+func TestServersRestartWithAThirdOfEachRoleDownWhileEnoughAreCurrent(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		storage, relays := slices.Clone(c.nodes[:4]), slices.Clone(c.nodes[8:])
+		for _, n := range c.nodes[4:8] {
+			n.stop()
+		}
+		for _, step := range []struct {
+			storageCount, relayCount int
+			expected                 bool
+		}{{1, 4, true}, {4, 1, true}, {2, 2, false}} {
+			time.Sleep(syncTimeout)
+			groups := [][]*testNode{storage[:step.storageCount], relays[:step.relayCount]}
+			for _, n := range slices.Concat(groups...) {
+				n.stop()
+			}
+			for _, group := range groups {
+				for index, n := range group {
+					group[index] = c.startNode(n.runtime.Self, n.runtime.DataDirectory)
+				}
+			}
+			time.Sleep(2 * syncTimeout)
+			if actual := storage[0].IsCaughtUp(); actual != step.expected || !relays[0].IsCaughtUp() {
+				t.Fatalf("after restarting %d storage nodes and %d relays, IsCaughtUp is %t and %t, expected %t and true",
+					step.storageCount, step.relayCount, actual, relays[0].IsCaughtUp(), step.expected)
+			}
+		}
+	})
 }
 
 func TestCatchUpFindsOldHeightsThatOnlyOnePeerHas(t *testing.T) {

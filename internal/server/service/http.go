@@ -36,6 +36,8 @@ type HTTPServer struct {
 	server   *http.Server
 	drops    *prometheus.CounterVec
 	ready    atomic.Bool
+	// unreadyCause is what /readyz reports while ready is false. It may be nil or point to nil.
+	unreadyCause atomic.Pointer[error]
 	// checkRoster, if set, overrides ready with its error.
 	checkRoster func() error
 }
@@ -123,8 +125,18 @@ func (s *HTTPServer) checkReadiness() error {
 			return fmt.Errorf("not ready: %w", err)
 		}
 	}
-	if !s.ready.Load() {
-		return errors.New("not ready")
+	if s.ready.Load() {
+		return nil
+	}
+	if cause := s.getUnreadyCause(); cause != nil {
+		return fmt.Errorf("not ready: %w", cause)
+	}
+	return errors.New("not ready")
+}
+
+func (s *HTTPServer) getUnreadyCause() error {
+	if cause := s.unreadyCause.Load(); cause != nil {
+		return *cause
 	}
 	return nil
 }

@@ -153,6 +153,12 @@ func (r *Runtime) openTCPMesh() (ManagedMesh, error) {
 // SetReady sets whether /readyz answers 200. A new Runtime is not ready.
 func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
 
+// SetUnreadyCause sets the error that /readyz reports while the server is not ready. nil clears it.
+func (r *Runtime) SetUnreadyCause(cause error) { r.httpServer.unreadyCause.Store(&cause) }
+
+// GetUnreadyCause returns the latest argument of SetUnreadyCause.
+func (r *Runtime) GetUnreadyCause() error { return r.httpServer.getUnreadyCause() }
+
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
 func (r *Runtime) CountDrop(reason string) { r.httpServer.CountDrop(reason) }
 
