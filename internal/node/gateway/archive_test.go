@@ -29,6 +29,8 @@ type archiveFixture struct {
 	t           *testing.T
 	failsWrites atomic.Bool
 	writeCount  atomic.Int64
+	// Writes before availableTime return archive.ErrUnavailable.
+	availableTime time.Time
 }
 
 func runArchiveTest(t *testing.T, test func(*testing.T, *archiveFixture)) {
@@ -49,6 +51,9 @@ func requireNoError(t *testing.T, err error) {
 func (f *archiveFixture) WriteObject(ctx context.Context, key string, content []byte) error {
 	if f.failsWrites.Load() {
 		return errors.New("disk is full")
+	}
+	if time.Now().Before(f.availableTime) {
+		return archive.ErrUnavailable
 	}
 	f.writeCount.Add(1)
 	return f.Directory.WriteObject(ctx, key, content)
@@ -121,11 +126,30 @@ func TestFollowerRetriesAfterFailedWrites(t *testing.T) {
 			t.Error("failed writes were not counted")
 		}
 		f.requireArchived(<-headers...)
-		f.failsWrites.Store(true)
-		if _, err := newFollower(t.Context(), f.newSource(false), prometheus.NewRegistry()); err == nil {
-			t.Error("a follower started on a store that refuses writes")
-		}
 	})
+}
+
+func TestStartRetriesOnlyAnUnavailableStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage, expectedDuration     time.Duration
+		failsWrites, isErrorExpected bool
+	}{
+		"ShortOutage":  {outage: 15 * time.Second, expectedDuration: 15 * time.Second},
+		"LongOutage":   {outage: time.Hour, expectedDuration: archiveTimeout, isErrorExpected: true},
+		"RefusedWrite": {failsWrites: true, isErrorExpected: true},
+	} {
+		runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+			var group sync.WaitGroup
+			t.Cleanup(group.Wait)
+			start := time.Now()
+			f.availableTime = start.Add(test.outage)
+			f.failsWrites.Store(test.failsWrites)
+			err := startArchive(t.Context(), f.newSource(false), prometheus.NewRegistry(), &group)
+			if duration := time.Since(start); (err != nil) != test.isErrorExpected || duration != test.expectedDuration {
+				t.Errorf("%s: startArchive returned %v after %v, expected %+v", name, err, duration, test)
+			}
+		})
+	}
 }
 
 func TestNewArchiveSkipsPrunedHeights(t *testing.T) {

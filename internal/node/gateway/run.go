@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/archive"
@@ -66,20 +67,33 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 }
 
 // startArchive checks that the store is usable, and runs a follower in group if it is writable.
+// It retries an unavailable store for archiveTimeout, and returns any other error at once.
 func startArchive(ctx context.Context, source *archiveSource, metrics prometheus.Registerer, group *sync.WaitGroup) error {
 	startCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	if source.isReadOnly {
-		if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
+	tryStart := func() error {
+		if source.isReadOnly {
+			if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
+				return err
+			}
+			return nil
+		}
+		started, err := newFollower(startCtx, source, metrics)
+		if err == nil {
+			group.Go(func() { started.run(ctx) })
+		}
+		return err
+	}
+	for {
+		err := tryStart()
+		if !errors.Is(err, archive.ErrUnavailable) {
 			return err
 		}
-		return nil
+		source.reportError(err)
+		if !timing.Sleep(startCtx, retryInterval) {
+			return err
+		}
 	}
-	started, err := newFollower(startCtx, source, metrics)
-	if err == nil {
-		group.Go(func() { started.run(ctx) })
-	}
-	return err
 }
 
 // updateReadiness reports a connection while any caught-up server answers. Reads can

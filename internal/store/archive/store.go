@@ -11,6 +11,9 @@ import (
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 )
 
+// ErrUnavailable marks a failure of a Store that may end without a change of the configuration.
+var ErrUnavailable = errors.New("store unavailable")
+
 // Store holds objects under slash-separated keys. Its methods are called concurrently.
 type Store interface {
 	// OpenObject returns an error that wraps fs.ErrNotExist if key has no object.

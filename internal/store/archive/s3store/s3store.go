@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -19,6 +21,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 const (
@@ -88,5 +92,15 @@ func (s *Store) wrapError(operation, key string, err error) error {
 	if err == nil {
 		return nil
 	}
+	if isTransient(err) {
+		err = fmt.Errorf("%w: %w", archive.ErrUnavailable, err)
+	}
 	return &fs.PathError{Op: operation, Path: Scheme + path.Join(s.bucket, s.prefix, key), Err: err}
+}
+
+// isTransient reports whether the server is overloaded, has failed or sent no response.
+func isTransient(err error) bool {
+	statusCode := minio.ToErrorResponse(err).StatusCode
+	return statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests ||
+		errors.As(err, new(*url.Error)) && !errors.As(err, new(*tls.CertificateVerificationError))
 }
