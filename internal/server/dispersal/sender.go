@@ -36,6 +36,8 @@ type Sender struct {
 	mutex  sync.Mutex
 	blocks []*outgoingBlock // uncertified, oldest first
 	latest ledger.Record    // highest certified; zero if none
+	// certificationDuration is the time from the start of a broadcast to the most recently received certificate.
+	certificationDuration time.Duration
 }
 
 // outgoingBlock is the repair state of one uncertified block.
@@ -49,7 +51,7 @@ type outgoingBlock struct {
 	skipCounts       map[roster.NodeID]int // reports still to skip
 
 	// The next fields describe the first broadcast.
-	windowExpiry         time.Time       // zero until it starts
+	start, windowExpiry  time.Time       // zero until it starts
 	guaranteedRowCount   int             // see getGuaranteedRowCount
 	systematicForwarders []roster.NodeID // of each share that begins below row K
 	replacedCount        int             // rows that replaceForwarderLocked sent
@@ -218,5 +220,8 @@ func (s *Sender) removeCertifiedBlock(hash header.Hash, certificate header.Certi
 	}
 	block := s.blocks[index]
 	s.blocks = slices.Delete(s.blocks, index, index+1)
+	if !block.isWaiting() && !block.isRetry {
+		s.certificationDuration = time.Since(block.start)
+	}
 	return block, nil
 }

@@ -13,8 +13,10 @@ import (
 const (
 	// maxBroadcastBytes bounds the uncertified blocks in the window, unless there is only one.
 	maxBroadcastBytes = 8 << 20
-	// maxWindowDuration is how long a block without a certificate stays in the window.
-	maxWindowDuration = 2 * time.Second
+	// A block without a certificate stays in the window for windowDurationFactor times as long as the latest
+	// certificate took, within these limits. Overloaded servers then still get one block at a time.
+	windowDurationFactor                 = 3
+	minWindowDuration, maxWindowDuration = 2 * time.Second, 6 * time.Second
 	// Blocks beyond maxWaitingBytes start at once, which bounds the rows that cannot be evicted.
 	maxWaitingBytes = maxOutgoingRowBytes / 2
 )
@@ -64,8 +66,9 @@ func (s *Sender) advanceWindowLocked() {
 			return
 		}
 		broadcastBytes, waitingBytes = broadcastBytes+size, waitingBytes-size
-		block.windowExpiry = time.Now().Add(maxWindowDuration)
-		time.AfterFunc(maxWindowDuration, s.advanceWindow)
+		duration := min(max(windowDurationFactor*s.certificationDuration, minWindowDuration), maxWindowDuration)
+		block.start, block.windowExpiry = time.Now(), time.Now().Add(duration)
+		time.AfterFunc(duration, s.advanceWindow)
 		s.beginAttemptLocked(block)
 		s.assignRowsLocked(block)
 		s.sendRootList(block)

@@ -31,7 +31,7 @@ func TestBlocksOfABurstStartInHeightOrderAfterACertificateOrTimeout(t *testing.T
 		time.Sleep(time.Second)
 		requireStartedCount(1)
 		c.nodes[0].PublishCertificate(first.hash, c.certifyHeader(first.header).Certificate)
-		time.Sleep(2*time.Second - time.Millisecond)
+		time.Sleep(3*time.Second - time.Millisecond) // Three times as long as that certificate took.
 		requireStartedCount(2)
 		time.Sleep(time.Millisecond)
 		requireStartedCount(3)
