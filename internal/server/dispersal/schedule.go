@@ -137,7 +137,9 @@ func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDeco
 	}
 	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled && !state.hasInvalidRow {
 		timeout := max(scaleByMiB(systematicWaitPerMiB, geometry.BlockLength), state.decodableTime.Sub(s.download.start)/systematicWaitDivisor)
-		decodeTime = getIdleDeadline(state.decodableTime, state.lastData, timeout)
+		// Gaps are common while forwarders are short of CPU time, so none counts before a usual broadcast would have ended.
+		usualEnd := s.download.start.Add(s.replica.downloads.stall.getDuration())
+		decodeTime = getIdleDeadline(state.decodableTime, selectLaterTime(state.lastData, usualEnd), timeout)
 	}
 	return selectLaterTime(decodeTime, s.decodeBackoff), true
 }

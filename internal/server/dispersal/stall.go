@@ -36,11 +36,15 @@ func (e *stallEstimator) recordBroadcast(duration time.Duration) {
 	e.duration = min(maxStallTimeout, max(duration, (3*e.duration+duration)/4))
 }
 
-// getTimeout returns the time without a new row after which a broadcast has stalled.
-func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
+func (e *stallEstimator) getDuration() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return max(e.duration*5/4, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
+	return e.duration
+}
+
+// getTimeout returns the time without a new row after which a broadcast has stalled.
+func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
+	return max(e.getDuration()*5/4, minStallTimeout+scaleByMiB(stallTimeoutPerMiB, blockLength))
 }
 
 func scaleByMiB(durationPerMiB time.Duration, byteCount int) time.Duration {
