@@ -7,10 +7,9 @@ import (
 )
 
 const (
-	// maxFreeBytes holds the three buffers that verify one of the largest blocks.
-	maxFreeBytes = 96 << 20
-	// maxFreeCount holds the six buffers of a square and the three of a decoder.
-	maxFreeCount = 9
+	// The limits hold the buffers of two squares and a decoder at 8 MiB, or of one decoder at 32 MiB.
+	maxFreeBytes = 120 << 20
+	maxFreeCount = 15
 )
 
 // freeList holds recycled buffers, oldest first. Unlike a sync.Pool, it has a

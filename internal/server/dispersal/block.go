@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// UseSquare calls use with the square of a block verified in the last 60 s, and
+// UseSquare calls use with the square of a recently verified block, and
 // reports whether there was one. The square is valid during the call. Unless it
 // is already in use, or a relay's newest, it is extended again first.
 func (r *Replica) UseSquare(hash header.Hash, use func(*square.Square)) bool {

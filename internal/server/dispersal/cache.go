@@ -5,21 +5,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
 	blockCacheLifetime = 60 * time.Second
-	// In a burst, a storage node keeps its blocks and decoders within
-	// maxStorageBufferBytes by dropping blocks after minBlockLifetime.
-	minBlockLifetime      = 30 * time.Second
-	maxStorageBufferBytes = 176 << 20
-	maxCachedCount        = 1024
+	maxCachedCount     = 1024
 	// maxRecentBytes holds the largest blocks at one per 4 s for blockCacheLifetime.
 	maxRecentBytes = 16 * square.MaxBlockLength
 	// Blocks fetched for old heights have their own budgets, so that repair and
@@ -30,12 +24,6 @@ const (
 	maxConcurrentExtensions = 2
 	// idleSquareLifetime lets consecutive uses of an old block share one extension.
 	idleSquareLifetime = 1500 * time.Millisecond
-
-	// A block that expires within reserveHorizon provides the buffer of the next one.
-	reserveHorizon     = 3 * time.Second
-	decoderBufferCount = 3
-	squareBufferCount  = 6
-	expectedBlockSize  = 8 << 20
 )
 
 // blockCache holds the blocks verified in the last blockCacheLifetime.
@@ -80,10 +68,11 @@ func (c *blockCache) getBlock(hash header.Hash) *cachedBlock {
 
 // addBlock replaces any earlier copy. No other goroutine may know block yet.
 func (c *blockCache) addBlock(block *cachedBlock) {
-	block.expiry = time.Now().Add(c.lifetime)
+	block.creationTime, block.expiry = time.Now(), time.Now().Add(c.lifetime)
 	c.mutex.Lock()
 	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
 	c.evictLocked(block.isHistorical)
+	c.shortenLifetimesLocked(block.getSize())
 	var unpinned *cachedBlock
 	if c.pinsNewest && !block.isHistorical {
 		block.userCount++
@@ -104,7 +93,7 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 	}
 	for _, block := range c.blocks {
 		if block.isHistorical == isHistorical {
-			excessBytes += block.header.Commitment.Geometry().QuadrantSize()
+			excessBytes += block.getSize()
 			excessCount++
 		}
 	}
@@ -117,7 +106,7 @@ func (c *blockCache) evictLocked(isHistorical bool) {
 			if record, _ := c.ledger.Get(block.hash); record.Certificate != nil && !evictsCertified {
 				return false
 			}
-			excessBytes -= block.header.Commitment.Geometry().QuadrantSize()
+			excessBytes -= block.getSize()
 			excessCount--
 			return true
 		})
@@ -142,63 +131,6 @@ func (c *blockCache) expireBlocks(now time.Time) {
 	for _, block := range expired {
 		block.recycleData()
 	}
-}
-
-// reclaimBuffers lets the decoder of a block at height reuse the memory of expired
-// blocks and of the squares of lower heights. blockBytes is the size of all blocks
-// that are being decoded.
-func (c *blockCache) reclaimBuffers(height uint64, blockBytes int) {
-	isLower := func(block *cachedBlock) bool { return block.header.Height < height }
-	c.releaseSquareIf(&c.idle, isLower)
-	c.releaseSquareIf(&c.pinned, isLower)
-	now := time.Now()
-	if !c.pinsNewest {
-		c.shortenLifetimes(now, maxStorageBufferBytes-decoderBufferCount*blockBytes)
-	}
-	c.expireBlocks(now)
-}
-
-// shortenLifetimes marks the oldest blocks as expired until the others fit in
-// maxBytes, but none that is younger than minBlockLifetime.
-func (c *blockCache) shortenLifetimes(now time.Time, maxBytes int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, block := range slices.Backward(c.blocks) {
-		maxBytes -= block.header.Commitment.Geometry().QuadrantSize()
-		if age := c.lifetime - block.expiry.Sub(now); maxBytes < 0 && age >= minBlockLifetime {
-			block.expiry = time.Time{}
-		}
-	}
-}
-
-var firstReservation sync.Once
-
-// reserveFirstBuffers prepares the memory of a process's first block.
-func reserveFirstBuffers(runtime *service.Runtime) {
-	count := squareBufferCount
-	if runtime.Self.Role == roster.RoleStorage {
-		count = decoderBufferCount
-	}
-	if runtime.Network.MaxBlockSize >= expectedBlockSize {
-		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, count) })
-	}
-}
-
-// reserveBuffers prepares the memory of the next block while the cache grows.
-func (c *blockCache) reserveBuffers(now time.Time) {
-	var size, count int
-	c.mutex.RLock()
-	if len(c.blocks) > 0 && c.idle == nil && c.blocks[0].expiry.Sub(now) > reserveHorizon {
-		newest := c.blocks[len(c.blocks)-1]
-		if age := c.lifetime - newest.expiry.Sub(now); age > idleSquareLifetime {
-			size, count = newest.header.Commitment.Geometry().QuadrantSize(), decoderBufferCount
-		}
-		if c.pinned != nil { // Its square provides all but the buffer of the block.
-			count = min(count, 1)
-		}
-	}
-	c.mutex.RUnlock()
-	bufferpool.Reserve(size, count)
 }
 
 func (c *blockCache) useSquare(hash header.Hash, use func(*square.Square)) bool {

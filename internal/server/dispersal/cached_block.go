@@ -15,8 +15,9 @@ type cachedBlock struct {
 	header       header.Header
 	hash         header.Hash
 	roots        *square.RootList
-	expiry       time.Time
 	isHistorical bool
+	creationTime time.Time
+	expiry       time.Time // guarded by the cache's mutex
 
 	mutex                sync.Mutex
 	data                 []byte         // the block; nil before the first square is released, and after recycleData
@@ -37,6 +38,9 @@ func newCachedBlock(blockHeader header.Header, extended *square.Square, isHistor
 		extended: extended, userCount: 1,
 	}
 }
+
+// getSize returns the length of the block with its padding.
+func (b *cachedBlock) getSize() int { return b.header.Commitment.Geometry().QuadrantSize() }
 
 // getDataLocked returns the block, which is valid while mutex is held, or nil after recycleData.
 func (b *cachedBlock) getDataLocked() []byte {

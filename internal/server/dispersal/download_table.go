@@ -169,6 +169,12 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	return nil, err
 }
 
+func (t *downloadTable) hasHadDecoder() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.reserved)+len(t.finished) > 0
+}
+
 // sumBlockBytes returns the padded size of the blocks that have a decoder.
 func (t *downloadTable) sumBlockBytes() (blockBytes int) {
 	t.mutex.RLock()

@@ -144,6 +144,7 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
+	r.startTask(r.reserveRemainingBuffers)
 	<-ctx.Done()
 	return r.Close()
 }

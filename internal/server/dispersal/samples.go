@@ -51,9 +51,9 @@ type sampledSquares struct {
 func (s *sampledSquares) addBlock(added *cachedBlock, extensionSlots chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	size := added.header.Commitment.Geometry().QuadrantSize()
+	size := added.getSize()
 	for _, block := range s.blocks {
-		size += block.header.Commitment.Geometry().QuadrantSize()
+		size += block.getSize()
 	}
 	if len(s.blocks) == maxSampledCount || size > maxSampledBytes || slices.Contains(s.blocks, added) {
 		return

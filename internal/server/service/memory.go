@@ -11,7 +11,7 @@ import (
 
 // gcPercents replace the default GOGC of 100. A server's heap is mostly block data, which costs
 // nothing to scan but which the default would match with garbage. See journal/runtime-tuning.md.
-var gcPercents = map[roster.Role]int{roster.RoleProducer: 25, roster.RoleStorage: 35, roster.RoleRelay: 25}
+var gcPercents = map[roster.Role]int{roster.RoleProducer: 25, roster.RoleStorage: 15, roster.RoleRelay: 25}
 
 // The ballast is never written, so it takes no physical memory. It adds a constant 96 MiB to the allocation between a
 // relay's collections, each of which scans the stacks of all connections and empties the buffer pool.

@@ -1,0 +1,108 @@
+package dispersal
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+)
+
+// A server writes the buffers of blocks before it needs them and then reuses them, because
+// the first access to a page can cost more than its verification. See journal/server-memory.md.
+const (
+	decoderBufferCount = 3
+	squareBufferCount  = 6
+	expectedBlockSize  = 8 << 20
+	// reservedBufferCount holds a decoder and 36 s of blocks of expectedBlockSize at one per 4 s.
+	reservedBufferCount = 12
+
+	// A storage node keeps its blocks and decoders within maxStorageBufferBytes by dropping
+	// blocks after minBlockLifetime, which is the time within which P1 promises a rebuild.
+	maxStorageBufferBytes = reservedBufferCount * expectedBlockSize
+	minBlockLifetime      = 30 * time.Second
+
+	// A block that expires within reserveHorizon provides the buffer of the next one.
+	reserveHorizon = 3 * time.Second
+)
+
+// The buffer pool belongs to the process, so each reservation happens once.
+var (
+	firstReservation        sync.Once
+	hasRemainingReservation atomic.Bool
+)
+
+func getFirstBufferCount(role roster.Role) int {
+	if role == roster.RoleStorage {
+		return decoderBufferCount
+	}
+	return squareBufferCount
+}
+
+// reserveFirstBuffers prepares the memory of a process's first block.
+func reserveFirstBuffers(runtime *service.Runtime) {
+	if runtime.Network.MaxBlockSize >= expectedBlockSize {
+		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, getFirstBufferCount(runtime.Self.Role)) })
+	}
+}
+
+// reserveRemainingBuffers adds one buffer per second, so that the start is not delayed, until the first block.
+func (r *Replica) reserveRemainingBuffers() {
+	if r.runtime.Network.MaxBlockSize < expectedBlockSize || hasRemainingReservation.Swap(true) {
+		return
+	}
+	for count := getFirstBufferCount(r.runtime.Self.Role) + 1; count <= reservedBufferCount; count++ {
+		if !timing.Sleep(r.ctx, time.Second) || r.downloads.hasHadDecoder() {
+			return
+		}
+		bufferpool.Reserve(expectedBlockSize, count)
+	}
+}
+
+// reserveBuffers prepares the memory of the next block while the cache grows.
+func (c *blockCache) reserveBuffers(now time.Time) {
+	var size, count int
+	c.mutex.RLock()
+	if len(c.blocks) > 0 && c.idle == nil && c.blocks[0].expiry.Sub(now) > reserveHorizon {
+		newest := c.blocks[len(c.blocks)-1]
+		if now.Sub(newest.creationTime) > idleSquareLifetime {
+			size, count = newest.getSize(), decoderBufferCount
+		}
+		if c.pinned != nil { // Its square provides all but the buffer of the block.
+			count = min(count, 1)
+		}
+	}
+	c.mutex.RUnlock()
+	bufferpool.Reserve(size, count)
+}
+
+// reclaimBuffers lets the decoder of a block at height reuse the memory of expired
+// blocks and of the squares of lower heights. blockBytes is the size of all blocks
+// that are being decoded.
+func (c *blockCache) reclaimBuffers(height uint64, blockBytes int) {
+	isLower := func(block *cachedBlock) bool { return block.header.Height < height }
+	c.releaseSquareIf(&c.idle, isLower)
+	c.releaseSquareIf(&c.pinned, isLower)
+	c.mutex.Lock()
+	c.shortenLifetimesLocked(blockBytes)
+	c.mutex.Unlock()
+	c.expireBlocks(time.Now())
+}
+
+// shortenLifetimesLocked applies minBlockLifetime to a storage node's oldest blocks, until the others fit
+// in maxStorageBufferBytes together with the decoders of blockBytes.
+func (c *blockCache) shortenLifetimesLocked(blockBytes int) {
+	if c.pinsNewest {
+		return
+	}
+	freeBytes := maxStorageBufferBytes - decoderBufferCount*blockBytes
+	for _, block := range slices.Backward(c.blocks) {
+		if freeBytes -= block.getSize(); freeBytes < 0 {
+			block.expiry = block.creationTime.Add(min(c.lifetime, minBlockLifetime))
+		}
+	}
+}
