@@ -93,7 +93,8 @@ func parseProducerURL(text string) (*url.URL, error) {
 }
 
 // Submit posts block and returns once it is certified. A refusal by the
-// producer is a *[SubmitError].
+// producer is a *[SubmitError]. Unless ctx has a deadline or the HTTP client a
+// timeout, Submit fails after 2 minutes in which it sends nothing and gets no reply.
 //
 // After any error, calling Submit again with the same bytes repeats the
 // Idempotency-Key, so the block is not added twice. After a success, the same
@@ -124,6 +125,8 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	if s.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.options.Token)
 	}
+	request, cancel := s.applyIdleTimeout(request)
+	defer cancel()
 	response, err := s.options.HTTPClient.Do(request)
 	if err != nil {
 		return Receipt{}, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -47,6 +48,32 @@ func TestRefusalExposesTheRetryDelay(t *testing.T) {
 				t.Errorf("Retry-After %q: error is %#v, expected RetryAfter %v", text, err, expected)
 			}
 		}
+	})
+}
+
+func TestSilentProducerEndsASubmissionUnlessTheCallerSetsALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ignoreRequest := func(request *http.Request) (*http.Response, error) {
+			select {
+			case <-request.Context().Done():
+			case <-time.After(24 * time.Hour):
+			}
+			return nil, errors.New("no reply")
+		}
+		requireDuration := func(ctx context.Context, clientTimeout, expected time.Duration) {
+			t.Helper()
+			options := client.SubmitterOptions{HTTPClient: &http.Client{Transport: transportFunc(ignoreRequest), Timeout: clientTimeout}}
+			start := time.Now()
+			_, err := requireValue(client.NewSubmitter(producerURL, options)).Submit(ctx, []byte("block"))
+			if elapsed := time.Since(start); err == nil || elapsed != expected {
+				t.Errorf("error is %v after %v, expected one after %v", err, elapsed, expected)
+			}
+		}
+		requireDuration(t.Context(), 0, 2*time.Minute)
+		requireDuration(t.Context(), time.Hour, time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		requireDuration(ctx, 0, time.Hour)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -17,12 +16,8 @@ import (
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/progress"
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer"
 )
-
-// submitIdleTimeout ends a submission that neither sends a byte nor gets a reply for that long.
-const submitIdleTimeout = 2 * time.Minute
 
 func newSubmitCommand() *cobra.Command {
 	var producerURL, tokenFile, idempotencyKey string
@@ -45,7 +40,7 @@ func newSubmitCommand() *cobra.Command {
 			ctx, cancel := applyTimeoutFlag(client.WithIdempotencyKey(command.Context(), key), timeout)
 			defer cancel()
 			line := progress.NewLine(command.ErrOrStderr())
-			receipt, err := submitFile(ctx, submitter, arguments[0], max(timeout, submitIdleTimeout), line)
+			receipt, err := submitFile(ctx, submitter, arguments[0], line)
 			if isOutcomeUnknown(err) {
 				return fmt.Errorf("%w\nto retry without adding the block twice, add --idempotency-key %q", err, key)
 			}
@@ -74,17 +69,7 @@ func isOutcomeUnknown(err error) bool {
 	return isTransportError
 }
 
-// progressWriter calls its function on each write and discards the data.
-type progressWriter func()
-
-func (w progressWriter) Write(data []byte) (int, error) {
-	w()
-	return len(data), nil
-}
-
-func submitFile(
-	ctx context.Context, submitter *client.Submitter, path string, idleTimeout time.Duration, line *progress.Line,
-) (receipt client.Receipt, err error) {
+func submitFile(ctx context.Context, submitter *client.Submitter, path string, line *progress.Line) (receipt client.Receipt, err error) {
 	defer line.Clear()
 	file, length := os.Stdin, int64(-1)
 	if path != "-" {
@@ -101,9 +86,5 @@ func submitFile(
 			length = info.Size()
 		}
 	}
-	idleErr := fmt.Errorf("no progress and no reply for %s", idleTimeout)
-	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, idleTimeout, idleErr)
-	defer cancel()
-	body := io.TeeReader(line.TrackUpload(file, "waiting for the certificate"), progressWriter(recordProgress))
-	return submitter.SubmitStream(ctx, body, length)
+	return submitter.SubmitStream(ctx, line.TrackUpload(file, "waiting for the certificate"), length)
 }
