@@ -97,9 +97,11 @@ func (n *Node) serveSession(s *session) {
 		n.anonymous.runLink(newLink(n.ctx, s, &n.endpoint, n.anonymous.pool))
 	case p == nil:
 		n.config.Logger.Warn("another process uses this node's key")
+		n.endpoint.countDrop("link_refused")
 		_ = s.conn.Close()
 	default:
 		if err := n.installLink(p, s); err != nil {
+			n.endpoint.countDrop("link_refused")
 			n.config.Logger.Debug("inbound connection discarded", "peer", p.id.String(), "error", err)
 		}
 	}

@@ -61,6 +61,7 @@ func TestRequestFailuresReachTheCallerAndKeepTheLink(t *testing.T) {
 		requireError(t, err, transport.ErrBusy)
 		_, err = member.Request(t.Context(), getStorageID(5), kindEcho, nil, 0)
 		requireError(t, err, transport.ErrNotConnected)
+		requireEqual(t, "refused requests", server.getDropCount("request_refused"), 1)
 		requireEqual(t, "link events", server.getEventCount(member.Self()), 1)
 	})
 }

@@ -167,6 +167,8 @@ func (l *link) answerRequest(ctx context.Context, request frameHeader, payload [
 	}
 	if err == nil {
 		err = l.sendReply(request, reply)
+	} else if !errors.Is(err, ErrBusy) {
+		l.endpoint.countDrop("request_refused")
 	}
 	if err != nil {
 		l.sendFailure(request, err)

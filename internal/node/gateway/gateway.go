@@ -59,6 +59,7 @@ type HandlerConfig struct {
 
 type handler struct {
 	HandlerConfig
+	countDrop               func(reason string)
 	legacyList              altda.LegacyList
 	invalidCount            prometheus.Counter
 	requests, decodingBytes *semaphore.Weighted
@@ -67,7 +68,7 @@ type handler struct {
 
 // NewHandler returns the handler of Route, which the caller adds to server.
 func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler, error) {
-	h, err := newHandler(config)
+	h, err := newHandler(config, server.CountDrop)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 	return promhttp.InstrumentHandlerDuration(durations, h), nil
 }
 
-func newHandler(config HandlerConfig) (*handler, error) {
+func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, error) {
 	legacyList, err := altda.LoadLegacyList(config.Network, config.LegacyCommitmentsFile)
 	if err != nil {
 		return nil, err
@@ -93,6 +94,7 @@ func newHandler(config HandlerConfig) (*handler, error) {
 	}
 	return &handler{
 		HandlerConfig: config,
+		countDrop:     countDrop,
 		legacyList:    legacyList,
 		invalidCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_gateway_invalid_commitments_total", Help: "Alt-DA reads answered with an empty payload.",
@@ -128,8 +130,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		h.Logger.Warn("answered with an empty payload", "error", err)
 		WriteEmptyReply(writer, http.StatusOK, err)
 	case errors.Is(err, errNotHexadecimal):
+		h.countDrop("malformed_request")
 		WriteEmptyReply(writer, http.StatusBadRequest, err)
 	case err != nil:
+		h.countDrop("read_unavailable")
 		writer.Header().Set("Retry-After", "1")
 		WriteEmptyReply(writer, http.StatusServiceUnavailable, err)
 	}
@@ -153,6 +157,7 @@ func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, com
 	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
 	for chunk := range slices.Chunk(block, service.ProgressUnit) {
 		if _, err := writer.Write(chunk); err != nil {
+			h.countDrop("read_interrupted")
 			break
 		}
 		transfer.RecordProgress(len(chunk))

@@ -30,7 +30,7 @@ type getFunc func(path string) *httptest.ResponseRecorder
 
 func newTestHandler(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConfig) *handler {
 	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewFetcher(), slog.New(slog.DiscardHandler)
-	h, err := newHandler(config)
+	h, err := newHandler(config, func(string) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -199,6 +199,8 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 		path := formatPath(t, cluster, cluster.AddBlock(1, data))
 		limited := newTestHandler(t, cluster, HandlerConfig{})
 		limited.bufferedBytes = service.NewBudget(8 * len(data))
+		var dropReasons sync.Map
+		limited.countDrop = func(reason string) { dropReasons.Store(reason, nil) }
 		server := servicetest.NewMemoryServer(t, newMux(limited))
 
 		var slowClient sync.WaitGroup
@@ -213,6 +215,9 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 		requireDownload(t, server, path, 1<<30, data)
 		if elapsed := time.Since(start); elapsed > 3*time.Second {
 			t.Errorf("read behind stalled clients took %v, expected at most 3s", elapsed)
+		}
+		if _, found := dropReasons.Load("read_interrupted"); !found {
+			t.Error("no eviction was counted")
 		}
 	})
 }

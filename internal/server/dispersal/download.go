@@ -218,10 +218,14 @@ func (d *download) recordCells(count int) {
 
 // reserveForwarding reports whether this node should forward a verified row.
 // limit bounds the traffic that a peer can cause by assigning rows.
-func (d *download) reserveForwarding(rowIndex, limit int) bool {
+func (d *download) reserveForwarding(rowIndex, limit int, countDrop func(reason string)) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.forwardedRows.Has(rowIndex) || d.forwardCount >= limit {
+	if d.forwardedRows.Has(rowIndex) {
+		return false
+	}
+	if d.forwardCount >= limit {
+		countDrop("forwarding_limit")
 		return false
 	}
 	d.forwardedRows.Add(rowIndex)

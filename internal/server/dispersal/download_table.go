@@ -36,7 +36,8 @@ var errNoDecoder = errors.New("no decoder is available")
 
 // downloadTable holds the blocks in progress and the budgets that they share.
 type downloadTable struct {
-	stall *stallEstimator
+	stall     *stallEstimator
+	countDrop func(reason string)
 	// reclaimBuffers precedes each new decoder; see blockCache.reclaimBuffers.
 	reclaimBuffers   func(height uint64, blockBytes int)
 	backgroundRounds *rate.Limiter
@@ -50,8 +51,9 @@ type downloadTable struct {
 	finished  []*download // the last maxFinishedCount that had a decoder
 }
 
-func newDownloadTable(reclaimBuffers func(height uint64, blockBytes int)) *downloadTable {
+func newDownloadTable(reclaimBuffers func(height uint64, blockBytes int), countDrop func(reason string)) *downloadTable {
 	return &downloadTable{
+		countDrop:        countDrop,
 		reclaimBuffers:   reclaimBuffers,
 		stall:            newStallEstimator(),
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
@@ -89,6 +91,7 @@ func (t *downloadTable) addDownload(
 	if len(t.downloads) == maxDownloadCount {
 		victim := slices.MinFunc(slices.Collect(maps.Values(t.downloads)), compareLastData)
 		victim.cancel()
+		t.countDrop("download_evicted")
 		delete(t.downloads, victim.hash)
 	}
 	d = newDownload(ctx, network, blockHeader)
@@ -140,6 +143,7 @@ func (t *downloadTable) createDecoder(d *download) error {
 			return err
 		}
 		t.releaseDecoder(victim)
+		t.countDrop("decoder_evicted")
 	}
 }
 

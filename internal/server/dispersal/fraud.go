@@ -30,13 +30,15 @@ const (
 
 // fraudPullTable tracks the announced fraud proofs that this node lacks.
 type fraudPullTable struct {
+	countDrop func(reason string)
+
 	mutex        sync.Mutex
 	announcers   map[header.Hash][]roster.NodeID // peers that were not asked yet
 	noticeCounts map[roster.NodeID]int           // notices waiting or being requested
 }
 
-func newFraudPullTable() *fraudPullTable {
-	return &fraudPullTable{announcers: make(map[header.Hash][]roster.NodeID), noticeCounts: make(map[roster.NodeID]int)}
+func newFraudPullTable(countDrop func(reason string)) *fraudPullTable {
+	return &fraudPullTable{countDrop: countDrop, announcers: make(map[header.Hash][]roster.NodeID), noticeCounts: make(map[roster.NodeID]int)}
 }
 
 // addNotice reports whether the caller must start pulling the proof of hash.
@@ -44,7 +46,11 @@ func (t *fraudPullTable) addNotice(peer roster.NodeID, hash header.Hash) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	announcers, isPulling := t.announcers[hash]
-	if t.noticeCounts[peer] == maxFraudNoticesPerPeer || slices.Contains(announcers, peer) {
+	if slices.Contains(announcers, peer) {
+		return false
+	}
+	if t.noticeCounts[peer] == maxFraudNoticesPerPeer {
+		t.countDrop("fraud_notice_limit")
 		return false
 	}
 	t.noticeCounts[peer]++

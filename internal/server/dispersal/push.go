@@ -94,7 +94,7 @@ func (r *Replica) addPushedRows(d *download, message BlockMessage) error {
 		}
 		if err != nil {
 			r.countDataError(d, err)
-		} else if isAssigned && d.reserveForwarding(row.Row, maxForwardedShares*getRowShare(r.runtime.Network, d.geometry)) {
+		} else if isAssigned && d.reserveForwarding(row.Row, maxForwardedShares*getRowShare(r.runtime.Network, d.geometry), r.runtime.CountDrop) {
 			forwarded = append(forwarded, bytes.Clone(encodedRows[index]))
 		}
 	}

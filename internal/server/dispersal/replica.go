@@ -91,10 +91,10 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		admission:  newAdmission(runtime.Network, runtime.Self.Role, records),
 		cache:      newBlockCache(runtime.Self.Role, records, runtime.Network.Retention),
 		fetches:    newFetchTable(runtime),
-		fraudPulls: newFraudPullTable(),
+		fraudPulls: newFraudPullTable(runtime.CountDrop),
 		syncState:  newSyncState(records.Head()),
 	}
-	r.downloads = newDownloadTable(r.cache.reclaimBuffers)
+	r.downloads = newDownloadTable(r.cache.reclaimBuffers, runtime.CountDrop)
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}

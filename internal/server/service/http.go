@@ -56,7 +56,7 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", address, err)
 	}
-	s.server = newCountingServer(s.Mux, slog.Default(), s.CountDrop)
+	s.server = newCountingServer(http.HandlerFunc(s.routeRequest), slog.Default(), s.CountDrop)
 	s.Metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
@@ -70,6 +70,12 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 	s.Mux.HandleFunc("GET /healthz", serveHealth)
 	s.Mux.HandleFunc("GET /readyz", s.serveReadiness)
 	return s, nil
+}
+
+func (s *HTTPServer) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	if s.Mux.ServeHTTP(writer, request); request.Pattern == "" {
+		s.CountDrop("unknown_route")
+	}
 }
 
 // Address returns the bound host:port.

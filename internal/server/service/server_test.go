@@ -211,6 +211,25 @@ func TestMalformedQueryIsRefusedOnEveryRoute(t *testing.T) {
 	})
 }
 
+func TestRequestsThatReachNoHandlerAreCounted(t *testing.T) {
+	for text, expected := range map[string]string{
+		validRequest: "", "": "", "invalid\r\n\r\n": "malformed_request", "GET / HTTP/1.1\r\n": "malformed_request",
+		"GET /" + strings.Repeat("a", 2*maxRequestHeadSize): "malformed_request",
+	} {
+		runServerTest(t, 1, func(t *testing.T, s *memoryServer) {
+			_, _ = io.Copy(io.Discard, s.sendText("127.0.0.1", text))
+			synctest.Wait()
+			var actual string
+			for len(s.drops) > 0 {
+				actual += <-s.drops
+			}
+			if actual != expected {
+				t.Errorf("request %.40q: drop reason is %q, expected %q", text, actual, expected)
+			}
+		})
+	}
+}
+
 func TestParseQueryOmitsNoParameter(t *testing.T) {
 	for query, expected := range map[string]string{
 		"hash=1;": "malformed", "hash=%zz": "malformed", "hash=1&hash=2": "occurs 2 times", "hsah=1": `"hsah"`,

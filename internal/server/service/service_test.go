@@ -178,6 +178,7 @@ func TestRuntimeServesMeshHealthAndMetrics(t *testing.T) {
 	requireResponse(t, runtime, "/readyz", http.StatusOK)
 	requireResponse(t, runtime, "/metrics", http.StatusOK, "go_goroutines", "process_cpu_seconds_total",
 		`dasnet_quorum_margin{quorum="storage"} -3`, `dasnet_quorum_margin{quorum="relay"} -3`,
+		`dasnet_dropped_total{reason="unknown_route"} 1`,
 		"\ndasnet_ready 1", `dasnet_dropped_total{reason="test"} 1`, "dasnet_mesh_anonymous_links 1", `dasnet_stage_seconds_sum{stage="verify"} 0.25`)
 }
 

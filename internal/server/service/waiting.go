@@ -34,8 +34,10 @@ type waitingSet struct {
 }
 
 type trackedConn struct {
-	socket       net.Conn // below TLS, whose Close may block
-	source       netsource.Source
+	socket net.Conn // below TLS, whose Close may block
+	source netsource.Source
+	// dropReason is counted if the connection ends now. net/http refuses such connections without a handler.
+	dropReason   string
 	waitingSince time.Time
 	element      *list.Element // nil unless the connection is waiting
 }
@@ -55,6 +57,8 @@ func (s *waitingSet) handleState(conn net.Conn, state http.ConnState) {
 	case http.StateNew:
 		s.addConn(conn)
 		s.waitForFreeSlot()
+	case http.StateActive:
+		s.recordRequestHead(conn)
 	case http.StateHijacked, http.StateClosed:
 		s.removeConn(conn)
 	}
@@ -63,7 +67,7 @@ func (s *waitingSet) handleState(conn net.Conn, state http.ConnState) {
 func (s *waitingSet) addConn(conn net.Conn) {
 	added := &trackedConn{socket: conn, source: netsource.FromAddress(conn.RemoteAddr())}
 	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
-		added.socket = encrypted.NetConn()
+		added.socket, added.dropReason = encrypted.NetConn(), "tls_without_request"
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -71,9 +75,20 @@ func (s *waitingSet) addConn(conn net.Conn) {
 	s.enqueueLocked(added)
 }
 
+func (s *waitingSet) recordRequestHead(conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if tracked := s.connections[conn]; tracked != nil && tracked.element != nil {
+		tracked.dropReason = "malformed_request"
+	}
+}
+
 func (s *waitingSet) removeConn(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if tracked := s.connections[conn]; tracked != nil && tracked.dropReason != "" {
+		s.countDrop(tracked.dropReason)
+	}
 	s.dequeueLocked(s.connections[conn])
 	delete(s.connections, conn)
 }
@@ -144,7 +159,7 @@ func (s *waitingSet) dequeueLocked(tracked *trackedConn) {
 		return
 	}
 	s.waiting.Remove(tracked.element)
-	tracked.element = nil
+	tracked.element, tracked.dropReason = nil, ""
 	s.sources.decrementCount(tracked.source)
 	timing.SendSignal(s.slotFreed)
 }

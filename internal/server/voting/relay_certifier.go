@@ -94,8 +94,8 @@ func (c *RelayCertifier) handleVote(from roster.NodeID, payload []byte) error {
 		return fmt.Errorf("relay vote from %s, which is not a relay", from)
 	}
 	message, err := decodeRelayVote(payload)
-	if err == nil {
-		c.votes.addVote(from.Index, message)
+	if err == nil && !c.votes.addVote(from.Index, message) {
+		c.runtime.CountDrop("excluded_relay_vote")
 	}
 	return err
 }

@@ -61,13 +61,16 @@ func newRelayVoteTable(network *roster.Network) *relayVoteTable {
 	}
 }
 
-// addVote records a relay's first vote for a header, without verifying it.
-func (t *relayVoteTable) addVote(relayIndex int, message RelayVoteMessage) {
+// addVote records a relay's first vote for a header, without verifying it. It returns false if the relay may not vote.
+func (t *relayVoteTable) addVote(relayIndex int, message RelayVoteMessage) bool {
 	t.lock.Lock()
 	defer t.lock.Unlock()
 	voter := &t.voters[relayIndex]
-	if t.relays[relayIndex].NonVoting || time.Now().Before(voter.excludedUntil) || slices.Contains(voter.hashes, message.Hash) {
-		return
+	if t.relays[relayIndex].NonVoting || time.Now().Before(voter.excludedUntil) {
+		return false
+	}
+	if slices.Contains(voter.hashes, message.Hash) {
+		return true
 	}
 	if len(voter.hashes) == maxVotesPerRelay {
 		t.evictOldestVoteLocked(relayIndex)
@@ -81,6 +84,7 @@ func (t *relayVoteTable) addVote(relayIndex int, message RelayVoteMessage) {
 	tally.voterCount++
 	tally.pendingVotes[relayIndex] = message.Vote
 	t.scheduleTallyLocked(message.Hash)
+	return true
 }
 
 func (t *relayVoteTable) evictOldestVoteLocked(relayIndex int) {

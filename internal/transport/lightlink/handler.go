@@ -62,11 +62,13 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	socket, response, err := acceptSocket(writer, request)
 	if err != nil {
+		h.CountDrop("client_protocol_error")
 		return
 	}
 	socket.countDrop = h.CountDrop
 	conn := &encryptedConn{
 		socket:        socket,
+		countDrop:     h.CountDrop,
 		remoteAddress: request.RemoteAddr,
 		maxReadSize:   MaxUplinkSize,
 		maxWriteSize:  MaxDownlinkSize,

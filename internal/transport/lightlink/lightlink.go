@@ -6,6 +6,7 @@ package lightlink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -91,6 +92,9 @@ func (b *messageBuffer) release() {
 }
 
 type encryptedConn struct {
+	// countDrop is nil on a light node.
+	countDrop func(reason string)
+
 	socket                    socket
 	remoteAddress             string
 	sendCipher, receiveCipher *noise.CipherState
@@ -104,6 +108,9 @@ func (c *encryptedConn) Read() ([]byte, error) {
 	c.received.release()
 	for {
 		size, err := c.readChunk()
+		if c.countDrop != nil && errors.Is(err, errInvalidMessage) {
+			c.countDrop("client_protocol_error")
+		}
 		if err != nil {
 			c.socket.close()
 			c.received.release()
@@ -125,7 +132,7 @@ func (c *encryptedConn) readChunk() (int, error) {
 	ciphertext := c.received.data[offset:]
 	plaintext, err := c.receiveCipher.Decrypt(ciphertext[:0], nil, ciphertext)
 	if err != nil {
-		return 0, fmt.Errorf("decrypt chunk of %d bytes: %w", len(ciphertext), err)
+		return 0, fmt.Errorf("%w: decrypt chunk of %d bytes: %w", errInvalidMessage, len(ciphertext), err)
 	}
 	c.received.data = c.received.data[:offset+len(plaintext)]
 	return len(plaintext), nil
@@ -160,6 +167,9 @@ func (c *encryptedConn) Close() error {
 	return nil
 }
 
+// errInvalidMessage marks the read errors that the peer caused by sending invalid data.
+var errInvalidMessage = errors.New("invalid WebSocket message")
+
 func newOversizeError(maxSize int) error {
-	return fmt.Errorf("WebSocket message exceeds the limit of %d bytes", maxSize)
+	return fmt.Errorf("%w: its size exceeds the limit of %d bytes", errInvalidMessage, maxSize)
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -230,6 +231,7 @@ func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 			t.Errorf("%s: the connection stayed open", expected)
 		}
 	}
+	relay.requireDrops(t, slices.Repeat([]string{"client_protocol_error"}, 4)...) // A close frame is no drop.
 	requireTransfer(t, otherClient, otherServer, 10)
 }
 

@@ -72,6 +72,8 @@ func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 func (s *nativeSocket) countFailure(err error) error {
 	switch {
 	case s.countDrop == nil:
+	case errors.As(err, new(ws.ProtocolError)):
+		s.countDrop("client_protocol_error")
 	case errors.Is(err, errIdle):
 		s.countDrop("client_idle")
 	case errors.Is(err, errFrameQuota):
@@ -96,7 +98,7 @@ func (s *nativeSocket) readFrames(buffer *messageBuffer, maxSize int) (isControl
 	case header.OpCode.IsControl():
 		return true, s.handleExtraFrame(header, reader)
 	case header.OpCode != ws.OpBinary:
-		return false, fmt.Errorf("WebSocket message has opcode %d, expected binary", header.OpCode)
+		return false, fmt.Errorf("%w: opcode is %d, expected binary", errInvalidMessage, header.OpCode)
 	case header.Length > int64(maxSize):
 		return false, newOversizeError(maxSize)
 	}
