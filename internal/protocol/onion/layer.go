@@ -4,7 +4,6 @@ import (
 	"crypto/ecdh"
 	"crypto/rand"
 	"fmt"
-	"slices"
 
 	"github.com/cloudflare/circl/hpke"
 	"github.com/cloudflare/circl/kem"
@@ -18,20 +17,35 @@ const (
 	layerOverhead = encapsulatedKeySize + tagSize
 
 	layerInfo       = "dasnet/2 layer"
-	exporterContext = "dasnet/1 circuit key"
+	exporterContext = "dasnet/3 layer keys"
+
+	// These are the nonces of a message key.
+	layerNonce, preparationNonce = 0, 1
 
 	layerKEM = hpke.KEM_X25519_HKDF_SHA256 //nolint:staticcheck // Deprecated only for not being post-quantum.
 )
 
 var layerSuite = hpke.NewSuite(layerKEM, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305)
 
-// Encapsulation is the public-key half of one layer: an HPKE context in base mode with
+// layerKeys is the secret export of an HPKE context. Light nodes and relays hold many spare ones,
+// and a context would take ten times the memory, in a dozen objects.
+type layerKeys struct {
+	// message seals what the light node sends, and circuit the relay's replies.
+	message, circuit [keySize]byte
+}
+
+func exportKeys(context hpke.Context) layerKeys {
+	secret := context.Export([]byte(exporterContext), 2*keySize)
+	return layerKeys{message: [keySize]byte(secret), circuit: [keySize]byte(secret[keySize:])}
+}
+
+// Encapsulation is the public-key half of one layer: the keys of an HPKE context in base mode with
 // DHKEM(X25519), HKDF-SHA256 and ChaCha20-Poly1305. It depends only on the relay, so it can be
-// computed before the path is known. It must seal at most one layer.
+// computed before the path is known. It must seal at most one layer and one Preparation.
 type Encapsulation struct {
 	RelayIndex      int
-	encapsulatedKey []byte
-	sender          hpke.Sealer
+	encapsulatedKey EncapsulatedKey
+	keys            layerKeys
 }
 
 // Encapsulate agrees on a new key with the relay at relayIndex.
@@ -42,18 +56,13 @@ func Encapsulate(network *roster.Network, relayIndex int) Encapsulation {
 	requireSealed(err)
 	encapsulatedKey, sender, err := setup.Setup(rand.Reader)
 	requireSealed(err)
-	return Encapsulation{RelayIndex: relayIndex, encapsulatedKey: encapsulatedKey, sender: sender}
+	return Encapsulation{RelayIndex: relayIndex, encapsulatedKey: EncapsulatedKey(encapsulatedKey), keys: exportKeys(sender)}
 }
 
 // sealLayer returns the encapsulated key followed by the ciphertext, and the key for the circuit's replies.
 func (e Encapsulation) sealLayer(associatedData, plaintext []byte) (sealed []byte, circuitKey [keySize]byte) {
-	ciphertext, err := e.sender.Seal(plaintext, associatedData)
-	requireSealed(err)
-	return slices.Concat(e.encapsulatedKey, ciphertext), *exportKey(e.sender, exporterContext)
-}
-
-func exportKey(context hpke.Context, label string) *[keySize]byte {
-	return (*[keySize]byte)(context.Export([]byte(label), keySize))
+	sealed = append(make([]byte, 0, layerOverhead+len(plaintext)), e.encapsulatedKey[:]...)
+	return newChaChaPoly(&e.keys.message).Seal(sealed, encodeNonce(layerNonce), plaintext, associatedData), e.keys.circuit
 }
 
 // requireSealed panics on an error. Only a recipient key of low order causes one, and package roster refuses those.
@@ -73,25 +82,29 @@ func convertPrivateKey(key *ecdh.PrivateKey) kem.PrivateKey {
 	return converted
 }
 
-func decapsulate(key kem.PrivateKey, encapsulatedKey EncapsulatedKey) (hpke.Opener, error) {
+func decapsulate(key kem.PrivateKey, encapsulatedKey EncapsulatedKey) (layerKeys, error) {
 	setup, err := layerSuite.NewReceiver(key, []byte(layerInfo))
 	if err != nil {
-		return nil, err
+		return layerKeys{}, err
 	}
-	return setup.Setup(encapsulatedKey[:])
+	recipient, err := setup.Setup(encapsulatedKey[:])
+	if err != nil {
+		return layerKeys{}, err
+	}
+	return exportKeys(recipient), nil
 }
 
 func (c *KeyCache) openLayer(associatedData, sealed []byte) (plaintext []byte, circuitKey [keySize]byte, err error) {
 	if len(sealed) < layerOverhead {
 		return nil, circuitKey, fmt.Errorf("layer of %d bytes is shorter than its overhead", len(sealed))
 	}
-	recipient, err := c.takeRecipient(EncapsulatedKey(sealed))
+	keys, err := c.takeKeys(EncapsulatedKey(sealed))
 	if err != nil {
 		return nil, circuitKey, err
 	}
-	plaintext, err = recipient.Open(sealed[encapsulatedKeySize:], associatedData)
+	plaintext, err = newChaChaPoly(&keys.message).Open(nil, encodeNonce(layerNonce), sealed[encapsulatedKeySize:], associatedData)
 	if err != nil {
 		return nil, circuitKey, err
 	}
-	return plaintext, *exportKey(recipient, exporterContext), nil
+	return plaintext, keys.circuit, nil
 }

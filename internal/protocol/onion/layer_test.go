@@ -4,6 +4,8 @@ import (
 	"crypto/hpke"
 	"slices"
 	"testing"
+
+	"golang.org/x/crypto/chacha20poly1305"
 )
 
 func requireValue[T any](value T, err error) T {
@@ -17,8 +19,10 @@ func TestStandardLibraryOpensLayerAndExportsTheSameKey(t *testing.T) {
 	f := newFixture(t)
 	privateKey := requireValue(hpke.NewDHKEMPrivateKey(f.privateKeys[1]))
 	recipient := requireValue(hpke.NewRecipient(f.layer[:encapsulatedKeySize:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(layerInfo)))
-	_, err := recipient.Open(encodeBinding(middleLabel, f.network, testRequest.Entry, testRequest.Heights), f.layer[encapsulatedKeySize:])
-	if key := MiddleKey(requireValue(recipient.Export(exporterContext, keySize))); err != nil || key != f.keys.Middle {
+	secret := requireValue(recipient.Export(exporterContext, 2*keySize))
+	binding := encodeBinding(middleLabel, f.network, testRequest.Entry, testRequest.Heights)
+	_, err := requireValue(chacha20poly1305.New(secret[:keySize])).Open(nil, make([]byte, nonceSize), f.layer[encapsulatedKeySize:], binding)
+	if key := MiddleKey(secret[keySize:]); err != nil || key != f.keys.Middle {
 		t.Errorf("crypto/hpke returned %v and key %x, expected key %x", err, key, f.keys.Middle)
 	}
 }

@@ -6,18 +6,13 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cloudflare/circl/hpke"
 	"github.com/cloudflare/circl/kem"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-const (
-	// PreparationSize covers the first relay's encapsulated key, and the encrypted index and key of the second.
-	PreparationSize = layerOverhead + 2 + encapsulatedKeySize
-
-	preparationContext = "dasnet/2 preparation key"
-)
+// PreparationSize covers the first relay's encapsulated key, and the encrypted index and key of the second.
+const PreparationSize = layerOverhead + 2 + encapsulatedKeySize
 
 // EncapsulatedKey is the start of a layer.
 type EncapsulatedKey [encapsulatedKeySize]byte
@@ -29,29 +24,28 @@ type Preparation [PreparationSize]byte
 // SealPreparation returns a Preparation for the relay of middle, which forwards the key of exit.
 // It consumes neither. The entry sees the key of middle, which must therefore never seal an exit's layer.
 func SealPreparation(middle, exit Encapsulation) (preparation Preparation) {
-	key := exportKey(middle.sender, preparationContext)
-	plaintext := append(binary.BigEndian.AppendUint16(nil, uint16(exit.RelayIndex)), exit.encapsulatedKey...)
-	newChaChaPoly(key).Seal(append(preparation[:0], middle.encapsulatedKey...), encodeNonce(0), plaintext, nil)
+	plaintext := append(binary.BigEndian.AppendUint16(nil, uint16(exit.RelayIndex)), exit.encapsulatedKey[:]...)
+	newChaChaPoly(&middle.keys.message).Seal(append(preparation[:0], middle.encapsulatedKey[:]...), encodeNonce(preparationNonce), plaintext, nil)
 	return preparation
 }
 
-// KeyCache holds a relay's HPKE contexts for layers that have not arrived yet. It is safe for concurrent use.
+// KeyCache holds a relay's keys for layers that have not arrived yet. It is safe for concurrent use.
 type KeyCache struct {
 	network *roster.Network
 	key     kem.PrivateKey
 	// peerCapacity is the number of keys from one peer after which its oldest is forgotten.
 	peerCapacity int
 
-	mutex      sync.Mutex
-	recipients map[EncapsulatedKey]hpke.Opener
-	keysByPeer [][]EncapsulatedKey // Oldest first.
+	mutex        sync.Mutex
+	decapsulated map[EncapsulatedKey]layerKeys
+	keysByPeer   [][]EncapsulatedKey // Oldest first.
 }
 
 // NewKeyCache returns a cache of up to capacity keys for the relay that owns key.
 func NewKeyCache(network *roster.Network, key *ecdh.PrivateKey, capacity int) *KeyCache {
 	return &KeyCache{
 		network: network, key: convertPrivateKey(key), peerCapacity: capacity / len(network.Relays),
-		recipients: map[EncapsulatedKey]hpke.Opener{}, keysByPeer: make([][]EncapsulatedKey, len(network.Relays)),
+		decapsulated: map[EncapsulatedKey]layerKeys{}, keysByPeer: make([][]EncapsulatedKey, len(network.Relays)),
 	}
 }
 
@@ -59,24 +53,23 @@ func NewKeyCache(network *roster.Network, key *ecdh.PrivateKey, capacity int) *K
 func (c *KeyCache) Len() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.recipients)
+	return len(c.decapsulated)
 }
 
 // AddPreparation caches the first key of preparation, and returns the second and its relay.
 // It refuses a repetition, by which an entry could mark the second key for a colluding exit.
 func (c *KeyCache) AddPreparation(entryIndex int, preparation *Preparation) (exitIndex int, exitKey EncapsulatedKey, err error) {
 	middleKey := EncapsulatedKey(preparation[:])
-	recipient, err := decapsulate(c.key, middleKey)
+	keys, err := decapsulate(c.key, middleKey)
 	if err != nil {
 		return 0, exitKey, err
 	}
-	key := exportKey(recipient, preparationContext)
-	plaintext, err := newChaChaPoly(key).Open(nil, encodeNonce(0), preparation[encapsulatedKeySize:], nil)
+	plaintext, err := newChaChaPoly(&keys.message).Open(nil, encodeNonce(preparationNonce), preparation[encapsulatedKeySize:], nil)
 	if err != nil {
 		return 0, exitKey, err
 	}
 	exitIndex = int(binary.BigEndian.Uint16(plaintext))
-	if exitIndex >= len(c.network.Relays) || !c.storeRecipient(entryIndex, middleKey, recipient) {
+	if exitIndex >= len(c.network.Relays) || !c.storeKeys(entryIndex, middleKey, keys) {
 		return 0, exitKey, fmt.Errorf("preparation is repeated, or exitIndex %d is out of range", exitIndex)
 	}
 	return exitIndex, EncapsulatedKey(plaintext[2:]), nil
@@ -84,36 +77,36 @@ func (c *KeyCache) AddPreparation(entryIndex int, preparation *Preparation) (exi
 
 // AddKey caches a key that a middle has forwarded.
 func (c *KeyCache) AddKey(middleIndex int, key EncapsulatedKey) error {
-	recipient, err := decapsulate(c.key, key)
+	keys, err := decapsulate(c.key, key)
 	if err == nil {
-		c.storeRecipient(middleIndex, key, recipient)
+		c.storeKeys(middleIndex, key, keys)
 	}
 	return err
 }
 
-func (c *KeyCache) storeRecipient(peerIndex int, key EncapsulatedKey, recipient hpke.Opener) (isNew bool) {
+func (c *KeyCache) storeKeys(peerIndex int, key EncapsulatedKey, keys layerKeys) (isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.recipients[key] != nil {
+	if _, found := c.decapsulated[key]; found {
 		return false
 	}
-	keys := c.keysByPeer[peerIndex]
-	if len(keys) >= c.peerCapacity {
-		delete(c.recipients, keys[0])
-		keys = keys[1:]
+	peerKeys := c.keysByPeer[peerIndex]
+	if len(peerKeys) >= c.peerCapacity {
+		delete(c.decapsulated, peerKeys[0])
+		peerKeys = peerKeys[1:]
 	}
-	c.keysByPeer[peerIndex] = append(keys, key)
-	c.recipients[key] = recipient
+	c.keysByPeer[peerIndex] = append(peerKeys, key)
+	c.decapsulated[key] = keys
 	return true
 }
 
-func (c *KeyCache) takeRecipient(key EncapsulatedKey) (hpke.Opener, error) {
+func (c *KeyCache) takeKeys(key EncapsulatedKey) (layerKeys, error) {
 	c.mutex.Lock()
-	recipient := c.recipients[key]
-	delete(c.recipients, key)
+	keys, found := c.decapsulated[key]
+	delete(c.decapsulated, key)
 	c.mutex.Unlock()
-	if recipient != nil {
-		return recipient, nil
+	if found {
+		return keys, nil
 	}
 	return decapsulate(c.key, key)
 }

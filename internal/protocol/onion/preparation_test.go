@@ -47,3 +47,13 @@ func TestAlteredPreparationIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPreparationAndLayerOfOneKeyUseDifferentKeystreams(t *testing.T) {
+	f := newFixture(t)
+	middle := Encapsulate(f.network, 1)
+	preparation := SealPreparation(middle, Encapsulation{})
+	layer, _ := middle.sealLayer(nil, make([]byte, PreparationSize-layerOverhead))
+	if bytes.Equal(preparation[:], layer) {
+		t.Errorf("a preparation and a layer of zeros are both %x", layer)
+	}
+}

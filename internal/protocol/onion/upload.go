@@ -24,7 +24,6 @@ const (
 	maxUploadLayerSize   = middleUploadOverhead + encapsulatedKeySize + MaxCalledBlockCount*(square.MaxProvenCellSize+tagSize)
 
 	middleUploadLabel = "dasnet/2 middle upload"
-	exitUploadLabel   = "dasnet/2 exit upload"
 )
 
 // CalledBlock is a block whose retained cells light nodes are asked for.
@@ -102,9 +101,9 @@ func ReadUpload(reader *wire.Reader) Upload {
 // cells[i] is an encoded proven cell of blocks[i], or nil, which only the exit can tell from a cell.
 func SealUpload(network *roster.Network, path Path, blocks CalledBlocks, cells [][]byte) Upload {
 	exit := Encapsulate(network, path.Exit)
-	slotCipher := newChaChaPoly(exportKey(exit.sender, exitUploadLabel))
+	slotCipher := newChaChaPoly(&exit.keys.message)
 	plaintext := binary.BigEndian.AppendUint16(make([]byte, 0, blocks.MiddleLayerSize()), uint16(path.Exit))
-	plaintext = append(plaintext, exit.encapsulatedKey...)
+	plaintext = append(plaintext, exit.encapsulatedKey[:]...)
 	for index, block := range blocks {
 		slot := plaintext[len(plaintext):][:block.CellSize]
 		copy(slot, cells[index])
@@ -144,11 +143,11 @@ func (c *KeyCache) OpenExitUpload(upload Upload, middleIndex int) ([][]byte, err
 	if expected := upload.Blocks.exitLayerSize(); len(upload.Layer) != expected {
 		return nil, fmt.Errorf("exit's layer has %d bytes, expected %d", len(upload.Layer), expected)
 	}
-	recipient, err := decapsulate(c.key, EncapsulatedKey(upload.Layer))
+	keys, err := decapsulate(c.key, EncapsulatedKey(upload.Layer))
 	if err != nil {
 		return nil, fmt.Errorf("open upload from middle %d: %w", middleIndex, err)
 	}
-	slotCipher, cells := newChaChaPoly(exportKey(recipient, exitUploadLabel)), make([][]byte, len(upload.Blocks))
+	slotCipher, cells := newChaChaPoly(&keys.message), make([][]byte, len(upload.Blocks))
 	for index, slot := range upload.listSlots() {
 		cell, err := slotCipher.Open(slot[:0], encodeNonce(uint16(index)), slot, encodeSlotBinding(upload.Blocks[index], middleIndex))
 		if err == nil && slices.ContainsFunc(cell, func(value byte) bool { return value != 0 }) {
