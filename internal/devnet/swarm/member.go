@@ -26,10 +26,11 @@ type member struct {
 	// lastEventDone is closed once the latest dispatched event has been applied. It is nil before the first.
 	lastEventDone chan struct{}
 
-	store, snapshot *store          // nil if empty
-	node            *light.Node     // nil unless an honest node is running or paused
-	nodeID          history.LightID // of node; state may already name its successor
-	stopAttack      func()          // nil unless a malicious node is running
+	store      *store          // nil if empty
+	snapshot   storeContent    // nil if empty
+	node       *light.Node     // nil unless an honest node is running or paused
+	nodeID     history.LightID // of node; state may already name its successor
+	stopAttack func()          // nil unless a malicious node is running
 	// availableHeaders holds the recent "available" verdicts that store must contain, oldest
 	// first. While node runs, only its OnVerdict uses them.
 	availableHeaders []availableHeader
@@ -56,17 +57,27 @@ func (m *member) applyEvent(event scenario.Event) {
 	case event.Action == scenario.ActionPause && m.node != nil:
 		m.node.Pause()
 	case event.Action == scenario.ActionSnapshot:
-		m.snapshot = m.store.clone(new(storeUsage))
+		m.snapshot = m.store.copyContent()
 	case event.ErasesData():
 		m.store.clear()
 		m.store, m.snapshot = nil, nil
 		m.availableHeaders = nil
 	case event.Disk == scenario.DiskOld:
 		m.store.clear()
-		m.store = m.snapshot.clone(&m.swarm.usage)
+		if err := m.createStore(m.snapshot); err != nil {
+			m.swarm.recordFailure(m, err)
+		}
 		m.availableHeaders = nil
 	}
 	m.dialer.changeAddress(m.state.AddressChangeCount)
+}
+
+// createStore leaves the member without a store if content is nil.
+func (m *member) createStore(content storeContent) (err error) {
+	if m.store = nil; content != nil {
+		m.store, err = newStore(&m.swarm.usage, content)
+	}
+	return err
 }
 
 // activateNode starts or resumes the node if the scenario lets it run.
@@ -88,7 +99,9 @@ func (m *member) startNode() (err error) {
 	s, id := m.swarm, m.getID()
 	m.nodeID = id
 	if m.store == nil {
-		m.store = newStore(&s.usage, s.Plan.DeriveLightSecret(id))
+		if err := m.createStore(newStoreContent(s.Plan.DeriveLightSecret(id))); err != nil {
+			return err
+		}
 	}
 	m.node, err = light.Start(light.Config{
 		Network:   s.network,

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -15,8 +16,11 @@ const (
 	blockKeyPrefix = "block-"
 )
 
-// storeUsage totals the block records of many stores.
-type storeUsage struct{ byteCount, recordCount atomic.Int64 }
+// storeUsage totals the block records of many stores, and holds their pages.
+type storeUsage struct {
+	byteCount, recordCount atomic.Int64
+	pages                  pageAllocator
+}
 
 func (u *storeUsage) addRecords(key string, value []byte, count int64) {
 	if value != nil && strings.HasPrefix(key, blockKeyPrefix) {
@@ -25,28 +29,51 @@ func (u *storeUsage) addRecords(key string, value []byte, count int64) {
 	}
 }
 
-// store is a light.Store in memory that reports its size and can be cloned.
+// storeContent maps the keys of a store to their values.
+type storeContent map[string][]byte
+
+func newStoreContent(secret [32]byte) storeContent {
+	return storeContent{secretKey: append([]byte{secretVersion}, secret[:]...)}
+}
+
+// store is a light.Store in memory that reports its size.
 type store struct {
 	usage *storeUsage
 
 	mutex  sync.Mutex
-	values map[string][]byte
+	values storeContent
 }
 
-func newStore(usage *storeUsage, secret [32]byte) *store {
-	return &store{usage: usage, values: map[string][]byte{secretKey: append([]byte{secretVersion}, secret[:]...)}}
+func newStore(usage *storeUsage, content storeContent) (*store, error) {
+	s := &store{usage: usage, values: storeContent{}}
+	for key, value := range content {
+		if err := s.Put(key, value); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
 }
+
+// isPaged reports whether a store keeps value in a page.
+func isPaged(value []byte) bool { return pageSize/2 < len(value) && len(value) <= pageSize }
 
 func (s *store) Get(key string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.values[key], nil
+	return bytes.Clone(s.values[key]), nil
 }
 
 func (s *store) Put(key string, value []byte) error {
+	if isPaged(value) {
+		page, err := s.usage.pages.allocatePage()
+		if err != nil {
+			return err
+		}
+		value = append(page, value...)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.usage.addRecords(key, s.values[key], -1)
+	s.releaseValue(key)
 	s.usage.addRecords(key, value, 1)
 	s.values[key] = value
 	return nil
@@ -55,9 +82,18 @@ func (s *store) Put(key string, value []byte) error {
 func (s *store) Delete(key string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.usage.addRecords(key, s.values[key], -1)
+	s.releaseValue(key)
 	delete(s.values, key)
 	return nil
+}
+
+// releaseValue requires mutex. The caller must then replace or delete key.
+func (s *store) releaseValue(key string) {
+	value := s.values[key]
+	s.usage.addRecords(key, value, -1)
+	if isPaged(value) {
+		s.usage.pages.freePage(value)
+	}
 }
 
 func (s *store) List() ([]string, error) {
@@ -66,17 +102,18 @@ func (s *store) List() ([]string, error) {
 	return slices.Collect(maps.Keys(s.values)), nil
 }
 
-// clone returns a copy that counts toward usage, or nil for a nil store.
-func (s *store) clone(usage *storeUsage) *store {
+// copyContent returns nil for a nil store.
+func (s *store) copyContent() storeContent {
 	if s == nil {
 		return nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	content := storeContent{}
 	for key, value := range s.values {
-		usage.addRecords(key, value, 1)
+		content[key] = bytes.Clone(value)
 	}
-	return &store{usage: usage, values: maps.Clone(s.values)}
+	return content
 }
 
 // clear deletes every key. The store may be nil.
@@ -86,8 +123,8 @@ func (s *store) clear() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for key, value := range s.values {
-		s.usage.addRecords(key, value, -1)
+	for key := range s.values {
+		s.releaseValue(key)
 	}
 	clear(s.values)
 }

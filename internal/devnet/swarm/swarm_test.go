@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -105,15 +106,39 @@ func TestUsageCountsOnlyCurrentBlockRecords(t *testing.T) {
 			t.Fatalf("%d bytes in %d records, expected %d in %d", usage.byteCount.Load(), usage.recordCount.Load(), byteCount, recordCount)
 		}
 	}
-	current := newStore(&usage, [32]byte{})
+	current, err := newStore(&usage, newStoreContent([32]byte{}))
+	requireNoError(t, err)
 	requireNoError(t, current.Put("block-a", make([]byte, 10)))
-	snapshot := current.clone(new(storeUsage))
+	snapshot := current.copyContent()
 	requireNoError(t, current.Put("block-a", make([]byte, 20)))
 	requireNoError(t, current.Put("block-b", make([]byte, 5)))
 	requireUsage(25, 2)
 	requireNoError(t, current.Delete("block-a"))
 	requireUsage(5, 1)
 	current.clear()
-	snapshot.clone(&usage)
+	_, err = newStore(&usage, snapshot)
+	requireNoError(t, err)
 	requireUsage(10, 1)
+}
+
+func TestReusedPagesAlterNoValue(t *testing.T) {
+	var usage storeUsage
+	expected := bytes.Repeat([]byte{1}, pageSize)
+	current, err := newStore(&usage, storeContent{"block-a": expected, "block-b": expected})
+	requireNoError(t, err)
+	deleted, _ := current.Get("block-a")
+	snapshot := current.copyContent()
+	requireNoError(t, current.Delete("block-a"))
+	for size := range pageSize + 2 {
+		requireNoError(t, current.Put("block-c", make([]byte, size)))
+	}
+	kept, _ := current.Get("block-b")
+	for name, actual := range map[string][]byte{"deleted": deleted, "snapshot": snapshot["block-a"], "kept": kept} {
+		if !bytes.Equal(actual, expected) {
+			t.Errorf("the %s value has changed", name)
+		}
+	}
+	if pageCount := (mappingSize - len(usage.pages.unused)) / pageSize; pageCount != 3 {
+		t.Errorf("%d pages were allocated, expected 3", pageCount)
+	}
 }

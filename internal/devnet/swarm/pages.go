@@ -1,0 +1,44 @@
+package swarm
+
+import (
+	"fmt"
+	"sync"
+)
+
+const (
+	// pageSize is the largest value of a light.Store.
+	pageSize = 4 << 10
+	// mappingSize is the unit in which a pageAllocator grows.
+	mappingSize = 16 << 20
+)
+
+// pageAllocator takes the place of the light nodes' disks. Stored records are most of a swarm's memory, and
+// in the Go heap the collector would match them with as much garbage. It reuses pages, and never unmaps them.
+type pageAllocator struct {
+	mutex     sync.Mutex
+	freePages [][]byte
+	unused    []byte // The rest of the last mapping.
+}
+
+// allocatePage returns an empty slice with a capacity of pageSize.
+func (a *pageAllocator) allocatePage() (page []byte, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if last := len(a.freePages) - 1; last >= 0 {
+		page, a.freePages = a.freePages[last], a.freePages[:last]
+		return page, nil
+	}
+	if len(a.unused) == 0 {
+		if a.unused, err = mapMemory(mappingSize); err != nil {
+			return nil, fmt.Errorf("map %d bytes for stored records: %w", mappingSize, err)
+		}
+	}
+	page, a.unused = a.unused[:0:pageSize], a.unused[pageSize:]
+	return page, nil
+}
+
+func (a *pageAllocator) freePage(page []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.freePages = append(a.freePages, page[:0])
+}

@@ -1,0 +1,9 @@
+//go:build unix
+
+package swarm
+
+import "golang.org/x/sys/unix"
+
+func mapMemory(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+}
