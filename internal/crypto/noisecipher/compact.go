@@ -1,13 +1,12 @@
 package noisecipher
 
-import (
-	"weak"
+import "github.com/flynn/noise"
 
-	"github.com/flynn/noise"
-)
+// minBulkSize is the size of the smallest message after which a cipher of CompactAESGCM keeps its expanded key.
+const minBulkSize = 256
 
-// CompactAESGCM is AESGCM for sessions that are mostly idle. The garbage collector may free a
-// cipher's expanded key between messages, and the next message expands it again.
+// CompactAESGCM is AESGCM for many sessions, most of which carry only keepalives. A cipher expands its
+// key of 32 bytes to about 750 for each message, and keeps the result only once it has carried a larger message.
 var CompactAESGCM = noise.NewCipherSuite(keyExchange{}, compactCipherFunc{}, noise.HashSHA256)
 
 type compactCipherFunc struct{}
@@ -19,22 +18,24 @@ func (compactCipherFunc) Cipher(key [32]byte) noise.Cipher { return &compactCiph
 // compactCipher, like the noise.CipherState that holds it, is not safe for concurrent use.
 type compactCipher struct {
 	key      [32]byte
-	expanded weak.Pointer[noise.Cipher]
+	expanded noise.Cipher // nil until a message of minBulkSize bytes.
 }
 
-func (c *compactCipher) expandKey() noise.Cipher {
-	expanded := c.expanded.Value()
-	if expanded == nil {
-		expanded = new(noise.CipherAESGCM.Cipher(c.key))
-		c.expanded = weak.Make(expanded)
+func (c *compactCipher) expandKey(messageSize int) noise.Cipher {
+	if c.expanded != nil {
+		return c.expanded
 	}
-	return *expanded
+	expanded := noise.CipherAESGCM.Cipher(c.key)
+	if messageSize >= minBulkSize {
+		c.expanded = expanded
+	}
+	return expanded
 }
 
 func (c *compactCipher) Encrypt(output []byte, nonce uint64, associatedData, plaintext []byte) []byte {
-	return c.expandKey().Encrypt(output, nonce, associatedData, plaintext)
+	return c.expandKey(len(plaintext)).Encrypt(output, nonce, associatedData, plaintext)
 }
 
 func (c *compactCipher) Decrypt(output []byte, nonce uint64, associatedData, ciphertext []byte) ([]byte, error) {
-	return c.expandKey().Decrypt(output, nonce, associatedData, ciphertext)
+	return c.expandKey(len(ciphertext)-TagSize).Decrypt(output, nonce, associatedData, ciphertext)
 }

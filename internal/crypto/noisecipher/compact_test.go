@@ -2,25 +2,23 @@ package noisecipher
 
 import (
 	"bytes"
-	"runtime"
 	"testing"
 
 	"github.com/flynn/noise"
 )
 
-func TestCompactCipherMatchesReferenceAcrossCollections(t *testing.T) {
+func TestCompactCipherMatchesReferenceAndKeepsItsKeyAfterALargeMessage(t *testing.T) {
 	key := [32]byte{1, 2, 3}
-	plaintext := []byte("plaintext")
 	associatedData := []byte("associated")
 	compact := CompactAESGCM.Cipher(key).(*compactCipher)
-	for nonce := range uint64(3) {
+	for index, size := range []int{9, minBulkSize - 1, minBulkSize, 9} {
+		nonce, plaintext := uint64(index), bytes.Repeat([]byte{7}, size)
 		expected := noise.CipherAESGCM.Cipher(key).Encrypt(nil, nonce, associatedData, plaintext)
 		if actual := compact.Encrypt(nil, nonce, associatedData, plaintext); !bytes.Equal(actual, expected) {
 			t.Errorf("nonce %d: ciphertext is %x, expected %x", nonce, actual, expected)
 		}
-		runtime.GC()
-		if compact.expanded.Value() != nil {
-			t.Error("the expanded key survived a garbage collection")
+		if isKept := compact.expanded != nil; isKept != (index >= 2) {
+			t.Errorf("nonce %d: isKept is %v after a message of %d bytes", nonce, isKept, size)
 		}
 		if actual, err := compact.Decrypt(nil, nonce, associatedData, expected); !bytes.Equal(actual, plaintext) {
 			t.Errorf("nonce %d: plaintext is %q with error %v, expected %q", nonce, actual, err, plaintext)
@@ -31,6 +29,6 @@ func TestCompactCipherMatchesReferenceAcrossCollections(t *testing.T) {
 func BenchmarkExpandKey(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
-		new(compactCipher).expandKey()
+		new(compactCipher).expandKey(0)
 	}
 }
