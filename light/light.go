@@ -210,6 +210,7 @@ func (n *Node) suspendSampler() {
 
 func (n *Node) handleTick() {
 	runtime.Gosched() // Timers overtake readers whose data has arrived, which may make the tick unnecessary.
+	growStack(false)
 	n.runStep(nil, func(time.Time) {})
 }
 
@@ -245,7 +246,7 @@ func (n *Node) performActions(output sampler.Output) {
 		n.publishVerdict(verdict)
 	}
 	for _, relayIndex := range output.Disconnects {
-		n.links[relayIndex].cancel()
+		n.links[relayIndex].close()
 		delete(n.links, relayIndex)
 	}
 	for _, relayIndex := range output.Dials {

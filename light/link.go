@@ -15,52 +15,97 @@ const maxQueuedMessageCount = 64
 
 // link is the connection to one relay.
 type link struct {
+	node       *Node
 	relayIndex int
-	cancel     context.CancelFunc
-	goroutines *sync.WaitGroup
 
-	mutex    sync.Mutex
-	conn     lightlink.Conn // nil until the handshake ends.
-	outgoing [][]byte       // Includes the message being written.
+	mutex      sync.Mutex
+	cancelDial context.CancelFunc // nil once the dial has ended.
+	conn       lightlink.Conn     // nil until the handshake ends.
+	isClosed   bool
+	outgoing   [][]byte // Includes the message being written.
 }
 
 func (n *Node) startLink(relayIndex int) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{relayIndex: relayIndex, cancel: cancel, goroutines: &n.goroutines}
+	l := &link{node: n, relayIndex: relayIndex, cancelDial: cancel}
 	n.goroutines.Go(func() {
+		defer cancel()
 		conn, err := n.dialer.Dial(ctx, relayIndex)
 		if err != nil {
-			n.endLink(l, err)
+			l.reportFailure(err)
 			return
 		}
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		conn.SetReadLimit(lightlink.MaxStandbySize)
-		l.setConn(conn)
-		n.startRead(l, conn)
+		if !l.setConn(conn) {
+			_ = conn.Close()
+		}
 	})
 	return l
 }
 
-// startRead awaits each message on a new goroutine, because a dial or a step grows the stack, which an idle connection would keep.
-func (n *Node) startRead(l *link, conn lightlink.Conn) {
-	n.goroutines.Go(func() {
-		data, err := conn.Read()
-		if err != nil {
-			n.endLink(l, err)
-			return
-		}
-		n.runStep(l, func(now time.Time) { n.sampler.HandleData(now, l.relayIndex, data) })
-		n.startRead(l, conn)
-	})
+// setConn starts reading and writing conn. It returns false if the link is closed.
+func (l *link) setConn(conn lightlink.Conn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	l.conn, l.cancelDial = conn, nil
+	l.node.goroutines.Go(l.awaitMessage)
+	if len(l.outgoing) > 0 {
+		l.node.goroutines.Go(l.writeMessages)
+	}
+	return true
 }
 
-func (n *Node) endLink(l *link, err error) {
+// awaitMessage leaves the next message to a new goroutine, because a step grows the stack, which an idle connection would keep.
+func (l *link) awaitMessage() {
+	err := l.conn.WaitForData()
+	growStack(false)
+	if err == nil {
+		err = l.handleMessage()
+	}
+	if err != nil {
+		l.reportFailure(err)
+		return
+	}
+	l.node.goroutines.Go(l.awaitMessage)
+}
+
+func (l *link) handleMessage() error {
+	data, err := l.conn.Read()
+	if err == nil {
+		l.node.runStep(l, func(now time.Time) { l.node.sampler.HandleData(now, l.relayIndex, data) })
+	}
+	return err
+}
+
+func (l *link) reportFailure(err error) {
+	n := l.node
 	n.config.Logger.Debug("connection ended", "relay", l.relayIndex, "error", err)
-	l.cancel()
+	l.close()
 	n.runStep(l, func(now time.Time) {
 		n.sampler.HandleDisconnect(now, l.relayIndex)
 		n.recordLinkFailure(now, err)
 	})
+}
+
+// close never blocks. It makes the dial or the read fail.
+func (l *link) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeLocked()
+}
+
+func (l *link) closeLocked() {
+	switch {
+	case l.isClosed:
+	case l.conn == nil:
+		l.cancelDial()
+	default:
+		l.node.goroutines.Go(func() { _ = l.conn.Close() })
+	}
+	l.isClosed = true
 }
 
 // send never blocks. The writing goroutine exists only while messages are queued, which saves its stack.
@@ -68,21 +113,14 @@ func (l *link) send(data []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.outgoing) > maxQueuedMessageCount {
-		l.cancel()
+		l.closeLocked()
 	} else if l.outgoing = append(l.outgoing, data); len(l.outgoing) == 1 && l.conn != nil {
-		l.goroutines.Go(l.writeMessages)
-	}
-}
-
-func (l *link) setConn(conn lightlink.Conn) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.conn = conn; len(l.outgoing) > 0 {
-		l.goroutines.Go(l.writeMessages)
+		l.node.goroutines.Go(l.writeMessages)
 	}
 }
 
 func (l *link) writeMessages() {
+	growStack(false)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.outgoing) > 0 {
@@ -94,7 +132,7 @@ func (l *link) writeMessages() {
 		err := l.conn.Write(data)
 		l.mutex.Lock()
 		if err != nil {
-			l.cancel()
+			l.closeLocked()
 			return
 		}
 		l.outgoing = slices.Delete(l.outgoing, 0, 1)

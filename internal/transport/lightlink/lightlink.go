@@ -42,9 +42,12 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // Conn carries messages in order. One goroutine may read while another writes.
 // Its errors never contain a socket address.
 type Conn interface {
-	// Read returns the next message, which is valid and writable until the next
-	// Read. Its only timeout is HandlerOptions.IdleTimeout. A failure closes the connection.
+	// Read returns the next message, which is valid and writable until the next Read or
+	// WaitForData. Its only timeout is HandlerOptions.IdleTimeout. A failure closes the connection.
 	Read() ([]byte, error)
+	// WaitForData blocks until Read has input, or returns at once in a browser. It fails like Read. Its call stack
+	// is shorter, so the stack of a new goroutine stays at the minimum of 2 KiB while the connection is idle.
+	WaitForData() error
 	// SetReadLimit makes later calls of Read fail on a message of over size bytes, without reading
 	// the frame that exceeds it. 0 restores the link's own limit. It is safe for concurrent use.
 	SetReadLimit(size int)
@@ -62,6 +65,7 @@ type Conn interface {
 
 // socket carries binary WebSocket messages.
 type socket interface {
+	waitForData() error
 	// readMessage appends the next message to buffer. It fails if that exceeds
 	// maxSize bytes.
 	readMessage(buffer *messageBuffer, maxSize int) error
@@ -102,6 +106,15 @@ type encryptedConn struct {
 	readLimit                 atomic.Int32
 	// received holds the message last returned by Read. It is empty while Read waits.
 	received messageBuffer
+}
+
+func (c *encryptedConn) WaitForData() error {
+	c.received.release()
+	err := c.socket.waitForData()
+	if err != nil {
+		c.socket.close()
+	}
+	return err
 }
 
 func (c *encryptedConn) Read() ([]byte, error) {

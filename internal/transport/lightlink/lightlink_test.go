@@ -237,7 +237,7 @@ func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 
 func TestErrorsOmitTheClientAddress(t *testing.T) {
 	client, server := startTCPRelay(t).connect(t)
-	tcpConn := getStream(client).conn.(countedConn).Conn.(*net.TCPConn)
+	tcpConn := getStream(client).conn.(*countedConn).Conn.(*net.TCPConn)
 	if server.RemoteAddress() != tcpConn.LocalAddr().String() {
 		t.Errorf("RemoteAddress is %s, expected %s", server.RemoteAddress(), tcpConn.LocalAddr())
 	}

@@ -51,11 +51,18 @@ type nativeSocket struct {
 	countDrop func(reason string)
 }
 
+func (s *nativeSocket) waitForData() error {
+	if _, err := s.input.Peek(1); err != nil {
+		return s.countFailure(err)
+	}
+	return nil
+}
+
 func (s *nativeSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	for {
-		// Blocking here rather than inside the parser lets the goroutine keep the minimum stack size.
-		if _, err := s.input.Peek(1); err != nil {
-			return s.countFailure(err)
+		// An idle connection blocks here, and holds no parser.
+		if err := s.waitForData(); err != nil {
+			return err
 		}
 		isControl, err := s.readFrames(buffer, maxSize)
 		if err != nil {

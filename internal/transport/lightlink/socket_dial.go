@@ -40,13 +40,13 @@ type countedConn struct {
 	traffic *traffic
 }
 
-func (c countedConn) Read(buffer []byte) (int, error) {
+func (c *countedConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.traffic.received.Add(uint64(count))
 	return count, err
 }
 
-func (c countedConn) Write(data []byte) (int, error) {
+func (c *countedConn) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data)
 	c.traffic.sent.Add(uint64(count))
 	return count, err
@@ -79,7 +79,7 @@ func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, 
 		_ = tcp.SetKeepAlive(false)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	socket, err := d.openLayers(countedConn{conn, d.traffic}, proxyURL, target)
+	socket, err := d.openLayers(&countedConn{conn, d.traffic}, proxyURL, target)
 	if !stop() {
 		err = ctx.Err()
 	}

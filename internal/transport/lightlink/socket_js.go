@@ -105,6 +105,9 @@ func (s *browserSocket) enqueueMessage(event js.Value) {
 	}
 }
 
+// waitForData leaves the waiting to readMessage, because a page has few connections.
+func (s *browserSocket) waitForData() error { return nil }
+
 func (s *browserSocket) readMessage(buffer *messageBuffer, maxSize int) error {
 	var data js.Value
 	select {

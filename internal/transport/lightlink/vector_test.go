@@ -61,6 +61,8 @@ func getVectorLinkKey(t testing.TB) noise.DHKey {
 // scriptedSocket returns prepared messages and records the written ones.
 type scriptedSocket struct{ unread, written [][]byte }
 
+func (s *scriptedSocket) waitForData() error { return nil }
+
 func (s *scriptedSocket) readMessage(buffer *messageBuffer, _ int) error {
 	if len(s.unread) == 0 {
 		return io.EOF
