@@ -58,8 +58,8 @@ func (r *runner) createNodes() error {
 func (r *runner) newNode(role string, index, httpPort int) *node {
 	name := history.Node{Role: role, Index: index}
 	environment := []string{"GOMAXPROCS=" + strconv.Itoa(computeProcessorCount(r.host, role, runtime.GOMAXPROCS(0)))}
-	if role == history.RoleSwarm { // The next block would grow every node's stack again.
-		environment = append(environment, "GODEBUG=gcshrinkstackoff=1,"+os.Getenv("GODEBUG"))
+	if role == history.RoleSwarm { // Each collection scans the stacks of all connections; see journal/light-node-cost.md.
+		environment = append(environment, "GOGC=200")
 	}
 	return &node{
 		NodeEntry: NodeEntry{
