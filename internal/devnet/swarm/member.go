@@ -127,7 +127,7 @@ func (m *member) recordVerdict(verdict light.Verdict) {
 
 // pruneAvailableHeaders drops the verdicts that the node may soon delete in its own pruning.
 func (m *member) pruneAvailableHeaders() {
-	cutoff := history.Now().Add(-min(m.swarm.network.Retention, light.DefaultRetention) / 2)
+	cutoff := history.Now().Add(-m.swarm.getRetention() / 2)
 	for len(m.availableHeaders) > 0 && m.availableHeaders[0].reportedAt < cutoff {
 		m.availableHeaders = m.availableHeaders[1:]
 	}

@@ -42,3 +42,18 @@ func (a *pageAllocator) freePage(page []byte) {
 	defer a.mutex.Unlock()
 	a.freePages = append(a.freePages, page[:0])
 }
+
+// reservePages makes pageCount pages resident and free, as they are once nodes prune as many records as they store.
+// On a virtual machine, the first write to a page can cost more than verifying a block's samples.
+func (a *pageAllocator) reservePages(pageCount int) (err error) {
+	pages := make([][]byte, pageCount)
+	for index := range pages {
+		if pages[index], err = a.allocatePage(); err != nil {
+			return err
+		}
+	}
+	for _, page := range pages {
+		a.freePage(append(page, 1))
+	}
+	return nil
+}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,6 +23,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/netem"
+	"github.com/baltra/dasnet/light"
 )
 
 // The metrics of a swarm. They total its honest light nodes.
@@ -106,6 +108,9 @@ func (s *swarm) serve(ctx context.Context) error {
 	if err := s.createMembers(); err != nil {
 		return err
 	}
+	if err := s.usage.pages.reservePages(len(s.members) * s.countRetainedBlocks()); err != nil {
+		return err
+	}
 	followEvents, err := s.Plan.ReplayEvents(plan.GetStartPath(s.HistoryDirectory), s.dispatchEvent)
 	s.runningEvents.Wait()
 	if err != nil {
@@ -124,6 +129,18 @@ func (s *swarm) serve(ctx context.Context) error {
 	s.recordPresence(history.Presence{Lights: listOnlineIDs(s.members)})
 	return err
 }
+
+// countRetainedBlocks returns the number of blocks that the timeline submits before the first one leaves retention.
+func (s *swarm) countRetainedBlocks() (blockCount int) {
+	for _, block := range s.Plan.Timeline.Blocks {
+		if time.Duration(block.At) <= s.getRetention() {
+			blockCount++
+		}
+	}
+	return blockCount
+}
+
+func (s *swarm) getRetention() time.Duration { return min(s.network.Retention, light.DefaultRetention) }
 
 func (s *swarm) registerMetrics(registry *prometheus.Registry) {
 	factory := promauto.With(registry)
