@@ -18,6 +18,9 @@ const (
 	totalWindowSize = 64 << 20
 	minWindowSize   = 1 << 20
 
+	// bulkBacklogLimit links with unhandled messages wake another handler, so that few buffers are in use.
+	bulkBacklogLimit = 3
+
 	creditFrameSize = frameHeaderSize + 4
 )
 

@@ -63,6 +63,7 @@ func (e *endpoint) initialize(ctx context.Context, network *roster.Network, role
 	for _, pool := range []*workerPool{&e.writers, &e.bulkHandlers} {
 		pool.goroutines, pool.done, pool.wakeSignal = &e.goroutines, ctx.Done(), make(chan struct{})
 	}
+	e.bulkHandlers.backlogLimit = bulkBacklogLimit
 }
 
 // link multiplexes frames over a session. It reads on a goroutine of its own. The endpoint's

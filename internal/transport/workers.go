@@ -16,6 +16,9 @@ type workerPool struct {
 	done <-chan struct{}
 	// wakeSignal is unbuffered, and idle workers receive from it.
 	wakeSignal chan struct{}
+	// Unless it is 0, each backlogLimit waiting tasks wake another worker, which the Go scheduler runs next.
+	// The spare may be queued behind all the goroutines that submit tasks.
+	backlogLimit int
 
 	mutex     sync.Mutex
 	tasks     []*serialTask
@@ -27,6 +30,9 @@ func (p *workerPool) submitTask(task *serialTask) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.tasks = append(p.tasks, task)
+	if p.backlogLimit > 0 && len(p.tasks)%p.backlogLimit == 0 {
+		p.hasSpare = false
+	}
 	p.ensureSpareLocked()
 }
 
