@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square/erasure"
 )
 
 // A server writes the buffers of blocks before it needs them and then reuses them, because
@@ -43,9 +44,10 @@ func getFirstBufferCount(role roster.Role) int {
 	return squareBufferCount
 }
 
-// reserveFirstBuffers prepares the memory of a process's first block.
+// reserveFirstBuffers prepares the tables and the memory of a process's first block.
 func reserveFirstBuffers(runtime *service.Runtime) {
 	if runtime.Network.MaxBlockSize >= expectedBlockSize {
+		erasure.BuildTables()
 		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, getFirstBufferCount(runtime.Self.Role)) })
 	}
 }

@@ -56,6 +56,9 @@ func (c Codeword) get(index int) []byte {
 // prefersLibrary reports whether the library is the faster engine for bulk work.
 func prefersLibrary(k int) bool { return k <= maxGF8K || getKernels() == portableKernels{} }
 
+// BuildTables computes the tables of the GF(2^16) kernels, which their first use would compute otherwise.
+func BuildTables() { getKernels() }
+
 // Encode computes the k parity elements of the k contiguous elements in data.
 // k is a power of two in [16, MaxK]. parity has the length of data.
 func Encode(k int, parity, data []byte) {
