@@ -37,11 +37,12 @@ type Decoder struct {
 	refusedRow atomic.Pointer[HalfRow]
 
 	// mutex is held shared to add or read one row, and exclusively otherwise.
-	mutex    sync.RWMutex
-	released bool
-	gridOnce sync.Once
-	grid     *grid // Allocated by getGrid.
-	rows     []decoderRow
+	mutex     sync.RWMutex
+	released  bool
+	keepsRows bool // See KeepFullRows.
+	gridOnce  sync.Once
+	grid      *grid // Allocated by getGrid.
+	rows      []decoderRow
 	// columnRoots is either empty or complete.
 	columnRoots partialTree
 	// repairedColumns marks the columns whose cells were copied to partial rows.
@@ -93,8 +94,20 @@ func NewDecoderWithGeometry(g Geometry, commitment Commitment) (*Decoder, error)
 }
 
 func (d *Decoder) getGrid() *grid {
-	d.gridOnce.Do(func() { d.grid = newGrid(d.geometry) })
+	d.gridOnce.Do(func() {
+		if d.grid = newGrid(d.geometry); d.keepsRows {
+			d.grid.expansion, d.grid.keepsRows = allocatePlane(d.geometry), true
+		}
+	})
 	return d.grid
+}
+
+// KeepFullRows stores the right halves and trees that verification computes, so that samples need not compute
+// them again. It doubles the square's memory, and has no effect after the first input.
+func (d *Decoder) KeepFullRows() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.keepsRows = true
 }
 
 // SetRootList verifies and copies the producer's root list. An honest block

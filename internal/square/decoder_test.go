@@ -36,6 +36,30 @@ func TestDecoderRebuildsFromAnyKRows(t *testing.T) {
 	}
 }
 
+func TestKeptRowsYieldEverySampleAfterRefusedRows(t *testing.T) {
+	block := newBlock(70_001)
+	s := extendBlock(t, block)
+	g, decoder := s.Geometry(), openDecoder(t, s.Commitment())
+	decoder.KeepFullRows()
+	for _, rows := range [][]int{newRandom(1).Perm(g.Width())[:g.K], nil} {
+		for rowIndex := range g.Width() {
+			invalid := s.HalfRow(rowIndex)
+			if invalid.Data = bytes.Repeat([]byte{1}, g.HalfRowSize()); decoder.AddHalfRow(invalid) == nil {
+				t.Fatalf("invalid row %d was accepted", rowIndex)
+			}
+		}
+		addRows(t, decoder, s, rows)
+	}
+	decoded := requireBlock(t, decoder, block)
+	for shardIndex := range ShardCount {
+		for cellIndex := range g.CellsPerShard() {
+			if !bytes.Equal(decoded.AppendSample(nil, shardIndex, cellIndex), s.AppendSample(nil, shardIndex, cellIndex)) {
+				t.Fatalf("sample %d of shard %d differs after decoding", cellIndex, shardIndex)
+			}
+		}
+	}
+}
+
 func TestDecoderRebuildsFromAnySixteenShards(t *testing.T) {
 	for _, length := range []int{5000, 400_000, MaxBlockLength} {
 		block := newBlock(length)

@@ -94,6 +94,7 @@ type grid struct {
 	referenceCount  atomic.Int32
 	base            plane // Left halves and leaf hashes.
 	lacksLeafHashes bool  // getRow computes them.
+	keepsRows       bool  // hashRow fills the expansion.
 
 	expansionOnce sync.Once
 	expansion     plane       // Right halves and the interior nodes of row trees.
@@ -144,6 +145,9 @@ func (g *grid) initializeRow(rowIndex int, initialize func(row, Geometry)) row {
 
 // getRow returns a full row. Its left half and any leaf hashes must be final.
 func (g *grid) getRow(rowIndex int) row {
+	if g.keepsRows {
+		return g.viewRow(rowIndex)
+	}
 	if g.lacksLeafHashes {
 		return g.initializeRow(rowIndex, row.extendLeft)
 	}
@@ -198,5 +202,10 @@ func (g Geometry) hashColumns(roots, matrix []Hash) {
 // hashRow stores the leaf hashes of the extension of a row's left half, and
 // returns the row's root.
 func (g *grid) hashRow(rowIndex int) Hash {
+	if g.keepsRows {
+		r := g.viewRow(rowIndex)
+		r.extendLeft(g.Geometry)
+		return r.root()
+	}
 	return computeRowRoot(g.Geometry, g.getLeft(rowIndex), g.getLeaves(rowIndex))
 }

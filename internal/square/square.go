@@ -151,7 +151,7 @@ func (s *Square) HalfRow(rowIndex int) HalfRow {
 
 // AppendSample appends the sample of a cell to dst. cellIndex is row-major
 // within the shard. In a square from a Decoder, the first sample of each row
-// recomputes that row's right half and interior nodes.
+// recomputes that row's right half and interior nodes, unless Decoder.KeepFullRows was called.
 func (s *Square) AppendSample(dst []byte, shardIndex, cellIndex int) []byte {
 	g := s.geometry
 	assertIndex("shardIndex", shardIndex, ShardCount)

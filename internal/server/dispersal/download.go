@@ -121,6 +121,9 @@ func (d *download) getProgress() progress {
 	return d.progress
 }
 
+// isBeingAnnounced reports whether the block was decoded and OnBlock has not returned. It requires a released decoder.
+func (d *download) isBeingAnnounced() bool { return d.getProgress().isSealed && !isClosed(d.done) }
+
 // updateState calls update under the mutex and wakes the download's goroutine.
 func (d *download) updateState(update func()) {
 	d.mutex.Lock()

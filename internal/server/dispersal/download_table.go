@@ -36,8 +36,9 @@ var errNoDecoder = errors.New("no decoder is available")
 
 // downloadTable holds the blocks in progress and the budgets that they share.
 type downloadTable struct {
-	stall     *stallEstimator
-	countDrop func(reason string)
+	stall         *stallEstimator
+	countDrop     func(reason string)
+	servesSamples bool
 	// reclaimBuffers precedes each new decoder; see blockCache.reclaimBuffers.
 	reclaimBuffers   func(height uint64, blockBytes int)
 	backgroundRounds *rate.Limiter
@@ -51,10 +52,11 @@ type downloadTable struct {
 	finished  []*download // the last maxFinishedCount that had a decoder
 }
 
-func newDownloadTable(reclaimBuffers func(height uint64, blockBytes int), countDrop func(reason string)) *downloadTable {
+func newDownloadTable(role roster.Role, reclaimBuffers func(height uint64, blockBytes int), countDrop func(reason string)) *downloadTable {
 	return &downloadTable{
 		countDrop:        countDrop,
 		reclaimBuffers:   reclaimBuffers,
+		servesSamples:    role == roster.RoleRelay,
 		stall:            newStallEstimator(),
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
 		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
@@ -168,6 +170,10 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 		return victim, errNoDecoder
 	}
 	if d.decoder, err = square.NewDecoder(d.header.Commitment); err == nil {
+		// In a backlog, the full rows of every waiting block would double its memory.
+		if t.servesSamples && len(t.reserved) == 0 && !slices.ContainsFunc(t.finished, (*download).isBeingAnnounced) {
+			d.decoder.KeepFullRows()
+		}
 		t.reserved = append(t.reserved, d)
 	}
 	return nil, err

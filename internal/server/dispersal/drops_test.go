@@ -12,7 +12,7 @@ import (
 func TestInputBeyondALimitIsCountedAndARepeatedOneIsNot(t *testing.T) {
 	actual := map[string]int{}
 	countDrop := func(reason string) { actual[reason]++ }
-	notices, downloads := newFraudPullTable(countDrop), newDownloadTable(nil, countDrop)
+	notices, downloads := newFraudPullTable(countDrop), newDownloadTable(roster.RoleStorage, nil, countDrop)
 	for index := range maxFraudNoticesPerPeer + 1 {
 		notices.addNotice(producerID, header.Hash{byte(index)})
 	}

@@ -94,7 +94,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		fraudPulls: newFraudPullTable(runtime.CountDrop),
 		syncState:  newSyncState(records.Head()),
 	}
-	r.downloads = newDownloadTable(r.cache.reclaimBuffers, runtime.CountDrop)
+	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
