@@ -34,7 +34,7 @@ func TestMeshCensorsOnlyServerMessagesAboutAttackedBlock(t *testing.T) {
 }
 
 func FuzzDecodeNotice(f *testing.F) {
-	f.Add(notice{3, []ledger.Record{{Header: attackedHeader}}}.encode())
+	f.Add(notice{3, []ledger.Record{{Header: attackedHeader}}, [][]byte{{1}}}.encode())
 	f.Add(notice{}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeNotice(payload)

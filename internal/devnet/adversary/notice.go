@@ -16,24 +16,28 @@ import (
 // colluding server. Honest servers have no handler for it.
 const kindNotice transport.Kind = 127
 
-const noticeVersion = 1
+const noticeVersion = 2
 
 // notice gives a colluding server the headers of one block of the timeline. A
 // storage node replies with a vote for each, a relay with nothing.
 type notice struct {
 	blockIndex int
 	records    []ledger.Record // not empty
+	// forgedProofs are for attack.ForgedFraudProof. Forging them once leaves the machine's CPU time to honest nodes.
+	forgedProofs [][]byte
 }
 
 func (n notice) encode() []byte {
-	return wire.AppendList(binary.BigEndian.AppendUint32([]byte{noticeVersion}, uint32(n.blockIndex)), n.records,
-		ledger.Record.Append)
+	encoded := binary.BigEndian.AppendUint32([]byte{noticeVersion}, uint32(n.blockIndex))
+	encoded = wire.AppendList(encoded, n.records, ledger.Record.Append)
+	return wire.AppendList(encoded, n.forgedProofs, func(proof, dst []byte) []byte { return wire.AppendVariable(dst, proof) })
 }
 
 func decodeNotice(payload []byte) (notice, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion(noticeVersion)
-	decoded := notice{int(reader.ReadUint32()), wire.ReadList(reader, header.Size, ledger.ReadRecord)}
+	decoded := notice{blockIndex: int(reader.ReadUint32()), records: wire.ReadList(reader, header.Size, ledger.ReadRecord)}
+	decoded.forgedProofs = wire.ReadList(reader, 1, func(reader *wire.Reader) []byte { return reader.ReadVariable(transport.MaxFrameSize) })
 	if len(decoded.records) == 0 {
 		reader.Fail(fmt.Errorf("notice for blockIndex %d has no header", decoded.blockIndex))
 	}

@@ -53,6 +53,11 @@ func (p *publication) disperseBlock(ctx context.Context) error {
 		return err
 	}
 	defer block.Square.Release()
+	if p.Block.Behavior == attack.ForgedFraudProof {
+		if p.forgedProofs, err = p.ForgeFraudProofs(block.Encoding); err != nil {
+			return err
+		}
+	}
 	if p.Block.Behavior != scenario.BehaviorHonest {
 		if _, err := p.notifyServers(ctx, p.relays.colluding, block.Record); err != nil {
 			return err

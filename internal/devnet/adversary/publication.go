@@ -34,6 +34,8 @@ type publication struct {
 	scheduled time.Time
 	// recipients are the honest servers that get all the disclosed data directly.
 	recipients []roster.NodeID
+	// forgedProofs are sent with the notices.
+	forgedProofs [][]byte
 }
 
 // signedBlock is an encoding with its header.
@@ -90,7 +92,7 @@ func (p *publication) notifyServers(
 ) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
-	payload := notice{p.Block.Index, records}.encode()
+	payload := notice{p.Block.Index, records, p.forgedProofs}.encode()
 	replies := make([][]byte, len(p.listServers()))
 	var requests errgroup.Group
 	for _, server := range p.shuffleConnected(servers) {

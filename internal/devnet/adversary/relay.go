@@ -124,6 +124,9 @@ func (r *colludingRelay) startAttack(ctx context.Context, received notice) error
 	case attack.Equivocate, attack.HugeHeight, attack.HeaderFlood:
 		r.entry.announceRecords(received.records)
 		return nil
+	case attack.ForgedFraudProof:
+		r.entry.sendFraudProofs(attacked, received.forgedProofs)
+		return nil
 	case attack.DelayDelivery:
 		r.entry.delayBlock(ctx, attacked.Hash())
 		return nil
@@ -157,11 +160,6 @@ func (r *colludingRelay) attackBlock(ctx context.Context, planned attack.Attack,
 		return err
 	}
 	switch planned.Block.Behavior {
-	case attack.ForgedFraudProof:
-		defer encoding.Square.Release()
-		proofs, err := planned.ForgeFraudProofs(encoding)
-		r.entry.sendFraudProofs(attacked, proofs)
-		return err
 	case attack.OfferPruned:
 		go r.offerPrunedBlock(ctx, newServedBlock(planned, attacked, encoding, r.timeline.Network))
 		return nil
