@@ -201,16 +201,22 @@ func (m *monitor) sendHeartbeat(relayIndex int, isProbe bool) {
 	m.rounds.writeFrames(relayIndex)
 }
 
+// handleHeartbeat rebuilds the liveness table only if the heartbeat changes something, because every peer sends one per tick.
 func (m *monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat) {
-	m.update(func() {
-		state := &m.relays[relayIndex]
-		// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
-		state.incarnation = cmp.Or(state.incarnation, heartbeat.Incarnation)
-		state.excludesSelf, state.isSilent = heartbeat.ExcludesReceiver, false
-		if heartbeat.IsProbe {
-			m.sendHeartbeat(relayIndex, false)
-		}
-	})
+	m.mutex.Lock()
+	state := &m.relays[relayIndex]
+	previous := *state
+	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
+	state.incarnation = cmp.Or(state.incarnation, heartbeat.Incarnation)
+	state.excludesSelf, state.isSilent = heartbeat.ExcludesReceiver, false
+	hasChanged := *state != previous
+	if heartbeat.IsProbe {
+		m.sendHeartbeat(relayIndex, false)
+	}
+	m.mutex.Unlock()
+	if hasChanged {
+		m.update(func() {})
+	}
 }
 
 func (m *monitor) startProbe(relayIndex int, timeout time.Duration) {
