@@ -66,9 +66,13 @@ func (s *Sampler) maintainEntry() {
 	}
 }
 
-// hasEntryMissed does not blame the entry for the node's own lateness, for up to repairDelay.
+// isLateSince reports whether the node's own lateness may explain a missed deadline. That excuse lasts for repairDelay.
+func (s *Sampler) isLateSince(deadline time.Time) bool {
+	return !s.hasPassed(s.lateUntil) && !s.hasPassed(deadline.Add(repairDelay))
+}
+
 func (s *Sampler) hasEntryMissed(deadline time.Time) bool {
-	return !deadline.IsZero() && s.hasPassed(deadline) && (s.hasPassed(s.lateUntil) || s.hasPassed(deadline.Add(repairDelay)))
+	return !deadline.IsZero() && s.hasPassed(deadline) && !s.isLateSince(deadline)
 }
 
 // getEntryTimeout doubles with every second entry that has failed recently, so a node stops moving when all are slow.

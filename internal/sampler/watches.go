@@ -13,6 +13,8 @@ import (
 type delay struct {
 	height    uint64
 	startedAt time.Time
+	// suspectedAt is set once the height is known to be certified, or the entry is silent.
+	suspectedAt time.Time
 	// deliveredAt and leaveAt are set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
 	deliveredAt, leaveAt, probeEndsAt time.Time
 }
@@ -66,17 +68,27 @@ func (s *Sampler) watchEntry() {
 		*d = delay{}
 		return
 	} else if height != d.height {
+		if s.isLateSince(s.entry.overdueAt) {
+			return // Unread data may hold the block.
+		}
 		*d = delay{height: height, startedAt: s.now}
 		s.pollConnection(s.entry.connection)
 	}
 	deliveredCount, isReportedDown := s.countDeliveries(d.height)
-	s.addWatches(d.height, s.getWatchCount(d, deliveredCount)-deliveredCount)
+	if d.height <= s.head || s.isSilentFor(s.entry.connection, answerTimeout) {
+		d.suspectedAt = cmp.Or(d.suspectedAt, s.now)
+	} else {
+		d.suspectedAt = time.Time{}
+	}
+	if deliveredCount < watchCountStep && !s.isLateSince(d.startedAt) {
+		s.addWatches(d.height, s.getWatchCount(d)-deliveredCount)
+	}
 	if deliveredCount == 0 {
 		return
 	}
 	d.deliveredAt = cmp.Or(d.deliveredAt, s.now)
 	// The word of a single standby counts half, and the lateness of the standbys stretches the timeout.
-	leaveAt := s.now.Add(s.getEntryTimeout()*2/time.Duration(min(deliveredCount, 2)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
+	leaveAt := s.now.Add(s.getEntryTimeout()*watchCountStep/time.Duration(min(deliveredCount, watchCountStep)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
 	if d.leaveAt.IsZero() || leaveAt.Before(d.leaveAt) {
 		d.leaveAt = leaveAt
 	}
@@ -106,15 +118,15 @@ func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown
 // getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block
 // exists. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
 // All are asked if the entry is silent and no second standby confirms the first delivery within answerTimeout.
-func (s *Sampler) getWatchCount(d *delay, deliveredCount int) int {
+func (s *Sampler) getWatchCount(d *delay) int {
 	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
 	switch {
-	case d.height > s.head && !isEntrySilent:
-		return idleWatchCount
-	case isEntrySilent && deliveredCount == 1 && !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout)):
+	case d.suspectedAt.IsZero():
+		return watchCountStep
+	case isEntrySilent && !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout)):
 		return len(s.connections)
 	}
-	return delayWatchCount + bits.Len(uint(s.now.Sub(d.startedAt)/retryInterval))
+	return watchCountStep * (1 + encodePenalties(isEntrySilent) + bits.Len(uint(s.now.Sub(d.suspectedAt)/retryInterval)))
 }
 
 // addWatches makes count standbys answer once they have delivered height.
