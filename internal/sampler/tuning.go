@@ -59,8 +59,8 @@ const (
 const (
 	// maxConnectionCount random relays all collude with a probability below 4e-6, if a third of any roster does.
 	maxConnectionCount = 12
-	// watchCountStep standbys suffice to show that an entry is late. A node adds its watches in steps of as many.
-	watchCountStep = 2
+	// minWatchCount standbys suffice to show that an entry is late.
+	minWatchCount = 2
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// minRenewalLead is the lead at which middles forward renewals.

@@ -80,7 +80,7 @@ func (s *Sampler) watchEntry() {
 	} else {
 		d.suspectedAt = time.Time{}
 	}
-	if deliveredCount < watchCountStep && !s.isLateSince(d.startedAt) {
+	if deliveredCount < minWatchCount && !s.isLateSince(d.startedAt) {
 		s.addWatches(d.height, s.getWatchCount(d)-deliveredCount)
 	}
 	if deliveredCount == 0 {
@@ -88,7 +88,7 @@ func (s *Sampler) watchEntry() {
 	}
 	d.deliveredAt = cmp.Or(d.deliveredAt, s.now)
 	// The word of a single standby counts half, and the lateness of the standbys stretches the timeout.
-	leaveAt := s.now.Add(s.getEntryTimeout()*watchCountStep/time.Duration(min(deliveredCount, watchCountStep)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
+	leaveAt := s.now.Add(s.getEntryTimeout()*minWatchCount/time.Duration(min(deliveredCount, minWatchCount)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
 	if d.leaveAt.IsZero() || leaveAt.Before(d.leaveAt) {
 		d.leaveAt = leaveAt
 	}
@@ -115,18 +115,19 @@ func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown
 	return count, isEntryReportedDown
 }
 
-// getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block
-// exists. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
+// getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block exists,
+// or has only just admitted it. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
 // All are asked if the entry is silent and no second standby confirms the first delivery within answerTimeout.
 func (s *Sampler) getWatchCount(d *delay) int {
 	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
+	doublingCount := bits.Len(uint(s.now.Sub(d.suspectedAt) / retryInterval))
 	switch {
-	case d.suspectedAt.IsZero():
-		return watchCountStep
+	case d.suspectedAt.IsZero() || (doublingCount == 0 && !isEntrySilent):
+		return minWatchCount
 	case isEntrySilent && !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout)):
 		return len(s.connections)
 	}
-	return watchCountStep * (1 + encodePenalties(isEntrySilent) + bits.Len(uint(s.now.Sub(d.suspectedAt)/retryInterval)))
+	return 2*minWatchCount + doublingCount
 }
 
 // addWatches makes count standbys answer once they have delivered height.
