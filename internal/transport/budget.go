@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 )
 
 const (
 	// maxQueuedBytes bounds the send queues of all links of a Node or Reader. See journal/send-queues.md.
-	maxQueuedBytes = 128 << 20
+	maxQueuedBytes = memorylimit.SendQueues
 	// reservedQueueBytes is the part of maxQueuedBytes that is divided evenly among the queues to members.
 	reservedQueueBytes = 16 << 20
 	// maxLinkQueuedBytes bounds the two queues of one link, apart from their reserved bytes.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 )
 
 // requestLimits bounds the requests of one class of peers.
@@ -24,8 +26,8 @@ type requestLimits struct {
 }
 
 var (
-	memberRequestLimits    = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: 96 << 20, exemptFirstReply: true}
-	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512, linkPendingCount: 64, replyBytes: 64 << 20}
+	memberRequestLimits    = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: memorylimit.MemberReplies, exemptFirstReply: true}
+	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512, linkPendingCount: 64, replyBytes: memorylimit.AnonymousReplies}
 )
 
 // requestPool is the capacity that the links of one class of peers share.

@@ -35,7 +35,7 @@ type entry struct {
 	sessions       sync.WaitGroup
 
 	isReady      atomic.Bool
-	outboxSize   atomic.Int64
+	outboxLimit  outboxLimit
 	oldestHeight atomic.Uint64
 	filter       *replyFilter
 
@@ -67,6 +67,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: links.getHead(),
 		pollTable: pollTable{watches: map[*client]lightproto.Poll{}},
 	}
+	e.outboxLimit.isExceeded, e.outboxLimit.onOverflow = newSignal(), func() { links.runtime.CountDrop("client_not_reading") }
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)

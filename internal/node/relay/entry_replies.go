@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -13,9 +14,8 @@ import (
 const (
 	// uncertifiedTickCount is the number of ticks for which replies wait for their block's certificate.
 	uncertifiedTickCount = 2
-	// Replies are written one by one while all bundles hold more than
-	// baseBundleSize bytes plus subscriberBundleSize for each subscriber.
-	baseBundleSize, subscriberBundleSize = 32 << 20, 64 << 10
+	// Replies are written one by one while all bundles hold more than maxBundledSize bytes.
+	maxBundledSize = memorylimit.Bundles
 )
 
 // replyBundle collects one subscriber's replies for one block, so that they cost one write.
@@ -63,7 +63,7 @@ func (e *entry) addReply(c *entryCircuit, key blockKey, isCertified bool, reply 
 	e.bundleSize -= cap(bundle.message)
 	bundle.message, bundle.isCertified = lightproto.ExtendReplies(bundle.message, c.owner.clientID, reply), isCertified
 	e.bundleSize += cap(bundle.message)
-	if e.isComplete(s, bundle) || e.bundleSize > baseBundleSize+subscriberBundleSize*len(e.subscribers) {
+	if e.isComplete(s, bundle) || e.bundleSize > maxBundledSize {
 		e.sendBundles(s, func(_ *subscriber, other *replyBundle) bool { return other == bundle })
 	}
 }

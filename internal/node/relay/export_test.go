@@ -59,5 +59,5 @@ func (r *Relay) FillPools() { r.middle.rounds.addPendingSize(maxPendingSize) }
 func (r *Relay) FillBundles() {
 	r.entry.mutex.Lock()
 	defer r.entry.mutex.Unlock()
-	r.entry.bundleSize = baseBundleSize + subscriberBundleSize*len(r.entry.subscribers)
+	r.entry.bundleSize = maxBundledSize
 }

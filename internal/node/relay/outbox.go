@@ -3,9 +3,9 @@ package relay
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -13,9 +13,6 @@ import (
 const (
 	// maxOutboxSize is the queue size at which a light node is disconnected.
 	maxOutboxSize = 8 << 20
-	// Once all queues together own maxTotalOutboxSize, the limit of each is pressuredOutboxSize.
-	maxTotalOutboxSize  = 128 << 20
-	pressuredOutboxSize = 128 << 10
 	// maxWriteSize bounds a write of several messages, and with it the samples that a control message waits for.
 	maxWriteSize = 60 << 10
 )
@@ -23,10 +20,8 @@ const (
 // outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
 // It has a goroutine only while it writes, because most connections are idle.
 type outbox struct {
-	conn lightlink.Conn
-	// totalSize counts the bytes that all outboxes own.
-	totalSize  *atomic.Int64
-	onOverflow func()
+	conn  lightlink.Conn
+	limit *outboxLimit
 
 	mutex               sync.Mutex
 	queue               []queuedMessage // In the order of writing.
@@ -62,9 +57,8 @@ func (m queuedMessage) precedes(queued queuedMessage) bool {
 func (o *outbox) enqueue(message queuedMessage) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	isFull := o.size > maxOutboxSize || (o.ownedSize > pressuredOutboxSize && o.totalSize.Load() > maxTotalOutboxSize)
-	if isFull {
-		o.onOverflow()
+	if o.size > maxOutboxSize || (o.ownedSize > 0 && o.limit.totalSize.Load() > memorylimit.Outboxes) {
+		o.limit.onOverflow()
 		o.closeLocked()
 	}
 	if o.isClosed {
@@ -82,8 +76,14 @@ func (o *outbox) countSize(message queuedMessage, delta int) {
 	o.size += delta
 	if !message.isShared {
 		o.ownedSize += delta
-		o.totalSize.Add(int64(delta))
+		o.limit.addSize(delta)
 	}
+}
+
+func (o *outbox) getOwnedSize() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.ownedSize
 }
 
 // startFlush writes the queue in the background.
@@ -162,7 +162,7 @@ func (o *outbox) close() {
 }
 
 func (o *outbox) closeLocked() {
-	o.totalSize.Add(-int64(o.ownedSize))
+	o.limit.addSize(-o.ownedSize)
 	o.queue, o.size, o.ownedSize = nil, 0, 0
 	o.isClosed = true
 	_ = o.conn.Close()

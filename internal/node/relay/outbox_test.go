@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -30,15 +30,17 @@ func (c *blockingConn) Close() error {
 	return nil
 }
 
-func newTestOutbox(totalSize *atomic.Int64) (*outbox, *blockingConn) {
+func newTestLimit() *outboxLimit { return &outboxLimit{isExceeded: newSignal(), onOverflow: func() {}} }
+
+func newTestOutbox(limit *outboxLimit) (*outbox, *blockingConn) {
 	conn := &blockingConn{writes: make(chan string)}
-	return &outbox{conn: conn, totalSize: totalSize, onOverflow: func() {}}, conn
+	return &outbox{conn: conn, limit: limit}, conn
 }
 
 func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var totalSize atomic.Int64
-		o, conn := newTestOutbox(&totalSize)
+		limit := newTestLimit()
+		o, conn := newTestOutbox(limit)
 		// Two messages fill one write.
 		enqueueMessage := func(label string, sampleHeight uint64) {
 			data := fmt.Appendf(nil, "%-*s", maxWriteSize/2, label)
@@ -64,14 +66,14 @@ func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 		if expected := []string{"5a 5b", "announcement fraud", "6 5c", "5d 4"}; !slices.Equal(actual, expected) {
 			t.Errorf("writes %q, expected %q", actual, expected)
 		}
-		if totalSize.Load() != 0 {
-			t.Errorf("totalSize is %d after the last write, expected 0", totalSize.Load())
+		if limit.totalSize.Load() != 0 {
+			t.Errorf("totalSize is %d after the last write, expected 0", limit.totalSize.Load())
 		}
 	})
 }
 
 func TestBundleIsQueuedAsSamplesOfItsHeight(t *testing.T) {
-	o, conn := newTestOutbox(new(atomic.Int64))
+	o, conn := newTestOutbox(newTestLimit())
 	e, s := &entry{middles: &hop[entryState]{}}, &subscriber{outbox: o}
 	var expected []byte
 	for height := range byte(3) {
@@ -89,22 +91,45 @@ func TestBundleIsQueuedAsSamplesOfItsHeight(t *testing.T) {
 }
 
 func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
-	for otherSize, limit := range map[int64]int{0: maxOutboxSize, maxTotalOutboxSize: pressuredOutboxSize} {
-		var totalSize atomic.Int64
-		totalSize.Store(otherSize)
-		o, conn := newTestOutbox(&totalSize)
-		message := queuedMessage{data: make([]byte, limit/4)}
-		for range 4 {
-			o.enqueue(message)
-		}
-		if conn.isClosed {
-			t.Errorf("limit %d: closed within the limit", limit)
-		}
+	limit := newTestLimit()
+	o, conn := newTestOutbox(limit)
+	message := queuedMessage{data: make([]byte, maxOutboxSize/4)}
+	for range 4 {
 		o.enqueue(message)
-		o.enqueue(message)
-		if !conn.isClosed || totalSize.Load() != otherSize {
-			t.Errorf("limit %d: isClosed %t and totalSize %d, expected true and %d",
-				limit, conn.isClosed, totalSize.Load(), otherSize)
+	}
+	if conn.isClosed {
+		t.Error("closed within the limit")
+	}
+	o.enqueue(message)
+	o.enqueue(message)
+	if !conn.isClosed || limit.totalSize.Load() != 0 {
+		t.Errorf("isClosed %t and totalSize %d, expected true and 0", conn.isClosed, limit.totalSize.Load())
+	}
+}
+
+func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
+	const connectionCount, bundleSize = 30_000, 18 << 10
+	limit, bundle := newTestLimit(), queuedMessage{data: make([]byte, bundleSize)}
+	reader, readerConn := newTestOutbox(limit)
+	reader.enqueue(bundle)
+	outboxes := []*outbox{reader}
+	for index := range connectionCount {
+		stalled, _ := newTestOutbox(limit)
+		outboxes = append(outboxes, stalled)
+		for range 6 {
+			stalled.enqueue(bundle)
 		}
+		if totalSize := limit.totalSize.Load(); totalSize > memorylimit.Outboxes {
+			t.Fatalf("%d stalled connections own %d bytes, expected at most %d", index+1, totalSize, memorylimit.Outboxes)
+		}
+		select {
+		case <-limit.isExceeded:
+			limit.evictLargest(outboxes)
+			outboxes = slices.DeleteFunc(outboxes, func(o *outbox) bool { return o.isClosed })
+		default:
+		}
+	}
+	if reader.enqueue(bundle); readerConn.isClosed {
+		t.Error("the connection with the smallest queue was closed")
 	}
 }

@@ -140,6 +140,7 @@ func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
 		[]task{r.entry.rounds.run, repeatTask(healthInterval, r.updateHealth), acceptClients},
+		[]task{batchTask(r.entry.outboxLimit.isExceeded, 0, r.entry.evictSlowClients)},
 		[]task{r.entry.newCallTask(), r.middle.queue.run, repeatTask(healthInterval, r.entry.preparations.decapsulateKeys)},
 		r.exit.listTasks(), r.uploads.listTasks())
 }

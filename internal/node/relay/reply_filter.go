@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -17,7 +18,7 @@ const (
 	// unknownHeaderTimeout is how long a frame waits for this relay to learn its header.
 	unknownHeaderTimeout = 10 * time.Second
 	// maxHeldSize bounds the bytes of one role's frames that wait. Each peer has an equal share.
-	maxHeldSize = 48 << 20
+	maxHeldSize = memorylimit.HeldReplies / 2
 	// heldFrameOverhead is charged for each such frame, which bounds their number.
 	heldFrameOverhead = 8 << 10
 )

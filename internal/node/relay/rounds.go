@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport"
@@ -24,7 +25,7 @@ const (
 	// checkInterval is the resolution of all deadlines.
 	checkInterval = 50 * time.Millisecond
 	// maxPendingSize is the number of bytes that await a step at which the step starts at once.
-	maxPendingSize = 64 << 20
+	maxPendingSize = memorylimit.PendingReplies
 )
 
 // roundTime is the clock of all deadlines between relays. It stands still while the

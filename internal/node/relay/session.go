@@ -34,7 +34,7 @@ type client struct {
 
 func (e *entry) serveClient(conn lightlink.Conn) {
 	c := &client{
-		outbox:    outbox{conn: conn, totalSize: &e.outboxSize, onOverflow: e.countOverflow},
+		outbox:    outbox{conn: conn, limit: &e.outboxLimit},
 		liveQuota: rate.NewLimiter(liveCircuitRate, liveCircuitBurst),
 		workQuota: rate.NewLimiter(workRate, workBurst),
 	}
@@ -50,8 +50,6 @@ func (e *entry) serveClient(conn lightlink.Conn) {
 		}
 	}
 }
-
-func (e *entry) countOverflow() { e.runtime.CountDrop("client_not_reading") }
 
 func (e *entry) addClient(c *client) bool {
 	e.mutex.Lock()

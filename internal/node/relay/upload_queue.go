@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
 )
@@ -15,7 +16,7 @@ const (
 	// and for partialHoldTimeout until it opens those of all.
 	uploadHoldTimeout, partialHoldTimeout = 10 * time.Second, 2 * uploadFlushInterval
 	// maxQueuedUploadSize bounds the bytes in one queue. Each peer has an equal share.
-	maxQueuedUploadSize = 64 << 20
+	maxQueuedUploadSize = memorylimit.Uploads / 4
 )
 
 // uploadQueue holds the uploads from, or for, other relays.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -21,7 +22,7 @@ import (
 )
 
 // maxPooledBytes bounds the cells held for all calls together.
-const maxPooledBytes = 192 << 20
+const maxPooledBytes = memorylimit.RecoveryCells
 
 var (
 	// ErrNoCall means that an upload names a block that this relay is not recovering.
