@@ -17,6 +17,7 @@ import (
 // exit knows a circuit's cells and its middle, but not its entry or its owner.
 type exit struct {
 	*peers
+	monitor *monitor
 	archive *archive
 	queue   requestQueue
 	window  *window
@@ -43,8 +44,8 @@ type replyJob struct {
 	circuits                  []*exitCircuit // All of the batches' circuits that cover the block's height.
 }
 
-func newExit(links *peers, archive *archive, window *window) *exit {
-	x := &exit{peers: links, archive: archive, window: window, middles: make([]middleCircuits, links.relayCount())}
+func newExit(links *peers, monitor *monitor, archive *archive, window *window) *exit {
+	x := &exit{peers: links, monitor: monitor, archive: archive, window: window, middles: make([]middleCircuits, links.relayCount())}
 	x.queue.process = x.acceptRequests
 	x.queue.handleRequests(links, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize)
 	handleFrames(links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)
@@ -109,6 +110,9 @@ func (x *exit) pushBlock(verified header.Header, cells *square.Square) {
 		link.mutex.Lock()
 		job := replyJob{middleIndex: middleIndex, lastBatchID: link.lastBatchID, circuits: selectCovering(link.circuits, key.height)}
 		link.mutex.Unlock()
+		if x.monitor.isSilent(middleIndex) {
+			job.circuits = nil // Their entries have replaced them, and the replies would only fill the send queue.
+		}
 		buffer := make([]byte, 0, key.exitReplySize)
 		x.queueReplies(key, job, func(circuit *exitCircuit) []byte {
 			samples := buffer

@@ -172,15 +172,20 @@ func (m *middle) closeEntryCircuits(entryIndex int) {
 	}
 }
 
-// handleRelayChange ends the circuits whose exit is down.
-func (m *middle) handleRelayChange(exitIndex int, isUp bool) {
+// handleRelayChange ends the circuits whose exit is down, or whose entry is silent.
+func (m *middle) handleRelayChange(relayIndex int, isUp bool) {
 	if isUp {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for c := range m.exits.listCircuits(exitIndex) {
+	for c := range m.exits.listCircuits(relayIndex) {
 		m.endCircuit(c, lightproto.CircuitLost)
+	}
+	if m.monitor.isSilent(relayIndex) {
+		for _, c := range m.entries[relayIndex].circuits {
+			m.endCircuit(c, lightproto.CircuitLost)
+		}
 	}
 }
 

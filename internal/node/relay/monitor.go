@@ -43,7 +43,8 @@ type monitor struct {
 // livenessTable is an immutable view of the relays that carry circuits.
 type livenessTable struct {
 	incarnations []onion.Incarnation // By relay index; 0 for a relay that is down or excluded.
-	downRelays   wire.Bitmap
+	// silentRelays are those of downRelays that have ignored a probe, and so read no replies either.
+	downRelays, silentRelays wire.Bitmap
 	// isSelfExcluded is set while half of the relays exclude this one.
 	isSelfExcluded bool
 }
@@ -102,6 +103,10 @@ func (m *monitor) isPeerUp(relayIndex int) bool {
 	return relayIndex != m.runtime.Self.Index && m.liveness.Load().incarnations[relayIndex] != 0
 }
 
+func (m *monitor) isSilent(relayIndex int) bool {
+	return m.liveness.Load().silentRelays.Has(relayIndex)
+}
+
 // isSettled reports whether a peer is up, and has been connected for long enough to have received the newest block.
 func (m *monitor) isSettled(relayIndex int) bool {
 	m.mutex.Lock()
@@ -141,7 +146,7 @@ func (m *monitor) update(modify func()) {
 	previous := m.liveness.Swap(table)
 	m.mutex.Unlock()
 	for relayIndex, incarnation := range table.incarnations {
-		if incarnation != previous.incarnations[relayIndex] {
+		if incarnation != previous.incarnations[relayIndex] || table.silentRelays.Has(relayIndex) != previous.silentRelays.Has(relayIndex) {
 			for _, subscriber := range m.subscribers {
 				subscriber(relayIndex, incarnation != 0)
 			}
@@ -172,7 +177,7 @@ func (m *monitor) limitExclusions() {
 
 func (m *monitor) buildTable() *livenessTable {
 	table := &livenessTable{incarnations: make([]onion.Incarnation, len(m.relays))}
-	var down []int
+	var down, silent []int
 	excludingCount := 0
 	for index := range m.relays {
 		state := &m.relays[index]
@@ -181,11 +186,14 @@ func (m *monitor) buildTable() *livenessTable {
 		} else {
 			down = append(down, index)
 		}
+		if state.isSilent {
+			silent = append(silent, index)
+		}
 		if state.excludesSelf {
 			excludingCount++
 		}
 	}
-	table.downRelays = wire.NewBitmap(len(m.relays), down)
+	table.downRelays, table.silentRelays = wire.NewBitmap(len(m.relays), down), wire.NewBitmap(len(m.relays), silent)
 	table.isSelfExcluded = excludingCount >= m.runtime.Network.RelayQuorum()
 	return table
 }

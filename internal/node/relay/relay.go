@@ -95,7 +95,8 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
 	r.middle = newMiddle(links, r.monitor)
-	r.exit = newExit(links, newArchive(links, r.replica, shards), &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress})
+	pushes := &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress}
+	r.exit = newExit(links, r.monitor, newArchive(links, r.replica, shards), pushes)
 	links.rounds.participants = []participant{r.monitor, r.middle, r.entry, r.exit.window, links.preparations}
 	return r, nil
 }
