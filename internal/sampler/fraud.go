@@ -29,7 +29,7 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
 		if s.canReject(typed.Height, typed.HeaderHash) {
-			c.proofs.addOffer(proofOffer{hash: typed.HeaderHash, proofSize: typed.ProofSize, noticedAt: s.now})
+			c.proofs.addOffer(proofOffer{hash: typed.HeaderHash, proofSize: typed.ProofSize, noticedAt: s.now, isFromEntry: c == s.entry.connection})
 		}
 	case *lightproto.FraudPart:
 		err = c.proofs.addPart(s.now, typed.Data, s.handleFraud)

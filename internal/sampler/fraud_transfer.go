@@ -32,6 +32,8 @@ type proofOffer struct {
 	hash      header.Hash
 	proofSize int
 	noticedAt time.Time
+	// isFromEntry exempts the offer from waiting for other relays, whose early false notices would delay most nodes.
+	isFromEntry bool
 }
 
 // getDueTime returns when to request o while transferCount other relays owe the same proof: at once,
@@ -39,6 +41,9 @@ type proofOffer struct {
 func (o proofOffer) getDueTime(transferCount int) time.Time {
 	span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
 	delay := span - span/time.Duration(transferCount+1)
+	if o.isFromEntry {
+		delay = 0
+	}
 	if !square.IsCompactProofSize(o.proofSize) {
 		delay += certificateTimeout
 	}
