@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSubmitCommand(), newGetCommand(), newVerifyCommand(), newGatewayCommand())
 
 	// Operator tools.
-	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newVersionCommand())
+	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newStatusCommand(), newAuditCommand(), newVersionCommand())
 
 	// Test network.
 	root.AddCommand(newDevnetCommand(), newSwarmCommand(), newCheckCommand())

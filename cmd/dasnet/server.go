@@ -103,7 +103,7 @@ func (f *serverFlags) loadConfig() (config service.Config, err error) {
 	if config, err = f.nodeFlags.loadConfig(); err != nil {
 		return config, err
 	}
-	config.ListenAddress, config.Profiling = f.listenAddress, f.profiling
+	config.ListenAddress, config.Profiling, config.Version = f.listenAddress, f.profiling, getVersion()
 	config.Key, err = roster.LoadKey(f.keyFile)
 	return config, err
 }

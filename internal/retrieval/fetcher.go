@@ -72,21 +72,26 @@ type response struct {
 	err   error
 }
 
-// sendRequest sends r, repeats it while the server is busy, and records the
+func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request, maxReplySize int) response {
+	reply, err := f.Request(ctx, node, r.kind, r.encode(), maxReplySize)
+	return response{node, reply, err}
+}
+
+// Request sends one request with a timeout, repeats it while the server is busy, and records the
 // server's health. A server repeats only shard transfers: its other requests go
 // to many peers, which could multiply them by claiming to be busy.
-func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request, maxReplySize int) response {
-	requestCtx, cancel := withRequestTimeout(ctx, f.getTimeout(r.kind, maxReplySize))
+func (f *Fetcher) Request(ctx context.Context, node roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	requestCtx, cancel := withRequestTimeout(ctx, f.getTimeout(kind, maxReplySize))
 	defer cancel()
-	start, payload := time.Now(), r.encode()
-	reply, err := f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
-	isSmall := r.kind < KindReadShard
+	start := time.Now()
+	reply, err := f.requester.Request(requestCtx, node, kind, payload, maxReplySize)
+	isSmall := kind < KindReadShard
 	canRepeat := !isSmall || !f.isServer
 	for backoff := minBusyBackoff; canRepeat && errors.Is(err, transport.ErrBusy) && requestCtx.Err() == nil; backoff = min(2*backoff, maxBusyBackoff) {
 		select {
 		case <-requestCtx.Done():
 		case <-time.After(backoff + rand.N(backoff)):
-			reply, err = f.requester.Request(requestCtx, node, r.kind, payload, maxReplySize)
+			reply, err = f.requester.Request(requestCtx, node, kind, payload, maxReplySize)
 		}
 	}
 	if errors.Is(err, context.Canceled) {
@@ -100,7 +105,7 @@ func (f *Fetcher) sendRequest(ctx context.Context, node roster.NodeID, r request
 	case ctx.Err() == nil, isSmall && time.Since(start) > f.health.getHedgeDelay():
 		f.health.recordFailure(node)
 	}
-	return response{node, reply, err}
+	return reply, err
 }
 
 // query is one small request that is sent to several servers.

@@ -21,7 +21,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // Kind selects the handler of a message or request. The owning packages
 // declare the constants: 0-15 transport, 16-47 dispersal and retrieval, 48-63
-// storage, 64-79 recovery, 80-111 relay.
+// storage, 64-79 recovery, 80-111 relay, 112-119 inspection.
 type Kind uint8
 
 // Priority selects one of a link's two send queues, and how long a frame may wait for another to share a write.

@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -121,6 +122,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 	}
 	p.sequencer.TryAcquire(1)
 	p.registerMetrics()
+	inspection.ServeStatus(runtime, func() (uint64, uint64) { return p.pending.getStatus().certifiedHeight, 0 })
 	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
 		Network: runtime.Network, Fetcher: p.fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/voting"
@@ -126,6 +127,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 	n.health = newHealth(runtime, n.shards, record)
 	n.voter = newVoter(n, record)
 	n.metrics = registerMetrics(n)
+	inspection.ServeAudit(runtime.Mesh, n.shards)
 	return n, nil
 }
 

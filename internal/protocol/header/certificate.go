@@ -148,6 +148,20 @@ func (f certificateFields) verify(network *roster.Network, hash Hash, message []
 	return nil
 }
 
+// GetSigners returns the storage nodes and relays that a verified c lists.
+func (c Certificate) GetSigners(network *roster.Network) roster.NodeSet {
+	fields, _ := c.decode(network)
+	signers := roster.NodeSet{}
+	for role, bitmap := range map[roster.Role]wire.Bitmap{roster.RoleStorage: fields.storageSigners, roster.RoleRelay: fields.relaySigners} {
+		for _, node := range network.ListNodes(role) {
+			if bitmap.Has(node.Index) {
+				signers[node] = true
+			}
+		}
+	}
+	return signers
+}
+
 // HasSigner reports whether the storage certificate c lists storageIndex. It does not verify c.
 func (c Certificate) HasSigner(storageIndex int) bool {
 	offset := bitmapOffset

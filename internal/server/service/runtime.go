@@ -41,6 +41,8 @@ type Config struct {
 	Reloader *Reloader
 	// Now is the wall clock for retention. It defaults to time.Now.
 	Now func() time.Time
+	// Version is the program's version, which status requests return.
+	Version string
 }
 
 // ManagedMesh is a mesh whose lifetime a Runtime controls.
@@ -152,6 +154,9 @@ func (r *Runtime) openTCPMesh() (ManagedMesh, error) {
 
 // SetReady sets whether /readyz answers 200. A new Runtime is not ready.
 func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
+
+// IsReady reports whether /readyz answers 200.
+func (r *Runtime) IsReady() bool { return r.httpServer.checkReadiness() == nil }
 
 // SetUnreadyCause sets the error that /readyz reports while the server is not ready. nil clears it.
 func (r *Runtime) SetUnreadyCause(cause error) { r.httpServer.unreadyCause.Store(&cause) }

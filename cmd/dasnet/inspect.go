@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/inspection"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+const maxAuditBlockCount = 1024
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit --network FILE",
+		Short: "Check that every storage node has its shards on disk",
+		Long: "Read a random cell, with its proof, from each custody shard that every storage node has of the newest\n" +
+			"block and of random others. Names each node that fails or is unreachable, and then exits with status 1.",
+	}
+	blockCount := command.Flags().Int("blocks", 16, fmt.Sprintf("`COUNT` of heights to audit, at most %d", maxAuditBlockCount))
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *blockCount < 1 || *blockCount > maxAuditBlockCount {
+			return fmt.Errorf("--blocks %d out of range [1, %d]", *blockCount, maxAuditBlockCount)
+		}
+		return nil
+	}
+	configureInspection(command, printAudit, func(inspector *inspection.Inspector, ctx context.Context) (inspection.AuditReport, error) {
+		return inspector.AuditStorage(ctx, *blockCount)
+	})
+	return command
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status --network FILE",
+		Short: "List every member's reachability, version, head and recent votes",
+	}
+	configureInspection(command, printStatus, (*inspection.Inspector).GetStatus)
+	return command
+}
+
+// configureInspection makes command print the report of createReport, and then return its error.
+func configureInspection[Report any](
+	command *cobra.Command, printTable func(io.Writer, Report), createReport func(*inspection.Inspector, context.Context) (Report, error),
+) {
+	networkFile := command.Flags().String("network", "", "network `FILE` (required)")
+	isJSON := command.Flags().Bool("json", false, "print one JSON object instead of a table")
+	cobra.CheckErr(command.MarkFlagRequired("network"))
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		network, err := roster.LoadNetwork(*networkFile)
+		if err != nil {
+			return err
+		}
+		reader := transport.NewReader(network, nil)
+		defer reader.Close()
+		report, err := createReport(inspection.NewInspector(reader, network), command.Context())
+		if cause := context.Cause(command.Context()); cause != nil {
+			return cause // The report would blame the members for the cancelled requests.
+		}
+		if *isJSON {
+			return cmp.Or(json.NewEncoder(command.OutOrStdout()).Encode(report), err)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		printTable(table, report)
+		return cmp.Or(table.Flush(), err)
+	}
+}
+
+func printAudit(table io.Writer, report inspection.AuditReport) {
+	fmt.Fprintln(table, "NODE\tADDRESS\tPROVEN SHARDS\tRESULT")
+	for _, node := range report.Nodes {
+		result := "passed"
+		if !node.HasPassed {
+			result = "FAILED: " + node.Error
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\n", node.Name, node.Address, node.ProvenShardCount, node.ProvenShardCount+node.FailedShardCount, result)
+	}
+	if len(report.Heights) == 0 {
+		fmt.Fprintln(table, "\nno retained block was found, so only reachability was checked")
+	} else {
+		fmt.Fprintln(table, "\naudited heights:", report.Heights)
+	}
+}
+
+func printStatus(table io.Writer, report inspection.StatusReport) {
+	fmt.Fprintln(table, "MEMBER\tADDRESS\tVERSION\tHEAD\tRECENT VOTES\tSTATE")
+	for index, member := range report.Members {
+		head, votes, state := fmt.Sprint(member.Head), fmt.Sprintf("%d/%d", member.RecentVoteCount, report.RecentBlockCount), "ready"
+		if index == 0 { // The producer does not vote.
+			votes = "-"
+		}
+		if !member.IsReachable {
+			head, state = "-", "unreachable: "+member.Error
+		} else if !member.IsReady {
+			state = "not ready"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", member.Name, member.Address, cmp.Or(member.Version, "-"), head, votes, state)
+	}
+}

@@ -1,0 +1,124 @@
+// Package inspection lets operators check each other: it implements both sides of the status
+// request and of the audit of custody shards. docs/formats/retrieval.md specifies the wire format.
+package inspection
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// Both kinds are open to anonymous readers, and share their quotas.
+const (
+	kindGetStatus transport.Kind = 112
+	kindProveCell transport.Kind = 113
+)
+
+const (
+	protocolVersion = 1
+	challengeSize   = 1 + header.Size + 1 + 4
+	maxStatusSize   = 256
+)
+
+// ServeStatus answers status requests. getHeights returns the highest certified and pruned heights.
+func ServeStatus(runtime *service.Runtime, getHeights func() (head, prunedHeight uint64)) {
+	options := transport.RequestOptions{MaxSize: 1, Public: true}
+	runtime.Mesh.HandleRequest(kindGetStatus, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
+		reader := wire.NewReader(payload)
+		reader.ExpectVersion(protocolVersion)
+		head, prunedHeight := getHeights()
+		reply := wire.AppendBool(nil, runtime.IsReady())
+		reply = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(reply, head), prunedHeight)
+		return append(reply, runtime.Version...), reader.Finish()
+	})
+}
+
+func (s *MemberStatus) decodeReply(reply []byte) error {
+	reader := wire.NewReader(reply)
+	s.IsReady, s.Head, s.PrunedHeight = reader.ReadBool(), reader.ReadUint64(), reader.ReadUint64()
+	s.Version = sanitizeText(string(reader.ReadRemaining()))
+	return reader.Finish()
+}
+
+// challenge asks for the cell at the row-major cellIndex of a shard.
+type challenge struct {
+	header                header.Header
+	shardIndex, cellIndex int
+}
+
+func (c challenge) encode() []byte {
+	payload := append(c.header.Append([]byte{protocolVersion}), byte(c.shardIndex))
+	return binary.BigEndian.AppendUint32(payload, uint32(c.cellIndex))
+}
+
+func decodeChallenge(payload []byte) (challenge, error) {
+	reader := wire.NewReader(payload)
+	reader.ExpectVersion(protocolVersion)
+	blockHeader, shardIndex, cellIndex := header.Read(reader), reader.ReadUint8(), reader.ReadUint32()
+	if err := reader.Finish(); err != nil {
+		return challenge{}, err
+	}
+	if cellCount := blockHeader.Commitment.Geometry().CellsPerShard(); shardIndex >= square.ShardCount || cellIndex >= uint32(cellCount) {
+		return challenge{}, fmt.Errorf("shardIndex %d or cellIndex %d out of range [0, %d) or [0, %d)", shardIndex, cellIndex, square.ShardCount, cellCount)
+	}
+	return challenge{blockHeader, int(shardIndex), int(cellIndex)}, nil
+}
+
+// ServeAudit answers challenges from the files of shards alone.
+func ServeAudit(mesh transport.Mesh, shards *shardstore.Store) {
+	options := transport.RequestOptions{MaxSize: challengeSize, Public: true}
+	mesh.HandleRequest(kindProveCell, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
+		decoded, err := decodeChallenge(payload)
+		if err != nil {
+			return nil, err
+		}
+		return decoded.proveCell(shards)
+	})
+}
+
+// proveCell reads the whole shard, so that its checksum reveals damage outside the cell too.
+// It replaces the store's errors, which may contain a local path.
+func (c challenge) proveCell(shards *shardstore.Store) ([]byte, error) {
+	roots, shard, err := shards.ReadShard(c.header, c.shardIndex)
+	switch {
+	case errors.Is(err, shardstore.ErrCorrupt):
+		return nil, shardstore.ErrCorrupt
+	case errors.Is(err, shardstore.ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, shardstore.ErrUnreadable
+	}
+	geometry := c.header.Commitment.Geometry()
+	rowIndex, column := geometry.LocateCell(c.shardIndex, c.cellIndex)
+	sampler := square.NewRowSampler(geometry)
+	defer sampler.Release()
+	halfRow := shard[rowIndex%geometry.RowsPerShard()*geometry.HalfRowSize():][:geometry.HalfRowSize()]
+	if err := sampler.LoadRow(roots, rowIndex, halfRow); err != nil {
+		return nil, err
+	}
+	shardPath := roots.ShardRoots().ComputeShardPath(c.shardIndex)
+	return square.NewProvenCell(geometry, c.shardIndex, c.cellIndex, sampler.AppendSample(nil, column), shardPath).Append(nil), nil
+}
+
+// verifyReply returns shardstore.ErrNotFound for the empty reply.
+func (c challenge) verifyReply(reply []byte) error {
+	if len(reply) == 0 {
+		return shardstore.ErrNotFound
+	}
+	geometry := c.header.Commitment.Geometry()
+	cell, err := square.DecodeProvenCell(geometry, reply)
+	if err != nil {
+		return err
+	}
+	cell.Row, cell.Column = geometry.LocateCell(c.shardIndex, c.cellIndex) // A proof of another cell must fail.
+	return cell.Verify(c.header.Commitment)
+}

@@ -1,0 +1,74 @@
+package inspection
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+)
+
+const (
+	voteHeightCount = 16
+	// After jointCertificateTimeout, only the storage nodes' votes for a block count.
+	jointCertificateTimeout = 2 * time.Second
+)
+
+// StatusReport lists the producer, the storage nodes and the relays.
+type StatusReport struct {
+	// Head is the median of the servers' heads.
+	Head uint64 `json:"head"`
+	// RecentBlockCount is the number of certificates that RecentVoteCount covers.
+	RecentBlockCount int            `json:"recent_blocks"`
+	Members          []MemberStatus `json:"members"`
+}
+
+// MemberStatus is a member's own report, except that RecentVoteCount comes from verified certificates.
+type MemberStatus struct {
+	Member
+	IsReachable     bool   `json:"reachable"`
+	IsReady         bool   `json:"ready"`
+	Version         string `json:"version"`
+	Head            uint64 `json:"head"`
+	PrunedHeight    uint64 `json:"pruned_height"`
+	RecentVoteCount int    `json:"recent_votes"`
+	Error           string `json:"error,omitempty"`
+}
+
+// GetStatus always returns a report, and an error too if no member is reachable.
+func (i *Inspector) GetStatus(ctx context.Context) (StatusReport, error) {
+	members := i.queryMembers(ctx, roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
+	head, prunedHeight := getMedianHeights(members)
+	var heights []uint64
+	for offset := range min(head-prunedHeight, voteHeightCount) {
+		heights = append(heights, head-offset)
+	}
+	signerSets := mapConcurrently(i.findEntries(ctx, heights), maxRequestCount, func(entry retrieval.Entry) roster.NodeSet {
+		return i.findSigners(ctx, entry)
+	})
+	for _, signers := range signerSets {
+		for index, member := range members {
+			if signers.Has(member.id) {
+				members[index].RecentVoteCount++
+			}
+		}
+	}
+	report := StatusReport{Head: head, RecentBlockCount: len(signerSets), Members: members}
+	if !slices.ContainsFunc(members, func(member MemberStatus) bool { return member.IsReachable }) {
+		return report, errors.New("no member is reachable")
+	}
+	return report, nil
+}
+
+func (i *Inspector) findSigners(ctx context.Context, entry retrieval.Entry) roster.NodeSet {
+	ctx, cancel := context.WithTimeout(ctx, jointCertificateTimeout)
+	defer cancel()
+	signers := entry.Certificate.GetSigners(i.network)
+	if joint, err := i.fetcher.WaitForJointCertificate(ctx, entry.Header.Hash()); err == nil {
+		maps.Copy(signers, joint.GetSigners(i.network))
+	}
+	return signers
+}
