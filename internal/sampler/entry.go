@@ -115,6 +115,16 @@ func (s *Sampler) chooseEntry() (best *connection) {
 	return best
 }
 
+// findRefusalEnd returns when a node without an entry may next ask a relay that refused it, or zero.
+func (s *Sampler) findRefusalEnd() (earliest time.Time) {
+	for _, c := range s.connections {
+		if s.entry.state == entryNone && !s.hasPassed(c.refusedUntil) {
+			earliest = selectEarlierTime(earliest, c.refusedUntil)
+		}
+	}
+	return earliest
+}
+
 func (s *Sampler) subscribe(c *connection) {
 	if c == nil {
 		return

@@ -155,3 +155,24 @@ func TestUploadsComeFirstAfterAllServersLostTheirBlocks(t *testing.T) {
 		t.Errorf("%d connections a minute later, expected %d", count, s.targetCount)
 	}
 }
+
+// A node that subscribes late misses the exits' first release, which shrinks the anonymity set of the other nodes.
+func TestRefusedNodeSubscribesWhenItsRetryDelayEndsAfterATotalOutage(t *testing.T) {
+	runWithSeeds(t, 4, nil, func(t *testing.T, seed byte) {
+		const startUpDuration, maxRetryDelay = 4 * time.Second, 1250 * time.Millisecond
+		s := newSeededSimulation(t, 12, seed)
+		s.publishBlocks(1)
+		s.published = nil
+		for relayIndex, relay := range s.relays {
+			relay.readyAt = s.clock.Add(startUpDuration)
+			relay.closeConnection()
+			s.HandleDisconnect(s.clock, relayIndex)
+		}
+		if s.advanceClock(startUpDuration - time.Millisecond); s.hasEntry() || s.countOpenConnections() != 1 {
+			t.Fatalf("hasEntry is %t with %d connections before relays are ready, expected false with 1", s.hasEntry(), s.countOpenConnections())
+		}
+		if s.advanceClock(maxRetryDelay); !s.hasEntry() {
+			t.Errorf("no entry %v after relays became ready", maxRetryDelay)
+		}
+	})
+}

@@ -15,6 +15,9 @@ const replyDeadline = 2 * time.Second
 
 // testRelay is one relay's side of the node's connection. Its zero value is honest and prompt.
 type testRelay struct {
+	// readyAt is when the relay starts to admit subscribers.
+	readyAt time.Time
+
 	// isKilled refuses dials. isSilent leaves everything unread until it is cleared.
 	isKilled, isSilent bool
 	// isReportedDown is what the other relays say about this one.
@@ -267,6 +270,8 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 	relay.isSubscribed, relay.circuits = false, nil
 	switch {
 	case request.IsCancelled:
+	case s.clock.Before(relay.readyAt):
+		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: time.Second})
 	case relay.isFull:
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second})
 	default:
