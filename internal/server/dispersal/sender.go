@@ -36,6 +36,8 @@ type Sender struct {
 	mutex  sync.Mutex
 	blocks []*outgoingBlock // uncertified, oldest first
 	latest ledger.Record    // highest certified; zero if none
+	// hasQuorum is whether a quorum of storage nodes was connected at the last link change.
+	hasQuorum bool
 	// certificationDuration is the time from the start of a broadcast to the most recently received certificate.
 	certificationDuration time.Duration
 }
@@ -49,6 +51,7 @@ type outgoingBlock struct {
 	record, rootList []byte
 	rows             [][]byte              // encoded half-rows by index; nil after eviction
 	skipCounts       map[roster.NodeID]int // reports still to skip
+	isResumed        bool                  // see updateQuorumLocked
 
 	// The next fields describe the first broadcast.
 	start, windowExpiry  time.Time       // zero until it starts
@@ -120,6 +123,7 @@ func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.latest))
 	}
 	if peer.Role == roster.RoleStorage {
+		s.updateQuorumLocked()
 		for _, block := range s.blocks {
 			block.renewalTime = time.Time{}
 			if !connected && block.isInWindow() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // The Sender limits the blocks that are being broadcast, so that those of a burst finish in the order
@@ -45,9 +46,12 @@ func (s *Sender) advanceWindowLocked() {
 	var waiting []*outgoingBlock
 	var waitingBytes, broadcastBytes int
 	for _, block := range s.blocks {
-		if block.isWaiting() {
+		switch {
+		case block.isWaiting():
 			waiting, waitingBytes = append(waiting, block), waitingBytes+block.geometry.QuadrantSize()
-		} else if block.isInWindow() {
+		case block.isInWindow() && block.isResumed:
+			broadcastBytes += maxBroadcastBytes
+		case block.isInWindow():
 			broadcastBytes += block.geometry.QuadrantSize()
 		}
 	}
@@ -66,11 +70,28 @@ func (s *Sender) advanceWindowLocked() {
 			return
 		}
 		broadcastBytes, waitingBytes = broadcastBytes+size, waitingBytes-size
-		duration := min(max(windowDurationFactor*s.certificationDuration, minWindowDuration), maxWindowDuration)
-		block.start, block.windowExpiry = time.Now(), time.Now().Add(duration)
-		time.AfterFunc(duration, s.advanceWindow)
+		s.enterWindowLocked(block)
 		s.beginAttemptLocked(block)
 		s.assignRowsLocked(block)
 		s.sendRootList(block)
+	}
+}
+
+func (s *Sender) enterWindowLocked(block *outgoingBlock) {
+	duration := min(max(windowDurationFactor*s.certificationDuration, minWindowDuration), maxWindowDuration)
+	block.start, block.windowExpiry = time.Now(), time.Now().Add(duration)
+	time.AfterFunc(duration, s.advanceWindow)
+}
+
+// updateQuorumLocked returns the started blocks to the window when a quorum of storage nodes is connected again.
+// Each fills it, because the submissions that queued during the outage would otherwise overtake the slowest ones.
+func (s *Sender) updateQuorumLocked() {
+	network, hadQuorum := s.runtime.Network, s.hasQuorum
+	s.hasQuorum = network.CountNodes(roster.RoleStorage, s.runtime.Mesh.IsConnected) >= network.Quorum()
+	for _, block := range s.blocks {
+		if s.hasQuorum && !hadQuorum && !block.isWaiting() {
+			block.isResumed = true
+			s.enterWindowLocked(block)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -35,5 +36,28 @@ func TestBlocksOfABurstStartInHeightOrderAfterACertificateOrTimeout(t *testing.T
 		requireStartedCount(2)
 		time.Sleep(time.Millisecond)
 		requireStartedCount(3)
+	})
+}
+
+func TestBacklogWaitsForTheBlockThatLackedAQuorum(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.hub.Partition(c.network.ListNodes(roster.RoleStorage)[:3])
+		stalled := c.newBlock(1, 1024)
+		c.sender.Disperse(stalled.header, stalled.extended, 0)
+		time.Sleep(time.Minute)
+		c.hub.Heal()
+		for c.network.CountNodes(roster.RoleStorage, c.sender.runtime.Mesh.IsConnected) < c.network.Quorum() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		synctest.Wait()
+		next := c.signSquare(2, stalled.extended)
+		c.sender.Disperse(next.header, next.extended, 0)
+		if !c.sender.IsWaiting(next.hash) {
+			t.Fatal("height 2 has started, expected it to wait for height 1")
+		}
+		time.Sleep(minWindowDuration + time.Millisecond)
+		if c.sender.IsWaiting(next.hash) {
+			t.Errorf("height %d still waits after %v", next.header.Height, minWindowDuration)
+		}
 	})
 }
