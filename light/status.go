@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/baltra/dasnet/internal/sampler"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -70,7 +71,9 @@ func (n *Node) GetStatus() NodeStatus {
 		OnDemand:         n.sampler.IsOnDemand(),
 	}
 	status.DownloadBytes, status.UploadBytes = n.dialer.GetTraffic()
-	if err := cmp.Or(n.failures.storeError, n.failures.linkError); err != nil {
+	if progress.IsRefused && n.failures.storeError == nil {
+		status.Error = sampler.ReasonRelaysFull
+	} else if err := cmp.Or(n.failures.storeError, n.failures.linkError); err != nil {
 		status.Error = err.Error()
 	} else if progress.IsUnanswered {
 		status.Error = "the relays do not answer; the network may be down"

@@ -50,7 +50,8 @@ func newScenarioServerCommand() *cobra.Command {
 	}
 	flags.register(command)
 	registerRunFlags(command, &planDirectory, &config.HistoryDirectory)
-	command.Flags().StringVar(&config.LightListenAddress, "light-listen", "", "`HOST:PORT` on which a relay accepts light nodes")
+	command.Flags().StringVar(&config.Relay.LightListenAddress, "light-listen", "", "`HOST:PORT` on which a relay accepts light nodes")
+	command.Flags().IntVar(&config.Relay.MaxClientCount, "max-clients", 0, "largest `NUMBER` of light nodes whose entry a relay is")
 	return command
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ func newRelayCommand() *cobra.Command {
 	flags.StringVar(&options.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `FILE`, to serve wss://")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key `FILE` of the certificate")
 	flags.IntVar(&options.MaxClientCount, "max-clients", 0,
-		"largest `NUMBER` of light nodes whose entry this relay is (default 4000 per core)")
+		fmt.Sprintf("largest `NUMBER` of light nodes whose entry this relay is (default %d per core)", relay.DefaultClientsPerCore))
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }

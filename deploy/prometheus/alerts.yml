@@ -142,11 +142,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost all of its light nodes; check its speed and its light port"
       - alert: DasnetRelayNearlyFull
-        expr: dasnet_relay_clients > 0.8 * 16000 # the default of --max-clients on four cores
+        expr: dasnet_relay_clients > 2 / 3 * dasnet_relay_max_clients
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} light nodes"
+          summary: "{{ $labels.instance }} has {{ $value }} light nodes, and would refuse some if a third of the relays failed"
       - alert: DasnetCertificateExpiring
         expr: dasnet_relay_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: { severity: warning }

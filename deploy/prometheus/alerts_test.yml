@@ -196,3 +196,19 @@ tests:
           - exp_labels: { job: dasnet, instance: producer, reason: api_unconfirmed, severity: warning }
             exp_annotations:
               summary: producer answers submissions with 503
+
+  - name: a relay without capacity for a failover
+    interval: 15s
+    input_series:
+      - series: dasnet_relay_clients{job="dasnet", instance="relay"}
+        values: 1300x60 1400x60
+      - series: dasnet_relay_max_clients{job="dasnet", instance="relay"}
+        values: 2000x121
+    alert_rule_test:
+      - { alertname: DasnetRelayNearlyFull, eval_time: 14m }
+      - alertname: DasnetRelayNearlyFull
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: relay, severity: warning }
+            exp_annotations:
+              summary: relay has 1400 light nodes, and would refuse some if a third of the relays failed

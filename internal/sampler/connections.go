@@ -40,6 +40,7 @@ type connectionTable struct {
 	replacementCount int // Since an entry last answered.
 	// hasLostAll is set if the last open connection ended, and the node did not end it.
 	hasLostAll bool
+	admissionState
 }
 
 type connection struct {
@@ -52,8 +53,9 @@ type connection struct {
 	proofs                           proofSource
 	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
 	hasExcessiveHints bool
-	// refusedUntil and failedAt record what happened when the relay was last chosen as the entry.
+	// refusedUntil, failedAt and isFull record what happened when the relay was last chosen as the entry.
 	refusedUntil, failedAt time.Time
+	isFull                 bool
 	outgoing               []byte
 	shouldFlush            bool
 }
@@ -114,21 +116,21 @@ func (s *Sampler) maintainConnections() {
 // circuits, which could attribute such a circuit to a node that connects soon afterwards.
 func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 	isOffline := s.countOpenConnections() == 0
+	maps.DeleteFunc(s.closedAt, func(relayIndex int, _ time.Time) bool { return !s.wasRecentlyClosed(relayIndex) })
 	var candidates []int
 	for relayIndex := range s.relayRanks {
-		if s.findConnection(relayIndex) == nil && (isOffline || !s.wasRecentlyClosed(relayIndex) && !s.isForger(relayIndex)) {
+		if s.findConnection(relayIndex) == nil && (isOffline || s.getCloseTime(relayIndex).IsZero() && !s.isForger(relayIndex)) {
 			candidates = append(candidates, relayIndex)
 		}
 	}
 	if len(candidates) == 0 {
 		return 0, false
 	}
-	maps.DeleteFunc(s.closedAt, func(relayIndex int, _ time.Time) bool { return !s.wasRecentlyClosed(relayIndex) })
 	return slices.MinFunc(candidates, func(a, b int) int {
 		return cmp.Or(
-			s.closedAt[a].Compare(s.closedAt[b]),
+			s.getCloseTime(a).Compare(s.getCloseTime(b)),
 			encodePenalties(s.isUnscheduledExit(a))-encodePenalties(s.isUnscheduledExit(b)),
-			s.relayRanks[a]-s.relayRanks[b])
+			s.getDialRank(a)-s.getDialRank(b))
 	}), true
 }
 
@@ -190,7 +192,9 @@ func (s *Sampler) handleGreeting(c *connection) {
 		s.addSpareKeys(maxSpareKeyCount)
 		s.backgroundAt = s.now.Add(backgroundDelay) // The first renewals may be due already.
 	}
-	if s.isBootstrapping {
+	if s.refusalCount > 0 {
+		s.dialAt = s.addJitter(entryTimeout) // The answer to the Subscribe sets it again.
+	} else if s.isBootstrapping {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))
 	}
 	if s.hasLostAll && c.head == 0 && s.head > 0 {

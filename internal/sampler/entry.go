@@ -154,6 +154,7 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	if s.entry.state == entrySubscribing {
 		s.Logger.Debug("connected", "entry", s.entry.relayIndex)
 		s.entry.state = entryActive
+		s.recordAdmission()
 		s.entry.health = rate.NewLimiter(entryHealthRate, entryHealthBurst)
 		s.entry.overdueAt = s.now.Add(minBlockGap + 2*overdueMargin)
 		s.restartQueries()
@@ -184,8 +185,9 @@ func (s *Sampler) contradictsHints(c *connection) bool {
 
 func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {
 	s.entry.refusedUntil = s.addJitter(max(refusal.RetryDelay, time.Second))
-	s.entry.failedAt = s.now
+	s.entry.failedAt, s.entry.isFull = s.now, refusal.IsFull
 	s.clearEntry()
+	s.leaveFullRelays()
 	if s.chooseEntry() == nil && s.replacementCount == 0 {
 		s.replaceAt = s.now
 	}

@@ -153,19 +153,6 @@ func TestNodeReturnsToHealedRelays(t *testing.T) {
 	}
 }
 
-func TestRefusedNodeFindsTheRelayWithCapacity(t *testing.T) {
-	s := newSimulation(t, 12)
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.isFull = true })
-	freeIndex := slices.Index(s.relayRanks, s.targetCount+1)
-	s.relays[freeIndex].isFull = false
-	getWork := s.measureWork()
-	s.restartNode()
-	s.advanceClock(90 * time.Second)
-	if dialCount, _ := getWork(); !s.hasEntry() || s.entry.relayIndex != freeIndex || dialCount > s.targetCount+2 {
-		t.Errorf("entry %+v after %d dials, expected relay %d after at most %d", s.entry.connection, dialCount, freeIndex, s.targetCount+2)
-	}
-}
-
 func TestOverloadedCircuitWaitsForItsRetryDelay(t *testing.T) {
 	s := newSteadySimulation(t, 12, 1)
 	s.circuitState = lightproto.CircuitOverloaded

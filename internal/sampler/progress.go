@@ -21,6 +21,8 @@ type Progress struct {
 	Subscribed bool `json:"subscribed"`
 	// IsUnanswered reports that the node is not connected because a relay ignores its requests.
 	IsUnanswered bool `json:"-"`
+	// IsRefused reports that the node is not connected because relays are full.
+	IsRefused bool `json:"-"`
 }
 
 // GetProgress returns the current Progress.
@@ -29,7 +31,7 @@ func (s *Sampler) GetProgress() Progress {
 	return Progress{
 		Head: s.head, FirstHeight: firstHeight, AvailableThrough: availableThrough,
 		Backlog: s.countBacklog(), Connected: s.isConnected(), Subscribed: s.isConnected() && s.isSubscribed(),
-		Connections: s.countWorkingConnections(), IsUnanswered: s.isUnanswered(),
+		Connections: s.countWorkingConnections(), IsUnanswered: s.isUnanswered(), IsRefused: s.isRefused(),
 	}
 }
 

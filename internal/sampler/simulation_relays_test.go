@@ -273,7 +273,7 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 	case s.clock.Before(relay.readyAt):
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: time.Second})
 	case relay.isFull:
-		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second})
+		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second, IsFull: true})
 	default:
 		relay.isSubscribed = true
 		firstHeight := max(request.Head, head-min(head, recentHeightCount)) + 1

@@ -147,6 +147,9 @@ func (s *Sampler) explainUnknown(reason string) string {
 	if s.isOnDemand && len(s.demands) == 0 {
 		return reasonNotRequested
 	}
+	if s.isRefused() {
+		return ReasonRelaysFull
+	}
 	if !s.isConnected() {
 		return reasonDisconnected
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/linkability"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	History *history.Writer
 	// LogDirectory receives the observations of a recording relay.
 	LogDirectory string
+	Relay        relay.Options
 }
 
 // Validate checks the behaviors and options of every block and group.
@@ -62,9 +64,9 @@ func RunServer(ctx context.Context, runtime *service.Runtime, config Config) err
 	case runtime.Self.Role == roster.RoleStorage:
 		return runStorage(ctx, runtime)
 	case !isColluding(config.Timeline, runtime.Self):
-		return linkability.RunRelay(ctx, runtime, config.LogDirectory)
+		return linkability.RunRelay(ctx, runtime, config.Relay, config.LogDirectory)
 	default:
-		return runRelay(ctx, runtime, config.Timeline, config.LogDirectory)
+		return runRelay(ctx, runtime, config.Relay, config.Timeline, config.LogDirectory)
 	}
 }
 

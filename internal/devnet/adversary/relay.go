@@ -82,13 +82,13 @@ func (r *colludingRelay) startInterference(ctx context.Context, runtime *service
 	return err
 }
 
-func runRelay(ctx context.Context, runtime *service.Runtime, timeline *scenario.Timeline, logDirectory string) error {
+func runRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, timeline *scenario.Timeline, logDirectory string) error {
 	serve := func(ctx context.Context, honest *relay.Relay, serveClient func(lightlink.Conn)) error {
-		return honest.Serve(ctx, relay.Options{}, serveClient)
+		return honest.Serve(ctx, options, serveClient)
 	}
 	if linkability.IsRecorded(timeline) {
 		// The recorder is the innermost wrapper, so it also logs the frames that the attack drops on arrival.
-		recorder, err := linkability.NewRecorder(runtime, logDirectory)
+		recorder, err := linkability.NewRecorder(runtime, options, logDirectory)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ func TestCorrectHistoriesPassEveryCheck(t *testing.T) {
 		"node removed before the rejection deadline": func(f *fixture) {
 			f.removeVerdict(f.misencoded, 5)
 			f.SetOnline(f.misencoded.Scheduled.Add(9*second), false, 5)
+			f.Add(history.ResourceSample{Time: f.End.Time, Node: history.Node{Role: history.RoleRelay}, ClientCount: 9, MaxClientCount: 9})
 		},
 		"delayed block": func(f *fixture) {
 			f.honest.Delayed = true
@@ -48,8 +49,8 @@ func TestCorrectHistoriesPassEveryCheck(t *testing.T) {
 		},
 		"user's block": func(f *fixture) {
 			f.Run.ExternalBlocks = true
-			f.AddVerdicts(&history.Submission{Height: 50, Header: history.Hash{50}, Scheduled: f.End.Time.Add(-time.Minute)}, available, 0, f.Lights...)
-			f.Run.Required = nil
+			f.AddVerdicts(&history.Submission{Height: 50, Header: history.Hash{50}, Scheduled: f.End.Time.Add(-time.Minute)}, available, 0, append(f.Lights, lateLight, refusedLight)...)
+			f.Run.Required = []history.Check{history.CheckAdmission}
 		},
 		"block in flight at an interruption": func(f *fixture) {
 			f.End = history.End{Time: f.Submit(history.BehaviorHonest, history.ExpectAvailable).Scheduled.Add(second), Interrupted: true}

@@ -42,6 +42,7 @@ func newFixture() *fixture {
 	f.addAttacks()
 	f.addDestructions()
 	f.addBacklog()
+	f.addRefusals()
 	for _, block := range []*history.Submission{f.honest, f.released, f.disclosed, f.destroyed, f.backlogOld, f.backlogNew} {
 		f.Add(history.Read{Started: f.End.Time.Add(-2 * second), Time: f.End.Time.Add(-second), Height: block.Height, Digest: block.Digest, Final: true})
 	}

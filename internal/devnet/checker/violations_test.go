@@ -53,6 +53,7 @@ var mutations = map[history.Check][]mutation{
 			f.Add(history.Rebuild{Started: f.honest.Scheduled, Time: f.honest.Scheduled.Add(31 * second), Header: f.honest.Header, Error: "timeout"})
 		}},
 	},
+	history.CheckAdmission: admissionMutations,
 	history.CheckP2: {
 		{"deceived node", "1 of 20", func(f *fixture) { f.AddVerdicts(f.withheld, available, 2*second, 5) }},
 		{"no control block", "not exercised", func(f *fixture) {
@@ -187,7 +188,7 @@ var mutations = map[history.Check][]mutation{
 			f.Add(history.Fault{Action: "kill", Nodes: []history.Node{{Role: history.RoleSwarm}}, Detail: "external"})
 		}},
 		{"host absent", `"node7" has no history`, func(f *fixture) { f.Run.Hosts = []string{"reference", "node7"} }},
-		{"swarm absent", "20 light nodes came online", func(f *fixture) { f.Run.LightCount = 21 }},
+		{"swarm absent", "22 light nodes came online", func(f *fixture) { f.Run.LightCount = 23 }},
 		{"node never online", "light node 99", func(f *fixture) { f.AddVerdicts(f.honest, unknown, second, 99) }},
 		{"header not submitted", "no submission", func(f *fixture) { f.Blocks = f.Blocks[1:] }},
 		{"no expectation", "valid expected outcome", func(f *fixture) { f.withheld.Expected = "" }},

@@ -48,12 +48,13 @@ const (
 	CheckReads          Check = "reads"
 )
 
-// Checks that a run declares: the first three in Run.Required, the others by
+// Checks that a run declares: the first four in Run.Required, the others by
 // setting their Limits.
 const (
 	CheckNoBlockLost   Check = "no-block-lost"
 	CheckNoBlockMissed Check = "no-block-missed"
 	CheckFlatResources Check = "flat-resources"
+	CheckAdmission     Check = "admission"
 	CheckLatency       Check = "latency"
 	CheckMaxLatency    Check = "max-latency"
 	CheckCatchUp       Check = "catch-up"
@@ -99,6 +100,12 @@ type Presence struct {
 	Online bool      `json:"online"`
 	// OldStore means that the nodes start from an earlier copy of their stores.
 	OldStore bool `json:"old_store,omitzero"`
+}
+
+// Refusal lists the light nodes that, when asked just after Time, answered "unknown" because relays are full.
+type Refusal struct {
+	Time   Time      `json:"time"`
+	Lights []LightID `json:"lights"`
 }
 
 // Fault records an injected fault or its repair.
@@ -148,6 +155,9 @@ type ResourceSample struct {
 	// WriteCount counts write system calls, and SentPacketCount TCP segments, since the process started.
 	WriteCount      int64 `json:"write_count,omitzero"`
 	SentPacketCount int64 `json:"sent_packet_count,omitzero"`
+	// ClientCount is the number of light nodes whose entry a relay is, and MaxClientCount its limit.
+	ClientCount    int `json:"client_count,omitzero"`
+	MaxClientCount int `json:"max_client_count,omitzero"`
 }
 
 // StageSample is the count and total duration of one stage (extend, verify,
@@ -209,6 +219,7 @@ func (e Run) getTime() Time            { return e.Time }
 func (e Ready) getTime() Time          { return e.Time }
 func (e End) getTime() Time            { return e.Time }
 func (e Presence) getTime() Time       { return e.Time }
+func (e Refusal) getTime() Time        { return e.Time }
 func (e Fault) getTime() Time          { return e.Time }
 func (e Failure) getTime() Time        { return e.Time }
 func (e ClockProbe) getTime() Time     { return e.Time }

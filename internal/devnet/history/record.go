@@ -55,6 +55,7 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Hop](),
 	reflect.TypeFor[PeerWriteSample](),
 	reflect.TypeFor[MachineSample](),
+	reflect.TypeFor[Refusal](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

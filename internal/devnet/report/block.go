@@ -34,6 +34,8 @@ type Block struct {
 	Unknown    int `json:"unknown"`
 	Rejected   int `json:"rejected"`
 	Departed   int `json:"departed"`
+	// Refused counts the nodes left out because no relay had admitted them yet.
+	Refused int `json:"refused,omitzero"`
 	// EverAvailable, EverRejected and Reporting count all nodes, online or not,
 	// that ever recorded that verdict, or any verdict.
 	EverAvailable int `json:"ever_available"`
@@ -104,6 +106,8 @@ func (b *Block) countLight(light *Light, observation *Observation) {
 	if !light.IsOnline(observation.Scheduled, OnlineWindow) {
 		if light.IsOnline(observation.Scheduled, 0) {
 			b.Departed++
+		} else if light.isRefused(observation.Scheduled) {
+			b.Refused++
 		}
 		return
 	}
@@ -152,6 +156,9 @@ func (b Block) String() string {
 	}
 	line := fmt.Sprintf("block %s (%s): %d/%d available, %d unknown, %d rejected",
 		b.formatHeight(), description, b.Available, b.LightNodes, b.Unknown, b.Rejected)
+	if b.Refused > 0 {
+		line += fmt.Sprintf("; %d more refused by full relays", b.Refused)
+	}
 	if b.LightNodes == 0 && b.Certified.IsFinite() {
 		line += fmt.Sprintf("; certified in %s", b.Certified)
 	} else if b.Expected == history.ExpectRejected {

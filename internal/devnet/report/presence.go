@@ -33,6 +33,8 @@ type transition struct {
 type Light struct {
 	ID       history.LightID
 	Sessions []Session // in time order; empty if no Presence names the node
+	// LastRefused is the time of the last Refusal that names the node, or zero. Its first session starts after that.
+	LastRefused history.Time
 
 	index       int // in Tally.lights and headerVerdicts.nodes
 	transitions []transition
@@ -41,6 +43,11 @@ type Light struct {
 // IsOnline reports whether one session includes the duration that begins at start.
 func (l *Light) IsOnline(start history.Time, duration time.Duration) bool {
 	return slices.ContainsFunc(l.Sessions, func(session Session) bool { return session.Covers(start, duration) })
+}
+
+// isRefused reports whether the node had started at the given time, and had yet to be admitted.
+func (l *Light) isRefused(at history.Time) bool {
+	return at <= l.LastRefused && len(l.transitions) > 0 && l.transitions[0].time <= at
 }
 
 func (l *Light) addTransition(added transition) {
@@ -65,5 +72,9 @@ func (l *Light) updateSessions(runEnd history.Time) {
 		} else {
 			l.Sessions[len(l.Sessions)-1].End = change.time
 		}
+	}
+	if len(l.Sessions) > 0 {
+		first := &l.Sessions[0]
+		first.Start = min(max(first.Start, l.LastRefused+1), first.End)
 	}
 }

@@ -82,6 +82,8 @@ func (t *Tally) Add(events ...history.Event) {
 			t.addVerdicts(event)
 		case history.Presence:
 			t.addPresence(event)
+		case history.Refusal:
+			t.addRefusal(event)
 		case history.Submission:
 			key := BlockKey{sequence: event.Sequence, variant: event.Variant}
 			t.submissions[key] = t.submissions[key].Merge(event)
@@ -146,6 +148,15 @@ func (t *Tally) addPresence(presence history.Presence) {
 			delete(t.summaries, key)
 		}
 	}
+}
+
+func (t *Tally) addRefusal(refusal history.Refusal) {
+	for _, id := range refusal.Lights {
+		light := t.getLight(id)
+		light.LastRefused = max(light.LastRefused, refusal.Time)
+		light.updateSessions(t.end.Time)
+	}
+	clear(t.summaries)
 }
 
 // addEnd keeps the earliest End, in case every host records one.

@@ -34,6 +34,7 @@ func (r *runner) createNodes() error {
 	if err != nil {
 		return err
 	}
+	r.maxClientCount = r.chooseMaxClientCount(runtime.GOMAXPROCS(0))
 	for _, server := range r.host.Servers {
 		n := r.newNode(string(server.Role), server.Index, server.HTTPPort)
 		n.Command = append([]string{executable}, r.listServerArguments(server, n)...)
@@ -96,6 +97,9 @@ func (r *runner) listServerArguments(server plan.Server, n *node) []string {
 		"--http", n.HTTP, "--listen", r.host.GetListenAddress(server.MeshPort), "--log-level", r.Plan.LogLevel)
 	if server.Role == scenario.RoleRelay {
 		arguments = append(arguments, "--light-listen", r.host.GetListenAddress(server.LightPort))
+		if r.maxClientCount > 0 {
+			arguments = append(arguments, "--max-clients", strconv.Itoa(r.maxClientCount))
+		}
 	}
 	if r.Plan.Profiling {
 		arguments = append(arguments, "--pprof")

@@ -139,6 +139,8 @@ func (families metricFamilies) listSamples(name history.Node, pid int, diskBytes
 		ResidentBytes:   int64(families.sumValues("process_resident_memory_bytes")),
 		Goroutines:      int(families.sumValues("go_goroutines")),
 		FileDescriptors: int(families.sumValues("process_open_fds")),
+		ClientCount:     int(families.sumValues("dasnet_relay_clients")),
+		MaxClientCount:  int(families.sumValues("dasnet_relay_max_clients")),
 	}
 	samples := []history.Event{resources}
 	if name.Role == history.RoleSwarm {

@@ -48,6 +48,8 @@ type runner struct {
 	group    *process.Group
 	servers  []*node
 	swarms   []*node
+	// maxClientCount is the --max-clients of this host's relays, or 0 for their default.
+	maxClientCount int
 	// launchOffset is the part of the timeline that had passed when this runner started.
 	launchOffset scenario.Duration
 	// reader asks every server, and honestReader only those in honestServers.

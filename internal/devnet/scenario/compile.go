@@ -36,6 +36,8 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 		Limits:     scenario.Limits,
 		RateLimits: scenario.RateLimits,
 		Settle:     scenario.Settle,
+
+		MaxClientCount: scenario.MaxClientCount,
 	}
 	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
 		return nil, err
@@ -75,6 +77,7 @@ func (scenario *Scenario) validateSettings() error {
 		checkRange("storage", network.StorageCount, minServerCount, maxServerCount),
 		checkRange("relays", network.RelayCount, minServerCount, maxServerCount),
 		checkRange("light", network.LightCount, 0, maxLightCount),
+		checkRange("max_clients", scenario.MaxClientCount, 0, maxLightCount),
 		checkRange("block size", network.BlockSize, 1, maxBlockSize),
 		checkRange("interval", network.Interval, Duration(time.Millisecond), maxDuration),
 		checkRange("retention", network.Retention, Duration(time.Second), maxDuration),

@@ -30,6 +30,8 @@ type Scenario struct {
 	Seed uint64 `toml:"seed"`
 	// Settle is the longest wait for verdicts after the last block, event or read.
 	Settle Duration `toml:"settle"`
+	// MaxClientCount, if not 0, is the --max-clients of every relay.
+	MaxClientCount int `toml:"max_clients"`
 	// Require lists the checks for which a lack of evidence is a violation.
 	Require    []history.Check `toml:"require"`
 	Limits     Limits          `toml:"limits"`

@@ -186,6 +186,8 @@ type Timeline struct {
 	Blocks     []Block         `json:"blocks,omitempty"`
 	Events     []Event         `json:"events,omitempty"`
 	Reads      []Read          `json:"reads,omitempty"`
+	// MaxClientCount is 0 if the scenario does not set it.
+	MaxClientCount int `json:"max_clients,omitempty"`
 	// End is the time of the last block, event or read.
 	End    Duration `json:"end"`
 	Settle Duration `json:"settle"`

@@ -20,10 +20,10 @@ import (
 
 // Config holds the parameters of one server. Its key determines its role.
 type Config struct {
-	Service            service.Config
-	Plan               *plan.Plan
-	HistoryDirectory   string
-	LightListenAddress string
+	Service          service.Config
+	Plan             *plan.Plan
+	HistoryDirectory string
+	Relay            relay.Options
 }
 
 // Run runs the server until ctx ends.
@@ -63,7 +63,7 @@ func runRole(ctx context.Context, config Config) error {
 	case runtime.Self.Role == roster.RoleStorage:
 		return storage.Run(ctx, runtime, storage.Options{})
 	default:
-		return relay.Run(ctx, runtime, relay.Options{LightListenAddress: config.LightListenAddress})
+		return relay.Run(ctx, runtime, config.Relay)
 	}
 }
 
@@ -72,6 +72,7 @@ func runAdversary(ctx context.Context, runtime *service.Runtime, config Config) 
 		Timeline:     config.Plan.Timeline,
 		StartPath:    plan.GetStartPath(config.HistoryDirectory),
 		LogDirectory: runtime.DataDirectory + ".observations",
+		Relay:        config.Relay,
 	}
 	if runtime.Self.Role == roster.RoleProducer {
 		if knowledge.History, err = config.Plan.OpenHistory(config.HistoryDirectory, config.Plan.ProducerHost, runtime.Self.String()); err != nil {

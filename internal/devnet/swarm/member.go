@@ -111,6 +111,9 @@ func (m *member) startNode() (err error) {
 		Logger:    s.logger.With("light", id),
 		OnVerdict: m.recordVerdict,
 	})
+	if err == nil {
+		s.runningNodes.Store(id, m.node)
+	}
 	return err
 }
 
@@ -160,6 +163,7 @@ func (m *member) startAttack() {
 
 func (m *member) stopNode() {
 	if m.node != nil {
+		m.swarm.runningNodes.Delete(m.nodeID)
 		m.node.Close()
 		m.recordLostVerdicts()
 	}

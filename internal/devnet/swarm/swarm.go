@@ -61,6 +61,7 @@ type swarm struct {
 	members       []*member // by light index minus share.FirstLight
 	isStarted     bool
 	runningEvents sync.WaitGroup
+	runningNodes  sync.Map // from history.LightID to *light.Node
 }
 
 // Run runs the swarm until ctx ends.
@@ -118,6 +119,7 @@ func (s *swarm) serve(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
+	group.Go(func() error { return s.recordRefusals(ctx) })
 	group.Go(func() error {
 		s.startMembers(ctx)
 		server.SetReady(true)

@@ -43,6 +43,7 @@ type entry struct {
 	clients              map[*client]struct{}
 	pendingSubscriptions map[*client]uint64 // The heads of the clients whose Subscribe has no answer yet.
 	subscribers          map[*subscriber]struct{}
+	reservations         map[*client]time.Time // The expiry times; see reservationLifetime.
 	middles              *hop[entryState]
 	// bundleSize counts the bytes of all bundles. bundledHeight is the height of the last one that was written.
 	bundleSize    int
@@ -62,6 +63,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 		peers: links, monitor: monitor, uploads: uploads, offerHeader: offerHeader,
 		maxSubscriberCount: Options{}.getMaxClientCount(),
 		uncertifiedQuota:   rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
+		reservations:       map[*client]time.Time{},
 		clients:            map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
 		middles:   newHop[entryState](links, monitor, entryHop),
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: links.getHead(),
@@ -73,6 +75,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)
 	monitor.subscribers = append(monitor.subscribers, e.handleRelayChange)
 	e.registerCount("dasnet_relay_clients", "Light nodes whose entry is this relay.", func() int { return len(e.subscribers) })
+	e.registerCount("dasnet_relay_max_clients", "The limit of dasnet_relay_clients.", func() int { return e.maxSubscriberCount })
 	e.registerCount("dasnet_relay_connections", "Connections of light nodes.", func() int { return len(e.clients) })
 	return e
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// DefaultClientsPerCore times the number of cores is the default of Options.MaxClientCount.
-	DefaultClientsPerCore = 4000
+	// DefaultClientsPerCore times the number of cores is the default of Options.MaxClientCount. A relay that a
+	// failover fills to it has CPU time for that failover and a block every 2 s; see journal/relay-capacity.md.
+	DefaultClientsPerCore = 2000
 	// connectionsPerClient leaves a quarter more than the 12 connections that each light node holds.
 	connectionsPerClient = 15
 )

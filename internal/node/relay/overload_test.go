@@ -89,6 +89,26 @@ func TestFullRelayRefusesWithARetryTimeAndServesTheAdmitted(t *testing.T) {
 	})
 }
 
+func TestFullRelayReservesACancelledSubscription(t *testing.T) {
+	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
+		admitted := connectRawClient(t, c, 0)
+		waitForMessage[*lightproto.Hints](admitted)
+		admitted.sendMessages(&lightproto.Subscribe{IsCancelled: true})
+		time.Sleep(5 * time.Second)
+		refused := connectRawClient(t, c, 0)
+		if !waitForMessage[*lightproto.Refusal](refused).IsFull {
+			t.Error("IsFull is false, expected true")
+		}
+		admitted.sendMessages(&lightproto.Subscribe{})
+		c.WaitUntil("the node has returned", func() bool { return c.SumMetric("dasnet_relay_clients", c.Relays[0]) == 1 })
+
+		admitted.sendMessages(&lightproto.Subscribe{IsCancelled: true})
+		time.Sleep(11 * time.Second)
+		refused.sendMessages(&lightproto.Subscribe{})
+		waitForMessage[*lightproto.Hints](refused)
+	})
+}
+
 func TestRelayWithoutAQuorumOfPeersRefusesSubscribers(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		c.StopNodes(c.Relays[c.Network.RelayQuorum()-1:]...)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxCachedKeyCount holds the spare keys of DefaultClientsPerCore nodes in about 60 MiB.
+	// maxCachedKeyCount holds the spare keys of 4,000 nodes in about 60 MiB.
 	maxCachedKeyCount = 128 << 10
 	// maxQueuedKeyCount bounds each queue of a preparationRouter. Each peer has an equal share.
 	maxQueuedKeyCount = 16 << 10

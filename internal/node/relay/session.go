@@ -67,6 +67,7 @@ func (e *entry) removeClient(c *client) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.removeSubscription(c)
+	delete(e.reservations, c)
 	delete(e.watches, c)
 	delete(e.clients, c)
 	e.sessions.Done()

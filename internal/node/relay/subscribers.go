@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"sort"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
 	// These are the retry delays of a Refusal.
 	notReadyRetryDelay, fullRetryDelay = time.Second, 30 * time.Second
+	// reservationLifetime is how long a cancelled subscription counts toward the limit, so that
+	// a node whose other relays are all full can return.
+	reservationLifetime = 10 * time.Second
 )
 
 // subscriber is a client whose entry this relay is. Its fields are guarded by entry.mutex.
@@ -57,6 +61,9 @@ func (e *entry) scheduleNotices(hasLoss bool) {
 func (e *entry) handleSubscribe(c *client, request *lightproto.Subscribe) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if c.subscriber != nil {
+		e.reservations[c] = time.Now().Add(reservationLifetime)
+	}
 	e.closeSubscription(c)
 	if !request.IsCancelled {
 		e.pendingSubscriptions[c] = request.Head
@@ -98,14 +105,14 @@ func (e *entry) dismissSubscribers() {
 	for c := range e.clients {
 		if c.subscriber != nil {
 			e.closeSubscription(c)
-			e.refuseClient(c, "client_dismissed", fullRetryDelay)
+			e.refuseClient(c, "client_dismissed", lightproto.Refusal{RetryDelay: fullRetryDelay})
 		}
 	}
 }
 
-func (e *entry) refuseClient(c *client, dropReason string, retryDelay time.Duration) {
+func (e *entry) refuseClient(c *client, dropReason string, refusal lightproto.Refusal) {
 	e.runtime.CountDrop(dropReason)
-	c.outbox.enqueue(encodeMessage(&lightproto.Refusal{RetryDelay: retryDelay}))
+	c.outbox.enqueue(encodeMessage(&refusal))
 	c.outbox.startFlush()
 }
 
@@ -136,12 +143,15 @@ func (e *entry) sendNotices() {
 func (e *entry) answerSubscriptions() {
 	head := e.getHead()
 	recent := e.listCertified(subtractHeights(head, recentHeightCount-1), head)
+	now := time.Now()
+	maps.DeleteFunc(e.reservations, func(_ *client, expiry time.Time) bool { return now.After(expiry) })
 	for c, clientHead := range e.pendingSubscriptions {
+		delete(e.reservations, c)
 		switch {
 		case !e.isReady.Load():
-			e.refuseClient(c, "client_refused_not_ready", notReadyRetryDelay)
-		case len(e.subscribers) >= e.maxSubscriberCount:
-			e.refuseClient(c, "client_refused_full", fullRetryDelay)
+			e.refuseClient(c, "client_refused_not_ready", lightproto.Refusal{RetryDelay: notReadyRetryDelay})
+		case len(e.subscribers)+len(e.reservations) >= e.maxSubscriberCount:
+			e.refuseClient(c, "client_refused_full", lightproto.Refusal{RetryDelay: fullRetryDelay, IsFull: true})
 		default:
 			// A node without a head starts at the newest block.
 			if clientHead == 0 {

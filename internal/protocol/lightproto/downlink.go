@@ -174,13 +174,18 @@ func (m *Hints) readBody(reader *wire.Reader) {
 type Refusal struct {
 	// RetryDelay is a whole number of seconds below 256.
 	RetryDelay time.Duration
+	// IsFull is set if the cause is the relay's limit of subscribers.
+	IsFull bool
 }
 
-func (*Refusal) getType() messageType           { return typeRefusal }
-func (m *Refusal) appendBody(dst []byte) []byte { return append(dst, byte(m.RetryDelay/time.Second)) }
+func (*Refusal) getType() messageType { return typeRefusal }
+
+func (m *Refusal) appendBody(dst []byte) []byte {
+	return wire.AppendBool(append(dst, byte(m.RetryDelay/time.Second)), m.IsFull)
+}
 
 func (m *Refusal) readBody(reader *wire.Reader) {
-	m.RetryDelay = time.Duration(reader.ReadUint8()) * time.Second
+	*m = Refusal{RetryDelay: time.Duration(reader.ReadUint8()) * time.Second, IsFull: reader.ReadBool()}
 }
 
 // readHeight admits the height after header.MaxHeight, and leaves room for arithmetic without overflow.

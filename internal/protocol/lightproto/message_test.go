@@ -27,7 +27,7 @@ func listTestMessages() []Message {
 		&Replies{HeaderHash: header.Hash{1}, ReplySize: 2, Entries: []byte{0, 7, 0xaa, 0xbb}},
 		&CircuitStatus{CircuitID: 7, State: CircuitOverloaded},
 		&Hints{Incarnations: []onion.Incarnation{3, 0}},
-		&Refusal{RetryDelay: 30 * time.Second},
+		&Refusal{RetryDelay: 30 * time.Second, IsFull: true},
 		&RecoveryCall{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}, Height: 2, CellSize: 708}}},
 		&Open{Route{CircuitID: 7, MiddleIndex: 3, Heights: heights}, onion.MiddleLayer{4}},
 		&Subscribe{Head: 9, IsCancelled: true},

@@ -19,10 +19,13 @@ import (
 const Behavior = "record"
 
 // Recorder logs what one relay observes. Anyone may download the log.
-type Recorder struct{ log *observationLog }
+type Recorder struct {
+	log     *observationLog
+	options relay.Options
+}
 
 // NewRecorder replaces runtime.Mesh with a recording wrapper. logDirectory is this relay's own.
-func NewRecorder(runtime *service.Runtime, logDirectory string) (*Recorder, error) {
+func NewRecorder(runtime *service.Runtime, relayOptions relay.Options, logDirectory string) (*Recorder, error) {
 	log, err := openLog(logDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("open observation log: %w", err)
@@ -31,7 +34,7 @@ func NewRecorder(runtime *service.Runtime, logDirectory string) (*Recorder, erro
 	options := transport.RequestOptions{MaxSize: readRequestSize, Public: true}
 	runtime.Mesh.HandleRequest(kindReadLog, options, log.handleRead)
 	runtime.Mesh = newRecordingMesh(runtime, log)
-	return &Recorder{log}, nil
+	return &Recorder{log, relayOptions}, nil
 }
 
 // Serve is recorded.Serve with a recording wrapper around each connection. It closes the log when ctx ends.
@@ -39,7 +42,7 @@ func (r *Recorder) Serve(ctx context.Context, recorded *relay.Relay, serveClient
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.log.run(ctx) })
 	group.Go(func() error {
-		return recorded.Serve(ctx, relay.Options{}, func(conn lightlink.Conn) {
+		return recorded.Serve(ctx, r.options, func(conn lightlink.Conn) {
 			r.log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
 			serveClient(recordingConn{conn, r.log})
 			r.log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
@@ -49,8 +52,8 @@ func (r *Recorder) Serve(ctx context.Context, recorded *relay.Relay, serveClient
 }
 
 // RunRelay runs the honest relay behind a Recorder until ctx ends.
-func RunRelay(ctx context.Context, runtime *service.Runtime, logDirectory string) error {
-	recorder, err := NewRecorder(runtime, logDirectory)
+func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Options, logDirectory string) error {
+	recorder, err := NewRecorder(runtime, options, logDirectory)
 	if err != nil {
 		return err
 	}

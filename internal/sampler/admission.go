@@ -1,0 +1,61 @@
+package sampler
+
+import (
+	"slices"
+	"time"
+)
+
+// ReasonRelaysFull is the reason of an "unknown" verdict while no relay has capacity for the node.
+const ReasonRelaysFull = "the relays that the node has tried are full"
+
+// admissionState is the search for a relay with capacity. During it the node holds no standby,
+// because any number of refused nodes must leave the relays' connection limits to the admitted ones.
+type admissionState struct {
+	// refusalCount counts how often the node has left full relays since it last had an entry.
+	refusalCount int
+	// admittedAt is when the last search ended.
+	admittedAt time.Time
+}
+
+// isRefused is false once more dials have failed than faulty relays explain.
+func (s *Sampler) isRefused() bool {
+	return s.refusalCount > 0 && s.dialFailureCount <= getFaultLimit(len(s.relayRanks))
+}
+
+// leaveFullRelays closes the open connections if all of their relays are full, so no relay can make the node leave another.
+func (s *Sampler) leaveFullRelays() {
+	mayAdmit := func(c *connection) bool { return c.isOpen() && (!c.isFull || s.hasPassed(c.refusedUntil)) }
+	if slices.ContainsFunc(s.connections, mayAdmit) {
+		return
+	}
+	for _, c := range slices.Backward(s.connections) {
+		if c.isOpen() {
+			s.closeConnection(c)
+		}
+	}
+	s.dialAt, s.hasLostAll = s.addJitter(computeBackoff(answerTimeout/2, repairDelay, s.refusalCount)), false
+	s.refusalCount++
+}
+
+// recordAdmission ends a search, and makes the node dial its standbys.
+func (s *Sampler) recordAdmission() {
+	s.entry.isFull = false
+	if s.refusalCount > 0 {
+		s.admissionState, s.dialAt = admissionState{admittedAt: s.now}, s.now
+	}
+}
+
+// getDialRank rotates the ranks during a search, so that it reaches every relay.
+func (s *Sampler) getDialRank(relayIndex int) int {
+	relayCount := len(s.relayRanks)
+	return (s.relayRanks[relayIndex] + relayCount - s.refusalCount%relayCount) % relayCount
+}
+
+// getCloseTime returns zero for a relay that was closed before the last search ended. Avoiding
+// the full relays as standbys would favor colluding ones, which need never be full.
+func (s *Sampler) getCloseTime(relayIndex int) time.Time {
+	if closedAt := s.closedAt[relayIndex]; !closedAt.Before(s.admittedAt) {
+		return closedAt
+	}
+	return time.Time{}
+}
