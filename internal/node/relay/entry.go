@@ -91,7 +91,12 @@ func (e *entry) registerCount(name, help string, getCount func() int) {
 func (e *entry) getProgress(key blockKey) (isCertified, isDelivered bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.middles.blocks.getProgress(key)
+	isCertified, isDelivered = e.middles.blocks.getProgress(key)
+	if announced := e.announced[key.hash]; !isCertified && announced != nil && announced.isCertified {
+		// The block was too old to be tracked. Relays that did track it wait for this one's push.
+		return true, true
+	}
+	return isCertified, isDelivered
 }
 
 func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {

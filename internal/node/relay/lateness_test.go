@@ -70,6 +70,18 @@ func TestBlockIsDeliveredWhileAHigherOneThatWasCertifiedEarlierWaits(t *testing.
 	})
 }
 
+// Otherwise its push would wait for those of higher blocks, which other relays withhold until they have this push.
+func TestBlockThatIsCertifiedFarBelowTheHeadOccupiesNoSlot(t *testing.T) {
+	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
+		c.CertifyBlock(10)
+		old := c.CertifyBlock(1)
+		time.Sleep(time.Second)
+		if !relays[0].IsDelivered(old.Header) {
+			t.Error("height 1 is not delivered at head 10")
+		}
+	})
+}
+
 func TestGracePeriodKeepsAStragglerButNoDeadRelay(t *testing.T) {
 	for name, isDead := range map[string]bool{"straggler": false, "dead relay": true} {
 		t.Run(name, func(t *testing.T) {
