@@ -54,3 +54,23 @@ and 709, 782 and 794 ms with it.
 
 A storage node could drop the leaf hashes of rebuilt rows, 3 to 4 MiB, at the price of a second mode in the decoder's fraud search.
 Dropping all of them means hashing each received row twice.
+
+## Reserved buffers
+
+The reference load still did not fit 64 GiB, and a burst added 86 MiB to each storage node. Where the hypervisor had not mapped the pages,
+page faults took 32 of a storage node's 141 ms per block. The heap grew for three reasons: the cache filled for 15 blocks, garbage reached 35% of it,
+and the producer started the next block after 2 s even if the servers were only late, so that each held several decoders.
+
+Now a server writes up to 12 buffers, one per second until its first block. A storage node stays within them unless a block would be dropped before
+30 s, its `GOGC` is 15, and the producer's window lasts three times as long as the latest certificate took. The changes were not measured separately.
+
+Mean resident MiB of 24 storage nodes and 8 relays, on 8 overloaded cores, with 16 blocks, a burst of five, and 7 more blocks:
+
+| | Storage: before the burst, 25 s after it, worst node | Relay |
+|---|---|---|
+| Before | 190, 236, 258 | 225, 331, 362 |
+| 12 buffers and at least 30 s (chosen), two runs | 142, 166, 195; 142, 165, 192 | 228, 277, 293; 232, 268, 282 |
+| 6 buffers and no minimum lifetime | 91, 100, 131 | 225, 271, 326 |
+
+The last row would save another 10 GiB at the reference load. It was not chosen, because one honest signer would then no longer suffice
+to rebuild a block within the 30 s of P1. That lifetime is also why a burst still adds three buffers.

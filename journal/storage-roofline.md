@@ -54,4 +54,33 @@ Not built:
 - **Rows without encryption** would save the 10 ms of AES-GCM, about 85 ms when 264 servers share 32 cores. It needs a second record type
   that is neither encrypted nor authenticated, and gains no latency where the link is the limit.
 - **Dropping a block from a storage node's memory once the relays have signed it** would end the page faults and save 120 MiB. But one
-  honest signer would no longer suffice to rebuild a block in its first minute.
+  honest signer would no longer suffice to rebuild a recent block ([later figures](server-memory.md#reserved-buffers)).
+
+## With 192 storage nodes
+
+`dasnet devnet --storage 192 --relays 6 --light 10 --blocks 4 --retention 8s` has the reference load's two rows per forwarder. On 8 otherwise idle cores
+with AVX-512, and with a block every 4.5 or 5 s, a storage node's 72 ms per block were:
+
+| Hashing | FFTs and the square's copies | Socket calls | AES-GCM | Pairings | Monitor thread and scheduler | Files | The rest |
+|---|---|---|---|---|---|---|---|
+| 13 | 9 | 12 | 10 | 4 | 4 | 4 | 16 |
+
+Verification takes 24 ms there and 21 ms in `BenchmarkVerifyBlock`, so cold caches explain little. Variants ran
+[side by side](runtime-tuning.md#method) on 26 to 52 nodes each, and differences of about 1 ms are noise.
+
+| Change | Gain by itself, per block | Kept |
+|---|---|---|
+| No gap between rows starts erasure decoding before a usual broadcast would have ended | 74.4 to 71.9 ms, of which 1.3 in erasure decoding | Yes |
+| Every third waiting link wakes another bulk handler, so rows do not accumulate in new buffers | 1.4 ms; 8 ms on the first block | Yes |
+| The erasure tables are built at start | 3 ms on the first block | Yes |
+| A relay keeps the right halves and row trees from verification, unless blocks are waiting | 158 to 149 ms of a relay (8 relays each, 4,000 light nodes) | Yes |
+| Column strips of 2 or 4 KiB instead of 512 bytes | Under 0.5 ms | No |
+| Rows handled on the link's reader | 2.7 ms, but nothing after the second change, because the readers' stacks grow | No |
+
+A storage node's cost thus fell by only 5%. In one of two runs, the first block's socket buffers cost it another 25 ms in pages that the hypervisor
+had not mapped. The page cache of its shard files takes new pages for every block, too.
+
+Two larger gains were calculated and not built:
+
+- **Parity rows only after a gap** would save a fifth of the rows' packets and about 5 ms. But one slow or malicious forwarder would then add a hop to every block.
+- **Encrypting a forwarder's rows once for all links** would save up to 9 ms with `sendfile`. It needs a cryptographic construction outside Noise.
