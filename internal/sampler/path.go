@@ -52,9 +52,11 @@ func (t relayTraits) rankUsability(isOnPath, isDown bool) int {
 
 func (s *Sampler) hasSuspects() bool { return !s.hasPassed(s.suspicionEndsAt) }
 
-// listTraits leaves useCount and hasSpareKey unset.
-func (s *Sampler) listTraits() []relayTraits {
-	traits := make([]relayTraits, len(s.relayRanks))
+// listTraits leaves useCount and hasSpareKey unset. It is inlined, so the traits of up to 64 relays stay on the caller's stack.
+func (s *Sampler) listTraits() []relayTraits { return s.fillTraits(make([]relayTraits, 0, 64)) }
+
+func (s *Sampler) fillTraits(buffer []relayTraits) []relayTraits {
+	traits := slices.Grow(buffer, len(s.relayRanks))[:len(s.relayRanks)]
 	hasSuspects := s.hasSuspects()
 	for relayIndex := range traits {
 		traits[relayIndex] = relayTraits{isUntested: hasSuspects, isContact: s.isPreferred(relayIndex)}

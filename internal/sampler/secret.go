@@ -34,6 +34,11 @@ func (s Secret) newDeriver() keyDeriver {
 
 func (d keyDeriver) deriveKey(label string, input []byte) [32]byte {
 	d.mac.Reset()
+	return d.computeMAC(label, input)
+}
+
+// computeMAC requires a new or reset mac. A single key omits the first Reset, which allocates copies of the state.
+func (d keyDeriver) computeMAC(label string, input []byte) [32]byte {
 	d.mac.Write(append(append(append(append(d.buffer, "dasnet/1 "...), label...), 0), input...))
 	return [sha256.Size]byte(d.mac.Sum(d.buffer))
 }
@@ -45,7 +50,7 @@ func (d keyDeriver) deriveSeed(class onion.Class, height uint64) onion.Seed {
 }
 
 func (s Secret) deriveKey(label string, input []byte) [32]byte {
-	return s.newDeriver().deriveKey(label, input)
+	return s.newDeriver().computeMAC(label, input)
 }
 
 // generatorPool holds zeroed generators.
