@@ -6,7 +6,7 @@ import "github.com/flynn/noise"
 const minBulkSize = 256
 
 // CompactAESGCM is AESGCM for many sessions, most of which carry only keepalives. A cipher expands its
-// key of 32 bytes to about 750 for each message, and keeps the result only once it has carried a larger message.
+// key of 32 bytes to about 750 for each message, and keeps the result only from a larger message to the next one.
 var CompactAESGCM = noise.NewCipherSuite(keyExchange{}, compactCipherFunc{}, noise.HashSHA256)
 
 type compactCipherFunc struct{}
@@ -18,16 +18,16 @@ func (compactCipherFunc) Cipher(key [32]byte) noise.Cipher { return &compactCiph
 // compactCipher, like the noise.CipherState that holds it, is not safe for concurrent use.
 type compactCipher struct {
 	key      [32]byte
-	expanded noise.Cipher // nil until a message of minBulkSize bytes.
+	expanded noise.Cipher // nil unless the last message had at least minBulkSize bytes.
 }
 
 func (c *compactCipher) expandKey(messageSize int) noise.Cipher {
-	if c.expanded != nil {
-		return c.expanded
+	expanded := c.expanded
+	if expanded == nil {
+		expanded = noise.CipherAESGCM.Cipher(c.key)
 	}
-	expanded := noise.CipherAESGCM.Cipher(c.key)
-	if messageSize >= minBulkSize {
-		c.expanded = expanded
+	if c.expanded = expanded; messageSize < minBulkSize {
+		c.expanded = nil
 	}
 	return expanded
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/flynn/noise"
 )
 
-func TestCompactCipherMatchesReferenceAndKeepsItsKeyAfterALargeMessage(t *testing.T) {
+func TestCompactCipherMatchesReferenceAndKeepsItsKeyOnlyAfterALargeMessage(t *testing.T) {
 	key := [32]byte{1, 2, 3}
 	associatedData := []byte("associated")
 	compact := CompactAESGCM.Cipher(key).(*compactCipher)
@@ -17,7 +17,7 @@ func TestCompactCipherMatchesReferenceAndKeepsItsKeyAfterALargeMessage(t *testin
 		if actual := compact.Encrypt(nil, nonce, associatedData, plaintext); !bytes.Equal(actual, expected) {
 			t.Errorf("nonce %d: ciphertext is %x, expected %x", nonce, actual, expected)
 		}
-		if isKept := compact.expanded != nil; isKept != (index >= 2) {
+		if isKept := compact.expanded != nil; isKept != (index == 2) {
 			t.Errorf("nonce %d: isKept is %v after a message of %d bytes", nonce, isKept, size)
 		}
 		if actual, err := compact.Decrypt(nil, nonce, associatedData, expected); !bytes.Equal(actual, plaintext) {
