@@ -87,6 +87,9 @@ func readInLoop(conn Conn, received chan<- struct{}) {
 
 // readOnNewGoroutines discards the stack that each message has grown.
 func readOnNewGoroutines(conn Conn, received chan<- struct{}) {
+	if conn.WaitForData() != nil {
+		return
+	}
 	if _, err := conn.Read(); err == nil {
 		go readOnNewGoroutines(conn, received)
 		received <- struct{}{}

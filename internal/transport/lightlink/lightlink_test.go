@@ -295,3 +295,16 @@ func TestCloseUnblocksReadAndWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitForDataConsumesNothingAndClosesOnFailure(t *testing.T) {
+	client, server := startTCPRelay(t).connect(t)
+	requireError(t, errors.Join(server.Write([]byte("message")), server.Close()), nil)
+	for range 2 {
+		requireError(t, client.WaitForData(), nil)
+	}
+	if message, err := client.Read(); string(message) != "message" {
+		t.Fatalf("read %q with error %v, expected the message", message, err)
+	}
+	requireError(t, client.WaitForData(), io.EOF)
+	requireError(t, client.Write(nil), net.ErrClosed)
+}
