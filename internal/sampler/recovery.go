@@ -54,6 +54,10 @@ type heldBlock struct {
 
 // handleRecoveryCall sends one upload for each cell of a block. Upload i carries cell i of every called block.
 func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
+	// A new node's spare keys cost the relays over twice as much as a node's uploads, and no verdict awaits them.
+	if s.prepareAt.Sub(s.now) < repairDelay {
+		s.prepareAt = s.addJitter(repairDelay)
+	}
 	held := s.listHeldBlocks(called)
 	isDue := func(b heldBlock) bool {
 		return b.previous.entryIndex != s.entry.relayIndex || !s.now.Before(b.previous.repeatAt)

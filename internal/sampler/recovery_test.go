@@ -176,3 +176,15 @@ func TestRefusedNodeSubscribesWhenItsRetryDelayEndsAfterATotalOutage(t *testing.
 		}
 	})
 }
+
+func TestRecoveryCallPostponesSpareKeysOfAStartingNode(t *testing.T) {
+	s := newSimulation(t, 36)
+	s.restartNode()
+	s.callForBlocks(s.newBlock(100))
+	if s.advanceClock(repairDelay - time.Second); s.isBootstrapping || len(s.exitKeys) > 0 {
+		t.Fatalf("isBootstrapping is %t with %d spare keys, expected false with none", s.isBootstrapping, len(s.exitKeys))
+	}
+	if s.publishBlocks(4); len(s.exitKeys) == 0 {
+		t.Error("no spare key after the recovery")
+	}
+}
