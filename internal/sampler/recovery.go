@@ -19,7 +19,7 @@ const (
 	uploadRepeatDelay = 8 * time.Second
 	// For recoveryCallLifetime, which exceeds the time for which exits hold cells, repeated uploads keep their exits.
 	// These discard the duplicates, so storage nodes cannot count how often a cell's owner was called.
-	recoveryCallLifetime = 18 * time.Second
+	recoveryCallLifetime = 26 * time.Second
 	// omissionLifetime is how long a node remembers that it omitted a block. It exceeds the time between two calls.
 	omissionLifetime = 2 * time.Minute
 	// An entry can make a node answer for calledBlockBurst blocks at once, and for calledBlockRate per second.

@@ -83,14 +83,14 @@ func (u *uploadRouter) decryptUploads(ctx context.Context) error {
 	for u.hasIncoming.wait(ctx) && timing.Sleep(ctx, uploadBatchDelay) {
 		open := u.pool.GetOpenCalls()
 		var forwarded []queuedUpload
-		processInTimeSlices(ctx, u.fromEntries.takeCalled(open), func(upload queuedUpload) {
+		u.processBatch(ctx, u.fromEntries.takeCalled(open), func(upload queuedUpload) {
 			if inner, isValid := u.openAsMiddle(upload, open); isValid {
 				forwarded = append(forwarded, inner)
 			}
 		})
 		// A flush in the midst of the batch would show exits which entries' uploads came first.
 		u.toExits.addUploads(forwarded)
-		processInTimeSlices(ctx, u.fromMiddles.takeCalled(u.pool.GetOpenCalls()), u.openAsExit)
+		u.processBatch(ctx, u.fromMiddles.takeCalled(u.pool.GetOpenCalls()), u.openAsExit)
 	}
 	return nil
 }
@@ -112,6 +112,13 @@ func (u *uploadRouter) openAsExit(upload queuedUpload) {
 	if err != nil || u.pool.AddUpload(upload.Blocks, cells) != nil {
 		u.runtime.CountDrop("upload_refused")
 	}
+}
+
+// processBatch reports uploads as the relay's backlog until it has called process for all of them.
+func (u *uploadRouter) processBatch(ctx context.Context, uploads []queuedUpload, process func(queuedUpload)) {
+	u.pool.SetBacklog(len(uploads))
+	defer u.pool.SetBacklog(0)
+	processInTimeSlices(ctx, uploads, process)
 }
 
 // processInTimeSlices calls process for each element, and leaves every other uploadTimeSlice to other work.

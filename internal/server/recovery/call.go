@@ -223,7 +223,7 @@ func (p *Pool) advanceCall(entry *call) (scattered []scatterBatch, shouldAnnounc
 		if entry.cells.isGathering() {
 			entry.gatherTime = time.Now()
 		}
-		return entry.cells.advance(relayCount), entry.isLeased(), false
+		return entry.cells.advance(relayCount, int(p.backlogCount.Load())), entry.isLeased(), false
 	}
 	if entry.status == CallOpen || time.Since(entry.progressTime) >= leaseDuration {
 		p.removeCall(entry)

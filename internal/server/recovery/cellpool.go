@@ -19,8 +19,11 @@ const (
 	// set. Otherwise it is longWindowTickCount, which exceeds a light node's dial interval.
 	shortWindowTickCount = int(2 * time.Second / tickInterval)
 	longWindowTickCount  = int(5 * time.Second / tickInterval)
-	// gatherTimeout bounds the time from the first cell to the first release.
-	gatherTimeout = 10 * time.Second
+	// The period is at least 1/windowDivisor of the time since the first cell, because slow arrivals have longer gaps.
+	windowDivisor = 4
+	// gatherTimeout bounds the time from the first cell to the first release. The producer can upload
+	// valid cells without end, so the bound must leave time for the call and for decoding within P1's 30 s.
+	gatherTimeout = 16 * time.Second
 	// releaseInterval is the least time between releases. A recovery normally ends before the second.
 	releaseInterval  = 4 * time.Second
 	releaseTickCount = int(releaseInterval / tickInterval)
@@ -86,36 +89,39 @@ type exitHold struct {
 	minReleaseCount int
 	// decodableCount is this relay's share of the uploads that rebuild a block: 0.6 per cell of the square.
 	decodableCount int
-	// gatheredCounts holds the number of cells at each tick from the first cell to the first release.
+	// gatheredCounts holds the number of cells, less the relay's backlog of uploads, at each tick from the first cell
+	// to the first release. A backlog thus counts as arrivals, and a relay does not mistake its own lateness for their end.
 	gatheredCounts []int
 	// holdTickCount is the number of ticks until another release is allowed.
 	holdTickCount int
-	hasReleased   bool
+	// hasGathered is set by the first release, or once most other exits have made theirs.
+	hasGathered bool
 }
 
 // isGathering reports whether the exit has cells, and its first release waits for more.
 func (h *exitHold) isGathering() bool {
 	tickCount, cellCount := len(h.gatheredCounts), len(h.pending)
-	if cellCount == 0 || h.hasReleased || tickCount >= int(gatherTimeout/tickInterval) {
+	if cellCount == 0 || h.hasGathered || tickCount >= int(gatherTimeout/tickInterval) {
 		return false
 	}
 	windowTickCount := longWindowTickCount
 	if cellCount >= h.decodableCount {
 		windowTickCount = shortWindowTickCount
 	}
-	return tickCount < windowTickCount || (cellCount-h.gatheredCounts[tickCount-windowTickCount])*subsidedRatio > cellCount
+	windowTickCount = max(windowTickCount, tickCount/windowDivisor)
+	return tickCount < windowTickCount || (cellCount-slices.Min(h.gatheredCounts[tickCount-windowTickCount:]))*subsidedRatio > cellCount
 }
 
 // takeDue runs once per tickInterval, and returns the cells that may leave the exit now.
-func (h *exitHold) takeDue() [][]byte {
+func (h *exitHold) takeDue(backlogCount int) [][]byte {
 	if h.isGathering() {
-		h.gatheredCounts = append(h.gatheredCounts, len(h.pending))
+		h.gatheredCounts = append(h.gatheredCounts, len(h.pending)-backlogCount)
 		return nil
 	}
 	if h.holdTickCount--; h.holdTickCount > 0 || len(h.pending) < h.minReleaseCount {
 		return nil
 	}
-	h.holdTickCount, h.hasReleased = releaseTickCount, true
+	h.holdTickCount, h.hasGathered = releaseTickCount, true
 	return h.takeSorted()
 }
 
@@ -168,11 +174,15 @@ func (p *cellPool) isGathering() bool {
 	return len(p.batches) == 0 && (p.hold.isGathering() || len(p.mixer.pending) > 0)
 }
 
-// advance runs once per tickInterval while relayCount relays are connected.
+// advance runs once per tickInterval while relayCount relays are connected and backlogCount uploads await decryption.
 // It releases the cells that are due, and returns those that the caller must scatter.
-func (p *cellPool) advance(relayCount int) (scattered []scatterBatch) {
-	p.batches = append(p.batches, joinCells(p.mixer.takeDue(relayCount))...)
-	due := p.hold.takeDue()
+func (p *cellPool) advance(relayCount, backlogCount int) (scattered []scatterBatch) {
+	// Exits must scatter at nearly the same time, or the mixers' releases would tell their cells apart.
+	p.hold.hasGathered = p.hold.hasGathered || 2*len(p.mixer.senders) > relayCount
+	if !p.hold.isGathering() {
+		p.batches = append(p.batches, joinCells(p.mixer.takeDue(relayCount))...)
+	}
+	due := p.hold.takeDue(backlogCount)
 	if !p.mustScatter {
 		p.batches = append(p.batches, joinCells(due)...)
 		return nil

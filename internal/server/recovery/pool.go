@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,8 @@ type Pool struct {
 	callerLimits []*rate.Limiter
 	// newCalls passes admitted calls to Run, which owns their goroutines.
 	newCalls chan *call
+	// backlogCount is the argument of the last call to SetBacklog.
+	backlogCount atomic.Int64
 
 	lock  sync.Mutex
 	calls map[header.Hash]*call
@@ -142,6 +145,10 @@ func (p *Pool) GetActivity() (activity Activity) {
 }
 
 func (c *call) asksLightNodes() bool { return c.status == CallOpen && c.isLeased() }
+
+// SetBacklog reports the size of the batch of uploads that the relay is decrypting, as a middle or as an exit.
+// All relays have about the same work, so the first release waits while uploadCount is large.
+func (p *Pool) SetBacklog(uploadCount int) { p.backlogCount.Store(int64(uploadCount)) }
 
 // AddUpload verifies a light node's encoded proven cells, one or nil for each of blocks, and copies
 // them into their pools. It returns the first error, and continues after it. A duplicate is not an error.
