@@ -162,3 +162,19 @@ func TestSeventyLostBlocksAreRecoveredNewestFirstWithinThirtySeconds(t *testing.
 		}
 	})
 }
+
+func TestEndlessBacklogDelaysARecoveryButNotBeyondThirtySeconds(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		cluster.RetainCells(block, 65)
+		destroyCopies(cluster)
+		start := time.Now()
+		for relayIndex := range cluster.Relays {
+			cluster.GetPool(relayIndex).SetBacklog(1000)
+		}
+		cluster.WaitForCustody(block, cluster.Storage...)
+		if elapsed := time.Since(start); elapsed < 16*time.Second || elapsed > 30*time.Second {
+			t.Errorf("the recovery took %v of simulated time, expected 16 s to 30 s", elapsed)
+		}
+	})
+}
