@@ -8,18 +8,21 @@ import (
 // ReasonRelaysFull is the reason of an "unknown" verdict while no relay has capacity for the node.
 const ReasonRelaysFull = "the relays that the node has tried are full"
 
+// For refusalLifetime after a refusal, a failed dial counts as another, because full relays limit their handshakes.
+const refusalLifetime = 90 * time.Second
+
 // admissionState is the search for a relay with capacity. During it the node holds no standby,
 // because any number of refused nodes must leave the relays' connection limits to the admitted ones.
 type admissionState struct {
-	// refusalCount counts how often the node has left full relays since it last had an entry.
+	// refusalCount counts the failed attempts of the search.
 	refusalCount int
-	// admittedAt is when the last search ended.
-	admittedAt time.Time
+	// refusedAt is when the node last left full relays, and admittedAt when the last search ended.
+	refusedAt, admittedAt time.Time
 }
 
-// isRefused is false once more dials have failed than faulty relays explain.
+// isRefused is false once no relay has answered for refusalLifetime.
 func (s *Sampler) isRefused() bool {
-	return s.refusalCount > 0 && s.dialFailureCount <= getFaultLimit(len(s.relayRanks))
+	return s.refusalCount > 0 && s.now.Sub(s.refusedAt) < refusalLifetime
 }
 
 // leaveFullRelays closes the open connections if all of their relays are full, so no relay can make the node leave another.
@@ -33,7 +36,14 @@ func (s *Sampler) leaveFullRelays() {
 			s.closeConnection(c)
 		}
 	}
-	s.dialAt, s.hasLostAll = s.addJitter(computeBackoff(answerTimeout/2, repairDelay, s.refusalCount)), false
+	s.refusedAt, s.hasLostAll = s.now, false
+	s.scheduleAttempt()
+}
+
+// scheduleAttempt has a wide jitter, so that nodes that were refused together do not return together.
+func (s *Sampler) scheduleAttempt() {
+	meanDelay := computeBackoff(answerTimeout/2, repairDelay, s.refusalCount)
+	s.dialAt = s.now.Add(meanDelay/2 + s.drawDuration(meanDelay))
 	s.refusalCount++
 }
 

@@ -137,7 +137,7 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 func (s *Sampler) dialNextRelay() {
 	s.dialAt = s.addJitter(repairDelay)
 	reserve := retryReserve
-	if s.isBootstrapping {
+	if s.isBootstrapping && !s.isRefused() {
 		s.dialAt, reserve = s.addJitter(2*answerTimeout), 0
 	}
 	relayIndex, found := s.chooseDial()
@@ -232,6 +232,10 @@ func (s *Sampler) closeConnection(c *connection) {
 		s.middleKeys, s.exitKeys = nil, nil
 	}
 	s.isBootstrapping = s.isBootstrapping || 3*openCount <= s.targetCount
+	if s.isRefused() && !c.isOpen() {
+		s.scheduleAttempt()
+		return
+	}
 	if s.isBootstrapping {
 		s.dialAt = s.addJitter(computeBackoff(answerTimeout/8, retryInterval, s.dialFailureCount))
 	} else if s.hasPassed(s.dialAt) {

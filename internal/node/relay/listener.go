@@ -108,9 +108,10 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort)), nil
 }
 
-func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
+func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, isFull func() bool, serveClient func(lightlink.Conn)) error {
+	limiter := newHandshakeLimiter(listener, goruntime.GOMAXPROCS(0), isFull, runtime.CountDrop)
 	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{
 		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop,
 	})
-	return service.RunHTTPServer(ctx, runtime.NewServer(handler), listener)
+	return service.RunHTTPServer(ctx, runtime.NewServer(limiter.wrapHandler(handler)), limiter)
 }

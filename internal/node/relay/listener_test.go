@@ -41,7 +41,7 @@ func startLightListener(t *testing.T, options Options) (runtime *service.Runtime
 		t.Fatal(err)
 	}
 	result := make(chan error)
-	go func() { result <- serveClients(t.Context(), runtime, listener, nil) }()
+	go func() { result <- serveClients(t.Context(), runtime, listener, func() bool { return false }, nil) }()
 	t.Cleanup(func() {
 		if err := <-result; err != nil {
 			t.Error(err)

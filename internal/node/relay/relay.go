@@ -129,7 +129,7 @@ func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, s
 func (r *Relay) acceptClients(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
 	defer listener.Close()
 	defer r.entry.shutDown()
-	return serveClients(ctx, r.runtime, listener, serveClient)
+	return serveClients(ctx, r.runtime, listener, r.entry.isFull, serveClient)
 }
 
 // ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.

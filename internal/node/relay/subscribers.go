@@ -139,6 +139,12 @@ func (e *entry) sendNotices() {
 	}
 }
 
+func (e *entry) isFull() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.subscribers) >= e.maxSubscriberCount
+}
+
 // answerSubscriptions admits subscribers up to the relay's capacity, and tells the others when to ask again.
 func (e *entry) answerSubscriptions() {
 	head := e.getHead()
