@@ -28,7 +28,7 @@ const (
 var layerSuite = hpke.NewSuite(layerKEM, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305)
 
 // layerKeys is the secret export of an HPKE context. Light nodes and relays hold many spare ones,
-// and a context would take ten times the memory, in a dozen objects.
+// and a context would take several times the memory, in a dozen objects.
 type layerKeys struct {
 	// message seals what the light node sends, and circuit the relay's replies.
 	message, circuit [keySize]byte
