@@ -50,6 +50,9 @@ start of af5d448 blocked those votes.
 
 The log is a file of its own, because gossip and anti-entropy would pass a ledger record to relays before it is durable.
 
+A malicious aggregator can withhold the certificate from the logs. Proving the logs to light nodes would take a second certificate, and a second
+round of votes before every verdict. The shards and the header are durable without it, so servers that are catching up answer a lookup by hash instead.
+
 On 9 storage nodes and 9 relays, every server was killed as soon as a light node said "available", and 6 random storage nodes were restarted.
 Commit af5d448 served the block in 0 of 3 tries within 8 s. Now it is served in 7 of 7, after 0.2 to 0.4 s.
 
@@ -64,4 +67,4 @@ The cost of both changes, from alternating runs of `dasnet devnet --storage 60 -
 ## Testing an fsync
 
 Linux's `/dev/null` accepts writes and fails `fsync`. A symbolic link to it in place of a shard file, the signing record or the certificate log
-therefore stops a correct node and not one that omits the call, without a hook in the code. It does not cover the fsync of a directory.
+therefore stops a correct node and not one that omits the call, without a hook in the code. Passing it as a directory covers that fsync, but not which directories a caller passes.

@@ -78,9 +78,9 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	if boundsError == nil {
 		_, boundsError = s.source.GetBounds() // The lookup itself may have met an I/O error.
 	}
-	// A certified entry proves itself, whereas any other reply also claims an absence.
-	isSingleLookup := r.kind == KindGetHeight || r.kind == KindGetEntry
-	if boundsError == nil || isSingleLookup && slices.ContainsFunc(list.entries, Entry.IsCertified) {
+	// A header proves itself under its hash, and with a certificate under its height. Any other reply also claims an absence.
+	isProven := r.kind == KindGetEntry && len(list.entries) > 0 || r.kind == KindGetHeight && slices.ContainsFunc(list.entries, Entry.IsCertified)
+	if boundsError == nil || isProven {
 		return list.encode(), nil
 	}
 	return nil, boundsError

@@ -90,6 +90,23 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 	})
 }
 
+func TestWitnessReplyChangesOnlyWithARestart(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		payload, witness := EncodeRecord(c.certifyHeader(c.signHeader(1, 0))), c.nodes[0].runtime
+		requestIncarnation := func() string {
+			reply, err := c.producer.Mesh.Request(t.Context(), witness.Self, KindWitnessHeader, payload, incarnationSize)
+			requireNoError(t, err)
+			return string(reply)
+		}
+		first, second := requestIncarnation(), requestIncarnation()
+		c.nodes[0].stop()
+		c.startNode(witness.Self, witness.DataDirectory)
+		if third := requestIncarnation(); first != second || second == third {
+			t.Errorf("incarnations are %x, %x and %x, expected only the last one to differ", first, second, third)
+		}
+	})
+}
+
 func TestServersRestartWithAThirdOfEachRoleDownWhileEnoughAreCurrent(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		storage, relays := slices.Clone(c.nodes[:4]), slices.Clone(c.nodes[8:])
