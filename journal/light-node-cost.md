@@ -45,6 +45,9 @@ saves about 1 KB of garbage per block, and was not timed.
 The second binary also has changes to the servers, whose cost fell by as much, so the host's speed may explain a part of the gain.
 The memory gain grows with the run: at the devnet's retention of 75 blocks it is about 300 KB of 900 KB per node (calculated).
 
+Without shared checks nothing changed: `--storage 6 --relays 21 --light 500 --block-size 1MiB --interval 2s --blocks 20` took 1.85 ms per node and
+block before and 1.83 ms after, on a busy machine, against a target of 1.5. [The pairing check](library-cryptography.md) is most of that.
+
 A burst of five blocks allocates 110 KB per node, and the block of a failover 50 KB. Both fit between two collections: in `burst` with 15 relays and
 `relay-third-killed` with 21, a swarm's resident memory stayed at or below its value before the event.
 
