@@ -190,3 +190,16 @@ The asker figures show no trend, as expected: they are probabilities per circuit
 - **Pairs of uploaded cells.** Two runs scored 51.8% and did not exclude 52%. In the one examined, storage nodes had read only 4 exits,
   which left 1,337 distinct pairs of one owner; the check treats its 63,540 draws as independent. Over all exits, 5.05% of a node's pairs shared an
   exit, against 5% for independent draws. The check was left as it is. It should count the cells that storage nodes could have read.
+
+## What rounds gain
+
+Success at naming the asker, as documented at commit af5d448 and in single runs with rounds.
+
+| Cells | 2 of 20 relays | 4 of 20 | 7 of 20 |
+|---|---|---|---|
+| Joins, failovers and retries in `linkability` | 0.74% to 0.65% | 3.5% to 3.0% | 12.5% to 11.1% |
+| Catch-up | 1.9% to 1.6% | 7.0% to 6.4% | 21.8% to 20.5% |
+| All cells of `linkability-steady` | 0.38% to 0.33% | 1.6% to 1.2% | 5.6% to 4.5% |
+
+Joins and failovers gain about an eighth. An earlier run with rounds gave 10.9%, 19.8% and 3.9% in the last column.
+With 7 joins per second, a batch rarely holds two circuits with one entry, middle and range of heights, so they stay near f^2.
