@@ -66,9 +66,9 @@ func (s *Sampler) maintainEntry() {
 	}
 }
 
-// isLateSince reports whether the node's own lateness may explain a missed deadline. That excuse lasts for repairDelay.
+// isLateSince reports whether the node's own lateness may explain a missed deadline.
 func (s *Sampler) isLateSince(deadline time.Time) bool {
-	return !s.hasPassed(s.lateUntil) && !s.hasPassed(deadline.Add(repairDelay))
+	return !s.hasPassed(s.lateUntil) && !s.hasPassed(deadline.Add(min(latenessFactor*s.lateness, repairDelay)))
 }
 
 func (s *Sampler) hasEntryMissed(deadline time.Time) bool {
@@ -81,11 +81,12 @@ func (s *Sampler) getEntryTimeout() time.Duration {
 	return computeBackoff(entryTimeout, repairDelay, failedCount/2)
 }
 
-// isReportedDown reports whether at least half of the relays that have answered recently find c down.
+// isReportedDown reports whether at least half of the relays that have just answered find c down.
+// Older answers, such as those to a keepalive, may precede the failure.
 func (s *Sampler) isReportedDown(c *connection) bool {
 	answerCount, reportCount := 0, 0
 	for _, other := range s.connections {
-		if other != c && s.now.Sub(other.statusAt) < blockTimeout {
+		if other != c && s.now.Sub(other.statusAt) < entryTimeout {
 			answerCount++
 			reportCount += encodePenalties(other.downRelays.Has(c.relayIndex))
 		}

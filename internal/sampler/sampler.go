@@ -70,6 +70,7 @@ type Sampler struct {
 	now, wallTime time.Time
 	// tickAt is when the next step is due. After a late step, unread data may be as late until lateUntil.
 	tickAt, lateUntil time.Time
+	lateness          time.Duration // Of the step that set lateUntil.
 	output            Output
 	retryBudget       *rate.Limiter
 	entry             entry
@@ -144,8 +145,8 @@ func (s *Sampler) setTime(now time.Time) {
 	hasSlept := max(now.Sub(s.now), wallTime.Sub(s.wallTime)) > suspensionGap
 	s.now = now
 	s.wallTime = wallTime
-	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && !hasSlept && now.Add(4*lateness).After(s.lateUntil) {
-		s.lateUntil = now.Add(4 * lateness)
+	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && !hasSlept && now.Add(latenessFactor*lateness).After(s.lateUntil) {
+		s.lateUntil, s.lateness = now.Add(latenessFactor*lateness), lateness
 	}
 	if s.startedAt.IsZero() {
 		s.startRetentionClock()

@@ -61,6 +61,8 @@ const (
 	maxConnectionCount = 12
 	// minWatchCount standbys suffice to show that an entry is late.
 	minWatchCount = 2
+	// latenessFactor times a node's own lateness bounds the time for which it may leave an answer unread.
+	latenessFactor = 4
 	// lookahead is the unit of all distances in heights. A renewal precedes its first block by two to four of them.
 	lookahead = onion.GroupLength
 	// minRenewalLead is the lead at which middles forward renewals.

@@ -75,13 +75,14 @@ func (s *Sampler) watchEntry() {
 		s.pollConnection(s.entry.connection)
 	}
 	deliveredCount, isReportedDown := s.countDeliveries(d.height)
-	if d.height <= s.head || s.isSilentFor(s.entry.connection, answerTimeout) {
+	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
+	if d.height <= s.head || isEntrySilent {
 		d.suspectedAt = cmp.Or(d.suspectedAt, s.now)
 	} else {
 		d.suspectedAt = time.Time{}
 	}
-	if deliveredCount < minWatchCount && !s.isLateSince(d.startedAt) {
-		s.addWatches(d.height, s.getWatchCount(d)-deliveredCount)
+	if deliveredCount < minWatchCount && (isEntrySilent || !s.isLateSince(d.startedAt)) {
+		s.addWatches(d.height, s.getWatchCount(d, isEntrySilent)-deliveredCount)
 	}
 	if deliveredCount == 0 {
 		return
@@ -118,8 +119,7 @@ func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown
 // getWatchCount returns the number of standbys to ask. It is low while the entry denies that the block exists,
 // or has only just admitted it. Otherwise it grows each time that the delay doubles, because the first ones may all be faulty.
 // All are asked if the entry is silent and no second standby confirms the first delivery within answerTimeout.
-func (s *Sampler) getWatchCount(d *delay) int {
-	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
+func (s *Sampler) getWatchCount(d *delay, isEntrySilent bool) int {
 	doublingCount := bits.Len(uint(s.now.Sub(d.suspectedAt) / retryInterval))
 	switch {
 	case d.suspectedAt.IsZero() || (doublingCount == 0 && !isEntrySilent):
