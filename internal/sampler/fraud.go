@@ -61,6 +61,9 @@ func (s *Sampler) summarizeTransfers(hash header.Hash) (summary transferSummary)
 	for _, c := range s.connections {
 		summary.addTransfer(c.proofs.findTransfer(hash))
 	}
+	if s.hasEntry() && s.entry.proofs.findTransfer(hash) != nil && !s.hasPassed(s.lateUntil) {
+		summary.entryLateness = min(latenessFactor*s.lateness, maxEntryLateness)
+	}
 	return summary
 }
 

@@ -18,6 +18,10 @@ const (
 	maxProofOfferCount = 2 * header.HeightWindow
 	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
 	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
+	// entryLead is how much later than a standby's the entry's notice may be without causing a second copy.
+	entryLead = 500 * time.Millisecond
+	// maxEntryLateness bounds the time that the node's own lateness adds to the span.
+	maxEntryLateness = 2 * time.Second
 	// certificateTimeout precedes that span for a large proof, which a rejection certificate usually makes unnecessary.
 	certificateTimeout = 2500 * time.Millisecond
 	// A hedged transfer gives another one yieldFactor times its own expected duration to finish,
@@ -36,13 +40,13 @@ type proofOffer struct {
 	isFromEntry bool
 }
 
-// getDueTime returns when to request o while transferCount other relays owe the same proof: at once,
-// after half of the span, after two thirds, and so on.
-func (o proofOffer) getDueTime(transferCount int) time.Time {
-	span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
-	delay := span - span/time.Duration(transferCount+1)
-	if o.isFromEntry {
-		delay = 0
+// getDueTime returns when to request o. The entry is asked at once. A standby is asked after entryLead,
+// or, while other relays owe the same proof, after half of the span, after two thirds, and so on.
+func (o proofOffer) getDueTime(others transferSummary) time.Time {
+	var delay time.Duration
+	if !o.isFromEntry {
+		span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
+		delay = max(entryLead, span-span/time.Duration(others.count+1)) + others.entryLateness
 	}
 	if !square.IsCompactProofSize(o.proofSize) {
 		delay += certificateTimeout
@@ -69,6 +73,8 @@ type proofTransfer struct {
 type transferSummary struct {
 	count             int
 	lastBulkStartedAt time.Time
+	// entryLateness is how long the entry's answer may wait unread, or 0 if the entry owes none.
+	entryLateness time.Duration
 }
 
 func (s *transferSummary) addTransfer(t *proofTransfer) {
@@ -160,13 +166,13 @@ func (p *proofSource) takeRequest(
 		return t.takeRequest(now, summarize(t.hash))
 	}
 	for index, offer := range p.offers {
-		transferCount := summarize(offer.hash).count
-		if dueAt := offer.getDueTime(transferCount); dueAt.After(now) {
+		others := summarize(offer.hash)
+		if dueAt := offer.getDueTime(others); dueAt.After(now) {
 			nextDueAt = selectEarlierTime(nextDueAt, dueAt)
 			continue
 		}
 		p.offers, p.transfer = slices.Delete(p.offers, index, index+1), &proofTransfer{proofOffer: offer}
-		if transferCount > 0 {
+		if others.count > 0 && !offer.isFromEntry {
 			return p.transfer.requestParts(now, 1), time.Time{}
 		}
 		return p.transfer.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}
