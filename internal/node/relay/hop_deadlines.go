@@ -90,11 +90,7 @@ func (l *hopLink[Owner]) updateGroups(now roundTime) (oldestDueAt roundTime) {
 func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now roundTime, check *deadlineCheck[Owner]) {
 	check.hasDeadline = true
 	b := group.block
-	isOverdue := group.deadline != 0 && now >= group.deadline && !h.rounds.grace.isActive(now)
-	if isOverdue {
-		h.monitor.recordMiss(nextIndex, group.isSettled)
-	}
-	if isOverdue || b.isExpired {
+	if group.isMissed || b.isExpired {
 		for _, c := range group.circuits {
 			if c.expectsRecentReply(b.height) {
 				h.expireReply(c, b.blockKey, check)
@@ -102,6 +98,10 @@ func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now rou
 		}
 	} else if group.isSettled {
 		check.lowestPushedHeight = min(cmp.Or(check.lowestPushedHeight, b.height), b.height)
+	}
+	if !group.isMissed && group.deadline != 0 && now >= group.deadline && !h.rounds.grace.isActive(now) {
+		group.isMissed = true
+		h.monitor.recordMiss(nextIndex, group.isSettled)
 	}
 }
 

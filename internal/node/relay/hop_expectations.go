@@ -25,6 +25,9 @@ type replyGroup[Owner any] struct {
 	circuits []*circuit[Owner]
 	// isSettled is set if the circuits had reached their exits before the block was certified.
 	isSettled bool
+	// isMissed is set one check before the replies expire. If the monitor excludes the relay meanwhile,
+	// its circuits end without dummies, which would make light nodes suspect their other relays too.
+	isMissed bool
 	// deadline is set once half of the relays have sent everything that was due at dueAt.
 	dueAt, deadline roundTime
 }
