@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -29,7 +30,7 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
 		if s.canReject(typed.Height, typed.HeaderHash) {
-			c.proofs.addOffer(proofOffer{hash: typed.HeaderHash, proofSize: typed.ProofSize, noticedAt: s.now, isFromEntry: c == s.entry.connection})
+			c.proofs.addOffer(s.newOffer(c, typed))
 		}
 	case *lightproto.FraudPart:
 		err = c.proofs.addPart(s.now, typed.Data, s.handleFraud)
@@ -43,6 +44,13 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 		s.forgedAt[c.relayIndex] = s.now
 	}
 	return err
+}
+
+func (s *Sampler) newOffer(c *connection, notice *lightproto.FraudNotice) proofOffer {
+	offer := proofOffer{hash: notice.HeaderHash, proofSize: notice.ProofSize, noticedAt: s.now, isFromEntry: c == s.entry.connection}
+	offer.isLeading = s.summarizeTransfers(offer.hash).count > 0 &&
+		!slices.ContainsFunc(s.connections, func(other *connection) bool { return other.proofs.hasCurrentNotice(s.now, offer.hash) })
+	return offer
 }
 
 // requestFraudProofs sends the requests that are due. It needs no entry and no budget, so nothing suspends it.

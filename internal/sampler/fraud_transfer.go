@@ -18,8 +18,8 @@ const (
 	maxProofOfferCount = 2 * header.HeightWindow
 	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
 	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
-	// entryLead is how much later than a standby's the entry's notice may be without causing a second copy.
-	entryLead = 500 * time.Millisecond
+	// A relay whose notice is older than staleNoticeAge has had its time to answer.
+	staleNoticeAge = hedgeSpan / 2
 	// maxEntryLateness bounds the time that the node's own lateness adds to the span.
 	maxEntryLateness = 2 * time.Second
 	// certificateTimeout precedes that span for a large proof, which a rejection certificate usually makes unnecessary.
@@ -38,15 +38,17 @@ type proofOffer struct {
 	noticedAt time.Time
 	// isFromEntry exempts the offer from waiting for other relays, whose early false notices would delay most nodes.
 	isFromEntry bool
+	// isLeading is set if all earlier notices of the proof were stale. The offer then counts as the first.
+	isLeading bool
 }
 
-// getDueTime returns when to request o. The entry is asked at once. A standby is asked after entryLead,
-// or, while other relays owe the same proof, after half of the span, after two thirds, and so on.
+// getDueTime returns when to request o. While other relays owe the same proof,
+// a standby is asked after half of the span, after two thirds, and so on.
 func (o proofOffer) getDueTime(others transferSummary) time.Time {
 	var delay time.Duration
-	if !o.isFromEntry {
+	if !o.isFromEntry && !o.isLeading {
 		span := hedgeSpan + hedgeSpanPerMiB*time.Duration(o.proofSize)>>20
-		delay = max(entryLead, span-span/time.Duration(others.count+1)) + others.entryLateness
+		delay = span - span/time.Duration(others.count+1) + others.entryLateness
 	}
 	if !square.IsCompactProofSize(o.proofSize) {
 		delay += certificateTimeout
@@ -147,6 +149,12 @@ func (p *proofSource) addOffer(offer proofOffer) {
 	}
 }
 
+// hasCurrentNotice reports whether the relay owes the proof of hash, and its notice is not stale at now.
+func (p *proofSource) hasCurrentNotice(now time.Time, hash header.Hash) bool {
+	isCurrent := func(offer proofOffer) bool { return offer.hash == hash && now.Sub(offer.noticedAt) < staleNoticeAge }
+	return (p.transfer != nil && isCurrent(p.transfer.proofOffer)) || slices.ContainsFunc(p.offers, isCurrent)
+}
+
 // findTransfer returns the uncancelled transfer of the proof of hash, or nil.
 func (p *proofSource) findTransfer(hash header.Hash) *proofTransfer {
 	if p.transfer == nil || p.transfer.isCancelled || p.transfer.hash != hash {
@@ -172,7 +180,7 @@ func (p *proofSource) takeRequest(
 			continue
 		}
 		p.offers, p.transfer = slices.Delete(p.offers, index, index+1), &proofTransfer{proofOffer: offer}
-		if others.count > 0 && !offer.isFromEntry {
+		if others.count > 0 && !offer.isLeading {
 			return p.transfer.requestParts(now, 1), time.Time{}
 		}
 		return p.transfer.requestParts(now, lightproto.FraudWindowPartCount), time.Time{}

@@ -109,7 +109,7 @@ func (m transferModel) runNode(t *testing.T, seed uint64) (latency time.Duration
 			}
 			r.scheduleEvent(noticeDelay, func() {
 				if !r.rejected[hash] {
-					r.sources[index].addOffer(proofOffer{hash: hash, proofSize: m.proofSize, noticedAt: r.now})
+					r.sources[index].addOffer(proofOffer{hash: hash, proofSize: m.proofSize, noticedAt: r.now, isFromEntry: index == 0})
 				}
 			})
 		}
