@@ -54,10 +54,6 @@ func (process *Process) setStopped(isStopped bool) error {
 	return process.command.Process.Signal(syscall.SIGCONT)
 }
 
-// WithLowPriority returns a command line that runs arguments, in the same process, at a low scheduling priority.
-func WithLowPriority(arguments []string) []string {
-	return append([]string{"nice", "-n", "10"}, arguments...)
-}
 
 // GetOpenFileLimit returns the number of files that a Go process on this machine can open.
 // The Go runtime has raised the soft limit as far as the hard limit allows.

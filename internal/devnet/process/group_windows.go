@@ -66,8 +66,6 @@ func (process *Process) setStopped(isStopped bool) error {
 	return err
 }
 
-// WithLowPriority returns arguments unchanged, because Windows has no equivalent of nice.
-func WithLowPriority(arguments []string) []string { return arguments }
 
 // GetOpenFileLimit returns the number of handles that Windows allows a process.
 func GetOpenFileLimit() int { return 1 << 24 }

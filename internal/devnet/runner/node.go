@@ -44,16 +44,10 @@ func (n *node) startProcess() error {
 	if !n.state.Running || n.current.Load() != nil {
 		return nil
 	}
-	// Swarms simulate devices with their own CPUs. If several share a saturated machine with servers, the
-	// queue must form at the light nodes, which notice their own lag but would treat a starved relay as faulty.
-	command := n.Command
-	if n.swarm != nil && len(n.runner.host.Swarms) > 1 {
-		command = process.WithLowPriority(command)
-	}
 	if n.swarm == nil {
 		defer process.UseServerTimerSlack()()
 	}
-	started, err := n.runner.group.Start(command, n.environment, n.logPath)
+	started, err := n.runner.group.Start(n.Command, n.environment, n.logPath)
 	if err != nil {
 		return err
 	}
