@@ -81,17 +81,20 @@ func (s *Sampler) getEntryTimeout() time.Duration {
 	return computeBackoff(entryTimeout, repairDelay, failedCount/2)
 }
 
-// isReportedDown reports whether at least half of the relays that have just answered find c down.
-// Older answers, such as those to a keepalive, may precede the failure.
+// isReportedDown reports whether at least half of the relays that have answered recently find c down.
+// It ignores denials that precede the last report by entryTimeout, because the failure may lie in between.
 func (s *Sampler) isReportedDown(c *connection) bool {
-	answerCount, reportCount := 0, 0
+	reportCount, reportedAt := 0, time.Time{}
 	for _, other := range s.connections {
-		if other != c && s.now.Sub(other.statusAt) < entryTimeout {
-			answerCount++
-			reportCount += encodePenalties(other.downRelays.Has(c.relayIndex))
+		if other != c && s.now.Sub(other.statusAt) < blockTimeout && other.downRelays.Has(c.relayIndex) {
+			if reportCount++; other.statusAt.After(reportedAt) {
+				reportedAt = other.statusAt
+			}
 		}
 	}
-	return reportCount > 0 && 2*reportCount >= answerCount
+	return reportCount > 0 && reportCount >= countElements(s.connections, func(other *connection) bool {
+		return other != c && reportedAt.Sub(other.statusAt) < entryTimeout && !other.downRelays.Has(c.relayIndex)
+	})
 }
 
 // chooseEntry returns nil if every open connection has refused the node.
