@@ -23,9 +23,12 @@ type outbox struct {
 	conn  lightlink.Conn
 	limit *outboxLimit
 
-	mutex               sync.Mutex
-	queue               []queuedMessage // In the order of writing.
-	size, ownedSize     int
+	mutex           sync.Mutex
+	queue           []queuedMessage // In the order of writing.
+	size, ownedSize int
+	// backlogSize is ownedSize once a write has begun, and otherwise 0, because the queue then waits only for the relay.
+	backlogSize         int
+	hasBegunWrite       bool
 	isWriting, isClosed bool
 }
 
@@ -57,7 +60,7 @@ func (m queuedMessage) precedes(queued queuedMessage) bool {
 func (o *outbox) enqueue(message queuedMessage) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.size > maxOutboxSize || (o.ownedSize > 0 && o.limit.totalSize.Load() > memorylimit.Outboxes) {
+	if o.size > maxOutboxSize || (o.backlogSize > 0 && o.limit.totalSize.Load() > memorylimit.Outboxes) {
 		o.limit.onOverflow()
 		o.closeLocked()
 	}
@@ -70,20 +73,28 @@ func (o *outbox) enqueue(message queuedMessage) {
 	}
 	o.queue = slices.Insert(o.queue, index, message)
 	o.countSize(message, len(message.data))
+	o.updateBacklog()
 }
 
 func (o *outbox) countSize(message queuedMessage, delta int) {
 	o.size += delta
 	if !message.isShared {
 		o.ownedSize += delta
-		o.limit.addSize(delta)
 	}
 }
 
-func (o *outbox) getOwnedSize() int {
+func (o *outbox) updateBacklog() {
+	previousSize := o.backlogSize
+	if o.backlogSize = 0; o.hasBegunWrite {
+		o.backlogSize = o.ownedSize
+	}
+	o.limit.addSize(o.backlogSize - previousSize)
+}
+
+func (o *outbox) getBacklogSize() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.ownedSize
+	return o.backlogSize
 }
 
 // startFlush writes the queue in the background.
@@ -150,7 +161,8 @@ func (o *outbox) takeBatch() (batch queuedMessage) {
 			message.buffer.Release()
 		}
 	}
-	o.queue = slices.Delete(o.queue, 0, count)
+	o.queue, o.hasBegunWrite = slices.Delete(o.queue, 0, count), count > 0
+	o.updateBacklog()
 	return batch
 }
 
@@ -162,8 +174,8 @@ func (o *outbox) close() {
 }
 
 func (o *outbox) closeLocked() {
-	o.limit.addSize(-o.ownedSize)
 	o.queue, o.size, o.ownedSize = nil, 0, 0
+	o.updateBacklog()
 	o.isClosed = true
 	_ = o.conn.Close()
 }

@@ -11,7 +11,7 @@ import (
 // Eviction starts at evictionStartSize, which leaves room for the messages that are queued meanwhile.
 const evictionStartSize, evictionEndSize = memorylimit.Outboxes * 3 / 4, memorylimit.Outboxes / 2
 
-// outboxLimit bounds the bytes that all outboxes own. It closes the largest
+// outboxLimit bounds the backlogs of all outboxes. It closes the largest
 // ones, so connections that do not read cannot displace those that do.
 type outboxLimit struct {
 	totalSize  atomic.Int64
@@ -28,7 +28,7 @@ func (l *outboxLimit) addSize(delta int) {
 func (l *outboxLimit) evictLargest(outboxes []*outbox) {
 	sizes := make(map[*outbox]int, len(outboxes))
 	for _, o := range outboxes {
-		sizes[o] = o.getOwnedSize()
+		sizes[o] = o.getBacklogSize()
 	}
 	slices.SortFunc(outboxes, func(a, b *outbox) int { return cmp.Compare(sizes[b], sizes[a]) })
 	for _, o := range outboxes {

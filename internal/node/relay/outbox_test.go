@@ -37,6 +37,14 @@ func newTestOutbox(limit *outboxLimit) (*outbox, *blockingConn) {
 	return &outbox{conn: conn, limit: limit}, conn
 }
 
+// newBlockedOutbox returns an outbox whose first write has not finished.
+func newBlockedOutbox(limit *outboxLimit) (*outbox, *blockingConn) {
+	o, conn := newTestOutbox(limit)
+	o.enqueue(queuedMessage{data: []byte{0}})
+	o.takeBatch()
+	return o, conn
+}
+
 func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limit := newTestLimit()
@@ -92,7 +100,7 @@ func TestBundleIsQueuedAsSamplesOfItsHeight(t *testing.T) {
 
 func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
 	limit := newTestLimit()
-	o, conn := newTestOutbox(limit)
+	o, conn := newBlockedOutbox(limit)
 	message := queuedMessage{data: make([]byte, maxOutboxSize/4)}
 	for range 4 {
 		o.enqueue(message)
@@ -110,11 +118,11 @@ func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
 func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
 	const connectionCount, bundleSize = 30_000, 18 << 10
 	limit, bundle := newTestLimit(), queuedMessage{data: make([]byte, bundleSize)}
-	reader, readerConn := newTestOutbox(limit)
+	reader, readerConn := newBlockedOutbox(limit)
 	reader.enqueue(bundle)
 	outboxes := []*outbox{reader}
 	for index := range connectionCount {
-		stalled, _ := newTestOutbox(limit)
+		stalled, _ := newBlockedOutbox(limit)
 		outboxes = append(outboxes, stalled)
 		for range 6 {
 			stalled.enqueue(bundle)
