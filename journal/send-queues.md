@@ -15,6 +15,21 @@ a 32 MiB block to 69 peers, which is 552 MiB on paper and 8 MiB in memory. The b
 
 The limit leaves out one encrypted batch per blocked link: 320 KiB between relays and 128 KiB otherwise, or 45 MiB if all of a relay's members stall.
 
+## One limit for a server
+
+Every buffer had a limit, but nobody had added them up, and two grew with the clients: bundles by 64 KiB per subscriber, and outboxes by
+128 KiB per connection, which is 3.7 GiB for 30,000 connections that do not read. Package `memorylimit` now divides 1,280 MiB into fixed shares.
+One pool would use the memory better, but a flood of uploads could then starve the samples.
+
+| Rule for the outboxes | Result |
+|---|---|
+| Above the total, close a connection whose queue exceeds 128 KiB | Grows with the connections |
+| Count every queued byte, and close the largest queues from 96 down to 64 MiB | A certificate that follows the replies queues all bundles at once. If eviction runs before the writers, it closes 4,360 of a four-core relay's 8,000 subscribers, although all of them read (`TestSubscribersAreNotEvictedBeforeTheirWritesStart`) |
+| The same, but count a queue only once its write has begun (chosen) | None is closed. A queue whose writer has not run yet waits for the relay's CPU, not for its reader |
+
+The limit leaves out the write in progress of each blocked connection, which has a timeout of 10 s, and the receive window of 1 MiB
+of each peer beyond 64.
+
 ## Shared writes
 
 A step of three small frames and 220 KB of replies took two writes, and its receiver a third for the credit. A batch between relays is now

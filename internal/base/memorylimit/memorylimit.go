@@ -1,6 +1,6 @@
 // Package memorylimit divides one limit among all buffers that a server's peers and clients can fill.
-// No share grows with the number of links or connections. The shares are fixed, so
-// that a flood of one kind takes nothing from the others. All values are in bytes.
+// No share grows with the number of clients, but ReceiveWindows is at least 1 MiB per peer. The shares are fixed,
+// so that a flood of one kind takes nothing from the others. All values are in bytes.
 package memorylimit
 
 // Total is the limit of one process.
