@@ -3,6 +3,8 @@ package sampler
 import (
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // requireWatchCount checks the number of standbys that have had a watch for height.
@@ -109,4 +111,25 @@ func TestOnlyCurrentDenialsOutvoteAReportThatARelayIsDown(t *testing.T) {
 			t.Errorf("%s: isAvoided = %t, expected %t", name, isAvoided, test.isAvoided)
 		}
 	}
+}
+
+func TestLateNodeLeavesAnEntryThatOmitsOneBlock(t *testing.T) {
+	s := newSteadySimulation(t, 36, 1)
+	omitted := s.newBlock(13)
+	s.relays[s.entry.relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+		if replies, isReplies := message.(*lightproto.Replies); isReplies && replies.HeaderHash == omitted.hash {
+			return nil
+		}
+		return message
+	}
+	s.publishBlock(omitted)
+	for range 7 {
+		nextBlockAt := s.clock.Add(blockInterval)
+		for ; s.tickAt.Add(time.Second).Before(nextBlockAt); s.settleEvents() {
+			s.clock = s.tickAt.Add(time.Second)
+		}
+		s.clock = nextBlockAt
+		s.publishBlock(s.newBlock(s.getNextHeight()))
+	}
+	s.requireStatus(omitted, StatusAvailable)
 }

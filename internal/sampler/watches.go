@@ -68,7 +68,7 @@ func (s *Sampler) watchEntry() {
 		*d = delay{}
 		return
 	} else if height != d.height {
-		if s.isLateSince(s.entry.overdueAt) {
+		if s.hasPassed(s.entry.overdueAt) && s.isLateSince(s.entry.overdueAt) {
 			return // Unread data may hold the block.
 		}
 		*d = delay{height: height, startedAt: s.now}
