@@ -74,3 +74,8 @@ Mean resident MiB of 24 storage nodes and 8 relays, on 8 overloaded cores, with 
 
 The last row would save another 10 GiB at the reference load. It was not chosen, because one honest signer would then no longer suffice
 to rebuild a block within the 30 s of P1. That lifetime is also why a burst still adds three buffers.
+
+## The limit of 96 MiB was withdrawn
+
+It shortened the time for which one honest signer suffices from 60 s to 36 s at the reference load, which traded safety for memory.
+The limit is 176 MiB again. The 12 reserved buffers stay.

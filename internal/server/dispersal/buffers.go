@@ -22,9 +22,9 @@ const (
 	// reservedBufferCount holds a decoder and 36 s of blocks of expectedBlockSize at one per 4 s.
 	reservedBufferCount = 12
 
-	// A storage node keeps its blocks and decoders within maxStorageBufferBytes by dropping
+	// In a burst, a storage node keeps its blocks and decoders within maxStorageBufferBytes by dropping
 	// blocks after minBlockLifetime, which is the time within which P1 promises a rebuild.
-	maxStorageBufferBytes = reservedBufferCount * expectedBlockSize
+	maxStorageBufferBytes = 176 << 20
 	minBlockLifetime      = 30 * time.Second
 
 	// A block that expires within reserveHorizon provides the buffer of the next one.

@@ -99,15 +99,14 @@ func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 func TestBurstDisplacesOnlyOldBlocksOfAStorageNode(t *testing.T) {
 	const blockSize = 8 << 20
 	for role, expectedCounts := range map[roster.Role][]int{
-		roster.RoleStorage: {9, 8, 8, 8, 8},
+		roster.RoleStorage: {15, 15, 13, 10, 8},
 		roster.RoleRelay:   {15, 15, 15, 15, 15},
 	} {
 		cache := newBlockCache(role, nil, blockCacheLifetime)
 		for index := range 15 {
 			cache.blocks = append(cache.blocks, &cachedBlock{
-				header:       header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
-				creationTime: time.Now().Add(time.Duration(index-14) * 4 * time.Second),
-				expiry:       time.Now().Add(time.Duration(index+1) * 4 * time.Second),
+				header: header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
+				expiry: time.Now().Add(time.Duration(index+1) * 4 * time.Second),
 			})
 		}
 		for index, expected := range expectedCounts {
