@@ -55,7 +55,7 @@ func (a *archive) listTasks() []task {
 		tasks = append(tasks, a.blockFetches.newWorker(a.fetchBlock))
 	}
 	for _, queue := range []*jobQueue{a.recent, a.old, a.shardFetches, a.blockFetches} {
-		tasks = append(tasks, repeatTask(expiryInterval, queue.expireJobs))
+		tasks = append(tasks, repeatTask(expiryInterval, func() { queue.expireJobs(a.runtime.CountDrop) }))
 	}
 	return tasks
 }

@@ -46,6 +46,7 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 		}
 		// An exit can use up the quota, and the next reply would then count as the middle's miss.
 		if !c.acceptsReply(key.height) {
+			e.runtime.CountDrop("circuit_reply_quota")
 			e.endCircuit(c, lightproto.CircuitLost)
 			e.middles.queueClose(c)
 		}
@@ -113,6 +114,7 @@ func (e *entry) queueBundles(s *subscriber, isSelected func(*subscriber, *replyB
 		}
 		e.bundleSize -= cap(bundle.message)
 		if !bundle.isCertified && !e.announceTo(s, bundle.hash) {
+			e.runtime.CountDrop("reply_invalid")
 			bundle.buffer.Release()
 			return true
 		}

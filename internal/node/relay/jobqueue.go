@@ -122,12 +122,13 @@ func (q *jobQueue) removeBlockLocked(block *blockJobs) {
 }
 
 // expireJobs drops the blocks whose circuits have all expired while newer blocks were served.
-func (q *jobQueue) expireJobs() {
+func (q *jobQueue) expireJobs(countDrop func(reason string)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.waiting = slices.DeleteFunc(q.waiting, func(block *blockJobs) bool {
 		isExpired := time.Since(block.addedAt) > lightproto.CircuitLinger
 		if isExpired {
+			countDrop("old_height_expired")
 			q.removeBlockLocked(block)
 		}
 		return isExpired

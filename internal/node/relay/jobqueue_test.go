@@ -57,7 +57,10 @@ func TestJobQueueDropsBlocksThatNoCircuitAwaits(t *testing.T) {
 		time.Sleep(lightproto.CircuitLinger)
 		addTestJob(queue, 0, 2)
 		time.Sleep(time.Second)
-		queue.expireJobs()
+		dropCount := 0
+		if queue.expireJobs(func(string) { dropCount++ }); dropCount != 1 {
+			t.Errorf("counted %d drops, expected 1", dropCount)
+		}
 		addTestJob(queue, 0, 3) // It needs the quota of the expired job.
 		if actual, expected := takeHeights(queue), []uint64{3, 2, 2}; !slices.Equal(actual, expected) {
 			t.Errorf("served heights %v, expected %v", actual, expected)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -160,6 +161,10 @@ func (e *entry) chargeMessage(c *client, message lightproto.Message) error {
 }
 
 func (e *entry) consumeQuota(quota *rate.Limiter, cost int) error {
+	if quota.AllowN(time.Now(), cost) {
+		return nil
+	}
+	e.runtime.CountDrop("client_throttled")
 	return quota.WaitN(e.sessionContext, cost)
 }
 

@@ -123,6 +123,7 @@ func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
 		return nil
 	}
 	if evicted != nil {
+		p.runtime.CountDrop("recovery_call_evicted")
 		p.removeCall(evicted)
 	}
 	entry := &call{

@@ -71,6 +71,7 @@ func (p *Pool) handleScatter(from roster.NodeID, payload []byte) error {
 func (p *Pool) addScattered(exitIndex int, message Scatter) {
 	entry := p.findAcceptingCall(message.HeaderHash)
 	if entry == nil {
+		p.runtime.CountDrop("upload_without_call")
 		return
 	}
 	for encoded := range slices.Chunk(message.Cells, entry.block.CellSize) {
