@@ -82,7 +82,7 @@ func (s *Sampler) getEntryTimeout() time.Duration {
 }
 
 // isReportedDown reports whether at least half of the relays that have answered recently find c down.
-// It ignores denials that precede the last report by entryTimeout, because the failure may lie in between.
+// It ignores denials that precede the last report by answerTimeout, because the failure may lie in between.
 func (s *Sampler) isReportedDown(c *connection) bool {
 	reportCount, reportedAt := 0, time.Time{}
 	for _, other := range s.connections {
@@ -93,7 +93,7 @@ func (s *Sampler) isReportedDown(c *connection) bool {
 		}
 	}
 	return reportCount > 0 && reportCount >= countElements(s.connections, func(other *connection) bool {
-		return other != c && reportedAt.Sub(other.statusAt) < entryTimeout && !other.downRelays.Has(c.relayIndex)
+		return other != c && reportedAt.Sub(other.statusAt) < answerTimeout && !other.downRelays.Has(c.relayIndex)
 	})
 }
 
