@@ -40,7 +40,7 @@ through `go test -overlay`, and the named test failed. For the other rows the te
 | The limiter starves large blocks | A block's length counts toward its refusal | `LargeBlockIsServedInTurnBetweenSmallerOnes` |
 | Cheap input causes costly work | No frame quota | `FramesWithoutMessagesExhaustTheirQuota` |
 | | No fetch quota | `ExitChargesMiddlesForTheShardsThatItFetches` |
-| `GOMEMLIMIT` is defeated | The ballast counts against the limit | `BallastCausesNoCollectionsBelowTheMemoryLimit` |
+| `GOMEMLIMIT` is defeated | A ballast counts against the limit | `RelaySettingsCauseNoCollectionsBelowTheMemoryLimit` |
 | A proxy has one client's quota | 100.64.0.0/10 is public | `ProxyInSharedAddressSpaceHasNoQuota` |
 | An outdated wallet dials forever | The delay does not grow | `OutdatedNodeReportsItOnceAndBacksOffToAnHour` |
 

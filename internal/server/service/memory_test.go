@@ -10,10 +10,12 @@ import (
 
 var garbage []byte
 
-func TestBallastCausesNoCollectionsBelowTheMemoryLimit(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(gcPercents[roster.RoleRelay]))
+func TestRelaySettingsCauseNoCollectionsBelowTheMemoryLimit(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(256 << 20))
-	defer runtime.KeepAlive(allocateBallast())
+	t.Setenv("GOGC", "")
+	configureCollector(roster.RoleRelay)
+	defer runtime.KeepAlive(make([]byte, 150<<20))
 	runtime.GC()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
