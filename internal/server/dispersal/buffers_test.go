@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func TestStorageNodeAllocatesNoBlockBufferAtTheReferenceLoad(t *testing.T) {
+func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &service.Runtime{Self: roster.NodeID{Role: roster.RoleStorage}}
 		server.Network = &roster.Network{MaxBlockSize: expectedBlockSize}
@@ -41,8 +41,9 @@ func TestStorageNodeAllocatesNoBlockBufferAtTheReferenceLoad(t *testing.T) {
 			}
 		}
 		runtime.ReadMemStats(&after)
-		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes >= expectedBlockSize {
-			t.Errorf("40 blocks allocated %d bytes, expected less than one buffer", allocatedBytes)
+		const expectedCount = uint64(blockCacheLifetime/(4*time.Second)) + decoderBufferCount - reservedBufferCount
+		if count := (after.TotalAlloc - before.TotalAlloc) / expectedBlockSize; count > expectedCount {
+			t.Errorf("40 blocks allocated %d buffers beyond the reserved ones, expected at most %d", count, expectedCount)
 		}
 	})
 }

@@ -105,8 +105,9 @@ func TestBurstDisplacesOnlyOldBlocksOfAStorageNode(t *testing.T) {
 		cache := newBlockCache(role, nil, blockCacheLifetime)
 		for index := range 15 {
 			cache.blocks = append(cache.blocks, &cachedBlock{
-				header: header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
-				expiry: time.Now().Add(time.Duration(index+1) * 4 * time.Second),
+				header:       header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
+				creationTime: time.Now().Add(time.Duration(index-14) * 4 * time.Second),
+				expiry:       time.Now().Add(time.Duration(index+1) * 4 * time.Second),
 			})
 		}
 		for index, expected := range expectedCounts {
