@@ -16,7 +16,8 @@ func TestVerdictsArriveWhileAThirdOfRelaysObstruct(t *testing.T) {
 		block = [{ count = 14 }] # Three classes are renewed.`)
 	result := runScenario(t, path, smallNetwork...)
 	requireAllAvailable(t, result, 14)
-	if first := result.Blocks[0]; len(first.UnknownReasons) == 0 {
+	// A node that learns of the block late reports no "unknown", so only the latency shows the delay.
+	if first := result.Blocks[0]; first.VerdictMax < 2000 {
 		t.Errorf("the attack delayed no verdict: %v", first)
 	}
 }
