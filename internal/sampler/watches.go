@@ -35,7 +35,7 @@ func (s *Sampler) expectNextBlock() {
 // postponeOverdue gives the entry time to serve new circuits. It pays for that time,
 // so it cannot hold a node by losing one circuit after another. An entry that standbys find slow gets none.
 func (s *Sampler) postponeOverdue() {
-	if !s.entry.delay.leaveAt.IsZero() && s.isReportedDown(s.entry.connection) {
+	if s.isReportedDown(s.entry.connection) {
 		return
 	}
 	remaining := max(s.entry.overdueAt.Sub(s.now), 0)
@@ -49,8 +49,10 @@ func (s *Sampler) postponeOverdue() {
 func (s *Sampler) findOverdueHeight() uint64 {
 	isOverdue := s.hasPassed(s.entry.overdueAt)
 	for _, b := range s.pending {
-		if (s.hasPassed(b.overdueAt) || (isOverdue && !s.isOldHeight(b.height))) &&
-			slices.ContainsFunc(s.circuits, func(c *circuit) bool { return s.awaitsSamples(c, b) }) {
+		// An entry that standbys find slow cannot end a delay by losing the block's circuits.
+		isAwaited := slices.ContainsFunc(s.circuits, func(c *circuit) bool { return s.awaitsSamples(c, b) }) ||
+			(b.height == s.entry.delay.height && s.isReportedDown(s.entry.connection))
+		if isAwaited && (s.hasPassed(b.overdueAt) || (isOverdue && !s.isOldHeight(b.height))) {
 			return b.height
 		}
 	}
@@ -121,10 +123,11 @@ func (s *Sampler) countDeliveries(height uint64) (count int, isEntryReportedDown
 // All are asked if the entry is silent and no second standby confirms the first delivery within answerTimeout.
 func (s *Sampler) getWatchCount(d *delay, isEntrySilent bool) int {
 	doublingCount := bits.Len(uint(s.now.Sub(d.suspectedAt) / retryInterval))
+	isUnconfirmed := !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout))
 	switch {
-	case d.suspectedAt.IsZero() || (doublingCount == 0 && !isEntrySilent):
+	case d.suspectedAt.IsZero() || (doublingCount == 0 && !isEntrySilent && !isUnconfirmed):
 		return minWatchCount
-	case isEntrySilent && !d.deliveredAt.IsZero() && s.hasPassed(d.deliveredAt.Add(answerTimeout)):
+	case isEntrySilent && isUnconfirmed:
 		return len(s.connections)
 	}
 	return 2*minWatchCount + doublingCount

@@ -54,7 +54,6 @@ func (process *Process) setStopped(isStopped bool) error {
 	return process.command.Process.Signal(syscall.SIGCONT)
 }
 
-
 // GetOpenFileLimit returns the number of files that a Go process on this machine can open.
 // The Go runtime has raised the soft limit as far as the hard limit allows.
 func GetOpenFileLimit() int {

@@ -66,6 +66,5 @@ func (process *Process) setStopped(isStopped bool) error {
 	return err
 }
 
-
 // GetOpenFileLimit returns the number of handles that Windows allows a process.
 func GetOpenFileLimit() int { return 1 << 24 }
