@@ -83,15 +83,19 @@ func (n *network) sendThroughEntry(request onion.Request, lightKeys, _ *onion.Ke
 	for _, seed := range request.Seeds {
 		plaintext = append(plaintext, seed[:]...)
 	}
-	ciphertext, err := sender.Seal(request.Heights.Append(binding), plaintext)
+	keys, err := sender.Export("dasnet/3 layer keys", chacha20poly1305.KeySize+len(lightKeys.Exit))
 	if err != nil {
 		return nil, nil, err
 	}
-	exitKey, err := sender.Export("dasnet/1 circuit key", len(lightKeys.Exit))
-	copy(lightKeys.Exit[:], exitKey)
+	messageCipher, err := chacha20poly1305.New(keys[:chacha20poly1305.KeySize])
+	if err != nil {
+		return nil, nil, err
+	}
+	ciphertext := messageCipher.Seal(nil, make([]byte, chacha20poly1305.NonceSize), plaintext, request.Heights.Append(binding))
+	copy(lightKeys.Exit[:], keys[chacha20poly1305.KeySize:])
 	layer := onion.ExitLayer(append(encapsulatedKey, ciphertext...))
 	watch.chargeTime(&n.lightNanoseconds)
-	return layer[:], &layer, err
+	return layer[:], &layer, nil
 }
 
 // sendReplies sends the samples of each block of the span, even after the light node has left.
