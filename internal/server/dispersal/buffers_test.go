@@ -41,6 +41,9 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 			}
 		}
 		runtime.ReadMemStats(&after)
+		if len(cache.blocks) < 14 {
+			t.Errorf("%d blocks are cached, expected the 14 that are younger than 60 s", len(cache.blocks))
+		}
 		const expectedCount = uint64(blockCacheLifetime/(4*time.Second)) + decoderBufferCount - reservedBufferCount
 		if count := (after.TotalAlloc - before.TotalAlloc) / expectedBlockSize; count > expectedCount {
 			t.Errorf("40 blocks allocated %d buffers beyond the reserved ones, expected at most %d", count, expectedCount)
