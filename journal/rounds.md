@@ -60,9 +60,41 @@ run before, with at least as much withheld. That run was not profiled. Without s
 
 Both packages grew, partly from the fixes of known faults: the relay from 3,670 to 4,977 lines, and the sampler from 3,087 to 3,714.
 
+## Second pass: what the light nodes add to a failure
+
+Counting each message type at the relays, second by second, showed the loops. Single runs unless stated. R is on a machine whose memory was written beforehand.
+
+| Change | Size and fault | Before | After |
+|---|---|---|---|
+| Watches do not grow with idle time; a late node reads before it polls | R with 64 storage nodes, segments of the first block | 1,030,000 | 766,000 |
+| No replies to a silent relay (with the light node's memory changes) | R with 40 to 64 storage nodes in 64 GiB, partition | Out of memory | 15.2 s |
+| Old denials do not outvote a report that a relay is down; lateness excuses four times itself | R, partition | 19.2 s | 11.0 s |
+| Swarms at the servers' priority | R: burst; hidden rejection; partition | 14.9; 21.4; 11.0 s | 11.7; 15.7; 14.2 s |
+| An excluded relay's circuits end without dummies | R, partition, in a new scenario | 14.2 s | 8.8, 10.7, 19.2 s: not established |
+| A notice after stale ones is requested at once | R, hidden rejection | 15.7 s | 13.5 s; 1.68 copies in a stall of 12 s |
+| Lost circuits do not restart the delay of a reported entry | `relays-slow`, six runs each | 6.2 to 6.6 s | 4.9 to 5.1 s |
+| No ballast, and `GOGC` 50 | `pruning` | Failed 3 of 3 | Passed 3 of 3 |
+
+The change of priority belongs to the devnet, not to the product, and af5d448 is measured with its own `nice`. It explains about 3 s of the gain in a burst.
+Colluding relays also no longer forge proofs themselves, so `bad-encoding` is not comparable with earlier figures.
+
+Polling the standbys again for their reports gained nothing, because the reports were already there. Delaying a standby's first request for a proof only cost hidden nodes time.
+The kernel's TCP memory limit was a wrong guess for 128 GiB, although 64 GiB reaches it.
+
+**Distance to the floor.** With 64 storage nodes, a steady block takes about 16 core-seconds of the relays, 7 of them for dispersal, so sampling is near its floor of 8.3.
+Light nodes take 9 against 2.8. Renewals, keepalives and shard files add about 15 to both together. Every server verifies every block, which costs 27 at R, or 4.2 s of a burst.
+The profiles are flat. The next gains need fewer renewals or keepalives, not faster code.
+
+**P3 at the rate limit needs another design.** A mis-encoded block costs about 100 core-seconds at R: dispersal, 600,000 notices and 5.4 GB of proofs. The limit admits six at once and then one
+per 3 s, and 10 s of the machine are 320 core-seconds. A rejection certificate for every bad block would about halve that (calculated), but not when storage nodes collude.
+
 ## Known weaknesses
 
-- At R, `bad-encoding` overloads the machine from its second block on, the one with forged fraud proofs. The one run of three that recovered did so after the silent entries' block. This was not profiled.
+- A partition at R has a tail: 1% of the nodes take 9 to 19 s and the last 25 s, which is no better than at af5d448. The suspects are the grace period,
+  during which standbys answer no watch, and the node's excuse of its own lateness. A heal cost 19 s in one run before the changes to the choice of entry, while 88 servers caught up.
+- A relay that is throttled to 2% but meets most deadlines keeps its subscribers. `relays-cpu-throttled` failed 5 of 5 runs at ce2d901, none of 5 at eea896d,
+  and 9 of 10 at d21b1ca, on different machines. The design's rule "trails on several blocks" is not built.
+- After a rejected block, a block every 2 s starts with a p99 of 7 s, and drains slowly.
 - During a backlog of the whole network, two lying standbys can move a node. A late third together with a starved third keeps the grace period on.
 - Two certified headers of one height share one expected reply. A reconnection resets a relay's exclusion backoff.
 - With 64 relays of which a third obstruct, 2 of 100 simulated nodes met three to five faulty entries in a row, and took over 20 s.
