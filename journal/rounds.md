@@ -92,7 +92,7 @@ per 3 s, and 10 s of the machine are 320 core-seconds. A rejection certificate f
 
 - A partition at R has a tail: 1% of the nodes take 9 to 19 s and the last 25 s, which is no better than at af5d448. The suspects are the grace period,
   during which standbys answer no watch, and the node's excuse of its own lateness. A heal cost 19 s in one run before the changes to the choice of entry, while 88 servers caught up.
-- A relay that is throttled to 2% but meets most deadlines keeps its subscribers. `relays-cpu-throttled` failed 5 of 5 runs at ce2d901, none of 5 at eea896d,
+- A relay that is throttled to 2% but meets most deadlines keeps its subscribers. `relays-cpu-throttled` failed 5 of 5 runs at ce2d901, none of 5 at fe60b91,
   and 9 of 10 at d21b1ca, on different machines. The design's rule "trails on several blocks" is not built.
 - After a rejected block, a block every 2 s starts with a p99 of 7 s, and drains slowly.
 - During a backlog of the whole network, two lying standbys can move a node. A late third together with a starved third keeps the grace period on.
