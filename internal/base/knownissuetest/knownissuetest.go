@@ -1,0 +1,16 @@
+// Package knownissuetest marks tests of open bugs as expected to fail. The README's "Known issues" lists each such test.
+package knownissuetest
+
+import "testing"
+
+// ExpectFailure inverts the result of the check of an open bug. violation describes the broken promise, and is nil
+// if the promise held. A nil violation fails the test, so that a fix also removes the marker and the README's entry.
+// Errors of the test's setup must not be passed as violation: they fail the test in the usual way.
+func ExpectFailure(t testing.TB, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Errorf("%s is expected to fail but passed: assert the promise directly and remove the README's known issue", t.Name())
+		return
+	}
+	t.Logf("expected failure: %v", violation)
+}
