@@ -126,7 +126,7 @@ func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client
 }
 
 // writeOutput replaces a regular file atomically and keeps its permissions. It
-// writes through a symbolic link, device or pipe instead of replacing it. An empty path discards data.
+// writes through a symbolic link, file descriptor, device or pipe instead of replacing it. An empty path discards data.
 func writeOutput(path string, data []byte, standardOutput io.Writer) error {
 	if path == "" {
 		return nil
@@ -134,6 +134,14 @@ func writeOutput(path string, data []byte, standardOutput io.Writer) error {
 	if path == "-" {
 		_, err := standardOutput.Write(data)
 		return err
+	}
+	descriptor, err := openDescriptor(path)
+	if err != nil {
+		return err
+	}
+	if descriptor != nil {
+		_, err := descriptor.Write(data)
+		return errors.Join(err, descriptor.Close())
 	}
 	info, err := os.Stat(path)
 	if err != nil {

@@ -1,0 +1,36 @@
+//go:build unix
+
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestOutputToAFileDescriptorKeepsTheFileContent(t *testing.T) {
+	for name, openFlag := range map[string]int{"Append": os.O_APPEND, "SharedOffset": 0} {
+		directory := t.TempDir()
+		file, err := os.OpenFile(filepath.Join(directory, "blocks"), os.O_WRONLY|os.O_CREATE|openFlag, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		descriptorPath, linkPath := fmt.Sprint("/dev/fd/", file.Fd()), filepath.Join(directory, "stdout")
+		if err := os.Symlink(descriptorPath, linkPath); err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range []string{descriptorPath, linkPath} {
+			_, _ = file.WriteString("<")
+			if err := writeOutput(path, []byte("block"), io.Discard); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			_, _ = file.WriteString(">")
+		}
+		if actual, err := os.ReadFile(file.Name()); string(actual) != "<block><block>" {
+			t.Errorf("%s: file content is %q and error is %v, expected \"<block><block>\"", name, actual, err)
+		}
+	}
+}
