@@ -46,7 +46,8 @@ func (h Header) Hash() Hash {
 	return sha256.Sum256(preimage[:])
 }
 
-// Verify checks that h belongs to network, is within its limits and is signed by its producer.
+// Verify checks that h belongs to network, is well-formed and is signed by its producer. It ignores
+// network.MaxBlockSize, which operators may lower after h was certified: servers apply that to new blocks.
 func (h Header) Verify(network *roster.Network) error {
 	switch {
 	case h.NetworkID != network.ID:
@@ -55,8 +56,8 @@ func (h Header) Verify(network *roster.Network) error {
 		return fmt.Errorf("header has epoch %d, expected %d", h.Epoch, network.Epoch)
 	case h.Height < 1 || h.Height > MaxHeight:
 		return fmt.Errorf("header height %d out of range [1, %d]", h.Height, MaxHeight)
-	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > network.MaxBlockSize:
-		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, network.MaxBlockSize)
+	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > square.MaxBlockLength:
+		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, square.MaxBlockLength)
 	case !h.hasValidSignature(network):
 		return fmt.Errorf("header at height %d has an invalid producer signature", h.Height)
 	}

@@ -60,14 +60,13 @@ func TestChangedHeaderByteInvalidatesSignatureAndCertificate(t *testing.T) {
 
 func TestSignedHeaderOutsideNetworkLimitsIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.network.MaxBlockSize = 1000
 	for expected, signed := range map[string]header.Header{
 		"network ID":              f.signHeader(&roster.Network{Epoch: 1}, 1, 1),
 		"epoch 2":                 f.signHeader(&roster.Network{ID: f.network.ID, Epoch: 2}, 1, 1),
 		"height 0":                f.signHeader(f.network, 0, 1),
 		"height 9007199254740992": f.signHeader(f.network, header.MaxHeight+1, 1),
 		"block length 0":          f.signHeader(f.network, 1, 0),
-		"block length 1001":       f.signHeader(f.network, 1, 1001),
+		"block length 33554433":   f.signHeader(f.network, 1, roster.DefaultMaxBlockSize+1),
 	} {
 		if err := signed.Verify(f.network); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected it to contain %q", err, expected)
