@@ -23,6 +23,8 @@ const (
 	minReservation = 256 << 10
 	// maxReceiptCount bounds the certified blocks that a repeated submission can join.
 	maxReceiptCount = 4096
+	// maxPendingKeyCount bounds the keys that join a block before its certificate.
+	maxPendingKeyCount = 1024
 	// reservationTimeout bounds the wait for bytes that other uploads hold.
 	reservationTimeout = 5 * time.Second
 	// maxFinishedCount stops admission while block files cannot be deleted.
@@ -39,7 +41,13 @@ type pendingBlock struct {
 	err        error         // why it was abandoned; valid after done
 	isRestored bool          // by this process, from the disk
 
-	// Guarded by pendingSet.mutex, except submittedAt. The header of a restored
+	submittedAt time.Time
+
+	// fileMutex serializes the updates of the block's files. It is acquired before pendingSet.mutex.
+	fileMutex    sync.Mutex
+	savedContent []byte // of its receipt or key list; nil if unknown
+
+	// Guarded by pendingSet.mutex. The header of a restored
 	// block is zero until its file has been checked, and immutable afterwards.
 	receipt
 
@@ -117,6 +125,7 @@ func (s *pendingSet) addBlock(block *pendingBlock) {
 // addReceipt registers a block that an earlier process certified. Call it in ascending order of height.
 func (s *pendingSet) addReceipt(restored receipt) {
 	block := &pendingBlock{file: blockFile{blockID: getBlockID(restored.header)}, receipt: restored, isRestored: true}
+	block.savedContent = restored.encode()
 	block.done = make(chan struct{})
 	close(block.done)
 	s.mutex.Lock()
@@ -150,6 +159,9 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 	}
 	for _, block := range candidates {
 		if block.header.Commitment == commitment && !block.isDelivered {
+			if !key.isZero() && block.certificate == nil && len(block.keys) >= maxPendingKeyCount {
+				return nil, fmt.Errorf("%w: the same bytes are pending under %d other keys", errOverloaded, len(block.keys))
+			}
 			block.addKey(key)
 			return block, nil
 		}
@@ -169,7 +181,7 @@ func (s *pendingSet) hasKey(key keyDigest) bool {
 
 func (s *pendingSet) newExpiryPredicate() func(*pendingBlock) bool {
 	cutoff := time.Now().Add(-s.maxReceiptAge)
-	return func(block *pendingBlock) bool { return block.submittedAt.Before(cutoff) }
+	return func(block *pendingBlock) bool { return block.certifiedAt.Before(cutoff) }
 }
 
 // waitForCertificate returns nil once the block is certified.
@@ -221,7 +233,7 @@ func (s *pendingSet) finishBlock(hash header.Hash, certificate header.Certificat
 	if err == nil {
 		s.status.certifiedCount++
 		s.status.certifiedHeight = max(s.status.certifiedHeight, block.file.Height)
-		block.certificate = slices.Clone(certificate)
+		block.certificate, block.certifiedAt = slices.Clone(certificate), time.Now()
 		index, _ := slices.BinarySearchFunc(s.certified, block, compareHeights)
 		s.certified = slices.Insert(s.certified, index, block)
 	}
@@ -263,34 +275,32 @@ func (s *pendingSet) listBlocks() []*pendingBlock {
 	return slices.SortedFunc(maps.Values(s.blocks), compareHeights)
 }
 
-// fileUpdate replaces the files of a finished block with its receipt, which is nil if none is kept.
-type fileUpdate struct {
-	block          *pendingBlock
-	encodedReceipt []byte
+// copyReceipt returns the receipt of block. isKept is false if the block is neither pending nor among the kept receipts.
+func (s *pendingSet) copyReceipt(block *pendingBlock) (copied receipt, isKept bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	copied = block.receipt
+	copied.keys = slices.Clone(block.keys)
+	return copied, s.blocks[block.file.Hash] == block || slices.Contains(s.certified, block)
 }
 
-// takeFileUpdates expires receipts and returns the outstanding updates, highest first, so that the
-// last height is written once per batch. Pass those that fail to returnFileUpdates.
-func (s *pendingSet) takeFileUpdates() (updates []fileUpdate) {
+// takeFinishedBlocks expires receipts and returns the blocks whose files are out of date, highest first,
+// so that the last height is written once per batch. Pass those whose update fails to addFinishedBlocks.
+func (s *pendingSet) takeFinishedBlocks() []*pendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.expireReceiptsLocked()
-	for _, block := range slices.Backward(slices.SortedFunc(maps.Keys(s.finished), compareHeights)) {
-		update := fileUpdate{block: block}
-		if slices.Contains(s.certified, block) {
-			update.encodedReceipt = block.encode()
-		}
-		updates = append(updates, update)
-	}
+	blocks := slices.SortedFunc(maps.Keys(s.finished), compareHeights)
+	slices.Reverse(blocks)
 	clear(s.finished)
-	return updates
+	return blocks
 }
 
-func (s *pendingSet) returnFileUpdates(updates []fileUpdate) {
+func (s *pendingSet) addFinishedBlocks(blocks ...*pendingBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, update := range updates {
-		s.finished[update.block] = struct{}{}
+	for _, block := range blocks {
+		s.finished[block] = struct{}{}
 	}
 }
 

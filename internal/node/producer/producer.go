@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -161,22 +160,4 @@ func (p *producer) handleCertificate(h header.Header, certificate header.Certifi
 		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.file.Hash,
 			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())
 	}
-}
-
-// runPruner replaces the files of finished blocks with receipts, off the critical path.
-func (p *producer) runPruner(ctx context.Context) error {
-	const pruneInterval = 500 * time.Millisecond
-	for isRunning := true; isRunning; {
-		isRunning = timing.Sleep(ctx, pruneInterval)
-		updates := p.pending.takeFileUpdates()
-		for index, update := range updates {
-			if err := p.store.replaceBlock(update.block.file, update.encodedReceipt); err != nil {
-				p.runtime.Logger.Warn("cannot delete a finished block",
-					"height", update.block.file.Height, "error", err)
-				p.pending.returnFileUpdates(updates[index:])
-				break
-			}
-		}
-	}
-	return nil
 }

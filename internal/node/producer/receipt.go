@@ -16,9 +16,8 @@ import (
 
 const (
 	receiptVersion = 1
-	// maxKeysPerBlock bounds the keys that repeated submissions of the same bytes add to a block.
-	maxKeysPerBlock = 16
-	maxKeyLength    = 255
+	keyListVersion = 1
+	maxKeyLength   = 255
 )
 
 // keyDigest is a truncated SHA-256 hash of an Idempotency-Key. It is zero for a request without one.
@@ -58,30 +57,24 @@ func parseIdempotencyKey(fields http.Header, isStored func(keyDigest) bool) (key
 type receipt struct {
 	header      header.Header
 	certificate header.Certificate
-	submittedAt time.Time
+	certifiedAt time.Time // when this producer learned of the certificate
 	keys        []keyDigest
 	// isDelivered is set once a connected client was answered with this receipt.
 	isDelivered bool
 }
 
-// addKey keeps the first key and the most recent ones.
 func (r *receipt) addKey(key keyDigest) {
-	if key.isZero() || slices.Contains(r.keys, key) {
-		return
+	if !key.isZero() && !slices.Contains(r.keys, key) {
+		r.keys = append(r.keys, key)
 	}
-	if len(r.keys) >= maxKeysPerBlock {
-		r.keys = slices.Delete(r.keys, 1, 2)
-	}
-	r.keys = append(r.keys, key)
 }
 
 func (r *receipt) encode() []byte {
 	content := r.header.Append([]byte{receiptVersion})
 	content = wire.AppendVariable(content, r.certificate)
-	content = binary.BigEndian.AppendUint64(content, uint64(r.submittedAt.UnixMilli()))
+	content = binary.BigEndian.AppendUint64(content, uint64(r.certifiedAt.UnixMilli()))
 	content = wire.AppendBool(content, r.isDelivered)
-	content = wire.AppendList(content, r.keys, func(key keyDigest, dst []byte) []byte { return append(dst, key[:]...) })
-	return wire.AppendChecksum(content)
+	return wire.AppendChecksum(appendKeys(content, r.keys))
 }
 
 func decodeReceipt(content []byte) (receipt, error) {
@@ -90,12 +83,31 @@ func decodeReceipt(content []byte) (receipt, error) {
 	decoded := receipt{
 		header:      header.Read(reader),
 		certificate: reader.ReadVariable(header.MaxJointCertificateSize),
-		submittedAt: time.UnixMilli(int64(reader.ReadUint64())),
+		certifiedAt: time.UnixMilli(int64(reader.ReadUint64())),
 		isDelivered: reader.ReadBool(),
+		keys:        readKeys(reader),
 	}
-	decoded.keys = wire.ReadList(reader, len(keyDigest{}), func(reader *wire.Reader) (key keyDigest) {
+	return decoded, reader.Finish()
+}
+
+func encodeKeyList(keys []keyDigest) []byte {
+	return wire.AppendChecksum(appendKeys([]byte{keyListVersion}, keys))
+}
+
+func decodeKeyList(content []byte) ([]keyDigest, error) {
+	reader := wire.NewCheckedReader(content)
+	reader.ExpectVersion(keyListVersion)
+	keys := readKeys(reader)
+	return keys, reader.Finish()
+}
+
+func appendKeys(dst []byte, keys []keyDigest) []byte {
+	return wire.AppendList(dst, keys, func(key keyDigest, dst []byte) []byte { return append(dst, key[:]...) })
+}
+
+func readKeys(reader *wire.Reader) []keyDigest {
+	return wire.ReadList(reader, len(keyDigest{}), func(reader *wire.Reader) (key keyDigest) {
 		reader.ReadInto(key[:])
 		return key
 	})
-	return decoded, reader.Finish()
 }

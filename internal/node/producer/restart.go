@@ -43,11 +43,11 @@ func (p *producer) restoreState() error {
 		p.sender.SetLatestCertificate(restored.header, restored.certificate)
 		hasReceipt[getBlockID(restored.header)] = true
 		lastHeight = max(lastHeight, restored.header.Height)
-		lastSignedAt = restored.submittedAt
+		lastSignedAt = restored.certifiedAt
 	}
 	for _, file := range files {
 		if hasReceipt[file.blockID] {
-			err = os.Remove(p.store.getBlockPath(file))
+			err = p.store.removeBlockFile(file)
 		} else {
 			lastSignedAt, err = p.restoreBlock(file)
 		}
@@ -66,11 +66,15 @@ func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err erro
 	if err != nil {
 		return time.Time{}, err
 	}
+	keys, err := p.store.loadKeyList(file.blockID)
+	if err != nil {
+		return time.Time{}, err
+	}
 	lease := p.pending.budget.NewLease()
 	// The blocks on disk exceed the limit if the operator has lowered it.
 	freeBytes := p.pending.maxBytes - p.pending.budget.CountLeasedBytes()
 	err = lease.Resize(context.Background(), min(getReservationSize(int(info.Size())), freeBytes))
-	p.pending.addBlock(&pendingBlock{file: file, lease: lease, receipt: receipt{submittedAt: info.ModTime()}, isRestored: true})
+	p.pending.addBlock(&pendingBlock{file: file, lease: lease, submittedAt: info.ModTime(), receipt: receipt{keys: keys}, isRestored: true})
 	return info.ModTime(), err
 }
 

@@ -24,6 +24,7 @@ const (
 	receiptDirectoryName = "receipts-v1"
 	uploadPrefix         = "upload-"
 	blockSuffix          = ".block"
+	keyListSuffix        = ".keys"
 	lastHeightName       = "last-height"
 	lastHeightVersion    = 1
 )
@@ -48,7 +49,7 @@ type blockFile struct {
 // store holds the blocks that have a height and no certificate yet, and the receipts of certified ones.
 //
 // Invariant: every height that was ever signed is at most the height of a
-// durable block file or the durable last height.
+// durable block file or receipt, or the durable last height.
 type store struct {
 	pendingDirectory string
 	receiptDirectory string
@@ -103,17 +104,23 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-// scanPendingDirectory deletes interrupted uploads and returns the pending blocks in ascending order of height.
+// scanPendingDirectory deletes interrupted writes and returns the pending blocks in ascending order of height.
 func (s *store) scanPendingDirectory() (blocks []blockFile, err error) {
+	if err := atomicfile.RemoveTemporaryFiles(s.pendingDirectory); err != nil {
+		return nil, err
+	}
 	files, err := os.ReadDir(s.pendingDirectory)
 	if err != nil {
 		return nil, err
 	}
+	hasBlock := map[string]bool{} // by the path of the key list, which sorts after its block file
 	for _, file := range files {
+		path := filepath.Join(s.pendingDirectory, file.Name())
 		if block, isBlock := parseBlockName(file.Name()); isBlock {
 			blocks = append(blocks, block)
-		} else if strings.HasPrefix(file.Name(), uploadPrefix) {
-			if err := os.Remove(filepath.Join(s.pendingDirectory, file.Name())); err != nil {
+			hasBlock[s.getKeyListPath(block.blockID)] = true
+		} else if strings.HasPrefix(file.Name(), uploadPrefix) || strings.HasSuffix(path, keyListSuffix) && !hasBlock[path] {
+			if err := os.Remove(path); err != nil {
 				return nil, err
 			}
 		}
@@ -155,6 +162,28 @@ func (s *store) getBlockPath(file blockFile) string {
 	return filepath.Join(s.pendingDirectory, name+blockSuffix)
 }
 
+func (s *store) getKeyListPath(id blockID) string {
+	return filepath.Join(s.pendingDirectory, id.formatName()+keyListSuffix)
+}
+
+func (s *store) getReceiptPath(id blockID) string {
+	return filepath.Join(s.receiptDirectory, id.formatName())
+}
+
+// loadKeyList returns the keys that joined a pending block. It ignores a corrupt file.
+func (s *store) loadKeyList(id blockID) ([]keyDigest, error) {
+	content, err := os.ReadFile(s.getKeyListPath(id))
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	keys, err := decodeKeyList(content)
+	if err != nil {
+		s.logger.Warn("ignoring a corrupt list of idempotency keys", "path", s.getKeyListPath(id), "error", err)
+		return nil, nil
+	}
+	return keys, nil
+}
+
 func parseBlockName(name string) (file blockFile, isBlock bool) {
 	name, hasSuffix := strings.CutSuffix(name, blockSuffix)
 	heightText, remainder, _ := strings.Cut(name, "-")
@@ -179,24 +208,24 @@ func (s *store) commitUpload(uploadPath string, file blockFile) error {
 	return atomicfile.SyncDirectory(s.pendingDirectory)
 }
 
-// replaceBlock deletes a block file, keeps its height from being reused, and stores encodedReceipt.
-// A nil encodedReceipt deletes the stored one.
-func (s *store) replaceBlock(file blockFile, encodedReceipt []byte) error {
+// removeBlockFile deletes a block file and its key list. Its height must be recorded elsewhere.
+func (s *store) removeBlockFile(file blockFile) error {
+	if err := ignoreNotExist(os.Remove(s.getBlockPath(file))); err != nil {
+		return err
+	}
+	return ignoreNotExist(os.Remove(s.getKeyListPath(file.blockID)))
+}
+
+// removeAllFiles deletes a block and its receipt, and keeps its height from being reused.
+func (s *store) removeAllFiles(file blockFile) error {
 	if err := s.raiseLastHeight(file.Height); err != nil {
 		return err
 	}
-	if err := s.writeReceipt(file.blockID, encodedReceipt); err != nil {
+	// A block file that outlived its receipt would be restored as a block whose receipt was never sent.
+	if err := errors.Join(s.removeBlockFile(file), atomicfile.SyncDirectory(s.pendingDirectory)); err != nil {
 		return err
 	}
-	return ignoreNotExist(os.Remove(s.getBlockPath(file)))
-}
-
-func (s *store) writeReceipt(id blockID, encodedReceipt []byte) error {
-	path := filepath.Join(s.receiptDirectory, id.formatName())
-	if encodedReceipt == nil {
-		return ignoreNotExist(os.Remove(path))
-	}
-	return atomicfile.Write(path, encodedReceipt, 0o600)
+	return ignoreNotExist(os.Remove(s.getReceiptPath(file.blockID)))
 }
 
 func (s *store) raiseLastHeight(height uint64) error {

@@ -33,6 +33,9 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	if err != nil {
 		return header.Header{}, p.addTimeoutCause(err)
 	}
+	if err := p.saveJoinedKey(block, request.key); err != nil {
+		return header.Header{}, err
+	}
 	err = block.waitForCertificate(certifyCtx)
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
 		request.body = bytes.NewReader(lost.data)
@@ -53,8 +56,8 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	if request.prepareReply != nil {
 		err = request.prepareReply(certifyCtx, block.header)
 	}
-	if err == nil && ctx.Err() == nil {
-		p.pending.markDelivered(block)
+	if err == nil {
+		err = p.saveDelivery(ctx, block)
 	}
 	return block.header, err
 }
@@ -175,7 +178,8 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	block = &pendingBlock{
 		file:         file,
 		lease:        received.lease,
-		receipt:      receipt{header: signed, submittedAt: start},
+		receipt:      receipt{header: signed},
+		submittedAt:  start,
 		attemptCount: 1,
 		retryAt:      time.Now().Add(getRetryDelay(1)),
 	}

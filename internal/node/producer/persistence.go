@@ -1,0 +1,95 @@
+package producer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/timing"
+)
+
+// saveJoinedKey makes key durable, which it must be before a reply names the height of block.
+func (p *producer) saveJoinedKey(block *pendingBlock, key keyDigest) error {
+	if key.isZero() || key == block.file.key {
+		return nil
+	}
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	current, isKept := p.pending.copyReceipt(block)
+	if !isKept {
+		return nil
+	}
+	return p.saveReceiptLocked(block, current)
+}
+
+// saveDelivery durably records that the receipt of a certified block is sent. After an error it must not
+// be sent. ctx ends when the client disconnects.
+func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error {
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	delivered, _ := p.pending.copyReceipt(block)
+	delivered.isDelivered = true
+	err := p.saveReceiptLocked(block, delivered)
+	if err == nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w: the request ended before the receipt of height %d was sent", errTimeout, block.file.Height)
+	}
+	if err != nil {
+		p.pending.addFinishedBlocks(block) // The pruner writes the previous state again.
+		return err
+	}
+	p.pending.markDelivered(block)
+	return nil
+}
+
+// saveReceiptLocked writes current, or only its keys if it has no certificate. The caller holds block.fileMutex.
+func (p *producer) saveReceiptLocked(block *pendingBlock, current receipt) error {
+	path, content := p.store.getKeyListPath(block.file.blockID), encodeKeyList(current.keys)
+	if current.certificate != nil {
+		path, content = p.store.getReceiptPath(block.file.blockID), current.encode()
+	}
+	if bytes.Equal(content, block.savedContent) {
+		return nil
+	}
+	block.savedContent = nil
+	if err := atomicfile.Write(path, content, 0o600); err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	block.savedContent = content
+	return nil
+}
+
+// runPruner replaces the files of finished blocks with receipts, off the critical path.
+func (p *producer) runPruner(ctx context.Context) error {
+	const pruneInterval = 500 * time.Millisecond
+	for isRunning := true; isRunning; {
+		isRunning = timing.Sleep(ctx, pruneInterval)
+		blocks := p.pending.takeFinishedBlocks()
+		for index, block := range blocks {
+			if err := p.pruneBlock(block); err != nil {
+				p.runtime.Logger.Warn("cannot delete a finished block", "height", block.file.Height, "error", err)
+				p.pending.addFinishedBlocks(blocks[index:]...)
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (p *producer) pruneBlock(block *pendingBlock) error {
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	current, isKept := p.pending.copyReceipt(block)
+	if !isKept {
+		block.savedContent = nil
+		return p.store.removeAllFiles(block.file)
+	}
+	if err := p.store.raiseLastHeight(block.file.Height); err != nil {
+		return err
+	}
+	if err := p.saveReceiptLocked(block, current); err != nil {
+		return err
+	}
+	return p.store.removeBlockFile(block.file)
+}
