@@ -3,6 +3,7 @@ package producer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,12 +19,28 @@ type pacer struct {
 	blockTokens *rate.Limiter
 	byteTokens  *rate.Limiter
 
-	// The submissions that will take tokens.
 	mutex       sync.Mutex
-	queuedCount int
+	queue       []*queuedBlock // the submissions that will take tokens, in order of arrival
 	queuedBytes int
 	// lastRetryAt is when the most recently refused submission may return.
 	lastRetryAt time.Time
+}
+
+// queuedBlock is an element of the pacer's queue. Only the first one may take tokens.
+type queuedBlock struct {
+	length  int
+	delay   time.Duration // estimated, until it has its tokens
+	isFirst chan struct{} // closed once the earlier blocks have left the queue
+}
+
+// waitUntilFirst returns false if ctx ends first.
+func (b *queuedBlock) waitUntilFirst(ctx context.Context) bool {
+	select {
+	case <-b.isFirst:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // rateLimitError refuses a submission that would wait too long for its tokens.
@@ -52,23 +69,26 @@ func (p *pacer) drainTokens(lastSignedAt time.Time) {
 	p.byteTokens.AllowN(lastSignedAt, p.byteTokens.Burst())
 }
 
-// enqueueBlock returns the time until a block has its tokens, after the queued blocks have taken theirs.
+// enqueueBlock appends a block to the queue.
 // It refuses a block whose turn is more than maxDelay away. blockLength plays no part in that, or
 // smaller blocks would keep the queue too long for a large one. After a nil error the caller must call dequeueBlock.
-func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (time.Duration, error) {
+func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (*queuedBlock, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delay := max(getRefillDelay(p.blockTokens, p.queuedCount+1), getRefillDelay(p.byteTokens, p.queuedBytes))
+	delay := max(getRefillDelay(p.blockTokens, len(p.queue)+1), getRefillDelay(p.byteTokens, p.queuedBytes))
 	if delay > maxDelay {
 		err := fmt.Errorf("%w (one block per %s and %d bytes per second): no height was assigned, "+
 			"because the block would wait %s behind %d others, and the limit is %s",
 			errRateLimit, p.network.MinBlockInterval, p.network.MaxBytesPerSecond,
-			delay.Round(time.Millisecond), p.queuedCount, maxDelay)
-		return 0, &rateLimitError{err, p.scheduleRetry(delay-maxDelay, delay)}
+			delay.Round(time.Millisecond), len(p.queue), maxDelay)
+		return nil, &rateLimitError{err, p.scheduleRetry(delay-maxDelay, delay)}
 	}
-	p.queuedCount++
 	p.queuedBytes += blockLength
-	return max(delay, getRefillDelay(p.byteTokens, p.queuedBytes)), nil
+	queued := &queuedBlock{blockLength, max(delay, getRefillDelay(p.byteTokens, p.queuedBytes)), make(chan struct{})}
+	if p.queue = append(p.queue, queued); len(p.queue) == 1 {
+		close(queued.isFirst)
+	}
+	return queued, nil
 }
 
 // scheduleRetry returns a delay in [minDelay, maxDelay] that makes refused submissions return in the order of their
@@ -79,11 +99,19 @@ func (p *pacer) scheduleRetry(minDelay, maxDelay time.Duration) time.Duration {
 	return delay
 }
 
-func (p *pacer) dequeueBlock(blockLength int) {
+func (p *pacer) dequeueBlock(queued *queuedBlock) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queuedCount--
-	p.queuedBytes -= blockLength
+	p.queuedBytes -= queued.length
+	index := slices.Index(p.queue, queued)
+	if p.queue = slices.Delete(p.queue, index, index+1); index == 0 && len(p.queue) > 0 {
+		close(p.queue[0].isFirst)
+	}
+}
+
+// getTokenDelay returns the time until both buckets admit a block.
+func (p *pacer) getTokenDelay(blockLength int) time.Duration {
+	return max(getRefillDelay(p.blockTokens, 1), getRefillDelay(p.byteTokens, blockLength))
 }
 
 func getRefillDelay(tokens *rate.Limiter, requiredCount int) time.Duration {
@@ -93,8 +121,7 @@ func getRefillDelay(tokens *rate.Limiter, requiredCount int) time.Duration {
 
 // takeTokens waits until both buckets admit the block. It is not safe for concurrent use.
 func (p *pacer) takeTokens(ctx context.Context, blockLength int) error {
-	delay := max(getRefillDelay(p.blockTokens, 1), getRefillDelay(p.byteTokens, blockLength))
-	if !timing.Sleep(ctx, delay) {
+	if !timing.Sleep(ctx, p.getTokenDelay(blockLength)) {
 		return errQueued
 	}
 	// Both buckets are charged at the time of the signature, as those of the servers are.

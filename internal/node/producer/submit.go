@@ -94,21 +94,17 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 
 	// Half of the timeout remains for dispersal and votes, however long the block's tokens take.
 	maxDelay := p.options.CertifyTimeout / 2
-	delay, err := p.pacer.enqueueBlock(commitment.BlockLength, maxDelay)
+	queued, err := p.pacer.enqueueBlock(commitment.BlockLength, maxDelay)
 	if err != nil {
 		return nil, err
 	}
-	dequeueBlock := sync.OnceFunc(func() { p.pacer.dequeueBlock(commitment.BlockLength) })
+	dequeueBlock := sync.OnceFunc(func() { p.pacer.dequeueBlock(queued) })
 	defer dequeueBlock()
-	if delay > maxDelay {
-		timeout.Reset(delay + maxDelay)
+	if queued.delay > maxDelay {
+		timeout.Reset(queued.delay + maxDelay)
 	}
-	if delay > maxSquareHoldTime {
-		p.releaseSquare(received)
-		timing.Sleep(ctx, delay-maxSquareHoldTime)
-		if err := p.extendUpload(ctx, received); err != nil {
-			return nil, err
-		}
+	if err := p.waitUntilFirst(ctx, received, queued); err != nil {
+		return nil, err
 	}
 	block, isNew, err := p.assignHeight(ctx, received, commitment)
 	dequeueBlock()
@@ -116,6 +112,22 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 		p.sender.Disperse(block.header, received.extended, 0)
 	}
 	return block, err
+}
+
+// waitUntilFirst returns nil once queued is the first in the pacer's queue, with received extended. It releases the
+// square during a long wait, or later submissions would hold the memory that the first one needs.
+func (p *producer) waitUntilFirst(ctx context.Context, received *upload, queued *queuedBlock) error {
+	holdCtx, cancel := context.WithTimeout(ctx, maxSquareHoldTime)
+	defer cancel()
+	if queued.delay <= maxSquareHoldTime && queued.waitUntilFirst(holdCtx) {
+		return nil
+	}
+	p.releaseSquare(received)
+	if !queued.waitUntilFirst(ctx) {
+		return errQueued
+	}
+	timing.Sleep(ctx, p.pacer.getTokenDelay(queued.length)-maxSquareHoldTime)
+	return p.extendUpload(ctx, received)
 }
 
 // extendUpload sets received.extended, within maxExtendingBytes, until releaseSquare.
