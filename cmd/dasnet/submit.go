@@ -2,14 +2,14 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,18 +36,24 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			file, length, err := openBlockFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
 			key := cmp.Or(idempotencyKey, rand.Text())
 			ctx, cancel := applyTimeoutFlag(client.WithIdempotencyKey(command.Context(), key), timeout)
 			defer cancel()
 			line := progress.NewLine(command.ErrOrStderr())
-			receipt, err := submitFile(ctx, submitter, arguments[0], line)
+			receipt, err := submitter.SubmitStream(ctx, line.TrackUpload(file, "waiting for the certificate"), length)
+			line.Clear()
+			if err == nil {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(receipt)
+			}
 			if isOutcomeUnknown(err) {
 				return fmt.Errorf("%w\nto retry without adding the block twice, add --idempotency-key %q", err, key)
 			}
-			if err != nil {
-				return err
-			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(receipt)
+			return err
 		},
 	}
 	command.Flags().StringVar(&producerURL, "producer", "", "`URL` of the producer's HTTP API (required)")
@@ -63,28 +69,31 @@ func newSubmitCommand() *cobra.Command {
 // isOutcomeUnknown reports whether the producer may have accepted the block despite err.
 func isOutcomeUnknown(err error) bool {
 	if refusal, isRefusal := errors.AsType[*client.SubmitError](err); isRefusal {
-		return refusal.StatusCode >= http.StatusInternalServerError
+		return !slices.Contains([]int{
+			http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
+			http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,
+		}, refusal.StatusCode)
 	}
-	_, isTransportError := errors.AsType[*url.Error](err)
-	return isTransportError
+	return err != nil
 }
 
-func submitFile(ctx context.Context, submitter *client.Submitter, path string, line *progress.Line) (receipt client.Receipt, err error) {
-	defer line.Clear()
-	file, length := os.Stdin, int64(-1)
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return receipt, err
-		}
-		defer file.Close()
-		switch info, err := file.Stat(); {
-		case err != nil:
-			return receipt, err
-		case info.IsDir():
-			return receipt, fmt.Errorf("%s is a directory, expected a file", path)
-		case info.Mode().IsRegular():
-			length = info.Size()
-		}
+// openBlockFile opens path, or standard input for "-". length is -1 if it is unknown.
+func openBlockFile(path string) (reader io.ReadCloser, length int64, err error) {
+	if path == "-" {
+		return io.NopCloser(os.Stdin), -1, nil
 	}
-	return submitter.SubmitStream(ctx, line.TrackUpload(file, "waiting for the certificate"), length)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	switch info, err := file.Stat(); {
+	case err != nil:
+		return nil, 0, errors.Join(err, file.Close())
+	case info.IsDir():
+		return nil, 0, errors.Join(fmt.Errorf("%s is a directory, expected a file", path), file.Close())
+	case info.Mode().IsRegular():
+		return file, info.Size(), nil
+	default:
+		return file, -1, nil
+	}
 }
