@@ -152,6 +152,7 @@ func (v *voter) commitLocalBlock(blockHeader header.Header) bool {
 		return v.shards.ReadShard(blockHeader, shardIndex)
 	})
 	if err == nil {
+		v.replica.RestoreHeader(blockHeader) // The ledger keeps an undecided header only if it is marked as verified.
 		v.commitBlock(blockHeader, func() error { return v.shards.PutShards(blockHeader, roots, shards) })
 	}
 	return err == nil

@@ -17,6 +17,7 @@ const gossipFanout = 3
 
 // storeCandidate admits c, forwards its new facts and reports them to Events.
 func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
+	r.readmitHeader(c)
 	record, added, err := r.admission.admitCandidate(c)
 	if refusal, refused := errors.AsType[*RefusalError](err); refused {
 		r.runtime.CountDrop(refusal.Reason)

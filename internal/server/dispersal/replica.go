@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -69,6 +71,8 @@ type Replica struct {
 	fraudPulls *fraudPullTable
 	syncState  *syncState
 
+	renewalTokens *rate.Limiter // see renewRetention
+
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 
@@ -79,8 +83,9 @@ type Replica struct {
 // NewReplica opens the ledger and registers the handlers of dispersal and of
 // public reads on runtime.Mesh. The caller must call Run or Close.
 func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Events) (*Replica, error) {
-	records, err := ledger.Open(filepath.Join(runtime.DataDirectory, "ledger"),
-		ledger.Options{Retention: runtime.Network.Retention, Now: runtime.Now, Logger: runtime.Logger})
+	records, err := ledger.Open(filepath.Join(runtime.DataDirectory, "ledger"), ledger.Options{
+		Retention: runtime.Network.Retention + getReceiptMargin(runtime.Network), Now: runtime.Now, Logger: runtime.Logger,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +99,8 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		fetches:    newFetchTable(runtime),
 		fraudPulls: newFraudPullTable(runtime.CountDrop),
 		syncState:  newSyncState(records.Head()),
+
+		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
 	}
 	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
 	if err := r.checkRoster(); err != nil {
@@ -101,6 +108,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp}
+	shards.SetRetentionCheck(r.isFileRetained)
 	reserveFirstBuffers(runtime)
 	r.registerMetrics()
 	r.registerHandlers(runtime.Mesh)

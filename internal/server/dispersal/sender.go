@@ -40,6 +40,8 @@ type Sender struct {
 	hasQuorum bool
 	// certificationDuration is the time from the start of a broadcast to the most recently received certificate.
 	certificationDuration time.Duration
+	// firstDispersals holds the times of the latest calls of Disperse with attempt 0.
+	firstDispersals map[header.Hash]time.Time
 }
 
 // outgoingBlock is the repair state of one uncertified block.
@@ -72,7 +74,10 @@ type outgoingBlock struct {
 // called once per dispersed header with a verified certificate, on a link's
 // reader goroutine.
 func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
-	s := &Sender{runtime: runtime, peers: newPeerSet(runtime.Mesh, runtime.Network), onCertificate: onCertificate}
+	s := &Sender{
+		runtime: runtime, peers: newPeerSet(runtime.Mesh, runtime.Network), onCertificate: onCertificate,
+		firstDispersals: make(map[header.Hash]time.Time),
+	}
 	reserveFirstBuffers(runtime)
 	runtime.Mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, s.handleRecord)
 	runtime.Mesh.Handle(KindStallReport, hashMessageSize+len(RowSet{}), s.handleStallReport)
@@ -101,6 +106,9 @@ func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, at
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if attempt == 0 {
+		s.recordFirstDispersalLocked(block.hash)
+	}
 	s.addBlockLocked(block)
 	s.advanceWindowLocked()
 	s.evictRowsLocked()

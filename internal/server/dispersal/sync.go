@@ -226,7 +226,7 @@ func (r *Replica) listIncompleteRecords(summaries []ledger.Summary) (hashes []he
 	floor := r.getSyncFloor()
 	for _, summary := range summaries {
 		_, missing := r.admission.findMissingFacts(summary.Hash, summary.Flags&transferableFlags)
-		if missing != 0 && summary.Height > floor && !r.ledger.IsPruned(summary.Height, summary.Hash) {
+		if missing != 0 && summary.Height > floor && (missing.Has(ledger.FlagCertified) || !r.ledger.IsPruned(summary.Height, summary.Hash)) {
 			hashes = append(hashes, summary.Hash)
 		}
 	}

@@ -34,7 +34,8 @@ type confirmation struct {
 }
 
 // ConfirmHeader returns nil once a witness quorum holds a certified header durably. The certificate's
-// signers already do. If ctx ends first, the error names the members that did not answer.
+// signers already do. Servers then keep the block for the network's retention. If ctx ends first, the
+// error names the members that did not answer.
 //
 // The members of a mixed quorum must hold the header at one moment. Otherwise a member could lose its disk
 // and become current without the header, before the last one has stored it.
@@ -60,6 +61,28 @@ func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, c
 			return network.CheckWitnessQuorum(holders.Has)
 		}
 	}
+	if s.needsRenewal(blockHeader.Hash()) {
+		return c.renewRetention(ctx, servers)
+	}
+	return nil
+}
+
+// renewRetention returns nil once a quorum of storage nodes has answered. Signers must answer too:
+// a request restarts their retention of the block, and fails if they have pruned it.
+func (c *confirmation) renewRetention(ctx context.Context, servers []roster.NodeID) error {
+	network := c.sender.runtime.Network
+	checkQuorum := func(holders roster.NodeSet) error {
+		return network.CheckCount(roster.RoleStorage, network.Quorum(), holders.Has)
+	}
+	holders := c.runRound(ctx, servers, servers, func(holders roster.NodeSet) bool { return checkQuorum(holders) == nil })
+	if err := checkQuorum(holders); err != nil {
+		return err
+	}
+	// The end of a round cancels its pending requests.
+	remaining := slices.DeleteFunc(c.sender.peers.listConnected(), holders.Has)
+	ctx, cancel := context.WithTimeout(ctx, replicationHedgeDelay)
+	defer cancel()
+	c.runRound(ctx, remaining, remaining, func(holders roster.NodeSet) bool { return len(holders) == len(remaining) })
 	return nil
 }
 
@@ -107,6 +130,7 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 	if err != nil {
 		return nil, err
 	}
+	r.renewRetention(record)
 	if added != 0 && !record.Verified {
 		r.startDownload(record)
 	}

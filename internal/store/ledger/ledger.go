@@ -37,7 +37,7 @@ var errCorrupt = errors.New("corrupt ledger data")
 
 // Options configures a Ledger.
 type Options struct {
-	// Retention is how long a record is kept after FirstSeen. It must be positive.
+	// Retention is how long a record is kept after RetentionStart. It must be positive.
 	Retention time.Duration
 	// Now is the node's wall clock. The default is time.Now.
 	Now func() time.Time
@@ -133,12 +133,12 @@ func (l *Ledger) shutDown() error {
 
 // Merge adds the facts of update to the record of its header, and returns the
 // result and the facts that were new. A non-empty fraudProof marks the record
-// rejected, and is copied. update.Rejected and update.FirstSeen are ignored.
+// rejected, and is copied. update.Rejected and update.RetentionStart are ignored.
 // The only error is ErrPruned.
 func (l *Ledger) Merge(update Record, fraudProof []byte) (Record, Flags, error) {
 	hash := update.Header.Hash()
 	now := l.readClocks()
-	update.FirstSeen = l.clock.GetTimestamp(now)
+	update.RetentionStart = l.clock.GetTimestamp(now)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isPrunedLocked(update.Header.Height, hash) {
@@ -158,7 +158,7 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte,
 	if found {
 		added &^= current.record.Flags()
 	} else {
-		current.record = Record{Header: update.Header, FirstSeen: update.FirstSeen}
+		current.record = Record{Header: update.Header, RetentionStart: update.RetentionStart}
 	}
 	if added == 0 {
 		return current.record, 0
@@ -183,10 +183,17 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte,
 		current.record.Rejected, current.proof = true, bytes.Clone(fraudProof)
 	}
 	current.record.Verified = current.record.Verified || update.Verified
+	if added.Has(renewalFlags) {
+		current.record.RetentionStart = update.RetentionStart
+	}
+	l.storeLocked(hash, current)
+	return current.record, added
+}
+
+func (l *Ledger) storeLocked(hash header.Hash, current entry) {
 	l.sequence++
 	current.sequence = l.sequence
 	l.entries[hash] = current
-	return current.record, added
 }
 
 func (l *Ledger) findLocked(hash header.Hash) (entry, bool) {
@@ -212,11 +219,6 @@ func (l *Ledger) isPrunedLocked(height uint64, hash header.Hash) bool {
 	_, found := l.findLocked(hash)
 	return !found
 }
-
-// IsExpired reports whether the retention window of a stored record has ended.
-func (l *Ledger) IsExpired(record Record) bool { return !record.FirstSeen.After(l.getCutoff()) }
-
-func (l *Ledger) getCutoff() time.Time { return l.clock.GetCutoff(l.readClocks()) }
 
 // GetGeneration returns a number that changes whenever a disk failure has lost
 // records. isIntact is false while the failure lasts. A record that was merged in

@@ -29,7 +29,7 @@ func (l *Ledger) importLog(path string) error {
 				"error", err)
 			break
 		}
-		l.mergeLocked(record.Header.Hash(), record, proof, record.FirstSeen)
+		l.mergeLocked(record.Header.Hash(), record, proof, record.RetentionStart)
 	}
 	// A full disk must not keep the node from starting: the next start repeats the import.
 	if l.commitUpdates(time.Time{}) {

@@ -57,8 +57,9 @@ type Record struct {
 	Rejected bool
 	// Verified means that this node verified the whole block.
 	Verified bool
-	// FirstSeen is read from this node's clock and starts the retention window.
-	FirstSeen time.Time
+	// RetentionStart is when this node first saw the header or, if later, one of its certificates or a
+	// renewal. It is read from the ledger's retention clock.
+	RetentionStart time.Time
 }
 
 // Summary identifies a record and lists its facts.
@@ -101,7 +102,7 @@ func (r Record) Flags() Flags {
 	return flags
 }
 
-// Append appends every field except FirstSeen to dst. The disk format and the
+// Append appends every field except RetentionStart to dst. The disk format and the
 // gossip protocol share this encoding.
 func (r Record) Append(dst []byte) []byte {
 	dst = append(r.Header.Append(dst), byte(r.Flags()))
@@ -158,7 +159,7 @@ func ReadRecord(reader *wire.Reader) Record {
 
 // encodeStoredRecord returns a database value or, with proof, a log entry.
 func encodeStoredRecord(record Record, proof []byte) []byte {
-	body := binary.BigEndian.AppendUint64(nil, uint64(record.FirstSeen.UnixNano()))
+	body := binary.BigEndian.AppendUint64(nil, uint64(record.RetentionStart.UnixNano()))
 	return encodeEnvelope(append(record.Append(body), proof...))
 }
 
@@ -168,9 +169,9 @@ func decodeStoredRecord(value []byte) (record Record, proof []byte, err error) {
 		return Record{}, nil, err
 	}
 	reader := wire.NewReader(body)
-	firstSeen := time.Unix(0, int64(reader.ReadUint64()))
+	retentionStart := time.Unix(0, int64(reader.ReadUint64()))
 	record = ReadRecord(reader)
-	record.FirstSeen = firstSeen
+	record.RetentionStart = retentionStart
 	if reader.Len() > 0 {
 		proof = bytes.Clone(reader.ReadRemaining())
 	}

@@ -22,7 +22,7 @@ var (
 	recordBucket   = []byte("records")  // hash -> record
 	proofBucket    = []byte("proofs")   // hash -> fraud proof
 	heightBucket   = []byte("heights")  // height, hash -> flags
-	expiryBucket   = []byte("expiry")   // FirstSeen, height, hash -> nothing
+	expiryBucket   = []byte("expiry")   // RetentionStart, height, hash -> nothing
 
 	boundsKey = []byte("bounds")
 )
@@ -129,15 +129,16 @@ func (d *database) findHeightBelow(limit uint64) (height uint64) {
 	return height
 }
 
-func (d *database) hasExpiredRecords(cutoff time.Time) (expired bool) {
+func (d *database) hasExpiredRecords(cutoff time.Time, current bounds) (hasExpired bool) {
 	_ = d.readBucket(expiryBucket, func(bucket *bolt.Bucket) error {
-		expired = len(listExpiredKeys(bucket, cutoff, 1)) > 0
-		return nil
+		expired, err := listExpiredRecords(bucket.Tx(), cutoff, current, 1)
+		hasExpired = len(expired) > 0
+		return err
 	})
-	return expired
+	return hasExpired
 }
 
-// findNewestTimestamp returns the latest FirstSeen, or zero.
+// findNewestTimestamp returns the latest RetentionStart, or zero.
 func (d *database) findNewestTimestamp() (newest time.Time) {
 	_ = d.readBucket(expiryBucket, func(bucket *bolt.Bucket) error {
 		if key, _ := bucket.Cursor().Last(); key != nil {
@@ -148,15 +149,24 @@ func (d *database) findNewestTimestamp() (newest time.Time) {
 	return newest
 }
 
-func listExpiredKeys(bucket *bolt.Bucket, cutoff time.Time, limit int) (keys [][]byte) {
-	cursor, end := bucket.Cursor(), encodeTime(cutoff)
-	for key, _ := cursor.First(); key != nil && len(keys) < limit && bytes.Compare(key, end) < 0; key, _ = cursor.Next() {
-		keys = append(keys, bytes.Clone(key))
+// listExpiredRecords returns at most limit records by their keys in expiryBucket.
+func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int) (map[string]Summary, error) {
+	expired := make(map[string]Summary)
+	cursor, end := tx.Bucket(expiryBucket).Cursor(), encodeTime(cutoff)
+	for key, _ := cursor.First(); key != nil && len(expired) < limit && bytes.Compare(key, end) < 0; key, _ = cursor.Next() {
+		heightKey := key[min(len(end), len(key)):]
+		summary, err := decodeSummary(heightKey, tx.Bucket(heightBucket).Get(heightKey))
+		if err != nil {
+			return nil, err
+		}
+		if !summary.mayBeCertified(current) {
+			expired[string(key)] = summary
+		}
 	}
-	return keys
+	return expired, nil
 }
 
-// commit stores modified and current, and deletes the records first seen before
+// commit stores modified and current, and deletes the records that expired by
 // cutoff, in one durable transaction. It returns the deleted records.
 func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) (pruned []Summary, err error) {
 	err = d.runTransaction((*bolt.DB).Update, func(tx *bolt.Tx) (err error) {
@@ -170,7 +180,7 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 				return err
 			}
 		}
-		if pruned, err = deleteExpiredRecords(tx, cutoff); err != nil {
+		if pruned, err = deleteExpiredRecords(tx, cutoff, current); err != nil {
 			return err
 		}
 		current.floor = raiseFloor(current.floor, pruned)
@@ -180,12 +190,25 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 	return pruned, err
 }
 
+func encodeHeightKey(height uint64, hash header.Hash) []byte {
+	return append(encodeHeight(height), hash[:]...)
+}
+
 func putEntry(tx *bolt.Tx, hash header.Hash, current entry) error {
-	heightKey := append(encodeHeight(current.record.Header.Height), hash[:]...)
+	heightKey := encodeHeightKey(current.record.Header.Height, hash)
+	if value := tx.Bucket(recordBucket).Get(hash[:]); value != nil {
+		previous, _, err := decodeStoredRecord(value)
+		if err != nil {
+			return err
+		}
+		if err := tx.Bucket(expiryBucket).Delete(append(encodeTime(previous.RetentionStart), heightKey...)); err != nil {
+			return err
+		}
+	}
 	err := errors.Join(
 		tx.Bucket(recordBucket).Put(hash[:], encodeStoredRecord(current.record, nil)),
 		tx.Bucket(heightBucket).Put(heightKey, []byte{byte(current.record.Flags())}),
-		tx.Bucket(expiryBucket).Put(append(encodeTime(current.record.FirstSeen), heightKey...), []byte{}),
+		tx.Bucket(expiryBucket).Put(append(encodeTime(current.record.RetentionStart), heightKey...), []byte{}),
 	)
 	if err != nil || current.proof == nil {
 		return err
@@ -193,17 +216,15 @@ func putEntry(tx *bolt.Tx, hash header.Hash, current entry) error {
 	return tx.Bucket(proofBucket).Put(hash[:], encodeEnvelope(current.proof))
 }
 
-func deleteExpiredRecords(tx *bolt.Tx, cutoff time.Time) (pruned []Summary, err error) {
-	const timeSize = 8
-	for _, expiryKey := range listExpiredKeys(tx.Bucket(expiryBucket), cutoff, maxPrunedPerCommit) {
-		heightKey := expiryKey[min(timeSize, len(expiryKey)):]
-		summary, err := decodeSummary(heightKey, tx.Bucket(heightBucket).Get(heightKey))
-		if err != nil {
-			return nil, err
-		}
+func deleteExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds) (pruned []Summary, err error) {
+	expired, err := listExpiredRecords(tx, cutoff, current, maxPrunedPerCommit)
+	if err != nil {
+		return nil, err
+	}
+	for expiryKey, summary := range expired {
 		if err := errors.Join(
-			tx.Bucket(expiryBucket).Delete(expiryKey),
-			tx.Bucket(heightBucket).Delete(heightKey),
+			tx.Bucket(expiryBucket).Delete([]byte(expiryKey)),
+			tx.Bucket(heightBucket).Delete(encodeHeightKey(summary.Height, summary.Hash)),
 			tx.Bucket(recordBucket).Delete(summary.Hash[:]),
 			tx.Bucket(proofBucket).Delete(summary.Hash[:]),
 		); err != nil {

@@ -48,7 +48,7 @@ func (l *Ledger) runWriter() {
 }
 
 // commitUpdates saves the updates since the last commit, and prunes the records
-// first seen before cutoff. It reports whether the database has every update.
+// that expired by cutoff. It reports whether the database has every update.
 func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 	isReplaced := !l.database.isReadable()
 	l.mutex.Lock()
@@ -64,7 +64,7 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 		}
 	}
 	l.mutex.Unlock()
-	if !isReplaced && len(modified) == 0 && !l.database.hasExpiredRecords(cutoff) {
+	if !isReplaced && len(modified) == 0 && !l.database.hasExpiredRecords(cutoff, currentBounds) {
 		return true
 	}
 	var pruned []Summary
@@ -95,6 +95,9 @@ func (l *Ledger) evictSavedEntries(savedSequence uint64, pruned []Summary) {
 	})
 	l.bounds.floor = raiseFloor(l.bounds.floor, pruned)
 	for _, summary := range pruned {
+		if current := l.entries[summary.Hash]; current.sequence > savedSequence && !current.record.Rejected {
+			continue // An update during the commit may have renewed it. The next commit decides.
+		}
 		delete(l.entries, summary.Hash)
 		if summary.Height > l.bounds.floor {
 			l.tombstones = append(l.tombstones, summary.Hash)

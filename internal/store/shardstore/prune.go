@@ -6,6 +6,12 @@ import (
 	"time"
 )
 
+// SetRetentionCheck makes pruning keep an expired file while isRetained, which also receives
+// Options.Retention, returns true. It must be called before Run. isRetained must not use the Store.
+func (s *Store) SetRetentionCheck(isRetained func(key Key, retention time.Duration) bool) {
+	s.isRetained = isRetained
+}
+
 // Run prunes periodically until ctx is cancelled, and then returns nil.
 func (s *Store) Run(ctx context.Context) error {
 	ticker := time.NewTicker(min(max(s.options.Retention/20, time.Second), time.Minute))
@@ -59,13 +65,13 @@ func (s *Store) pruneBucket(bucket uint64, cutoff time.Time) {
 	}
 }
 
-// pruneFile removes key's file if it was written before cutoff.
+// pruneFile removes key's file if it was written before cutoff and is not retained.
 func (s *Store) pruneFile(key Key, cutoff time.Time) {
 	lock := s.getFileLock(key)
 	lock.Lock()
 	defer lock.Unlock()
 	writeTime, err := s.readWriteTime(key)
-	if err != nil || !writeTime.Before(cutoff) || os.Remove(s.getFilePath(key)) != nil {
+	if err != nil || !writeTime.Before(cutoff) || s.isRetained(key, s.options.Retention) || os.Remove(s.getFilePath(key)) != nil {
 		s.recordWriteTime(getBucket(key.Height), writeTime)
 	}
 }

@@ -33,7 +33,7 @@ var (
 type Options struct {
 	// Sync makes every Put durable before it returns.
 	Sync bool
-	// Retention is how long a file is kept after its first write. Zero disables pruning.
+	// Retention is how long a file is kept after its first write; see also SetRetentionCheck. Zero disables pruning.
 	Retention time.Duration
 	// Now is the wall clock; see timing.RetentionClock. The default is time.Now.
 	Now func() time.Time
@@ -58,6 +58,7 @@ type Store struct {
 	options    Options
 	clock      timing.RetentionClock
 	readClocks func() timing.Reading
+	isRetained func(Key, time.Duration) bool // see SetRetentionCheck
 
 	// fileLocks are striped by header hash. They are not held during fsync.
 	fileLocks [64]sync.RWMutex
@@ -86,6 +87,7 @@ func Open(directory string, options Options) (*Store, error) {
 		directory:      filepath.Clean(directory),
 		options:        options,
 		readClocks:     timing.NewClockReader(options.Now),
+		isRetained:     func(Key, time.Duration) bool { return false },
 		durableBuckets: make(map[uint64]bool),
 		earliestWrites: make(map[uint64]time.Time),
 	}

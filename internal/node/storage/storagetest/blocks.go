@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"context"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -46,12 +47,19 @@ func (c *Cluster) CertifyBlock(height uint64) Block {
 	c.t.Helper()
 	block := c.NewBlock(height, 0)
 	c.DisperseBlock(block)
-	c.WaitUntil("the producer has the certificate", func() bool {
-		c.lock.Lock()
-		defer c.lock.Unlock()
-		return c.certified[block.Hash]
-	})
+	c.WaitUntil("the producer has the certificate", func() bool { return c.getCertificate(block) != nil })
 	return block
+}
+
+func (c *Cluster) getCertificate(block Block) header.Certificate {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	return c.certificates[block.Hash]
+}
+
+// ConfirmBlock returns nil once the producer may give the receipt of a certified block.
+func (c *Cluster) ConfirmBlock(ctx context.Context, block Block) error {
+	return c.sender.ConfirmHeader(ctx, block.Header, c.getCertificate(block))
 }
 
 // RetainCells makes simulated light nodes answer recovery calls for block with

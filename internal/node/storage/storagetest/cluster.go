@@ -43,7 +43,7 @@ type Cluster struct {
 
 	lock         sync.Mutex
 	pools        [RelayCount]*recovery.Pool
-	certified    map[header.Hash]bool
+	certificates map[header.Hash]header.Certificate
 	callCounts   map[header.Hash]int
 	retainedSets map[header.Hash][][]byte
 }
@@ -62,7 +62,7 @@ func NewCluster(t testing.TB, storageCount int) *Cluster {
 		Producer: roster.NodeID{Role: roster.RoleProducer},
 		Storage:  network.ListNodes(roster.RoleStorage), Relays: network.ListNodes(roster.RoleRelay),
 		t: t, directory: t.TempDir(), running: make(map[roster.NodeID]runningNode),
-		certified: make(map[header.Hash]bool), callCounts: make(map[header.Hash]int), retainedSets: make(map[header.Hash][][]byte),
+		certificates: make(map[header.Hash]header.Certificate), callCounts: make(map[header.Hash]int), retainedSets: make(map[header.Hash][][]byte),
 	}
 	t.Cleanup(func() { c.StopNodes(c.ListNodes()...) })
 	return c
@@ -143,10 +143,10 @@ func (c *Cluster) createTasks(runtime *service.Runtime) []func(context.Context) 
 		c.pools[runtime.Self.Index], c.lastRelay = pool, replica
 		return []func(context.Context) error{replica.Run, pool.Run}
 	default:
-		c.sender = dispersal.NewSender(runtime, func(blockHeader header.Header, _ header.Certificate) {
+		c.sender = dispersal.NewSender(runtime, func(blockHeader header.Header, certificate header.Certificate) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
-			c.certified[blockHeader.Hash()] = true
+			c.certificates[blockHeader.Hash()] = certificate
 		})
 		return nil
 	}

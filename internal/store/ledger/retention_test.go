@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+func TestEachCertificateAndRenewalRestartsTheRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		l := openLedger(t, directory)
+		hash, _ := mergeFacts(t, l, 1, 0, FlagHeader)
+		joint := newRecord(1, 0, FlagCertified)
+		joint.JointCertificate = header.Certificate("joint")
+		for _, renew := range []func(){
+			func() { mergeFacts(t, l, 1, 0, FlagCertified) },
+			func() { _, _, _ = l.Merge(joint, nil) },
+			func() { l.RenewRetention(hash) },
+		} {
+			time.Sleep(retention - time.Minute)
+			renew()
+			requireNoError(t, l.Close())
+			l = openLedger(t, directory)
+		}
+		time.Sleep(retention - time.Minute)
+		record, _ := l.Get(hash)
+		requireEqual(t, "flags", record.Flags(), joint.Flags())
+		requireEqual(t, "retention in a cache with half the period", l.IsRetained(record, retention/2), false)
+		time.Sleep(2 * time.Minute)
+		requireEqual(t, "pruned height", l.PrunedHeight(), 1)
+	})
+}
+
+func TestVerifiedHeaderIsKeptOnlyWhileItCanBeCertified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := openLedger(t, t.TempDir())
+		mergeFacts(t, l, 1, 0, FlagCertified)
+		mergeFacts(t, l, 1, 1, FlagVerified)
+		pending, flags := mergeFacts(t, l, 2, 0, FlagVerified)
+		mergeFacts(t, l, 2+header.HeightWindow, 0, FlagVerified)
+		time.Sleep(retention + time.Minute)
+		requireEqual(t, "oldest height", l.Oldest(), 2)
+		requireEqual(t, "highest height", l.FindHeightBelow(header.MaxHeight), 2)
+		record, _ := l.Get(pending)
+		requireEqual(t, "flags", record.Flags(), flags)
+		requireEqual(t, "expiry", l.IsExpired(record), false)
+
+		mergeFacts(t, l, 3, 0, FlagCertified)
+		time.Sleep(retention + time.Minute)
+		requireEqual(t, "oldest height after a higher one was pruned", l.Oldest(), 4)
+	})
+}
