@@ -61,6 +61,7 @@ func (f *archiveFixture) WriteObject(ctx context.Context, key string, content []
 
 func (f *archiveFixture) newSource(isReadOnly bool) *archiveSource {
 	config := HandlerConfig{Network: f.Network, Fetcher: f.NewFetcher(), Logger: slog.New(slog.DiscardHandler)}
+	config.rosterCheck = &rosterCheck{fetcher: config.Fetcher}
 	return newArchiveSource(config, Options{Archive: f, IsArchiveReadOnly: isReadOnly}, prometheus.NewRegistry())
 }
 

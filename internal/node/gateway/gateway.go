@@ -46,6 +46,8 @@ const (
 // errNotHexadecimal is an error of the HTTP client, which no transaction on the base chain can cause.
 var errNotHexadecimal = errors.New("commitment is not hexadecimal")
 
+var errTooManyReads = fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
+
 // HandlerConfig holds the inputs of NewHandler.
 type HandlerConfig struct {
 	Network *roster.Network
@@ -54,13 +56,15 @@ type HandlerConfig struct {
 	// LegacyCommitmentsFile is the path of the list that Network pins, if any.
 	LegacyCommitmentsFile string
 
-	source blockSource // nil selects Fetcher alone
+	source      blockSource  // nil selects Fetcher alone
+	rosterCheck *rosterCheck // likewise
 }
 
 type handler struct {
 	HandlerConfig
 	countDrop               func(reason string)
 	legacyList              altda.LegacyList
+	validityHash            string // empty for a network file of version 3
 	invalidCount            prometheus.Counter
 	requests, decodingBytes *semaphore.Weighted
 	bufferedBytes           *service.Budget
@@ -89,6 +93,10 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 	if config.source == nil {
 		config.source = networkSource{config.Fetcher}
 	}
+	if config.rosterCheck == nil {
+		config.rosterCheck = &rosterCheck{fetcher: config.Fetcher}
+	}
+	validityHash, _ := altda.ComputeValidityHash(config.Network)
 	if legacyList == nil {
 		config.Logger.Warn("the network file does not set legacy_commitments, so an invalid 43-byte commitment can halt a rollup")
 	}
@@ -96,6 +104,7 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 		HandlerConfig: config,
 		countDrop:     countDrop,
 		legacyList:    legacyList,
+		validityHash:  validityHash,
 		invalidCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_gateway_invalid_commitments_total", Help: "Alt-DA reads answered with an empty payload.",
 		}),
@@ -124,7 +133,7 @@ func WriteEmptyReply(writer http.ResponseWriter, statusCode int, reason error) {
 // commitment, but it discards an empty payload, and no block is empty.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Connection", "close") // Only a connection's first target may have any length.
-	switch err := h.sendBlock(request.Context(), writer, request.PathValue("commitment")); {
+	switch err := h.sendBlock(writer, request); {
 	case errors.Is(err, altda.ErrInvalid):
 		h.invalidCount.Inc()
 		h.Logger.Warn("answered with an empty payload", "error", err)
@@ -140,8 +149,16 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // sendBlock writes nothing if it returns an error.
-func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, commitment string) error {
-	reference, err := h.verifyCommitment(commitment)
+func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) error {
+	ctx := request.Context()
+	hasValidityHash, err := h.checkValidityHash(request)
+	if err != nil {
+		return err
+	}
+	reference, err := h.verifyCommitment(request.PathValue("commitment"))
+	if errors.Is(err, altda.ErrInvalid) && !hasValidityHash {
+		err = h.confirmInvalidity(ctx, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -169,7 +186,7 @@ func (h *handler) sendBlock(ctx context.Context, writer http.ResponseWriter, com
 // readBlock grows lease to the length of the block.
 func (h *handler) readBlock(ctx context.Context, reference blockReference, lease *service.Lease) ([]byte, error) {
 	if !h.requests.TryAcquire(1) {
-		return nil, fmt.Errorf("overloaded: %d reads are in progress", maxRequestCount)
+		return nil, errTooManyReads
 	}
 	defer h.requests.Release(1)
 	entry := reference.entry

@@ -94,6 +94,8 @@ func TestInvalidCommitmentStaysEmptyWhateverServersKnow(t *testing.T) {
 	get := newGateway(t, cluster, HandlerConfig{})
 	signed := cluster.AddUncertifiedSquare(1, cluster.ExtendData([]byte("certified after it was posted")))
 	storageOnly := altda.Encode(signed, headertest.Certify(t, cluster.Network, cluster.Keys, signed.Hash()))
+	get.requireReply(t, "/get/0x01", http.StatusOK, "") // A server confirms the network file once.
+	cluster.ReplyBytes.Store(0)
 	for _, changeNetwork := range []func(){
 		func() {},
 		func() { cluster.CertifyHeader(signed) },

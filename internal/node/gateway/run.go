@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/archive"
@@ -42,6 +43,11 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+		rosterCheck: &rosterCheck{fetcher: fetcher},
+	}
+	// The list is checked first, so that a wrong legacy_commitments is not recorded in the archive.
+	if _, err := altda.LoadLegacyList(network, options.LegacyCommitmentsFile); err != nil {
+		return err
 	}
 
 	var group sync.WaitGroup
@@ -60,7 +66,12 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 		return err
 	}
 	server.Mux.Handle(Route, reads)
-	setConnected := func(isConnected bool) { server.SetReady(isConnected || options.Archive != nil) }
+	setConnected := func(isConnected bool) {
+		if isConnected {
+			handlerConfig.rosterCheck.isConfirmed.Store(true)
+		}
+		server.SetReady(isConnected || options.Archive != nil)
+	}
 	group.Go(func() { updateReadiness(ctx, fetcher, setConnected, logger) })
 	logger.Info("gateway started", "network", network.Name, "http", server.Address())
 	return server.Run(ctx)
@@ -72,6 +83,10 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 	startCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	tryStart := func() error {
+		isRosterRecorded, err := source.checkArchiveRoster(startCtx)
+		if err != nil {
+			return err
+		}
 		if source.isReadOnly {
 			if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
 				return err
@@ -79,10 +94,14 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 			return nil
 		}
 		started, err := newFollower(startCtx, source, metrics)
-		if err == nil {
-			group.Go(func() { started.run(ctx) })
+		if err != nil {
+			return err
 		}
-		return err
+		group.Go(func() { started.run(ctx) })
+		if !isRosterRecorded && source.hasRelayKeys { // A record without relay keys would match any.
+			group.Go(func() { source.recordRoster(ctx) })
+		}
+		return nil
 	}
 	for {
 		err := tryStart()

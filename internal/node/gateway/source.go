@@ -43,10 +43,12 @@ func (s networkSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]
 // archiveSource reads from an archive, and from the network what the archive does not supply.
 type archiveSource struct {
 	networkSource
-	archive    *archive.Archive
-	isReadOnly bool
-	logger     *slog.Logger
-	errorCount prometheus.Counter
+	archive      *archive.Archive
+	isReadOnly   bool
+	hasRelayKeys bool
+	rosterCheck  *rosterCheck
+	logger       *slog.Logger
+	errorCount   prometheus.Counter
 }
 
 func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.Registerer) *archiveSource {
@@ -57,6 +59,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 	return &archiveSource{
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
 		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount,
+		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck,
 	}
 }
 

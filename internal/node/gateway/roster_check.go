@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+)
+
+var validityHashPattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
+
+// rosterCheck records whether a server or the archive has confirmed the keys of the network file. Under
+// other keys a valid commitment fails verification, and op-node would derive another chain without it.
+type rosterCheck struct {
+	fetcher     *retrieval.Fetcher
+	isConfirmed atomic.Bool
+}
+
+// confirmRoster relies on the handshake, which fails unless the server has the same keys.
+func (c *rosterCheck) confirmRoster(ctx context.Context) error {
+	if c.isConfirmed.Load() {
+		return nil
+	}
+	if err := c.fetcher.CheckConnectivity(ctx); err != nil {
+		return fmt.Errorf("no server or archive has confirmed the keys of the network file: %w", err)
+	}
+	c.isConfirmed.Store(true)
+	return nil
+}
+
+// checkValidityHash compares the network file with the validity hash that a client may send as its
+// Basic user name, because the OP Stack's client can add nothing else to a request.
+func (h *handler) checkValidityHash(request *http.Request) (isPresent bool, err error) {
+	expected, _, _ := request.BasicAuth()
+	if !validityHashPattern.MatchString(expected) {
+		return false, nil
+	}
+	if !strings.EqualFold(expected, h.validityHash) {
+		return true, fmt.Errorf("%w: the client expects the validity hash %s, and the local file has %q",
+			roster.ErrMismatch, expected, h.validityHash)
+	}
+	return true, nil
+}
+
+// confirmInvalidity returns invalidErr, or an error that selects status 503 if the network file may be wrong.
+func (h *handler) confirmInvalidity(ctx context.Context, invalidErr error) error {
+	if h.rosterCheck.isConfirmed.Load() {
+		return invalidErr
+	}
+	if !h.requests.TryAcquire(1) {
+		return errTooManyReads
+	}
+	defer h.requests.Release(1)
+	if err := h.rosterCheck.confirmRoster(ctx); err != nil {
+		return err
+	}
+	return invalidErr
+}
+
+// checkArchiveRoster fails if the archive was filled under other keys or legacy commitments. Unlike the
+// servers, it remembers those after operators have replaced them everywhere.
+func (s *archiveSource) checkArchiveRoster(ctx context.Context) (isRecorded bool, err error) {
+	isRecorded, err = s.archive.CheckRoster(ctx)
+	switch {
+	case errors.Is(err, roster.ErrMismatch):
+		return false, fmt.Errorf("%w; valid commitments could be discarded, so restore the previous network file", err)
+	case isAbsentOrCorrupt(err):
+		return false, nil
+	case err == nil:
+		s.rosterCheck.isConfirmed.Store(true)
+	}
+	return isRecorded, err
+}
+
+// recordRoster writes the roster to the archive once it is confirmed, so a start with wrong keys leaves no trace.
+func (s *archiveSource) recordRoster(ctx context.Context) {
+	tryRecord := func() bool {
+		if s.rosterCheck.confirmRoster(ctx) != nil {
+			return false
+		}
+		writeCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
+		defer cancel()
+		err := s.archive.WriteRoster(writeCtx)
+		s.reportError(err)
+		return err == nil
+	}
+	for !tryRecord() {
+		if !timing.Sleep(ctx, retryInterval) {
+			return
+		}
+	}
+}
