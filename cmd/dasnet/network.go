@@ -15,6 +15,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -61,11 +62,13 @@ func newNetworkCreateCommand() *cobra.Command {
 		Long: `Assemble a network file from the member files of 1 producer, 6 to 1000 storage
 nodes and 6 to 1000 relays. Each MEMBER is a file written by "dasnet keygen", or
 a directory whose *.pub files are read in name order. Nodes are numbered in the
-order given; the same inputs always give the same file.`,
+order given; the same inputs always give the same file. If --force replaces a
+file of the same network, the keys must stay the same, and omitted flags keep
+that file's values.`,
 		Example: "  dasnet network create --name testnet --output network.toml members/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			network, err := options.assembleNetwork(paths)
+			network, err := options.assembleNetwork(command, paths)
 			if err != nil {
 				return err
 			}
@@ -76,7 +79,7 @@ order given; the same inputs always give the same file.`,
 	flags := command.Flags()
 	flags.StringVar(&options.name, "name", "", "name of the network (required)")
 	flags.StringVar(&options.id, "id", "", "network ID in `hex` (default: derived from the name and the producer's key)")
-	flags.Uint32Var(&options.epoch, "epoch", 1, "roster version; nodes accept only headers of their own epoch")
+	flags.Uint32Var(&options.epoch, "epoch", 1, "number that every header repeats; fixed for the life of the network")
 	flags.Var(&options.maxBlockSize, "max-block-size", "largest block")
 	flags.Var(&options.retention, "retention", "how long storage nodes keep a block")
 	flags.Var(&options.minBlockInterval, "min-block-interval", "shortest sustained interval between blocks")
@@ -89,7 +92,26 @@ order given; the same inputs always give the same file.`,
 	return command
 }
 
-func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Network, error) {
+func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths []string) (*roster.Network, error) {
+	members, err := roster.LoadMembers(memberPaths)
+	if err != nil {
+		return nil, err
+	}
+	var networkID [32]byte
+	if f.id != "" {
+		id, err := hex.DecodeString(f.id)
+		if err != nil || len(id) != len(networkID) {
+			return nil, fmt.Errorf("invalid --id %q: expected 64 hexadecimal digits", f.id)
+		}
+		networkID = [32]byte(id)
+	}
+	withDefaults, err := roster.NewNetwork(roster.Parameters{Name: f.name, ID: networkID}, members)
+	if err != nil {
+		return nil, err
+	}
+	if replaced := f.findReplacedNetwork(withDefaults); replaced != nil {
+		f.inheritParameters(command, replaced)
+	}
 	// roster.NewNetwork would replace a zero by the default.
 	if f.epoch == 0 || f.maxBlockSize == 0 || f.retention == 0 || f.minBlockInterval == 0 {
 		return nil, errors.New("--epoch, --max-block-size, --retention and --min-block-interval must be positive")
@@ -99,6 +121,7 @@ func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Netw
 	}
 	parameters := roster.Parameters{
 		Name:              f.name,
+		ID:                networkID,
 		Epoch:             f.epoch,
 		MaxBlockSize:      int(f.maxBlockSize),
 		Retention:         time.Duration(f.retention),
@@ -106,17 +129,6 @@ func (f *networkCreateFlags) assembleNetwork(memberPaths []string) (*roster.Netw
 		MaxBytesPerSecond: int64(f.maxBytesPerSecond),
 		BurstBlockCount:   f.burstBlockCount,
 		BurstSize:         int64(f.burstSize),
-	}
-	if f.id != "" {
-		id, err := hex.DecodeString(f.id)
-		if err != nil || len(id) != len(parameters.ID) {
-			return nil, fmt.Errorf("invalid --id %q: expected 64 hexadecimal digits", f.id)
-		}
-		parameters.ID = [32]byte(id)
-	}
-	members, err := roster.LoadMembers(memberPaths)
-	if err != nil {
-		return nil, err
 	}
 	return roster.NewNetwork(parameters, members)
 }
@@ -182,6 +194,9 @@ func (f *networkOutputFlags) saveNetwork(network *roster.Network) error {
 		return err
 	}
 	if f.force {
+		if err := f.checkReplacement(network); err != nil {
+			return err
+		}
 		return atomicfile.Write(f.outputPath, data, 0o644)
 	}
 	if err = atomicfile.Create(f.outputPath, data, 0o644); errors.Is(err, fs.ErrExist) {
@@ -279,6 +294,9 @@ func printNetworkSummary(output io.Writer, network *roster.Network) error {
 	fmt.Fprintf(table, "max bytes per second\t%s\n", tomlfile.Size(network.MaxBytesPerSecond))
 	fmt.Fprintf(table, "burst\t%d blocks, %s\n", network.BurstBlockCount, tomlfile.Size(network.BurstSize))
 	fmt.Fprintf(table, "legacy commitments\t%s\n", cmp.Or(network.LegacyCommitments, "not pinned"))
+	if validityHash, err := altda.ComputeValidityHash(network); err == nil {
+		fmt.Fprintf(table, "validity hash\t%s\n", validityHash)
+	}
 	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
 		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
 	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())

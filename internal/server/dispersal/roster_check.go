@@ -37,8 +37,8 @@ func (r *Replica) checkRoster() error {
 		err = r.verifyNewestRecords()
 	}
 	if err != nil {
-		return fmt.Errorf("%w; its blocks would be unreadable, so restore the previous network file or empty %s",
-			err, r.runtime.DataDirectory)
+		return fmt.Errorf("%w; its blocks would be unreadable, so restore the previous network file: "+
+			"other keys need a network with another name, and another data directory than %s", err, r.runtime.DataDirectory)
 	}
 	return nil
 }

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+// findReplacedNetwork returns the content of the output file if it has the ID of network, and otherwise nil.
+func (f *networkOutputFlags) findReplacedNetwork(network *roster.Network) *roster.Network {
+	if replaced, err := roster.LoadNetwork(f.outputPath); err == nil && replaced.ID == network.ID {
+		return replaced
+	}
+	return nil
+}
+
+// checkReplacement fails if network would give other keys to the network ID of the output file.
+func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
+	replaced := f.findReplacedNetwork(network)
+	if replaced == nil {
+		return nil
+	}
+	if err := replaced.ComputeDigest().Compare(network.ComputeDigest(), "the new roster"); err != nil {
+		return fmt.Errorf("%w; every certified block would become invalid, so create a network with another name, "+
+			"or delete %s if its network has never certified a block", err, f.outputPath)
+	}
+	return nil
+}
+
+// inheritParameters replaces the default of each omitted flag with its value in replaced.
+func (f *networkCreateFlags) inheritParameters(command *cobra.Command, replaced *roster.Network) {
+	inheritFlag(command, "epoch", &f.epoch, replaced.Epoch)
+	inheritFlag(command, "max-block-size", &f.maxBlockSize, tomlfile.Size(replaced.MaxBlockSize))
+	inheritFlag(command, "retention", &f.retention, tomlfile.Duration(replaced.Retention))
+	inheritFlag(command, "min-block-interval", &f.minBlockInterval, tomlfile.Duration(replaced.MinBlockInterval))
+	inheritFlag(command, "max-bytes-per-second", &f.maxBytesPerSecond, tomlfile.Size(replaced.MaxBytesPerSecond))
+	inheritFlag(command, "burst-block-count", &f.burstBlockCount, replaced.BurstBlockCount)
+	inheritFlag(command, "burst-size", &f.burstSize, tomlfile.Size(replaced.BurstSize))
+}
+
+func inheritFlag[T any](command *cobra.Command, name string, target *T, value T) {
+	if !command.Flags().Changed(name) {
+		*target = value
+	}
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+)
+
+func TestReplacingANetworkFileCannotChangeItsRoster(t *testing.T) {
+	generateMemberFiles(t)
+	expectOperatorOutput(t, "network create --name demo keys", "wrote")
+	expected, _ := os.ReadFile("network.toml")
+	_, err := runOperatorCommand("network create --name demo --epoch 2 --force keys")
+	rostertest.RequireMismatch(t, err, "epoch")
+	expectOperatorOutput(t, "keygen --role storage --address s0.test:7400 -o keys/s0-new", ".pub")
+	if err := os.Remove("keys/s0.pub"); err != nil {
+		t.Fatal(err)
+	}
+	_, err = runOperatorCommand("network create --name demo --force keys")
+	rostertest.RequireMismatch(t, err, "storage keys")
+	if actual, _ := os.ReadFile("network.toml"); !bytes.Equal(actual, expected) {
+		t.Error("the network file was replaced")
+	}
+	expectOperatorOutput(t, "network create --name other --force keys", "wrote")
+}
+
+func TestReplacingANetworkFileKeepsOmittedParameters(t *testing.T) {
+	generateMemberFiles(t)
+	const flags = "--epoch 3 --retention 30d --max-block-size 8MiB --min-block-interval 3s --max-bytes-per-second 3MiB --burst-block-count 4 --burst-size 9MiB"
+	expected := expectOperatorOutput(t, "network create --name demo keys "+flags, "30d")
+	expectOperatorOutput(t, "network create --name demo --force keys", expected)
+	if output := expectOperatorOutput(t, "network create --name demo --force --retention 7d keys", "7d"); !strings.Contains(output, "4 blocks, 9MiB") {
+		t.Errorf("output is %q, expected the burst of the replaced file", output)
+	}
+	expectOperatorOutput(t, "network create --name other --force keys", "6 blocks, 48MiB")
+}
