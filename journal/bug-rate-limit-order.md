@@ -6,6 +6,9 @@ The pacer only counted its queue. Each submission slept for its own estimate, le
 
 The pacer now holds the queue, and only its first element may take tokens. A submission that waits for more than a second releases its square, so the first one always gets memory.
 
-Such submissions extend their blocks one after the other instead of concurrently, which happens while the rate limit makes them wait anyway.
+The tester's script still failed on a busy machine, because a block entered the queue only after its extension, which takes longer for a large one.
+It now enters when its upload ends.
 
-Test: `TestSmallBlockDoesNotOvertakeWaitingLargeBlock`.
+Waiting submissions extend their blocks one after the other instead of concurrently, which happens while the rate limit makes them wait anyway.
+
+Tests: `TestSmallBlockDoesNotOvertakeWaitingLargeBlock` and `TestSmallBlockDoesNotOvertakeLargeBlockThatIsBeingExtended`.

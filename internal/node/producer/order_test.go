@@ -32,3 +32,16 @@ func TestSmallBlockDoesNotOvertakeWaitingLargeBlock(t *testing.T) {
 		f.submitData("e", http.StatusOK, 4)
 	})
 }
+
+func TestSmallBlockDoesNotOvertakeLargeBlockThatIsBeingExtended(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.requireNoError(f.producer.extendingBytes.Acquire(t.Context(), maxExtendingBytes))
+		var submissions sync.WaitGroup
+		for index, length := range []int{testMaxBlockSize, 1} {
+			submissions.Go(func() { f.submitData(strings.Repeat("x", length), http.StatusOK, uint64(index+1)) })
+			synctest.Wait()
+		}
+		f.producer.extendingBytes.Release(maxExtendingBytes)
+		submissions.Wait()
+	})
+}

@@ -99,11 +99,15 @@ func (p *pacer) scheduleRetry(minDelay, maxDelay time.Duration) time.Duration {
 	return delay
 }
 
+// dequeueBlock ignores a block that is not in the queue.
 func (p *pacer) dequeueBlock(queued *queuedBlock) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queuedBytes -= queued.length
 	index := slices.Index(p.queue, queued)
+	if index < 0 {
+		return
+	}
+	p.queuedBytes -= queued.length
 	if p.queue = slices.Delete(p.queue, index, index+1); index == 0 && len(p.queue) > 0 {
 		close(p.queue[0].isFirst)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -83,23 +82,22 @@ func (p *producer) addTimeoutCause(err error) error {
 func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *time.Timer) (*pendingBlock, error) {
 	defer received.releaseResources()
 	defer p.releaseSquare(received)
+	// Half of the timeout remains for dispersal and votes, however long the block's tokens take.
+	maxDelay := p.options.CertifyTimeout / 2
+	// The block is queued before its extension, which takes longer for a larger block.
+	queued, rateLimitErr := p.pacer.enqueueBlock(len(received.data), maxDelay)
+	defer p.pacer.dequeueBlock(queued)
 	if err := p.extendUpload(ctx, received); err != nil {
 		return nil, err
 	}
-	// A repeated submission must not queue behind those that wait for a height.
+	// A repeated submission is neither refused nor delayed by those that wait for a height.
 	commitment := received.extended.Commitment()
 	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
 		return block, err
 	}
-
-	// Half of the timeout remains for dispersal and votes, however long the block's tokens take.
-	maxDelay := p.options.CertifyTimeout / 2
-	queued, err := p.pacer.enqueueBlock(commitment.BlockLength, maxDelay)
-	if err != nil {
-		return nil, err
+	if rateLimitErr != nil {
+		return nil, rateLimitErr
 	}
-	dequeueBlock := sync.OnceFunc(func() { p.pacer.dequeueBlock(queued) })
-	defer dequeueBlock()
 	if queued.delay > maxDelay {
 		timeout.Reset(queued.delay + maxDelay)
 	}
@@ -107,7 +105,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 		return nil, err
 	}
 	block, isNew, err := p.assignHeight(ctx, received, commitment)
-	dequeueBlock()
+	p.pacer.dequeueBlock(queued)
 	if isNew {
 		p.sender.Disperse(block.header, received.extended, 0)
 	}
