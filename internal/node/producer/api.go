@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -119,13 +120,17 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 		Certified   bool      `json:"certified"`
 		SubmittedAt time.Time `json:"submitted_at,omitzero"`
 	}
-	for _, block := range p.pending.listBlocks() {
-		if block.file.Height == height {
-			service.WriteJSON(writer, http.StatusOK, status{blockID: block.file.blockID})
-			return block.file.blockID, nil
-		}
+	blocks := p.pending.listBlocks()
+	index := slices.IndexFunc(blocks, func(block *pendingBlock) bool { return block.file.Height == height })
+	var entry retrieval.Entry
+	// The height of a restored block may have been certified while this disk was not in use.
+	if err = retrieval.ErrNotCertified; index < 0 || blocks[index].isRestored {
+		entry, err = p.fetcher.FindByHeight(request.Context(), height)
 	}
-	entry, err := p.fetcher.FindByHeight(request.Context(), height)
+	if index >= 0 && (errors.Is(err, retrieval.ErrNotCertified) || errors.Is(err, retrieval.ErrNotFound)) {
+		service.WriteJSON(writer, http.StatusOK, status{blockID: blocks[index].file.blockID})
+		return blocks[index].file.blockID, nil
+	}
 	if errors.Is(err, retrieval.ErrNotFound) {
 		err = fmt.Errorf("%w: %w", errNotFound, err)
 	}

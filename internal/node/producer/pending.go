@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,7 @@ type pendingBlock struct {
 	// Guarded by pendingSet.mutex. The header of a restored
 	// block is zero until its file has been checked, and immutable afterwards.
 	receipt
+	suspension error // why the block cannot be dispersed, or nil; see suspendBlock
 
 	// Owned by runRetries after addBlock.
 	attemptCount int
@@ -77,7 +79,9 @@ type pendingSet struct {
 	blockBytes    int                        // leased by blocks
 	certified     []*pendingBlock            // whose receipt is kept, in ascending order of height
 	finished      map[*pendingBlock]struct{} // whose files are out of date
-	blockFinished chan struct{}              // closed and replaced when a block finishes
+	blockFinished chan struct{}              // closed and replaced when a block finishes or is suspended
+	// oldDiskHeight is the highest height that only a known key joins. It is unknown, and so maximal, during the start.
+	oldDiskHeight uint64
 }
 
 func newPendingSet(maxBytes int, maxReceiptAge time.Duration) *pendingSet {
@@ -88,6 +92,7 @@ func newPendingSet(maxBytes int, maxReceiptAge time.Duration) *pendingSet {
 		blocks:        map[header.Hash]*pendingBlock{},
 		finished:      map[*pendingBlock]struct{}{},
 		blockFinished: make(chan struct{}),
+		oldDiskHeight: math.MaxUint64,
 	}
 }
 
@@ -134,23 +139,30 @@ func (s *pendingSet) addReceipt(restored receipt) {
 }
 
 // setHeader makes a restored block joinable.
-func (s *pendingSet) setHeader(block *pendingBlock, signed header.Header) {
+func (s *pendingSet) setHeader(signed header.Header) {
+	hash := signed.Hash()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if block.header.Height == 0 {
+	if block := s.blocks[hash]; block != nil && block.header.Height == 0 {
 		block.header = signed
 	}
 }
 
+func (s *pendingSet) setOldDiskHeight(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.oldDiskHeight = height
+}
+
 // joinBlock returns the block that a submission repeats, or nil: the one with its key, or else one
-// with its commitment whose receipt was not delivered.
+// with its commitment whose receipt was not delivered. Call repairBlocks first.
 func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pendingBlock, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	candidates := s.listJoinableLocked()
 	for _, block := range candidates {
 		switch {
-		case !slices.Contains(block.keys, key) || block.header.Height == 0:
+		case !slices.Contains(block.keys, key):
 		case block.header.Commitment == commitment:
 			return block, nil
 		default:
@@ -158,7 +170,7 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 		}
 	}
 	for _, block := range candidates {
-		if block.header.Commitment == commitment && !block.isDelivered {
+		if block.header.Commitment == commitment && !block.isDelivered && block.file.Height > s.oldDiskHeight {
 			if !key.isZero() && block.certificate == nil && len(block.keys) >= maxPendingKeyCount {
 				return nil, fmt.Errorf("%w: the same bytes are pending under %d other keys", errOverloaded, len(block.keys))
 			}
@@ -209,12 +221,17 @@ func (s *pendingSet) isDelivered(block *pendingBlock) bool {
 	return block.isDelivered
 }
 
-// removeReceipt makes the bytes and the keys of a certified block new for every submission.
-func (s *pendingSet) removeReceipt(block *pendingBlock) {
+// removeUndeliveredReceipt makes the bytes and the keys of a certified block new for every submission.
+// It returns false, without any effect, if the receipt was delivered.
+func (s *pendingSet) removeUndeliveredReceipt(block *pendingBlock) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if block.isDelivered {
+		return false
+	}
 	s.certified = slices.DeleteFunc(s.certified, func(other *pendingBlock) bool { return other == block })
 	s.finished[block] = struct{}{}
+	return true
 }
 
 // finishBlock marks a block as certified, or as abandoned if err is not nil. It
@@ -228,8 +245,7 @@ func (s *pendingSet) finishBlock(hash header.Hash, certificate header.Certificat
 	}
 	delete(s.blocks, hash)
 	s.finished[block] = struct{}{}
-	s.blockBytes -= block.lease.Size()
-	block.lease.Release()
+	s.releaseBlockLocked(block)
 	if err == nil {
 		s.status.certifiedCount++
 		s.status.certifiedHeight = max(s.status.certifiedHeight, block.file.Height)
@@ -239,9 +255,31 @@ func (s *pendingSet) finishBlock(hash header.Hash, certificate header.Certificat
 	}
 	block.err = err
 	close(block.done)
+	return block
+}
+
+// releaseBlockLocked frees the bytes of block, and wakes the callers of waitForWindow.
+func (s *pendingSet) releaseBlockLocked(block *pendingBlock) {
+	s.blockBytes -= block.lease.Size()
+	block.lease.Release()
 	close(s.blockFinished)
 	s.blockFinished = make(chan struct{})
-	return block
+}
+
+// swapSuspension sets why a pending block cannot be dispersed, and returns the previous cause.
+func (s *pendingSet) swapSuspension(block *pendingBlock, cause error) (previous error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous, block.suspension = block.suspension, cause; cause != nil {
+		s.releaseBlockLocked(block)
+	}
+	return previous
+}
+
+func (s *pendingSet) getSuspension(block *pendingBlock) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return block.suspension
 }
 
 func (s *pendingSet) raiseCertifiedHeight(height uint64) {
@@ -251,11 +289,16 @@ func (s *pendingSet) raiseCertifiedHeight(height uint64) {
 }
 
 // waitForWindow returns once height is within pipelineDepth of a certified
-// height, or no block is pending.
+// height, or no block is being dispersed.
 func (s *pendingSet) waitForWindow(ctx context.Context, height uint64) error {
 	for {
 		s.mutex.Lock()
-		blockCount, limit, changed := len(s.blocks), s.status.certifiedHeight+pipelineDepth, s.blockFinished
+		blockCount, limit, changed := 0, s.status.certifiedHeight+pipelineDepth, s.blockFinished
+		for _, block := range s.blocks {
+			if block.suspension == nil {
+				blockCount++
+			}
+		}
 		s.mutex.Unlock()
 		if height <= limit || blockCount == 0 {
 			return nil

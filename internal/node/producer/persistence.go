@@ -85,7 +85,7 @@ func (p *producer) pruneBlock(block *pendingBlock) error {
 		block.savedContent = nil
 		return p.store.removeAllFiles(block.file)
 	}
-	if err := p.store.raiseLastHeight(block.file.Height); err != nil {
+	if err := p.store.lastHeight.raiseHeight(block.file.Height); err != nil {
 		return err
 	}
 	if err := p.saveReceiptLocked(block, current); err != nil {

@@ -142,8 +142,8 @@ func (p *producer) listTasks() []func(context.Context) error {
 		}
 	}
 	synchronizeAndRetry := func(ctx context.Context) error {
-		if err := p.synchronizeHeight(ctx); err != nil {
-			return err
+		if !p.synchronizeHeight(ctx) {
+			return nil
 		}
 		var poller sync.WaitGroup
 		defer poller.Wait()
@@ -156,6 +156,7 @@ func (p *producer) listTasks() []func(context.Context) error {
 
 // handleCertificate takes a verified certificate. It does not block.
 func (p *producer) handleCertificate(h header.Header, certificate header.Certificate) {
+	p.pending.setHeader(h)
 	if block := p.pending.finishBlock(h.Hash(), certificate, nil); block != nil {
 		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.file.Hash,
 			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())

@@ -34,7 +34,7 @@ func (p *producer) restoreState() error {
 	if err != nil {
 		return err
 	}
-	lastHeight := p.store.lastHeight.Load()
+	lastHeight := p.store.lastHeight.getHeight()
 	var lastSignedAt time.Time
 	hasReceipt := map[blockID]bool{}
 	for _, restored := range receipts {
@@ -79,12 +79,12 @@ func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err erro
 }
 
 // synchronizeHeight learns the highest header from the network and then opens
-// the producer for submissions. It returns nil if ctx ends first.
-func (p *producer) synchronizeHeight(ctx context.Context) error {
+// the producer for submissions. It returns false if ctx ends first.
+func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	// Restored blocks must be joinable before any new height is assigned.
 	for _, block := range p.pending.listBlocks() {
 		if ctx.Err() != nil {
-			return nil
+			return false
 		}
 		if extended := p.loadSquare(block); extended != nil {
 			extended.Release()
@@ -92,22 +92,27 @@ func (p *producer) synchronizeHeight(ctx context.Context) error {
 	}
 	latest, isFound := p.waitForLatest(ctx)
 	if !isFound {
-		return nil
+		return false
 	}
+	p.resolveBlocks(ctx, slices.DeleteFunc(p.pending.listBlocks(), func(block *pendingBlock) bool { return p.pending.getSuspension(block) == nil }))
 	localHeight := p.nextHeight - 1
+	var oldDiskHeight uint64
 	lastHeight := max(localHeight, getNetworkHeight(latest))
 	if lastHeight > localHeight {
 		p.runtime.Logger.Warn("the data directory is behind the network",
 			"local_height", localHeight, "network_height", lastHeight)
+		oldDiskHeight = min(localHeight, max(latest.Certified.Header.Height, latest.ReportedHead))
 	}
-	if err := p.adoptHeights(lastHeight, latest); err != nil {
-		return err
+	// Each block is bound to its height by a file of its own, so a failed write does not stop the producer.
+	if err := errors.Join(p.store.oldDiskHeight.raiseHeight(oldDiskHeight), p.adoptHeights(lastHeight, latest)); err != nil {
+		p.runtime.Logger.Warn("cannot store the network's height", "error", err)
 	}
+	p.pending.setOldDiskHeight(p.store.oldDiskHeight.getHeight())
 	p.nextHeight = lastHeight + 1
 	p.runtime.Logger.Info("accepting blocks", "next_height", p.nextHeight, "pending_blocks", p.pending.getStatus().blockCount)
 	p.sequencer.Release(1)
 	p.runtime.SetReady(true)
-	return nil
+	return true
 }
 
 // waitForLatest needs a start quorum at every start, because the producer cannot tell whether its
@@ -136,42 +141,53 @@ func (p *producer) checkStartQuorum(hasAnswered func(roster.NodeID) bool) error 
 	return nil
 }
 
-// checkRestoredBlock fails if a certified block's height may have a receipt for another header. No witness
-// quorum protected the height, so a process between the one that signed the block and this one may have reused it.
+// checkRestoredBlock fails if a certified block is pruned, or its height may have a receipt for another header. No
+// witness quorum protected the height, so a process between the one that signed the block and this one may have reused it.
 func (p *producer) checkRestoredBlock(ctx context.Context, block *pendingBlock) error {
-	if !block.isRestored || p.pending.isDelivered(block) {
+	if !block.isRestored {
 		return nil
 	}
-	switch other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); {
+	other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash)
+	cause := fmt.Errorf("header %s contests height %d", other.Hash(), other.Height)
+	switch {
+	case errors.Is(err, retrieval.ErrPruned):
+		// The block itself outlives greater heights if it was certified after them.
+		if _, cause = p.fetcher.FindByHash(ctx, block.file.Hash); !errors.Is(cause, retrieval.ErrNotFound) {
+			return cause
+		}
 	case errors.Is(err, retrieval.ErrNotFound):
 		return nil
 	case err != nil:
 		return fmt.Errorf("%w: %w", errUnconfirmed, cmp.Or(p.runtime.Network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected), err))
-	default:
-		p.pending.removeReceipt(block)
-		return fmt.Errorf("%w: header %s contests height %d", errAbandoned, other.Hash(), other.Height)
 	}
+	if !p.pending.removeUndeliveredReceipt(block) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errAbandoned, cause)
 }
 
 // adoptHeights excludes the heights up to lastHeight and records the network's head.
 func (p *producer) adoptHeights(lastHeight uint64, latest retrieval.Latest) error {
 	p.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
 	p.pending.raiseCertifiedHeight(max(latest.Certified.Header.Height, latest.ReportedHead))
-	return p.store.raiseLastHeight(lastHeight)
+	return p.store.lastHeight.raiseHeight(lastHeight)
 }
 
 // pollNetworkHeight finds headers that appear after synchronizeHeight: if every
 // server lost its disk, light nodes bring them back later. It polls until the
 // first certificate, and afterwards while a block is overdue.
 func (p *producer) pollNetworkHeight(ctx context.Context) {
-	isOverdue := func(block *pendingBlock) bool { return time.Since(block.submittedAt) > overdueAge }
+	isOverdue := func(block *pendingBlock) bool {
+		return time.Since(block.submittedAt) > overdueAge && p.pending.getSuspension(block) == nil
+	}
 	for timing.Sleep(ctx, heightPollInterval) {
 		if p.pending.getStatus().certifiedCount > 0 && !slices.ContainsFunc(p.pending.listBlocks(), isOverdue) {
 			continue
 		}
 		latest, err := p.fetcher.FindLatest(ctx)
 		if err == nil {
-			err = p.adoptHeights(getNetworkHeight(latest), latest)
+			// Raising the old disk's height to 0 only repeats a write that failed at the start.
+			err = errors.Join(p.store.oldDiskHeight.raiseHeight(0), p.adoptHeights(getNetworkHeight(latest), latest))
 		}
 		if err != nil {
 			p.runtime.Logger.Debug("cannot update the network's height", "error", err)

@@ -56,11 +56,7 @@ func (p *producer) runRetries(ctx context.Context) {
 		if len(due) == 0 || p.countConnectedStorage() < p.runtime.Network.Quorum() {
 			continue
 		}
-		var lookups sync.WaitGroup
-		for _, block := range due {
-			lookups.Go(func() { p.resolveFromNetwork(ctx, block) })
-		}
-		lookups.Wait()
+		p.resolveBlocks(ctx, due)
 		for _, block := range due {
 			select {
 			case <-ctx.Done():
@@ -74,6 +70,14 @@ func (p *producer) runRetries(ctx context.Context) {
 
 func (p *producer) countConnectedStorage() int {
 	return p.runtime.Network.CountNodes(roster.RoleStorage, p.runtime.Mesh.IsConnected)
+}
+
+func (p *producer) resolveBlocks(ctx context.Context, blocks []*pendingBlock) {
+	var lookups sync.WaitGroup
+	for _, block := range blocks {
+		lookups.Go(func() { p.resolveFromNetwork(ctx, block) })
+	}
+	lookups.Wait()
 }
 
 // resolveFromNetwork finishes a block whose outcome the network already knows:
@@ -90,6 +94,8 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 		p.abandonHeight(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
 	case errors.Is(err, retrieval.ErrPruned):
 		p.abandonHeight(block, err)
+	case p.isBlockLost(block, err):
+		p.abandonBlock(block, fmt.Errorf("it cannot be dispersed: %w", p.pending.getSuspension(block)))
 	case errors.Is(err, retrieval.ErrNotCertified) && block.attemptCount >= maxContestedAttemptCount:
 		if other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); err == nil {
 			p.abandonHeight(block, fmt.Errorf("header %s contests its height", other.Hash()))
@@ -117,25 +123,37 @@ func (p *producer) retryBlock(block *pendingBlock) {
 	block.retryAt = time.Now().Add(getRetryDelay(block.attemptCount))
 }
 
-// loadSquare extends the block's file and signs its header. It returns nil
-// after a read error, and abandons a block whose file is missing or corrupt,
-// because other bytes must never be signed at its height.
+// loadSquare extends the block's file and signs its header. It suspends the block and returns nil if
+// that fails, or if the file is corrupt, because other bytes must never be signed at its height.
 func (p *producer) loadSquare(block *pendingBlock) *square.Square {
-	data, err := os.ReadFile(p.store.getBlockPath(block.file))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.runtime.Logger.Error("cannot read a pending block", "height", block.file.Height, "error", err)
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	extended, err := p.extendBlockFile(block.file)
+	if err != nil {
+		p.suspendBlock(block, err)
 		return nil
 	}
-	if extended, err := square.Extend(data); err == nil {
-		if p.computeBlockID(block.file.Height, extended.Commitment()) == block.file.blockID {
-			signed := header.Sign(p.runtime.Network, p.runtime.Key, block.file.Height, extended.Commitment())
-			p.pending.setHeader(block, signed)
-			return extended
-		}
-		extended.Release()
+	p.pending.setHeader(header.Sign(p.runtime.Network, p.runtime.Key, block.file.Height, extended.Commitment()))
+	_ = p.pending.swapSuspension(block, nil)
+	return extended
+}
+
+func (p *producer) extendBlockFile(file blockFile) (*square.Square, error) {
+	data, err := os.ReadFile(p.store.getBlockPath(file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	p.abandonBlock(block, errors.New("its file is missing or does not match its header hash"))
-	return nil
+	if maxLength := p.runtime.Network.MaxBlockSize; len(data) > maxLength {
+		return nil, fmt.Errorf("its %d bytes exceed the network's maximum of %d", len(data), maxLength)
+	}
+	extended, err := square.Extend(data)
+	if err == nil && p.computeBlockID(file.Height, extended.Commitment()) != file.blockID {
+		extended.Release()
+		return nil, errors.New("its file does not match its header hash")
+	}
+	return extended, err
 }
 
 func (p *producer) abandonBlock(block *pendingBlock, cause error) {

@@ -1,7 +1,6 @@
 package producer
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,11 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
-	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
@@ -26,6 +22,7 @@ const (
 	blockSuffix          = ".block"
 	keyListSuffix        = ".keys"
 	lastHeightName       = "last-height"
+	oldDiskHeightName    = "old-disk-height"
 	lastHeightVersion    = 1
 )
 
@@ -53,18 +50,19 @@ type blockFile struct {
 type store struct {
 	pendingDirectory string
 	receiptDirectory string
-	lastHeightPath   string
 	logger           *slog.Logger
 
-	writeMutex sync.Mutex    // serializes writes of the last height
-	lastHeight atomic.Uint64 // as on disk
+	lastHeight heightFile
+	// oldDiskHeight is the highest height whose receipt a process with a newer disk may have sent.
+	oldDiskHeight heightFile
 }
 
 func openStore(dataDirectory string, logger *slog.Logger) (*store, error) {
 	s := &store{
 		pendingDirectory: filepath.Join(dataDirectory, pendingDirectoryName),
 		receiptDirectory: filepath.Join(dataDirectory, receiptDirectoryName),
-		lastHeightPath:   filepath.Join(dataDirectory, lastHeightName),
+		lastHeight:       heightFile{path: filepath.Join(dataDirectory, lastHeightName)},
+		oldDiskHeight:    heightFile{path: filepath.Join(dataDirectory, oldDiskHeightName)},
 		logger:           logger,
 	}
 	for _, directory := range []string{s.pendingDirectory, s.receiptDirectory} {
@@ -75,26 +73,7 @@ func openStore(dataDirectory string, logger *slog.Logger) (*store, error) {
 	if err := atomicfile.SyncDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
-	return s, s.loadLastHeight()
-}
-
-// loadLastHeight deletes a corrupt file. That is as safe as an empty disk, because every start
-// learns the highest header from the network.
-func (s *store) loadLastHeight() error {
-	content, err := os.ReadFile(s.lastHeightPath)
-	if err != nil {
-		return ignoreNotExist(err)
-	}
-	if wire.NewCheckedReader(content).Len() == 0 {
-		s.logger.Warn("deleting a corrupt file; the height is learned from the network", "path", s.lastHeightPath)
-		return os.Remove(s.lastHeightPath)
-	}
-	height, err := decodeLastHeight(content)
-	if err != nil {
-		return fmt.Errorf("read %s (run the version of dasnet that wrote it): %w", s.lastHeightPath, err)
-	}
-	s.lastHeight.Store(height)
-	return nil
+	return s, errors.Join(s.lastHeight.loadHeight(logger), s.oldDiskHeight.loadHeight(logger))
 }
 
 func ignoreNotExist(err error) error {
@@ -218,7 +197,7 @@ func (s *store) removeBlockFile(file blockFile) error {
 
 // removeAllFiles deletes a block and its receipt, and keeps its height from being reused.
 func (s *store) removeAllFiles(file blockFile) error {
-	if err := s.raiseLastHeight(file.Height); err != nil {
+	if err := s.lastHeight.raiseHeight(file.Height); err != nil {
 		return err
 	}
 	// A block file that outlived its receipt would be restored as a block whose receipt was never sent.
@@ -226,28 +205,4 @@ func (s *store) removeAllFiles(file blockFile) error {
 		return err
 	}
 	return ignoreNotExist(os.Remove(s.getReceiptPath(file.blockID)))
-}
-
-func (s *store) raiseLastHeight(height uint64) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if height <= s.lastHeight.Load() {
-		return nil
-	}
-	if err := atomicfile.Write(s.lastHeightPath, encodeLastHeight(height), 0o600); err != nil {
-		return err
-	}
-	s.lastHeight.Store(height)
-	return nil
-}
-
-func encodeLastHeight(height uint64) []byte {
-	return wire.AppendChecksum(binary.BigEndian.AppendUint64([]byte{lastHeightVersion}, height))
-}
-
-func decodeLastHeight(content []byte) (uint64, error) {
-	reader := wire.NewCheckedReader(content)
-	reader.ExpectVersion(lastHeightVersion)
-	height := reader.ReadUint64()
-	return height, reader.Finish()
 }

@@ -44,14 +44,9 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	if err != nil {
 		return block.header, p.addTimeoutCause(err)
 	}
-	if err := p.checkRestoredBlock(certifyCtx, block); err != nil {
+	if err := p.confirmBlock(certifyCtx, block); err != nil {
 		return block.header, err
 	}
-	start = time.Now()
-	if err := p.sender.ConfirmHeader(certifyCtx, block.header, block.certificate); err != nil {
-		return block.header, fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, err, block.header.Height)
-	}
-	p.runtime.ObserveStage("confirm", time.Since(start))
 	if request.prepareReply != nil {
 		err = request.prepareReply(certifyCtx, block.header)
 	}
@@ -59,6 +54,22 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		err = p.saveDelivery(ctx, block)
 	}
 	return block.header, err
+}
+
+// confirmBlock returns nil once a certified block may get a receipt, and at once if it has had one.
+func (p *producer) confirmBlock(ctx context.Context, block *pendingBlock) error {
+	if p.pending.isDelivered(block) {
+		return nil
+	}
+	if err := p.checkRestoredBlock(ctx, block); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := p.sender.ConfirmHeader(ctx, block.header, block.certificate); err != nil {
+		return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, err, block.header.Height)
+	}
+	p.runtime.ObserveStage("confirm", time.Since(start))
+	return nil
 }
 
 // addTimeoutCause adds to a timeout the members that the producer waits for. It returns other errors unchanged.
@@ -92,6 +103,9 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 	}
 	// A repeated submission is neither refused nor delayed by those that wait for a height.
 	commitment := received.extended.Commitment()
+	if err := p.repairBlocks(received.data, commitment); err != nil {
+		return nil, err
+	}
 	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
 		return block, err
 	}
@@ -172,7 +186,7 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	}
 
 	start = time.Now()
-	p.nextHeight = max(p.nextHeight, p.store.lastHeight.Load()+1)
+	p.nextHeight = max(p.nextHeight, p.store.lastHeight.getHeight()+1)
 	file := blockFile{p.computeBlockID(p.nextHeight, commitment), received.key}
 	if err := p.store.commitUpload(received.path, file); err != nil {
 		// The height may be bound on disk, so the sequencer stays locked.
