@@ -2,9 +2,13 @@ package sampler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 )
+
+// liveTimeout is how long after its certificate a block that arrived live needs no evidence of retention.
+const liveTimeout = time.Minute
 
 // retentionEvidence shows that honest servers still hold a block. A certificate proves only that they once did, and
 // retries could lead a node to the few colluding exits that kept a pruned block. It is cleared with the last connection.
@@ -23,7 +27,10 @@ func (s *Sampler) isLiveHeight(height uint64) bool {
 	return s.liveHeight > 0 && height >= max(s.liveHeight, s.firstHeight)
 }
 
-func (s *Sampler) isLive(b *block) bool { return !b.isOld && s.isLiveHeight(b.height) }
+// isLive reports whether b is too young to be pruned. The servers' retention may be shorter than the node's, so that ends with liveTimeout.
+func (s *Sampler) isLive(b *block) bool {
+	return !b.isOld && s.isLiveHeight(b.height) && !s.hasPassed(b.startedAt.Add(liveTimeout))
+}
 
 // IsPruned reports whether most of the node's relays say that height has left the network's retention.
 // For a height that is above the head, or that the node samples as it arrives, all of them must.
@@ -39,8 +46,9 @@ func (s *Sampler) isPruned(b *block) bool {
 	return b.height <= s.expiredHeight && s.hasLostCircuit && !s.isLive(b)
 }
 
-// isRetained requires as many distinct relays as include an honest one: those that forwarded the
-// block's samples, which an honest relay does only within retention, and those that report it unpruned.
+// isRetained requires a set of relays that includes an honest one, of those that forwarded the block's samples, which an
+// honest relay does only within retention, and those that report it unpruned. targetCount relays suffice only if they
+// are a random draw: all connections, or first paths. After a retry colluders may have chosen them, so over a third must.
 func (s *Sampler) isRetained(b *block) bool {
 	if s.isLive(b) {
 		return true
@@ -51,7 +59,11 @@ func (s *Sampler) isRetained(b *block) bool {
 			relayIndices = append(relayIndices, c.relayIndex)
 		}
 	}
-	return !s.isPruned(b) && wire.NewBitmap(len(s.relayRanks), relayIndices).Count() >= s.targetCount
+	requiredCount := s.targetCount
+	if reportCount := len(relayIndices) - len(b.servingRelays); s.hasLostCircuit && reportCount < s.targetCount {
+		requiredCount = getFaultLimit(len(s.relayRanks)) + 1
+	}
+	return !s.isPruned(b) && wire.NewBitmap(len(s.relayRanks), relayIndices).Count() >= requiredCount
 }
 
 func (s *Sampler) updatePrunedHeight() {

@@ -101,7 +101,8 @@ func (s *Sampler) loadProgress() error {
 		}
 		return nil
 	}
-	s.firstHeight, s.availableThrough = firstHeight, availableThrough
+	// From firstHeight on, only the records show what is available, because one may be damaged or missing.
+	s.firstHeight, s.availableThrough = firstHeight, min(availableThrough, max(firstHeight, 1)-1)
 	return nil
 }
 

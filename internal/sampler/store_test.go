@@ -94,3 +94,28 @@ func TestCatchUpFindsTheCertifiedHeaderOfARejectedHeight(t *testing.T) {
 		t.Errorf("progress %+v after %d dials, expected no backlog and only the dials of two starts", s.GetProgress(), s.dialCount)
 	}
 }
+
+func TestStoredProgressDoesNotCoverADamagedOrMissingRecord(t *testing.T) {
+	for name, damageRecord := range map[string]func(mapStore, string){
+		"damaged": func(store mapStore, key string) { store[key][200] ^= 1 },
+		"missing": func(store mapStore, key string) { delete(store, key) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 6)
+			s.publishBlocks(1)
+			s.advanceClock(testRetention / 2)
+			blocks := s.publishBlocks(24)
+			s.advanceClock(testRetention / 2) // The expiry of height 1 stores the progress.
+			s.requireProgress(2, 25, 0)
+
+			damageRecord(s.store, getBlockKey(blocks[3].hash))
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+			s.restartNode()
+			s.requireProgress(2, 4, 1)
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+			s.advanceClock(10 * time.Second)
+			s.requireStatus(blocks[3], StatusAvailable)
+			s.requireProgress(2, 25, 0)
+		})
+	}
+}
