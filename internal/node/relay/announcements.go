@@ -14,6 +14,8 @@ const (
 	// uncertifiedRate (per second) and uncertifiedBurst bound the headers without a certificate that
 	// subscribers get unasked. The others wait for their certificate or samples, so a flood stops here.
 	uncertifiedRate, uncertifiedBurst = 2, 8
+	// uncertifiedLifetime bounds the remembered announcements while the head does not advance.
+	uncertifiedLifetime = 10 * time.Minute
 	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
 	maxListedRecordCount = 512
 )
@@ -33,6 +35,13 @@ func newAnnouncement(record ledger.Record) *lightproto.Announcement {
 // isSampled reports whether light nodes need samples of record's block.
 func isSampled(record ledger.Record) bool {
 	return record.JointCertificate != nil && record.ShardRoots != nil && !record.Rejected
+}
+
+// isAnnounceable reports whether light nodes may learn of record's header. An undecided block
+// over the rate limits does not reach them, because the servers may be unable to reject it in time.
+func (e *entry) isAnnounceable(record ledger.Record) bool {
+	return record.ShardRoots != nil && !record.Rejected &&
+		(record.JointCertificate != nil || record.Verified || !e.isOverRateLimit(record.Header.Hash()))
 }
 
 // listCertified returns the records with a joint certificate and a height from firstHeight to lastHeight.
@@ -64,7 +73,7 @@ func (e *entry) announceRecord(record ledger.Record) {
 	key, isCertified := newBlockKey(record.Header), record.JointCertificate != nil
 	previous := e.announced[key.hash]
 	isNew := previous == nil || (isCertified && !previous.isCertified)
-	if !isNew || record.ShardRoots == nil || record.Rejected || e.isAnnouncedOnRequest(key.height) {
+	if !isNew || !e.isAnnounceable(record) || e.isAnnouncedOnRequest(key.height) {
 		return
 	}
 	e.announced[key.hash] = &announcedHeader{height: key.height, announcedAt: time.Now(), isCertified: isCertified}
@@ -85,10 +94,10 @@ func (e *entry) announceRecord(record ledger.Record) {
 	}
 }
 
-// announceTo queues the header with hash for s, unless s has it. It returns false if the header is rejected or pruned.
+// announceTo queues the header with hash for s, unless s has it. It returns false if the header is not announceable.
 func (e *entry) announceTo(s *subscriber, hash header.Hash) bool {
 	record, _ := e.ledger.Get(hash)
-	if record.ShardRoots == nil || record.Rejected {
+	if !e.isAnnounceable(record) {
 		return false
 	}
 	if announced := e.announced[hash]; announced == nil || s.subscribedAt.After(announced.announcedAt) {
@@ -109,6 +118,6 @@ func (e *entry) announceScheduled() {
 		}
 	}
 	maps.DeleteFunc(e.announced, func(_ header.Hash, announced *announcedHeader) bool {
-		return e.isAnnouncedOnRequest(announced.height)
+		return e.isAnnouncedOnRequest(announced.height) || !announced.isCertified && time.Since(announced.announcedAt) > uncertifiedLifetime
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 )
 
 var entryHop = hopConfig{
@@ -26,6 +27,7 @@ type entry struct {
 	monitor            *monitor
 	uploads            *uploadRouter
 	offerHeader        func(header.Header) error
+	isOverRateLimit    func(header.Hash) bool
 	maxSubscriberCount int
 	uncertifiedQuota   *rate.Limiter
 	proofs             proofCache
@@ -58,9 +60,9 @@ type entry struct {
 	pollTable
 }
 
-func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, offerHeader func(header.Header) error) *entry {
+func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *dispersal.Replica) *entry {
 	e := &entry{
-		peers: links, monitor: monitor, uploads: uploads, offerHeader: offerHeader,
+		peers: links, monitor: monitor, uploads: uploads, offerHeader: replica.OfferHeader, isOverRateLimit: replica.IsOverRateLimit,
 		maxSubscriberCount: Options{}.getMaxClientCount(),
 		uncertifiedQuota:   rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
 		reservations:       map[*client]time.Time{},

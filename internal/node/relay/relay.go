@@ -93,7 +93,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	links := newPeers(runtime, r.replica.Ledger())
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
-	r.entry = newEntry(links, r.monitor, r.uploads, r.replica.OfferHeader)
+	r.entry = newEntry(links, r.monitor, r.uploads, r.replica)
 	r.middle = newMiddle(links, r.monitor)
 	pushes := &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress}
 	r.exit = newExit(links, r.monitor, newArchive(links, r.replica, shards), pushes)

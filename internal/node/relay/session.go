@@ -170,7 +170,7 @@ func (e *entry) consumeQuota(quota *rate.Limiter, cost int) error {
 
 func (e *entry) queueRecords(c *client, records []ledger.Record) {
 	for _, record := range records {
-		if !e.queueEvidence(c, record.Summarize()) && record.ShardRoots != nil {
+		if !e.queueEvidence(c, record.Summarize()) && e.isAnnounceable(record) {
 			c.outbox.enqueue(encodeMessage(newAnnouncement(record)))
 		}
 	}

@@ -122,7 +122,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		return nil, errors.Join(err, n.replica.Close())
 	}
 	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publisher.enqueueCertificate})
-	n.rejector = voting.NewRejectionVoter(runtime, n.replica.Ledger())
+	n.rejector = voting.NewRejectionVoter(runtime, n.replica)
 	n.recoverer = recovery.NewRecoverer(runtime, n.replica)
 	n.health = newHealth(runtime, n.shards, record)
 	n.voter = newVoter(n, record)

@@ -166,6 +166,9 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 	if err != nil {
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
+	if added.Has(ledger.FlagHeader) {
+		a.blocks.chargeHeader(stored.Header)
+	}
 	return stored, added, err
 }
 
@@ -261,7 +264,10 @@ func isHeightFull(c candidate, siblings []ledger.Summary) bool {
 func (a *admission) getHeightLimit(c candidate) uint64 {
 	head, relayHead := a.ledger.Head(), a.getRelayMajorityHead()
 	switch {
-	case c.record.Certificate != nil:
+	case c.record.JointCertificate != nil:
+		return header.MaxHeight // Half of the relays have applied this limit, from a head that may be newer than this node's.
+	case c.record.Certificate != nil, head > 0 && c.origin != originLocal:
+		// Withheld and rejected blocks use up heights without advancing the head.
 		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow)
 	case head == 0 && relayHead == 0 && !c.fromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.

@@ -30,7 +30,9 @@ type download struct {
 	done        chan struct{} // closed when the goroutine ends
 	isAccepted  bool          // OnBlock has returned; read after done
 
-	// The results of Replica.admitDownload so far.
+	// admissionMutex serializes Replica.admitDownload, so that a block is charged once.
+	admissionMutex sync.Mutex
+	// isAdmitted means that the download takes data. wasRefused means that a rate limit has delayed it.
 	isAdmitted, wasRefused atomic.Bool
 
 	// decoderMutex is held for reading to add or read rows, and for writing to
@@ -78,6 +80,14 @@ type progress struct {
 	wasEvicted bool
 	// hasStoredShards means that a probed peer has shards on disk.
 	hasStoredShards bool
+	// lacksPriority means that the block is neither paced nor exempt from the rate limits.
+	lacksPriority bool
+	// isQueued means that decoding waits for the rate limit.
+	isQueued bool
+	// isDisputed means that a relay has requested a rejection vote, so a peer with K rows counts as having the whole block.
+	isDisputed bool
+	// isMisencoded means that decoding has shown an incorrect encoding without a compact proof.
+	isMisencoded bool
 }
 
 func (p progress) hasData() bool { return p.rowCount+p.cellCount > 0 }
@@ -97,10 +107,18 @@ func (d *download) canPull(isPeerComplete bool, stallTimeout time.Duration) bool
 	return isPeerComplete || !p.wasEvicted && !time.Now().Before(p.repairDeadline)
 }
 
-// isEvictable reports whether another download may take this one's memory. Any
+// isEvictableFor reports whether the download with the progress of other may take this one's memory. Any
 // peer can create a decoder, with invalid data or with the rows of an old block.
-func (p progress) isEvictable() bool {
-	return !p.isSealed && (p.isStalled || p.isRepeated || !p.hasData())
+func (p progress) isEvictableFor(other progress) bool {
+	return !p.isSealed && (p.isStalled || p.isRepeated || p.isQueued || !p.hasData() || p.lacksPriority && !other.lacksPriority)
+}
+
+// isEvictedBefore orders downloads for eviction: those without priority first, and then the oldest.
+func (d *download) isEvictedBefore(other *download) bool {
+	if lacksPriority := d.getProgress().lacksPriority; lacksPriority != other.getProgress().lacksPriority {
+		return lacksPriority
+	}
+	return d.start.Before(other.start)
 }
 
 func newDownload(ctx context.Context, network *roster.Network, blockHeader header.Header) *download {

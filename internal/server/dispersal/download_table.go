@@ -162,7 +162,7 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	totalBytes := d.getDecoderSize()
 	for _, other := range t.reserved {
 		totalBytes += other.getDecoderSize()
-		if other.getProgress().isEvictable() && (victim == nil || other.start.Before(victim.start)) {
+		if other.getProgress().isEvictableFor(d.getProgress()) && (victim == nil || other.isEvictedBefore(victim)) {
 			victim = other
 		}
 	}
@@ -232,12 +232,13 @@ func (t *downloadTable) releaseDecoderLocked(d *download) {
 	t.finished = append(t.finished[max(0, len(t.finished)+1-maxFinishedCount):], d)
 }
 
-func (t *downloadTable) expireDecoders(now time.Time) {
+// expireDecoders keeps the rows of a mis-encoded block while it lacks evidence, because restarted servers need them to vote.
+func (t *downloadTable) expireDecoders(now time.Time, hasRejectionCertificate func(header.Hash) bool) {
 	t.mutex.RLock()
 	reserved := slices.Clone(t.reserved)
 	t.mutex.RUnlock()
 	for _, d := range reserved {
-		if now.Sub(d.getProgress().lastData) > decoderIdleLifetime {
+		if state := d.getProgress(); now.Sub(state.lastData) > decoderIdleLifetime && (!state.isMisencoded || hasRejectionCertificate(d.hash)) {
 			t.releaseDecoder(d)
 		}
 	}

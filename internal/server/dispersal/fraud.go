@@ -81,6 +81,11 @@ func (r *Replica) isRejected(hash header.Hash) bool {
 	return record.Rejected
 }
 
+func (r *Replica) hasRejectionCertificate(hash header.Hash) bool {
+	record, _ := r.ledger.Get(hash)
+	return record.RejectionCertificate != nil
+}
+
 // announceFraud notifies every relay, because light nodes wait for them. Storage
 // nodes learn of the proof from its finder or by gossip.
 func (r *Replica) announceFraud(hash header.Hash, source origin) {
@@ -137,19 +142,10 @@ func (r *Replica) reportRejection(record ledger.Record, added ledger.Flags, proo
 		r.events.OnFraud(record, bytes.Clone(proof))
 	}
 	if added.Has(ledger.FlagRejected) && !square.IsCompactProofSize(len(proof)) {
-		r.admission.blocks.chargeLargeProof(record.Header.Height, len(proof))
 		r.reportMisencoded(record.Header)
 	}
 	if added.Has(ledger.FlagRejectionCertified) && r.events.OnRejectionCertificate != nil {
 		r.events.OnRejectionCertificate(record)
-	}
-}
-
-// chargeLargeProof takes proofSize bytes from the producer's allowance, in addition to those of the block, because
-// every light node may have to download them. It delays later blocks, never the proof. Catch-up is free.
-func (l *blockLimiter) chargeLargeProof(height uint64, proofSize int) {
-	if height+header.HeightWindow > l.ledger.Head() {
-		l.newBlocks.bytes.ReserveN(time.Now(), proofSize)
 	}
 }
 
@@ -164,6 +160,7 @@ func (s *scheduler) reportFraud(decodeError error) {
 	fraud, hasProof := errors.AsType[*square.FraudError](decodeError)
 	if errors.Is(decodeError, square.ErrUnprovable) || hasProof && !square.IsCompactProofSize(len(fraud.Proof)) {
 		s.replica.reportMisencoded(s.download.header)
+		s.download.updateState(func() { s.download.isMisencoded = true })
 	}
 	if hasProof {
 		s.publishFraud(fraud)

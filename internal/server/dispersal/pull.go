@@ -53,7 +53,9 @@ func (r *Replica) pullFromPeer(d *download, peer roster.NodeID) {
 	}
 	rowLimit := min(d.geometry.K/pullSpread, MaxBodySize/d.geometry.EncodedHalfRowSize())
 	stallTimeout := r.downloads.stall.getTimeout(d.geometry.BlockLength)
-	for hasDelivered := false; d.canPull(holdings.Complete, stallTimeout); hasDelivered = true {
+	state := d.getProgress()
+	isComplete := holdings.Complete || state.isDisputed && !state.isMisencoded && holdings.Rows.Count() >= d.geometry.K
+	for hasDelivered := false; d.canPull(isComplete, stallTimeout); hasDelivered = true {
 		expiry := time.Now().Add(max(minClaimDuration, 2*stallTimeout))
 		rowIndices, retryTime := d.claimRows(&holdings.Rows, rowLimit, expiry)
 		if len(rowIndices) == 0 {

@@ -17,30 +17,82 @@ const (
 	// A server's burst exceeds the network file's by 1/burstSlackDivisor, because
 	// delays bring the blocks of a correctly paced producer closer together.
 	burstSlackDivisor = 3
-	// maxAdmittedCount blocks are remembered, so that each is charged once.
-	maxAdmittedCount = 1024
+	// receivedBurstFactor times that burst may be received, so that blocks over the limit keep their rows while they wait.
+	receivedBurstFactor = 2
+	// maxAccountCount blocks are remembered, so that each is charged once.
+	maxAccountCount = 1024
 	// rateLimitRetryInterval separates the attempts to admit a block that exceeded the limits.
-	rateLimitRetryInterval = 250 * time.Millisecond
+	rateLimitRetryInterval = 100 * time.Millisecond
+	// priorityDuration is how long after its header a paced block waits for no other. It is the deadline of a rejection.
+	priorityDuration = 10 * time.Second
+	// maxReservationDelay bounds how far ahead a waiting block reserves its tokens.
+	maxReservationDelay = 30 * time.Second
 )
 
-// tokenBuckets limits blocks and their bytes.
-type tokenBuckets struct{ blocks, bytes *rate.Limiter }
+// tokenBucket is a rate.Limiter with the slack of a server. Callers serialize its use.
+type tokenBucket struct {
+	*rate.Limiter
+	slack int
+}
 
-func newTokenBuckets(network *roster.Network, burstBlockCount int) tokenBuckets {
-	addSlack := func(burst int) int { return burst + (burst+burstSlackDivisor-1)/burstSlackDivisor }
-	return tokenBuckets{
-		blocks: rate.NewLimiter(rate.Every(network.MinBlockInterval), addSlack(burstBlockCount)),
-		bytes:  rate.NewLimiter(rate.Limit(network.MaxBytesPerSecond), addSlack(int(network.BurstSize))),
+func newTokenBucket(limit rate.Limit, burst int) tokenBucket {
+	slack := (burst + burstSlackDivisor - 1) / burstSlackDivisor
+	return tokenBucket{rate.NewLimiter(limit, burst+slack), slack}
+}
+
+// getDelay returns the time until the bucket holds tokenCount tokens.
+func (b tokenBucket) getDelay(now time.Time, tokenCount int) time.Duration {
+	return time.Duration(max(0, float64(tokenCount)-b.TokensAt(now)) / float64(b.Limit()) * float64(time.Second))
+}
+
+// drainTokens takes tokenCount tokens. If the bucket has fewer, it is emptied and the result is false.
+func (b *tokenBucket) drainTokens(now time.Time, tokenCount int) bool {
+	if b.AllowN(now, tokenCount) {
+		return true
+	}
+	b.Limiter = rate.NewLimiter(b.Limit(), b.Burst())
+	b.AllowN(now, b.Burst())
+	return false
+}
+
+func (b tokenBucket) hasHalfOfSlack(now time.Time) bool { return 2*b.TokensAt(now) >= float64(b.slack) }
+
+// blockBudget applies the network file's rate limits to one class of blocks, at three stages.
+type blockBudget struct {
+	// headerCount and headerBytes measure the headers. A header that finds tokens in both is paced.
+	headerCount, headerBytes tokenBucket
+	// receivedBytes bounds the blocks whose rows are verified, kept and forwarded.
+	receivedBytes tokenBucket
+	// decodedCount and decodedBytes bound the blocks that are decoded or rejected.
+	decodedCount, decodedBytes tokenBucket
+}
+
+func newBlockBudget(network *roster.Network, burstBlockCount int) *blockBudget {
+	blockRate, byteRate, burstSize := rate.Every(network.MinBlockInterval), rate.Limit(network.MaxBytesPerSecond), int(network.BurstSize)
+	return &blockBudget{
+		headerCount: newTokenBucket(blockRate, burstBlockCount), headerBytes: newTokenBucket(byteRate, burstSize),
+		receivedBytes: newTokenBucket(byteRate, receivedBurstFactor*min(burstSize, roster.MaxBurstSize/receivedBurstFactor)),
+		decodedCount:  newTokenBucket(blockRate, burstBlockCount), decodedBytes: newTokenBucket(byteRate, burstSize),
 	}
 }
 
-// takeTokens charges both buckets or neither. It is not safe for concurrent use.
-func (b tokenBuckets) takeTokens(blockLength int) bool {
-	return b.blocks.Tokens() >= 1 && b.bytes.AllowN(time.Now(), blockLength) && b.blocks.Allow()
+// blockAccount records what one block has been charged.
+type blockAccount struct {
+	hash header.Hash
+	// priorityExpiry is zero unless the header was paced. Until then the block takes its tokens even from empty buckets.
+	priorityExpiry time.Time
+	// hasMargin means that the header left half of the slack, so other servers have found it paced too.
+	hasMargin bool
+	// decodeTime is when the block's reserved tokens are due, or zero without a reservation.
+	decodeTime time.Time
 }
 
-// blockLimiter applies the network file's rate limits to the blocks that this
-// node decodes or rejects. It is safe for concurrent use.
+func (a *blockAccount) isDecodeDue(now time.Time) bool {
+	return !a.decodeTime.IsZero() && !now.Before(a.decodeTime)
+}
+
+// blockLimiter applies the network file's rate limits to the blocks that this node receives, decodes or rejects.
+// Blocks with paced headers never wait, and the others wait in order. It is safe for concurrent use.
 type blockLimiter struct {
 	ledger *ledger.Ledger
 	// exemptFlag shows that most servers of this node's role have admitted a
@@ -49,16 +101,16 @@ type blockLimiter struct {
 
 	mutex sync.Mutex
 	// Recovered blocks, which lie below the head, do not take the tokens of new ones.
-	newBlocks, recoveredBlocks tokenBuckets
-	admitted                   []header.Hash // oldest first
+	newBlocks, recoveredBlocks *blockBudget
+	accounts                   []*blockAccount // oldest first
 }
 
 func newBlockLimiter(network *roster.Network, role roster.Role, records *ledger.Ledger) *blockLimiter {
 	l := &blockLimiter{
 		ledger:          records,
 		exemptFlag:      ledger.FlagCertified,
-		newBlocks:       newTokenBuckets(network, network.BurstBlockCount),
-		recoveredBlocks: newTokenBuckets(network, headerBurst),
+		newBlocks:       newBlockBudget(network, network.BurstBlockCount),
+		recoveredBlocks: newBlockBudget(network, headerBurst),
 	}
 	if role == roster.RoleRelay {
 		l.exemptFlag = ledger.FlagJointCertified
@@ -66,44 +118,136 @@ func newBlockLimiter(network *roster.Network, role roster.Role, records *ledger.
 	return l
 }
 
-// admitBlock reports whether this node may work on the block of a verified header now.
-// size is that of the block, or of the fraud proof that stands for it.
-func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
+// selectBudget returns nil for a block that needs no tokens.
+func (l *blockLimiter) selectBudget(blockHeader header.Header) *blockBudget {
 	hash, height := blockHeader.Hash(), blockHeader.Height
 	if record, _ := l.ledger.Get(hash); record.Flags().Has(l.exemptFlag | ledger.FlagVerified) {
-		return true
+		return nil
 	}
-	buckets := l.newBlocks
 	isOther := func(summary ledger.Summary) bool { return summary.Hash != hash }
 	if height < l.ledger.Head() && !slices.ContainsFunc(l.ledger.ListSummaries(height, height, math.MaxInt), isOther) {
-		buckets = l.recoveredBlocks
+		return l.recoveredBlocks
+	}
+	return l.newBlocks
+}
+
+// findAccountLocked returns nil if the block of hash has no account.
+func (l *blockLimiter) findAccountLocked(hash header.Hash) *blockAccount {
+	for _, account := range slices.Backward(l.accounts) {
+		if account.hash == hash {
+			return account
+		}
+	}
+	return nil
+}
+
+// openAccountLocked returns the block's account, and charges the header if it is new.
+func (l *blockLimiter) openAccountLocked(budget *blockBudget, blockHeader header.Header, now time.Time) *blockAccount {
+	hash := blockHeader.Hash()
+	if account := l.findAccountLocked(hash); account != nil {
+		return account
+	}
+	account := &blockAccount{hash: hash}
+	hasBlockToken, hasByteTokens := budget.headerCount.drainTokens(now, 1), budget.headerBytes.drainTokens(now, blockHeader.Commitment.BlockLength)
+	if hasBlockToken && hasByteTokens {
+		account.priorityExpiry = now.Add(priorityDuration)
+		account.hasMargin = budget.headerCount.hasHalfOfSlack(now) && budget.headerBytes.hasHalfOfSlack(now)
+	}
+	l.accounts = append(slices.Delete(l.accounts, 0, max(0, len(l.accounts)+1-maxAccountCount)), account)
+	return account
+}
+
+// chargeHeader decides whether a new, verified header is paced.
+func (l *blockLimiter) chargeHeader(blockHeader header.Header) {
+	if budget := l.selectBudget(blockHeader); budget != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.openAccountLocked(budget, blockHeader, time.Now())
+	}
+}
+
+// admitData reports whether this node may keep and forward the block's data, and whether the block has priority.
+func (l *blockLimiter) admitData(blockHeader header.Header) (isAdmitted, hasPriority bool) {
+	budget := l.selectBudget(blockHeader)
+	if budget == nil {
+		return true, true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if slices.Contains(l.admitted, hash) {
+	now, blockLength := time.Now(), blockHeader.Commitment.BlockLength
+	if now.Before(l.openAccountLocked(budget, blockHeader, now).priorityExpiry) {
+		budget.receivedBytes.ReserveN(now, blockLength)
+		return true, true
+	}
+	return budget.receivedBytes.AllowN(now, blockLength), false
+}
+
+// admitBlock reports whether this node may decode or reject the block of a verified header now. If not, the block
+// keeps its position in the queue. size is that of the block, or of the fraud proof that stands for it.
+func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
+	budget := l.selectBudget(blockHeader)
+	if budget == nil {
 		return true
 	}
-	if !buckets.takeTokens(min(size, blockHeader.Commitment.BlockLength)) {
-		return false
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, size := time.Now(), min(size, blockHeader.Commitment.BlockLength)
+	account := l.openAccountLocked(budget, blockHeader, now)
+	var delay time.Duration
+	if !now.Before(account.priorityExpiry) {
+		delay = max(budget.decodedCount.getDelay(now, 1), budget.decodedBytes.getDelay(now, size))
 	}
-	if len(l.admitted) == maxAdmittedCount {
-		l.admitted = slices.Delete(l.admitted, 0, 1)
+	hasDebt := budget.decodedCount.TokensAt(now) < 0 || budget.decodedBytes.TokensAt(now) < 0
+	if account.decodeTime.IsZero() && (delay <= maxReservationDelay || !hasDebt) {
+		budget.decodedCount.ReserveN(now, 1)
+		budget.decodedBytes.ReserveN(now, size)
+		account.decodeTime = now.Add(delay)
 	}
-	l.admitted = append(l.admitted, hash)
-	return true
+	return account.isDecodeDue(now)
+}
+
+// IsOverRateLimit reports whether the rate limits may delay or drop the block of a recent header, here or
+// on other servers. Light nodes must not learn of such a header, because its rejection has no deadline.
+func (r *Replica) IsOverRateLimit(hash header.Hash) bool {
+	l := r.admission.blocks
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	account := l.findAccountLocked(hash)
+	return account != nil && !account.hasMargin && !account.isDecodeDue(time.Now())
 }
 
 // admitDownload reports whether d may take block data. It is called with the
 // first data, so a header without data takes no tokens.
 func (r *Replica) admitDownload(d *download) bool {
+	d.admissionMutex.Lock()
+	defer d.admissionMutex.Unlock()
 	if d.isAdmitted.Load() {
 		return true
 	}
-	isAdmitted := r.admission.blocks.admitBlock(d.header, d.geometry.BlockLength)
+	isAdmitted, hasPriority := r.admission.blocks.admitData(d.header)
 	if isAdmitted {
+		d.updateState(func() { d.lacksPriority = !hasPriority })
 		d.isAdmitted.Store(true)
-	} else if !d.wasRefused.Swap(true) {
-		r.runtime.CountDrop("block_rate_limit")
+	} else {
+		r.countRefusal(d)
 	}
 	return isAdmitted
+}
+
+// admitDecoding reports whether d's block may be decoded now.
+func (r *Replica) admitDecoding(d *download) bool {
+	isAdmitted := r.admission.blocks.admitBlock(d.header, d.geometry.BlockLength)
+	if !isAdmitted {
+		r.countRefusal(d)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isQueued = !isAdmitted
+	return isAdmitted
+}
+
+func (r *Replica) countRefusal(d *download) {
+	if !d.wasRefused.Swap(true) {
+		r.runtime.CountDrop("block_rate_limit")
+	}
 }

@@ -166,7 +166,7 @@ func (r *Replica) runMaintenance() {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}, true) })
 		}
 		r.cache.expireBlocks(time.Now())
-		r.downloads.expireDecoders(time.Now())
+		r.downloads.expireDecoders(time.Now(), r.hasRejectionCertificate)
 		if r.downloads.countDownloads() == 0 {
 			r.cache.reserveBuffers(time.Now())
 		}

@@ -91,6 +91,8 @@ func (s *scheduler) runDownload() {
 		decodeTime, canDecode := s.getDecodeTime(state)
 		pullTime := s.getPullTime(state)
 		switch {
+		case canDecode && !decodeTime.After(now) && !s.replica.admitDecoding(d):
+			timing.WaitForTick(d.ctx, rateLimitRetryInterval)
 		case canDecode && !decodeTime.After(now):
 			s.decodeBlock(state)
 		case canDecode && (state.rowCount >= d.geometry.K || decodeTime.Before(pullTime)):

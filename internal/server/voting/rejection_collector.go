@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -18,8 +20,11 @@ const (
 	// firstRoundDelay lets a compact proof arrive, which makes a certificate unnecessary. The delay doubles with each
 	// round, and is stretched at random by up to itself, so most relays get the certificate by gossip without asking.
 	firstRoundDelay = 250 * time.Millisecond
-	// rejectionRoundCount rounds of requests span at least 8 minutes.
-	rejectionRoundCount = 11
+	// The delay is at most maxUrgentRoundDelay for urgentDuration, the deadline of a rejection, and then maxRoundDelay.
+	maxUrgentRoundDelay, urgentDuration, maxRoundDelay = time.Second, 10 * time.Second, 16 * time.Second
+	// rejectionRoundCount rounds of requests span at least 8 minutes. Up to maxProlongedCount collections
+	// then continue until their headers are pruned.
+	rejectionRoundCount, maxProlongedCount = 44, 32
 )
 
 // RejectionCollector creates rejection certificates on a relay. It requests the votes of all servers for each
@@ -31,14 +36,16 @@ type RejectionCollector struct {
 	queued  chan header.Header
 	// collecting holds the header.Hash of each running collection.
 	collecting sync.Map
+	// prolongedSlots is held by the collections that have exceeded rejectionRoundCount.
+	prolongedSlots *semaphore.Weighted
 }
 
 // NewRejectionCollector also creates the relay's RejectionVoter. The caller passes
 // Events.OnMisencoded to HandleMisencoded, and calls Run.
 func NewRejectionCollector(runtime *service.Runtime, replica *dispersal.Replica) *RejectionCollector {
 	return &RejectionCollector{
-		runtime: runtime, replica: replica, voter: NewRejectionVoter(runtime, replica.Ledger()),
-		queued: make(chan header.Header, MaxHeaderCount),
+		runtime: runtime, replica: replica, voter: NewRejectionVoter(runtime, replica),
+		queued: make(chan header.Header, MaxHeaderCount), prolongedSlots: semaphore.NewWeighted(maxProlongedCount),
 	}
 }
 
@@ -76,18 +83,33 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 	tally := &rejectionTally{aggregator: header.NewRejectionAggregator(c.runtime.Network, hash)}
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for round := range rejectionRoundCount {
-		delay := firstRoundDelay << round
+	start, delay := time.Now(), firstRoundDelay
+	runRound := func() (needsCertificate bool) {
 		if !timing.Sleep(ctx, delay+rand.N(delay)) || !c.needsCertificate(hash) {
-			return
+			return false
+		}
+		if delay = min(2*delay, maxRoundDelay); time.Since(start) < urgentDuration {
+			delay = min(delay, maxUrgentRoundDelay)
 		}
 		for _, voter := range c.runtime.Network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 			if tally.needsVote(voter) {
 				requests.Go(func() { c.collectVote(ctx, rejected, voter, tally) })
 			}
 		}
+		return true
+	}
+	for range rejectionRoundCount {
+		if !runRound() {
+			return
+		}
 	}
 	c.runtime.CountDrop("rejection_without_quorum")
+	if c.prolongedSlots.TryAcquire(1) {
+		defer c.prolongedSlots.Release(1)
+		for needsCertificate := true; needsCertificate; {
+			needsCertificate = runRound()
+		}
+	}
 }
 
 func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {

@@ -12,7 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -27,7 +26,7 @@ const (
 // encoded incorrectly, by decoding it or by verifying a fraud proof. It is safe for concurrent use.
 type RejectionVoter struct {
 	key           *roster.PrivateKey
-	ledger        *ledger.Ledger
+	replica       *dispersal.Replica
 	requestLimits []*rate.Limiter // By relay index.
 
 	lock  sync.Mutex
@@ -41,8 +40,8 @@ type rejectionVote struct {
 
 // NewRejectionVoter registers the handler of KindGetRejectionVote on the runtime's mesh.
 // The caller passes Events.OnMisencoded to HandleMisencoded.
-func NewRejectionVoter(runtime *service.Runtime, records *ledger.Ledger) *RejectionVoter {
-	v := &RejectionVoter{key: runtime.Key, ledger: records}
+func NewRejectionVoter(runtime *service.Runtime, replica *dispersal.Replica) *RejectionVoter {
+	v := &RejectionVoter{key: runtime.Key, replica: replica}
 	for range runtime.Network.Relays {
 		v.requestLimits = append(v.requestLimits, rate.NewLimiter(rejectionRequestRate, rejectionRequestBurst))
 	}
@@ -75,10 +74,11 @@ func (v *RejectionVoter) serveVote(_ context.Context, from roster.NodeID, payloa
 	if err != nil {
 		return nil, err
 	}
-	record, _ := v.ledger.Get(hash)
+	record, _ := v.replica.Ledger().Get(hash)
 	if vote, found := v.getVote(hash, record.Rejected); found {
 		return vote[:], nil
 	}
+	v.replica.CheckDisputedBlock(from, hash) // The relay's next round gets the vote.
 	return nil, nil
 }
 

@@ -1,0 +1,51 @@
+package dispersal
+
+import (
+	"slices"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+// CheckDisputedBlock makes this node verify a block that peer claims to have found mis-encoded, with the header and the
+// rows of peer if it lacks them. Without a fraud proof nothing else spreads such a block: it has no certificate,
+// and no server announces that it holds it. It does not block. The caller limits the rate of calls per peer.
+func (r *Replica) CheckDisputedBlock(peer roster.NodeID, hash header.Hash) {
+	r.startTask(func() {
+		record, found := r.ledger.Get(hash)
+		if !found {
+			record, found = r.fetchDisputedRecord(peer, hash)
+		}
+		if !found || record.Verified {
+			return
+		}
+		if d := r.startDownload(record); d != nil {
+			d.addDisputingPeer(peer)
+		}
+	})
+}
+
+// addDisputingPeer has peer probed once the broadcast has stalled, regardless of the backoff.
+func (d *download) addDisputingPeer(peer roster.NodeID) {
+	d.updateState(func() {
+		d.isDisputed = true
+		if !slices.Contains(d.newHolders, peer) {
+			d.newHolders = append(d.newHolders, peer)
+		}
+	})
+}
+
+// fetchDisputedRecord admits the header like one with block data, so that a flood of headers does not exclude it.
+func (r *Replica) fetchDisputedRecord(peer roster.NodeID, hash header.Hash) (_ ledger.Record, found bool) {
+	reply, err := r.sendRequest(r.ctx, syncTimeout, peer, KindGetRecords, encodeHashList([]header.Hash{hash}), maxRecordListSize)
+	if err != nil {
+		return ledger.Record{}, false
+	}
+	records, err := decodeRecordList(reply)
+	if err != nil || len(records) != 1 || records[0].Header.Hash() != hash {
+		return ledger.Record{}, false
+	}
+	record, _, err := r.storeCandidate(candidate{record: records[0], origin: originData})
+	return record, err == nil
+}
