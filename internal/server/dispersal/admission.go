@@ -166,7 +166,7 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 	if err != nil {
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
-	if added.Has(ledger.FlagHeader) {
+	if added.Has(ledger.FlagHeader | ledger.FlagShardRoots) {
 		a.blocks.chargeHeader(stored.Header)
 	}
 	return stored, added, err
@@ -222,6 +222,8 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 	switch {
 	case a.ledger.IsPruned(height, hash):
 		return nil, "header_pruned"
+	case a.exceedsSizeLimit(c):
+		return nil, "header_size_limit"
 	case height > a.getHeightLimit(c):
 		return nil, "header_height_limit"
 	case isHeightFull(c, siblings):

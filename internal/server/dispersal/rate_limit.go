@@ -40,9 +40,16 @@ func newTokenBucket(limit rate.Limit, burst int) tokenBucket {
 	return tokenBucket{rate.NewLimiter(limit, burst+slack), slack}
 }
 
-// getDelay returns the time until the bucket holds tokenCount tokens.
+// getDelay returns the time until the bucket holds tokenCount tokens, or is full.
 func (b tokenBucket) getDelay(now time.Time, tokenCount int) time.Duration {
-	return time.Duration(max(0, float64(tokenCount)-b.TokensAt(now)) / float64(b.Limit()) * float64(time.Second))
+	return time.Duration(max(0, float64(min(tokenCount, b.Burst()))-b.TokensAt(now)) / float64(b.Limit()) * float64(time.Second))
+}
+
+// chargeTokens takes tokenCount tokens, and leaves a debt if the bucket has fewer. An old block may exceed a lowered burst_size.
+func (b tokenBucket) chargeTokens(now time.Time, tokenCount int) {
+	for ; tokenCount > 0; tokenCount -= b.Burst() {
+		b.ReserveN(now, min(tokenCount, b.Burst()))
+	}
 }
 
 // drainTokens takes tokenCount tokens. If the bucket has fewer, it is emptied and the result is false.
@@ -175,11 +182,12 @@ func (l *blockLimiter) admitData(blockHeader header.Header) (isAdmitted, hasPrio
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, blockLength := time.Now(), blockHeader.Commitment.BlockLength
-	if now.Before(l.openAccountLocked(budget, blockHeader, now).priorityExpiry) {
-		budget.receivedBytes.ReserveN(now, blockLength)
-		return true, true
+	hasPriority = now.Before(l.openAccountLocked(budget, blockHeader, now).priorityExpiry)
+	if !hasPriority && budget.receivedBytes.getDelay(now, blockLength) > 0 {
+		return false, false
 	}
-	return budget.receivedBytes.AllowN(now, blockLength), false
+	budget.receivedBytes.chargeTokens(now, blockLength)
+	return true, hasPriority
 }
 
 // admitBlock reports whether this node may decode or reject the block of a verified header now. If not, the block
@@ -199,8 +207,8 @@ func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
 	}
 	hasDebt := budget.decodedCount.TokensAt(now) < 0 || budget.decodedBytes.TokensAt(now) < 0
 	if account.decodeTime.IsZero() && (delay <= maxReservationDelay || !hasDebt) {
-		budget.decodedCount.ReserveN(now, 1)
-		budget.decodedBytes.ReserveN(now, size)
+		budget.decodedCount.chargeTokens(now, 1)
+		budget.decodedBytes.chargeTokens(now, size)
 		account.decodeTime = now.Add(delay)
 	}
 	return account.isDecodeDue(now)

@@ -1,0 +1,53 @@
+package dispersal
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+func TestMaxBlockSizeAppliesOnlyToNewBlocks(t *testing.T) {
+	lowerLimit := func(network *roster.Network) { network.MaxBlockSize = smallBlockLength }
+	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
+		newRecord := func(height uint64) ledger.Record { return ledger.Record{Header: c.signHeader(height, 0)} }
+		for _, test := range []struct {
+			name      string
+			candidate candidate
+			isRefused bool
+		}{
+			{"from the producer without a head", candidate{record: newRecord(1), origin: originData, fromProducer: true}, true},
+			{"offered without a head", candidate{record: newRecord(2), origin: originLocal}, false},
+			{"certified", candidate{record: c.certifyHeader(c.signHeader(4, 0)), origin: originSync}, false},
+			{"offered below the head", candidate{record: newRecord(3), origin: originLocal}, false},
+			{"forwarded above the head", candidate{record: newRecord(5), origin: originData}, true},
+		} {
+			_, _, err := c.nodes[0].admission.admitCandidate(test.candidate)
+			if isRefused := errors.As(err, new(*RefusalError)); isRefused != test.isRefused || !isRefused && err != nil {
+				t.Errorf("%s: error is %v, expected refusal %t", test.name, err, test.isRefused)
+			}
+		}
+	})
+}
+
+func TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged(t *testing.T) {
+	const blockLength = 10_000
+	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
+	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
+		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, blockLength).header, c.newBlock(2, 1).header
+		if isAdmitted, _ := limiter.admitData(large); !isAdmitted || !limiter.admitBlock(large, blockLength) {
+			t.Fatal("full buckets refused a block above burst_size")
+		}
+		limiter.chargeHeader(small) // It is not paced, so it waits for the debt.
+		time.Sleep(8 * time.Second)
+		if limiter.admitBlock(small, 1) {
+			t.Error("a block was admitted before max_bytes_per_second had paid for the previous one")
+		}
+		time.Sleep(2 * time.Second)
+		if !limiter.admitBlock(small, 1) {
+			t.Error("a block was refused after the debt was paid")
+		}
+	})
+}
