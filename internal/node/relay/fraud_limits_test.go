@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -151,5 +152,15 @@ func TestHiddenRootIsRejectedAfterALongOutageOfTheStorageNodes(t *testing.T) {
 		node := c.StartLightNode(light.Config{})
 		c.StartNodes(c.Storage...)
 		requireRejection(t, node, hidden, light.EvidenceCertificate, 40*time.Second)
+	})
+}
+
+func TestRejectionIsCertifiedWhileVotesTakeSeconds(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		hidden := disperseHiddenRoot(c, 1, unprovableBlockLength)
+		time.Sleep(100 * time.Millisecond)
+		c.Hub.SetConditions(transporttest.Conditions{Delay: 1500 * time.Millisecond})
+		requireRejection(t, node, hidden, light.EvidenceCertificate, rejectionDeadline/2)
 	})
 }

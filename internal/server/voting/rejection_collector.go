@@ -22,6 +22,8 @@ const (
 	firstRoundDelay = 250 * time.Millisecond
 	// The delay is at most maxUrgentRoundDelay for urgentDuration, the deadline of a rejection, and then maxRoundDelay.
 	maxUrgentRoundDelay, urgentDuration, maxRoundDelay = time.Second, 10 * time.Second, 16 * time.Second
+	// rejectionVoteTimeout outlasts an overload. Without a certificate every light node downloads the large proof, which prolongs it.
+	rejectionVoteTimeout = 30 * time.Second
 	// rejectionRoundCount rounds of requests span at least 8 minutes. Up to maxProlongedCount collections
 	// then continue until their headers are pruned.
 	rejectionRoundCount, maxProlongedCount = 44, 32
@@ -80,9 +82,11 @@ func (c *RejectionCollector) Run(ctx context.Context) error {
 func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.Header) {
 	hash := rejected.Hash()
 	defer c.collecting.Delete(hash)
-	tally := &rejectionTally{aggregator: header.NewRejectionAggregator(c.runtime.Network, hash)}
+	tally := &rejectionTally{aggregator: header.NewRejectionAggregator(c.runtime.Network, hash), requested: roster.NodeSet{}}
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	start, delay := time.Now(), firstRoundDelay
 	runRound := func() (needsCertificate bool) {
 		if !timing.Sleep(ctx, delay+rand.N(delay)) || !c.needsCertificate(hash) {
@@ -92,7 +96,7 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 			delay = min(delay, maxUrgentRoundDelay)
 		}
 		for _, voter := range c.runtime.Network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
-			if tally.needsVote(voter) {
+			if tally.beginRequest(voter) {
 				requests.Go(func() { c.collectVote(ctx, rejected, voter, tally) })
 			}
 		}
@@ -119,6 +123,7 @@ func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {
 }
 
 func (c *RejectionCollector) collectVote(ctx context.Context, rejected header.Header, voter roster.NodeID, tally *rejectionTally) {
+	defer tally.endRequest(voter)
 	vote, found := c.requestVote(ctx, rejected.Hash(), voter)
 	if !found {
 		return
@@ -136,7 +141,7 @@ func (c *RejectionCollector) requestVote(ctx context.Context, hash header.Hash, 
 	if voter == c.runtime.Self {
 		return c.voter.getVote(hash, true)
 	}
-	ctx, cancel := context.WithTimeout(ctx, voteRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rejectionVoteTimeout)
 	defer cancel()
 	reply, err := c.runtime.Mesh.Request(ctx, voter, KindGetRejectionVote, dispersal.EncodeHash(hash), header.VoteSize)
 	if err != nil || len(reply) != header.VoteSize {
@@ -149,12 +154,24 @@ func (c *RejectionCollector) requestVote(ctx context.Context, hash header.Hash, 
 type rejectionTally struct {
 	lock       sync.Mutex
 	aggregator *header.RejectionAggregator
+	requested  roster.NodeSet // the voters with an unanswered request
 }
 
-func (t *rejectionTally) needsVote(voter roster.NodeID) bool {
+// beginRequest reports whether to ask voter. If so, the caller must call endRequest.
+func (t *rejectionTally) beginRequest(voter roster.NodeID) bool {
 	t.lock.Lock()
 	defer t.lock.Unlock()
-	return t.aggregator.NeedsVote(voter)
+	if t.requested.Has(voter) || !t.aggregator.NeedsVote(voter) {
+		return false
+	}
+	t.requested[voter] = true
+	return true
+}
+
+func (t *rejectionTally) endRequest(voter roster.NodeID) {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	delete(t.requested, voter)
 }
 
 // addVote returns a certificate at most once.
