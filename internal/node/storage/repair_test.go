@@ -102,3 +102,14 @@ func listShardFiles(cluster *storagetest.Cluster, node roster.NodeID) []string {
 	cluster.RequireNoError(err)
 	return paths
 }
+
+func TestShardFileThatCannotBeOpenedIsReplacedFromPeers(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block, node := cluster.CertifyBlock(1), cluster.Storage[0]
+		cluster.WaitForCustody(block, cluster.Storage...)
+		path := listShardFiles(cluster, node)[0]
+		cluster.RequireNoError(os.Remove(path))
+		cluster.RequireNoError(os.Symlink(path, path)) // Unlike a file mode, a loop fails for root too.
+		cluster.WaitForCustody(block, node)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/square"
@@ -20,10 +21,13 @@ type blockFile struct {
 // openFile opens the existing file of key. The caller holds its file lock.
 func (s *Store) openFile(key Key, flag int) (blockFile, error) {
 	handle, err := os.OpenFile(s.getFilePath(key), flag, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return blockFile{}, ErrNotFound
-	} else if err != nil {
-		return blockFile{}, err
+	case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM):
+		return blockFile{}, err // These say nothing about the file, and would also fail its replacement.
+	case err != nil:
+		return blockFile{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	file := blockFile{File: handle}
 	var sector [metadataSize]byte

@@ -24,7 +24,7 @@ var (
 	// ErrCorrupt means that stored data was torn or altered. The
 	// store discards such data, so later reads return ErrNotFound.
 	ErrCorrupt = errors.New("stored shard is corrupt")
-	// ErrUnreadable means that a read failed with an I/O error. The error may be
+	// ErrUnreadable means that a file could not be opened or read. The error may be
 	// transient, so the store keeps the file; see ReplaceFile.
 	ErrUnreadable = errors.New("stored shard is unreadable")
 )
