@@ -154,6 +154,7 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
+	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })
 	r.startTask(r.reserveRemainingBuffers)
 	<-ctx.Done()
 	return r.Close()

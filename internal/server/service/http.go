@@ -40,6 +40,7 @@ type HTTPServer struct {
 	unreadyCause atomic.Pointer[error]
 	// checkRoster, if set, overrides ready with its error.
 	checkRoster func() error
+	watchdog    watchdog
 }
 
 // NewHTTPServer binds address. An empty address selects DefaultHTTPAddress and
@@ -67,7 +68,7 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(metricsWriteTimeout))
 		metrics.ServeHTTP(writer, request)
 	})
-	s.Mux.HandleFunc("GET /healthz", serveHealth)
+	s.Mux.HandleFunc("GET /healthz", s.serveHealth)
 	s.Mux.HandleFunc("GET /readyz", s.serveReadiness)
 	return s, nil
 }
@@ -121,11 +122,22 @@ func WriteError(writer http.ResponseWriter, statusCode int, err error) {
 	WriteJSON(writer, statusCode, map[string]string{"error": err.Error()})
 }
 
-func serveHealth(writer http.ResponseWriter, _ *http.Request) {
+func (s *HTTPServer) serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	writeCheckResult(writer, s.watchdog.checkProbe(livenessTimeout))
+}
+
+func writeCheckResult(writer http.ResponseWriter, err error) {
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	_, _ = fmt.Fprintln(writer, "ok")
 }
 
 func (s *HTTPServer) checkReadiness() error {
+	if err := s.watchdog.checkProbe(readinessTimeout); err != nil {
+		return fmt.Errorf("not ready: %w", err)
+	}
 	if s.checkRoster != nil {
 		if err := s.checkRoster(); err != nil {
 			return fmt.Errorf("not ready: %w", err)
@@ -147,12 +159,8 @@ func (s *HTTPServer) getUnreadyCause() error {
 	return nil
 }
 
-func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := s.checkReadiness(); err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	serveHealth(writer, request)
+func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	writeCheckResult(writer, s.checkReadiness())
 }
 
 func (s *HTTPServer) getReadyMetric() float64 {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,7 +29,7 @@ type database struct {
 	corrupt atomic.Bool
 
 	mutex  sync.RWMutex
-	handle *bolt.DB // nil while closed
+	handle *handle // nil while closed
 }
 
 func openDatabase(path string, logger *slog.Logger) (*database, bounds, error) {
@@ -65,16 +64,25 @@ func (d *database) reopen() error {
 		}
 		d.corrupt.Store(false)
 	}
-	return d.detectCorruption(func() (err error) {
-		d.handle, err = bolt.Open(d.path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
-		if err == nil {
-			return atomicfile.SyncDirectory(filepath.Dir(d.path))
-		}
+	return d.recordCorruption(recoverCorruption(d.openLocked))
+}
+
+func (d *database) openLocked() error {
+	if err := verifyPages(d.path); err != nil {
+		return err
+	}
+	db, err := bolt.Open(d.path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
+	if err != nil {
 		if !isSystemError(err) {
 			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
 		return err
-	})
+	}
+	d.handle = newHandle(db)
+	if err := d.handle.runRead(verifyRecords); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(d.path))
 }
 
 // isSystemError reports a failure that says nothing about the file's contents.
@@ -82,34 +90,27 @@ func isSystemError(err error) bool {
 	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(syscall.Errno)) || errors.Is(err, bolterrors.ErrTimeout)
 }
 
-// detectCorruption runs operation. bbolt has no page checksums, so a damaged
-// page causes a panic or a memory fault, which this converts to errCorrupt.
-func (d *database) detectCorruption(operation func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if value := recover(); value != nil {
-			err = fmt.Errorf("%w: %v", errCorrupt, value)
-		}
-		if errors.Is(err, errCorrupt) && !d.corrupt.Swap(true) {
-			d.logger.Error("ledger database is corrupt; it will be renamed and its records fetched from peers", "path", d.path, "error", err)
-		}
-	}()
-	return operation()
+// recordCorruption marks the file if err is errCorrupt, and returns err.
+func (d *database) recordCorruption(err error) error {
+	if errors.Is(err, errCorrupt) && !d.corrupt.Swap(true) {
+		d.logger.Error("ledger database is corrupt; it will be renamed and its records fetched from peers", "path", d.path, "error", err)
+	}
+	return err
 }
 
-// runTransaction calls operation through begin, which is View or Update.
-func (d *database) runTransaction(begin func(*bolt.DB, func(*bolt.Tx) error) error, operation func(*bolt.Tx) error) error {
+// runTransaction calls operation through run, which is runRead or runWrite.
+func (d *database) runTransaction(run func(*handle, func(*bolt.Tx) error) error, operation func(*bolt.Tx) error) error {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	if d.handle == nil {
 		return bolterrors.ErrDatabaseNotOpen
 	}
-	return d.detectCorruption(func() error { return begin(d.handle, operation) })
+	return d.recordCorruption(run(d.handle, operation))
 }
 
 // readBucket calls operation unless the bucket does not exist yet.
 func (d *database) readBucket(name []byte, operation func(*bolt.Bucket) error) error {
-	return d.runTransaction((*bolt.DB).View, func(tx *bolt.Tx) error {
+	return d.runTransaction((*handle).runRead, func(tx *bolt.Tx) error {
 		if bucket := tx.Bucket(name); bucket != nil {
 			return operation(bucket)
 		}
@@ -136,10 +137,10 @@ func (d *database) close() error {
 }
 
 func (d *database) closeLocked() error {
-	handle := d.handle
-	if handle == nil {
+	closed := d.handle
+	if closed == nil {
 		return nil
 	}
 	d.handle = nil
-	return handle.Close()
+	return closed.close()
 }

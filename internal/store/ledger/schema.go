@@ -24,6 +24,8 @@ var (
 	heightBucket   = []byte("heights")  // height, hash -> flags
 	expiryBucket   = []byte("expiry")   // RetentionStart, height, hash -> nothing
 
+	bucketNames = [][]byte{metadataBucket, recordBucket, proofBucket, heightBucket, expiryBucket}
+
 	boundsKey = []byte("bounds")
 )
 
@@ -68,7 +70,7 @@ func (d *database) loadBounds() (stored bounds, err error) {
 	return stored, err
 }
 
-// The read methods drop errors: detectCorruption has logged them, and
+// The read methods drop errors: recordCorruption has logged them, and
 // Ledger.GetGeneration reports them.
 
 func (d *database) getRecord(hash header.Hash) (record Record, found bool) {
@@ -168,9 +170,10 @@ func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int
 
 // commit stores modified and current, and deletes the records that expired by
 // cutoff, in one durable transaction. It returns the deleted records.
-func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) (pruned []Summary, err error) {
-	err = d.runTransaction((*bolt.DB).Update, func(tx *bolt.Tx) (err error) {
-		for _, name := range [][]byte{metadataBucket, recordBucket, proofBucket, heightBucket, expiryBucket} {
+func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) ([]Summary, error) {
+	var pruned []Summary
+	err := d.runTransaction((*handle).runWrite, func(tx *bolt.Tx) (err error) {
+		for _, name := range bucketNames {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
@@ -186,8 +189,11 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 		current.floor = raiseFloor(current.floor, pruned)
 		return tx.Bucket(metadataBucket).Put(boundsKey, encodeBounds(current))
 	})
-	_ = d.runTransaction((*bolt.DB).View, releasePages)
-	return pruned, err
+	_ = d.runTransaction((*handle).runRead, releasePages)
+	if err != nil {
+		return nil, err
+	}
+	return pruned, nil
 }
 
 func encodeHeightKey(height uint64, hash header.Hash) []byte {
