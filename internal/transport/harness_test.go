@@ -76,7 +76,11 @@ type testNode struct {
 
 // newNode numbers the relays after the storage nodes.
 func (c *cluster) newNode(index int) *testNode {
-	id, listener := c.network.ListNodes(roster.RoleStorage, roster.RoleRelay)[index], transporttest.NewListener()
+	return c.newMember(c.network.ListNodes(roster.RoleStorage, roster.RoleRelay)[index])
+}
+
+func (c *cluster) newMember(id roster.NodeID) *testNode {
+	listener := transporttest.NewListener()
 	member, _ := c.network.GetMember(id)
 	c.listeners.Store(member.Address, listener)
 	n := &testNode{

@@ -179,6 +179,11 @@ func (n *Node) installLink(p *peer, s *session) error {
 	defer p.installMutex.Unlock()
 	if previous := p.link.Load(); previous != nil {
 		isSameProcess := previous.peerIncarnation == s.peerIncarnation
+		if !isSameProcess && p.id.Role == roster.RoleProducer && previous.probePeer() {
+			n.config.Logger.Warn("refused a second process with the producer's key, because the first one answers")
+			_ = s.conn.Close()
+			return errDuplicateLink
+		}
 		// A peer dials only while it has no link, so a dial that cannot have raced with previous shows its loss.
 		isPreviousLost := !isSameProcess || s.isInbound && s.createdAt.Sub(previous.createdAt) > handshakeTimeout
 		if isArbiter && previous.isOpen() && !isPreviousLost {

@@ -1,0 +1,16 @@
+# A second producer process was ready and signed conflicting headers
+
+A user's issue reported it. Each server replaced its link whenever a process with another incarnation dialed, which is how a restart ends a half-open link.
+Two processes therefore took the links from each other, and each got its start quorum.
+
+A server now probes its open link to the producer first, and refuses the new process if the old one answers within 2 s. The second process is not ready and signs nothing new
+until the first has stopped. The probe is a request of an unknown kind, which every release answers.
+
+A producer that restarts while its old links are half-open, as on another host after a power loss, waits 2 s longer. Two processes that start at the same moment may split the servers, and then
+neither is ready until one stops.
+
+One case remains. A process that is paused or cut off for over 2 s is replaced, and signs used heights when it resumes. Servers refuse it while its successor answers, and storage nodes
+vote once per height, so no second receipt follows. Excluding the signature would take a reservation of each height at a quorum before signing, and a 503 could then
+no longer name a height during an outage.
+
+Tests: `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers` and `TestRestartedProducerReplacesAHalfOpenLink`. `TestReplacedProducerProcessSignsNoUsedHeight` is expected to fail.
