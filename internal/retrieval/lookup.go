@@ -169,6 +169,8 @@ type Latest struct {
 	// ReportedHead is the greatest certified height that more than a third of
 	// the storage nodes report. It outlasts the pruning of every header.
 	ReportedHead uint64
+	// Heads is the greatest certified height that each answering server reports. It is not authenticated.
+	Heads map[roster.NodeID]uint64
 }
 
 func (l *Latest) addEntry(entry Entry) {
@@ -195,7 +197,7 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 // which must imply a quorum of storage nodes.
 func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(hasAnswered func(roster.NodeID) bool) error) (Latest, error) {
 	r := request{kind: KindGetLatest}
-	var latest Latest
+	latest := Latest{Heads: map[roster.NodeID]uint64{}}
 	var storageHeads []uint64
 	answered := roster.NodeSet{}
 	err := f.runQuery(ctx, query{
@@ -214,7 +216,7 @@ func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(has
 				}
 				latest.addEntry(entry)
 			}
-			answered[node] = true
+			answered[node], latest.Heads[node] = true, list.bounds.Head
 			if node.Role == roster.RoleStorage {
 				storageHeads = append(storageHeads, list.bounds.Head)
 			}

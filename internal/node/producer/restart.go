@@ -97,11 +97,11 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	p.resolveBlocks(ctx, slices.DeleteFunc(p.pending.listBlocks(), func(block *pendingBlock) bool { return p.pending.getSuspension(block) == nil }))
 	localHeight := p.nextHeight - 1
 	var oldDiskHeight uint64
-	lastHeight := max(localHeight, getNetworkHeight(latest))
+	lastHeight := max(localHeight, p.getNetworkHeight(latest))
 	if lastHeight > localHeight {
 		p.runtime.Logger.Warn("the data directory is behind the network",
 			"local_height", localHeight, "network_height", lastHeight)
-		oldDiskHeight = min(localHeight, max(latest.Certified.Header.Height, latest.ReportedHead))
+		oldDiskHeight = min(localHeight, p.getNetworkHead(latest))
 	}
 	// Each block is bound to its height by a file of its own, so a failed write does not stop the producer.
 	if err := errors.Join(p.store.oldDiskHeight.raiseHeight(oldDiskHeight), p.adoptHeights(lastHeight, latest)); err != nil {
@@ -122,6 +122,9 @@ func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		latest, err := p.fetcher.FindLatestWithQuorum(ctx, p.checkStartQuorum)
+		if err == nil {
+			err = p.checkReportedHeads(latest)
+		}
 		if err == nil || !timing.Sleep(ctx, synchronizeInterval) {
 			return latest, err == nil
 		}
@@ -169,7 +172,7 @@ func (p *producer) checkRestoredBlock(ctx context.Context, block *pendingBlock) 
 // adoptHeights excludes the heights up to lastHeight and records the network's head.
 func (p *producer) adoptHeights(lastHeight uint64, latest retrieval.Latest) error {
 	p.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
-	p.pending.raiseCertifiedHeight(max(latest.Certified.Header.Height, latest.ReportedHead))
+	p.pending.raiseCertifiedHeight(p.getNetworkHead(latest))
 	return p.store.lastHeight.raiseHeight(lastHeight)
 }
 
@@ -187,14 +190,10 @@ func (p *producer) pollNetworkHeight(ctx context.Context) {
 		latest, err := p.fetcher.FindLatest(ctx)
 		if err == nil {
 			// Raising the old disk's height to 0 only repeats a write that failed at the start.
-			err = errors.Join(p.store.oldDiskHeight.raiseHeight(0), p.adoptHeights(getNetworkHeight(latest), latest))
+			err = errors.Join(p.store.oldDiskHeight.raiseHeight(0), p.adoptHeights(p.getNetworkHeight(latest), latest))
 		}
 		if err != nil {
 			p.runtime.Logger.Debug("cannot update the network's height", "error", err)
 		}
 	}
-}
-
-func getNetworkHeight(latest retrieval.Latest) uint64 {
-	return max(latest.Signed.Height, latest.ReportedHead)
 }
