@@ -130,7 +130,8 @@ func (s *store) loadReceipts() (receipts []receipt, err error) {
 			return nil, err
 		}
 	}
-	return receipts, nil
+	// The previous process may have ended between a rename and its fsync.
+	return receipts, atomicfile.SyncDirectory(s.receiptDirectory)
 }
 
 func (s *store) getBlockPath(file blockFile) string {
