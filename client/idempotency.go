@@ -18,6 +18,9 @@ type idempotencyContextKey struct{}
 // WithIdempotencyKey returns a context under which a [Submitter] sends key, of 1 to 255 bytes,
 // instead of a random one. The producer answers every submission with that key with the first
 // receipt, so a key that the rollup stores or derives makes retries exact across its own restarts.
+//
+// The producer keeps the keys on its disk: those of every pending block, and those of its newest
+// 4,096 receipts for a quarter of the network's retention period from the block's certificate.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, idempotencyContextKey{}, key)
 }

@@ -98,7 +98,8 @@ func parseProducerURL(text string) (*url.URL, error) {
 //
 // After any error, calling Submit again with the same bytes repeats the
 // Idempotency-Key, so the block is not added twice. After a success, the same
-// bytes are a new block.
+// bytes are a new block. A Submitter remembers the keys of its latest 1,024
+// failed calls, and [WithIdempotencyKey] says how long the producer does.
 func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
 	key := getIdempotencyKey(ctx, s.retryKeys.takeKey(block))
 	receipt, err := s.SubmitStream(WithIdempotencyKey(ctx, key), bytes.NewReader(block), int64(len(block)))

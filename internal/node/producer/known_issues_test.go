@@ -3,9 +3,14 @@ package producer
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
 
 // checkSubmissionHeight returns an error unless the receipt of data has expectedHeight.
@@ -34,5 +39,53 @@ func TestKeySurvivesTheLossOfTheProducersDisk(t *testing.T) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 		f.restartProducer(t.TempDir())
 		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "key", 1))
+	})
+}
+
+// A certified block has height 1, and none of the running servers reports it.
+func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		downStorageCount, downRelayCount int
+		claimsCurrent                    []int // indices of storage nodes
+	}{
+		// Storage nodes and relays 0 to 3 were witnesses, and 2 and 3 have old disks. Storage node 2 lies.
+		"LyingServerClaimsToBeCurrent": {2, 2, []int{2, 4, 5}},
+		// Storage nodes 0 to 3 and relays 0 to 2 signed. The last two of each have old disks.
+		"AvailableBlockWithoutReceipt": {2, 1, nil},
+		"EveryDiskIsLost":              {0, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+				f.SetLostHeader(f.AddBlock(1, []byte("first")))
+				f.SetFault(retrievaltest.FaultOldDisk, f.Servers...)
+				f.SetFault(retrievaltest.FaultCrashed, f.Storage[:test.downStorageCount]...)
+				f.SetFault(retrievaltest.FaultCrashed, f.Servers[len(f.Storage):][:test.downRelayCount]...)
+				// A restarted storage node answers the producer only after a start quorum of its own.
+				var violation error
+				if f.Network.CheckStartQuorum(f.producer.runtime.Mesh.IsConnected, func(node roster.NodeID) bool {
+					return node.Role == roster.RoleStorage && slices.Contains(test.claimsCurrent, node.Index)
+				}) == nil {
+					f.restartProducer(t.TempDir())
+					violation = f.checkSubmissionHeight("second", "key", 2)
+				}
+				knownissuetest.ExpectFailure(t, violation)
+			})
+		})
+	}
+}
+
+func TestReplacedProducerProcessSignsNoUsedHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		time.Sleep(2 * heightPollInterval)
+		synctest.Wait()
+		other := f.AddBlock(2, []byte("signed by a second process while this one was paused"))
+		f.contestedHeight.Store(2)
+		f.submitData("third", http.StatusOK, 3)
+		var violation error
+		if signed, isSigned := f.headers[2]; isSigned {
+			violation = fmt.Errorf("height 2 has the headers %s and %s", other.Hash(), signed.Hash())
+		}
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }
