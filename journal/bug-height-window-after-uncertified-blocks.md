@@ -18,3 +18,7 @@ certificate is now admitted at any height, as light nodes already do. Half of th
 The header rate limits still bound the ledger. Both quorums together can now move the servers' head to any height; they could already move the light nodes'.
 
 **Tests.** `TestMisencodedBlockIsRejectedAfterAWindowOfUncertifiedHeights` (relay) and `TestServersWithAStaleHeadAcceptAJointCertificateAtAnyHeight` (dispersal) fail without the fix.
+
+**The same mistake in the light node.** A node that started during a long uncertified run took the head as new, and ignored evidence more than 64 heights above it.
+Each connection now has a quota for such rejections, 128 and one per block interval, so a colluding relay uses up only its own.
+`TestNodeThatStartedDuringALongUncertifiedRunRejects` (sampler) fails without that.

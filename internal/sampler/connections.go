@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
@@ -41,6 +43,7 @@ type connectionTable struct {
 	// hasLostAll is set if the last open connection ended, and the node did not end it.
 	hasLostAll bool
 	admissionState
+	keepaliveState
 }
 
 type connection struct {
@@ -51,6 +54,7 @@ type connection struct {
 	head, oldestHeight, prunedHeight uint64
 	downRelays                       wire.Bitmap
 	proofs                           proofSource
+	distantQuota                     *rate.Limiter // See getDistantQuota.
 	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
 	hasExcessiveHints bool
 	// refusedUntil, failedAt and isFull record what happened when the relay was last chosen as the entry.
@@ -181,7 +185,7 @@ func (s *Sampler) handleGreeting(c *connection) {
 		clear(s.closedAt) // After an outage, the failed dials say nothing about their relays.
 	}
 	if openCount == 1 { // Nodes that start together must not poll together.
-		s.keepaliveAt = s.now.Add(minBlockGap + s.drawDuration(lightproto.KeepaliveInterval-minBlockGap))
+		s.keepaliveAt = s.now.Add(minBlockGap + s.drawDuration(s.getKeepaliveInterval()-minBlockGap))
 	}
 	if s.hasEntry() && c.head > s.head {
 		s.pollConnection(c)
@@ -212,6 +216,7 @@ func (s *Sampler) yieldToRecovery() {
 }
 
 func (s *Sampler) closeConnection(c *connection) {
+	s.adaptKeepalives(c)
 	if c == s.entry.connection {
 		s.clearEntry()
 	}

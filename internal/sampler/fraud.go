@@ -5,13 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// forgerExclusion is how long a node that has other connections does not dial a relay that sent false evidence.
-const forgerExclusion = time.Hour
+const (
+	// forgerExclusion is how long a node that has other connections does not dial a relay that sent false evidence.
+	forgerExclusion = time.Hour
+	// Each connection may reject distantRejectionBurst headers beyond the height limit, and one more per minimum block interval.
+	distantRejectionBurst = 4 * header.HeightWindow
+)
 
 // fraudState is the part of fraud handling that belongs to no connection. docs/formats/fraud.md gives the rules.
 type fraudState struct {
@@ -29,13 +35,13 @@ func (s *Sampler) isForger(relayIndex int) bool {
 func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) (err error) {
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
-		if s.canReject(typed.Height, typed.HeaderHash) {
+		if s.canReject(c, typed.Height, typed.HeaderHash) {
 			c.proofs.addOffer(s.newOffer(c, typed))
 		}
 	case *lightproto.FraudPart:
-		err = c.proofs.addPart(s.now, typed.Data, s.handleFraud)
+		err = c.proofs.addPart(s.now, typed.Data, func(fraud lightproto.Fraud) error { return s.handleFraud(c, fraud) })
 	case *lightproto.Rejection:
-		err = s.handleRejection(typed)
+		err = s.handleRejection(c, typed)
 	}
 	if err != nil {
 		if s.forgedAt == nil {
@@ -75,10 +81,10 @@ func (s *Sampler) summarizeTransfers(hash header.Hash) (summary transferSummary)
 	return summary
 }
 
-func (s *Sampler) handleFraud(fraud lightproto.Fraud) error {
+func (s *Sampler) handleFraud(c *connection, fraud lightproto.Fraud) error {
 	hash, height := fraud.Header.Hash(), fraud.Header.Height
-	if !s.canReject(height, hash) {
-		s.cancelProof(hash)
+	if !s.canReject(c, height, hash) {
+		c.proofs.cancelProof(hash)
 		return nil
 	}
 	if err := fraud.Header.Verify(s.Network); err != nil {
@@ -87,14 +93,14 @@ func (s *Sampler) handleFraud(fraud lightproto.Fraud) error {
 	if err := square.VerifyFraudProof(fraud.Header.Commitment, fraud.Proof); err != nil {
 		return fmt.Errorf("fraud proof at height %d: %w", height, err)
 	}
-	s.rejectHeader(fraud.Header, EvidenceFraudProof)
+	s.rejectHeader(c, fraud.Header, EvidenceFraudProof)
 	return nil
 }
 
 // handleRejection never overturns "available", which rests on the same quorums and on the node's own samples.
-func (s *Sampler) handleRejection(rejection *lightproto.Rejection) error {
+func (s *Sampler) handleRejection(c *connection, rejection *lightproto.Rejection) error {
 	hash, height := rejection.Header.Hash(), rejection.Header.Height
-	if b := s.blocks[hash]; !s.canReject(height, hash) || (b != nil && b.status == StatusAvailable) {
+	if b := s.blocks[hash]; !s.canReject(c, height, hash) || (b != nil && b.status == StatusAvailable) {
 		return nil
 	}
 	if err := rejection.Header.Verify(s.Network); err != nil {
@@ -103,16 +109,19 @@ func (s *Sampler) handleRejection(rejection *lightproto.Rejection) error {
 	if err := rejection.Certificate.Verify(s.Network, hash); err != nil {
 		return fmt.Errorf("rejection at height %d: %w", height, err)
 	}
-	s.rejectHeader(rejection.Header, EvidenceCertificate)
+	s.rejectHeader(c, rejection.Header, EvidenceCertificate)
 	return nil
 }
 
 // rejectHeader is the only source of StatusRejected.
-func (s *Sampler) rejectHeader(rejected header.Header, verified Evidence) {
+func (s *Sampler) rejectHeader(c *connection, rejected header.Header, verified Evidence) {
 	hash := rejected.Hash()
 	b := s.blocks[hash]
 	if b == nil {
 		b = s.addBlock(hash, rejected.Height)
+		if s.isDistantHeight(rejected.Height) {
+			s.getDistantQuota(c).AllowN(s.now, 1)
+		}
 	}
 	if b.sampling == nil {
 		b.sampling = &sampling{header: rejected}
@@ -128,11 +137,23 @@ func (s *Sampler) cancelProof(hash header.Hash) {
 	}
 }
 
-// canReject reports whether the node answers for a header, and has not rejected it.
-func (s *Sampler) canReject(height uint64, hash header.Hash) bool {
+// canReject reports whether the node answers for a header, has not rejected it, and has room for evidence from c.
+func (s *Sampler) canReject(c *connection, height uint64, hash header.Hash) bool {
 	if b := s.blocks[hash]; b != nil {
 		return !b.isRejected()
 	}
-	// The servers' limit follows the storage certificates, which a rejected block may have, so it may be ahead.
-	return s.canAdmit(height, hash, 2*maxHeadersPerHeight) && height <= s.getHeightLimit()+header.HeightWindow
+	return s.canAdmit(height, hash, 2*maxHeadersPerHeight) && (!s.isDistantHeight(height) || s.getDistantQuota(c).TokensAt(s.now) >= 1)
+}
+
+// isDistantHeight allows for the servers' limit, which follows the storage certificates and so may be ahead.
+// Servers admit distant heights too if their head is older than the node knows.
+func (s *Sampler) isDistantHeight(height uint64) bool {
+	return height > s.getHeightLimit()+header.HeightWindow
+}
+
+func (s *Sampler) getDistantQuota(c *connection) *rate.Limiter {
+	if c.distantQuota == nil {
+		c.distantQuota = rate.NewLimiter(rate.Every(s.Network.MinBlockInterval), distantRejectionBurst)
+	}
+	return c.distantQuota
 }

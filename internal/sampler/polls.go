@@ -62,7 +62,7 @@ func (s *Sampler) pollConnection(c *connection) {
 
 // pollAllConnections keeps NATs from dropping the connections, and reveals what the entry hides.
 func (s *Sampler) pollAllConnections() {
-	s.keepaliveAt = s.now.Add(lightproto.KeepaliveInterval)
+	s.keepaliveAt, s.unansweredStandbyCount = s.now.Add(s.getKeepaliveInterval()), 0
 	for _, c := range s.connections {
 		if c.isOpen() {
 			s.pollConnection(c)

@@ -1,0 +1,83 @@
+package relay_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/light"
+)
+
+// checkRejection waits for rejectionDeadline, and returns an error unless node has then rejected block.
+func checkRejection(node *light.Node, block storagetest.Block) error {
+	time.Sleep(rejectionDeadline)
+	if verdict := node.GetHeaderVerdict(block.Hash); verdict.Status != light.StatusRejected {
+		return fmt.Errorf("height %d is %v after %v, expected rejected", block.Header.Height, verdict.Status, rejectionDeadline)
+	}
+	return nil
+}
+
+func TestKnownIssueSeventhHeaderOfAHeightIsNotRejected(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		for variant := range byte(6) {
+			sendRows(c, c.NewBlock(1, variant), 1)
+		}
+		time.Sleep(time.Second)
+		misencoded := c.NewMisencodedBlock(1)
+		discloseBlock(c, misencoded)
+		knownissuetest.ExpectFailure(t, checkRejection(node, misencoded))
+	})
+}
+
+func TestKnownIssueBlockFarAboveTheRateLimitIsRejectedLate(t *testing.T) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		var last storagetest.Block
+		for height := range uint64(16) {
+			last = c.NewMisencodedBlock(height + 1)
+			discloseBlock(c, last)
+			time.Sleep(10 * time.Millisecond)
+		}
+		knownissuetest.ExpectFailure(t, checkRejection(node, last))
+	})
+}
+
+func TestKnownIssueHiddenRootIsNotRejectedWithoutAStorageQuorum(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		c.StopNodes(c.Storage[:3]...)
+		knownissuetest.ExpectFailure(t, checkRejection(node, disperseHiddenRoot(c, 1, unprovableBlockLength)))
+	})
+}
+
+// subscriberBitsPerSecond is one light node's share of a relay's 1 Gbit/s, with 50,000 nodes and 64 relays.
+const subscriberBitsPerSecond = 1e9 * 64 / 50_000
+
+// throttledConn reads at subscriberBitsPerSecond.
+type throttledConn struct{ net.Conn }
+
+func (c throttledConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(byteCount) * 8 * time.Second / subscriberBitsPerSecond)
+	return byteCount, err
+}
+
+func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *testing.T) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, network, address)
+			return throttledConn{conn}, err
+		}})
+		c.StopNodes(c.Storage[:3]...)
+		block := disperseHiddenRoot(c, 1, unprovableBlockLength-1)
+		violation := checkRejection(node, block)
+		requireRejection(t, node, block, light.EvidenceFraudProof, rejectionDeadline)
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
