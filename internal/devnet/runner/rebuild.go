@@ -37,17 +37,38 @@ func listDestructions(timeline *scenario.Timeline) (destructions []destruction) 
 	return destructions
 }
 
-// rebuildKey identifies one rebuild: that after a destruction, or with time 0 that after the first verdict.
+// listRollbackTimes returns the restarts by which every storage node has had an old or an empty disk
+// since the previous such time. Destructions are excluded, because they record their own rebuilds.
+func listRollbackTimes(timeline *scenario.Timeline, destructions []destruction) (times []scenario.Duration) {
+	rolledBack := map[int]bool{}
+	for _, event := range timeline.Events {
+		isDestruction := slices.ContainsFunc(destructions, func(other destruction) bool { return other.restartAt == event.At })
+		if event.Action != scenario.ActionRestart || event.Disk == scenario.DiskSame || isDestruction {
+			continue
+		}
+		for _, storageIndex := range event.Nodes[scenario.RoleStorage] {
+			rolledBack[storageIndex] = true
+		}
+		if len(rolledBack) == timeline.Network.StorageCount {
+			times = append(times, event.At)
+			clear(rolledBack)
+		}
+	}
+	return times
+}
+
+// rebuildKey identifies one rebuild: that after a destruction or a rollback, or with time 0 that after the first verdict.
 type rebuildKey struct {
 	header    history.Hash
 	restartAt scenario.Duration
 }
 
-// rebuilder collects the evidence of P1: it rebuilds, from honest servers, each
-// block that a scenario touched and that light nodes report available.
+// rebuilder collects the evidence of P1: it rebuilds, from honest servers, each block that
+// light nodes report available and that a scenario touched or that precedes a rollback.
 type rebuilder struct {
 	*runner
-	destructions []destruction
+	destructions  []destruction
+	rollbackTimes []scenario.Duration
 	// isStarted belongs to the goroutine that calls startDueAttempts.
 	isStarted map[rebuildKey]bool
 	attempts  sync.WaitGroup
@@ -58,7 +79,10 @@ type rebuilder struct {
 }
 
 func newRebuilder(r *runner) *rebuilder {
-	return &rebuilder{runner: r, destructions: listDestructions(r.timeline), isStarted: map[rebuildKey]bool{}}
+	destructions := listDestructions(r.timeline)
+	return &rebuilder{
+		runner: r, destructions: destructions, rollbackTimes: listRollbackTimes(r.timeline, destructions), isStarted: map[rebuildKey]bool{},
+	}
 }
 
 // isOwed reports whether honest servers may have to produce a submitted block.
@@ -75,14 +99,25 @@ func (r *runner) isOwed(block report.Block) bool {
 func (b *rebuilder) startDueAttempts(ctx context.Context) {
 	defer b.passCount.Add(1)
 	for _, block := range b.listBlocks() {
-		if block.Behavior == history.BehaviorHonest || !b.isOwed(block) {
+		if !b.isOwed(block) {
 			continue
 		}
 		scheduled, _ := b.getScheduledBlock(block.Sequence)
+		// Light nodes may prune an older block during its recovery.
+		isRetainedAt := func(lossTime scenario.Duration) bool {
+			return lossTime >= scheduled.At && lossTime-scheduled.At <= b.timeline.Network.Retention/2
+		}
+		for _, restartAt := range b.rollbackTimes {
+			if key := (rebuildKey{block.HeaderHash, restartAt}); isRetainedAt(restartAt) && b.Start.HasPassed(restartAt) && !b.isStarted[key] {
+				b.startAttempts(ctx, key)
+			}
+		}
+		if block.Behavior == history.BehaviorHonest {
+			continue
+		}
 		isDestroyed := false
 		for _, event := range b.destructions {
-			// Light nodes may prune an older block during its recovery.
-			if age := event.At - scheduled.At; age < 0 || age > b.timeline.Network.Retention/2 {
+			if !isRetainedAt(event.At) {
 				continue
 			}
 			isDestroyed = true
