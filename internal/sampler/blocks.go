@@ -42,6 +42,8 @@ type block struct {
 	storedCellCount  int // -1 until a record is stored.
 	// isRejectionCertified is set if a certificate, and not a fraud proof, rejected the block.
 	isRejectionCertified bool
+	// needsOffer is set while the header waits to be offered to an entry.
+	needsOffer bool
 	// sampling is nil once the status is final, and until a stored block is announced again.
 	*sampling
 }

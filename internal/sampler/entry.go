@@ -155,15 +155,16 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 			downCount++
 		}
 	}
-	if s.entry.state == entrySubscribing {
+	isNewEntry := s.entry.state == entrySubscribing
+	if isNewEntry {
 		s.Logger.Debug("connected", "entry", s.entry.relayIndex)
 		s.entry.state = entryActive
 		s.recordAdmission()
 		s.entry.health = rate.NewLimiter(entryHealthRate, entryHealthBurst)
 		s.entry.overdueAt = s.now.Add(minBlockGap + 2*overdueMargin)
 		s.restartQueries()
-		s.offerHeaders()
 	}
+	s.queueOffers(isNewEntry)
 	if !s.entry.hasExcessiveHints {
 		s.entry.doubtedAt = time.Time{}
 	} else if s.entry.doubtedAt.IsZero() {

@@ -24,14 +24,16 @@ const (
 	omissionLifetime = 2 * time.Minute
 	// An entry can make a node answer for calledBlockBurst blocks at once, and for calledBlockRate per second.
 	calledBlockRate, calledBlockBurst = 16, 192
-	// maxOfferCount bounds the headers offered on one connection. Half are the newest, and half are random.
-	maxOfferCount = 32
+	// pruneDelay is how long a call postpones pruning. It exceeds the time between two calls.
+	pruneDelay = 2 * time.Minute
 )
 
 // uploadHistory remembers the answers to recent recovery calls.
 type uploadHistory struct {
 	answers map[header.Hash]callAnswer
 	quota   *rate.Limiter
+	// postponedPruneAt is the pruneAt after the last call. Until the node prunes, calls cannot move it beyond pruneDeadline.
+	postponedPruneAt, pruneDeadline time.Time
 }
 
 type callAnswer struct {
@@ -59,6 +61,9 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 		s.prepareAt = s.addJitter(repairDelay)
 	}
 	held := s.listHeldBlocks(called)
+	if slices.ContainsFunc(held, func(b heldBlock) bool { return s.blocks[b.HeaderHash].status == StatusAvailable }) {
+		s.postponePruning()
+	}
 	isDue := func(b heldBlock) bool {
 		return b.previous.entryIndex != s.entry.relayIndex || !s.now.Before(b.previous.repeatAt)
 	}
@@ -96,6 +101,18 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 		answer.expiresAt = cmp.Or(b.previous.expiresAt, s.now.Add(recoveryCallLifetime))
 		s.uploads.answers[b.HeaderHash] = answer
 	}
+}
+
+// postponePruning keeps the oldest cells while servers recover newer blocks first. It at most
+// doubles the node's retention, and no verdict outlasts the network's retention because of it.
+func (s *Sampler) postponePruning() {
+	if !s.pruneAt.Equal(s.uploads.postponedPruneAt) {
+		s.uploads.pruneDeadline = s.now.Add(min(s.Retention, s.Network.Retention-s.Retention))
+	}
+	if pruneAt := selectEarlierTime(s.now.Add(pruneDelay), s.uploads.pruneDeadline); pruneAt.After(s.pruneAt) {
+		s.pruneAt = pruneAt
+	}
+	s.uploads.postponedPruneAt = s.pruneAt
 }
 
 func (s *Sampler) listHeldBlocks(called onion.CalledBlocks) (held []heldBlock) {
@@ -185,23 +202,4 @@ func (s *Sampler) listUploadRelays() []int {
 	}
 	slices.SortStableFunc(relays, func(a, b int) int { return getPenalty(a) - getPenalty(b) })
 	return relays
-}
-
-// offerHeaders gives the entry headers that it lacks, so that recovery starts even if every server lost them.
-func (s *Sampler) offerHeaders() {
-	c := s.entry.connection
-	var lacking []*block
-	for _, b := range s.blocks {
-		if b.storedCellCount > 0 && b.status != StatusRejected && (b.height > c.head || b.height < c.oldestHeight) {
-			lacking = append(lacking, b)
-		}
-	}
-	slices.SortFunc(lacking, func(a, b *block) int { return cmp.Compare(b.height, a.height) })
-	older := lacking[min(len(lacking), maxOfferCount/2):]
-	s.Random.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
-	for _, b := range lacking[:min(len(lacking), maxOfferCount)] {
-		if record, err := s.readRecord(getBlockKey(b.hash)); err == nil {
-			s.sendMessage(c, &lightproto.Offer{Header: record.Header})
-		}
-	}
 }

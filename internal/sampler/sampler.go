@@ -84,6 +84,7 @@ type Sampler struct {
 	pathState
 	fraudState
 	retentionEvidence
+	offerSchedule
 	uploads            uploadHistory
 	retentionClock     timing.RetentionClock
 	startedAt, pruneAt time.Time
@@ -185,6 +186,7 @@ func (s *Sampler) maintainSampling() {
 		s.queryOpenHeights()
 		s.queryDemands()
 		s.maintainCoverage()
+		s.sendDueOffers()
 	}
 	s.runBackground()
 }
@@ -201,7 +203,7 @@ func (s *Sampler) computeTickDelay() time.Duration {
 	deadlines := [...]time.Time{
 		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
 		d.startedAt.Add(answerTimeout), d.startedAt.Add(retryInterval), d.deliveredAt.Add(answerTimeout), d.probeEndsAt, d.leaveAt, s.lateUntil,
-		s.findRefusalEnd(),
+		s.findRefusalEnd(), s.offerAt,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {

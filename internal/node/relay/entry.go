@@ -62,7 +62,7 @@ type entry struct {
 
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *dispersal.Replica) *entry {
 	e := &entry{
-		peers: links, monitor: monitor, uploads: uploads, offerHeader: replica.OfferHeader, isOverRateLimit: replica.IsOverRateLimit,
+		peers: links, monitor: monitor, uploads: uploads, offerHeader: replica.OfferLostHeader, isOverRateLimit: replica.IsOverRateLimit,
 		maxSubscriberCount: Options{}.getMaxClientCount(),
 		uncertifiedQuota:   rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
 		reservations:       map[*client]time.Time{},

@@ -126,6 +126,7 @@ func (v *voter) retryDeferredVotes(ctx context.Context) {
 			v.removeDeferredVote(key.Hash)
 		case ctx.Err() != nil || !v.health.isDiskHealthy() || !v.replica.IsCaughtUp():
 			return
+		case v.replica.IsAboveHeightLimit(key.Height):
 		case entry.fetchBackoff.isDue(time.Now()) && v.admitHeader(entry.header) && !v.commitLocalBlock(entry.header):
 			downloads = append(downloads, entry)
 		}

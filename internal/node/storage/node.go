@@ -114,6 +114,9 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		OnFraud:       n.handleFraud,
 		OnMisencoded:  func(rejected header.Header) { n.rejector.HandleMisencoded(rejected) },
 		OnUnavailable: func(record ledger.Record) { n.recoverer.StartRecovery(record) },
+		HasSigned: func(height uint64, hash header.Hash) bool {
+			return record.hasClaim(shardstore.Key{Height: height, Hash: hash})
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -110,7 +110,7 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 		if len(v.shards.FindMissingShards(key, v.custodyShards)) > 0 {
 			_ = v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
 		}
-	case catchUp == nil || !v.replica.IsCaughtUp():
+	case catchUp == nil || !v.replica.IsCaughtUp() || v.replica.IsAboveHeightLimit(key.Height):
 		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
 		isComplete = false
 	default:
@@ -121,9 +121,8 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 		}
 		v.metrics.abstentions.WithLabelValues(string(reason)).Inc()
 		v.runtime.Logger.Warn("not signing block", "height", key.Height, "header_hash", key.Hash, "reason", reason)
-		if reason == abstainUnknownHistory {
-			_ = v.writeDurably(blockHeader, storeShards) // it may be a recovered block whose certificate was lost
-		}
+		// It may be a recovered block whose certificate was lost, and whose height was then used again.
+		isComplete = v.writeDurably(blockHeader, storeShards) == nil
 	}
 	if isComplete {
 		v.removeDeferredVote(key.Hash)

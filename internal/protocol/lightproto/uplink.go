@@ -124,7 +124,7 @@ func (m *Subscribe) readBody(reader *wire.Reader) {
 	*m = Subscribe{Head: readHeight(reader), IsCancelled: reader.ReadBool()}
 }
 
-// Offer gives the entry a header that it lacks and whose cells the light node retains.
+// Offer gives the entry a header that it may lack and whose cells the light node retains.
 type Offer struct{ Header header.Header }
 
 func (*Offer) getType() messageType           { return typeOffer }

@@ -44,6 +44,8 @@ type candidate struct {
 	fraudProof   []byte
 	origin       origin
 	fromProducer bool
+	// fromLightNode is set by Replica.OfferLostHeader.
+	fromLightNode bool
 }
 
 // RefusalError reports a header that exceeds one of this node's limits. Unlike
@@ -75,6 +77,7 @@ type admission struct {
 	dataTokens        *rate.Limiter // other headers with block data
 	decidedTokens     *rate.Limiter // headers with a certificate or fraud proof
 	otherTokens       *rate.Limiter
+	offers            offerLimits
 }
 
 func newAdmission(network *roster.Network, role roster.Role, records *ledger.Ledger) *admission {
@@ -83,6 +86,7 @@ func newAdmission(network *roster.Network, role roster.Role, records *ledger.Led
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
 		blocks: newBlockLimiter(network, role, records), verifications: make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
+		offers: newOfferLimits(network),
 	}
 }
 
@@ -161,12 +165,13 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 	}
 	if tokens != nil {
 		tokens.Allow()
+		a.chargeDistantOffer(c)
 	}
 	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
 	if err != nil {
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
-	if added.Has(ledger.FlagHeader | ledger.FlagShardRoots) {
+	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && !c.isOffer() {
 		a.blocks.chargeHeader(stored.Header)
 	}
 	return stored, added, err
@@ -224,7 +229,7 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 		return nil, "header_pruned"
 	case a.exceedsSizeLimit(c):
 		return nil, "header_size_limit"
-	case height > a.getHeightLimit(c):
+	case a.exceedsHeightLimit(c):
 		return nil, "header_height_limit"
 	case isHeightFull(c, siblings):
 		return nil, "header_count_limit"
@@ -302,6 +307,8 @@ func (a *admission) selectBucket(c candidate, isFirstAtHeight bool) *rate.Limite
 	switch {
 	case c.origin == originSync && c.record.Certificate != nil && height <= head:
 		return nil // History: its volume was limited when the head advanced.
+	case c.isOffer() && a.offers.tokens.Tokens() >= 1:
+		return a.offers.tokens
 	case getDecision(c.record.Flags()) != 0:
 		return a.decidedTokens
 	case isFirstAtHeight && height+header.HeightWindow > head && height <= head+header.HeightWindow:

@@ -99,11 +99,15 @@ func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
 	return nil
 }
 
-// OfferHeader admits a header from outside the mesh, such as a light node's. If
+// OfferHeader admits a header that arrived outside dispersal, such as a vote's. If
 // it is new, every server learns it and tries to get the block. The error is a
 // *RefusalError if the header exceeds a limit.
 func (r *Replica) OfferHeader(blockHeader header.Header) error {
-	record, added, err := r.storeCandidate(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal})
+	return r.admitOffer(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal})
+}
+
+func (r *Replica) admitOffer(c candidate) error {
+	record, added, err := r.storeCandidate(c)
 	if added != 0 {
 		r.startDownload(record)
 	}

@@ -105,6 +105,7 @@ type blockLimiter struct {
 	// exemptFlag shows that most servers of this node's role have admitted a
 	// block, so a node that catches up with them needs no tokens.
 	exemptFlag ledger.Flags
+	allowance  *recoveryAllowance
 
 	mutex sync.Mutex
 	// Recovered blocks, which lie below the head, do not take the tokens of new ones.
@@ -116,6 +117,7 @@ func newBlockLimiter(network *roster.Network, role roster.Role, records *ledger.
 	l := &blockLimiter{
 		ledger:          records,
 		exemptFlag:      ledger.FlagCertified,
+		allowance:       newRecoveryAllowance(network),
 		newBlocks:       newBlockBudget(network, network.BurstBlockCount),
 		recoveredBlocks: newBlockBudget(network, headerBurst),
 	}
@@ -128,7 +130,7 @@ func newBlockLimiter(network *roster.Network, role roster.Role, records *ledger.
 // selectBudget returns nil for a block that needs no tokens.
 func (l *blockLimiter) selectBudget(blockHeader header.Header) *blockBudget {
 	hash, height := blockHeader.Hash(), blockHeader.Height
-	if record, _ := l.ledger.Get(hash); record.Flags().Has(l.exemptFlag | ledger.FlagVerified) {
+	if record, _ := l.ledger.Get(hash); record.Flags().Has(l.exemptFlag|ledger.FlagVerified) || l.allowance.isExempt(hash) {
 		return nil
 	}
 	isOther := func(summary ledger.Summary) bool { return summary.Hash != hash }

@@ -53,6 +53,8 @@ type Events struct {
 	// OnUnavailable reports that no server supplied a known header's block. It
 	// repeats with backoff.
 	OnUnavailable func(ledger.Record)
+	// HasSigned reports whether this node has voted for a header. It must not block.
+	HasSigned func(height uint64, hash header.Hash) bool
 }
 
 // Replica is the part of dispersal that storage nodes and relays share.
@@ -107,7 +109,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		return nil, errors.Join(err, records.Close())
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp}
+	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp, listReported: r.listReportedRecords}
 	shards.SetRetentionCheck(r.isFileRetained)
 	reserveFirstBuffers(runtime)
 	r.registerMetrics()

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -17,6 +18,8 @@ type readSource struct {
 	cache      *blockCache
 	shards     *shardstore.Store
 	isCaughtUp func() bool
+	// listReported lists the records of a range without an upper bound.
+	listReported func(firstHeight uint64, limit int) []ledger.Record
 }
 
 func (s readSource) GetBounds() (retrieval.Bounds, error) {
@@ -27,8 +30,14 @@ func (s readSource) GetBounds() (retrieval.Bounds, error) {
 }
 
 func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []retrieval.Entry {
+	var records []ledger.Record
+	if lastHeight == math.MaxUint64 {
+		records = s.listReported(firstHeight, limit)
+	} else {
+		records = s.ledger.List(firstHeight, lastHeight, limit)
+	}
 	var entries []retrieval.Entry
-	for _, record := range s.ledger.List(firstHeight, lastHeight, limit) {
+	for _, record := range records {
 		entries = append(entries, retrieval.Entry{Header: record.Header, Certificate: record.Certificate})
 	}
 	return entries

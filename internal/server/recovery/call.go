@@ -91,7 +91,7 @@ func (p *Pool) findRecord(blockHeader header.Header) (ledger.Record, error) {
 	if record, found := p.replica.Ledger().Get(blockHeader.Hash()); found {
 		return record, nil
 	}
-	return ledger.Record{Header: blockHeader}, p.replica.OfferHeader(blockHeader)
+	return ledger.Record{Header: blockHeader}, p.replica.OfferLostHeader(blockHeader)
 }
 
 func (p *Pool) renewCall(callerIndex int, record ledger.Record, cursor Cursor) CallReply {
@@ -195,11 +195,15 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	if err == nil && entry.class == classCertified {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
 	}
+	isMissing := errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)
+	if isMissing && entry.class == classOffered {
+		p.replica.ExemptRecoveredBlock(entry.header)
+	}
 	timing.Sleep(ctx, time.Until(earliestOpenTime))
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	entry.status, entry.progressTime = CallOpen, time.Now()
-	if !errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded) {
+	if !isMissing {
 		p.closeCall(entry)
 	}
 }

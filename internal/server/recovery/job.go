@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	// The retry delay triples after each failed round.
 	initialRetryDelay = 5 * time.Second
 	maxRetryDelay     = time.Hour
+	// maxRetainedRetryDelay applies while light nodes may return with cells of an available block. It is below
+	// callLifetime, so relays keep their cells between the rounds and entries repeat their call rarely.
+	maxRetainedRetryDelay = 15 * time.Second
 )
 
 // job is the recovery of one block. Recoverer.lock guards the fields from class on.
@@ -72,6 +76,9 @@ func (j *job) scheduleRetry(state State) {
 	delay := initialRetryDelay
 	for range j.failureCount {
 		delay = min(3*delay, maxRetryDelay)
+	}
+	if j.class != classUncertified && time.Since(j.startTime) < dispersal.LightRetention {
+		delay = min(delay, maxRetainedRetryDelay)
 	}
 	j.failureCount++
 	j.state, j.dueTime, j.hasFetched = state, time.Now().Add(delay), false

@@ -65,11 +65,7 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_recovery_pending_blocks", Help: "Blocks that no server could supply and that are not yet recovered.",
-	}, func() float64 {
-		r.lock.Lock()
-		defer r.lock.Unlock()
-		return float64(len(r.jobs))
-	})
+	}, func() float64 { return float64(r.countJobs()) })
 	runtime.Mesh.Handle(KindReport, reportSize, r.handleReport)
 	runtime.Mux.HandleFunc("GET /v1/recoveries", r.serveStatusList)
 	runtime.Mux.HandleFunc("GET /v1/recoveries/{header_hash}", r.serveStatusDetail)
@@ -200,6 +196,7 @@ func (r *Recoverer) handleReport(from roster.NodeID, payload []byte) error {
 	switch entry := r.jobs[message.hash]; {
 	case entry == nil:
 	case message.isRebuilt:
+		r.exemptOfferedBlock(entry)
 		entry.requestFetch(time.Now().Add(dispersalTimeout))
 	case !entry.addFailureReport(from, int(message.cellCount), time.Now()):
 	case entry.state == StateCollecting:

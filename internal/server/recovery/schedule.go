@@ -38,7 +38,9 @@ func (r *Recoverer) Run(ctx context.Context) error {
 	defer attempts.Wait()
 	var fetches errgroup.Group
 	fetches.SetLimit(maxFetchCount)
+	scanner := &offerScanner{ledger: r.replica.Ledger()}
 	for {
+		r.queueOffers(scanner)
 		var tick <-chan time.Time
 		r.lock.Lock()
 		if len(r.jobs) > 0 {
@@ -153,6 +155,7 @@ func (r *Recoverer) startRound(entry *job, now time.Time) {
 		r.removeJob(entry)
 		return
 	}
+	r.exemptOfferedBlock(entry)
 	nodes := ranking.RankStorageNodes(len(r.runtime.Network.Storage), entry.hash, uint32(entry.failureCount))
 	entry.rankedNodes = slices.DeleteFunc(nodes, func(node roster.NodeID) bool {
 		return node != r.runtime.Self && !r.runtime.Mesh.IsConnected(node)

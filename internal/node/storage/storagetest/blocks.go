@@ -111,5 +111,8 @@ func (c *Cluster) GetPool(relayIndex int) *recovery.Pool {
 // OfferHeader hands block's header to the last started relay, as a light node does.
 func (c *Cluster) OfferHeader(block Block) {
 	c.t.Helper()
-	c.RequireNoError(c.lastRelay.OfferHeader(block.Header))
+	c.RequireNoError(c.TryOfferHeader(block))
 }
+
+// TryOfferHeader is OfferHeader, and returns the relay's refusal.
+func (c *Cluster) TryOfferHeader(block Block) error { return c.lastRelay.OfferLostHeader(block.Header) }

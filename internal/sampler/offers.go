@@ -1,0 +1,86 @@
+package sampler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+const (
+	// A node offers at most maxOfferCount headers per offerInterval to one entry. Half are the newest, and half are random.
+	maxOfferCount = 32
+	offerInterval = 10 * time.Second
+)
+
+// offerSchedule decides which headers the node gives its entry, so that recovery starts even if every server lost them.
+// No status shows which headers an entry has between its oldest record and its head. But relays lose records
+// only if they restart, so the node offers all of its headers whenever it cannot exclude that they all did.
+type offerSchedule struct {
+	// knownIncarnations holds the hints at which the node last queued all headers. It is nil in a starting node.
+	knownIncarnations []onion.Incarnation
+	// offerAt is when the next offers are due, or zero if none are queued.
+	offerAt time.Time
+}
+
+// haveRelaysRestarted reports whether at most a third of the live relays, which may be faulty, have run since knownIncarnations.
+func (s *Sampler) haveRelaysRestarted() bool {
+	liveCount, unchangedCount := 0, 0
+	for relayIndex, incarnation := range s.entry.incarnations {
+		if incarnation != 0 {
+			liveCount++
+			if s.knownIncarnations != nil && s.knownIncarnations[relayIndex] == incarnation {
+				unchangedCount++
+			}
+		}
+	}
+	return 3*unchangedCount <= liveCount
+}
+
+// queueOffers is called for each Hints. isNewEntry is set for those that accept a subscription.
+func (s *Sampler) queueOffers(isNewEntry bool) {
+	hasRestarted := s.haveRelaysRestarted()
+	if hasRestarted {
+		s.knownIncarnations = s.entry.incarnations
+	} else if !isNewEntry {
+		return
+	}
+	for _, b := range s.blocks {
+		isLacking := hasRestarted || b.height > s.entry.head || b.height < s.entry.oldestHeight
+		b.needsOffer = b.needsOffer || isLacking && b.storedCellCount > 0
+	}
+	if isNewEntry || s.offerAt.IsZero() {
+		s.offerAt = s.now
+	}
+	s.sendDueOffers()
+}
+
+// sendDueOffers requires an entry.
+func (s *Sampler) sendDueOffers() {
+	if s.offerAt.IsZero() || !s.hasPassed(s.offerAt) {
+		return
+	}
+	var queued []*block
+	for _, b := range s.blocks {
+		if b.needsOffer && b.status != StatusRejected {
+			queued = append(queued, b)
+		}
+	}
+	s.offerAt = time.Time{}
+	if len(queued) > maxOfferCount {
+		s.offerAt = s.addJitter(offerInterval)
+	}
+	slices.SortFunc(queued, func(a, b *block) int {
+		return cmp.Or(cmp.Compare(b.height, a.height), slices.Compare(a.hash[:], b.hash[:]))
+	})
+	older := queued[min(len(queued), maxOfferCount/2):]
+	s.Random.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+	for _, b := range queued[:min(len(queued), maxOfferCount)] {
+		b.needsOffer = false
+		if record, err := s.readRecord(getBlockKey(b.hash)); err == nil {
+			s.sendMessage(s.entry.connection, &lightproto.Offer{Header: record.Header})
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package sampler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
+
+// collectOffers returns how often the node has offered each header since s.uplink was cleared, after another duration.
+func (s *simulation) collectOffers(duration time.Duration) map[header.Hash]int {
+	s.advanceClock(duration)
+	offerCounts := map[header.Hash]int{}
+	for _, message := range s.uplink {
+		if offer, isOffer := message.(*lightproto.Offer); isOffer {
+			offerCounts[offer.Header.Hash()]++
+		}
+	}
+	return offerCounts
+}
+
+// reportRestarts delivers hints in which the first restartCount relays have new incarnations.
+func (s *simulation) reportRestarts(restartCount int) {
+	hints := &lightproto.Hints{Incarnations: append([]onion.Incarnation{}, s.entry.incarnations...)}
+	for relayIndex := range restartCount {
+		hints.Incarnations[relayIndex] += 1000
+	}
+	s.deliverMessage(s.entry.relayIndex, hints)
+	s.settleEvents()
+}
+
+func TestHeadersBelowTheHeadAreOfferedOnlyIfAllRelaysMayHaveRestarted(t *testing.T) {
+	const relayCount, blockCount = 12, 2*maxOfferCount + 1
+	for name, test := range map[string]struct {
+		interrupt     func(*simulation)
+		expectedCount int
+	}{
+		"failover":                     {(*simulation).disconnectEntry, 0},
+		"restart of half the relays":   {func(s *simulation) { s.reportRestarts(relayCount / 2) }, 0},
+		"restart of all honest relays": {func(s *simulation) { s.reportRestarts(2 * relayCount / 3) }, blockCount},
+		"restart of the light node":    {(*simulation).restartNode, blockCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, relayCount)
+			s.Retention = time.Hour
+			s.restartNode()
+			s.publishBlocks(blockCount)
+			s.pollAllConnections() // The standbys report their heads.
+			s.settleEvents()
+			s.uplink = nil
+			test.interrupt(s)
+			if count, expected := len(s.collectOffers(offerInterval-time.Second)), min(test.expectedCount, maxOfferCount); count != expected {
+				t.Errorf("%d headers were offered at once, expected %d", count, expected)
+			}
+			offerCounts := s.collectOffers(time.Minute)
+			if len(offerCounts) != test.expectedCount {
+				t.Errorf("%d headers were offered, expected %d", len(offerCounts), test.expectedCount)
+			}
+			for hash, count := range offerCounts {
+				if count != 1 {
+					t.Errorf("header %v was offered %d times, expected once", hash, count)
+				}
+			}
+		})
+	}
+}
+
+func TestRecoveryOfNewerBlocksPostponesPruningByAtMostTheRetention(t *testing.T) {
+	const callInterval = 30 * time.Second
+	s := newSteadySimulation(t, 12, 1)
+	oldest, called := s.published[0], s.published[11]
+	start := s.blocks[oldest.hash].firstSeen
+	for s.blocks[oldest.hash] != nil && s.clock.Sub(start) < 3*s.Retention {
+		if s.clock.Sub(start) >= s.Retention-2*callInterval {
+			s.callForCells(called)
+		}
+		s.advanceClock(callInterval)
+	}
+	if lifetime := s.clock.Sub(start); lifetime < 2*s.Retention-2*callInterval || lifetime > 2*s.Retention+callInterval {
+		t.Errorf("the oldest block was kept for %v, expected about twice the retention of %v", lifetime, s.Retention)
+	}
+}

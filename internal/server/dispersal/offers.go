@@ -1,0 +1,123 @@
+package dispersal
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+// LightRetention is the time for which light nodes retain cells by default.
+const LightRetention = time.Hour
+
+// countRetainedBlocks returns the most blocks that the rate limits admit within LightRetention.
+func countRetainedBlocks(network *roster.Network) int {
+	return int(LightRetention/network.MinBlockInterval) + max(network.BurstBlockCount, headerBurst)
+}
+
+// offerLimits bounds the headers that only light nodes know. After a loss of every ledger, those of
+// LightRetention arrive at once. It is guarded by admission.mutex.
+type offerLimits struct {
+	tokens *rate.Limiter
+	// distantCount more headers may exceed the height limit. Only a restart replenishes it, and a loss of every ledger implies one.
+	distantCount int
+}
+
+func newOfferLimits(network *roster.Network) offerLimits {
+	blockCount := countRetainedBlocks(network)
+	return offerLimits{tokens: rate.NewLimiter(rate.Every(network.MinBlockInterval), blockCount), distantCount: blockCount}
+}
+
+// isOffer reports whether c is a header without other facts that a light node offered, to this server or to a peer.
+func (c candidate) isOffer() bool {
+	isFromPeer := !c.fromProducer && (c.origin == originGossip || c.origin == originSync)
+	return c.record.Flags() == ledger.FlagHeader && (c.fromLightNode || isFromPeer)
+}
+
+// exceedsHeightLimit exempts offers, because the head of restored or erased servers may be far below the lost blocks.
+func (a *admission) exceedsHeightLimit(c candidate) bool {
+	return c.record.Header.Height > a.getHeightLimit(c) && (!c.isOffer() || a.offers.distantCount == 0)
+}
+
+// chargeDistantOffer is called for each new header, before it is stored.
+func (a *admission) chargeDistantOffer(c candidate) {
+	if c.isOffer() && a.offers.distantCount > 0 && c.record.Header.Height > a.getHeightLimit(c) {
+		a.offers.distantCount--
+	}
+}
+
+// OfferLostHeader is OfferHeader for a header of which light nodes may retain cells. It may have any height.
+func (r *Replica) OfferLostHeader(blockHeader header.Header) error {
+	return r.admitOffer(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal, fromLightNode: true})
+}
+
+func (a *admission) readHeightLimit(source origin) uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.getHeightLimit(candidate{origin: source})
+}
+
+// IsAboveHeightLimit reports whether only an offer can have height. A storage node must not vote there yet.
+func (r *Replica) IsAboveHeightLimit(height uint64) bool {
+	return height > r.admission.readHeightLimit(originData)
+}
+
+// listReportedRecords lists the records from firstHeight on, except for offered headers that are so high that
+// servers would refuse their successor. A starting producer continues above the highest header that servers report.
+func (r *Replica) listReportedRecords(firstHeight uint64, limit int) []ledger.Record {
+	offerLimit, blockLimit := r.admission.readHeightLimit(originLocal), r.admission.readHeightLimit(originData)
+	records := r.ledger.List(firstHeight, offerLimit, limit)
+	if len(records) >= limit {
+		return records
+	}
+	for _, summary := range r.ledger.ListSummaries(max(firstHeight, offerLimit+1), math.MaxUint64, math.MaxInt) {
+		isReported := summary.Flags.Has(ledger.FlagCertified) || summary.Flags != ledger.FlagHeader && summary.Height <= blockLimit ||
+			r.events.HasSigned != nil && r.events.HasSigned(summary.Height, summary.Hash)
+		if isReported && len(records) < limit {
+			if record, found := r.ledger.Get(summary.Hash); found {
+				records = append(records, record)
+			}
+		}
+	}
+	return records
+}
+
+// recoveryAllowance exempts offered blocks from the rate limits once their recovery has started, because the
+// cells would expire before those limits admit them all. It covers the blocks of one LightRetention per run.
+type recoveryAllowance struct {
+	mutex      sync.Mutex
+	blockCount int
+	byteCount  int64
+	exempted   map[header.Hash]bool
+}
+
+func newRecoveryAllowance(network *roster.Network) *recoveryAllowance {
+	return &recoveryAllowance{
+		blockCount: countRetainedBlocks(network),
+		byteCount:  network.MaxBytesPerSecond*int64(LightRetention/time.Second) + network.BurstSize,
+		exempted:   map[header.Hash]bool{},
+	}
+}
+
+func (a *recoveryAllowance) isExempt(hash header.Hash) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.exempted[hash]
+}
+
+// ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.
+func (r *Replica) ExemptRecoveredBlock(blockHeader header.Header) {
+	a, hash, blockLength := r.admission.blocks.allowance, blockHeader.Hash(), int64(blockHeader.Commitment.BlockLength)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.exempted[hash] && a.blockCount > 0 && a.byteCount >= blockLength {
+		a.exempted[hash] = true
+		a.blockCount--
+		a.byteCount -= blockLength
+	}
+}

@@ -1,0 +1,101 @@
+package recovery_test
+
+import (
+	"flag"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/recovery"
+)
+
+// runDefaultLimitsTest is storagetest.RunTest with the block rate of a new network.
+func runDefaultLimitsTest(t *testing.T, test func(*testing.T, *storagetest.Cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storagetest.NewCluster(t, 6)
+		cluster.Network.MinBlockInterval, cluster.Network.BurstBlockCount = 2*time.Second, 8
+		cluster.StartNodes(cluster.ListNodes()...)
+		cluster.WaitUntilReady(cluster.Storage...)
+		test(t, cluster)
+	})
+}
+
+// offerLostBlocks offers, once, a block for each height from first to last that only light nodes hold.
+func offerLostBlocks(cluster *storagetest.Cluster, first, last uint64) (blocks []storagetest.Block) {
+	for height := last; height >= first; height-- {
+		block := cluster.NewBlock(height, 1)
+		cluster.RetainCells(block, 65)
+		cluster.OfferHeader(block)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+func newFetcher(t *testing.T, cluster *storagetest.Cluster) *retrieval.Fetcher {
+	reader := cluster.Hub.NewReader()
+	t.Cleanup(func() { reader.Close() })
+	return retrieval.NewFetcher(reader, cluster.Network, retrieval.Options{})
+}
+
+// The default exceeds a server's 256 downloads and every burst of its rate limits. An hour at the reference load is 900 blocks.
+var lostBlockCount = flag.Uint64("lost-block-count", 280, "blocks in TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered")
+
+func TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered(t *testing.T) {
+	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		start, blocks := time.Now(), offerLostBlocks(cluster, 1001, 1000+*lostBlockCount)
+		for _, block := range blocks {
+			cluster.WaitForCustody(block, cluster.Storage...)
+			cluster.WaitForCertificate(block)
+		}
+		if elapsed := time.Since(start); elapsed > time.Minute {
+			t.Errorf("%d blocks took %v of simulated time, expected at most a minute", len(blocks), elapsed)
+		}
+	})
+}
+
+func TestBlocksFarAboveTheHeadOfABackupAreCertifiedAgain(t *testing.T) {
+	runDefaultLimitsTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		for _, block := range offerLostBlocks(cluster, 2, 2+2*header.HeightWindow) {
+			cluster.WaitForCustody(block, cluster.Storage...)
+			cluster.WaitForCertificate(block)
+		}
+	})
+}
+
+func TestBlocksAreStoredAgainAfterTheProducerHasRestartedFromHeightOne(t *testing.T) {
+	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		reused := cluster.CertifyBlock(2)
+		// Height 4099 has the same slot of the signing record as height 3.
+		lost := append(offerLostBlocks(cluster, 2, 2), offerLostBlocks(cluster, 4099, 4099)...)
+		for _, block := range lost {
+			cluster.WaitForCustody(block, cluster.Storage...)
+			if cluster.IsCertified(block) {
+				t.Errorf("the lost block at height %d has a certificate, expected none", block.Header.Height)
+			}
+		}
+		cluster.OfferHeader(cluster.NewBlock(2+header.HeightWindow, 1))
+		synctest.Wait()
+		latest, err := newFetcher(t, cluster).FindLatest(t.Context())
+		if cluster.RequireNoError(err); latest.Signed.Height != reused.Header.Height {
+			t.Errorf("a starting producer would continue above height %d, expected %d", latest.Signed.Height, reused.Header.Height)
+		}
+		cluster.CertifyBlock(3)
+	})
+}
+
+func TestBlockIsRecoveredSoonAfterLightNodesReturnFromALongAbsence(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		destroyCopies(cluster)
+		time.Sleep(5 * time.Minute)
+		waitForState(cluster, block, recovery.StateInsufficient)
+		cluster.RetainCells(block, 65)
+		cluster.WaitForCustody(block, cluster.Storage...)
+	})
+}
