@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ func newFollower(ctx context.Context, source *archiveSource, metrics prometheus.
 		return nil, err
 	}
 	f := &follower{archiveSource: source, progress: progress}
+	source.scheduleCopy = f.addMissingHeight
 	metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "dasnet_gateway_archive_next_height", Help: "Lowest height that the gateway has not tried to archive.",
@@ -60,6 +62,7 @@ func (f *follower) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
+	group.Go(func() { f.removeInterruptedWrites(ctx) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
 	for ctx.Err() == nil {
@@ -67,8 +70,25 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
+// removeInterruptedWrites first waits until the writes that other gateways had started have ended.
+func (f *follower) removeInterruptedWrites(ctx context.Context) {
+	cutoff := time.Now().Add(archiveTimeout / 2)
+	if timing.Sleep(ctx, 2*archiveTimeout) {
+		f.reportError(f.archive.RemoveInterruptedWrites(ctx, cutoff))
+	}
+}
+
+// addMissingHeight has the block at height copied again.
+func (f *follower) addMissingHeight(height uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !slices.Contains(f.progress.MissingHeights, height) {
+		f.progress.MissingHeights = append(f.progress.MissingHeights, height)
+	}
+}
+
 func (f *follower) followUntilPruned(ctx context.Context) {
-	for entry, err := range f.fetcher.Follow(ctx, f.getProgress().NextHeight) {
+	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight) {
 		height := entry.Header.Height
 		switch {
 		case ctx.Err() != nil:
@@ -125,7 +145,7 @@ func (f *follower) retryMissingHeights(ctx context.Context) {
 // saveProgress writes the progress if it differs from *saved, and then updates *saved.
 func (f *follower) saveProgress(ctx context.Context, saved *archive.Progress) {
 	current := f.getProgress()
-	if current.NextHeight == saved.NextHeight && len(current.MissingHeights) == len(saved.MissingHeights) {
+	if current.NextHeight == saved.NextHeight && slices.Equal(current.MissingHeights, saved.MissingHeights) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)

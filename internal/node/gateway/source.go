@@ -49,6 +49,8 @@ type archiveSource struct {
 	rosterCheck  *rosterCheck
 	logger       *slog.Logger
 	errorCount   prometheus.Counter
+	// scheduleCopy has a height copied in the background. newFollower sets it.
+	scheduleCopy func(height uint64)
 }
 
 func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.Registerer) *archiveSource {
@@ -59,7 +61,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 	return &archiveSource{
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
 		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount,
-		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck,
+		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck, scheduleCopy: func(uint64) {},
 	}
 }
 
@@ -92,10 +94,13 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 		return retrieval.Entry{Header: certified, Certificate: certificate}, err
 	}, func(archiveErr error) (retrieval.Entry, error) {
 		entry, err := s.networkSource.findEntry(ctx, id)
-		if err == nil && !s.isReadOnly && errors.Is(archiveErr, archive.ErrCorrupt) {
-			s.copyBlock(ctx, entry)
+		if err != nil || s.isReadOnly || errors.Is(archiveErr, fs.ErrNotExist) {
+			return entry, err
 		}
-		return entry, err
+		if !errors.Is(archiveErr, archive.ErrCorrupt) || !s.copyBlock(ctx, entry) {
+			s.scheduleCopy(id.Height)
+		}
+		return entry, nil
 	})
 }
 
@@ -106,10 +111,17 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 		return s.archive.ReadBlock(ctx, entry.Header)
 	}, func(archiveErr error) ([]byte, error) {
 		block, err := s.networkSource.readBlock(ctx, entry)
-		if err == nil && !s.isReadOnly && isAbsentOrCorrupt(archiveErr) {
-			s.reportError(s.writeBlock(ctx, entry, block))
+		if err != nil || s.isReadOnly {
+			return block, err
 		}
-		return block, err
+		if isAbsentOrCorrupt(archiveErr) { // After another error the store may be down, and the reply must not wait for it.
+			archiveErr = s.writeBlock(ctx, entry, block)
+			s.reportError(archiveErr)
+		}
+		if archiveErr != nil {
+			s.scheduleCopy(entry.Header.Height)
+		}
+		return block, nil
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
@@ -24,7 +25,7 @@ const (
 	maxProgressSize = 32 << 20
 )
 
-// ErrCorrupt marks an object that was read completely and is invalid.
+// ErrCorrupt marks an object that is invalid, or that an available store cannot read.
 var ErrCorrupt = errors.New("corrupt archive object")
 
 // Archive is one network's part of a Store. It is safe for concurrent use.
@@ -100,13 +101,21 @@ func (a *Archive) readObject(ctx context.Context, key string, maxSize int, decod
 	}
 	defer object.Close()
 	content, err := io.ReadAll(io.LimitReader(object, int64(maxSize)))
-	if err != nil {
+	if errors.Is(err, ErrUnavailable) {
 		return fmt.Errorf("read archive object %s: %w", key, err)
 	}
-	if err := decode(content); err != nil {
+	if err == nil {
+		err = decode(content)
+	}
+	if err != nil {
 		return fmt.Errorf("%w %s: %w", ErrCorrupt, key, err)
 	}
 	return nil
+}
+
+// RemoveInterruptedWrites deletes what the writes that a crash interrupted before cutoff have left in the store.
+func (a *Archive) RemoveInterruptedWrites(ctx context.Context, cutoff time.Time) error {
+	return a.store.RemoveInterruptedWrites(ctx, fmt.Sprintf("%x", a.network.ID), cutoff)
 }
 
 // Progress states that each height below NextHeight is archived, was pruned first, or is in

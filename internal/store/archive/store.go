@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 )
@@ -20,6 +21,8 @@ type Store interface {
 	OpenObject(ctx context.Context, key string) (io.ReadCloser, error)
 	// WriteObject replaces the object atomically. It is durable on return.
 	WriteObject(ctx context.Context, key string, content []byte) error
+	// RemoveInterruptedWrites deletes the partial objects below keyPrefix that were last modified before cutoff.
+	RemoveInterruptedWrites(ctx context.Context, keyPrefix string, cutoff time.Time) error
 }
 
 // Directory is a Store with one file per object below a path.
@@ -37,6 +40,11 @@ func (d Directory) WriteObject(_ context.Context, key string, content []byte) er
 		return err
 	}
 	return atomicfile.Write(path, content, 0o644)
+}
+
+// RemoveInterruptedWrites implements Store.
+func (d Directory) RemoveInterruptedWrites(ctx context.Context, keyPrefix string, cutoff time.Time) error {
+	return atomicfile.RemoveStaleFiles(ctx, filepath.Join(string(d), keyPrefix), cutoff)
 }
 
 // createDirectory is os.MkdirAll, except that each new directory is durable on return.

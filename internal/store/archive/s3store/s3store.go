@@ -22,6 +22,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
@@ -33,12 +34,17 @@ const (
 	// responseTimeout bounds the dial and the wait for response headers, so that a read
 	// falls back to the network soon if the server is unreachable.
 	responseTimeout = 5 * time.Second
+	// defaultIdleTimeout ends a transfer that moves no byte, because its caller holds memory that other reads wait for.
+	defaultIdleTimeout = 10 * time.Second
 )
+
+var errIdle = errors.New("the transfer made no progress")
 
 // Store holds the objects below a prefix of a bucket.
 type Store struct {
 	client         *minio.Core
 	bucket, prefix string
+	idleTimeout    time.Duration
 }
 
 // New returns the Store at location, "s3://BUCKET[/PREFIX]". It takes the credentials, the region
@@ -69,24 +75,66 @@ func New(location, endpoint string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid S3 endpoint: %w", err)
 	}
-	return &Store{client, bucket, strings.Trim(prefix, "/")}, nil
+	return &Store{client, bucket, strings.Trim(prefix, "/"), defaultIdleTimeout}, nil
 }
 
 // OpenObject implements archive.Store.
 func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, s.idleTimeout, errIdle)
 	object, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, key), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
-	return object, s.wrapError("read", key, err)
+	if err != nil {
+		cancel()
+		return nil, s.wrapError("read", key, err)
+	}
+	return objectBody{object, recordProgress, cancel}, nil
+}
+
+// objectBody reports every failure of a download as archive.ErrUnavailable.
+type objectBody struct {
+	body           io.ReadCloser
+	recordProgress func()
+	cancel         context.CancelFunc
+}
+
+func (b objectBody) Read(buffer []byte) (int, error) {
+	count, err := b.body.Read(buffer)
+	b.recordProgress()
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", archive.ErrUnavailable, err)
+	}
+	return count, err
+}
+
+func (b objectBody) Close() error {
+	defer b.cancel()
+	return b.body.Close()
+}
+
+// progressHook is a minio.PutObjectOptions.Progress, which is read once for each part of the body that is sent.
+type progressHook func()
+
+func (h progressHook) Read(buffer []byte) (int, error) {
+	h()
+	return len(buffer), nil
 }
 
 // WriteObject implements archive.Store.
 func (s *Store) WriteObject(ctx context.Context, key string, content []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, s.idleTimeout, errIdle)
+	defer cancel()
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: progressHook(recordProgress)}
 	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, key), bytes.NewReader(content), int64(len(content)), options)
+	if err != nil && errors.Is(context.Cause(ctx), errIdle) {
+		err = errIdle
+	}
 	return s.wrapError("write", key, err)
 }
+
+// RemoveInterruptedWrites implements archive.Store. An interrupted upload of one part leaves nothing.
+func (*Store) RemoveInterruptedWrites(context.Context, string, time.Time) error { return nil }
 
 func (s *Store) wrapError(operation, key string, err error) error {
 	if err == nil {
@@ -101,6 +149,6 @@ func (s *Store) wrapError(operation, key string, err error) error {
 // isTransient reports whether the server is overloaded, has failed or sent no response.
 func isTransient(err error) bool {
 	statusCode := minio.ToErrorResponse(err).StatusCode
-	return statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests ||
+	return errors.Is(err, errIdle) || statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests ||
 		errors.As(err, new(*url.Error)) && !errors.As(err, new(*tls.CertificateVerificationError))
 }
