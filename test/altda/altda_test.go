@@ -4,10 +4,13 @@ package altda_test
 
 import (
 	"bytes"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
 	altda "github.com/ethereum-optimism/optimism/op-alt-da"
+	"github.com/ethereum-optimism/optimism/op-node/rollup/derive"
 )
 
 func TestOPStackClient(t *testing.T) {
@@ -39,10 +42,24 @@ func TestOPStackClient(t *testing.T) {
 	for name, address := range map[string]string{"Gateway": gatewayAddress, "Producer": network.getProducerAddress()} {
 		t.Run("DerivationPassesInvalidCommitmentsAt"+name, func(t *testing.T) { checkInvalidCommitments(t, producer, address) })
 	}
-	t.Run("DerivationDropsAnOversizedFrame", func(t *testing.T) {
-		largest := generateData(maxFrameLength)
-		inbox := batchInbox{submitFrame(t, producer, generateData(maxFrameLength+1)), submitFrame(t, producer, largest)}
-		requireFrames(t, gatewayAddress, inbox, largest)
+	t.Run("OnlyFramesThatDerivationDropsAreRefused", func(t *testing.T) {
+		largest, oversized := generateData(maxFrameLength), encodeFrame(t, generateData(maxFrameLength+1))
+		if _, err := derive.ParseFrames(oversized); err == nil {
+			t.Error("op-node accepts a frame above maxFrameLength")
+		}
+		if _, err := producer.SetInput(t.Context(), oversized); err == nil {
+			t.Error("the producer certified a frame above maxFrameLength")
+		}
+		requireFrames(t, gatewayAddress, batchInbox{submitFrame(t, producer, largest)}, largest)
+	})
+	t.Run("ValidityHashInTheURLIsChecked", func(t *testing.T) {
+		summary, err := exec.Command(network.binary, "network", "show", network.getNetworkPath()).Output()
+		requireNoError(t, err)
+		hash := regexp.MustCompile(`validity hash +(\w+)`).FindSubmatch(summary)[1]
+		checkReads(t, newClient(string(hash)+"@"+gatewayAddress))
+		if _, err := newClient(strings.Repeat("0", 64)+"@"+gatewayAddress).GetInput(t.Context(), commitments[0]); err == nil || !strings.Contains(err.Error(), "503") {
+			t.Errorf("error with another hash is %v, expected status 503", err)
+		}
 	})
 	storage := network.listNodes("storage")
 	t.Run("GatewayReadsWithoutProducerAndOneThirdOfStorage", func(t *testing.T) {

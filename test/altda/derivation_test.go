@@ -80,11 +80,16 @@ func deriveFrames(ctx context.Context, serverAddress string, inbox batchInbox) (
 	}
 }
 
-// submitFrame stores a channel of one frame, and returns the calldata that the batcher would post.
-func submitFrame(t *testing.T, producer *altda.DAClient, data []byte) []byte {
+// encodeFrame returns the batcher's input for a channel of one frame.
+func encodeFrame(t *testing.T, data []byte) []byte {
 	input := bytes.NewBuffer([]byte{params.DerivationVersion0})
 	requireNoError(t, (&derive.Frame{Data: data, IsLast: true}).MarshalBinary(input))
-	commitment, err := producer.SetInput(t.Context(), input.Bytes())
+	return input.Bytes()
+}
+
+// submitFrame stores a channel of one frame, and returns the calldata that the batcher would post.
+func submitFrame(t *testing.T, producer *altda.DAClient, data []byte) []byte {
+	commitment, err := producer.SetInput(t.Context(), encodeFrame(t, data))
 	requireNoError(t, err)
 	return commitment.TxData()
 }

@@ -2,7 +2,9 @@ package producer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
@@ -16,6 +18,8 @@ type prepareReplyFunc func(ctx context.Context, certified header.Header) error
 // handlePut answers with the block's Alt-DA commitment, which needs its joint certificate.
 func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) (blockID, error) {
 	var commitment []byte
+	request = request.WithContext(request.Context()) // The server needs the original Body.
+	request.Body = io.NopCloser(altda.RefuseOversizedFrame(request.Body, request.ContentLength))
 	id, err := p.submitRequest(writer, request, func(ctx context.Context, certified header.Header) error {
 		joint, err := p.fetcher.WaitForJointCertificate(ctx, certified.Hash())
 		if err != nil {
@@ -30,6 +34,9 @@ func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) 
 		commitment = altda.Encode(certified, joint)
 		return nil
 	})
+	if errors.Is(err, altda.ErrFrameTooLong) {
+		return id, fmt.Errorf("%w: %w", errTooLarge, altda.ErrFrameTooLong)
+	}
 	if err == nil {
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = writer.Write(commitment)

@@ -1,9 +1,13 @@
 package producer
 
 import (
+	"bytes"
+	"encoding/binary"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -26,5 +30,24 @@ func TestPutWithoutRelaysFailsWithAnEmptyBodyAndItsRetryJoins(t *testing.T) {
 		if certified, err := altda.Verify(f.Network, commitment); err != nil || certified.Height != 1 {
 			t.Errorf("commitment has height %d and error %v, expected height 1", certified.Height, err)
 		}
+	})
+}
+
+func TestPutRefusesAFrameThatOPNodeWouldDrop(t *testing.T) {
+	encodeFrame := func(dataLength int) []byte {
+		return append(binary.BigEndian.AppendUint32(make([]byte, 1+16+2), uint32(dataLength)), make([]byte, dataLength+1)...)
+	}
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.Network.MaxBlockSize = 2 << 20
+		sendFrame := func(path string, frame []byte, expectedStatus int) {
+			request := newRequest(http.MethodPost, path, iotest.HalfReader(io.MultiReader(bytes.NewReader(frame[:20]), bytes.NewReader(frame[20:]))))
+			request.ContentLength = int64(len(frame))
+			f.sendRequest(request, expectedStatus)
+		}
+		sendFrame("/put", encodeFrame(1_000_001), http.StatusRequestEntityTooLarge)
+		f.submitData("no height was assigned", http.StatusOK, 1)
+		sendFrame("/put", encodeFrame(1_000_000), http.StatusOK)
+		sendFrame("/put", append(encodeFrame(1_000_001), "not a frame"...), http.StatusOK)
+		sendFrame("/v1/blocks", encodeFrame(1_000_001), http.StatusOK)
 	})
 }
