@@ -302,7 +302,11 @@ func printNetworkSummary(output io.Writer, network *roster.Network) error {
 	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
 	for _, id := range network.ListNodes(roster.RoleRelay) {
 		if relay := network.Relays[id.Index]; relay.NonVoting {
-			fmt.Fprintf(table, "non-voting\t%s (%s)\n", id, relay.Address)
+			secret := "the creator of this file may know its secret"
+			if relay.HasDerivedPlaceholder() {
+				secret = "nobody knows its secret"
+			}
+			fmt.Fprintf(table, "non-voting\t%s (%s), %s\n", id, relay.Address, secret)
 		}
 	}
 	return table.Flush()

@@ -21,7 +21,9 @@ type versionRange struct{ oldest, current int }
 var (
 	// publicFileVersions applies to network and member files.
 	publicFileVersions = versionRange{oldest: 3, current: 4}
-	keyFileVersions    = versionRange{oldest: 2, current: 3}
+	// networkFileVersions adds the version that only a file with a derived placeholder key needs.
+	networkFileVersions = versionRange{oldest: publicFileVersions.oldest, current: 5}
+	keyFileVersions     = versionRange{oldest: 2, current: 3}
 )
 
 // hexString holds raw bytes whose text form is hexadecimal. It is a struct

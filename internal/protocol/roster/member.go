@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
@@ -26,7 +27,7 @@ type Member struct {
 	OnionKey    *ecdh.PublicKey   // relays only: X25519, encrypts circuit layers
 	LinkKey     [32]byte          // relays only: X25519, authenticates light node links
 	BLSKey      *bls.PublicKey    // storage nodes and relays: verifies votes; nil for a relay of file version 3
-	NonVoting   bool              // relays only: BLSKey is a placeholder whose secret was discarded
+	NonVoting   bool              // relays only: BLSKey is a placeholder
 }
 
 var (
@@ -91,6 +92,12 @@ func (m Member) checkNonVotingRole() error {
 		return nil
 	}
 	return checkPresence("non_voting", true, m.Role, RoleRelay)
+}
+
+// HasDerivedPlaceholder reports whether m is non-voting with a BLS key that is a hash of its identity key.
+// For any other placeholder, its creator may know the secret.
+func (m Member) HasDerivedPlaceholder() bool {
+	return m.NonVoting && m.BLSKey != nil && bytes.Equal(m.BLSKey.Bytes(), bls.DerivePlaceholderKey(m.IdentityKey).Bytes())
 }
 
 func (m Member) lacksBLSKey() bool { return m.BLSKey == nil }

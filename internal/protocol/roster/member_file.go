@@ -75,6 +75,9 @@ func (t memberTable) decodeMember(role Role, decoders keyDecoders) (member Membe
 			return Member{}, fmt.Errorf("bls_key, bls_proof: %w", err)
 		}
 	}
+	if member.HasDerivedPlaceholder() {
+		member.BLSKey = bls.DerivePlaceholderKey(member.IdentityKey) // It is exempt from the proof of possession.
+	}
 	return member, nil
 }
 

@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/parallel"
@@ -46,7 +47,7 @@ func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 		MaxBlockSize: DefaultMaxBlockSize,
 		Retention:    tomlfile.Duration(DefaultRetention),
 	}
-	if err := decodeFile(data, &file, &file.Version, publicFileVersions); err != nil {
+	if err := decodeFile(data, &file, &file.Version, networkFileVersions); err != nil {
 		return nil, err
 	}
 	if err := checkLength("id", file.ID.Bytes(), 32); err != nil {
@@ -135,11 +136,13 @@ func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
 	return members, nil
 }
 
-// Encode returns n as a network file. Its version is 3 if n lacks relay keys.
+// Encode returns n as a network file. Its version is 3 if n lacks relay keys, 5 if it has a derived placeholder key, and otherwise 4.
 func (n *Network) Encode() ([]byte, error) {
 	version := publicFileVersions.current
 	if n.relayKeys == nil {
 		version = publicFileVersions.oldest
+	} else if slices.ContainsFunc(n.Relays, Member.HasDerivedPlaceholder) {
+		version = networkFileVersions.current
 	}
 	return encodeFile("dasnet network file: public, and identical on every node.", networkFile{
 		Version:           version,

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/baltra/dasnet/internal/crypto/bls"
 )
 
 // The rate limits of a network file of version 3, which can state only min_block_interval.
@@ -45,7 +47,7 @@ func (p Parameters) WithVersion3Limits() Parameters {
 // the node indices are unchanged. members must include every relay, and agree with n in all other fields.
 func (n *Network) Upgrade(members []Member) (*Network, error) {
 	if n.relayKeys != nil {
-		return nil, fmt.Errorf("the network file already has version %d", publicFileVersions.current)
+		return nil, fmt.Errorf("the network file already has version %d or later", publicFileVersions.current)
 	}
 	relays := slices.Clone(n.Relays)
 	for _, member := range members {
@@ -86,11 +88,7 @@ func (n *Network) CreatePlaceholders(members []Member) ([]Member, error) {
 		return nil, fmt.Errorf("%d of %d relays have no member file, the limit is %d", len(missing), len(n.Relays), limit)
 	}
 	for index, relay := range missing {
-		discarded, err := GenerateKey(RoleRelay)
-		if err != nil {
-			return nil, err
-		}
-		missing[index].BLSKey, missing[index].NonVoting = discarded.NewMember(relay.Address, relay.LightURL).BLSKey, true
+		missing[index].BLSKey, missing[index].NonVoting = bls.DerivePlaceholderKey(relay.IdentityKey), true
 	}
 	return missing, nil
 }

@@ -147,3 +147,29 @@ func TestVersion4FileDefaultsToLimitsOfReferenceLoad(t *testing.T) {
 	requireSuccess(t, err)
 	expectRateLimits(t, parsed, rateLimits{3 * time.Second, 6, 3 << 20, 48 << 20})
 }
+
+func TestPlaceholderKeysAreReproducible(t *testing.T) {
+	network, relays := loadVersion3Network(t, rostertest.CopyVersion3Files(t))
+	upgradeNetwork := func(placeholders []roster.Member, err error) string {
+		requireSuccess(t, err)
+		upgraded, err := network.Upgrade(slices.Concat(relays[:5], placeholders))
+		requireSuccess(t, err)
+		return string(encodeNetwork(t, upgraded))
+	}
+	file := upgradeNetwork(network.CreatePlaceholders(relays[:5]))
+	if file != upgradeNetwork(network.CreatePlaceholders(relays[:5])) {
+		t.Fatal("another operator cannot reproduce the placeholder key, so its creator may know a secret")
+	}
+	_, err := roster.ParseNetwork([]byte(strings.Replace(file, "non_voting = true", "", 1)))
+	expectErrorText(t, err, "bls_proof")
+
+	// Earlier releases generated a key pair and discarded the secret.
+	relays[5].NonVoting = true
+	for content, expectedVersion := range map[string]string{file: "version = 5", upgradeNetwork(relays[5:], nil): "version = 4"} {
+		parsed, err := roster.ParseNetwork([]byte(content))
+		requireSuccess(t, err)
+		if !strings.Contains(content, expectedVersion) || string(encodeNetwork(t, parsed)) != content || parsed.Relays[5].HasDerivedPlaceholder() != (content == file) {
+			t.Errorf("the file that should have %q has another version, or changed when it was parsed", expectedVersion)
+		}
+	}
+}
