@@ -8,8 +8,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/big"
 
+	constanttime "github.com/cloudflare/circl/ecc/bls12381"
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
@@ -63,10 +63,18 @@ func DecodePrivateKey(data []byte) (*PrivateKey, error) {
 // Bytes returns the big-endian scalar.
 func (k *PrivateKey) Bytes() []byte { return k.scalar.Marshal() }
 
+func (k *PrivateKey) convertScalar() *constanttime.Scalar {
+	scalar := new(constanttime.Scalar)
+	requireConverted(scalar.UnmarshalBinary(k.Bytes()))
+	return scalar
+}
+
 // DerivePublicKey computes the public key and its proof of possession.
 func (k *PrivateKey) DerivePublicKey() *PublicKey {
 	public := new(PublicKey)
-	public.point.ScalarMultiplicationBase(k.scalar.BigInt(new(big.Int)))
+	var point constanttime.G2
+	point.ScalarMult(k.convertScalar(), constanttime.G2Generator())
+	requireConverted(curve.NewDecoder(bytes.NewReader(point.Bytes()), curve.NoSubgroupChecks()).Decode(&public.point))
 	public.proof = k.signInDomain(public.Bytes(), possessionDomain)
 	return public
 }
@@ -76,20 +84,22 @@ func (k *PrivateKey) Sign(message []byte) Signature {
 	return Signature{k.signInDomain(message, signatureDomain)}
 }
 
-// signInDomain splits the scalar into two fresh random shares, because the
-// duration of the library's scalar multiplication depends on its scalar.
+// signInDomain multiplies with CIRCL, whose duration and memory accesses, unlike gnark-crypto's, do not depend on the scalar.
 func (k *PrivateKey) signInDomain(message []byte, domain string) (signature curve.G1Affine) {
-	var base curve.G1Jac
-	base.FromAffine(new(hashToGroup(message, domain)))
-	var shares [2]fr.Element
-	shares[0].MustSetRandom()
-	shares[1].Sub(&k.scalar, &shares[0])
-	var sum, term curve.G1Jac
-	for i := range shares {
-		sum.AddAssign(term.ScalarMultiplication(&base, shares[i].BigInt(new(big.Int))))
-	}
-	signature.FromJacobian(&sum)
+	var point constanttime.G1
+	base := hashToGroup(message, domain)
+	encoded := base.RawBytes()
+	requireConverted(point.SetBytes(encoded[:]))
+	point.ScalarMult(k.convertScalar(), &point)
+	requireConverted(curve.NewDecoder(bytes.NewReader(point.Bytes()), curve.NoSubgroupChecks()).Decode(&signature))
 	return signature
+}
+
+// requireConverted panics if one library refuses an element that the other has encoded. Both use the same encoding.
+func requireConverted(err error) {
+	if err != nil {
+		panic(err)
+	}
 }
 
 // PublicKey is a non-identity element of G2 with a claimed proof of possession,
