@@ -17,4 +17,5 @@ exceed the limit at a height that it skipped, within the rate limits and 32 MiB.
 servers restored from a backup is not recovered until the limit is raised again.
 
 **Tests.** `TestBlockAboveALoweredMaxBlockSizeIsFound`, `TestRangeProofStaysValidAboveALoweredMaxBlockSize`,
-`TestMaxBlockSizeAppliesOnlyToNewBlocks`, `TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged`.
+`TestMaxBlockSizeAppliesOnlyToNewBlocks`, `TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged`. Expected to fail:
+`TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted`.

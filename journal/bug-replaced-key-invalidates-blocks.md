@@ -15,4 +15,5 @@ would be those of another network, which are invalid too.
 
 **Cost.** Adding a member to a file whose network has never started needs that file deleted first.
 
-**Tests.** `TestReplacingANetworkFileCannotChangeItsRoster`, `TestReplacingANetworkFileKeepsOmittedParameters`.
+**Tests.** `TestReplacingANetworkFileCannotChangeItsRoster`, `TestReplacingANetworkFileKeepsOmittedParameters`. Expected to fail:
+`TestBlockStaysValidAfterAKeyIsReplacedOnAllServers`.

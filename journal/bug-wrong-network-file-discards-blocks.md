@@ -22,4 +22,5 @@ That includes a read-only gateway on an archive that only older releases filled.
 starting. Older releases ignore the new object.
 
 **Tests.** `TestValidCommitmentIsNotDiscardedUnderKeysThatNoServerConfirms`, `TestArchiveConfirmsOnlyTheNetworkFileThatFilledIt`,
-`TestValidityHashOfTheClientSelectsTheNetworkFile`.
+`TestValidityHashOfTheClientSelectsTheNetworkFile`. Expected to fail: `TestFileOfAnotherRunningNetworkDiscardsNothingWithoutAValidityHash` and
+`TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded`.
