@@ -14,7 +14,8 @@ had the same mistake: it never admitted a block above a lowered `burst_size`. Su
 
 **Cost.** Light nodes offer lost headers without certificates, so servers cannot tell them from new ones. A malicious producer can therefore
 exceed the limit at a height that it skipped, within the rate limits and 32 MiB. A block above the lowered limit that lies above the head of
-servers restored from a backup is not recovered until the limit is raised again.
+servers restored from a backup is not recovered until the limit is raised again. Offers that carry the joint certificate would remove both costs, but
+change the light store and the light messages, and were not built.
 
 **Tests.** `TestBlockAboveALoweredMaxBlockSizeIsFound`, `TestRangeProofStaysValidAboveALoweredMaxBlockSize`,
 `TestMaxBlockSizeAppliesOnlyToNewBlocks`, `TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged`. Expected to fail:

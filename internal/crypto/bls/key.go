@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 
-	constanttime "github.com/cloudflare/circl/ecc/bls12381"
+	constanttime "github.com/cloudflare/circl/ecc/bls12381" //nolint:staticcheck // The deprecation concerns the curve, which the formats fix.
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
