@@ -64,6 +64,8 @@ type sampling struct {
 	reportedReason string
 	// faultScore is the sum of the faults of the block's replies.
 	faultScore int
+	// entryFaults holds, for each fault in faultScore that an entry may have caused, that entry's relay index.
+	entryFaults []int
 	// Samples are not requested before retryAt. Those that are have timed out at overdueAt.
 	retryAt, overdueAt time.Time
 }
@@ -229,6 +231,7 @@ func (s *Sampler) decideVerdict(b *block) {
 	s.finishBlock(b, StatusAvailable)
 	s.replaceFailedCircuits(b.height)
 	if !s.isOldHeight(b.height) && s.hasEntry() {
+		s.discountFormerEntries()
 		s.expectNextBlock()
 		s.scheduleBackground()
 	}

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -32,6 +33,9 @@ func (s *Sampler) handleFault(c *circuit, b *block, fault replyFault) {
 	s.hasLostCircuit = true
 	s.suspectPath(c, fault)
 	b.faultScore += int(fault)
+	if fault == middleFault && len(b.entryFaults) < retryBurst {
+		b.entryFaults = append(b.entryFaults, c.Entry)
+	}
 	if roundCount := b.faultScore/suspectBlockScore - 2; roundCount > 0 {
 		b.retryAt = s.addJitter(computeBackoff(answerTimeout, rebalanceInterval, 3*(roundCount-1)))
 	}
@@ -44,6 +48,19 @@ func (s *Sampler) handleFault(c *circuit, b *block, fault replyFault) {
 		s.chargeEntry(invalidReplyCost)
 	} else if fault == middleFault {
 		s.chargeEntry(lostCircuitCost) // A catch-up has many circuits through each middle.
+	}
+}
+
+// discountFormerEntries follows a block that the entry has delivered. Faults that other entries
+// may have caused then no longer count against any block, which would otherwise seem withheld.
+func (s *Sampler) discountFormerEntries() {
+	for _, b := range s.pending {
+		faultCount := len(b.entryFaults)
+		b.entryFaults = slices.DeleteFunc(b.entryFaults, func(entryIndex int) bool { return entryIndex != s.entry.relayIndex })
+		if faultCount > len(b.entryFaults) {
+			b.faultScore -= (faultCount - len(b.entryFaults)) * int(middleFault)
+			b.retryAt = time.Time{}
+		}
 	}
 }
 
