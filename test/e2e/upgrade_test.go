@@ -27,6 +27,8 @@ const (
 	// This archive also has the network file upgraded.toml. The servers were killed. Block 3 has the
 	// Idempotency-Key key-3, and block 4 "key-4" with the quotes. Block 5 is pending on the producer only.
 	dataAf5d448Path = "testdata/data-af5d448.zip"
+	// This archive was written like that of af5d448, and adds the storage nodes' certificate logs.
+	dataAe93e62Path = "testdata/data-ae93e62.zip"
 )
 
 func formatReleasedBlock(height int) string {
@@ -181,7 +183,16 @@ func TestReleasedNetworkUpgradesWithAllData(t *testing.T) {
 
 func TestReleasedDataOfAf5d448OpensWhole(t *testing.T) {
 	t.Parallel()
-	network := extractReleasedNetwork(t, dataAf5d448Path, "upgraded.toml")
+	requireReleasedDataOpensWhole(t, dataAf5d448Path)
+}
+
+func TestReleasedDataOfAe93e62OpensWhole(t *testing.T) {
+	t.Parallel()
+	requireReleasedDataOpensWhole(t, dataAe93e62Path)
+}
+
+func requireReleasedDataOpensWhole(t *testing.T, archivePath string) {
+	network := extractReleasedNetwork(t, archivePath, "upgraded.toml")
 	// A server that runs alone has nothing but its own disk.
 	for _, name := range []string{"storage-0", "relay-0"} {
 		node := startDasnet(t, network.listArguments(name, network.currentPath)...)
