@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 // pathState holds what a node knows about relays as middles and exits.
@@ -110,12 +111,32 @@ func (s *Sampler) isUnscheduledExit(relayIndex int) bool {
 	return slices.ContainsFunc(s.circuits, func(c *circuit) bool { return !c.isRenewal && c.Exit == relayIndex })
 }
 
+// minIdealExitCount relays that are neither contacts nor suspects carry all circuits. A single one would link all of a node's cells.
+const minIdealExitCount = 2
+
+func (s *Sampler) isIdealExit(relayIndex int, traits relayTraits) bool {
+	return !traits.isContact && !traits.wasContact && !s.entry.isDown[relayIndex] && !slices.Contains(s.suspects, relayIndex)
+}
+
+func (s *Sampler) countIdealExits() (count int) {
+	for relayIndex, traits := range s.listTraits() {
+		if s.isIdealExit(relayIndex, traits) {
+			count++
+		}
+	}
+	return count
+}
+
 // chooseExit avoids contacts. They could attribute an unscheduled circuit to the node
 // by its timing, and the renewal that follows it by its first height.
 func (s *Sampler) chooseExit(c *circuit) int {
 	isOld := s.isOldHeight(c.Heights.First)
 	getExit := func(other *circuit) int { return other.Exit }
+	canAvoidContacts := s.hasSuspects() && s.countIdealExits() >= minIdealExitCount
 	return s.chooseRelay(c, s.exitKeys, getExit, func(relayIndex int, traits relayTraits) int {
+		if canAvoidContacts && !s.isIdealExit(relayIndex, traits) {
+			traits.failureCount += lightproto.MaxCircuitCount // This exceeds the useCount that chooseRelay adds.
+		}
 		lacksCache := isOld && !custody.IsCachedByRelay(len(s.relayRanks), relayIndex, c.Class)
 		return traits.rankUsability(relayIndex == c.Entry, s.entry.isDown[relayIndex]) + encodePenalties(
 			traits.isContact, traits.wasContact,
