@@ -1,7 +1,6 @@
 package dispersal
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,11 +20,6 @@ const (
 	expectedBlockSize  = 8 << 20
 	// reservedBufferCount holds a decoder and 36 s of blocks of expectedBlockSize at one per 4 s.
 	reservedBufferCount = 12
-
-	// In a burst, a storage node keeps its blocks and decoders within maxStorageBufferBytes by dropping
-	// blocks after minBlockLifetime, which is the time within which P1 promises a rebuild.
-	maxStorageBufferBytes = 176 << 20
-	minBlockLifetime      = 30 * time.Second
 
 	// A block that expires within reserveHorizon provides the buffer of the next one.
 	reserveHorizon = 3 * time.Second
@@ -83,28 +77,10 @@ func (c *blockCache) reserveBuffers(now time.Time) {
 }
 
 // reclaimBuffers lets the decoder of a block at height reuse the memory of expired
-// blocks and of the squares of lower heights. blockBytes is the size of all blocks
-// that are being decoded.
-func (c *blockCache) reclaimBuffers(height uint64, blockBytes int) {
+// blocks and of the squares of lower heights.
+func (c *blockCache) reclaimBuffers(height uint64) {
 	isLower := func(block *cachedBlock) bool { return block.header.Height < height }
 	c.releaseSquareIf(&c.idle, isLower)
 	c.releaseSquareIf(&c.pinned, isLower)
-	c.mutex.Lock()
-	c.shortenLifetimesLocked(blockBytes)
-	c.mutex.Unlock()
 	c.expireBlocks(time.Now())
-}
-
-// shortenLifetimesLocked applies minBlockLifetime to a storage node's oldest blocks, until the others fit
-// in maxStorageBufferBytes together with the decoders of blockBytes.
-func (c *blockCache) shortenLifetimesLocked(blockBytes int) {
-	if c.pinsNewest {
-		return
-	}
-	freeBytes := maxStorageBufferBytes - decoderBufferCount*blockBytes
-	for _, block := range slices.Backward(c.blocks) {
-		if freeBytes -= block.getSize(); freeBytes < 0 {
-			block.expiry = block.creationTime.Add(min(c.lifetime, minBlockLifetime))
-		}
-	}
 }

@@ -24,7 +24,7 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		cache := newBlockCache(roster.RoleStorage, nil, blockCacheLifetime)
 		for height := range uint64(40) {
-			cache.reclaimBuffers(height, expectedBlockSize)
+			cache.reclaimBuffers(height)
 			var buffers [decoderBufferCount][]byte
 			for index := range buffers {
 				buffers[index] = bufferpool.Allocate(expectedBlockSize)

@@ -72,7 +72,6 @@ func (c *blockCache) addBlock(block *cachedBlock) {
 	c.mutex.Lock()
 	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *cachedBlock) bool { return other.hash == block.hash }), block)
 	c.evictLocked(block.isHistorical)
-	c.shortenLifetimesLocked(block.getSize())
 	var unpinned *cachedBlock
 	if c.pinsNewest && !block.isHistorical {
 		block.userCount++

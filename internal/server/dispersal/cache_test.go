@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -49,10 +50,10 @@ func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
 	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
 		cache := newBlockCache(role, nil, blockCacheLifetime)
 		block := addUniformBlock(t, cache, 1)
-		if cache.reclaimBuffers(1, 0); block.extended == nil {
+		if cache.reclaimBuffers(1); block.extended == nil {
 			t.Errorf("%v: a download at the same height released the square", role)
 		}
-		if cache.reclaimBuffers(2, 0); block.extended != nil {
+		if cache.reclaimBuffers(2); block.extended != nil {
 			t.Errorf("%v: a download at the next height did not release the square", role)
 		}
 		addUniformBlock(t, cache, 2)
@@ -69,7 +70,7 @@ func TestOnlyTheFirstSampledSquaresOutliveTheNextHeight(t *testing.T) {
 		for range 2 {
 			replica.GetRecentBlock(block.hash, 1000)
 		}
-		replica.cache.reclaimBuffers(block.header.Height+1, 0)
+		replica.cache.reclaimBuffers(block.header.Height + 1)
 		if isKept := block.extended != nil; isKept != (value < maxSampledCount) {
 			t.Errorf("square %d is kept: %t", value, isKept)
 		}
@@ -96,25 +97,26 @@ func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 	}
 }
 
-func TestBurstDisplacesOnlyOldBlocksOfAStorageNode(t *testing.T) {
+func TestServerKeepsEveryBlockForAMinuteAtTheDefaultRateLimit(t *testing.T) {
 	const blockSize = 8 << 20
-	for role, expectedCounts := range map[roster.Role][]int{
-		roster.RoleStorage: {15, 15, 13, 10, 8},
-		roster.RoleRelay:   {15, 15, 15, 15, 15},
-	} {
-		cache := newBlockCache(role, nil, blockCacheLifetime)
-		for index := range 15 {
-			cache.blocks = append(cache.blocks, &cachedBlock{
-				header:       header.Header{Commitment: square.Commitment{BlockLength: blockSize}},
-				creationTime: time.Now().Add(time.Duration(index-14) * 4 * time.Second),
-				expiry:       time.Now().Add(time.Duration(index+1) * 4 * time.Second),
-			})
-		}
-		for index, expected := range expectedCounts {
-			cache.reclaimBuffers(1, (index+1)*blockSize)
-			if len(cache.blocks) != expected {
-				t.Errorf("%v with %d decoders keeps %d blocks, expected %d", role, index+1, len(cache.blocks), expected)
+	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+		synctest.Test(t, func(t *testing.T) {
+			cache := newBlockCache(role, nil, blockCacheLifetime)
+			addBlock := func(height uint64) {
+				cache.reclaimBuffers(height)
+				verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: blockSize}}
+				cache.addBlock(&cachedBlock{header: verified, hash: verified.Hash(), userCount: 1}) // It has no square to release.
 			}
-		}
+			var height uint64
+			for start := time.Now(); time.Since(start) < blockCacheLifetime; height++ {
+				addBlock(height)
+				if height >= roster.DefaultBurstSize/blockSize {
+					time.Sleep(time.Second * blockSize / roster.DefaultMaxBytesPerSecond)
+				}
+			}
+			if cache.expireBlocks(time.Now()); uint64(len(cache.blocks)) != height {
+				t.Errorf("%v keeps %d of the %d blocks of the last minute", role, len(cache.blocks), height)
+			}
+		})
 	}
 }

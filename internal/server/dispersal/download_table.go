@@ -40,7 +40,7 @@ type downloadTable struct {
 	countDrop     func(reason string)
 	servesSamples bool
 	// reclaimBuffers precedes each new decoder; see blockCache.reclaimBuffers.
-	reclaimBuffers   func(height uint64, blockBytes int)
+	reclaimBuffers   func(height uint64)
 	backgroundRounds *rate.Limiter
 	// Decoding from loose cells may fail, so it has its own slot and cannot delay
 	// a block that has K rows.
@@ -52,7 +52,7 @@ type downloadTable struct {
 	finished  []*download // the last maxFinishedCount that had a decoder
 }
 
-func newDownloadTable(role roster.Role, reclaimBuffers func(height uint64, blockBytes int), countDrop func(reason string)) *downloadTable {
+func newDownloadTable(role roster.Role, reclaimBuffers func(height uint64), countDrop func(reason string)) *downloadTable {
 	return &downloadTable{
 		countDrop:        countDrop,
 		reclaimBuffers:   reclaimBuffers,
@@ -156,7 +156,7 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	if d.decoder != nil || d.ctx.Err() != nil {
 		return nil, nil
 	}
-	t.reclaimBuffers(d.header.Height, t.sumBlockBytes()+d.geometry.QuadrantSize())
+	t.reclaimBuffers(d.header.Height)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totalBytes := d.getDecoderSize()
@@ -183,16 +183,6 @@ func (t *downloadTable) hasHadDecoder() bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return len(t.reserved)+len(t.finished) > 0
-}
-
-// sumBlockBytes returns the padded size of the blocks that have a decoder.
-func (t *downloadTable) sumBlockBytes() (blockBytes int) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for _, d := range t.reserved {
-		blockBytes += d.geometry.QuadrantSize()
-	}
-	return blockBytes
 }
 
 // findLastBroadcast returns when a new row of a broadcast at or below maxHeight
