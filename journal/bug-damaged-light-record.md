@@ -5,11 +5,6 @@
   inside `first_height` to `available_through`, and never sampled it again.
 - **Cause.** The start trusted the stored `available_through`. That value is written only when `first_height` rises, so a young node stored 0
   and the existing tests never saw it. The first subscription then queued only the heights above it.
-- **Fix.** From `first_height` on, `available_through` is derived from the records. That also covers a record that is missing.
+- **Fix.** From `first_height` on, `available_through` is derived from the records. That also covers missing records, as after a browser has cleared its database, which the tester of the clients found.
 - **Cost.** None. The format is unchanged.
 - **Test.** `TestStoredProgressDoesNotCoverADamagedOrMissingRecord`, seen failing.
-
-## The lead on `pruneExpiredBlocks`
-
-The expiry of a block raises `first_height` past it, which ends an unfinished backlog below it. Those heights are older than a block that
-has left the node's retention, `first_height` shows the move, and a wait still samples them. No answer is wrong, so docs/wallets.md now states the rule.

@@ -101,6 +101,7 @@ type Node struct {
 	isPaused, isClosed bool
 	// unlockedStore is set from Pause until the store's lock has been acquired again.
 	unlockedStore lockedStore
+	failedWrites  failedWrites
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
 	stateMutex  sync.Mutex
@@ -112,7 +113,8 @@ type Node struct {
 	failures  failureLog
 }
 
-// Start starts a light node, which connects in the background. A node with an empty Store begins at the newest block.
+// Start starts a light node, which connects in the background. A node with an empty Store begins at
+// the newest block, or below it by the blocks that may have been certified while it connected.
 func Start(config Config) (*Node, error) {
 	if config.Network == nil {
 		return nil, errors.New("light.Config.Network is nil; use LoadNetwork or ParseNetwork")
@@ -205,6 +207,7 @@ func (n *Node) suspendSampler() {
 	n.stateMutex.Lock()
 	output := n.sampler.Suspend()
 	n.stateMutex.Unlock()
+	n.failedWrites.retryAt = time.Time{}
 	n.performActions(output)
 }
 
@@ -255,7 +258,5 @@ func (n *Node) performActions(output sampler.Output) {
 	for _, message := range output.Messages {
 		n.links[message.RelayIndex].send(message.Data)
 	}
-	for _, write := range output.Writes {
-		n.recordStoreResult(applyWrite(n.config.Store, write))
-	}
+	n.applyWrites(output.Writes)
 }

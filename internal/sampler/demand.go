@@ -121,6 +121,10 @@ func (s *Sampler) queryDemands() {
 		default:
 			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})
 		}
+		// A relay does not answer a query for a block that it lacks, and no overdue block makes this node poll.
+		if s.isOnDemand && s.entry.askedAt.IsZero() && s.hasPassed(s.entry.statusAt.Add(answerTimeout)) {
+			s.pollConnection(s.entry.connection)
+		}
 	}
 }
 

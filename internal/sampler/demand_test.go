@@ -1,6 +1,9 @@
 package sampler
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // newLateSimulation returns a node that was installed at height 50.
 func newLateSimulation(t *testing.T) *simulation {
@@ -44,4 +47,20 @@ func TestOnDemandNodeIsDisconnectedWhileIdle(t *testing.T) {
 	s.publishBlocks(2)
 	s.requireAvailableThrough(72)
 	s.requireStatus(skipped[9], StatusUnknown)
+}
+
+func TestOnDemandNodeReportsIgnoredQueriesWithin15Seconds(t *testing.T) {
+	runWithSeeds(t, 3, nil, func(t *testing.T, seed byte) {
+		s := newSteadySimulation(t, 6, seed)
+		s.SetOnDemand(true)
+		s.publishBlocks(6)
+		s.RequestHeight(s.clock, 15)
+		s.advanceClock(10 * time.Second)
+		s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+		s.RequestHeight(s.clock, 16)
+		s.advanceClock(15 * time.Second)
+		if progress := s.GetProgress(); progress.Connected || !progress.IsUnanswered {
+			t.Errorf("progress = %+v, expected an unanswered node that is not connected", progress)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package sampler
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -66,7 +67,7 @@ func (s *Sampler) restartQueries() {
 	if s.shouldSkipBacklog || (s.firstHeight == 0 && s.estimateHead() == s.head) {
 		s.raiseFirstHeight(s.findStartHeight())
 	}
-	s.shouldSkipBacklog = false
+	s.shouldSkipBacklog, s.catchUpAt = false, cmp.Or(s.catchUpAt, s.now)
 	s.backlog = nil
 	maps.DeleteFunc(s.openHeights, func(height uint64, _ *query) bool { return !s.hasBlockAwaitingSamples(height) })
 	s.queueHeights(s.availableThrough+1, s.head)
@@ -143,6 +144,9 @@ func (s *Sampler) raiseFirstHeight(firstHeight uint64) {
 func (s *Sampler) closeHeight(height uint64) {
 	status := s.getHeightStatus(height)
 	if status != StatusUnknown {
+		if s.openHeights[height] != nil && s.isOldHeight(height) {
+			s.catchUpAt = s.now
+		}
 		delete(s.openHeights, height)
 	}
 	if status != StatusAvailable && height >= s.firstHeight && height <= s.availableThrough {
@@ -152,6 +156,25 @@ func (s *Sampler) closeHeight(height uint64) {
 	if len(s.backlog) == 0 && s.countActiveHeights() == 0 {
 		s.recordFallbackContacts()
 	}
+}
+
+// findCatchUpHeight returns the lowest of the newest maxBacklog heights that awaits a verdict. It returns
+// math.MaxUint64 if there is none, or if the node has been connected for oldBlockTimeout without progress.
+func (s *Sampler) findCatchUpHeight() uint64 {
+	lowest := uint64(math.MaxUint64)
+	if !s.catchUpAt.IsZero() && s.hasPassed(s.catchUpAt.Add(oldBlockTimeout)) {
+		return lowest
+	}
+	for _, height := range slices.AppendSeq(slices.Clone(s.backlog), maps.Keys(s.openHeights)) {
+		if s.awaitsVerdict(height) && height+maxBacklog > s.head {
+			lowest = min(lowest, height)
+		}
+	}
+	return lowest
+}
+
+func (s *Sampler) awaitsVerdict(height uint64) bool {
+	return s.getHeightStatus(height) == StatusUnknown && !s.isUnused(height)
 }
 
 func (s *Sampler) updateAvailableThrough() {

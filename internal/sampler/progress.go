@@ -53,10 +53,9 @@ func (s *Sampler) findAvailableRun() (first, last uint64) {
 
 // countBacklog omits the rejected and unused heights, which the node queries only in case that a block is certified there.
 func (s *Sampler) countBacklog() int {
-	awaitsVerdict := func(height uint64) bool { return s.getHeightStatus(height) == StatusUnknown && !s.isUnused(height) }
-	count := countElements(s.backlog, func(height uint64) bool { return s.openHeights[height] == nil && awaitsVerdict(height) })
+	count := countElements(s.backlog, func(height uint64) bool { return s.openHeights[height] == nil && s.awaitsVerdict(height) })
 	for height := range s.openHeights {
-		if awaitsVerdict(height) {
+		if s.awaitsVerdict(height) {
 			count++
 		}
 	}

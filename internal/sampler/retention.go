@@ -21,6 +21,8 @@ type retentionEvidence struct {
 	liveHeight uint64
 	// hasLostCircuit is false while every path is a first random draw, which colluders cannot influence.
 	hasLostCircuit bool
+	// catchUpAt is when the node got its first entry, or a verdict on an old block after that.
+	catchUpAt time.Time
 }
 
 func (s *Sampler) isLiveHeight(height uint64) bool {

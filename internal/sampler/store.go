@@ -152,15 +152,17 @@ func (s *Sampler) readClocks() timing.Reading {
 }
 
 // pruneExpiredBlocks follows the node's own clock, so nothing that the producer chooses causes pruning.
+// A catch-up starts with the newest block, whose expiry would give up the rest, so its blocks stay until it ends.
 func (s *Sampler) pruneExpiredBlocks() {
 	if s.now.Before(s.pruneAt) {
 		return
 	}
 	s.pruneAt = s.addJitter(min(maxPruneInterval, s.Retention/16))
 	cutoff, firstHeight := s.retentionClock.GetCutoff(s.readClocks()), s.firstHeight
+	catchUpHeight := s.findCatchUpHeight()
 	var expired []*block
 	for _, b := range s.blocks {
-		if b.firstSeen.Before(cutoff) {
+		if b.firstSeen.Before(cutoff) && b.height < catchUpHeight {
 			expired = append(expired, b)
 			if b.status == StatusAvailable || b.isAwaitingSamples() {
 				firstHeight = max(firstHeight, b.height+1)

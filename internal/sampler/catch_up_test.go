@@ -1,0 +1,44 @@
+package sampler
+
+import (
+	"testing"
+	"time"
+)
+
+func TestInterruptedCatchUpOutlastsTheRetention(t *testing.T) {
+	const head = 150
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	for height := uint64(2); height <= head; height++ {
+		s.published = append(s.published, s.newBlock(height))
+	}
+	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height < head })
+	s.restartNode()
+	s.requireStatus(s.published[head-1], StatusAvailable)
+
+	s.performActions(s.Suspend())
+	s.clock, s.timers = s.clock.Add(2*testRetention), nil
+	s.serveSamples = serveHonestly
+	s.advanceClock(20 * time.Second)
+	availableHeights := map[uint64]bool{}
+	for _, verdict := range s.verdicts {
+		if verdict.Status == StatusAvailable {
+			availableHeights[verdict.Height] = true
+		}
+	}
+	if len(availableHeights) != head {
+		t.Errorf("%d of %d heights became available; progress = %+v", len(availableHeights), head, s.GetProgress())
+	}
+	if s.advanceClock(2 * testRetention); len(s.blocks) > 0 {
+		t.Errorf("%d blocks remain after the catch-up and the retention", len(s.blocks))
+	}
+}
+
+func TestHeightWithoutAVerdictDoesNotStopPruning(t *testing.T) {
+	s := newGapSimulation(t)
+	s.restartNode()
+	s.advanceClock(testRetention + 2*maxPruneInterval)
+	if s.requireProgress(5, 1, 0); len(s.blocks) > 0 {
+		t.Errorf("%d blocks remain after the retention", len(s.blocks))
+	}
+}

@@ -1,0 +1,52 @@
+package light_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/light"
+)
+
+// fillableStore refuses every Put while isFull is set.
+type fillableStore struct {
+	light.Store
+	isFull atomic.Bool
+}
+
+func (s *fillableStore) Put(key string, value []byte) error {
+	if s.isFull.Load() {
+		return errors.New("no space left")
+	}
+	return s.Store.Put(key, value)
+}
+
+func TestFailedWriteIsRepeatedOnceTheStoreWorks(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"while idle": 15 * time.Second, "at the close": 0} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				store := &fillableStore{Store: light.NewMemoryStore()}
+				node := startNode(t, c, light.Config{Store: store, OnDemand: true})
+				store.isFull.Store(true)
+				c.CertifyBlock(1)
+				_, err := node.WaitForHeight(t.Context(), 1)
+				c.RequireNoError(err)
+				time.Sleep(time.Minute)
+				if status := node.GetStatus(); !strings.Contains(status.Error, "no space left") {
+					t.Fatalf("status = %+v, expected the store's error", status)
+				}
+
+				store.isFull.Store(false)
+				time.Sleep(delay)
+				if status := node.GetStatus(); delay > 0 && status.Error != "" {
+					t.Errorf("status = %+v, expected no error", status)
+				}
+				node.Close()
+				requireAvailableHeights(t, startNode(t, c, light.Config{Store: store, OnDemand: true}), 1)
+			})
+		})
+	}
+}
