@@ -3,6 +3,8 @@ package sampler
 import (
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 func TestInterruptedCatchUpOutlastsTheRetention(t *testing.T) {
@@ -41,4 +43,16 @@ func TestHeightWithoutAVerdictDoesNotStopPruning(t *testing.T) {
 	if s.requireProgress(5, 1, 0); len(s.blocks) > 0 {
 		t.Errorf("%d blocks remain after the retention", len(s.blocks))
 	}
+}
+
+// Relays announce no certificate far below the head unless they are asked.
+func TestNodeFindsALateCertificateAtAnUnusedHeight(t *testing.T) {
+	s := newGapSimulation(t)
+	s.skippedHeights = []uint64{2}
+	s.publishBlocks(header.HeightWindow + 2)
+	s.requireProgress(3, s.head, 0)
+	s.skippedHeights = nil
+	s.published = append(s.published, s.newBlock(2))
+	s.publishBlocks(7)
+	s.requireProgress(1, s.head, 0)
 }

@@ -29,6 +29,7 @@ type heightTable struct {
 	openHeights map[uint64]*query
 	// unusedHeights holds the heights that all connections have reported unused. They may still be certified.
 	unusedHeights map[uint64]bool
+	unusedQueryAt time.Time
 	// shouldSkipBacklog is set until the node has an entry, and thus knows the current head.
 	shouldSkipBacklog bool
 	// followedSince is the time of the first step after the start or SkipBacklog, or zero before it.

@@ -1,12 +1,17 @@
 package sampler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
+
+// maxUnusedQueryCount bounds the unused heights for which the node asks per repairDelay.
+const maxUnusedQueryCount = 16
 
 // query is the schedule on which the node asks for a header that it lacks.
 type query struct {
@@ -35,6 +40,7 @@ func (s *Sampler) queryOpenHeights() {
 	} else {
 		s.openBacklog(s.now.Add(retryInterval)) // The entry is about to announce blocks that were certified out of order.
 	}
+	s.queryUnusedHeights()
 	if len(s.openHeights) == 0 {
 		return
 	}
@@ -61,6 +67,19 @@ func (s *Sampler) queryOpenHeights() {
 	for _, c := range s.connections {
 		s.queryHeights(c, due[c])
 	}
+}
+
+// queryUnusedHeights asks the entry about the newest unused heights whose certificate it would not announce.
+// The others wait for the next rebalance.
+func (s *Sampler) queryUnusedHeights() {
+	if len(s.unusedHeights) == 0 || !s.hasPassed(s.unusedQueryAt) {
+		return
+	}
+	s.unusedQueryAt = s.now.Add(repairDelay)
+	heights := slices.DeleteFunc(slices.Sorted(maps.Keys(s.unusedHeights)), func(height uint64) bool {
+		return !s.isUnused(height) || s.openHeights[height] != nil || height+header.HeightWindow >= s.head
+	})
+	s.queryHeights(s.entry.connection, heights[max(0, len(heights)-maxUnusedQueryCount):])
 }
 
 // queryHeights sends one query for each run of consecutive heights, newest first.
