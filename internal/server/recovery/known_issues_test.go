@@ -21,18 +21,6 @@ func checkRecoveryDeadline(cluster *storagetest.Cluster, block storagetest.Block
 	return fmt.Errorf("no storage node has rebuilt height %d after 30 s", block.Header.Height)
 }
 
-func TestBlockBeyondTheSlotsIsRecoveredWithinThirtySecondsByBusyRelays(t *testing.T) {
-	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		for relayIndex := range cluster.Relays {
-			cluster.GetPool(relayIndex).SetBacklog(1000)
-		}
-		blocks := offerLostBlocks(cluster, 1, 65)
-		oldest := blocks[len(blocks)-1]
-		knownissuetest.ExpectFailure(t, checkRecoveryDeadline(cluster, oldest))
-		cluster.WaitForCustody(oldest, cluster.Storage...)
-	})
-}
-
 func TestBlockIsRecoveredAfterMostLightNodesHaveLeft(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		block := cluster.CertifyBlock(1)

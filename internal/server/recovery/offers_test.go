@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"flag"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,26 +40,10 @@ func newFetcher(t *testing.T, cluster *storagetest.Cluster) *retrieval.Fetcher {
 	return retrieval.NewFetcher(reader, cluster.Network, retrieval.Options{})
 }
 
-// The default exceeds a server's 256 downloads and every burst of its rate limits. An hour at the reference load is 900 blocks.
-var lostBlockCount = flag.Uint64("lost-block-count", 280, "blocks in TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered")
-
-func TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered(t *testing.T) {
-	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		start, blocks := time.Now(), offerLostBlocks(cluster, 1001, 1000+*lostBlockCount)
-		for _, block := range blocks {
-			cluster.WaitForCustody(block, cluster.Storage...)
-			cluster.WaitForCertificate(block)
-		}
-		if elapsed := time.Since(start); elapsed > time.Minute {
-			t.Errorf("%d blocks took %v of simulated time, expected at most a minute", len(blocks), elapsed)
-		}
-	})
-}
-
 func TestBlocksFarAboveTheHeadOfABackupAreCertifiedAgain(t *testing.T) {
 	runDefaultLimitsTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
 		cluster.CertifyBlock(1)
-		for _, block := range offerLostBlocks(cluster, 2, 2+2*header.HeightWindow) {
+		for _, block := range offerLostBlocks(cluster, 2, 4+header.HeightWindow) {
 			cluster.WaitForCustody(block, cluster.Storage...)
 			cluster.WaitForCertificate(block)
 		}

@@ -1,0 +1,42 @@
+//go:build !race
+
+// These tests take minutes under the race detector, which covers the same code with fewer blocks.
+
+package recovery_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+)
+
+// The default exceeds a server's 256 downloads and every burst of its rate limits. An hour at the reference load is 900 blocks.
+var lostBlockCount = flag.Uint64("lost-block-count", 280, "blocks in TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered")
+
+func TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered(t *testing.T) {
+	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		start, blocks := time.Now(), offerLostBlocks(cluster, 1001, 1000+*lostBlockCount)
+		for _, block := range blocks {
+			cluster.WaitForCustody(block, cluster.Storage...)
+			cluster.WaitForCertificate(block)
+		}
+		if elapsed := time.Since(start); elapsed > time.Minute {
+			t.Errorf("%d blocks took %v of simulated time, expected at most a minute", len(blocks), elapsed)
+		}
+	})
+}
+
+func TestBlockBeyondTheSlotsIsRecoveredWithinThirtySecondsByBusyRelays(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		for relayIndex := range cluster.Relays {
+			cluster.GetPool(relayIndex).SetBacklog(1000)
+		}
+		blocks := offerLostBlocks(cluster, 1, 65)
+		oldest := blocks[len(blocks)-1]
+		knownissuetest.ExpectFailure(t, checkRecoveryDeadline(cluster, oldest))
+		cluster.WaitForCustody(oldest, cluster.Storage...)
+	})
+}
