@@ -143,6 +143,9 @@ func writeOutput(path string, data []byte, standardOutput io.Writer) error {
 		_, err := descriptor.Write(data)
 		return errors.Join(err, descriptor.Close())
 	}
+	if err := checkNotKeyFile(path); err != nil {
+		return err
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return atomicfile.Write(path, data, 0o644)

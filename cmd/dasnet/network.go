@@ -41,6 +41,7 @@ type networkOutputFlags struct {
 
 type networkCreateFlags struct {
 	networkOutputFlags
+	isNew                                      bool
 	name, id                                   string
 	epoch                                      uint32
 	burstBlockCount                            int
@@ -72,6 +73,9 @@ that file's values.`,
 			if err != nil {
 				return err
 			}
+			if err := options.checkReprintedMembers(network, paths); err != nil {
+				return err
+			}
 			network.KeepLegacyCommitments(options.outputPath)
 			return options.writeNetwork(command.OutOrStdout(), network)
 		},
@@ -79,6 +83,7 @@ that file's values.`,
 	flags := command.Flags()
 	flags.StringVar(&options.name, "name", "", "name of the network (required)")
 	flags.StringVar(&options.id, "id", "", "network ID in `hex` (default: derived from the name and the producer's key)")
+	flags.BoolVar(&options.isNew, "new", false, "accept files of \"dasnet network member\" for a network that has never run")
 	flags.Uint32Var(&options.epoch, "epoch", 1, "number that every header repeats; fixed for the life of the network")
 	flags.Var(&options.maxBlockSize, "max-block-size", "largest block")
 	flags.Var(&options.retention, "retention", "how long storage nodes keep a block")
@@ -268,7 +273,7 @@ func newNetworkMemberCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = command.OutOrStdout().Write(memberFile)
+			_, err = command.OutOrStdout().Write(roster.MarkReprinted(memberFile))
 			return err
 		},
 	}

@@ -19,6 +19,9 @@ func (f *networkOutputFlags) findReplacedNetwork(network *roster.Network) *roste
 
 // checkReplacement fails if network would give other keys to the network ID of the output file.
 func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
+	if err := checkNotKeyFile(f.outputPath); err != nil {
+		return err
+	}
 	replaced := f.findReplacedNetwork(network)
 	if replaced == nil {
 		return nil
@@ -26,6 +29,27 @@ func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
 	if err := replaced.ComputeDigest().Compare(network.ComputeDigest(), "the new roster"); err != nil {
 		return fmt.Errorf("%w; every certified block would become invalid, so create a network with another name, "+
 			"or delete %s if its network has never certified a block", err, f.outputPath)
+	}
+	return nil
+}
+
+// checkNotKeyFile fails if writing to path would destroy a private key.
+func checkNotKeyFile(path string) error {
+	if roster.IsKeyFile(path) {
+		return fmt.Errorf("%s contains a private key, which is never replaced; choose another output file", path)
+	}
+	return nil
+}
+
+// checkReprintedMembers fails if network may be running although its current file is not the output file.
+// The defaults would then replace its limits and its legacy_commitments, which decides a rollup's history.
+func (f *networkCreateFlags) checkReprintedMembers(network *roster.Network, memberPaths []string) error {
+	if f.isNew || f.findReplacedNetwork(network) != nil {
+		return nil
+	}
+	if path, found := roster.FindReprintedMember(memberPaths); found {
+		return fmt.Errorf("%s was printed by \"dasnet network member\", and %s is not a file of this network; to move a server, "+
+			"edit its address in the current network file, or pass --new if this network has never run", path, f.outputPath)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 
 	"github.com/baltra/dasnet/internal/crypto/bls"
@@ -144,6 +145,9 @@ func LoadMembers(paths []string) ([]Member, error) {
 	return members, nil
 }
 
+// misnamedMemberPattern matches the names that a file transfer may give to a *.pub file.
+var misnamedMemberPattern = regexp.MustCompile(`(?i)\.pub(\.txt)?$`)
+
 func listMemberFiles(path string) ([]string, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return []string{path}, err
@@ -156,6 +160,8 @@ func listMemberFiles(path string) ([]string, error) {
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".pub" {
 			filePaths = append(filePaths, filepath.Join(path, entry.Name()))
+		} else if misnamedMemberPattern.MatchString(entry.Name()) {
+			return nil, fmt.Errorf("the name of %s does not end in \".pub\"; rename or remove the file", filepath.Join(path, entry.Name()))
 		}
 	}
 	if len(filePaths) == 0 {

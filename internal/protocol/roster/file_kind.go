@@ -1,0 +1,52 @@
+package roster
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+)
+
+const (
+	reprintedComment = "# Printed from an existing key by `dasnet network member`."
+	// inspectedLength exceeds the length of a key file and of a member file.
+	inspectedLength = 8 << 10
+)
+
+var secretLinePattern = regexp.MustCompile(`(?m)^\s*identity_secret\s*=`)
+
+// readTextPrefix returns the start of a regular file, or nil. It removes zero bytes, so that ASCII text is found in UTF-16 too.
+func readTextPrefix(path string) []byte {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(io.LimitReader(file, inspectedLength))
+	return bytes.ReplaceAll(data, []byte{0}, nil)
+}
+
+// IsKeyFile reports whether path holds a private key, even one that LoadKey refuses.
+func IsKeyFile(path string) bool { return secretLinePattern.Match(readTextPrefix(path)) }
+
+// MarkReprinted adds a comment to a member file whose key may already belong to a running network.
+func MarkReprinted(memberFile []byte) []byte {
+	return slices.Concat(memberFile, []byte(reprintedComment+"\n"))
+}
+
+// FindReprintedMember returns the first file of LoadMembers(paths) that has the comment of MarkReprinted.
+func FindReprintedMember(paths []string) (filePath string, found bool) {
+	for _, path := range paths {
+		filePaths, _ := listMemberFiles(path)
+		for _, filePath := range filePaths {
+			if bytes.Contains(readTextPrefix(filePath), []byte(reprintedComment)) {
+				return filePath, true
+			}
+		}
+	}
+	return "", false
+}
