@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,13 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status --network FILE",
 		Short: "List every member's reachability, version, head and recent votes",
 	}
-	configureInspection(command, printStatus, (*inspection.Inspector).GetStatus)
+	configureInspection(command, printStatus, func(inspector *inspection.Inspector, ctx context.Context) (inspection.StatusReport, error) {
+		report, err := inspector.GetStatus(ctx)
+		if report.OmitsRelayVotes {
+			fmt.Fprintln(command.ErrOrStderr(), "the relays' votes are unknown: a network file of version 3 has no keys that verify them")
+		}
+		return report, err
+	})
 	return command
 }
 
@@ -96,6 +103,8 @@ func printStatus(table io.Writer, report inspection.StatusReport) {
 		head, votes, state := fmt.Sprint(member.Head), fmt.Sprintf("%d/%d", member.RecentVoteCount, report.RecentBlockCount), "ready"
 		if index == 0 { // The producer does not vote.
 			votes = "-"
+		} else if report.OmitsRelayVotes && strings.HasPrefix(member.Name, roster.RoleRelay.String()) {
+			votes = "unknown"
 		}
 		if !member.IsReachable {
 			head, state = "-", "unreachable: "+member.Error

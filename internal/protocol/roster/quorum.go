@@ -92,9 +92,16 @@ func (n *Network) checkServers(relayCount int, isPresent func(NodeID) bool) erro
 	return n.CheckCount(RoleStorage, storageCount, isPresent)
 }
 
-// CheckRelayQuorum is CheckCount for RelayQuorum relays.
+// SelectVoters returns a predicate that holds where isPresent does, except for non-voting relays.
+func (n *Network) SelectVoters(isPresent func(NodeID) bool) func(NodeID) bool {
+	return func(node NodeID) bool {
+		return isPresent(node) && (node.Role != RoleRelay || !n.Relays[node.Index].NonVoting)
+	}
+}
+
+// CheckRelayQuorum is CheckCount for RelayQuorum voting relays.
 func (n *Network) CheckRelayQuorum(isPresent func(NodeID) bool) error {
-	return n.CheckCount(RoleRelay, n.RelayQuorum(), isPresent)
+	return n.CheckCount(RoleRelay, n.RelayQuorum(), n.SelectVoters(isPresent))
 }
 
 // CheckCount returns an error that names the missing members of role, unless isPresent holds for requiredCount of them.

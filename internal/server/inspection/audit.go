@@ -1,6 +1,7 @@
 package inspection
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 	repeatInterval = 20 * time.Millisecond
 	// Nodes prune by their own clocks, so an audit omits the oldest 1/pruningMarginDivisor of the retained heights.
 	pruningMarginDivisor = 10
+	// maxCandidateCount bounds the replacement of heights that have no certified header.
+	maxCandidateCount = 256
 )
 
 // AuditReport lists the storage nodes.
@@ -52,8 +55,7 @@ type NodeAudit struct {
 func (i *Inspector) AuditStorage(ctx context.Context, blockCount int) (AuditReport, error) {
 	servers := i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
 	head, prunedHeight := getMedianHeights(servers)
-	heights := selectHeights(head, head-prunedHeight, blockCount)
-	entries := i.findEntries(ctx, heights)
+	entries := i.selectEntries(ctx, head, head-prunedHeight, blockCount)
 	report := AuditReport{Heights: []uint64{}}
 	for _, entry := range entries {
 		report.Heights = append(report.Heights, entry.Header.Height)
@@ -74,10 +76,28 @@ func (i *Inspector) AuditStorage(ctx context.Context, blockCount int) (AuditRepo
 	switch {
 	case len(failedNames) > 0:
 		return report, fmt.Errorf("%d of %d storage nodes failed the audit: %s", len(failedNames), len(storage), strings.Join(failedNames, ", "))
-	case len(entries) == 0 && len(heights) > 0:
+	case len(entries) == 0 && head > prunedHeight:
 		return report, fmt.Errorf("no server returned a certified header, although their head is %d", head)
 	}
 	return report, nil
+}
+
+// selectEntries returns the entries of head and of random other retained heights, in ascending order.
+func (i *Inspector) selectEntries(ctx context.Context, head, retainedCount uint64, blockCount int) (entries []retrieval.Entry) {
+	heights := selectHeights(head, retainedCount, max(blockCount, maxCandidateCount))
+	slices.Reverse(heights)
+	others := heights[min(1, len(heights)):]
+	rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
+	for len(heights) > 0 && len(entries) < blockCount {
+		start, count := time.Now(), min(blockCount-len(entries), len(heights))
+		entries, heights = append(entries, i.findEntries(ctx, heights[:count])...), heights[count:]
+		// Slow lookups mean that servers do not answer, and further ones would use up the time for the challenges.
+		if time.Since(start) > recheckDelay {
+			break
+		}
+	}
+	slices.SortFunc(entries, func(left, right retrieval.Entry) int { return cmp.Compare(left.Header.Height, right.Header.Height) })
+	return entries
 }
 
 // selectHeights returns head and random other retained heights, in ascending order.

@@ -22,8 +22,10 @@ type StatusReport struct {
 	// Head is the median of the servers' heads.
 	Head uint64 `json:"head"`
 	// RecentBlockCount is the number of certificates that RecentVoteCount covers.
-	RecentBlockCount int            `json:"recent_blocks"`
-	Members          []MemberStatus `json:"members"`
+	RecentBlockCount int `json:"recent_blocks"`
+	// OmitsRelayVotes means that the network file lacks the keys that verify them.
+	OmitsRelayVotes bool           `json:"omits_relay_votes,omitzero"`
+	Members         []MemberStatus `json:"members"`
 }
 
 // MemberStatus is a member's own report, except that RecentVoteCount comes from verified certificates.
@@ -56,7 +58,7 @@ func (i *Inspector) GetStatus(ctx context.Context) (StatusReport, error) {
 			}
 		}
 	}
-	report := StatusReport{Head: head, RecentBlockCount: len(signerSets), Members: members}
+	report := StatusReport{Head: head, RecentBlockCount: len(signerSets), Members: members, OmitsRelayVotes: i.network.RelayKeys() == nil}
 	if !slices.ContainsFunc(members, func(member MemberStatus) bool { return member.IsReachable }) {
 		return report, errors.New("no member is reachable")
 	}

@@ -39,8 +39,8 @@ func registerQuorumMargins(registry *prometheus.Registry, network *roster.Networ
 	for role, quorum := range map[roster.Role]int{roster.RoleStorage: network.Quorum(), roster.RoleRelay: network.RelayQuorum()} {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "dasnet_quorum_margin",
-			Help:        "Members of a role that this server reaches, including itself, minus the votes that a certificate needs.",
+			Help:        "Voting members of a role that this server reaches, including itself, minus the votes that a certificate needs.",
 			ConstLabels: prometheus.Labels{"quorum": role.String()},
-		}, func() float64 { return float64(network.CountNodes(role, isReachable) - quorum) })
+		}, func() float64 { return float64(network.CountNodes(role, network.SelectVoters(isReachable)) - quorum) })
 	}
 }
