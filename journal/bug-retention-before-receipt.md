@@ -20,8 +20,10 @@ The signing record has no retention: it holds the latest 4,096 heights.
 storage nodes. A node that lost only its ledger keeps its shard files for up to two windows.
 
 **Limit.** A malicious producer could retain every block through witness requests, so they restart one window per minimum block interval,
-with a burst of 64. A block whose window restarts long after that of a higher block is below the pruned height for the rest of it. It is
-then served, but not repaired.
+with a burst of 64. Beyond that the request fails and the receipt waits (`TestRetentionStartsAtEachOfManyLateReceipts`).
+A block whose window restarts long after that of a higher block is below the pruned height for the rest of it. It is
+then served, but not repaired (`TestRenewedBlockBelowAPrunedOneIsRepaired`, expected to fail). Pruning in order of height would fix that, but
+one repeated receipt would then keep every later block for longer, and could fill the disks.
 
 **Tests.** `TestRetentionStartsAtALateCertificate`, `TestRetentionStartsAtALateReceipt` and `TestPrunedBlockGetsNoReceipt` in
 `internal/node/storage` failed before the fix. `internal/store/ledger/retention_test.go` covers the joint certificate and the bounds.

@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 )
 
 const (
@@ -28,6 +29,9 @@ const (
 func (p *producer) restoreState() error {
 	receipts, err := p.store.loadReceipts()
 	if err != nil {
+		return err
+	}
+	if err := dispersal.CheckRosterDigest(p.runtime, func() error { return p.verifyNewestReceipt(receipts) }); err != nil {
 		return err
 	}
 	files, err := p.store.scanPendingDirectory()
@@ -58,6 +62,18 @@ func (p *producer) restoreState() error {
 	}
 	p.pacer.drainTokens(lastSignedAt)
 	p.nextHeight = lastHeight + 1
+	return nil
+}
+
+// verifyNewestReceipt substitutes for a missing or corrupt roster digest.
+func (p *producer) verifyNewestReceipt(receipts []receipt) error {
+	if len(receipts) == 0 {
+		return nil
+	}
+	newest, network := receipts[len(receipts)-1], p.runtime.Network
+	if err := cmp.Or(newest.header.Verify(network), newest.certificate.Verify(network, newest.header.Hash())); err != nil {
+		return fmt.Errorf("%w: the receipt of height %d is invalid under the local file: %w", roster.ErrMismatch, newest.header.Height, err)
+	}
 	return nil
 }
 
@@ -94,6 +110,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	if !isFound {
 		return false
 	}
+	dispersal.SaveRosterDigest(p.runtime)
 	p.resolveBlocks(ctx, slices.DeleteFunc(p.pending.listBlocks(), func(block *pendingBlock) bool { return p.pending.getSuspension(block) == nil }))
 	localHeight := p.nextHeight - 1
 	var oldDiskHeight uint64

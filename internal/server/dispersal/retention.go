@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 )
 
 const maxReceiptMargin = 10 * time.Second
+
+var errRenewalRateLimit = errors.New("the rate limit of retention renewals is exhausted")
 
 // getReceiptMargin returns how much longer than the network's retention a server keeps a block.
 // A receipt within this time of the block's first dispersal therefore needs no renewal of its retention.
@@ -28,16 +31,17 @@ func (r *Replica) isFileRetained(key shardstore.Key, retention time.Duration) bo
 }
 
 // renewRetention restarts the retention of a block that is about to get a receipt. The rate
-// limit keeps a malicious producer from retaining every block indefinitely.
-func (r *Replica) renewRetention(record ledger.Record) {
+// limit keeps a malicious producer from retaining every block indefinitely. An honest one repeats its request.
+func (r *Replica) renewRetention(record ledger.Record) error {
 	if record.Certificate == nil || r.ledger.GetAge(record) <= getReceiptMargin(r.runtime.Network) {
-		return
+		return nil
 	}
-	if r.renewalTokens.Allow() {
-		r.ledger.RenewRetention(record.Header.Hash())
-	} else {
+	if !r.renewalTokens.Allow() {
 		r.runtime.CountDrop("renewal_rate_limit")
+		return errRenewalRateLimit
 	}
+	r.ledger.RenewRetention(record.Header.Hash())
+	return nil
 }
 
 // readmitHeader lets a header that expired without a certificate pass admission again if the producer

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
 const (
@@ -18,13 +19,16 @@ const (
 	digestFileVersion = 1
 )
 
-func (r *Replica) getDigestPath() string {
-	return filepath.Join(r.runtime.DataDirectory, digestFileName)
+func getDigestPath(runtime *service.Runtime) string {
+	return filepath.Join(runtime.DataDirectory, digestFileName)
 }
 
 // checkRoster fails if the stored records were certified under another roster.
-func (r *Replica) checkRoster() error {
-	data, err := os.ReadFile(r.getDigestPath())
+func (r *Replica) checkRoster() error { return CheckRosterDigest(r.runtime, r.verifyNewestRecords) }
+
+// CheckRosterDigest fails if the data directory was filled under another roster. verifyContent decides if no digest is stored.
+func CheckRosterDigest(runtime *service.Runtime, verifyContent func() error) error {
+	data, err := os.ReadFile(getDigestPath(runtime))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -32,13 +36,13 @@ func (r *Replica) checkRoster() error {
 	reader.ExpectVersion(digestFileVersion)
 	stored := roster.ReadDigest(reader)
 	if reader.Finish() == nil {
-		err = r.runtime.Network.ComputeDigest().Compare(stored, "the data directory")
+		err = runtime.Network.ComputeDigest().Compare(stored, "the data directory")
 	} else {
-		err = r.verifyNewestRecords()
+		err = verifyContent()
 	}
 	if err != nil {
 		return fmt.Errorf("%w; its blocks would be unreadable, so restore the previous network file: "+
-			"other keys need a network with another name, and another data directory than %s", err, r.runtime.DataDirectory)
+			"other keys need a network with another name, and another data directory than %s", err, runtime.DataDirectory)
 	}
 	return nil
 }
@@ -59,11 +63,11 @@ func (r *Replica) verifyNewestRecords() error {
 	return nil
 }
 
-// saveRosterDigest is called after catch-up, when peers have confirmed the
+// SaveRosterDigest is called after catch-up, when peers have confirmed the
 // roster. A start with a wrong network file therefore leaves no trace.
-func (r *Replica) saveRosterDigest() {
-	data := wire.AppendChecksum(r.runtime.Network.ComputeDigest().Append([]byte{digestFileVersion}))
-	if err := atomicfile.Write(r.getDigestPath(), data, 0o600); err != nil {
-		r.runtime.Logger.Warn("cannot save the roster digest", "error", err)
+func SaveRosterDigest(runtime *service.Runtime) {
+	data := wire.AppendChecksum(runtime.Network.ComputeDigest().Append([]byte{digestFileVersion}))
+	if err := atomicfile.Write(getDigestPath(runtime), data, 0o600); err != nil {
+		runtime.Logger.Warn("cannot save the roster digest", "error", err)
 	}
 }

@@ -30,7 +30,7 @@ func TestDataDirectoryRefusesAnotherRoster(t *testing.T) {
 		}
 		requireNoError(t, reopen(c.network))
 
-		requireNoError(t, os.Remove(n.getDigestPath())) // as in a directory of an earlier release
+		requireNoError(t, os.Remove(getDigestPath(n.runtime))) // as in a directory of an earlier release
 		if err := reopen(mismatches["storage keys"]); !errors.Is(err, roster.ErrMismatch) {
 			t.Errorf("without a digest file the error is %v, expected %v", err, roster.ErrMismatch)
 		}

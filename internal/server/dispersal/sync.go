@@ -73,8 +73,25 @@ func (r *Replica) recordPeerHeights(peer roster.NodeID, inventory Inventory) {
 	r.admission.setPeerHead(peer, inventory.Head)
 	if peer.Role == r.runtime.Self.Role {
 		r.syncState.mutex.Lock()
-		defer r.syncState.mutex.Unlock()
 		r.syncState.prunedHeights[peer] = inventory.PrunedHeight
+		r.syncState.mutex.Unlock()
+		r.ledger.SetRefillFloor(r.GetPeerPrunedHeight())
+	}
+}
+
+func (s *syncState) listPrunedHeights() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Values(s.prunedHeights))
+}
+
+// adoptPrunedHeight stores the height that catch-up has skipped, so that the network still knows it after every
+// disk was replaced. More than a third of this node's role must report it, which includes an honest server.
+func (r *Replica) adoptPrunedHeight() {
+	heights := r.syncState.listPrunedHeights()
+	faultCount := (len(r.runtime.Network.ListNodes(r.runtime.Self.Role)) + 2) / 3
+	if len(heights) > faultCount {
+		r.ledger.AdoptPrunedHeight(min(heights[len(heights)-1-faultCount], r.GetPeerPrunedHeight()))
 	}
 }
 
@@ -82,9 +99,7 @@ func (r *Replica) recordPeerHeights(peer roster.NodeID, inventory Inventory) {
 // this node's role have reported, and at most the local head. The reports are
 // unverified: use the result to skip work, never to delete data.
 func (r *Replica) GetPeerPrunedHeight() uint64 {
-	r.syncState.mutex.Lock()
-	heights := slices.Sorted(maps.Values(r.syncState.prunedHeights))
-	r.syncState.mutex.Unlock()
+	heights := r.syncState.listPrunedHeights()
 	if len(heights) == 0 {
 		return 0
 	}
@@ -94,7 +109,9 @@ func (r *Replica) GetPeerPrunedHeight() uint64 {
 // getSyncFloor returns the highest height that anti-entropy skips. A fetched
 // record starts a new retention window, so without the peers' pruned height
 // nodes with empty disks would pass expired records on indefinitely.
-func (r *Replica) getSyncFloor() uint64 { return max(r.ledger.PrunedHeight(), r.GetPeerPrunedHeight()) }
+func (r *Replica) getSyncFloor() uint64 {
+	return max(r.ledger.GetAdmissionFloor(), r.GetPeerPrunedHeight())
+}
 
 // runSync catches up, closes Ready, and then compares history with peers forever.
 func (r *Replica) runSync() {
@@ -102,8 +119,9 @@ func (r *Replica) runSync() {
 	if r.ctx.Err() != nil {
 		return
 	}
+	r.adoptPrunedHeight()
 	close(r.syncState.ready)
-	r.saveRosterDigest()
+	SaveRosterDigest(r.runtime)
 	var cursor uint64
 	for pageTime := time.Now(); timing.WaitForTick(r.ctx, tipInterval); {
 		if _, isIntact := r.ledger.GetGeneration(); isIntact && !r.IsCaughtUp() {
@@ -114,6 +132,7 @@ func (r *Replica) runSync() {
 		} else {
 			syncedHead = head
 		}
+		r.adoptPrunedHeight()
 		if time.Since(pageTime) >= pageInterval {
 			if cursor <= r.getSyncFloor() {
 				cursor = syncedHead - min(syncedHead, tipHeightCount)

@@ -130,7 +130,9 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 	if err != nil {
 		return nil, err
 	}
-	r.renewRetention(record)
+	if err := r.renewRetention(record); err != nil {
+		return nil, err
+	}
 	if added != 0 && !record.Verified {
 		r.startDownload(record)
 	}

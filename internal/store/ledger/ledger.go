@@ -9,9 +9,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +53,8 @@ type bounds struct {
 	headTime  time.Time // the wall clock when head was set
 	floor     uint64    // highest certified height that was pruned
 	jointHead uint64    // highest height with a joint certificate
+	// floorRetention is Options.Retention when a certified record was last pruned.
+	floorRetention time.Duration
 }
 
 // entry is a record in memory. It takes precedence over the database.
@@ -76,6 +80,7 @@ type Ledger struct {
 	savedSequence     uint64        // sequence at the last commit
 	generation        uint64        // see GetGeneration
 	hasDroppedEntries bool          // since the last commit
+	refillFloor       uint64        // see SetRefillFloor
 	tombstones        []header.Hash // pruned headers above bounds.floor, oldest first
 
 	wake      chan struct{}
@@ -100,18 +105,20 @@ func Open(directory string, options Options) (*Ledger, error) {
 		return nil, fmt.Errorf("create ledger directory: %w", err)
 	}
 	l := &Ledger{
-		options:    options,
-		readClocks: timing.NewClockReader(options.Now),
-		failureLog: rate.Sometimes{Interval: failureLogInterval},
-		entries:    make(map[header.Hash]entry),
-		wake:       make(chan struct{}, 1),
-		flushes:    make(chan chan<- bool),
-		stop:       make(chan struct{}),
+		options:     options,
+		readClocks:  timing.NewClockReader(options.Now),
+		failureLog:  rate.Sometimes{Interval: failureLogInterval},
+		refillFloor: math.MaxUint64,
+		entries:     make(map[header.Hash]entry),
+		wake:        make(chan struct{}, 1),
+		flushes:     make(chan chan<- bool),
+		stop:        make(chan struct{}),
 	}
 	var err error
 	if l.database, l.bounds, err = openDatabase(filepath.Join(directory, databaseFileName), options.Logger); err != nil {
 		return nil, err
 	}
+	l.bounds.floorRetention = cmp.Or(l.bounds.floorRetention, options.Retention)
 	if err := l.importLog(filepath.Join(directory, logFileName)); err != nil {
 		return nil, errors.Join(err, l.database.close())
 	}
@@ -213,7 +220,7 @@ func (l *Ledger) IsPruned(height uint64, hash header.Hash) bool {
 }
 
 func (l *Ledger) isPrunedLocked(height uint64, hash header.Hash) bool {
-	if height > l.bounds.floor && !slices.Contains(l.tombstones, hash) {
+	if height > l.getAdmissionFloorLocked() && !slices.Contains(l.tombstones, hash) {
 		return false
 	}
 	_, found := l.findLocked(hash)

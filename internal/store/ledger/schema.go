@@ -26,7 +26,8 @@ var (
 
 	bucketNames = [][]byte{metadataBucket, recordBucket, proofBucket, heightBucket, expiryBucket}
 
-	boundsKey = []byte("bounds")
+	boundsKey         = []byte("bounds")
+	floorRetentionKey = []byte("floor-retention")
 )
 
 func encodeHeight(height uint64) []byte { return binary.BigEndian.AppendUint64(nil, height) }
@@ -67,7 +68,29 @@ func (d *database) loadBounds() (stored bounds, err error) {
 		}
 		return reader.Finish()
 	})
+	if err != nil {
+		return stored, err
+	}
+	stored.floorRetention, err = d.loadFloorRetention()
 	return stored, err
+}
+
+// loadFloorRetention returns 0 for a file of an earlier release. An unknown key is corruption, since it may be this one.
+func (d *database) loadFloorRetention() (retention time.Duration, err error) {
+	err = d.readBucket(metadataBucket, func(bucket *bolt.Bucket) error {
+		return bucket.ForEach(func(key, value []byte) error {
+			if bytes.Equal(key, boundsKey) {
+				return nil
+			}
+			body, err := decodeEnvelope(value)
+			if err != nil || len(body) != 8 || !bytes.Equal(key, floorRetentionKey) {
+				return fmt.Errorf("%w: metadata key %.32q is unknown or has an invalid value", errCorrupt, key)
+			}
+			retention = time.Duration(binary.BigEndian.Uint64(body))
+			return nil
+		})
+	})
+	return retention, err
 }
 
 // The read methods drop errors: recordCorruption has logged them, and
@@ -170,7 +193,7 @@ func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int
 
 // commit stores modified and current, and deletes the records that expired by
 // cutoff, in one durable transaction. It returns the deleted records.
-func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time) ([]Summary, error) {
+func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time, retention time.Duration) ([]Summary, error) {
 	var pruned []Summary
 	err := d.runTransaction((*handle).runWrite, func(tx *bolt.Tx) (err error) {
 		for _, name := range bucketNames {
@@ -186,8 +209,10 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 		if pruned, err = deleteExpiredRecords(tx, cutoff, current); err != nil {
 			return err
 		}
-		current.floor = raiseFloor(current.floor, pruned)
-		return tx.Bucket(metadataBucket).Put(boundsKey, encodeBounds(current))
+		current.raiseFloor(pruned, retention)
+		metadata := tx.Bucket(metadataBucket)
+		return errors.Join(metadata.Put(boundsKey, encodeBounds(current)),
+			metadata.Put(floorRetentionKey, encodeEnvelope(binary.BigEndian.AppendUint64(nil, uint64(current.floorRetention)))))
 	})
 	_ = d.runTransaction((*handle).runRead, releasePages)
 	if err != nil {

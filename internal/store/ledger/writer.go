@@ -57,6 +57,7 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 		l.savedSequence = 0
 	}
 	sequence, currentBounds := l.sequence, l.bounds
+	isSaved := sequence == l.savedSequence
 	modified := make(map[header.Hash]entry)
 	for hash, current := range l.entries {
 		if current.sequence > l.savedSequence {
@@ -64,7 +65,7 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 		}
 	}
 	l.mutex.Unlock()
-	if !isReplaced && len(modified) == 0 && !l.database.hasExpiredRecords(cutoff, currentBounds) {
+	if !isReplaced && isSaved && !l.database.hasExpiredRecords(cutoff, currentBounds) {
 		return true
 	}
 	var pruned []Summary
@@ -73,7 +74,7 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 		err = l.database.reopen()
 	}
 	if err == nil {
-		pruned, err = l.database.commit(modified, currentBounds, cutoff)
+		pruned, err = l.database.commit(modified, currentBounds, cutoff, l.options.Retention)
 	}
 	if err != nil {
 		l.failureLog.Do(func() { l.options.Logger.Error("ledger write failed", "error", err) })
@@ -93,7 +94,7 @@ func (l *Ledger) evictSavedEntries(savedSequence uint64, pruned []Summary) {
 		// so that it cannot outlive the proof if the file is lost.
 		return current.sequence+cachedUpdateCount <= savedSequence || current.record.Rejected && current.sequence <= savedSequence
 	})
-	l.bounds.floor = raiseFloor(l.bounds.floor, pruned)
+	l.bounds.raiseFloor(pruned, l.options.Retention)
 	for _, summary := range pruned {
 		if current := l.entries[summary.Hash]; current.sequence > savedSequence && !current.record.Rejected {
 			continue // An update during the commit may have renewed it. The next commit decides.
@@ -104,16 +105,6 @@ func (l *Ledger) evictSavedEntries(savedSequence uint64, pruned []Summary) {
 		}
 	}
 	l.tombstones = slices.Delete(l.tombstones, 0, max(0, len(l.tombstones)-maxTombstoneCount))
-}
-
-// raiseFloor ignores uncertified records: their heights must stay usable.
-func raiseFloor(floor uint64, pruned []Summary) uint64 {
-	for _, summary := range pruned {
-		if summary.Flags.Has(FlagCertified) {
-			floor = max(floor, summary.Height)
-		}
-	}
-	return floor
 }
 
 // limitMemory drops the least recently updated entries beyond the limits, which

@@ -1,0 +1,105 @@
+package storage_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+)
+
+func TestBlocksAreRepairedAfterTheRetentionGrows(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		node, shared := cluster.Storage[0], cluster.Network
+		short := *shared
+		short.Retention = 10 * time.Second
+		restartNode := func(network *roster.Network) {
+			cluster.StopNodes(node)
+			cluster.Network = network
+			cluster.StartNodes(node)
+			cluster.WaitUntilReady(node)
+			cluster.Network = shared
+		}
+		restartNode(&short)
+		block := cluster.CertifyBlock(1)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		time.Sleep(2 * time.Minute)
+		restartNode(&short)
+		time.Sleep(5 * time.Second)
+		if files := listShardFiles(cluster, node); len(files) != 0 {
+			t.Fatalf("shard files are %q under the short retention, expected none", files)
+		}
+		restartNode(shared)
+		cluster.WaitForCustody(block, node)
+	})
+}
+
+func TestPrunedHeightSurvivesARollingDiskReplacement(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		time.Sleep(shortRetention + 10*time.Second)
+		cluster.CertifyBlock(2)
+		for index := 0; index < 6; index += 2 {
+			nodes := []roster.NodeID{cluster.Storage[index], cluster.Storage[index+1], cluster.Relays[index], cluster.Relays[index+1]}
+			cluster.RestartWithout("", nodes...)
+			time.Sleep(8 * time.Second)
+		}
+		cluster.StopNodes(cluster.ListNodes()...)
+		cluster.StartNodes(cluster.ListNodes()...)
+		cluster.WaitUntilReady(cluster.Storage...)
+		reader := cluster.Hub.NewReader()
+		defer reader.Close()
+		fetcher := retrieval.NewFetcher(reader, cluster.Network, retrieval.Options{})
+		if _, err := fetcher.FindByHeight(t.Context(), 1); !errors.Is(err, retrieval.ErrPruned) {
+			t.Errorf("error for height 1 is %v, expected ErrPruned", err)
+		}
+		if _, err := fetcher.FindByHeight(t.Context(), 2); err != nil {
+			t.Errorf("error for height 2 is %v, expected none", err)
+		}
+	})
+}
+
+func TestRetentionStartsAtEachOfManyLateReceipts(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		const blockCount = 80 // exceeds the burst of renewals
+		var blocks []storagetest.Block
+		for height := range uint64(blockCount) {
+			blocks = append(blocks, cluster.CertifyBlock(height+1))
+		}
+		time.Sleep(shortRetention / 2)
+		for _, block := range blocks {
+			cluster.RequireNoError(cluster.ConfirmBlock(t.Context(), block))
+		}
+		time.Sleep(shortRetention - time.Second)
+		if !cluster.IsCertified(blocks[blockCount-1]) {
+			t.Error("the last block was pruned within the retention after its receipt")
+		}
+	})
+}
+
+func TestRenewedBlockBelowAPrunedOneIsRepaired(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.CertifyBlock(1)
+		cluster.CertifyBlock(2)
+		time.Sleep(shortRetention * 8 / 10)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		cluster.RequireNoError(cluster.ConfirmBlock(ctx, block))
+		time.Sleep(shortRetention * 4 / 10)
+		cluster.CertifyBlock(3)
+		cluster.CertifyBlock(4)
+		node := cluster.Storage[0]
+		cluster.RestartWithout("", node)
+		time.Sleep(shortRetention * 3 / 10)
+		var violation error
+		if len(listShardFiles(cluster, node)) < 3 {
+			violation = fmt.Errorf("%s did not repair height 1 within the retention after its receipt", node)
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
