@@ -7,7 +7,8 @@
 **Cause.** A server votes only after it has decoded the block, and rows and votes are only in memory. Nothing made it fetch the block again:
 such a block has no certificate, no proof and no server that announces it. Only anti-entropy and speculative pulls remained, and a flood defeats both.
 The height's four slots are full, so the header is refused unless it comes with data, and the flood's downloads share the one speculative pull per second.
-It was intermittent because a run passes if enough storage nodes vote before the restart, or win one of those pulls.
+In simulation of the old code, either half of the flood alone failed 3 of 3 runs, and no flood 1 of 3, because the relays' delays had doubled past the deadline.
+The script is probably intermittent because a run passes if enough storage nodes vote before the restart, or win one of those pulls.
 
 **Fix.** A request for a rejection vote now makes a server that cannot vote pull the header and the rows from the requesting relay. The header counts as one with data,
 and the pull is outside the speculative budget. The handler does not wait for it, because one relay could then occupy every request handler.
