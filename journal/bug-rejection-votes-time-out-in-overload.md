@@ -1,4 +1,4 @@
-# An overload prevented the rejection certificate that would have ended it
+# Late votes prevented the rejection certificate
 
 **Found by** reading the code for the cause of an overload that did not drain: `large-fraud-proofs-at-rate-limit` with 50,000 light nodes.
 
@@ -10,3 +10,5 @@ fell back to the 1.1 MB proof, 55 GB per block, which kept the servers late. A h
 **Cost.** None measured. A request that a server never answers is repeated after 30 s instead of in the next round.
 
 **Test.** `TestRejectionIsCertifiedWhileVotesTakeSeconds` (relay) fails without the fix.
+
+**This did not end that overload.** The loop above is from reading the code and from simulation. With the fix, the scenario [still ran out of memory](bug-series-of-misencoded-blocks.md) with 25,000 light nodes on 16 cores.

@@ -24,13 +24,14 @@ var entryHop = hopConfig{
 // circuit and the circuit's middle, but not its exit or its cells.
 type entry struct {
 	*peers
-	monitor            *monitor
-	uploads            *uploadRouter
-	offerHeader        func(header.Header) error
-	isOverRateLimit    func(header.Hash) bool
-	maxSubscriberCount int
-	uncertifiedQuota   *rate.Limiter
-	proofs             proofCache
+	monitor             *monitor
+	uploads             *uploadRouter
+	offerHeader         func(header.Header) error
+	isOverRateLimit     func(header.Hash) bool
+	maxSubscriberCount  int
+	uncertifiedQuota    *rate.Limiter
+	maxSeriesProofBytes int
+	proofs              proofCache
 
 	sessionContext context.Context
 	endSessions    context.CancelFunc
@@ -63,10 +64,11 @@ type entry struct {
 func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *dispersal.Replica) *entry {
 	e := &entry{
 		peers: links, monitor: monitor, uploads: uploads, offerHeader: replica.OfferLostHeader, isOverRateLimit: replica.IsOverRateLimit,
-		maxSubscriberCount: Options{}.getMaxClientCount(),
-		uncertifiedQuota:   rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
-		reservations:       map[*client]time.Time{},
-		clients:            map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
+		maxSubscriberCount:  Options{}.getMaxClientCount(),
+		maxSeriesProofBytes: defaultMaxSeriesProofBytes,
+		uncertifiedQuota:    rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
+		reservations:        map[*client]time.Time{},
+		clients:             map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
 		middles:   newHop[entryState](links, monitor, entryHop),
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: links.getHead(),
 		pollTable: pollTable{watches: map[*client]lightproto.Poll{}},

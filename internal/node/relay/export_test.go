@@ -16,6 +16,9 @@ const (
 // SetMaxClientCount replaces Options.MaxClientCount for a relay that runs through ListTasks.
 func (r *Relay) SetMaxClientCount(count int) { r.entry.maxSubscriberCount = count }
 
+// SetMaxSeriesProofBytes lets a few connections stand for thousands.
+func (r *Relay) SetMaxSeriesProofBytes(byteCount int) { r.entry.maxSeriesProofBytes = byteCount }
+
 // SetFetchQuota replaces the exit's quota of fetched bytes.
 func (r *Relay) SetFetchQuota(bytesPerSecond, burstSize int) {
 	r.exit.archive.fetchQuota = newFetchQuota(r.exit.relayCount(), bytesPerSecond, burstSize)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
@@ -59,21 +61,44 @@ func TestKnownIssueHiddenRootIsNotRejectedWithoutAStorageQuorum(t *testing.T) {
 // subscriberBitsPerSecond is one light node's share of a relay's 1 Gbit/s, with 50,000 nodes and 64 relays.
 const subscriberBitsPerSecond = 1e9 * 64 / 50_000
 
-// throttledConn reads at subscriberBitsPerSecond.
-type throttledConn struct{ net.Conn }
+// throttledConn shares subscriberBitsPerSecond with the other connections that have the same downlink.
+type throttledConn struct {
+	net.Conn
+	downlink *rate.Limiter
+}
 
 func (c throttledConn) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
-	time.Sleep(time.Duration(byteCount) * 8 * time.Second / subscriberBitsPerSecond)
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), c.downlink.Burst())])
+	time.Sleep(c.downlink.ReserveN(time.Now(), byteCount).Delay())
 	return byteCount, err
+}
+
+func startThrottledLightNode(c *relaytest.Cluster) *light.Node {
+	downlink := rate.NewLimiter(subscriberBitsPerSecond/8, 16<<10)
+	return c.StartLightNode(light.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := c.Dial(ctx, network, address)
+		return throttledConn{conn, downlink}, err
+	}})
+}
+
+func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) {
+	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+		node := startThrottledLightNode(c)
+		c.StopNodes(c.Storage[:3]...)
+		blocks := disperseBurst(c)
+		time.Sleep(rejectionDeadline)
+		var violation error
+		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
+			violation = fmt.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
+		}
+		c.WaitForStatus(node, light.StatusRejected, blocks...)
+		knownissuetest.ExpectFailure(t, violation)
+	})
 }
 
 func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *testing.T) {
 	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
-		node := c.StartLightNode(light.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := c.Dial(ctx, network, address)
-			return throttledConn{conn}, err
-		}})
+		node := startThrottledLightNode(c)
 		c.StopNodes(c.Storage[:3]...)
 		block := disperseHiddenRoot(c, 1, unprovableBlockLength-1)
 		violation := checkRejection(node, block)

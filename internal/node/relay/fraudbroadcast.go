@@ -41,15 +41,23 @@ func hasCredibleRejection(flags ledger.Flags) bool {
 	return flags.Has(ledger.FlagRejectionCertified) && !flags.Has(ledger.FlagVerified|ledger.FlagJointCertified)
 }
 
-func (e *entry) handleFraudProof(record ledger.Record) {
-	if notice, isNotice := e.newEvidence(record.Summarize()).(*lightproto.FraudNotice); isNotice {
+// handleFraudProof reports whether the relay needs a certificate in place of a compact proof.
+func (e *entry) handleFraudProof(record ledger.Record) (needsCertificate bool) {
+	notice, isNotice := e.newEvidence(record.Summarize()).(*lightproto.FraudNotice)
+	switch {
+	case !isNotice:
+	case square.IsCompactProofSize(notice.ProofSize) && e.isProofCostly(record.Summarize(), notice.ProofSize):
+		go e.broadcastUnlessCertified(notice)
+		return true
+	default:
 		e.broadcastEvidence(notice)
 	}
+	return false
 }
 
 func (e *entry) handleRejectionCertificate(record ledger.Record) {
-	if rejection, isRejection := e.newEvidence(record.Summarize()).(*lightproto.Rejection); isRejection {
-		e.broadcastEvidence(rejection)
+	if hasCredibleRejection(record.Flags()) {
+		e.broadcastEvidence(&lightproto.Rejection{Header: record.Header, Certificate: record.RejectionCertificate})
 	}
 }
 

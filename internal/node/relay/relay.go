@@ -79,7 +79,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
 		OnJointCertificate: r.handleRecord,
 		OnBlock:            r.handleBlock,
-		OnFraud:            func(record ledger.Record, _ []byte) { r.entry.handleFraudProof(record) },
+		OnFraud:            r.handleFraudProof,
 		OnMisencoded:       func(rejected header.Header) { r.rejections.HandleMisencoded(rejected) },
 
 		OnRejectionCertificate: func(record ledger.Record) { r.entry.handleRejectionCertificate(record) },
@@ -155,6 +155,12 @@ func (r *Relay) handleRecord(record ledger.Record) {
 	}
 	r.middle.handleRecord(record)
 	r.entry.handleRecord(record)
+}
+
+func (r *Relay) handleFraudProof(record ledger.Record, _ []byte) {
+	if r.entry.handleFraudProof(record) {
+		r.rejections.RequireCertificate(record.Header)
+	}
 }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {

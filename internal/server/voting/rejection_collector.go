@@ -38,6 +38,8 @@ type RejectionCollector struct {
 	queued  chan header.Header
 	// collecting holds the header.Hash of each running collection.
 	collecting sync.Map
+	// required holds the header.Hash of each collection that a compact proof does not end.
+	required sync.Map
 	// prolongedSlots is held by the collections that have exceeded rejectionRoundCount.
 	prolongedSlots *semaphore.Weighted
 }
@@ -58,8 +60,15 @@ func (c *RejectionCollector) HandleMisencoded(rejected header.Header) {
 	select {
 	case c.queued <- rejected:
 	default:
+		c.required.Delete(rejected.Hash())
 		c.runtime.CountDrop("rejection_queue_full")
 	}
+}
+
+// RequireCertificate is HandleMisencoded for a header that needs a certificate although it has a compact proof.
+func (c *RejectionCollector) RequireCertificate(rejected header.Header) {
+	c.required.Store(rejected.Hash(), nil)
+	c.HandleMisencoded(rejected)
 }
 
 // Run collects votes until ctx is cancelled, and then returns nil. The network's rate limit on blocks bounds its work.
@@ -82,6 +91,7 @@ func (c *RejectionCollector) Run(ctx context.Context) error {
 func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.Header) {
 	hash := rejected.Hash()
 	defer c.collecting.Delete(hash)
+	defer c.required.Delete(hash)
 	tally := &rejectionTally{aggregator: header.NewRejectionAggregator(c.runtime.Network, hash), requested: roster.NodeSet{}}
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -119,7 +129,8 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {
 	records := c.replica.Ledger()
 	record, found := records.Get(hash)
-	return found && record.RejectionCertificate == nil && !square.IsCompactProofSize(records.GetFraudProofSize(hash))
+	_, isRequired := c.required.Load(hash)
+	return found && record.RejectionCertificate == nil && (isRequired || !square.IsCompactProofSize(records.GetFraudProofSize(hash)))
 }
 
 func (c *RejectionCollector) collectVote(ctx context.Context, rejected header.Header, voter roster.NodeID, tally *rejectionTally) {

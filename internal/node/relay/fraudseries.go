@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+const (
+	// A block belongs to a series if another header without a joint certificate is at most seriesHeightCount heights below it.
+	seriesHeightCount = 4
+	// defaultMaxSeriesProofBytes bounds the size of a series' proof times the relay's connections.
+	defaultMaxSeriesProofBytes = 256 << 20
+	// certificateTimeout is how long the notice of a costly proof waits for a rejection certificate.
+	certificateTimeout = 4 * time.Second
+)
+
+// isProofCostly reports whether a certificate should replace a compact proof. It depends on the
+// heights and not on the order of the proofs, so all relays choose the same block of a burst.
+func (e *entry) isProofCostly(summary ledger.Summary, proofSize int) bool {
+	e.mutex.Lock()
+	connectionCount := len(e.clients)
+	e.mutex.Unlock()
+	isOtherUncertified := func(other ledger.Summary) bool {
+		return other.Hash != summary.Hash && !other.Flags.Has(ledger.FlagJointCertified)
+	}
+	return connectionCount > e.maxSeriesProofBytes/proofSize && slices.ContainsFunc(
+		e.ledger.ListSummaries(subtractHeights(summary.Height, seriesHeightCount), summary.Height, maxListedRecordCount), isOtherUncertified)
+}
+
+// broadcastUnlessCertified sends notice if no rejection certificate arrives within certificateTimeout.
+func (e *entry) broadcastUnlessCertified(notice *lightproto.FraudNotice) {
+	if timing.Sleep(e.sessionContext, certificateTimeout) {
+		if record, _ := e.ledger.Get(notice.HeaderHash); !hasCredibleRejection(record.Flags()) {
+			e.broadcastEvidence(notice)
+		}
+	}
+}
