@@ -21,6 +21,9 @@ func loadSecret(store Store, network *Network) (secret [32]byte, err error) {
 	if err := bindNetwork(store, network); err != nil {
 		return secret, fmt.Errorf("store key %q: %w", networkKey, err)
 	}
+	if err := bindRoster(store, network); err != nil {
+		return secret, fmt.Errorf("store key %q: %w", rosterKey, err)
+	}
 	encoded, err := store.Get(secretKey)
 	if err == nil && encoded == nil {
 		encoded = encodeIdentity(generateSecret())
@@ -55,7 +58,7 @@ func bindNetwork(store Store, network *Network) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(keys, func(key string) bool { return key != networkKey && key != secretKey }) {
+	if slices.ContainsFunc(keys, func(key string) bool { return key != networkKey && key != secretKey && key != rosterKey }) {
 		return fmt.Errorf("%w; if the store belongs to network %q and no newer release wrote it, "+
 			"delete that key (a file in the store's directory) and start again", decodeError, network.Name)
 	}
