@@ -32,7 +32,8 @@ const (
 	// minRedialInterval separates the calls of redialAllPeers that have an effect.
 	minRedialInterval = 4 * time.Second
 
-	mismatchLogInterval = 10 * time.Minute
+	mismatchLogInterval  = 10 * time.Minute
+	duplicateLogInterval = time.Minute
 )
 
 // Without a limit on dials, nodes that start together dial every pair from both
@@ -63,6 +64,9 @@ type peer struct {
 	installMutex sync.Mutex
 	// finished closes after the disconnect event of link.
 	finished chan struct{}
+	// replacedIncarnation identifies the last process whose link another process replaced.
+	replacedIncarnation uint64
+	duplicateLoggedAt   time.Time
 }
 
 // maintainLink dials p whenever there is no link. Both ends do this.
@@ -181,8 +185,16 @@ func (n *Node) installLink(p *peer, s *session) error {
 		isSameProcess := previous.peerIncarnation == s.peerIncarnation
 		if !isSameProcess && p.id.Role == roster.RoleProducer && previous.probePeer() {
 			n.config.Logger.Warn("refused a second process with the producer's key, because the first one answers")
+			n.reportDuplicateProcess(p)
 			_ = s.conn.Close()
 			return errDuplicateLink
+		}
+		if !isSameProcess {
+			// A restarted process never returns, so both are running.
+			if s.peerIncarnation == p.replacedIncarnation {
+				n.reportDuplicateProcess(p)
+			}
+			p.replacedIncarnation = previous.peerIncarnation
 		}
 		// A peer dials only while it has no link, so a dial that cannot have raced with previous shows its loss.
 		isPreviousLost := !isSameProcess || s.isInbound && s.createdAt.Sub(previous.createdAt) > handshakeTimeout
@@ -212,6 +224,14 @@ func (n *Node) installLink(p *peer, s *session) error {
 		n.runMemberLink(l)
 	})
 	return nil
+}
+
+// reportDuplicateProcess requires p.installMutex.
+func (n *Node) reportDuplicateProcess(p *peer) {
+	if time.Since(p.duplicateLoggedAt) >= duplicateLogInterval {
+		p.duplicateLoggedAt = time.Now()
+		n.config.Logger.Warn("duplicate peer: another process uses this node's key", "peer", p.id.String())
+	}
 }
 
 func (s *session) readConfirmation() error {
