@@ -17,14 +17,17 @@ import (
 
 // Decode parses data into target, a pointer to a struct. Fields absent from data
 // keep their values. A key that target does not declare is an error that names
-// the key and its line. data may have any form that DecodeText accepts.
+// the key and its line, as is one with an uppercase letter. data may have any form that DecodeText accepts.
 func Decode(data []byte, target any) error {
 	text, err := DecodeText(data)
 	if err != nil {
 		return err
 	}
 	decoder := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface()
-	return describeError(decoder.Decode(target), text)
+	if err := decoder.Decode(target); err != nil {
+		return describeError(err, text)
+	}
+	return requireLowercaseKeys(text)
 }
 
 // DecodeText returns a text file as UTF-8 with LF line endings. data is UTF-8,
