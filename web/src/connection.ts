@@ -1,7 +1,11 @@
-import { WorkerHost } from "./host.js";
+import { LoadError, WorkerHost } from "./host.js";
 import { acquireLock } from "./locks.js";
 import type { Call, ChannelMessage, Methods, StartParameters } from "./messages.js";
 import type { Verdict } from "./types.js";
+
+const LOAD_RETRY_DELAY_MS = 2000;
+/** Consecutive failed loads from a reachable site, after which its files count as removed. */
+const MAX_LOAD_FAILURE_COUNT = 3;
 
 interface PendingCall {
   call: Call;
@@ -18,6 +22,8 @@ export class WorkerConnection {
   readonly #channel: BroadcastChannel;
   readonly #parameters: StartParameters;
   #isPaused = true;
+  #isOpen = false;
+  #loadFailureCount = 0;
   #host: WorkerHost;
 
   /** Resolves with a paused connection once a worker has answered. */
@@ -27,6 +33,7 @@ export class WorkerConnection {
     const connection = new WorkerConnection(clientId, parameters);
     connection.#termination.signal.addEventListener("abort", releaseClientLock);
     await connection.setPaused(true);
+    connection.#isOpen = true;
     return connection;
   }
 
@@ -36,12 +43,11 @@ export class WorkerConnection {
     this.#channel = new BroadcastChannel(parameters.channelName);
     this.#channel.onmessage = (event) => this.#handleMessage(event.data);
 
-    const createHost = () => new WorkerHost(parameters, (error) => this.#terminate(error));
-    this.#host = createHost();
+    this.#host = this.#createHost();
     // Freezing a background tab also freezes its worker, which would stall every other tab.
     const { signal } = this.#termination;
     globalThis.document?.addEventListener("freeze", () => this.#host.terminate(), { signal });
-    globalThis.document?.addEventListener("resume", () => (this.#host = createHost()), { signal });
+    globalThis.document?.addEventListener("resume", () => (this.#host = this.#createHost()), { signal });
     globalThis.addEventListener("online", () => this.#handleOnline(), { signal });
   }
 
@@ -80,6 +86,20 @@ export class WorkerConnection {
     return this.#host.close();
   }
 
+  #createHost(): WorkerHost {
+    return new WorkerHost(this.#parameters, (error) => void this.#handleHostFailure(error));
+  }
+
+  /** A takeover downloads the worker again, so it waits for the end of an outage of the site. */
+  async #handleHostFailure(error: Error): Promise<void> {
+    if (!this.#isOpen || !(error instanceof LoadError)) return this.#terminate(error);
+    const failedHost = this.#host;
+    this.#loadFailureCount = (await isServerReachable(this.#parameters.wasmUrl)) ? this.#loadFailureCount + 1 : 0;
+    if (this.#loadFailureCount >= MAX_LOAD_FAILURE_COUNT) return this.#terminate(error);
+    await new Promise((resolve) => setTimeout(resolve, LOAD_RETRY_DELAY_MS));
+    if (this.#host === failedHost && !failedHost.isTerminated) this.#host = this.#createHost();
+  }
+
   /** Every tab receives the event, so only the one that runs the worker forwards it. */
   #handleOnline(): void {
     if (this.#host.isRunningWorker) this.#sendMessage(this.#createCall("notifyNetworkChange", null));
@@ -106,13 +126,21 @@ export class WorkerConnection {
       case "error":
         return this.#pendingCalls.get(message.id)?.reject(new Error(message.message));
       case "started":
+        this.#loadFailureCount = 0;
         this.#sendMessage(this.#createCall("setPaused", this.#isPaused));
         return this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
       case "mode":
         this.#parameters.isOnDemand = message.isOnDemand;
+        this.#parameters.isSkipPending = message.isSkipPending;
         return;
       case "verdict":
         this.verdictEvents.dispatchEvent(new CustomEvent<Verdict>("verdict", { detail: message.verdict }));
     }
   }
+}
+
+async function isServerReachable(url: string): Promise<boolean> {
+  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(LOAD_RETRY_DELAY_MS) } as const;
+  const response = await fetch(url, options).catch(() => undefined);
+  return response !== undefined && response.status < 500;
 }

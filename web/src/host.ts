@@ -1,5 +1,8 @@
 import type { ExitMessage, HostMessage, StartParameters } from "./messages.js";
 
+/** The worker's script or WebAssembly module could not be downloaded. */
+export class LoadError extends Error {}
+
 /** Runs the shared worker in this page, as soon as no other WorkerHost of the channel does. */
 export class WorkerHost {
   readonly #termination = new AbortController();
@@ -15,8 +18,12 @@ export class WorkerHost {
       });
   }
 
+  get isTerminated(): boolean {
+    return this.#termination.signal.aborted;
+  }
+
   get isRunningWorker(): boolean {
-    return this.#worker !== undefined && !this.#termination.signal.aborted;
+    return this.#worker !== undefined && !this.isTerminated;
   }
 
   /** Lets the worker finish its writes, then terminates it. */
@@ -36,14 +43,18 @@ export class WorkerHost {
     // Bundlers recognize this exact form of the Worker constructor.
     const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     this.#worker = worker;
-    const { error } = await new Promise<ExitMessage>((resolve) => {
+    const { error, isLoadFailure } = await new Promise<ExitMessage>((resolve) => {
       this.#termination.signal.onabort = () => resolve({});
       worker.onmessage = ({ data }) => resolve(data);
-      worker.onerror = ({ message = "cannot load its script" }) =>
-        resolve({ error: `the light node's worker failed: ${message}` });
+      worker.onerror = ({ message }) =>
+        resolve({
+          error: `the light node's worker failed: ${message ?? "cannot load its script"}`,
+          isLoadFailure: !message,
+        });
       worker.postMessage({ type: "start", parameters } satisfies HostMessage);
     });
     worker.terminate();
-    if (error !== undefined) throw new Error(error);
+    this.#worker = undefined;
+    if (error !== undefined) throw isLoadFailure ? new LoadError(error) : new Error(error);
   }
 }

@@ -11,6 +11,8 @@ export interface StartParameters {
   databaseName: string;
   retentionMs: number;
   isOnDemand: boolean;
+  /** Set from `skipBacklog` until the node has learned the head, because the store does not hold that request. */
+  isSkipPending?: boolean;
   wasmUrl: string;
 }
 
@@ -41,7 +43,7 @@ export type ChannelMessage =
   | { type: "result"; id: string; result: unknown }
   | { type: "error"; id: string; message: string }
   /** The node's mode, which a client passes on if it runs the next worker. */
-  | { type: "mode"; isOnDemand: boolean }
+  | { type: "mode"; isOnDemand: boolean; isSkipPending: boolean }
   | { type: "verdict"; verdict: Verdict }
   /** A new worker has started, and knows no earlier call. */
   | { type: "started" };
@@ -52,4 +54,6 @@ export type HostMessage = { type: "start"; parameters: StartParameters } | { typ
 /** The only message from a worker to its page. `error` is absent after a requested close. */
 export interface ExitMessage {
   error?: string;
+  /** Set if `error` is a failed download, which may succeed later. */
+  isLoadFailure?: boolean;
 }

@@ -1,6 +1,6 @@
 import type { Call, ChannelMessage } from "./messages.js";
 import { describeError } from "./program.js";
-import type { NodeStatus } from "./types.js";
+import type { NodeStatus, Verdict } from "./types.js";
 
 /** Answers the calls of every LightNode on one channel. It runs in the worker, after the Go node has started. */
 export class CallServer {
@@ -8,8 +8,10 @@ export class CallServer {
   readonly #isPausedByClient = new Map<string, boolean>();
   #channel: BroadcastChannel | undefined;
   #lastChange: Promise<unknown> = Promise.resolve();
+  #isSkipPending = false;
 
-  constructor(channelName: string) {
+  constructor(channelName: string, isSkipPending = false) {
+    if (isSkipPending) void this.#changeNode("skipBacklog", null);
     this.#channel = new BroadcastChannel(channelName);
     this.#channel.onmessage = ({ data }: MessageEvent<ChannelMessage>) => {
       if (data.type === "cancel") this.#runningCalls.get(data.id)?.controller.abort();
@@ -20,6 +22,11 @@ export class CallServer {
 
   sendMessage(message: ChannelMessage): void {
     this.#channel?.postMessage(message);
+  }
+
+  publishVerdict(verdict: Verdict): void {
+    this.sendMessage({ type: "verdict", verdict });
+    if (this.#isSkipPending) this.#lastChange = this.#lastChange.then(() => this.#publishMode());
   }
 
   /** Leaves the running calls unanswered, so that their callers repeat them to the next worker. */
@@ -67,10 +74,17 @@ export class CallServer {
   /** Chains calls that cannot fail, because Go runs each on its own goroutine and may reorder them. */
   #changeNode(method: string, parameter: unknown): Promise<unknown> {
     this.#lastChange = this.#lastChange.then(async () => {
+      if (this.#isSkipPending) await this.#publishMode(); // A pause would hide that the skip has taken effect.
       await callLightNode(method, parameter);
-      const { onDemand } = (await callLightNode("getStatus", null)) as NodeStatus;
-      this.sendMessage({ type: "mode", isOnDemand: onDemand });
+      this.#isSkipPending ||= method === "skipBacklog";
+      await this.#publishMode();
     });
     return this.#lastChange;
+  }
+
+  async #publishMode(): Promise<void> {
+    const { onDemand, connected } = (await callLightNode("getStatus", null)) as NodeStatus;
+    this.#isSkipPending &&= !connected;
+    this.sendMessage({ type: "mode", isOnDemand: onDemand, isSkipPending: this.#isSkipPending });
   }
 }

@@ -278,6 +278,36 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     assert.equal((await node.evaluate((node) => node.getVerdict(5))).status, "unknown");
   });
 
+  for (const file of ["worker.js", "light.wasm"]) {
+    it(`takes over once ${file} can be downloaded again`, async (test) => {
+      const firstPage = await site.openPage(test);
+      await site.startNode(firstPage);
+      const node = await site.startNode(await firstPage.context().newPage());
+      let failureCount = 0;
+      await firstPage.context().route(`**/${file}`, (route) => (failureCount++ < 1 ? route.abort() : route.continue()));
+      await firstPage.close();
+      await waitUntil("the download was repeated", () => failureCount > 1);
+      assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
+    });
+  }
+
+  it("keeps a skip of the backlog in a takeover during a pause", async (test) => {
+    const firstPage = await site.openPage(test);
+    const first = await site.startNode(firstPage);
+    await waitUntil("the node follows the head", async () => (await getStatus(first)).firstHeight > 0);
+    await first.evaluate((node) => node.pause());
+    const { head } = await getStatus(first);
+    const node = await site.startNode(await firstPage.context().newPage(), { paused: true, skipBacklog: true });
+    await firstPage.close();
+    const observer = await site.startNode(await site.openPage(test));
+    await waitUntil(
+      "two cycles were missed",
+      async () => (await getStatus(observer)).head > head + 2 * BEHAVIORS.length,
+    );
+    await node.evaluate((node) => node.resume());
+    await waitUntil("firstHeight is above the old head", async () => (await getStatus(node)).firstHeight > head);
+  });
+
   it("moves the worker to another tab when its tab is frozen or its node is closed", async (test) => {
     const firstPage = await site.openPage(test);
     const secondPage = await firstPage.context().newPage();
