@@ -3,9 +3,13 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/report"
 )
 
@@ -17,4 +21,13 @@ func TestOneRelayCannotLinkCellsToLightNodes(t *testing.T) {
 			t.Errorf("no trial covers %s", traffic)
 		}
 	}
+	t.Run("several relays", func(t *testing.T) {
+		var violation error
+		for _, result := range results {
+			if strings.Contains(result.Coalition, " of 16 relays") && result.Question == history.QuestionAsker && result.LowerBound > 1.25*result.Chance {
+				violation = fmt.Errorf("%s name %.2f%% of the askers; chance is %.2f%%", result.Coalition, 100*result.Rate, 100*result.Chance)
+			}
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
 }

@@ -1,0 +1,46 @@
+//go:build linux && scale
+
+package e2e
+
+import (
+	"errors"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/devnet/report"
+)
+
+// findViolation runs a scenario to its end, and returns its first violation of check, or nil.
+func findViolation(t *testing.T, check, nameOrPath string, flags ...string) error {
+	network := launchDevnet(t, t.TempDir(), append([]string{"--share-signature-checks", "--scenario", nameOrPath}, flags...)...)
+	network.waitForExit(commandTimeout)
+	for _, violation := range readJSONFile[*report.Report](t, network.reportPath).Violations {
+		if strings.HasPrefix(violation, check+": ") {
+			return errors.New(violation)
+		}
+	}
+	return nil
+}
+
+// listReferenceLoadFlags gives each core a thirty-second of the reference load, which needs 4 GiB.
+func listReferenceLoadFlags() []string {
+	scaleCount := func(count int) string { return strconv.Itoa(count * runtime.NumCPU() / 32) }
+	return []string{
+		"--storage", scaleCount(200), "--relays", scaleCount(64), "--light", scaleCount(50_000), "--block-size", "8MiB", "--interval", "4s",
+	}
+}
+
+func TestOneRelayOfSixCannotLinkPairsOfCells(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(t, "P5", "linkability-steady", "--relays", "6", "--light", "400"))
+}
+
+func TestVerdictsAreTimelyUnderFaultsAtTheReferenceLoad(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(t, "latency", repositoryRoot+"/scenarios/benchmarks/partitions.toml", listReferenceLoadFlags()...))
+}
+
+func TestSeriesOfMisencodedBlocksIsRejectedInTimeAtTheReferenceLoad(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(t, "P3", "bad-encoding-at-rate-limit", listReferenceLoadFlags()...))
+}
