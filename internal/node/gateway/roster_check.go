@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 var validityHashPattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
@@ -70,8 +71,12 @@ func (s *archiveSource) checkArchiveRoster(ctx context.Context) (isRecorded bool
 	isRecorded, err = s.archive.CheckRoster(ctx)
 	switch {
 	case errors.Is(err, roster.ErrMismatch):
-		return false, fmt.Errorf("%w; valid commitments could be discarded, so restore the previous network file", err)
+		return false, fmt.Errorf("%w; valid commitments could be discarded, so restore the previous network file, "+
+			"or delete that object if the local file has the rollup's published validity hash", err)
 	case isAbsentOrCorrupt(err):
+		return false, nil
+	case errors.Is(err, archive.ErrAbsentOrForbidden): // Reading the progress then checks the credentials.
+		s.logger.Warn("the archive cannot confirm the network file; grant s3:ListBucket and run a writing gateway", "error", err)
 		return false, nil
 	case err == nil:
 		s.rosterCheck.isConfirmed.Store(true)

@@ -54,10 +54,9 @@ func TestArchiveConfirmsOnlyTheNetworkFileThatFilledIt(t *testing.T) {
 
 		f.SetFault(retrievaltest.FaultNone, f.Servers...)
 		f.Network = original
-		for _, original.LegacyCommitments = range []string{"", roster.NoLegacyCommitments} {
-			_, err = f.runArchive(false)
-			requireNoError(t, err)
-		}
+		original.LegacyCommitments = roster.NoLegacyCommitments
+		_, err = f.runArchive(false)
+		requireNoError(t, err)
 		unpinned, otherList := *original, *original
 		unpinned.LegacyCommitments, otherList.LegacyCommitments = "", strings.Repeat("0", 64)
 		mismatches[`file has ""`], mismatches[`file has "00`] = &unpinned, &otherList

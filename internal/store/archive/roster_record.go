@@ -19,7 +19,7 @@ func (a *Archive) WriteRoster(ctx context.Context) error {
 }
 
 // CheckRoster returns an error that wraps roster.ErrMismatch if the network file contradicts the record of
-// WriteRoster. isCurrent is false if the file has set legacy_commitments since then.
+// WriteRoster. isCurrent is false if the file has pinned a list of legacy commitments since then.
 func (a *Archive) CheckRoster(ctx context.Context) (isCurrent bool, err error) {
 	var digest roster.Digest
 	var legacyCommitments string
@@ -33,7 +33,8 @@ func (a *Archive) CheckRoster(ctx context.Context) (isCurrent bool, err error) {
 	}
 	holder := "the archive object " + a.formatRosterKey()
 	isCurrent = legacyCommitments == a.network.LegacyCommitments
-	if !isCurrent && legacyCommitments != "" {
+	// A list is always deliberate, but "dasnet network create" writes NoLegacyCommitments by default.
+	if !isCurrent && (legacyCommitments != "" || a.network.LegacyCommitments == roster.NoLegacyCommitments) {
 		return false, fmt.Errorf("%w: %s has legacy_commitments = %q, and the local file has %q",
 			roster.ErrMismatch, holder, legacyCommitments, a.network.LegacyCommitments)
 	}

@@ -15,6 +15,9 @@ import (
 // ErrUnavailable marks a failure of a Store that may end without a change of the configuration.
 var ErrUnavailable = errors.New("store unavailable")
 
+// ErrAbsentOrForbidden marks a read that S3 refuses. Without s3:ListBucket it also refuses that of an absent object.
+var ErrAbsentOrForbidden = errors.New("the object is absent or forbidden")
+
 // Store holds objects under slash-separated keys. Its methods are called concurrently.
 type Store interface {
 	// OpenObject returns an error that wraps fs.ErrNotExist if key has no object.

@@ -82,8 +82,11 @@ func New(location, endpoint string) (*Store, error) {
 func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
 	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, s.idleTimeout, errIdle)
 	object, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, key), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case minio.AccessDenied:
+		err = fmt.Errorf("%w: %w", archive.ErrAbsentOrForbidden, err)
 	}
 	if err != nil {
 		cancel()
