@@ -112,9 +112,17 @@ func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) 
 	f.progress = archive.Progress{NextHeight: nextHeight, MissingHeights: append(f.progress.MissingHeights, missingHeights...)}
 }
 
-// findLastPrunedHeight searches above prunedHeight by bisection. A failed lookup only lowers the result.
+// findLastPrunedHeight searches above prunedHeight by bisection. A failed lookup only lowers the result. A block that
+// is certified late can outlive higher ones, so the search ends below the lowest block that servers still have.
 func (f *follower) findLastPrunedHeight(ctx context.Context, prunedHeight uint64) uint64 {
+	retainedHeight, err := f.fetcher.FindLowestCertifiedHeight(ctx, prunedHeight+1)
+	if err != nil {
+		return prunedHeight
+	}
 	for step := uint64(1) << (bits.Len64(header.MaxHeight) - 1); step > 0; step /= 2 {
+		if prunedHeight+step >= retainedHeight {
+			continue
+		}
 		if _, err := f.fetcher.FindByHeight(ctx, prunedHeight+step); errors.Is(err, retrieval.ErrPruned) {
 			prunedHeight += step
 		}
