@@ -37,8 +37,8 @@ func newGetCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.hasLength = command.Flags().Changed("length")
-			if options.output == options.proofFile {
-				return errors.New("--output and --proof must not be equal or both empty")
+			if isSameOutput(options.output, options.proofFile, command.OutOrStdout()) {
+				return errors.New("--output and --proof must not name the same file or both be empty")
 			}
 			ctx, cancel := applyTimeoutFlag(command.Context(), options.timeout)
 			defer cancel()
@@ -123,6 +123,20 @@ func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client
 		return client.CertifiedHeader{}, fmt.Errorf("--header-hash: %w", err)
 	}
 	return reader.FindByHash(ctx, hash)
+}
+
+// isSameOutput reports whether two paths of writeOutput are equal, or lead to one file or pipe.
+func isSameOutput(path, otherPath string, standardOutput io.Writer) bool {
+	statOutput := func(path string) (os.FileInfo, error) {
+		if file, isFile := standardOutput.(*os.File); isFile && path == "-" {
+			return file.Stat()
+		}
+		return os.Stat(path)
+	}
+	info, err := statOutput(path)
+	otherInfo, otherErr := statOutput(otherPath)
+	return filepath.Clean(path) == filepath.Clean(otherPath) ||
+		err == nil && otherErr == nil && os.SameFile(info, otherInfo) && info.Mode()&os.ModeCharDevice == 0
 }
 
 // writeOutput replaces a regular file atomically and keeps its permissions. It

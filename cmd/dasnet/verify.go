@@ -32,7 +32,8 @@ func newVerifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeOutput(options.output, proven.Data, command.OutOrStdout()); err != nil || options.output == "-" {
+			isStandardOutput := isSameOutput(options.output, "-", command.OutOrStdout())
+			if err := writeOutput(options.output, proven.Data, command.OutOrStdout()); err != nil || isStandardOutput {
 				return err
 			}
 			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
