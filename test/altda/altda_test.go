@@ -47,10 +47,19 @@ func TestOPStackClient(t *testing.T) {
 		if _, err := derive.ParseFrames(oversized); err == nil {
 			t.Error("op-node accepts a frame above maxFrameLength")
 		}
-		if _, err := producer.SetInput(t.Context(), oversized); err == nil {
-			t.Error("the producer certified a frame above maxFrameLength")
+		if _, err := producer.SetInput(t.Context(), oversized); err == nil || !strings.HasSuffix(err.Error(), " 413") {
+			t.Errorf("error for a frame above maxFrameLength is %v, expected status 413", err)
 		}
 		requireFrames(t, gatewayAddress, batchInbox{submitFrame(t, producer, largest)}, largest)
+	})
+	t.Run("DerivationPassesACertifiedOversizedFrame", func(t *testing.T) {
+		address := network.startUnpinnedGateway(t)
+		largest, oversized := generateData(maxFrameLength), encodeFrame(t, generateData(maxFrameLength+1))
+		commitment := network.submitBlock(t, oversized)
+		if actual, err := newClient(address).GetInput(t.Context(), commitment); err != nil || !bytes.Equal(actual, oversized) {
+			t.Fatalf("GetInput returned %d bytes and error %v, expected the %d submitted bytes", len(actual), err, len(oversized))
+		}
+		requireFrames(t, address, batchInbox{commitment.TxData(), submitFrame(t, producer, largest)}, largest)
 	})
 	t.Run("ValidityHashInTheURLIsChecked", func(t *testing.T) {
 		summary, err := exec.Command(network.binary, "network", "show", network.getNetworkPath()).Output()

@@ -19,7 +19,7 @@ type prepareReplyFunc func(ctx context.Context, certified header.Header) error
 func (p *producer) handlePut(writer http.ResponseWriter, request *http.Request) (blockID, error) {
 	var commitment []byte
 	request = request.WithContext(request.Context()) // The server needs the original Body.
-	request.Body = io.NopCloser(altda.RefuseOversizedFrame(request.Body, request.ContentLength))
+	request.Body = io.NopCloser(altda.RefuseOversizedFrame(request.Body))
 	id, err := p.submitRequest(writer, request, func(ctx context.Context, certified header.Header) error {
 		joint, err := p.fetcher.WaitForJointCertificate(ctx, certified.Hash())
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -44,10 +45,19 @@ func TestPutRefusesAFrameThatOPNodeWouldDrop(t *testing.T) {
 			request.ContentLength = int64(len(frame))
 			f.sendRequest(request, expectedStatus)
 		}
-		sendFrame("/put", encodeFrame(1_000_001), http.StatusRequestEntityTooLarge)
+		oversized, small := encodeFrame(1_000_001), encodeFrame(3)
+		for _, input := range [][]byte{oversized, slices.Concat(oversized, small[1:]), slices.Concat(small, oversized[1:])} {
+			sendFrame("/put", input, http.StatusRequestEntityTooLarge)
+			chunked := newRequest(http.MethodPost, "/put", iotest.DataErrReader(bytes.NewReader(input)))
+			chunked.ContentLength = -1
+			f.sendRequest(chunked, http.StatusRequestEntityTooLarge)
+		}
 		f.submitData("no height was assigned", http.StatusOK, 1)
 		sendFrame("/put", encodeFrame(1_000_000), http.StatusOK)
 		sendFrame("/put", append(encodeFrame(1_000_001), "not a frame"...), http.StatusOK)
+		sendFrame("/put", slices.Concat(encodeFrame(1_000_000), small[1:]), http.StatusOK)
+		sendFrame("/put", oversized[:len(oversized)-1], http.StatusOK)
+		sendFrame("/put", slices.Concat([]byte{1}, oversized[1:]), http.StatusOK)
 		sendFrame("/v1/blocks", encodeFrame(1_000_001), http.StatusOK)
 	})
 }
