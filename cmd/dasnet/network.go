@@ -64,7 +64,7 @@ func newNetworkCreateCommand() *cobra.Command {
 nodes and 6 to 1000 relays. Each MEMBER is a file written by "dasnet keygen", or
 a directory whose *.pub files are read in name order. Nodes are numbered in the
 order given; the same inputs always give the same file. If --force replaces a
-file of the same network, the keys must stay the same, and omitted flags keep
+file of the same name or ID, the keys must stay the same, and omitted flags keep
 that file's values.`,
 		Example: "  dasnet network create --name testnet --output network.toml members/",
 		Args:    cobra.MinimumNArgs(1),
@@ -109,6 +109,8 @@ func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths
 			return nil, fmt.Errorf("invalid --id %q: expected 64 hexadecimal digits", f.id)
 		}
 		networkID = [32]byte(id)
+	} else if replaced, err := roster.LoadNetwork(f.outputPath); err == nil && replaced.Name == f.name {
+		networkID = replaced.ID
 	}
 	withDefaults, err := roster.NewNetwork(roster.Parameters{Name: f.name, ID: networkID}, members)
 	if err != nil {

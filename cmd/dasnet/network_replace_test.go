@@ -37,3 +37,17 @@ func TestReplacingANetworkFileKeepsOmittedParameters(t *testing.T) {
 	}
 	expectOperatorOutput(t, "network create --name other --force keys", "6 blocks, 48MiB")
 }
+
+func TestReplacingANetworkFileKeepsItsID(t *testing.T) {
+	generateMemberFiles(t)
+	expected := expectOperatorOutput(t, "network create --name demo --retention 30d keys --id "+strings.Repeat("ab", 32), "30d")
+	expectOperatorOutput(t, "network create --name demo --force keys", expected)
+
+	expectOperatorOutput(t, "network create --name derived --force keys", "wrote")
+	expectOperatorOutput(t, "keygen --role producer --address producer.test:7400 -o keys/producer-new", ".pub")
+	if err := os.Remove("keys/producer.pub"); err != nil {
+		t.Fatal(err)
+	}
+	_, err := runOperatorCommand("network create --name derived --force keys")
+	rostertest.RequireMismatch(t, err, "producer")
+}
