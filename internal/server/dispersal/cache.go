@@ -14,8 +14,8 @@ import (
 const (
 	blockCacheLifetime = 60 * time.Second
 	maxCachedCount     = 1024
-	// maxRecentBytes holds the largest blocks at one per 4 s for blockCacheLifetime.
-	maxRecentBytes = 16 * square.MaxBlockLength
+	// maxRecentBytes holds the 304 MiB that the default rate limits admit in blockCacheLifetime, which padding can double.
+	maxRecentBytes = 20 * square.MaxBlockLength
 	// Blocks fetched for old heights have their own budgets, so that repair and
 	// catch-up cannot evict recent ones.
 	maxStorageHistoricalBytes = square.MaxBlockLength

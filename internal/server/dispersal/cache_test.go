@@ -22,15 +22,15 @@ func TestUncertifiedAndHistoricalBlocksDoNotEvictACertifiedBlock(t *testing.T) {
 	requireNoError(t, err)
 
 	cache := newBlockCache(roster.RoleStorage, records, blockCacheLifetime)
-	for height := uint64(1); height <= 30; height++ {
+	for height := uint64(1); height <= 34; height++ {
 		largest := c.signHeader(height, 0)
-		cache.addBlock(&cachedBlock{header: largest, hash: largest.Hash(), isHistorical: height > 20})
+		cache.addBlock(&cachedBlock{header: largest, hash: largest.Hash(), isHistorical: height > 24})
 	}
 	var heights []uint64
 	for _, block := range cache.blocks {
 		heights = append(heights, block.header.Height)
 	}
-	if expected := []uint64{1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 30}; !slices.Equal(heights, expected) {
+	if expected := []uint64{1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 34}; !slices.Equal(heights, expected) {
 		t.Errorf("cached heights are %v, expected %v", heights, expected)
 	}
 }
@@ -98,25 +98,55 @@ func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
 }
 
 func TestServerKeepsEveryBlockForAMinuteAtTheDefaultRateLimit(t *testing.T) {
-	const blockSize = 8 << 20
-	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
-		synctest.Test(t, func(t *testing.T) {
-			cache := newBlockCache(role, nil, blockCacheLifetime)
-			addBlock := func(height uint64) {
-				cache.reclaimBuffers(height)
-				verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: blockSize}}
-				cache.addBlock(&cachedBlock{header: verified, hash: verified.Hash(), userCount: 1}) // It has no square to release.
-			}
-			var height uint64
-			for start := time.Now(); time.Since(start) < blockCacheLifetime; height++ {
-				addBlock(height)
-				if height >= roster.DefaultBurstSize/blockSize {
-					time.Sleep(time.Second * blockSize / roster.DefaultMaxBytesPerSecond)
+	// A length just above a power of two has the most padding.
+	for _, blockLength := range []int{8 << 20, 8<<20 + 1, 16<<20 + 1, 20<<20 + 1, square.MaxBlockLength} {
+		for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+			runCacheTest(t, role, blockLength, func(t *testing.T, cache *blockCache, addBlock func()) {
+				bucket := newTokenBucket(roster.DefaultMaxBytesPerSecond, roster.DefaultBurstSize)
+				var addedTimes []time.Time
+				for start := time.Now(); time.Since(start) < 3*time.Minute; time.Sleep(100 * time.Millisecond) {
+					for bucket.AllowN(time.Now(), blockLength) {
+						addBlock()
+						addedTimes = append(addedTimes, time.Now())
+					}
+					addedTimes = slices.DeleteFunc(addedTimes, func(added time.Time) bool { return time.Since(added) > time.Minute })
+					if cache.expireBlocks(time.Now()); len(cache.blocks) != len(addedTimes) {
+						t.Fatalf("%v keeps %d blocks of %d bytes after %v, expected the %d of the last minute",
+							role, len(cache.blocks), blockLength, time.Since(start), len(addedTimes))
+					}
 				}
+			})
+		}
+	}
+}
+
+func TestCacheStaysWithinItsMemoryBoundAboveTheRateLimit(t *testing.T) {
+	const maxBytes, paddedLength = 640 << 20, 32 << 20
+	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+		runCacheTest(t, role, 16<<20+1, func(t *testing.T, cache *blockCache, addBlock func()) {
+			for range 100 {
+				addBlock()
 			}
-			if cache.expireBlocks(time.Now()); uint64(len(cache.blocks)) != height {
-				t.Errorf("%v keeps %d of the %d blocks of the last minute", role, len(cache.blocks), height)
+			if actual := len(cache.blocks) * paddedLength; actual != maxBytes {
+				t.Errorf("%v keeps %d bytes, expected %d", role, actual, maxBytes)
 			}
 		})
 	}
+}
+
+// runCacheTest runs test in simulated time. addBlock caches the next height, with blockLength and without data.
+func runCacheTest(t *testing.T, role roster.Role, blockLength int, test func(t *testing.T, cache *blockCache, addBlock func())) {
+	synctest.Test(t, func(t *testing.T) {
+		records, err := ledger.Open(t.TempDir(), ledger.Options{Retention: time.Hour})
+		requireNoError(t, err)
+		defer records.Close()
+		cache := newBlockCache(role, records, time.Hour)
+		var height uint64
+		test(t, cache, func() {
+			height++
+			cache.reclaimBuffers(height)
+			verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: blockLength}}
+			cache.addBlock(&cachedBlock{header: verified, hash: verified.Hash(), userCount: 1}) // It has no square to release.
+		})
+	})
 }
