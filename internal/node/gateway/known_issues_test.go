@@ -6,8 +6,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -87,4 +89,29 @@ func TestBlockStaysValidAfterAKeyIsReplacedOnAllServers(t *testing.T) {
 	path := formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
 	cluster.Network = rostertest.ListMismatches(t, cluster.Network)["storage keys"]
 	knownissuetest.ExpectFailure(t, newGateway(t, cluster, HandlerConfig{}).checkNotDiscarded(path))
+}
+
+func TestArchiveWithoutARosterObjectDiscardsNothingUnderAWrongNone(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		archived := f.addBlock(1)
+		f.runFollower(3 * time.Second)
+		f.Network.LegacyCommitments = roster.NoLegacyCommitments
+		source, err := f.runArchive(false)
+		requireNoError(t, err)
+		violation := newGateway(t, f.Cluster, HandlerConfig{source: source}).checkNotDiscarded(formatLegacyPath(1, archived.Hash()))
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
+
+func TestLaggingArchiveRetriesAPendingHeightAmongPrunedOnes(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		f.PruneThrough(10)
+		f.AddUncertifiedSquare(5, f.ExtendData([]byte(formatBlock(5))))
+		f.addBlock(11)
+		var violation error
+		if progress := f.runFollower(time.Minute).getProgress(); !slices.Contains(progress.MissingHeights, 5) {
+			violation = fmt.Errorf("progress is %v, expected missing height 5", progress)
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
 }
