@@ -171,6 +171,8 @@ type Latest struct {
 	ReportedHead uint64
 	// Heads is the greatest certified height that each answering server reports. It is not authenticated.
 	Heads map[roster.NodeID]uint64
+	// SignedHeights is the greatest height, certified or not, that each answering server reports. It is not authenticated.
+	SignedHeights map[roster.NodeID]uint64
 }
 
 func (l *Latest) addEntry(entry Entry) {
@@ -197,7 +199,7 @@ func (f *Fetcher) FindLatest(ctx context.Context) (Latest, error) {
 // which must imply a quorum of storage nodes.
 func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(hasAnswered func(roster.NodeID) bool) error) (Latest, error) {
 	r := request{kind: KindGetLatest}
-	latest := Latest{Heads: map[roster.NodeID]uint64{}}
+	latest := Latest{Heads: map[roster.NodeID]uint64{}, SignedHeights: map[roster.NodeID]uint64{}}
 	var storageHeads []uint64
 	answered := roster.NodeSet{}
 	err := f.runQuery(ctx, query{
@@ -207,7 +209,9 @@ func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(has
 			if err != nil {
 				return false, err
 			}
+			signedHeight := list.bounds.Head
 			for _, entry := range list.entries {
+				signedHeight = max(signedHeight, entry.Header.Height)
 				if entry.Header.Height <= latest.Certified.Header.Height {
 					continue
 				}
@@ -216,7 +220,7 @@ func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(has
 				}
 				latest.addEntry(entry)
 			}
-			answered[node], latest.Heads[node] = true, list.bounds.Head
+			answered[node], latest.Heads[node], latest.SignedHeights[node] = true, list.bounds.Head, signedHeight
 			if node.Role == roster.RoleStorage {
 				storageHeads = append(storageHeads, list.bounds.Head)
 			}

@@ -16,17 +16,27 @@ func (p *producer) getNetworkHeight(latest retrieval.Latest) uint64 {
 // getNetworkHead returns the highest height that is known to have been certified. No certificate proves a pruned
 // head, so it needs the reports of over a third of the storage nodes, or of one of them and half of the relays.
 func (p *producer) getNetworkHead(latest retrieval.Latest) uint64 {
-	network := p.runtime.Network
-	getReportedHead := func(role roster.Role, reportCount int) uint64 {
-		var heads []uint64
-		for _, node := range network.ListNodes(role) {
-			heads = append(heads, latest.Heads[node])
-		}
-		slices.Sort(heads)
-		return heads[len(heads)-reportCount]
-	}
-	mixedHead := min(getReportedHead(roster.RoleStorage, 1), getReportedHead(roster.RoleRelay, network.RelayQuorum()))
+	mixedHead := min(p.getReportedHeight(latest.Heads, roster.RoleStorage, 1),
+		p.getReportedHeight(latest.Heads, roster.RoleRelay, p.runtime.Network.RelayQuorum()))
 	return max(latest.Certified.Header.Height, latest.ReportedHead, mixedHead)
+}
+
+// getQuorumHeight returns the highest signed height that both quorums report. Fewer servers could report
+// a height whose successor the others refuse.
+func (p *producer) getQuorumHeight(latest retrieval.Latest) uint64 {
+	network := p.runtime.Network
+	return min(p.getNetworkHeight(latest), p.getReportedHeight(latest.SignedHeights, roster.RoleStorage, network.Quorum()),
+		p.getReportedHeight(latest.SignedHeights, roster.RoleRelay, network.RelayQuorum()))
+}
+
+// getReportedHeight returns the highest height that reportCount servers of role reach in reports.
+func (p *producer) getReportedHeight(reports map[roster.NodeID]uint64, role roster.Role, reportCount int) uint64 {
+	var heights []uint64
+	for _, node := range p.runtime.Network.ListNodes(role) {
+		heights = append(heights, reports[node])
+	}
+	slices.Sort(heights)
+	return heights[len(heights)-reportCount]
 }
 
 // checkReportedHeads requires a start quorum without the servers that report a head above the height at which the

@@ -20,6 +20,8 @@ import (
 const (
 	synchronizeInterval = 100 * time.Millisecond
 	heightPollInterval  = 500 * time.Millisecond
+	// steadyHeightPollInterval applies while blocks are certified in time.
+	steadyHeightPollInterval = 5 * time.Second
 	// overdueAge leaves time for one poll before a block's first retry.
 	overdueAge = retryDelayStep - 3*heightPollInterval/2
 )
@@ -194,18 +196,23 @@ func (p *producer) adoptHeights(lastHeight uint64, latest retrieval.Latest) erro
 }
 
 // pollNetworkHeight finds headers that appear after synchronizeHeight: if every
-// server lost its disk, light nodes bring them back later. It polls until the
-// first certificate, and afterwards while a block is overdue.
+// server lost its disk, light nodes bring them back later. It polls most often
+// until the first certificate, and while a block is overdue.
 func (p *producer) pollNetworkHeight(ctx context.Context) {
 	isOverdue := func(block *pendingBlock) bool {
 		return time.Since(block.submittedAt) > overdueAge && p.pending.getSuspension(block) == nil
 	}
+	lastPollTime := time.Now()
 	for timing.Sleep(ctx, heightPollInterval) {
-		if p.pending.getStatus().certifiedCount > 0 && !slices.ContainsFunc(p.pending.listBlocks(), isOverdue) {
+		isSteady := p.pending.getStatus().certifiedCount > 0 && !slices.ContainsFunc(p.pending.listBlocks(), isOverdue)
+		if isSteady && time.Since(lastPollTime) < steadyHeightPollInterval {
 			continue
 		}
+		lastPollTime = time.Now()
 		latest, err := p.fetcher.FindLatest(ctx)
-		if err == nil {
+		if err == nil && isSteady {
+			err = p.store.lastHeight.raiseHeight(p.getQuorumHeight(latest))
+		} else if err == nil {
 			// Raising the old disk's height to 0 only repeats a write that failed at the start.
 			err = errors.Join(p.store.oldDiskHeight.raiseHeight(0), p.adoptHeights(p.getNetworkHeight(latest), latest))
 		}

@@ -86,7 +86,7 @@ func newAdmission(network *roster.Network, role roster.Role, records *ledger.Led
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
 		blocks: newBlockLimiter(network, role, records), verifications: make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
-		offers: newOfferLimits(network),
+		offers: newOfferLimits(network, records),
 	}
 }
 
@@ -275,7 +275,7 @@ func (a *admission) getHeightLimit(c candidate) uint64 {
 		return header.MaxHeight // Half of the relays have applied this limit, from a head that may be newer than this node's.
 	case c.record.Certificate != nil, head > 0 && c.origin != originLocal:
 		// Withheld and rejected blocks use up heights without advancing the head.
-		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow)
+		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow, a.offers.startHeightLimit)
 	case head == 0 && relayHead == 0 && !c.fromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
 	case head == 0 && relayHead == 0:

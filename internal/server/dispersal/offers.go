@@ -26,11 +26,18 @@ type offerLimits struct {
 	tokens *rate.Limiter
 	// distantCount more headers may exceed the height limit. Only a restart replenishes it, and a loss of every ledger implies one.
 	distantCount int
+	// startHead and startHeightLimit are the head and the height limit at the start of this run, or 0 without a head.
+	// Blocks that a restored disk lacks are below startHeightLimit, so it holds for the whole run, even if the head advances.
+	startHead, startHeightLimit uint64
 }
 
-func newOfferLimits(network *roster.Network) offerLimits {
+func newOfferLimits(network *roster.Network, records *ledger.Ledger) offerLimits {
 	blockCount := countRetainedBlocks(network)
-	return offerLimits{tokens: rate.NewLimiter(rate.Every(network.MinBlockInterval), blockCount), distantCount: blockCount}
+	limits := offerLimits{tokens: rate.NewLimiter(rate.Every(network.MinBlockInterval), blockCount), distantCount: blockCount}
+	if head := records.Head(); head > 0 {
+		limits.startHead, limits.startHeightLimit = head, header.GetHeightLimit(network, head, records.HeadAge())
+	}
+	return limits
 }
 
 // isOffer reports whether c is a header without other facts that a light node offered, to this server or to a peer.
@@ -67,10 +74,22 @@ func (r *Replica) IsAboveHeightLimit(height uint64) bool {
 	return height > r.admission.readHeightLimit(originData)
 }
 
+// readReportedOfferLimit returns the highest offered height whose successor the other servers accept too. Their limits
+// resemble startHeightLimit only if they stopped with this server, and not if the head has since moved far from startHead.
+func (a *admission) readReportedOfferLimit() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	limit := a.getHeightLimit(candidate{origin: originLocal})
+	if a.offers.startHead > 0 && a.ledger.Head() <= a.offers.startHead+header.HeightWindow {
+		return max(limit, a.offers.startHeightLimit-1)
+	}
+	return limit
+}
+
 // listReportedRecords lists the records from firstHeight on, except for offered headers that are so high that
-// servers would refuse their successor. A starting producer continues above the highest header that servers report.
+// servers would refuse their successor. The producer continues above the highest header that servers report.
 func (r *Replica) listReportedRecords(firstHeight uint64, limit int) []ledger.Record {
-	offerLimit, blockLimit := r.admission.readHeightLimit(originLocal), r.admission.readHeightLimit(originData)
+	offerLimit, blockLimit := r.admission.readReportedOfferLimit(), r.admission.readHeightLimit(originData)
 	records := r.ledger.List(firstHeight, offerLimit, limit)
 	if len(records) >= limit {
 		return records
