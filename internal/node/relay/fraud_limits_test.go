@@ -148,7 +148,7 @@ func TestHiddenRootIsRejectedAfterALongOutageOfTheStorageNodes(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		c.StopNodes(c.Storage...)
 		hidden := disperseHiddenRoot(c, 1, unprovableBlockLength)
-		time.Sleep(3 * time.Minute) // The rows of other undecodable blocks are dropped after 2 minutes.
+		time.Sleep(3 * time.Minute) // The rows of other undecodable blocks may be dropped after 2 minutes.
 		node := c.StartLightNode(light.Config{})
 		c.StartNodes(c.Storage...)
 		requireRejection(t, node, hidden, light.EvidenceCertificate, 40*time.Second)

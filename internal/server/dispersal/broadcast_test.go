@@ -11,7 +11,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -114,17 +113,7 @@ func TestScatteredRowsArePulledWithoutTheProducer(t *testing.T) {
 func TestWithheldBlockIsUnavailableUntilOneMoreCellIsReleased(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block := c.newBlock(1, smallBlockLength)
-		geometry := block.extended.Geometry()
-		isWithheld := func(index int) bool { return index%2 == 1 || index == 0 } // K+1 indices
-		var cells []square.ProvenCell
-		for rowIndex := range geometry.Width() {
-			for column := range geometry.Width() {
-				if !isWithheld(rowIndex) || !isWithheld(column) {
-					cells = append(cells, block.extended.ProveCell(rowIndex, column))
-				}
-			}
-		}
-		c.sendFromProducer(c.nodes[0], KindCells, EncodeCells(block.header, cells...))
+		c.sendUndecodableCells(block)
 		c.waitForNodes("unavailable", 10*time.Second, block.isUnavailableAt)
 		c.commitBlock(2, smallBlockLength)
 		time.Sleep(30 * time.Second)

@@ -113,8 +113,16 @@ func (p progress) isEvictableFor(other progress) bool {
 	return !p.isSealed && (p.isStalled || p.isRepeated || p.isQueued || !p.hasData() || p.lacksPriority && !other.lacksPriority)
 }
 
-// isEvictedBefore orders downloads for eviction: those without priority first, and then the oldest.
+// isIdle is false for a mis-encoded block, whose rows are evidence.
+func (p progress) isIdle(now time.Time) bool {
+	return !p.isMisencoded && now.Sub(p.lastData) > decoderIdleTimeout
+}
+
+// isEvictedBefore orders downloads for eviction: idle ones first, then those without priority, and then the oldest.
 func (d *download) isEvictedBefore(other *download) bool {
+	if isIdle := d.getProgress().isIdle(time.Now()); isIdle != other.getProgress().isIdle(time.Now()) {
+		return isIdle
+	}
 	if lacksPriority := d.getProgress().lacksPriority; lacksPriority != other.getProgress().lacksPriority {
 		return lacksPriority
 	}

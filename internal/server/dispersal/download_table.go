@@ -20,9 +20,10 @@ const (
 	maxDownloadCount = 256
 	// maxDecoderBytes holds the extended squares of two of the largest blocks.
 	maxDecoderBytes = 2 * 4 * square.MaxBlockLength
-	// decoderIdleLifetime is how long the cells of an undecodable block are kept
-	// after the last one arrived.
-	decoderIdleLifetime = 2 * time.Minute
+	// A decoder is idle after decoderIdleTimeout without new data. Idle decoders are kept, because
+	// one more cell may complete a withheld block, but only the newest that fit in maxIdleDecoderBytes.
+	decoderIdleTimeout  = 2 * time.Minute
+	maxIdleDecoderBytes = maxDecoderBytes / 2
 
 	maxConcurrentDecodes = 2
 	maxFinishedCount     = 8
@@ -159,9 +160,10 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	t.reclaimBuffers(d.header.Height)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	totalBytes := d.getDecoderSize()
+	totalBytes, hasActiveDecoder := d.getDecoderSize(), false
 	for _, other := range t.reserved {
 		totalBytes += other.getDecoderSize()
+		hasActiveDecoder = hasActiveDecoder || !other.getProgress().isIdle(time.Now())
 		if other.getProgress().isEvictableFor(d.getProgress()) && (victim == nil || other.isEvictedBefore(victim)) {
 			victim = other
 		}
@@ -171,7 +173,7 @@ func (t *downloadTable) tryCreateDecoder(d *download) (victim *download, err err
 	}
 	if d.decoder, err = square.NewDecoder(d.header.Commitment); err == nil {
 		// In a backlog, the full rows of every waiting block would double its memory.
-		if t.servesSamples && len(t.reserved) == 0 && !slices.ContainsFunc(t.finished, (*download).isBeingAnnounced) {
+		if t.servesSamples && !hasActiveDecoder && !slices.ContainsFunc(t.finished, (*download).isBeingAnnounced) {
 			d.decoder.KeepFullRows()
 		}
 		t.reserved = append(t.reserved, d)
@@ -222,13 +224,21 @@ func (t *downloadTable) releaseDecoderLocked(d *download) {
 	t.finished = append(t.finished[max(0, len(t.finished)+1-maxFinishedCount):], d)
 }
 
-// expireDecoders keeps the rows of a mis-encoded block while it lacks evidence, because restarted servers need them to vote.
+// expireDecoders releases the idle decoders beyond maxIdleDecoderBytes, those with the oldest data first.
+// It keeps the rows of a mis-encoded block while it lacks evidence, because restarted servers need them to vote.
 func (t *downloadTable) expireDecoders(now time.Time, hasRejectionCertificate func(header.Hash) bool) {
 	t.mutex.RLock()
 	reserved := slices.Clone(t.reserved)
 	t.mutex.RUnlock()
-	for _, d := range reserved {
-		if state := d.getProgress(); now.Sub(state.lastData) > decoderIdleLifetime && (!state.isMisencoded || hasRejectionCertificate(d.hash)) {
+	slices.SortFunc(reserved, compareLastData)
+	idleBytes := 0
+	for _, d := range slices.Backward(reserved) {
+		switch state := d.getProgress(); {
+		case now.Sub(state.lastData) <= decoderIdleTimeout:
+		case state.isMisencoded && !hasRejectionCertificate(d.hash):
+		case !state.isMisencoded && state.hasData() && idleBytes+d.getDecoderSize() <= maxIdleDecoderBytes:
+			idleBytes += d.getDecoderSize()
+		default:
 			t.releaseDecoder(d)
 		}
 	}
