@@ -17,6 +17,8 @@ type delay struct {
 	suspectedAt time.Time
 	// deliveredAt and leaveAt are set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
 	deliveredAt, leaveAt, probeEndsAt time.Time
+	// confirmedLeaveAt replaces leaveAt while the entry confirms the delay; see isDelayConfirmedByEntry.
+	confirmedLeaveAt time.Time
 }
 
 // expectNextBlock sets when the next block is overdue. It uses the shorter of
@@ -91,10 +93,10 @@ func (s *Sampler) watchEntry() {
 	}
 	d.deliveredAt = cmp.Or(d.deliveredAt, s.now)
 	// The word of a single standby counts half, and the lateness of the standbys stretches the timeout.
-	leaveAt := s.now.Add(s.getEntryTimeout()*minWatchCount/time.Duration(min(deliveredCount, minWatchCount)) + min(s.now.Sub(d.startedAt)/2, entryTimeout))
-	if d.leaveAt.IsZero() || leaveAt.Before(d.leaveAt) {
-		d.leaveAt = leaveAt
-	}
+	timeout, lateness := s.getEntryTimeout(), min(s.now.Sub(d.startedAt)/2, entryTimeout)
+	d.leaveAt = selectEarlierTime(d.leaveAt, s.now.Add(timeout*minWatchCount/time.Duration(min(deliveredCount, minWatchCount))+lateness))
+	d.confirmedLeaveAt = cmp.Or(d.confirmedLeaveAt, s.now.Add(timeout+lateness))
+	isExpired := s.hasEntryMissed(d.leaveAt) || (s.hasEntryMissed(d.confirmedLeaveAt) && s.isDelayConfirmedByEntry(d.height))
 	// An entry refutes a false report by showing that it knows the block.
 	lacksBlock := s.entry.head < d.height
 	if isReportedDown && lacksBlock && d.probeEndsAt.IsZero() {
@@ -102,9 +104,15 @@ func (s *Sampler) watchEntry() {
 		d.probeEndsAt = s.entry.askedAt.Add(answerTimeout)
 	}
 	// A block that no entry delivers must not drain the budget for the next one.
-	if (s.hasEntryMissed(d.leaveAt) && s.hasSpareBudget()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
+	if (isExpired && s.hasSpareBudget()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
 		s.failEntry("standbys have delivered a block that it has not")
 	}
+}
+
+// isDelayConfirmedByEntry reports whether the entry ignores a poll, or claims to have delivered height. A standby cannot
+// cause either, so the entry then counts as a second standby. With three connections, only one may be honest.
+func (s *Sampler) isDelayConfirmedByEntry(height uint64) bool {
+	return s.isSilentFor(s.entry.connection, entryTimeout) || s.entry.deliveredHeight >= height
 }
 
 // countDeliveries counts the standbys that have delivered height. It ignores claims for a height without a certificate.

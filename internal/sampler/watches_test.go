@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,5 +52,41 @@ func TestEntryIsNotBlamedForTheLatenessOfTheNode(t *testing.T) {
 				t.Errorf("isKept = %t, expected %t", isKept, hasDelivered)
 			}
 		})
+	}
+}
+
+// With six relays a node has three connections, of which two may collude.
+func TestOneStandbySufficesOnlyIfTheEntryConfirmsItsDelay(t *testing.T) {
+	const verdictLimit = 4 * time.Second // That of the scenario slow-fraud-proofs.
+	dropAll := func(lightproto.Message) lightproto.Message { return nil }
+	keepStatus := func(message lightproto.Message) lightproto.Message {
+		if _, isStatus := message.(*lightproto.Status); isStatus {
+			return message
+		}
+		return nil
+	}
+	for name, test := range map[string]struct {
+		configureEntry func(*testRelay)
+		expected       Status
+	}{
+		"entry is silent":         {func(relay *testRelay) { relay.alterMessage = dropAll }, StatusAvailable},
+		"entry claims a delivery": {func(relay *testRelay) { relay.alterMessage = keepStatus }, StatusAvailable},
+		"entry reports a backlog": {func(relay *testRelay) { relay.isLate = true }, StatusUnknown},
+	} {
+		for _, colluderPosition := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, ", standby ", colluderPosition), func(t *testing.T) {
+				s := newSteadySimulation(t, 6, 1)
+				test.configureEntry(s.relays[s.entry.relayIndex])
+				s.relays[s.connections[colluderPosition].relayIndex].alterMessage = dropAll
+				_, fraud := s.newFraud(13)
+				s.publishFraud(fraud)
+				s.advanceClock(8 * time.Second)
+				b := s.publishBlock(s.newBlock(14))
+				s.advanceClock(verdictLimit - time.Millisecond)
+				s.requireStatus(b, test.expected)
+				s.advanceClock(entryTimeout)
+				s.requireStatus(b, StatusAvailable)
+			})
+		}
 	}
 }
