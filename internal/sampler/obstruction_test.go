@@ -53,8 +53,8 @@ func TestRelaysThatEndNoReplyDelayFewBlocks(t *testing.T) {
 // No relay excludes a peer that sends invalid replies in time.
 func TestObstructingRelaysThatAreNotExcludedDelayFewBlocks(t *testing.T) {
 	runObstructionTest(t, func(s *simulation, _ func(int) bool) {
-		s.publishBlocks(7)
-		s.requireAvailableThrough(22)
+		s.publishBlocks(6)
+		s.requireAvailableThrough(21)
 		for range 3 * lookahead { // Each renewal that was sent before the attack may cost one retry.
 			s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 		}

@@ -34,11 +34,12 @@ func TestSilentRelaysAreFoundDownAndOnlyTheirCircuitsEnd(t *testing.T) {
 	for name, test := range map[string]struct {
 		silent   []int
 		hasBlock bool
-		timeout  time.Duration
+		// returnTimeout includes the first exclusion, which applies to at most a third of the relays.
+		timeout, returnTimeout time.Duration
 	}{
-		"a third":             {faultyThird, true, 2 * time.Second},
-		"half":                {[]int{3, 4, 5}, true, 3500 * time.Millisecond},
-		"a third, while idle": {faultyThird, false, 10 * time.Second},
+		"a third":             {faultyThird, true, 2 * time.Second, 6 * time.Second},
+		"half":                {[]int{3, 4, 5}, true, 3 * time.Second, time.Second},
+		"a third, while idle": {faultyThird, false, 10 * time.Second, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
@@ -60,7 +61,7 @@ func TestSilentRelaysAreFoundDownAndOnlyTheirCircuitsEnd(t *testing.T) {
 				requireDownRelays(t, client, test.silent...)
 
 				c.Hub.SetConditions(transporttest.Conditions{})
-				time.Sleep(8 * time.Second)
+				time.Sleep(test.returnTimeout)
 				requireDownRelays(t, client)
 			})
 		})
@@ -76,7 +77,7 @@ func dropPushes(links *interceptor, exitIndices ...int) {
 // A relay that the producer starves of rows pushes nothing.
 func TestStarvingOneThirdAfterAnotherCausesFewFailovers(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		const blockCount, maxFailoverCount = 30, 4
+		const blockCount = 30
 		client, failoverCount := connectRawClient(t, c, validPath.Middle), 0
 		previous := client.pollStatus().DownRelays
 		for height := uint64(1); height <= blockCount; height++ {
@@ -92,12 +93,29 @@ func TestStarvingOneThirdAfterAnotherCausesFewFailovers(t *testing.T) {
 			}
 			previous = current
 		}
-		if failoverCount == 0 || failoverCount > maxFailoverCount {
-			t.Errorf("%d of %d blocks caused an exclusion, expected 1 to %d", failoverCount, blockCount, maxFailoverCount)
+		if failoverCount != 1 {
+			t.Errorf("%d of %d blocks caused an exclusion, expected 1", failoverCount, blockCount)
 		}
 		links.stopDropping()
 		c.CertifyBlock(blockCount + 1)
-		time.Sleep(16 * time.Minute)
+		time.Sleep(time.Minute)
+		requireDownRelays(t, client)
+	})
+}
+
+func TestStarvingOneThirdAfterAnotherCausesOneFailover(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		openAllPaths(t, c)
+		client := connectRawClient(t, c, validPath.Middle)
+		for height := uint64(1); height <= 12; height++ {
+			dropPushes(links, [][]int{faultyThird, {2, 3}}[(height-1)/3%2]...)
+			c.CertifyBlock(height)
+			time.Sleep(blockInterval)
+			requireDownRelays(t, client, faultyThird...)
+		}
+		links.stopDropping()
+		c.CertifyBlock(13)
+		time.Sleep(time.Minute)
 		requireDownRelays(t, client)
 	})
 }
@@ -206,5 +224,23 @@ func TestHeartbeatWithoutAnIncarnationLeavesItsSenderDown(t *testing.T) {
 			time.Sleep(250 * time.Millisecond)
 		}
 		requireDownRelays(t, client, faultyThird...)
+	})
+}
+
+// Other tests wait answerDelay, which also covers the two ticks before an uncertified header is announced.
+func TestNewCircuitsDeliverTheirSamplesWithinThreeSeconds(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client, block := connectRawClient(t, c, 0), c.CertifyBlock(1)
+		var circuits []*clientCircuit
+		for _, path := range listAllPaths() {
+			circuit := client.newCircuit(path, 0, firstSpan)
+			client.sendMessages(circuit.open)
+			circuits = append(circuits, circuit)
+		}
+		time.Sleep(3 * time.Second)
+		client.requireState(t, lightproto.CircuitEstablished, circuits...)
+		for _, circuit := range circuits {
+			client.requireOneReply(t, circuit, block, nil)
+		}
 	})
 }
