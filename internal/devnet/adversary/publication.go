@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -99,7 +100,8 @@ func (p *publication) notifyServers(
 		requests.Go(func() (err error) {
 			replies[server.Index], err = p.runtime.Mesh.Request(ctx, server, kindNotice, payload,
 				len(records)*header.VoteSize)
-			if err != nil {
+			// A server that was killed just before may still have counted as connected.
+			if err != nil && !errors.Is(err, transport.ErrNotConnected) {
 				return fmt.Errorf("notify %v: %w", server, err)
 			}
 			return nil
