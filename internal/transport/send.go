@@ -45,7 +45,7 @@ func (l *link) writeBatch() error {
 	batchSize := 0
 	for len(buffer.Bytes)-batchSize >= recordOverhead+creditFrameSize {
 		free := buffer.Bytes[batchSize:]
-		record := l.fillRecord(l.appendCredit(free[:recordPrefixSize]), recordPrefixSize+min(len(free)-recordOverhead, maxRecordPlaintext))
+		record := l.fillRecord(free[:recordPrefixSize], recordPrefixSize+min(len(free)-recordOverhead, maxRecordPlaintext))
 		if len(record) == recordPrefixSize && batchSize > 0 {
 			break
 		}
@@ -59,8 +59,12 @@ func (l *link) writeBatch() error {
 	return l.writeRecords(buffer.Bytes[:batchSize])
 }
 
-// fillRecord appends fragments, PriorityHigh first, up to a length of limit.
+// fillRecord appends the credit and fragments, PriorityHigh first, up to a length of limit.
+// A credit has PriorityHigh, so it follows an incomplete frame of that priority.
 func (l *link) fillRecord(record []byte, limit int) []byte {
+	if frame, _ := l.queues.peek(PriorityHigh); frame == nil || frame.sentSize == 0 {
+		record = l.appendCredit(record)
+	}
 	for priority := range Priority(priorityCount) {
 		for frame, _ := l.queues.peek(priority); frame != nil; frame, _ = l.queues.peek(priority) {
 			// A frame that fits one record is never split, so that the receiver
@@ -79,6 +83,9 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 				return record
 			}
 			l.queues.pop(frame)
+			if priority == PriorityHigh && limit-len(record) >= creditFrameSize {
+				record = l.appendCredit(record)
+			}
 			if frame.header.frameType == frameReply {
 				l.served.releaseOldestReply()
 			}
