@@ -32,7 +32,7 @@ func TestProcessesHaveNoDataRace(t *testing.T) {
 	if !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Fatalf("%s was built without -race", binary)
 	}
-	for _, name := range []string{"kill-all", "bad-encoding", "churn", "corrupt-shards"} {
+	for _, name := range []string{"kill-all", "bad-encoding", "churn", "readers"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			startSmallScenario(t, name, "--block-size", "16KiB", "--interval", "2s").waitForReport()

@@ -38,7 +38,7 @@ func TestOneRelayOfSixCannotLinkPairsOfCells(t *testing.T) {
 }
 
 func TestVerdictsAreTimelyUnderFaultsAtTheReferenceLoad(t *testing.T) {
-	knownissuetest.ExpectFailure(t, findViolation(t, "latency", repositoryRoot+"/scenarios/benchmarks/partitions.toml", listReferenceLoadFlags()...))
+	knownissuetest.ExpectFailure(t, findViolation(t, "latency", "churn", listReferenceLoadFlags()...))
 }
 
 func TestSeriesOfMisencodedBlocksIsRejectedInTimeAtTheReferenceLoad(t *testing.T) {
