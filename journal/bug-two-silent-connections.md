@@ -12,10 +12,13 @@ No node moved from one colluder to the other, which had been the first guess.
 
 **Fix.** The entry counts as the second standby while it has ignored a poll for 2.5 s, or claims to have delivered the height. A lying standby can cause
 neither. The same simulation now gives 2.5 s, also if the attack continues for 8 s.
+On an overloaded machine block 8 still arrived within that time, and 8 nodes needed 10 s. So the verdict of another block no longer ends the delay
+of a block that a standby has delivered.
 
 **Cost.** While all relays stall, one lying standby that shows a certified block causes a failover after 2.5 s instead of 5 s.
 
-**Not changed.** An entry that answers polls and reports a backlog still gets 5 s from a single standby, and a later verdict still restarts that wait until
-the block has been requested for 10 s. An honest entry under load looks the same.
+**Not changed.** An entry that answers polls and reports a backlog still gets 5 s from a single standby.
+An honest entry under load looks the same.
 
-**Test.** `TestOneStandbySufficesOnlyIfTheEntryConfirmsItsDelay`. Its cases with a silent entry and with a claimed delivery fail without the fix.
+**Tests.** `TestLaterVerdictDoesNotRestartTheTimeoutOfAnOmittedBlock` fails without the second part.
+`TestOneStandbySufficesOnlyIfTheEntryConfirmsItsDelay`. Its cases with a silent entry and with a claimed delivery fail without the fix.

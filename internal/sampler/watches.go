@@ -24,6 +24,13 @@ type delay struct {
 // expectNextBlock sets when the next block is overdue. It uses the shorter of
 // the last two gaps between verdicts, so that one late block does not excuse the next.
 func (s *Sampler) expectNextBlock() {
+	// The verdict of another block does not end the delay of one that a standby has delivered.
+	if d := &s.entry.delay; !d.deliveredAt.IsZero() && !s.isOldHeight(d.height) && s.hasBlockAwaitingSamples(d.height) {
+		if s.entry.deliveredHeight < d.height {
+			s.pollConnection(s.entry.connection) // The answer may confirm the delay.
+		}
+		return
+	}
 	var gap time.Duration
 	deliveredAt := cmp.Or(s.entry.delay.deliveredAt, s.now)
 	if !s.entry.verdictAt.IsZero() {

@@ -90,3 +90,19 @@ func TestOneStandbySufficesOnlyIfTheEntryConfirmsItsDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterVerdictDoesNotRestartTheTimeoutOfAnOmittedBlock(t *testing.T) {
+	s := newSteadySimulation(t, 6, 1)
+	entryRelay := s.relays[s.entry.relayIndex]
+	dropAll := func(lightproto.Message) lightproto.Message { return nil }
+	entryRelay.alterMessage, s.relays[s.connections[1].relayIndex].alterMessage = dropAll, dropAll
+	_, fraud := s.newFraud(13)
+	s.publishFraud(fraud)
+	s.advanceClock(8 * time.Second)
+	omitted := s.publishBlock(s.newBlock(14))
+	s.advanceClock(2 * time.Second)
+	entryRelay.alterMessage = nil
+	s.requireStatus(s.publishBlock(s.newBlock(15)), StatusAvailable)
+	s.advanceClock(time.Second)
+	s.requireStatus(omitted, StatusAvailable)
+}
