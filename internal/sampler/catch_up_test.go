@@ -56,3 +56,33 @@ func TestNodeFindsALateCertificateAtAnUnusedHeight(t *testing.T) {
 	s.publishBlocks(7)
 	s.requireProgress(1, s.head, 0)
 }
+
+func TestCatchUpOutlastsSilentRelays(t *testing.T) {
+	const head = 150
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	for height := uint64(2); height <= head; height++ {
+		s.published = append(s.published, s.newBlock(height))
+	}
+	s.dropReplies(func(_ testCircuit, b *testBlock) bool { return b.Header.Height < head })
+	s.restartNode()
+	s.requireStatus(s.published[head-1], StatusAvailable)
+
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+	s.advanceClock(testRetention + 2*oldBlockTimeout)
+	if progress := s.GetProgress(); progress.Connected || progress.FirstHeight > 2 {
+		t.Fatalf("progress = %+v, expected a node that is not connected and still follows height 2", progress)
+	}
+	s.serveSamples = serveHonestly
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+	s.advanceClock(10 * time.Minute)
+	availableHeights := map[uint64]bool{}
+	for _, verdict := range s.verdicts {
+		availableHeights[verdict.Height] = availableHeights[verdict.Height] || verdict.Status == StatusAvailable
+	}
+	for height := uint64(1); height <= head; height++ {
+		if !availableHeights[height] {
+			t.Fatalf("height %d did not become available; progress = %+v", height, s.GetProgress())
+		}
+	}
+}

@@ -163,7 +163,7 @@ func (s *Sampler) closeHeight(height uint64) {
 // math.MaxUint64 if there is none, or if the node has been connected for oldBlockTimeout without progress.
 func (s *Sampler) findCatchUpHeight() uint64 {
 	lowest := uint64(math.MaxUint64)
-	if !s.catchUpAt.IsZero() && s.hasPassed(s.catchUpAt.Add(oldBlockTimeout)) {
+	if s.isConnected() && !s.catchUpAt.IsZero() && s.hasPassed(s.catchUpAt.Add(oldBlockTimeout)) {
 		return lowest
 	}
 	for _, height := range slices.AppendSeq(slices.Clone(s.backlog), maps.Keys(s.openHeights)) {

@@ -39,6 +39,9 @@ func (s *Sampler) isUnanswered() bool {
 // recordData starts the timeout of the unresponsive connections. While no relay is heard,
 // as in a stall of all of them, none is closed, because new dials would only prolong the stall.
 func (s *Sampler) recordData(source *connection) {
+	if !s.catchUpAt.IsZero() && !s.isConnected() {
+		s.catchUpAt = s.now
+	}
 	source.askedAt, source.closeAt = time.Time{}, time.Time{}
 	for _, c := range s.connections {
 		if c.closeAt.IsZero() && s.isSilentFor(c, responseTimeout) {

@@ -21,7 +21,7 @@ type retentionEvidence struct {
 	liveHeight uint64
 	// hasLostCircuit is false while every path is a first random draw, which colluders cannot influence.
 	hasLostCircuit bool
-	// catchUpAt is when the node got its first entry, or a verdict on an old block after that.
+	// catchUpAt is when the node last became connected, or got a verdict on an old block after that.
 	catchUpAt time.Time
 }
 
