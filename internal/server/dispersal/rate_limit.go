@@ -92,10 +92,8 @@ type blockAccount struct {
 	hasMargin bool
 	// decodeTime is when the block's reserved tokens are due, or zero without a reservation.
 	decodeTime time.Time
-}
-
-func (a *blockAccount) isDecodeDue(now time.Time) bool {
-	return !a.decodeTime.IsZero() && !now.Before(a.decodeTime)
+	// isAdmitted means that decoding or a rejection has begun. A block whose rows were evicted passes decodeTime without either.
+	isAdmitted bool
 }
 
 // blockLimiter applies the network file's rate limits to the blocks that this node receives, decodes or rejects.
@@ -213,7 +211,8 @@ func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
 		budget.decodedBytes.chargeTokens(now, size)
 		account.decodeTime = now.Add(delay)
 	}
-	return account.isDecodeDue(now)
+	account.isAdmitted = !account.decodeTime.IsZero() && !now.Before(account.decodeTime)
+	return account.isAdmitted
 }
 
 // IsOverRateLimit reports whether the rate limits may delay or drop the block of a recent header, here or
@@ -223,7 +222,7 @@ func (r *Replica) IsOverRateLimit(hash header.Hash) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	account := l.findAccountLocked(hash)
-	return account != nil && !account.hasMargin && !account.isDecodeDue(time.Now())
+	return account != nil && !account.hasMargin && !account.isAdmitted
 }
 
 // admitDownload reports whether d may take block data. It is called with the
