@@ -17,7 +17,7 @@ const (
 
 // offerSchedule decides which headers the node gives its entry, so that recovery starts even if every server lost them.
 // No status shows which headers an entry has between its oldest record and its head. But relays lose records
-// only if they restart, so the node offers all of its headers whenever it cannot exclude that they all did.
+// only if they restart, so the node offers all of its headers whenever it cannot exclude that all signers of a block did.
 type offerSchedule struct {
 	// knownIncarnations holds the hints at which the node last queued all headers. It is nil in a starting node.
 	knownIncarnations []onion.Incarnation
@@ -25,18 +25,21 @@ type offerSchedule struct {
 	offerAt time.Time
 }
 
-// haveRelaysRestarted reports whether at most a third of the live relays, which may be faulty, have run since knownIncarnations.
+// haveRelaysRestarted reports whether a relay has restarted since knownIncarnations, and those that have restarted
+// or are down may include all signers of a joint certificate. The others may never have received its header.
 func (s *Sampler) haveRelaysRestarted() bool {
-	liveCount, unchangedCount := 0, 0
+	if s.knownIncarnations == nil {
+		return true
+	}
+	restartCount, downCount := 0, 0
 	for relayIndex, incarnation := range s.entry.incarnations {
-		if incarnation != 0 {
-			liveCount++
-			if s.knownIncarnations != nil && s.knownIncarnations[relayIndex] == incarnation {
-				unchangedCount++
-			}
+		if incarnation == 0 {
+			downCount++
+		} else if incarnation != s.knownIncarnations[relayIndex] {
+			restartCount++
 		}
 	}
-	return 3*unchangedCount <= liveCount
+	return restartCount > 0 && restartCount+downCount >= s.Network.RelayQuorum()
 }
 
 // queueOffers is called for each Hints. isNewEntry is set for those that accept a subscription.

@@ -38,7 +38,8 @@ func TestHeadersBelowTheHeadAreOfferedOnlyIfAllRelaysMayHaveRestarted(t *testing
 		expectedCount int
 	}{
 		"failover":                     {(*simulation).disconnectEntry, 0},
-		"restart of half the relays":   {func(s *simulation) { s.reportRestarts(relayCount / 2) }, 0},
+		"restart of less than half":    {func(s *simulation) { s.reportRestarts(relayCount/2 - 1) }, 0},
+		"restart of half the relays":   {func(s *simulation) { s.reportRestarts(relayCount / 2) }, blockCount},
 		"restart of all honest relays": {func(s *simulation) { s.reportRestarts(2 * relayCount / 3) }, blockCount},
 		"restart of the light node":    {(*simulation).restartNode, blockCount},
 	} {
