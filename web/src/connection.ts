@@ -94,7 +94,7 @@ export class WorkerConnection {
   async #handleHostFailure(error: Error): Promise<void> {
     if (!this.#isOpen || !(error instanceof LoadError)) return this.#terminate(error);
     const failedHost = this.#host;
-    this.#loadFailureCount = (await isServerReachable(this.#parameters.wasmUrl)) ? this.#loadFailureCount + 1 : 0;
+    this.#loadFailureCount = (await isServerReachable(error.probeUrl)) ? this.#loadFailureCount + 1 : 0;
     if (this.#loadFailureCount >= MAX_LOAD_FAILURE_COUNT) return this.#terminate(error);
     await new Promise((resolve) => setTimeout(resolve, LOAD_RETRY_DELAY_MS));
     if (this.#host === failedHost && !failedHost.isTerminated) this.#host = this.#createHost();

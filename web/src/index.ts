@@ -1,4 +1,5 @@
 import { WorkerConnection } from "./connection.js";
+import { getDefaultWasmUrl } from "./host.js";
 import { PROTOCOL_VERSION } from "./messages.js";
 import type { LightNodeOptions, NodeStatus, Verdict, WaitOptions } from "./types.js";
 
@@ -41,7 +42,7 @@ export class LightNode {
     checkBoolean("onDemand", onDemand ?? false);
     checkBoolean("skipBacklog", skipBacklog);
     checkBoolean("paused", paused);
-    const wasmUrl = new URL(options.wasmUrl ?? new URL("./light.wasm", import.meta.url), location.href).href;
+    const wasmUrl = new URL(options.wasmUrl ?? getDefaultWasmUrl(), location.href).href;
 
     const channelName = await computeChannelName(network, databaseName);
     const parameters = { channelName, network, databaseName, retentionMs, wasmUrl, isOnDemand: onDemand ?? false };

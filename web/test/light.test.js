@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { createServer } from "node:http";
 import { after, before, describe, it } from "node:test";
+import { createWalletHandler, listenOnLoopback } from "../tools/server.js";
 import { WalletSite } from "./site.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
@@ -290,6 +292,28 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
       assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
     });
   }
+
+  it("takes over after an outage of the site during which the origin of wasmUrl answers", async (test) => {
+    const wasmServer = createServer((request, response) => {
+      response.setHeader("Access-Control-Allow-Origin", "*");
+      createWalletHandler("")(request, response);
+    });
+    const wasmUrl = `http://${await listenOnLoopback(wasmServer)}/dist/light.wasm`;
+    test.after(() => wasmServer.close());
+    const firstPage = await site.openPage(test);
+    await site.startNode(firstPage);
+    const node = await site.startNode(await firstPage.context().newPage(), { wasmUrl });
+    // Three failed downloads from a reachable site would end the node.
+    let downloadCount = 0;
+    await firstPage.context().route(`${site.url}/**`, (route) => {
+      if (route.request().url().endsWith("/worker.js")) downloadCount++;
+      return downloadCount <= 3 ? route.abort() : route.continue();
+    });
+    await firstPage.close();
+    await waitUntil("the takeover has begun", () => downloadCount > 0);
+    assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
+    assert.equal(downloadCount, 4);
+  });
 
   it("keeps a skip of the backlog in a takeover during a pause", async (test) => {
     const firstPage = await site.openPage(test);
