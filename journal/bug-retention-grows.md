@@ -9,3 +9,9 @@
 **Cost.** A new metadata key, which earlier releases ignore. A retention that grew before the upgrade is not detected: empty that data directory.
 
 **Tests.** `TestBlocksAreRepairedAfterTheRetentionGrows`.
+
+## A refilled server made its peers skip the block
+
+A tester of this fix gave three of six storage nodes a short retention, one at a time, and later replaced every disk. The refilled nodes still reported their old
+pruned height, so each empty disk skipped and adopted it, and the blocks were lost. Inventories now report the admission floor, which a refill lowers.
+`TestRefilledBlockSurvivesARollingDiskReplacement` failed before that.

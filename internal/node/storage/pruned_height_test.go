@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,5 +102,33 @@ func TestRenewedBlockBelowAPrunedOneIsRepaired(t *testing.T) {
 			violation = fmt.Errorf("%s did not repair height 1 within the retention after its receipt", node)
 		}
 		knownissuetest.ExpectFailure(t, violation)
+	})
+}
+
+func TestRefilledBlockSurvivesARollingDiskReplacement(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		shared := cluster.Network
+		short := *shared
+		short.Retention = 10 * time.Second
+		block := cluster.CertifyBlock(1)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		for _, node := range cluster.Storage[:3] {
+			for _, network := range []*roster.Network{&short, shared} {
+				cluster.StopNodes(node)
+				cluster.Network = network
+				cluster.StartNodes(node)
+				cluster.Network = shared
+				time.Sleep(40 * time.Second)
+			}
+			cluster.WaitForCustody(block, node)
+		}
+		// The newest heights are fetched whatever peers have pruned.
+		for height := uint64(2); height <= 40; height++ {
+			cluster.CertifyBlock(height)
+		}
+		for _, node := range slices.Backward(cluster.Storage) {
+			cluster.RestartWithout("", node)
+			cluster.WaitForCustody(block, node)
+		}
 	})
 }

@@ -125,7 +125,7 @@ func (r *Replica) serveInventory(_ context.Context, _ roster.NodeID, payload []b
 	}
 	return Inventory{
 		Head:           head,
-		PrunedHeight:   r.ledger.PrunedHeight(),
+		PrunedHeight:   r.ledger.GetAdmissionFloor(), // Peers would not repair the heights that this server has refilled.
 		PreviousHeight: r.ledger.FindHeightBelow(heights.First),
 		Summaries:      r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount),
 		IsCurrent:      wasCurrent && r.isCurrent(), // The reads above may have met an I/O error.
