@@ -62,9 +62,6 @@ type peerState struct {
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
 	nextExclusion time.Duration
 	faultAt       roundTime
-	// trailedHeight is 0 unless the peer's push of the last block trailed, at trailedAt.
-	trailedHeight uint64
-	trailedAt     roundTime
 }
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
@@ -78,15 +75,10 @@ func (p *peerState) exclude(now roundTime, firstDuration time.Duration) {
 	if !p.isUp() || (p.faultAt != 0 && now-p.faultAt <= probeTimeout+checkInterval) { // One fault has several symptoms.
 		return
 	}
-	p.startExclusion(now, cmp.Or(p.nextExclusion, firstDuration))
-}
-
-// startExclusion only records the fault if duration is 0.
-func (p *peerState) startExclusion(now roundTime, duration time.Duration) {
-	if duration > 0 {
+	if duration := cmp.Or(p.nextExclusion, firstDuration); duration > 0 {
 		p.excludedUntil = now + duration
 	}
-	p.nextExclusion, p.faultAt = min(max(2*duration, minExclusion), maxExclusion), now
+	p.nextExclusion, p.faultAt = min(max(2*p.nextExclusion, minExclusion), maxExclusion), now
 }
 
 func newMonitor(links *peers) *monitor {
@@ -120,11 +112,7 @@ func (m *monitor) isSettled(relayIndex int) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &m.relays[relayIndex]
-	return state.isUp() && m.hasSettledLink(state)
-}
-
-func (m *monitor) hasSettledLink(state *peerState) bool {
-	return state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settledTickCount*tickInterval
+	return state.isUp() && state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settledTickCount*tickInterval
 }
 
 // canServe reports whether enough relays work with this one for a light node to reach a verdict.
