@@ -132,3 +132,40 @@ func TestRefilledBlockSurvivesARollingDiskReplacement(t *testing.T) {
 		}
 	})
 }
+
+func TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		shared, refilled := cluster.Network, cluster.Storage[:4]
+		short := *shared
+		short.Retention = 10 * time.Second
+		block := cluster.CertifyBlock(1)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		for _, node := range refilled {
+			for _, network := range []*roster.Network{&short, shared} {
+				cluster.StopNodes(node)
+				cluster.Network = network
+				cluster.StartNodes(node)
+				cluster.Network = shared
+				time.Sleep(40 * time.Second)
+			}
+			cluster.WaitForCustody(block, node)
+		}
+		for height := uint64(2); height <= 40; height++ {
+			cluster.CertifyBlock(height)
+		}
+		cluster.StopNodes(cluster.Storage...)
+		cluster.StartNodes(refilled...)
+		time.Sleep(10 * time.Second)
+		cluster.StartNodes(cluster.Storage[len(refilled):]...)
+		time.Sleep(10 * time.Second)
+
+		replaced := cluster.Storage[5]
+		cluster.RestartWithout("", replaced)
+		time.Sleep(time.Minute)
+		var violation error
+		if fileCount := len(listShardFiles(cluster, replaced)); fileCount < 40 {
+			violation = fmt.Errorf("the empty disk has %d of 40 retained blocks", fileCount)
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
