@@ -6,6 +6,17 @@
 
 **Fix.** A server adopts a pruned height that more than a third of its role report, up to its oldest record. The audit draws further heights.
 
-**Cost.** An audit looks up at most 256 heights for its 16 blocks. If every block is pruned, a server with an empty disk has no head and adopts nothing until the next block.
+**Cost.** An audit looks up at most 256 heights for its 16 blocks.
 
 **Tests.** `TestPrunedHeightSurvivesARollingDiskReplacement`, `TestAuditReplacesHeightsWithoutABlock`.
+
+## An idle network still forgot it
+
+A tester read this from the code, and a package test confirmed it. If every block was pruned, an empty disk had no head, which capped what it adopted. After a rolling replacement
+with the producer down, pruned heights "did not exist" and were open to a second block. With the producer up, its latest certificate reached each empty disk, and the storage nodes then tried to repair that
+pruned block for a whole retention period.
+
+A server now adopts the height, also as its head, up to a head that more than a third of the other role report, so that one role alone cannot make it refuse every header.
+It takes that head as one retention period old. A certificate without shard roots at that height does not stop it.
+
+Tests, both seen failing: `TestPrunedHeightOfAnIdleNetworkSurvivesARollingDiskReplacement`, `TestPrunedHeadLeavesNoRepairBacklogAfterARollingDiskReplacement`.

@@ -22,7 +22,7 @@ storage nodes. A node that lost only its ledger keeps its shard files for up to 
 **Limit.** A malicious producer could retain every block through witness requests, so they restart one window per minimum block interval,
 with a burst of 64. Beyond that the request fails and the receipt waits (`TestRetentionStartsAtEachOfManyLateReceipts`).
 A block whose window restarts long after that of a higher block is below the pruned height for the rest of it. It is
-then served, but not repaired (`TestRenewedBlockBelowAPrunedOneIsRepaired`, expected to fail). Pruning in order of height would fix that, but
+then [served and repaired](bug-blocks-below-the-pruned-height.md), but wallets call it pruned. Pruning in order of height would fix that, but
 one repeated receipt would then keep every later block for longer, and could fill the disks.
 
 **Tests.** `TestRetentionStartsAtALateCertificate`, `TestRetentionStartsAtALateReceipt` and `TestPrunedBlockGetsNoReceipt` in

@@ -16,5 +16,4 @@ A tester of this fix gave three of six storage nodes a short retention, one at a
 pruned height, so each empty disk skipped and adopted it, and the blocks were lost. Inventories now report the admission floor, which a refill lowers.
 `TestRefilledBlockSurvivesARollingDiskReplacement` failed before that.
 
-That fix is incomplete, as the next tester showed. The refill floor is only in memory, so refilled nodes that restart before the others confirm their old pruned height
-to each other. `TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart` is expected to fail. Not yet tried: storing the floor, or deriving it from the oldest certified record.
+That fix was incomplete, as the next tester showed, and [was replaced](bug-blocks-below-the-pruned-height.md).

@@ -3,12 +3,10 @@ package storage_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -45,23 +43,9 @@ func TestPrunedHeightSurvivesARollingDiskReplacement(t *testing.T) {
 		cluster.CertifyBlock(1)
 		time.Sleep(shortRetention + 10*time.Second)
 		cluster.CertifyBlock(2)
-		for index := 0; index < 6; index += 2 {
-			nodes := []roster.NodeID{cluster.Storage[index], cluster.Storage[index+1], cluster.Relays[index], cluster.Relays[index+1]}
-			cluster.RestartWithout("", nodes...)
-			time.Sleep(8 * time.Second)
-		}
-		cluster.StopNodes(cluster.ListNodes()...)
-		cluster.StartNodes(cluster.ListNodes()...)
-		cluster.WaitUntilReady(cluster.Storage...)
-		reader := cluster.Hub.NewReader()
-		defer reader.Close()
-		fetcher := retrieval.NewFetcher(reader, cluster.Network, retrieval.Options{})
-		if _, err := fetcher.FindByHeight(t.Context(), 1); !errors.Is(err, retrieval.ErrPruned) {
-			t.Errorf("error for height 1 is %v, expected ErrPruned", err)
-		}
-		if _, err := fetcher.FindByHeight(t.Context(), 2); err != nil {
-			t.Errorf("error for height 2 is %v, expected none", err)
-		}
+		replaceAllDisks(cluster)
+		requireLookupError(t, cluster, 1, retrieval.ErrPruned)
+		requireLookupError(t, cluster, 2, nil)
 	})
 }
 
@@ -97,11 +81,9 @@ func TestRenewedBlockBelowAPrunedOneIsRepaired(t *testing.T) {
 		node := cluster.Storage[0]
 		cluster.RestartWithout("", node)
 		time.Sleep(shortRetention * 3 / 10)
-		var violation error
-		if len(listShardFiles(cluster, node)) < 3 {
-			violation = fmt.Errorf("%s did not repair height 1 within the retention after its receipt", node)
+		if fileCount := len(listShardFiles(cluster, node)); fileCount != 3 {
+			t.Errorf("%s has %d shard files, expected those of heights 1, 3 and 4", node, fileCount)
 		}
-		knownissuetest.ExpectFailure(t, violation)
 	})
 }
 
@@ -162,10 +144,78 @@ func TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart(t *testing.T) {
 		replaced := cluster.Storage[5]
 		cluster.RestartWithout("", replaced)
 		time.Sleep(time.Minute)
-		var violation error
 		if fileCount := len(listShardFiles(cluster, replaced)); fileCount < 40 {
-			violation = fmt.Errorf("the empty disk has %d of 40 retained blocks", fileCount)
+			t.Errorf("the empty disk has %d of 40 retained blocks", fileCount)
 		}
-		knownissuetest.ExpectFailure(t, violation)
+	})
+}
+
+// replaceAllDisks empties the disks of a third of each role at a time, and then restarts every node.
+func replaceAllDisks(cluster *storagetest.Cluster) {
+	for index := 0; index < 6; index += 2 {
+		cluster.RestartWithout("", cluster.Storage[index], cluster.Storage[index+1], cluster.Relays[index], cluster.Relays[index+1])
+		time.Sleep(8 * time.Second)
+	}
+	cluster.StopNodes(cluster.ListNodes()...)
+	cluster.StartNodes(cluster.ListNodes()...)
+	cluster.WaitUntilReady(cluster.Storage...)
+}
+
+func requireLookupError(t *testing.T, cluster *storagetest.Cluster, height uint64, expected error) {
+	t.Helper()
+	reader := cluster.Hub.NewReader()
+	defer reader.Close()
+	if _, err := retrieval.NewFetcher(reader, cluster.Network, retrieval.Options{}).FindByHeight(t.Context(), height); !errors.Is(err, expected) {
+		t.Fatalf("error for height %d is %v, expected %v", height, err, expected)
+	}
+}
+
+func TestRenewedBlockSurvivesARollingDiskReplacementAndThenExpires(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		const prunedHeight = 20 // Height 1 is below the tip.
+		block := cluster.CertifyBlock(1)
+		for height := uint64(2); height <= prunedHeight; height++ {
+			cluster.CertifyBlock(height)
+		}
+		time.Sleep(shortRetention * 8 / 10)
+		cluster.RequireNoError(cluster.ConfirmBlock(t.Context(), block))
+		time.Sleep(shortRetention * 3 / 10)
+		cluster.CertifyBlock(prunedHeight + 1)
+		replaceAllDisks(cluster)
+		cluster.WaitForCustody(block, cluster.Storage...)
+		requireLookupError(t, cluster, 1, nil)
+		requireLookupError(t, cluster, prunedHeight, retrieval.ErrPruned)
+		time.Sleep(shortRetention * 3 / 2)
+		requireLookupError(t, cluster, 1, retrieval.ErrPruned)
+	})
+}
+
+func TestPrunedHeightOfAnIdleNetworkSurvivesARollingDiskReplacement(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		time.Sleep(shortRetention + 10*time.Second)
+		cluster.StopNodes(cluster.Producer)
+		replaceAllDisks(cluster)
+		requireLookupError(t, cluster, 1, retrieval.ErrPruned)
+		conflicting := cluster.NewBlock(1, 1)
+		cluster.DisperseBlock(conflicting)
+		time.Sleep(10 * time.Second)
+		if cluster.IsCertified(conflicting) {
+			t.Error("the pruned height 1 got a second certified block")
+		}
+		cluster.CertifyBlock(2)
+	})
+}
+
+// The producer sends its latest certificate to each server that connects.
+func TestPrunedHeadLeavesNoRepairBacklogAfterARollingDiskReplacement(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		time.Sleep(shortRetention + 10*time.Second)
+		replaceAllDisks(cluster)
+		time.Sleep(40 * time.Second)
+		if backlog := cluster.SumMetric("dasnet_storage_repair_backlog", cluster.Storage...); backlog != 0 {
+			t.Errorf("the repair backlog is %d, expected 0", backlog)
+		}
 	})
 }

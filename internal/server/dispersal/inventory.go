@@ -48,7 +48,7 @@ func decodeHeightRange(payload []byte) (HeightRange, error) {
 type Inventory struct {
 	// Head is the server's highest certified height.
 	Head uint64
-	// PrunedHeight is the highest certified height that it has pruned, or 0.
+	// PrunedHeight is the highest certified height that it has pruned, or 0. A tip lists every record up to it.
 	PrunedHeight uint64
 	// PreviousHeight is its highest height below the range with a record, or 0.
 	PreviousHeight uint64
@@ -120,16 +120,16 @@ func (r *Replica) serveInventory(_ context.Context, _ roster.NodeID, payload []b
 		return nil, err
 	}
 	wasCurrent, head := r.isCurrent(), r.ledger.Head()
+	inventory := Inventory{Head: head}
 	if heights == (HeightRange{}) {
 		heights = HeightRange{First: head - min(head, tipHeightCount), Last: math.MaxUint64}
+		inventory.PrunedHeight, inventory.Summaries = r.listTip(heights)
+	} else {
+		inventory.PrunedHeight, inventory.Summaries = r.ledger.GetAdmissionFloor(), r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount)
 	}
-	return Inventory{
-		Head:           head,
-		PrunedHeight:   r.ledger.GetAdmissionFloor(), // Peers would not repair the heights that this server has refilled.
-		PreviousHeight: r.ledger.FindHeightBelow(heights.First),
-		Summaries:      r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount),
-		IsCurrent:      wasCurrent && r.isCurrent(), // The reads above may have met an I/O error.
-	}.Encode(), nil
+	inventory.PreviousHeight = r.ledger.FindHeightBelow(heights.First)
+	inventory.IsCurrent = wasCurrent && r.isCurrent() // The reads above may have met an I/O error.
+	return inventory.Encode(), nil
 }
 
 func (r *Replica) serveRecords(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {

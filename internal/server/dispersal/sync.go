@@ -2,7 +2,6 @@ package dispersal
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -57,53 +56,15 @@ type syncState struct {
 	runID       uint64                  // random
 	linkUp      chan struct{}
 	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
-
-	mutex         sync.Mutex
-	prunedHeights map[roster.NodeID]uint64 // last reported by each peer of this node's role
+	reports     tipReports
 }
 
 func newSyncState(initialHead uint64) *syncState {
 	return &syncState{
 		initialHead: initialHead, ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1),
-		runID: rand.Uint64(), prunedHeights: make(map[roster.NodeID]uint64),
+		runID:   rand.Uint64(),
+		reports: tipReports{prunedSets: map[roster.NodeID]prunedSet{}, otherRoleHeads: map[roster.NodeID]uint64{}},
 	}
-}
-
-func (r *Replica) recordPeerHeights(peer roster.NodeID, inventory Inventory) {
-	r.admission.setPeerHead(peer, inventory.Head)
-	if peer.Role == r.runtime.Self.Role {
-		r.syncState.mutex.Lock()
-		r.syncState.prunedHeights[peer] = inventory.PrunedHeight
-		r.syncState.mutex.Unlock()
-		r.ledger.SetRefillFloor(r.GetPeerPrunedHeight())
-	}
-}
-
-func (s *syncState) listPrunedHeights() []uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Values(s.prunedHeights))
-}
-
-// adoptPrunedHeight stores the height that catch-up has skipped, so that the network still knows it after every
-// disk was replaced. More than a third of this node's role must report it, which includes an honest server.
-func (r *Replica) adoptPrunedHeight() {
-	heights := r.syncState.listPrunedHeights()
-	faultCount := (len(r.runtime.Network.ListNodes(r.runtime.Self.Role)) + 2) / 3
-	if len(heights) > faultCount {
-		r.ledger.AdoptPrunedHeight(min(heights[len(heights)-1-faultCount], r.GetPeerPrunedHeight()))
-	}
-}
-
-// GetPeerPrunedHeight returns the median of the pruned heights that peers of
-// this node's role have reported, and at most the local head. The reports are
-// unverified: use the result to skip work, never to delete data.
-func (r *Replica) GetPeerPrunedHeight() uint64 {
-	heights := r.syncState.listPrunedHeights()
-	if len(heights) == 0 {
-		return 0
-	}
-	return min(heights[(len(heights)-1)/2], r.ledger.Head())
 }
 
 // getSyncFloor returns the highest height that anti-entropy skips. A fetched
@@ -137,7 +98,8 @@ func (r *Replica) runSync() {
 			if cursor <= r.getSyncFloor() {
 				cursor = syncedHead - min(syncedHead, tipHeightCount)
 			}
-			pageTime, cursor = time.Now(), r.syncPage(r.ctx, cursor, pagePeriodic)
+			pageTime, cursor = time.Now(), r.syncPage(r.ctx, r.getPage(cursor), pagePeriodic)
+			r.syncExceptions(r.ctx, pagePeriodic)
 		}
 	}
 }
@@ -151,10 +113,22 @@ func (r *Replica) fillGaps(ctx context.Context, syncedHead uint64, mode pageMode
 		if page := r.getPage(cursor); cursor+header.HeightWindow < syncedHead && r.hasEveryHeight(page) {
 			cursor = page.First - 1
 		} else {
-			cursor = r.syncPage(ctx, cursor, mode)
+			cursor = r.syncPage(ctx, page, mode)
 		}
 	}
+	r.syncExceptions(ctx, mode)
 	return head
+}
+
+// syncExceptions fetches, newest first, the certified records that peers retain below their pruned height.
+func (r *Replica) syncExceptions(ctx context.Context, mode pageMode) {
+	exceptions, cursor := r.getPeerConsensus().majority.exceptions, header.MaxHeight
+	for _, height := range slices.Backward(exceptions) {
+		page := HeightRange{First: max(exceptions[0], height-min(height, pageHeightCount-1)), Last: height}
+		for height <= cursor && height > r.ledger.GetAdmissionFloor() && !r.ledger.HasCertifiedBlock(height) && ctx.Err() == nil {
+			cursor = r.syncPage(ctx, page, mode)
+		}
+	}
 }
 
 func (r *Replica) getPage(lastHeight uint64) HeightRange {
@@ -167,12 +141,12 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 	return page.First+uint64(len(heights)) > page.Last
 }
 
-// syncPage merges the page that ends at lastHeight from one peer after another,
+// syncPage merges page from one peer after another,
 // until two have answered and no height is missing. It returns the highest
 // height below the page at which one of them has a record, or 0. If nobody
-// answers, it returns lastHeight after a delay.
-func (r *Replica) syncPage(ctx context.Context, lastHeight uint64, mode pageMode) uint64 {
-	page, isPeriodic := r.getPage(lastHeight), mode == pagePeriodic
+// answers, it returns page.Last after a delay.
+func (r *Replica) syncPage(ctx context.Context, page HeightRange, mode pageMode) uint64 {
+	isPeriodic := mode == pagePeriodic
 	if page.First > page.Last {
 		return 0
 	}
@@ -213,7 +187,7 @@ func (r *Replica) syncPage(ctx context.Context, lastHeight uint64, mode pageMode
 	}
 	if answerCount == 0 {
 		timing.Sleep(ctx, syncRetryInterval)
-		return lastHeight
+		return page.Last
 	}
 	return previousHeight
 }
@@ -229,7 +203,12 @@ func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights 
 		r.runtime.CountDrop("invalid_reply")
 		return Inventory{}, false
 	}
-	r.recordPeerHeights(peer, inventory)
+	r.admission.setPeerHead(peer, inventory.Head)
+	if heights == (HeightRange{}) {
+		r.recordTip(peer, inventory)
+		// syncExceptions fetches these if other peers agree. One peer's may have expired everywhere else.
+		inventory.Summaries = slices.DeleteFunc(inventory.Summaries, func(s ledger.Summary) bool { return s.Height+tipHeightCount < inventory.Head })
+	}
 	for batch := range slices.Chunk(inventory.Summaries, maxRecordsPerRequest) {
 		if !r.fetchRecords(ctx, peer, batch) {
 			return Inventory{}, false
@@ -242,10 +221,11 @@ func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights 
 }
 
 func (r *Replica) listIncompleteRecords(summaries []ledger.Summary) (hashes []header.Hash) {
-	floor := r.getSyncFloor()
+	floor := r.ledger.GetAdmissionFloor()
 	for _, summary := range summaries {
 		_, missing := r.admission.findMissingFacts(summary.Hash, summary.Flags&transferableFlags)
-		if missing != 0 && summary.Height > floor && (missing.Has(ledger.FlagCertified) || !r.ledger.IsPruned(summary.Height, summary.Hash)) {
+		if missing != 0 && summary.Height > floor && !r.IsPrunedByPeers(summary.Height) &&
+			(missing.Has(ledger.FlagCertified) || !r.ledger.IsPruned(summary.Height, summary.Hash)) {
 			hashes = append(hashes, summary.Hash)
 		}
 	}

@@ -11,6 +11,6 @@ import (
 // records, so the presence of a record does not suffice.
 func NeedsBlock(replica *dispersal.Replica, hash header.Hash) bool {
 	record, found := replica.Ledger().Get(hash)
-	return found && !record.Rejected && record.Header.Height > replica.GetPeerPrunedHeight() &&
+	return found && !record.Rejected && !replica.IsPrunedByPeers(record.Header.Height) &&
 		!replica.Ledger().IsExpired(record)
 }
