@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 )
 
 // The layout of version 2 of bbolt's file format, in the machine's byte order.
@@ -36,7 +37,21 @@ type pageVerifier struct {
 }
 
 // verifyPages returns errCorrupt unless the file at path is absent, empty or well-formed.
+// A read error counts as corruption only if it lasts.
 func verifyPages(path string) error {
+	const retryCount, retryDelay = 5, time.Second
+	err := verifyPagesOnce(path)
+	for range retryCount {
+		if !errors.Is(err, errCorrupt) || !isSystemError(err) {
+			break
+		}
+		time.Sleep(retryDelay)
+		err = verifyPagesOnce(path)
+	}
+	return err
+}
+
+func verifyPagesOnce(path string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
