@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,5 +52,22 @@ func TestVerifiedHeaderIsKeptOnlyWhileItCanBeCertified(t *testing.T) {
 		mergeFacts(t, l, 3, 0, FlagCertified)
 		time.Sleep(retention + time.Minute)
 		requireEqual(t, "oldest height after a higher one was pruned", l.Oldest(), 4)
+	})
+}
+
+func TestHeaderThatArrivesWhileItIsPrunedGetsNoNewRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := openLedger(t, t.TempDir())
+		hash, _ := mergeFacts(t, l, 1, 0, FlagCertified)
+		for index := range uint64(cachedUpdateCount) { // Height 1 leaves memory.
+			mergeFacts(t, l, index+2, 0, FlagHeader)
+		}
+		requireNoError(t, l.Flush(t.Context()))
+		go l.commitUpdates(time.Now().Add(retention))
+		for isFound := true; isFound; runtime.Gosched() {
+			_, isFound = l.Get(hash)
+		}
+		requireEqual(t, "refusal of the pruned header", l.IsPruned(1, hash), true)
+		synctest.Wait()
 	})
 }

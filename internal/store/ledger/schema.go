@@ -192,8 +192,9 @@ func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int
 }
 
 // commit stores modified and current, and deletes the records that expired by
-// cutoff, in one durable transaction. It returns the deleted records.
-func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time, retention time.Duration) ([]Summary, error) {
+// cutoff, in one durable transaction. It returns the deleted records. Before readers miss
+// them, it passes them to raiseFloor, with the bounds to store.
+func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time, raiseFloor func(*bounds, []Summary)) ([]Summary, error) {
 	var pruned []Summary
 	err := d.runTransaction((*handle).runWrite, func(tx *bolt.Tx) (err error) {
 		for _, name := range bucketNames {
@@ -209,7 +210,7 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 		if pruned, err = deleteExpiredRecords(tx, cutoff, current); err != nil {
 			return err
 		}
-		current.raiseFloor(pruned, retention)
+		raiseFloor(&current, pruned)
 		metadata := tx.Bucket(metadataBucket)
 		return errors.Join(metadata.Put(boundsKey, encodeBounds(current)),
 			metadata.Put(floorRetentionKey, encodeEnvelope(binary.BigEndian.AppendUint64(nil, uint64(current.floorRetention)))))

@@ -74,7 +74,12 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 		err = l.database.reopen()
 	}
 	if err == nil {
-		pruned, err = l.database.commit(modified, currentBounds, cutoff, l.options.Retention)
+		pruned, err = l.database.commit(modified, currentBounds, cutoff, func(stored *bounds, expired []Summary) {
+			stored.raiseFloor(expired, l.options.Retention)
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.bounds.raiseFloor(expired, l.options.Retention)
+		})
 	}
 	if err != nil {
 		l.failureLog.Do(func() { l.options.Logger.Error("ledger write failed", "error", err) })
@@ -94,7 +99,6 @@ func (l *Ledger) evictSavedEntries(savedSequence uint64, pruned []Summary) {
 		// so that it cannot outlive the proof if the file is lost.
 		return current.sequence+cachedUpdateCount <= savedSequence || current.record.Rejected && current.sequence <= savedSequence
 	})
-	l.bounds.raiseFloor(pruned, l.options.Retention)
 	for _, summary := range pruned {
 		if current := l.entries[summary.Hash]; current.sequence > savedSequence && !current.record.Rejected {
 			continue // An update during the commit may have renewed it. The next commit decides.
