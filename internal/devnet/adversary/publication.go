@@ -86,8 +86,8 @@ func (p *publication) signBlock(variant byte) (signedBlock, error) {
 	return signedBlock{encoding, ledger.Record{Header: signed, ShardRoots: new(encoding.Roots.ShardRoots())}}, nil
 }
 
-// notifyServers sends a notice to the connected members of servers, which have
-// one role, and returns their replies by roster index.
+// notifyServers sends a notice to servers, which have one role, and returns their replies by roster index.
+// It fails unless every server that the scenario has not stopped replies within noticeTimeout.
 func (p *publication) notifyServers(
 	ctx context.Context, servers []roster.NodeID, records ...ledger.Record,
 ) ([][]byte, error) {
@@ -96,18 +96,40 @@ func (p *publication) notifyServers(
 	payload := notice{p.Block.Index, records, p.forgedProofs}.encode()
 	replies := make([][]byte, len(p.listServers()))
 	var requests errgroup.Group
-	for _, server := range p.shuffleConnected(servers) {
+	for _, server := range servers {
 		requests.Go(func() (err error) {
-			replies[server.Index], err = p.runtime.Mesh.Request(ctx, server, kindNotice, payload,
-				len(records)*header.VoteSize)
-			// A server that was killed just before may still have counted as connected.
-			if err != nil && !errors.Is(err, transport.ErrNotConnected) {
+			if replies[server.Index], err = p.sendNotice(ctx, server, payload, len(records)*header.VoteSize); err != nil {
 				return fmt.Errorf("notify %v: %w", server, err)
 			}
 			return nil
 		})
 	}
 	return replies, requests.Wait()
+}
+
+// sendNotice retries while the link is closed. It returns no reply and no error for a stopped server.
+func (p *publication) sendNotice(ctx context.Context, server roster.NodeID, payload []byte, maxReplySize int) ([]byte, error) {
+	for {
+		reply, err := p.runtime.Mesh.Request(ctx, server, kindNotice, payload, maxReplySize)
+		isDisconnected := errors.Is(err, transport.ErrNotConnected)
+		if isDisconnected && p.isStopped(convertNodeID(server)) {
+			return nil, nil
+		}
+		if !isDisconnected || !timing.Sleep(ctx, pollInterval) {
+			return reply, err
+		}
+	}
+}
+
+// isStopped reports whether node is not running after the scenario's events so far, including external ones.
+func (p *publication) isStopped(node scenario.Node) bool {
+	state, elapsed := p.Timeline.GetInitialState(node), p.Block.At+scenario.Duration(time.Since(p.scheduled))
+	for _, event := range p.Timeline.Events {
+		if event.At <= elapsed && event.Nodes.Contains(node) {
+			state = state.Apply(event)
+		}
+	}
+	return !state.Running
 }
 
 // certifyRecord sets record.Certificate if the colluding storage nodes form a quorum.
