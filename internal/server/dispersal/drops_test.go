@@ -14,9 +14,9 @@ func TestInputBeyondALimitIsCountedAndARepeatedOneIsNot(t *testing.T) {
 	countDrop := func(reason string) { actual[reason]++ }
 	notices, downloads := newFraudPullTable(countDrop), newDownloadTable(roster.RoleStorage, nil, countDrop)
 	for index := range maxFraudNoticesPerPeer + 1 {
-		notices.addNotice(producerID, header.Hash{byte(index)})
+		notices.addNotice(t.Context(), producerID, header.Hash{byte(index)})
 	}
-	notices.addNotice(producerID, header.Hash{})
+	notices.addNotice(t.Context(), producerID, header.Hash{})
 	var d *download
 	for height := range uint64(maxDownloadCount + 1) {
 		blockHeader := header.Header{Height: height, Commitment: square.Commitment{BlockLength: smallBlockLength}}

@@ -3,9 +3,6 @@ package dispersal
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -16,65 +13,9 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-const (
-	// fraudHedgeDelay is the wait before a proof is requested from twice as
-	// many of the peers that announced it.
-	fraudHedgeDelay = 200 * time.Millisecond
-	// fallbackDelayPerMiB is how long a fallback proof waits, by its size, for a node with the
-	// root list to find a smaller one. Every light node downloads whichever spreads first.
-	fallbackDelayPerMiB = time.Second
-	// maxFraudNoticesPerPeer bounds the table without letting one peer's false
-	// notices displace those of another.
-	maxFraudNoticesPerPeer = 32
-)
-
-// fraudPullTable tracks the announced fraud proofs that this node lacks.
-type fraudPullTable struct {
-	countDrop func(reason string)
-
-	mutex        sync.Mutex
-	announcers   map[header.Hash][]roster.NodeID // peers that were not asked yet
-	noticeCounts map[roster.NodeID]int           // notices waiting or being requested
-}
-
-func newFraudPullTable(countDrop func(reason string)) *fraudPullTable {
-	return &fraudPullTable{countDrop: countDrop, announcers: make(map[header.Hash][]roster.NodeID), noticeCounts: make(map[roster.NodeID]int)}
-}
-
-// addNotice reports whether the caller must start pulling the proof of hash.
-func (t *fraudPullTable) addNotice(peer roster.NodeID, hash header.Hash) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	announcers, isPulling := t.announcers[hash]
-	if slices.Contains(announcers, peer) {
-		return false
-	}
-	if t.noticeCounts[peer] == maxFraudNoticesPerPeer {
-		t.countDrop("fraud_notice_limit")
-		return false
-	}
-	t.noticeCounts[peer]++
-	t.announcers[hash] = slices.Insert(announcers, rand.IntN(len(announcers)+1), peer)
-	return !isPulling
-}
-
-// takeAnnouncers releases the notices of the peers in previous, and removes and
-// returns up to limit others. An empty result ends the pull.
-func (t *fraudPullTable) takeAnnouncers(hash header.Hash, previous []roster.NodeID, limit int) []roster.NodeID {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	announcers := t.announcers[hash]
-	count := min(limit, len(announcers))
-	t.announcers[hash] = announcers[count:]
-	if count == 0 {
-		previous = append(previous, announcers...)
-		delete(t.announcers, hash)
-	}
-	for _, peer := range previous {
-		t.noticeCounts[peer]--
-	}
-	return announcers[:count:count]
-}
+// fallbackDelayPerMiB is how long a fallback proof waits, by its size, for a node with the
+// root list to find a smaller one. Every light node downloads whichever spreads first.
+const fallbackDelayPerMiB = time.Second
 
 func (r *Replica) isRejected(hash header.Hash) bool {
 	record, _ := r.ledger.Get(hash)
@@ -97,26 +38,6 @@ func (r *Replica) announceFraud(hash header.Hash, source origin) {
 	r.peers.sendControl(recipients, KindFraudNotice, EncodeHash(hash))
 }
 
-func (r *Replica) handleFraudNotice(from roster.NodeID, hash header.Hash) {
-	if !r.isRejected(hash) && r.fraudPulls.addNotice(from, hash) {
-		r.startTask(func() { r.pullFraudProof(hash) })
-	}
-}
-
-func (r *Replica) pullFraudProof(hash header.Hash) {
-	var asked []roster.NodeID
-	for limit := 1; ; limit = 2 * len(asked) {
-		if r.isRejected(hash) {
-			limit = 0
-		}
-		asked = r.fraudPulls.takeAnnouncers(hash, asked, limit)
-		r.peers.sendControl(asked, KindFraudRequest, EncodeHash(hash))
-		if len(asked) == 0 || !timing.Sleep(r.ctx, fraudHedgeDelay) {
-			return
-		}
-	}
-}
-
 func (r *Replica) handleFraudRequest(from roster.NodeID, hash header.Hash) {
 	proof, hasProof := r.ledger.GetFraudProof(hash)
 	if record, found := r.ledger.Get(hash); found && hasProof {
@@ -133,6 +54,9 @@ func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
 		return errors.New("fraud proof is empty")
 	}
 	_, _, err = r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, fraudProof: message.Body, fromProducer: from == producerID})
+	if errors.As(err, new(*RefusalError)) && from != producerID { // Other announcers' copies would be refused too.
+		r.suspendFraudPull(message.Header.Hash())
+	}
 	return ignoreRefusal(err)
 }
 

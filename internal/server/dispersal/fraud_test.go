@@ -135,7 +135,7 @@ func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
 		countPulls := func(n *testNode) int {
 			n.fraudPulls.mutex.Lock()
 			defer n.fraudPulls.mutex.Unlock()
-			return len(n.fraudPulls.announcers)
+			return len(n.fraudPulls.pulls)
 		}
 		c.waitForNodes("bounded pulls", 0, func(n *testNode) bool { return countPulls(n) <= maxFraudNoticesPerPeer })
 		proof, _ := target.ledger.GetFraudProof(corrupt.hash)

@@ -33,6 +33,7 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	}
 	if added.Has(ledger.FlagRejected) {
 		r.downloads.cancelDownload(record.Header.Hash())
+		r.fraudPulls.cancelPull(record.Header.Hash())
 	}
 	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && r.events.OnHeader != nil {
 		r.events.OnHeader(record)
