@@ -20,28 +20,50 @@ const (
 // certified entry, or ErrNotFound or ErrNotCertified with only the entry's
 // height set. Its last result is ctx's error.
 func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
-	return f.followHeights(ctx, firstHeight, 0)
+	return f.followHeights(ctx, firstHeight, func(g gap) (Entry, error) {
+		return f.waitForHeight(ctx, g.height, g.pollTime.Add(gapTimeout), true)
+	})
 }
 
 // FollowPastUnavailable is Follow for a caller that retries failed heights. It also yields ErrUnavailable for a height shortly
 // below a certified one, instead of waiting for a quorum. A longer gap may be the network's whole pruned history.
-func (f *Fetcher) FollowPastUnavailable(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
-	return f.followHeights(ctx, firstHeight, header.HeightWindow)
+//
+// isAfterPruned means that firstHeight may follow a pruned height. The next blocks are then about to be pruned, and a lookup can
+// take longer than a block interval, so a short gap before the first block is yielded without lookups.
+func (f *Fetcher) FollowPastUnavailable(ctx context.Context, firstHeight uint64, isAfterPruned bool) iter.Seq2[Entry, error] {
+	return f.followHeights(ctx, firstHeight, func(g gap) (Entry, error) {
+		isShort, deadline := g.nextListed-g.height <= header.HeightWindow, g.pollTime.Add(gapTimeout)
+		isUrgent := isAfterPruned && g.firstHeight == firstHeight
+		if isUrgent && isShort {
+			return Entry{Header: header.Header{Height: g.height}}, ErrUnavailable
+		}
+		if isUrgent || g.isLagging {
+			deadline = time.Time{}
+		}
+		return f.waitForHeight(ctx, g.height, deadline, !isShort)
+	})
 }
 
-// followHeights needs no quorum to give up a height at most maxSkipCount below a certified one.
-func (f *Fetcher) followHeights(ctx context.Context, firstHeight, maxSkipCount uint64) iter.Seq2[Entry, error] {
+// gap is a height that a poll did not list, in a run of such heights from firstHeight to below nextListed.
+type gap struct {
+	firstHeight, height, nextListed uint64
+	isLagging                       bool // the poll was full
+	pollTime                        time.Time
+}
+
+// followHeights yields the result of resolveGap for each unlisted height below a certified one.
+func (f *Fetcher) followHeights(ctx context.Context, firstHeight uint64, resolveGap func(gap) (Entry, error)) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		nextHeight := max(firstHeight, 1)
 		for ctx.Err() == nil {
 			// A failed poll is equivalent to an empty one.
 			entries, _ := f.listCertified(ctx, nextHeight)
-			gapDeadline := time.Now().Add(gapTimeout)
+			pollTime := time.Now()
 			for _, listed := range entries {
-				for ; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {
+				for gapStart := nextHeight; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {
 					entry, err := listed, error(nil)
 					if nextHeight < listed.Header.Height {
-						entry, err = f.waitForHeight(ctx, nextHeight, gapDeadline, listed.Header.Height-nextHeight > maxSkipCount)
+						entry, err = resolveGap(gap{gapStart, nextHeight, listed.Header.Height, len(entries) >= maxEntryCount, pollTime})
 					}
 					if ctx.Err() == nil && !yield(entry, err) {
 						return

@@ -80,7 +80,7 @@ func (f *Fetcher) findEntry(ctx context.Context, l *lookup) (Entry, error) {
 		return Entry{}, ErrNotCertified
 	case err != nil:
 		return Entry{}, err
-	case l.prunedCount > len(f.network.Storage)-f.network.Quorum():
+	case l.prunedCount >= f.getRequiredPrunedCount():
 		return Entry{}, ErrPruned
 	default:
 		return Entry{}, ErrNotFound

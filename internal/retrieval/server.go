@@ -67,7 +67,7 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	case KindGetHeight:
 		list.entries = s.source.ListEntries(r.height, r.height, maxEntryCount)
 	case KindListCertified:
-		list.entries = s.listCertified(r.height)
+		list.entries = s.listCertified(r.height, bounds.Head)
 	case KindGetEntry:
 		if entry, found := s.source.GetEntry(r.hash); found {
 			list.entries = []Entry{entry}
@@ -106,12 +106,15 @@ func (s server) iterateEntries(firstHeight uint64) iter.Seq[Entry] {
 }
 
 // listCertified returns one certified entry for each of the lowest heights from
-// firstHeight on that has one.
-func (s server) listCertified(firstHeight uint64) (entries []Entry) {
+// firstHeight on that has one. The first entry may instead be an uncertified
+// header below head, which a reader must not skip with the pruned heights around it.
+func (s server) listCertified(firstHeight, head uint64) (entries []Entry) {
 	nextHeight := firstHeight
 	for entry := range s.iterateEntries(firstHeight) {
 		if entry.IsCertified() && entry.Header.Height >= nextHeight {
 			entries, nextHeight = append(entries, entry), entry.Header.Height+1
+		} else if len(entries) == 0 && entry.Header.Height < head {
+			entries = append(entries, entry)
 		}
 		if len(entries) == maxEntryCount {
 			break

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/internal/base/timing"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -65,8 +64,8 @@ func (f *follower) run(ctx context.Context) {
 	group.Go(func() { f.removeInterruptedWrites(ctx) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
-	for ctx.Err() == nil {
-		f.followUntilPruned(ctx)
+	for isAfterPruned := false; ctx.Err() == nil; isAfterPruned = true {
+		f.followUntilPruned(ctx, isAfterPruned)
 	}
 }
 
@@ -87,21 +86,27 @@ func (f *follower) addMissingHeight(height uint64) {
 	}
 }
 
-func (f *follower) followUntilPruned(ctx context.Context) {
-	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight) {
+func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
+	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight, isAfterPruned) {
 		height := entry.Header.Height
 		switch {
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, retrieval.ErrPruned):
-			lastHeight := f.findLastPrunedHeight(ctx, height)
+			lastHeight := f.fetcher.FindLastPrunedHeight(ctx, height)
 			f.reportError(fmt.Errorf("heights %d to %d were pruned before they were archived", height, lastHeight))
 			f.advanceProgress(lastHeight + 1)
 			return
-		case err == nil && f.copyBlock(ctx, entry):
+		case err != nil:
+			f.advanceProgress(height+1, height)
+		case f.copyBlock(ctx, entry):
 			f.advanceProgress(height + 1)
 		default:
 			f.advanceProgress(height+1, height)
+			// The next blocks may have been pruned since they were listed. Servers prune at whole seconds,
+			// so without jitter a timeout of whole seconds would start every copy just before that.
+			timing.Sleep(ctx, rand.N(retryInterval/2))
+			return
 		}
 	}
 }
@@ -110,24 +115,6 @@ func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.progress = archive.Progress{NextHeight: nextHeight, MissingHeights: append(f.progress.MissingHeights, missingHeights...)}
-}
-
-// findLastPrunedHeight searches above prunedHeight by bisection. A failed lookup only lowers the result. A block that
-// is certified late can outlive higher ones, so the search ends below the lowest block that servers still have.
-func (f *follower) findLastPrunedHeight(ctx context.Context, prunedHeight uint64) uint64 {
-	retainedHeight, err := f.fetcher.FindLowestCertifiedHeight(ctx, prunedHeight+1)
-	if err != nil {
-		return prunedHeight
-	}
-	for step := uint64(1) << (bits.Len64(header.MaxHeight) - 1); step > 0; step /= 2 {
-		if prunedHeight+step >= retainedHeight {
-			continue
-		}
-		if _, err := f.fetcher.FindByHeight(ctx, prunedHeight+step); errors.Is(err, retrieval.ErrPruned) {
-			prunedHeight += step
-		}
-	}
-	return prunedHeight
 }
 
 // retryMissingHeights stops at the first height that still fails, and moves it to the end of the queue.

@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,19 +98,6 @@ func TestArchiveWithoutARosterObjectDiscardsNothingUnderAWrongNone(t *testing.T)
 		source, err := f.runArchive(false)
 		requireNoError(t, err)
 		violation := newGateway(t, f.Cluster, HandlerConfig{source: source}).checkNotDiscarded(formatLegacyPath(1, archived.Hash()))
-		knownissuetest.ExpectFailure(t, violation)
-	})
-}
-
-func TestLaggingArchiveRetriesAPendingHeightAmongPrunedOnes(t *testing.T) {
-	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
-		f.PruneThrough(10)
-		f.AddUncertifiedSquare(5, f.ExtendData([]byte(formatBlock(5))))
-		f.addBlock(11)
-		var violation error
-		if progress := f.runFollower(time.Minute).getProgress(); !slices.Contains(progress.MissingHeights, 5) {
-			violation = fmt.Errorf("progress is %v, expected missing height 5", progress)
-		}
 		knownissuetest.ExpectFailure(t, violation)
 	})
 }
