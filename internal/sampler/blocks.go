@@ -54,6 +54,7 @@ type sampling struct {
 	startedAt  time.Time
 	// isCertified is set once the joint certificate is verified. isOld is set if the block was not recent then.
 	isCertified, isOld bool
+	certificate        header.Certificate
 	// Bit i of these masks is for shard i. storedShards is the value of verifiedShards at the last write.
 	requestedShards, verifiedShards, storedShards uint32
 	// samples holds the verified samples that rank highest for retention.
@@ -102,6 +103,7 @@ func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Ann
 		s.startSampling(b, announcement)
 	}
 	if isCertified {
+		b.certificate = slices.Clone(announcement.Certificate)
 		s.markCertified(b)
 	}
 	return nil

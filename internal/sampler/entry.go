@@ -134,6 +134,9 @@ func (s *Sampler) subscribe(c *connection) {
 		return
 	}
 	s.entry = entry{connection: c, state: entrySubscribing, overdueAt: s.addJitter(s.getEntryTimeout())}
+	if c.revision == 0 {
+		s.queueMessage(c, &lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash})
+	}
 	s.sendRequest(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 )
 
 const (
@@ -83,7 +84,14 @@ func (s *Sampler) sendDueOffers() {
 	for _, b := range queued[:min(len(queued), maxOfferCount)] {
 		b.needsOffer = false
 		if record, err := s.readRecord(getBlockKey(b.hash)); err == nil {
-			s.sendMessage(s.entry.connection, &lightproto.Offer{Header: record.Header})
+			s.sendMessage(s.entry.connection, s.newHeaderOffer(record))
 		}
 	}
+}
+
+func (s *Sampler) newHeaderOffer(record *retained.Record) lightproto.Message {
+	if len(record.Certificate) == 0 || s.entry.revision < lightproto.CertifiedOfferRevision {
+		return &lightproto.Offer{Header: record.Header}
+	}
+	return &lightproto.CertifiedOffer{Header: record.Header, Certificate: record.Certificate}
 }

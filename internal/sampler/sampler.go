@@ -227,6 +227,9 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
 		return s.handleAnnouncement(c, typed)
+	case *lightproto.Revision:
+		c.revision = typed.Number
+		return nil
 	case *lightproto.UnusedHeights:
 		s.handleUnusedHeights(c, typed.Heights)
 		return nil

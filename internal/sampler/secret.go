@@ -100,3 +100,10 @@ func (s Secret) deriveRetentionOrder(hash header.Hash) (order [square.ShardCount
 	}
 	return order
 }
+
+// prefersCertificate reports whether the node gives up a cell of a block for its certificate, if a record cannot hold both.
+// Of k nodes, 4 do. A recovery needs the cells of over k*k/7 nodes, so over k/2 of those are expected to have the certificate.
+func (s Secret) prefersCertificate(hash header.Hash, geometry square.Geometry) bool {
+	key := s.deriveKey("certificate", hash[:])
+	return int(binary.BigEndian.Uint16(key[:]))%geometry.K < 4
+}

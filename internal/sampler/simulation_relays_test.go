@@ -23,6 +23,8 @@ type testRelay struct {
 	// isReportedDown is what the other relays say about this one.
 	isReportedDown bool
 	isFull         bool
+	// hasNoRevision makes the relay ignore the query for its revision.
+	hasNoRevision bool
 	// isLate makes the relay deliver no block and end no reply. endsNoReply only omits the dummies.
 	isLate, endsNoReply bool
 	prunedHeight        uint64
@@ -286,6 +288,9 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 }
 
 func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
+	if hash == lightproto.RevisionQueryHash && !s.relays[relayIndex].hasNoRevision {
+		s.deliverMessage(relayIndex, &lightproto.Revision{Number: lightproto.CurrentRevision})
+	}
 	for _, fraud := range s.frauds {
 		if fraud.Header.Hash() == hash {
 			s.deliverMessage(relayIndex, fraud.NewNotice())

@@ -43,17 +43,30 @@ func (s *Sampler) storeBlock(b *block) {
 	if b.isRejectionCertified {
 		record.Status |= rejectionCertifiedFlag
 	}
-	var mask uint32
-	for _, shardIndex := range b.retentionOrder {
-		if b.samples[shardIndex] != nil && retained.Fits(b.header.Commitment.Geometry(), mask|1<<shardIndex) {
-			record.Samples[shardIndex] = b.samples[shardIndex]
-			mask |= 1 << shardIndex
+	mask, maskWithCertificate := b.selectStoredShards(0), b.selectStoredShards(len(b.certificate))
+	if bits.OnesCount32(maskWithCertificate) >= bits.OnesCount32(mask) || s.Secret.prefersCertificate(b.hash, b.header.Commitment.Geometry()) {
+		mask, record.Certificate = maskWithCertificate, b.certificate
+	}
+	for shardIndex, sample := range b.samples {
+		if mask>>shardIndex&1 == 1 {
+			record.Samples[shardIndex] = sample
 		}
 	}
 	if cellCount := bits.OnesCount32(mask); b.status != StatusUnknown || cellCount >= b.storedCellCount {
 		b.storedCellCount = cellCount
 		s.output.Writes = append(s.output.Writes, Write{getBlockKey(b.hash), record.Encode(b.shardRoots)})
 	}
+}
+
+// selectStoredShards returns the mask of the samples that fit in a record beside a certificate of certificateSize bytes.
+func (b *block) selectStoredShards(certificateSize int) (mask uint32) {
+	geometry := b.header.Commitment.Geometry()
+	for _, shardIndex := range b.retentionOrder {
+		if b.samples[shardIndex] != nil && retained.Fits(geometry, mask|1<<shardIndex, certificateSize) {
+			mask |= 1 << shardIndex
+		}
+	}
+	return mask
 }
 
 func (s *Sampler) storeProgress() {

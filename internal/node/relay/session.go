@@ -125,6 +125,8 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 		if e.offerHeader(typed.Header) != nil {
 			e.runtime.CountDrop("offer_refused")
 		}
+	case *lightproto.CertifiedOffer:
+		return e.handleCertifiedOffer(typed)
 	case *lightproto.Poll:
 		e.handlePoll(c, *typed)
 	case *lightproto.GetHeaders:
@@ -154,6 +156,8 @@ func (e *entry) chargeMessage(c *client, message lightproto.Message) error {
 		}
 	case *lightproto.Upload:
 		cost = uploadCost + messageCost*(len(typed.Blocks)-1)
+	case *lightproto.CertifiedOffer:
+		cost = uploadCost
 	case *lightproto.Subscribe, *lightproto.Prepare, *lightproto.Poll, *lightproto.GetHeaders, *lightproto.GetRecord:
 		cost = queryCost
 	}
@@ -207,7 +211,9 @@ func listUnusedHeights(heights onion.HeightRange, records []ledger.Record) (unus
 }
 
 func (e *entry) sendRecord(c *client, hash header.Hash) {
-	if record, found := e.ledger.Get(hash); found {
+	if hash == lightproto.RevisionQueryHash {
+		c.outbox.enqueue(encodeMessage(&lightproto.Revision{Number: lightproto.CurrentRevision})) // It leaves with the next write.
+	} else if record, found := e.ledger.Get(hash); found {
 		e.queueRecords(c, []ledger.Record{record})
 		c.outbox.flush()
 	}

@@ -26,6 +26,7 @@ const (
 	noAbstention          abstention = ""
 	abstainSignedOther    abstention = "signed_other_header"
 	abstainCertifiedOther abstention = "other_header_certified"
+	abstainSizeLimit      abstention = "above_max_block_size"
 	abstainUnknownHistory abstention = "may_have_signed_other_header"
 )
 
@@ -114,7 +115,7 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
 		isComplete = false
 	default:
-		reason := v.claimHeader(key, siblings, catchUp)
+		reason := v.claimHeader(blockHeader, siblings, catchUp)
 		if reason == noAbstention {
 			isComplete = v.storeAndVote(blockHeader, storeShards)
 			break
@@ -131,22 +132,29 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 	}
 }
 
-// claimHeader reserves key's height for key's header unless a rule forbids signing it.
+// claimHeader reserves the height of blockHeader unless a rule forbids signing it.
 // siblings are all known headers of that height.
-func (v *voter) claimHeader(key shardstore.Key, siblings []ledger.Summary, catchUp *catchUpState) abstention {
+func (v *voter) claimHeader(blockHeader header.Header, siblings []ledger.Summary, catchUp *catchUpState) abstention {
+	key := shardstore.NewKey(blockHeader)
+	// A vote for a header that was certified before cannot give its height another certified header.
+	wasCertified := v.replica.WasCertified(key.Hash)
+	isFirstVote := !wasCertified && !v.record.hasClaim(key)
+	if isFirstVote && blockHeader.Commitment.BlockLength > v.runtime.Network.MaxBlockSize {
+		return abstainSizeLimit
+	}
 	mayHaveSignedOther := key.Height < catchUp.lowestHeight
 	for _, other := range siblings {
 		if other.Hash == key.Hash {
 			continue
 		}
-		if other.Flags.Has(ledger.FlagCertified) {
+		if other.Flags.Has(ledger.FlagCertified) || !wasCertified && v.replica.WasCertified(other.Hash) {
 			return abstainCertifiedOther
 		}
 		if !other.Flags.Has(ledger.FlagRejected) && catchUp.mayPredateRun(other.Hash) {
 			mayHaveSignedOther = true
 		}
 	}
-	if mayHaveSignedOther && !v.record.hasClaim(key) {
+	if mayHaveSignedOther && isFirstVote {
 		return abstainUnknownHistory
 	}
 	if !v.record.claimHeight(key) {

@@ -38,6 +38,8 @@ func listTestMessages() []Message {
 		&Poll{Head: 9, WatchedHeight: 10},
 		&GetRecord{HeaderHash: header.Hash{1}},
 		&Offer{Header: signed},
+		&CertifiedOffer{Header: signed, Certificate: []byte{2}},
+		&Revision{Number: 1},
 		&Upload{MiddleIndex: 7, Upload: onion.Upload{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}}}, Layer: []byte{1}}},
 	}
 }

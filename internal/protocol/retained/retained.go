@@ -21,8 +21,8 @@ const (
 	// MaxSize bounds an encoded record. It leaves 32 bytes of 4 KiB for the record's key.
 	MaxSize = 4096 - 32
 
-	// Both versions have one layout. They differ in how the node derived the cell indices.
-	formatVersion, shardSeedVersion = 3, 2
+	// Only formatVersion may hold a certificate. In shardSeedVersion, the node derived the cell indices differently.
+	formatVersion, shardSeedVersion = 4, 2
 
 	hashSize = len(square.Hash{})
 	// The header's version is followed by the network ID, which a record omits.
@@ -41,6 +41,8 @@ type Record struct {
 	FirstSeen time.Time
 	// Samples is indexed by shard, and is nil for a shard whose cell is not retained.
 	Samples [square.ShardCount][]byte
+	// Certificate is the header's joint certificate, or empty.
+	Certificate header.Certificate
 	// HasShardSeeds is set in a decoded record of version 2, whose cells were chosen with one seed per shard.
 	HasShardSeeds bool
 
@@ -48,10 +50,11 @@ type Record struct {
 	siblings []square.Hash
 }
 
-// Fits reports whether a record can hold the cells of the shards in shardMask.
-func Fits(geometry square.Geometry, shardMask uint32) bool {
+// Fits reports whether a record can hold the cells of the shards in shardMask, and a certificate of certificateSize bytes.
+func Fits(geometry square.Geometry, shardMask uint32, certificateSize int) bool {
 	cellCount := bits.OnesCount32(shardMask)
-	return cellCount <= MaxCellCount && fixedSize+cellCount*geometry.SampleSize()+bits.OnesCount64(findSiblings(shardMask))*hashSize <= MaxSize
+	size := fixedSize + cellCount*geometry.SampleSize() + bits.OnesCount64(findSiblings(shardMask))*hashSize + certificateSize
+	return cellCount <= MaxCellCount && size <= MaxSize
 }
 
 // findSiblings returns the mask of the tree nodes that are beside a path from a shard in shardMask, but on none.
@@ -87,7 +90,7 @@ func (r *Record) ShardMask() (mask uint32) {
 func (r *Record) Encode(shardRoots *square.ShardRoots) []byte {
 	mask := r.ShardMask()
 	siblings := listSiblings(mask)
-	size := fixedSize + bits.OnesCount32(mask)*r.Header.Commitment.Geometry().SampleSize() + len(siblings)*hashSize
+	size := fixedSize + bits.OnesCount32(mask)*r.Header.Commitment.Geometry().SampleSize() + len(siblings)*hashSize + len(r.Certificate)
 	encoded := append(make([]byte, 0, size), formatVersion, r.Status)
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(r.FirstSeen.Unix()))
 	encoded = binary.BigEndian.AppendUint32(encoded, mask)
@@ -99,7 +102,7 @@ func (r *Record) Encode(shardRoots *square.ShardRoots) []byte {
 		hash := computeNode(shardRoots, node)
 		encoded = append(encoded, hash[:]...)
 	}
-	return wire.AppendChecksum(encoded)
+	return wire.AppendChecksum(append(encoded, r.Certificate...))
 }
 
 func computeNode(shardRoots *square.ShardRoots, node int) square.Hash {
@@ -109,12 +112,12 @@ func computeNode(shardRoots *square.ShardRoots, node int) square.Hash {
 	return square.HashNode(computeNode(shardRoots, 2*node), computeNode(shardRoots, 2*node+1))
 }
 
-// Decode parses a record of the network with networkID. The samples alias data.
+// Decode parses a record of the network with networkID. The samples and the certificate alias data.
 func Decode(networkID [32]byte, data []byte) (*Record, error) {
 	reader := wire.NewCheckedReader(data)
 	version := reader.ReadUint8()
-	if version != formatVersion && version != shardSeedVersion {
-		reader.Fail(fmt.Errorf("version %d, expected %d or %d", version, shardSeedVersion, formatVersion))
+	if version < shardSeedVersion || version > formatVersion {
+		reader.Fail(fmt.Errorf("version %d, expected %d to %d", version, shardSeedVersion, formatVersion))
 	}
 	record := &Record{Status: reader.ReadUint8(), FirstSeen: time.Unix(int64(reader.ReadUint32()), 0)}
 	record.HasShardSeeds = version == shardSeedVersion
@@ -129,6 +132,9 @@ func Decode(networkID [32]byte, data []byte) (*Record, error) {
 		for range listSiblings(mask) {
 			record.siblings = append(record.siblings, reader.ReadHash())
 		}
+	}
+	if version == formatVersion {
+		record.Certificate = reader.ReadRemaining()
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode block record: %w", err)

@@ -40,7 +40,7 @@ func TestRecordProvesItsCellsAndFitsAsPredicted(t *testing.T) {
 	cells := newSquare(t, 8<<20)
 	for shardMask, expectedToFit := range map[uint32]bool{0: true, 1 << 31: true, 0xef00: true, 0x10204081: true, 0x11111110: false, 0xff: false} {
 		encoded := encodeRecord(cells, shardMask)
-		if fits := Fits(cells.Geometry(), shardMask); fits != expectedToFit || fits != (len(encoded) <= MaxSize) {
+		if fits := Fits(cells.Geometry(), shardMask, 0); fits != expectedToFit || fits != (len(encoded) <= MaxSize) {
 			t.Errorf("mask %#x: Fits = %t for %d bytes", shardMask, fits, len(encoded))
 		}
 		record, err := Decode(networkID, encoded)

@@ -44,7 +44,7 @@ type candidate struct {
 	fraudProof   []byte
 	origin       origin
 	fromProducer bool
-	// fromLightNode is set by Replica.OfferLostHeader.
+	// fromLightNode is set by Replica.OfferLostHeader, and for a certifiedOffer.
 	fromLightNode bool
 }
 
@@ -78,16 +78,21 @@ type admission struct {
 	decidedTokens     *rate.Limiter // headers with a certificate or fraud proof
 	otherTokens       *rate.Limiter
 	offers            offerLimits
+
+	certifiedOffers certifiedOfferTable
+	offerVerifier   offerVerifier
 }
 
 func newAdmission(network *roster.Network, role roster.Role, records *ledger.Ledger) *admission {
 	newBucket := func() *rate.Limiter { return rate.NewLimiter(rate.Every(network.MinBlockInterval), headerBurst) }
-	return &admission{
+	a := &admission{
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
 		blocks: newBlockLimiter(network, role, records), verifications: make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
-		offers: newOfferLimits(network, records),
+		offers: newOfferLimits(network, records), offerVerifier: offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst)},
 	}
+	a.blocks.allowance.certifiedOffers = &a.certifiedOffers
+	return a
 }
 
 // admitCandidate verifies and stores the new facts of c. It returns the stored
@@ -227,6 +232,8 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 	switch {
 	case a.ledger.IsPruned(height, hash):
 		return nil, "header_pruned"
+	case a.certifiedOffers.hasOffer(hash):
+		return nil, "" // Both quorums have applied the limits below.
 	case a.exceedsSizeLimit(c):
 		return nil, "header_size_limit"
 	case a.exceedsHeightLimit(c):
@@ -269,7 +276,8 @@ func isHeightFull(c candidate, siblings []ledger.Summary) bool {
 }
 
 func (a *admission) getHeightLimit(c candidate) uint64 {
-	head, relayHead := a.ledger.Head(), a.getRelayMajorityHead()
+	// The height of a returned joint certificate once was the head of half of the relays.
+	head, relayHead := a.ledger.Head(), max(a.getRelayMajorityHead(), a.certifiedOffers.getHighestHeight())
 	switch {
 	case c.record.JointCertificate != nil:
 		return header.MaxHeight // Half of the relays have applied this limit, from a head that may be newer than this node's.

@@ -24,6 +24,8 @@ const (
 	KindFraudRequest transport.Kind = 22 // EncodeHash: answered by KindFraudProof
 	KindFraudProof   transport.Kind = 23 // BlockMessage whose body is the proof
 	KindStallReport  transport.Kind = 24 // EncodeRowSelection of the rows held; to the producer
+
+	KindCertifiedOffers transport.Kind = 28 // a list of headers, each with a joint certificate that a light node returned
 )
 
 // Requests.

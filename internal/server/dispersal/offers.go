@@ -113,6 +113,8 @@ type recoveryAllowance struct {
 	blockCount int
 	byteCount  int64
 	exempted   map[header.Hash]bool
+	// certifiedOffers are exempt at no cost.
+	certifiedOffers *certifiedOfferTable
 }
 
 func newRecoveryAllowance(network *roster.Network) *recoveryAllowance {
@@ -126,7 +128,7 @@ func newRecoveryAllowance(network *roster.Network) *recoveryAllowance {
 func (a *recoveryAllowance) isExempt(hash header.Hash) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.exempted[hash]
+	return a.exempted[hash] || a.certifiedOffers.hasOffer(hash)
 }
 
 // ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.

@@ -126,6 +126,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.Handle(KindFraudNotice, hashMessageSize, newHashHandler(r.handleFraudNotice))
 	mesh.Handle(KindFraudRequest, hashMessageSize, newHashHandler(r.handleFraudRequest))
 	mesh.Handle(KindFraudProof, blockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
+	mesh.Handle(KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
 	mesh.HandleRequest(KindGetHoldings, transport.RequestOptions{MaxSize: hashMessageSize}, r.serveHoldings)
 	mesh.HandleRequest(KindGetRows, transport.RequestOptions{MaxSize: hashMessageSize + len(RowSet{})}, r.serveRows)
 	mesh.HandleRequest(KindGetInventory, transport.RequestOptions{MaxSize: heightRangeSize}, r.serveInventory)
@@ -168,6 +169,7 @@ func (r *Replica) runMaintenance() {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}, true) })
 		}
+		r.maintainCertifiedOffers()
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now(), r.hasRejectionCertificate)
 		if r.downloads.countDownloads() == 0 {

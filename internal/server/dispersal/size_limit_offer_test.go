@@ -1,9 +1,10 @@
 package dispersal
 
 import (
+	"errors"
 	"testing"
+	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -12,8 +13,14 @@ func TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted(t *testing.T) {
 	lowerLimit := func(network *roster.Network) { network.MaxBlockSize = smallBlockLength }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		c.commitBlock(1, smallBlockLength)
-		relay := c.nodes[6]
+		relay, lost := c.nodes[6], c.newBlock(3, smallBlockLength+1)
 		requireNoError(t, relay.OfferHeader(c.newBlock(2, smallBlockLength).header))
-		knownissuetest.ExpectFailure(t, relay.OfferHeader(c.newBlock(3, smallBlockLength+1).header))
+		if err := relay.OfferLostHeader(lost.header); !errors.As(err, new(*RefusalError)) {
+			t.Errorf("the offer without a certificate returned %v, expected a refusal", err)
+		}
+		requireNoError(t, c.offerWithCertificate(relay, lost.header))
+		c.waitForCertifiedOffer(lost.hash)
+		c.nodes[0].PublishBlock(lost.header, lost.extended)
+		c.waitForNodes("verified", 5*time.Second, lost.isVerifiedBy)
 	})
 }

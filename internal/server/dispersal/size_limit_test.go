@@ -22,6 +22,7 @@ func TestMaxBlockSizeAppliesOnlyToNewBlocks(t *testing.T) {
 			{"offered without a head", candidate{record: newRecord(2), origin: originLocal}, false},
 			{"certified", candidate{record: c.certifyHeader(c.signHeader(4, 0)), origin: originSync}, false},
 			{"offered below the head", candidate{record: newRecord(3), origin: originLocal}, false},
+			{"from the producer at a skipped height", candidate{record: newRecord(1), origin: originData, fromProducer: true}, true},
 			{"forwarded above the head", candidate{record: newRecord(5), origin: originData}, true},
 		} {
 			_, _, err := c.nodes[0].admission.admitCandidate(test.candidate)
@@ -48,6 +49,25 @@ func TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if !limiter.admitBlock(small, 1) {
 			t.Error("a block was refused after the debt was paid")
+		}
+	})
+}
+
+func TestDataAboveALoweredBurstSizeLeavesADebt(t *testing.T) {
+	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
+	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
+		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, 10_000).header, c.newBlock(2, 1).header
+		if isAdmitted, _ := limiter.admitData(large); !isAdmitted {
+			t.Fatal("a full bucket refused data above burst_size")
+		}
+		limiter.chargeHeader(small) // It is not paced, so it waits for the debt.
+		time.Sleep(7 * time.Second)
+		if isAdmitted, _ := limiter.admitData(small); isAdmitted {
+			t.Error("data was admitted before max_bytes_per_second had paid for the previous block")
+		}
+		time.Sleep(time.Second)
+		if isAdmitted, _ := limiter.admitData(small); !isAdmitted {
+			t.Error("data was refused after the debt was paid")
 		}
 	})
 }

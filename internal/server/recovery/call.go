@@ -117,7 +117,7 @@ func (p *Pool) renewCall(callerIndex int, record ledger.Record, cursor Cursor) C
 
 // admitCall creates a call, or returns nil if a limit forbids it. It requires p.lock.
 func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
-	class := classifyHeader(record)
+	class := classifyHeader(p.replica, record)
 	evicted, hasSlot := p.findSlot(class)
 	if !hasSlot || len(p.newCalls) == cap(p.newCalls) || !p.callerLimits[callerIndex].Allow() {
 		return nil

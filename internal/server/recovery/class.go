@@ -1,13 +1,16 @@
 package recovery
 
-import "github.com/baltra/dasnet/internal/store/ledger"
+import (
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
 
 // headerClass partitions recovery capacity, so that headers that a producer can
 // create at will cannot starve blocks that light nodes reported as available.
 type headerClass int
 
 const (
-	// classCertified headers have a certificate.
+	// classCertified headers have a certificate, in the ledger or from a light node.
 	classCertified headerClass = iota
 	// classOffered headers are known only from light nodes, as after the loss of every ledger.
 	classOffered
@@ -16,9 +19,9 @@ const (
 	classCount
 )
 
-func classifyHeader(record ledger.Record) headerClass {
+func classifyHeader(replica *dispersal.Replica, record ledger.Record) headerClass {
 	switch {
-	case len(record.Certificate) > 0:
+	case len(record.Certificate) > 0 || replica.WasCertified(record.Header.Hash()):
 		return classCertified
 	case record.ShardRoots == nil:
 		return classOffered

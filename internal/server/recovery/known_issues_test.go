@@ -29,18 +29,3 @@ func TestBlockIsRecoveredAfterMostLightNodesHaveLeft(t *testing.T) {
 		knownissuetest.ExpectFailure(t, checkRecoveryDeadline(cluster, block))
 	})
 }
-
-func TestBlockIsRecoveredAfterTheProducerHasOfferedOtherHeadersOfItsHeight(t *testing.T) {
-	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		block := cluster.NewBlock(1, 0)
-		cluster.RetainCells(block, 65)
-		for variant := range byte(4) {
-			cluster.OfferHeader(cluster.NewBlock(1, 1+variant))
-		}
-		violation := cluster.TryOfferHeader(block)
-		if violation == nil {
-			violation = checkRecoveryDeadline(cluster, block)
-		}
-		knownissuetest.ExpectFailure(t, violation)
-	})
-}

@@ -79,7 +79,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	if existing := r.jobs[hash]; existing != nil {
-		existing.class = min(existing.class, classifyHeader(record))
+		existing.class = min(existing.class, classifyHeader(r.replica, record))
 		return
 	}
 	if slices.ContainsFunc(r.finished, func(status Status) bool {
@@ -94,7 +94,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		}
 	}
 	r.jobs[hash] = &job{
-		header: record.Header, hash: hash, class: classifyHeader(record),
+		header: record.Header, hash: hash, class: classifyHeader(r.replica, record),
 		state: StateQueued, startTime: now, dueTime: now.Add(startDelay),
 	}
 	if len(r.jobs) > maxJobCount {

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -87,10 +86,12 @@ func TestServerThatMissedManyBlocksReportsNoDistantOffer(t *testing.T) {
 	})
 }
 
-// Servers without a disk cannot tell a lost height from one that a malicious producer chose.
+// Only its certificate tells a lost height from one that a malicious producer chose.
 func TestProducerContinuesAboveHeadersOfferedAfterItHasRestartedFromHeightOne(t *testing.T) {
 	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		cluster.CertifyBlock(1)
-		knownissuetest.ExpectFailure(t, checkReportedHeight(t, cluster, lostHeight, lostHeight))
+		cluster.OfferCertifiedHeader(cluster.NewBlock(lostHeight, 1))
+		cluster.RequireNoError(checkReportedHeight(t, cluster, lostHeight, 10*lostHeight))
+		cluster.CertifyBlock(lostHeight + 1)
 	})
 }

@@ -1,0 +1,52 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/retained"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/light"
+)
+
+func TestLightNodeIsCalledForALostBlockWhoseHeightTheProducerHasFilled(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		config := light.Config{Store: light.NewMemoryStore()}
+		node := c.StartLightNode(config)
+		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlock(1))
+		node.Close()
+		c.StopNodes(c.ListNodes()...)
+		c.RemovePath("", c.ListNodes()...)
+		c.StartNodes(c.Storage...)
+		c.StartRelays(c.Relays...)
+		c.WaitUntilReady(c.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)...)
+		producer := connectStandby(t, c, 0)
+		for variant := range byte(4) {
+			producer.sendMessages(&lightproto.Offer{Header: c.NewBlock(1, 1+variant).Header})
+		}
+		time.Sleep(time.Second)
+
+		c.StartLightNode(config)
+		c.WaitUntil("exits have verified every retained cell", func() bool {
+			return c.SumMetric("dasnet_recovery_uploads_total", c.Relays...) >= retained.MaxCellCount
+		})
+	})
+}
+
+func TestRevisionIsSentOnlyOnRequestAndAForgedOfferClosesTheConnection(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c, 0)
+		if len(listReceived[*lightproto.Revision](client)) > 0 {
+			t.Error("a node of revision 0 received a Revision")
+		}
+		client.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash}, &lightproto.Subscribe{})
+		waitForMessage[*lightproto.Revision](client)
+		forged := headertest.CertifyJoint(t, c.Network, c.Keys, header.Hash{})
+		client.sendMessages(&lightproto.CertifiedOffer{Header: c.NewBlock(1, 0).Header, Certificate: forged})
+		c.WaitUntil("the connection is closed", client.isClosed.Load)
+	})
+}

@@ -1,0 +1,136 @@
+package dispersal
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+const (
+	maxOffersPerMessage    = 64
+	maxCertifiedOffersSize = 1 + 4 + maxOffersPerMessage*(header.Size+4+header.MaxJointCertificateSize)
+	// A relay verifies this many invalid certificates of all light nodes, per second and at once.
+	forgedOfferRate, forgedOfferBurst = 32, 64
+	// offerRepeatDuration is the longest time for which a light node holds cells by default.
+	offerRepeatDuration = 2 * LightRetention
+	// missingOfferDelay leaves a download the time to find the block of an offer, or to report it as unavailable.
+	missingOfferDelay = 2 * unavailableDelay
+)
+
+// offerVerifier bounds the pairings that light nodes cause. Only invalid certificates take tokens, because a valid one is verified once.
+type offerVerifier struct {
+	mutex         sync.Mutex // held during a verification
+	forgeryTokens *rate.Limiter
+}
+
+func encodeCertifiedOffers(offers ...certifiedOffer) []byte {
+	return wire.AppendList([]byte{protocolVersion}, offers, func(offer certifiedOffer, dst []byte) []byte {
+		return wire.AppendVariable(offer.header.Append(dst), offer.certificate)
+	})
+}
+
+func decodeCertifiedOffers(payload []byte) ([]certifiedOffer, error) {
+	reader := newMessageReader(payload)
+	offers := wire.ReadList(reader, header.Size, func(reader *wire.Reader) certifiedOffer {
+		return certifiedOffer{header: header.Read(reader), certificate: reader.ReadVariable(header.MaxJointCertificateSize)}
+	})
+	return offers, reader.Finish()
+}
+
+// WasCertified reports whether a light node has returned a certificate of the header that this server's ledger lacks.
+func (r *Replica) WasCertified(hash header.Hash) bool {
+	return r.admission.certifiedOffers.hasOffer(hash)
+}
+
+// OfferCertifiedHeader is OfferLostHeader with the header's joint certificate, which exempts it from the limits on headers that
+// the producer can create alone. Any error but a *RefusalError means that the header or the certificate is invalid.
+func (r *Replica) OfferCertifiedHeader(blockHeader header.Header, certificate header.Certificate) error {
+	if !r.needsCertifiedOffer(blockHeader) {
+		return r.OfferLostHeader(blockHeader)
+	}
+	verifier := &r.admission.offerVerifier
+	verifier.mutex.Lock()
+	if verifier.forgeryTokens.Tokens() < 1 {
+		verifier.mutex.Unlock()
+		r.runtime.CountDrop("offer_certificate_ignored")
+		return r.OfferLostHeader(blockHeader)
+	}
+	defer verifier.mutex.Unlock()
+	err := r.admitCertifiedOffer(certifiedOffer{header: blockHeader, certificate: certificate}, originLocal)
+	if ignoreRefusal(err) != nil {
+		verifier.forgeryTokens.Allow()
+	}
+	return err
+}
+
+func (r *Replica) handleCertifiedOffers(_ roster.NodeID, payload []byte) error {
+	offers, err := decodeCertifiedOffers(payload)
+	for index := 0; err == nil && index < len(offers); index++ {
+		err = ignoreRefusal(r.admitCertifiedOffer(offers[index], originGossip))
+	}
+	return err
+}
+
+func (r *Replica) needsCertifiedOffer(blockHeader header.Header) bool {
+	hash := blockHeader.Hash()
+	record, _ := r.ledger.Get(hash)
+	return record.Certificate == nil && !r.ledger.IsPruned(blockHeader.Height, hash) &&
+		r.admission.certifiedOffers.canAddOffer(blockHeader.Height, hash)
+}
+
+func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error {
+	if !r.needsCertifiedOffer(offer.header) {
+		return nil
+	}
+	network, hash := r.runtime.Network, offer.header.Hash()
+	err := offer.header.Verify(network)
+	if err == nil {
+		err = offer.certificate.VerifyJoint(network, hash)
+	}
+	if err != nil {
+		r.runtime.CountDrop("invalid_record")
+		return fmt.Errorf("offer at height %d: %w", offer.header.Height, err)
+	}
+	if !r.admission.certifiedOffers.addOffer(offer) {
+		return nil
+	}
+	if payload := encodeCertifiedOffers(offer); source == originLocal {
+		r.peers.sendControl(r.peers.listConnected(), KindCertifiedOffers, payload)
+	} else {
+		r.peers.sendGossip(hash, KindCertifiedOffers, payload)
+	}
+	return r.admitOffer(candidate{record: ledger.Record{Header: offer.header}, origin: source, fromLightNode: true})
+}
+
+// maintainCertifiedOffers forgets the offers that are certified again or pruned, and repeats some of the others for peers
+// that missed them. It also reports their missing blocks, because other headers may have evicted their downloads.
+func (r *Replica) maintainCertifiedOffers() {
+	var repeated []certifiedOffer
+	for _, offer := range r.admission.certifiedOffers.listOffers() {
+		hash, age := offer.header.Hash(), time.Since(offer.receivedAt)
+		record, found := r.ledger.Get(hash)
+		switch {
+		case age < missingOfferDelay:
+		case !found || record.Certificate != nil:
+			r.admission.certifiedOffers.removeOffer(hash)
+		case age < offerRepeatDuration:
+			repeated = append(repeated, offer)
+			if !record.Verified && !record.Rejected {
+				r.reportUnavailable(record)
+			}
+		}
+	}
+	if len(repeated) > 0 {
+		rand.Shuffle(len(repeated), func(i, j int) { repeated[i], repeated[j] = repeated[j], repeated[i] })
+		payload := encodeCertifiedOffers(repeated[:min(len(repeated), maxOffersPerMessage)]...)
+		r.peers.sendControl(r.peers.sampleEachRole(1), KindCertifiedOffers, payload)
+	}
+}
