@@ -76,6 +76,7 @@ func (p *producer) wrapHandler(handler apiHandler) http.HandlerFunc {
 			return
 		}
 		if id, err := handler(writer, request); err != nil {
+			discardRefusedBody(writer, request, err)
 			p.writeError(writer, request, id, err)
 		}
 	}
