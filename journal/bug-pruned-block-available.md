@@ -9,7 +9,7 @@
   A live block skips the check for one minute.
 - **Cost.** Availability, with more than 33 relays only. A node that has lost a circuit and lacks a connection decides old blocks once it has replaced that
   connection, unless its paths already cover a third. If a connection falsely reports a height pruned, such a block can stay "unknown".
-  A tester noted from the code that this includes a node's first live block, and then every later one, with about 84 or more relays: one block's paths never cover a third.
+  A tester noted from the code that this includes a node's first live block, and then every later one, with about 84 or more relays: one block's paths never cover a third. That is [fixed](bug-lying-standby-in-a-large-roster.md).
 - **Tests.** `TestThirdOfManyRelaysCannotMakeAPrunedBlockAvailable` and `TestLateSamplesCannotMakeAPrunedHeadAvailable`, both seen failing with "available".
 
 ## What remains

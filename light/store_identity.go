@@ -26,8 +26,14 @@ func loadSecret(store Store, network *Network) (secret [32]byte, err error) {
 	}
 	encoded, err := store.Get(secretKey)
 	if err == nil && encoded == nil {
-		encoded = encodeIdentity(generateSecret())
+		secret = generateSecret()
+		if err := storeSecretCopy(store, secret); err != nil { // After a crash, an older copy would replace the new secret.
+			return secret, err
+		}
+		encoded = encodeIdentity(secret)
 		err = store.Put(secretKey, encoded)
+	} else if err == nil {
+		encoded, err = repairSecret(store, encoded)
 	}
 	if err != nil {
 		return secret, fmt.Errorf("store key %q: %w", secretKey, err)
@@ -37,7 +43,7 @@ func loadSecret(store Store, network *Network) (secret [32]byte, err error) {
 		return secret, fmt.Errorf("store key %q: %w; unless a newer release wrote the store, "+
 			"delete the whole store and start again", secretKey, err)
 	}
-	return secret, nil
+	return secret, storeSecretCopy(store, secret)
 }
 
 // bindNetwork writes the ID of network to a store that lacks it, and refuses the store of another network.
@@ -58,7 +64,9 @@ func bindNetwork(store Store, network *Network) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(keys, func(key string) bool { return key != networkKey && key != secretKey && key != rosterKey }) {
+	if slices.ContainsFunc(keys, func(key string) bool {
+		return !slices.Contains([]string{networkKey, secretKey, secretCopyKey, rosterKey}, key)
+	}) {
 		return fmt.Errorf("%w; if the store belongs to network %q and no newer release wrote it, "+
 			"delete that key (a file in the store's directory) and start again", decodeError, network.Name)
 	}

@@ -12,8 +12,8 @@ import (
 
 const rosterKey = "roster"
 
-// bindRoster refuses a store whose verdicts rest on another epoch or other keys, because block records
-// hold no certificate to verify again. A store without block records or a valid binding adopts network.
+// bindRoster refuses a store whose verdicts rest on another epoch or other keys, because not all block records
+// hold a certificate to verify again. A store without block records or a valid binding adopts network.
 func bindRoster(store Store, network *Network) error {
 	expected := wire.AppendChecksum(encodeIdentity(sha256.Sum256(network.ComputeDigest().Append(nil))))
 	stored, err := store.Get(rosterKey)

@@ -42,6 +42,8 @@ type block struct {
 	storedCellCount  int // -1 until a record is stored.
 	// isRejectionCertified is set if a certificate, and not a fraud proof, rejected the block.
 	isRejectionCertified bool
+	// isRequested is set if the node sampled the block only because its user asked for it.
+	isRequested bool
 	// needsOffer is set while the header waits to be offered to an entry.
 	needsOffer bool
 	// sampling is nil once the status is final, and until a stored block is announced again.
@@ -60,6 +62,8 @@ type sampling struct {
 	// samples holds the verified samples that rank highest for retention.
 	samples        [square.ShardCount][]byte
 	retentionOrder [square.ShardCount]int
+	// lacksServingRelays is set once samples are requested again for the sake of servingRelays.
+	lacksServingRelays bool
 	// servingRelays holds the relays of the circuits that delivered samples.
 	servingRelays  []int
 	reportedReason string
@@ -98,6 +102,7 @@ func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Ann
 	b := s.blocks[hash]
 	if b == nil {
 		b = s.addBlock(hash, height)
+		b.isRequested = !s.isFollowed(height)
 	}
 	if b.sampling == nil {
 		s.startSampling(b, announcement)
@@ -224,7 +229,11 @@ func (s *Sampler) restartTimeout(b *block) {
 
 // decideVerdict is the only source of StatusAvailable.
 func (s *Sampler) decideVerdict(b *block) {
-	if !b.isCertified || b.verifiedShards != allShards || !s.isRetained(b) {
+	if !b.isCertified || b.verifiedShards != allShards {
+		return
+	}
+	if !s.isRetained(b) {
+		s.requestThroughOtherRelays(b)
 		return
 	}
 	if s.liveHeight == 0 && !b.isOld {

@@ -52,7 +52,8 @@ func (s *Sampler) queueOffers(isNewEntry bool) {
 		return
 	}
 	for _, b := range s.blocks {
-		isLacking := hasRestarted || b.height > s.entry.head || b.height < s.entry.oldestHeight
+		// Unlike a followed block, a requested one tells the entry what the user was interested in.
+		isLacking := hasRestarted && !b.isRequested || b.height > s.entry.head || b.height < s.entry.oldestHeight
 		b.needsOffer = b.needsOffer || isLacking && b.storedCellCount > 0
 	}
 	if isNewEntry || s.offerAt.IsZero() {

@@ -83,3 +83,21 @@ func TestRecoveryOfNewerBlocksPostponesPruningByAtMostTheRetention(t *testing.T)
 		t.Errorf("the oldest block was kept for %v, expected about twice the retention of %v", lifetime, s.Retention)
 	}
 }
+
+func TestRequestedBlockIsOfferedOnlyToAnEntryThatLacksItsHeight(t *testing.T) {
+	s := newLateSimulation(t)
+	requested, followed := s.published[6], s.published[49]
+	s.RequestHeight(s.clock, requested.Header.Height)
+	s.settleEvents()
+	s.requireStatus(requested, StatusAvailable)
+	s.uplink = nil
+	s.restartNode()
+	s.reportRestarts(len(s.relays))
+	if offerCounts := s.collectOffers(time.Second); offerCounts[requested.hash] > 0 || offerCounts[followed.hash] == 0 {
+		t.Errorf("offers = %v, expected only the followed block %v", offerCounts, followed.hash)
+	}
+	s.published = nil
+	if s.restartNode(); s.collectOffers(time.Second)[requested.hash] == 0 {
+		t.Error("the requested block was not offered to an entry without any block")
+	}
+}

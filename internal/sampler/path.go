@@ -161,6 +161,7 @@ func (s *Sampler) chooseRelay(
 	c *circuit, keys spareKeys, getPosition func(*circuit) int, getPenalty func(int, relayTraits) int,
 ) int {
 	traits := s.listTraits()
+	s.avoidServingRelays(c, traits)
 	for _, key := range keys {
 		traits[key.RelayIndex].hasSpareKey = true
 	}

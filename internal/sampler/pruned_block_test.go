@@ -62,3 +62,19 @@ func TestLateSamplesCannotMakeAPrunedHeadAvailable(t *testing.T) {
 	s.advanceClock(30 * time.Second)
 	s.requireAllSamplesWithoutVerdict(head)
 }
+
+func TestLyingStandbysAndALostCircuitDoNotKeepANewNodeUndecided(t *testing.T) {
+	for _, liarCount := range []int{1, 4} {
+		s := newSimulation(t, 120)
+		isLying := func(relayIndex int) bool {
+			return 1 <= s.relayRanks[relayIndex] && s.relayRanks[relayIndex] <= liarCount
+		}
+		s.configureRelays(isLying, func(relay *testRelay) { relay.prunedHeight = 1000 })
+		s.pollAllConnections()
+		s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: s.circuits[0].id})
+		s.settleEvents()
+		for _, b := range s.publishBlocks(3) {
+			s.requireStatus(b, StatusAvailable)
+		}
+	}
+}

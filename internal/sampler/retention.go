@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 // liveTimeout is how long after its certificate a block that arrived live needs no evidence of retention.
@@ -66,6 +67,34 @@ func (s *Sampler) isRetained(b *block) bool {
 		requiredCount = getFaultLimit(len(s.relayRanks)) + 1
 	}
 	return !s.isPruned(b) && wire.NewBitmap(len(s.relayRanks), relayIndices).Count() >= requiredCount
+}
+
+// requestThroughOtherRelays repeats one class of a block that has all samples but is not known to be retained.
+// In a large roster, eight paths and the connections that do not lie are fewer than a third of the relays.
+func (s *Sampler) requestThroughOtherRelays(b *block) {
+	isRecent := !b.isOld && !s.hasPassed(b.startedAt.Add(liveTimeout))
+	needsThird := s.hasLostCircuit && getFaultLimit(len(s.relayRanks)) >= s.targetCount && s.countOpenConnections() == s.targetCount
+	if !needsThird || s.isPruned(b) || b.height <= s.prunedHeight && !isRecent {
+		return
+	}
+	class := onion.Class(b.height % onion.ClassCount)
+	b.lacksServingRelays = true
+	b.verifiedShards &^= class.ShardMask()
+	for c := s.findCovering(class, b.height); c != nil; c = s.findCovering(class, b.height) {
+		c.abandonedMask |= c.getHeightBit(b.height)
+	}
+}
+
+// avoidServingRelays makes the path of c add relays to those of a block that lacks some.
+func (s *Sampler) avoidServingRelays(c *circuit, traits []relayTraits) {
+	for _, b := range s.listPending(c.Heights) {
+		if !b.lacksServingRelays {
+			continue
+		}
+		for _, relayIndex := range b.servingRelays {
+			traits[relayIndex].failureCount = max(traits[relayIndex].failureCount, 1)
+		}
+	}
 }
 
 func (s *Sampler) updatePrunedHeight() {

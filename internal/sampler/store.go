@@ -23,7 +23,9 @@ const (
 	progressVersion = 2
 	// firstAvailableFlag is set in the stored status of the first available header of a height.
 	firstAvailableFlag = 0x80
-	statusFlags        = firstAvailableFlag | rejectionCertifiedFlag
+	// requestedFlag stores block.isRequested.
+	requestedFlag = 0x20
+	statusFlags   = firstAvailableFlag | requestedFlag | rejectionCertifiedFlag
 
 	maxPruneInterval = 30 * time.Second
 )
@@ -42,6 +44,9 @@ func (s *Sampler) storeBlock(b *block) {
 	}
 	if b.isRejectionCertified {
 		record.Status |= rejectionCertifiedFlag
+	}
+	if b.isRequested {
+		record.Status |= requestedFlag
 	}
 	mask, maskWithCertificate := b.selectStoredShards(0), b.selectStoredShards(len(b.certificate))
 	if bits.OnesCount32(maskWithCertificate) >= bits.OnesCount32(mask) || s.Secret.prefersCertificate(b.hash, b.header.Commitment.Geometry()) {
@@ -119,9 +124,14 @@ func (s *Sampler) loadProgress() error {
 	return nil
 }
 
-// loadBlock deletes a damaged record, whose block is then sampled again.
+// loadBlock deletes a damaged record, and leaves an unreadable one for the next start. Either block is sampled again.
 func (s *Sampler) loadBlock(key string) {
-	record, err := s.readRecord(key)
+	value, err := s.Store.Get(key)
+	if err != nil {
+		s.Logger.Warn("skipping an unreadable block record", "key", key, "error", err)
+		return
+	}
+	record, err := s.decodeRecord(key, value)
 	if err != nil {
 		s.Logger.Warn("deleting a damaged block record", "key", key, "error", err)
 		s.output.Writes = append(s.output.Writes, Write{Key: key})
@@ -129,7 +139,8 @@ func (s *Sampler) loadBlock(key string) {
 	}
 	b := s.addBlock(record.Header.Hash(), record.Header.Height)
 	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
-	b.status, b.isFirstAvailable = Status(record.Status&^statusFlags), record.Status == uint8(StatusAvailable)|firstAvailableFlag
+	b.status, b.isFirstAvailable = Status(record.Status&^statusFlags), record.Status&^requestedFlag == uint8(StatusAvailable)|firstAvailableFlag
+	b.isRequested = record.Status&requestedFlag != 0
 	b.isRejectionCertified = record.Status&rejectionCertifiedFlag != 0
 	if b.status == StatusAvailable && b.height > s.head {
 		s.head, s.headAdvancedAt = b.height, b.firstSeen
@@ -141,6 +152,10 @@ func (s *Sampler) readRecord(key string) (*retained.Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.decodeRecord(key, value)
+}
+
+func (s *Sampler) decodeRecord(key string, value []byte) (*retained.Record, error) {
 	record, err := retained.Decode(s.Network.ID, value)
 	if err == nil && (getBlockKey(record.Header.Hash()) != key || Status(record.Status&^statusFlags) > StatusRejected) {
 		return nil, fmt.Errorf("header hash %v does not match the key, or status %d is invalid", record.Header.Hash(), record.Status)
