@@ -33,6 +33,8 @@ type entry struct {
 	overdueAt, verdictAt time.Time
 	verdictGap           time.Duration
 	delay                delay
+	// missedCount is the number of heights below the head that, by the entry's report, were certified since followedSince.
+	missedCount uint64
 	// health is the token bucket that pays for failed circuits. isExhausted is set once it could not.
 	health      *rate.Limiter
 	isExhausted bool
@@ -166,6 +168,7 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 		s.entry.health = rate.NewLimiter(entryHealthRate, entryHealthBurst)
 		s.entry.overdueAt = s.now.Add(minBlockGap + 2*overdueMargin)
 		s.restartQueries()
+		s.entry.missedCount = 0 // A later SkipBacklog starts at the head.
 	}
 	s.queueOffers(isNewEntry)
 	if !s.entry.hasExcessiveHints {

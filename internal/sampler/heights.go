@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -75,11 +76,22 @@ func (s *Sampler) restartQueries() {
 	s.openBacklog(s.now)
 }
 
-// findStartHeight returns the lowest height that may have been certified while the node waited for an entry. It counts
-// one block of a burst per answerTimeout, so that a node that connects promptly downloads only the head.
+// handleCertificateAges believes at most header.HeightWindow heights, which bounds the work that a false report causes.
+func (s *Sampler) handleCertificateAges(ages []lightproto.CertificateAge) {
+	delay := s.now.Sub(cmp.Or(s.followedSince, s.now))
+	for _, age := range ages {
+		if delay > 0 && age.Age <= delay && age.Height < s.head {
+			s.entry.missedCount = max(s.entry.missedCount, min(s.head-age.Height, header.HeightWindow))
+		}
+	}
+}
+
+// findStartHeight returns the lowest height that may have been certified while the node waited for an entry. Whatever the entry
+// reports, it counts the blocks of the rate limit, and one of a burst per answerTimeout. A prompt node downloads only the head.
 func (s *Sampler) findStartHeight() uint64 {
 	delay := s.now.Sub(cmp.Or(s.followedSince, s.now))
 	missedCount := uint64(delay/s.Network.MinBlockInterval) + min(uint64(delay/answerTimeout), uint64(s.Network.BurstBlockCount))
+	missedCount = max(missedCount, s.entry.missedCount)
 	return max(s.head, missedCount+1) - missedCount
 }
 

@@ -99,7 +99,7 @@ func TestNodeSamplesTheBlocksCertifiedBeforeItHasAnEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newLateSimulation(t)
 			s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
-			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent, relay.hasNoRevision = true, true })
 			start(s)
 			for range 3 {
 				s.publishBlock(s.newBlock(s.getNextHeight()))
@@ -113,4 +113,20 @@ func TestNodeSamplesTheBlocksCertifiedBeforeItHasAnEntry(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeSamplesAFastBurstThatIsCertifiedWhileItConnects(t *testing.T) {
+	s := newLateSimulation(t)
+	s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+	clear(s.store)
+	s.restartNode()
+	var burst []*testBlock
+	for range 3 {
+		burst = append(burst, s.publishBlock(s.newBlock(s.getNextHeight())))
+		s.advanceClock(50 * time.Millisecond)
+	}
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+	s.advanceClock(time.Minute)
+	s.requireProgress(burst[0].Header.Height, burst[2].Header.Height, 0)
 }

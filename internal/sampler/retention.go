@@ -91,8 +91,11 @@ func (s *Sampler) avoidServingRelays(c *circuit, traits []relayTraits) {
 		if !b.lacksServingRelays {
 			continue
 		}
-		for _, relayIndex := range b.servingRelays {
-			traits[relayIndex].failureCount = max(traits[relayIndex].failureCount, 1)
+		for relayIndex := range traits {
+			// Contacts must not become preferable to the relays that have served.
+			if relay := &traits[relayIndex]; relay.isContact || relay.wasContact || slices.Contains(b.servingRelays, relayIndex) {
+				relay.failureCount = max(relay.failureCount, 1)
+			}
 		}
 	}
 }

@@ -242,6 +242,8 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	switch typed := message.(type) {
 	case *lightproto.Hints:
 		return s.handleHints(typed)
+	case *lightproto.CertificateAges:
+		s.handleCertificateAges(typed.Ages)
 	case *lightproto.Refusal:
 		s.handleRefusal(typed)
 	case *lightproto.Replies:

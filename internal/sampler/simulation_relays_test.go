@@ -117,7 +117,7 @@ func (s *simulation) deliverReplies(entryIndex int, b *testBlock, circuits ...te
 
 // publishBlock makes the entry announce b, and push its samples on every open circuit.
 func (s *simulation) publishBlock(b *testBlock) *testBlock {
-	s.published = append(s.published, b)
+	s.published, b.publishedAt = append(s.published, b), s.clock
 	for relayIndex, relay := range s.relays {
 		if relay.isSubscribed {
 			relay.unread = append(relay.unread, func() {
@@ -283,7 +283,20 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 			firstHeight = head
 		}
 		s.announceHeights(relayIndex, firstHeight, head)
+		s.reportCertificateAges(relayIndex)
 		s.deliverMessage(relayIndex, s.newHints())
+	}
+}
+
+func (s *simulation) reportCertificateAges(relayIndex int) {
+	var message lightproto.CertificateAges
+	for _, b := range s.published {
+		if age := s.clock.Sub(b.publishedAt); b.Certificate != nil && age < lightproto.MaxCertificateAge {
+			message.Ages = append(message.Ages, lightproto.CertificateAge{Height: b.Header.Height, Age: age})
+		}
+	}
+	if !s.relays[relayIndex].hasNoRevision {
+		s.deliverMessage(relayIndex, &message)
 	}
 }
 

@@ -32,6 +32,8 @@ type testBlock struct {
 	lightproto.Announcement
 	hash  header.Hash
 	cells *square.Square
+	// publishedAt is set by publishBlock.
+	publishedAt time.Time
 }
 
 type testTimer struct {
@@ -170,7 +172,7 @@ func (s *simulation) getRelayKey(relayIndex int) *roster.PrivateKey {
 
 func (s *simulation) signSquare(height uint64, cells *square.Square) *testBlock {
 	signed := header.Sign(s.Network, s.getProducerKey(), height, cells.Commitment())
-	return &testBlock{lightproto.Announcement{Header: signed, ShardRoots: cells.RootList().ShardRoots()}, signed.Hash(), cells}
+	return &testBlock{lightproto.Announcement{Header: signed, ShardRoots: cells.RootList().ShardRoots()}, signed.Hash(), cells, time.Time{}}
 }
 
 func (s *simulation) newUncertifiedBlock(height uint64) *testBlock {

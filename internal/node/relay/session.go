@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,8 @@ const (
 type client struct {
 	outbox               outbox
 	liveQuota, workQuota *rate.Limiter
+	// hasAskedRevision is set if the node accepts the messages of revision 1.
+	hasAskedRevision atomic.Bool
 	// subscriber is nil unless this relay is the node's entry. It is guarded by entry.mutex.
 	subscriber *subscriber
 }
@@ -212,6 +215,7 @@ func listUnusedHeights(heights onion.HeightRange, records []ledger.Record) (unus
 
 func (e *entry) sendRecord(c *client, hash header.Hash) {
 	if hash == lightproto.RevisionQueryHash {
+		c.hasAskedRevision.Store(true)
 		c.outbox.enqueue(encodeMessage(&lightproto.Revision{Number: lightproto.CurrentRevision})) // It leaves with the next write.
 	} else if record, found := e.ledger.Get(hash); found {
 		e.queueRecords(c, []ledger.Record{record})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -149,6 +150,7 @@ func (e *entry) isFull() bool {
 func (e *entry) answerSubscriptions() {
 	head := e.getHead()
 	recent := e.listCertified(subtractHeights(head, recentHeightCount-1), head)
+	getAges := sync.OnceValue(func() queuedMessage { return e.encodeCertificateAges(head) })
 	now := time.Now()
 	maps.DeleteFunc(e.reservations, func(_ *client, expiry time.Time) bool { return now.After(expiry) })
 	for c, clientHead := range e.pendingSubscriptions {
@@ -167,6 +169,9 @@ func (e *entry) answerSubscriptions() {
 			}
 			c.subscriber = &subscriber{outbox: &c.outbox, subscribedAt: time.Now()}
 			e.subscribers[c.subscriber] = struct{}{}
+			if c.hasAskedRevision.Load() {
+				c.outbox.enqueue(getAges())
+			}
 			c.outbox.enqueue(e.hints)
 			c.outbox.startFlush()
 		}
