@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 )
 
 // pipeListener accepts one connection, and then fails.
@@ -28,6 +29,7 @@ func TestClientThatSendsItsWholeBodyFirstGetsTheRefusal(t *testing.T) {
 		} {
 			clientConn, serverConn := net.Pipe()
 			defer clientConn.Close()
+			f.requireNoError(clientConn.SetDeadline(time.Now().Add(time.Minute)))
 			_ = f.producer.runtime.NewServer(f.producer.runtime.Mux).Serve(&pipeListener{serverConn})
 			request := newRequest(http.MethodPost, path, bytes.NewReader(make([]byte, 8<<20)))
 			f.requireNoError(request.Write(clientConn))
