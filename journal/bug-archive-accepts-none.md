@@ -8,7 +8,7 @@
 **Fix.** Only a list may replace an absent value, because it needs a file and a flag. The error also says when to delete the record.
 
 **Cost and limits.** An upgrade with an empty list must delete the `roster` object. An archive without that object cannot know its earlier value,
-so there only the validity hash detects a wrong `"none"`. Its objects are the same whether or not the rollup derived a 43-byte commitment
-(`TestArchiveWithoutARosterObjectDiscardsNothingUnderAWrongNone`, expected to fail).
+so there only the validity hash detects a wrong `"none"`. Its objects are the same whether or not the rollup derived a 43-byte commitment.
+A [later fix](bug-wrong-network-file-discards-blocks.md#a-safe-default-without-the-hash) answers 503 there.
 
 **Test.** `TestUnpinnedArchiveAcceptsAListButNotNone`.

@@ -15,5 +15,5 @@ would be those of another network, which are invalid too.
 
 **Cost.** Adding a member to a file whose network has never started needs that file deleted first.
 
-**Tests.** `TestReplacingANetworkFileCannotChangeItsRoster`, `TestReplacingANetworkFileKeepsOmittedParameters`. Expected to fail:
-`TestBlockStaysValidAfterAKeyIsReplacedOnAllServers`.
+**Tests.** `TestReplacingANetworkFileCannotChangeItsRoster`, `TestReplacingANetworkFileKeepsOmittedParameters`.
+Such a gateway [now answers 503](bug-wrong-network-file-discards-blocks.md#a-safe-default-without-the-hash) until it has served a block under the new keys.

@@ -5,8 +5,11 @@
 | Trigger | Why no answer is right | Expected to fail |
 |---|---|---|
 | An invalid 43-byte commitment, with no `legacy_commitments` | See below. Setting the key ends the halt | `TestInvalidLegacyCommitmentIsSkippedWithoutAList` |
-| A forged commitment of an earlier epoch, on a network that started above epoch 1 | The file does not say whether that epoch existed, and has no keys for it. Discarding it would fork a rollup that did use it | `TestForgedCommitmentOfAnEarlierEpochIsSkipped` |
+| A forged commitment of an earlier epoch, on a network that started above epoch 1, without the validity hash | The file does not say whether that epoch existed, and has no keys for it. Discarding it would fork a rollup that did use it | `TestForgedCommitmentOfAnEarlierEpochIsSkipped` |
 | An oversized commitment behind a proxy | The request never reaches dasnet | `TestOversizedCommitmentIsSkippedBehindAProxy` |
+
+The validity hash names the rollup's only epoch, so with it an earlier one is now skipped, as the contract rejects it (`TestCommitmentOfAnEarlierEpochIsSkippedWithTheValidityHash`).
+No change of dasnet can help behind a proxy: op-node builds the URL from L1 data, and the proxy answers it.
 
 A valid commitment past retention without an archive also gets 503. That is the retention that the operators chose.
 

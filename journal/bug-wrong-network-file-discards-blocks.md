@@ -22,5 +22,24 @@ That includes a read-only gateway on an archive that only older releases filled.
 starting. Older releases ignore the new object.
 
 **Tests.** `TestValidCommitmentIsNotDiscardedUnderKeysThatNoServerConfirms`, `TestArchiveConfirmsOnlyTheNetworkFileThatFilledIt`,
-`TestValidityHashOfTheClientSelectsTheNetworkFile`. Expected to fail: `TestFileOfAnotherRunningNetworkDiscardsNothingWithoutAValidityHash` and
-`TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded`.
+`TestValidityHashOfTheClientSelectsTheNetworkFile`.
+
+## A safe default without the hash
+
+The hash is optional, so a new verifier with another running network's file, replaced keys, a wrong `"none"` or an incomplete list still forked silently.
+By the argument above, one of the two cases must get the wrong treatment, and the gateway had chosen the fork.
+
+It now chooses 503 until it has served a block for a commitment of version 2. A gateway with a wrong file never gets that far, and legacy commitments precede
+all others on L1. Verification alone does not count, because after one key is replaced, the certificates that lack its vote still verify. A commitment that no file makes
+valid, or that servers contradict, is still skipped at once. The archive's new `rollup` object keeps the evidence across restarts. Older releases ignore it.
+
+**Cost.** Without the hash, op-node waits at a well-formed forged commitment that is the first which its gateway gets: at the start of the rollup, or after a restart without an
+archive. With an archive, the 43-byte form of an existing block does that after a restart too. Adding the hash ends the wait. Requiring the hash for every empty reply would have
+let one transaction halt every op-node that follows the manual of ae93e62.
+
+**What remains.** A gateway that serves the rollup of F gives a client of G without the hash the answer that it owes F's clients for the same request. A legacy commitment names no network,
+so F's servers also contradict those of G. And a published hash of an incomplete list *defines* the omitted commitment as invalid.
+
+**Tests.** These four were expected to fail, and pass with the same assertions: `TestFileOfAnotherRunningNetworkDiscardsNothingWithoutAValidityHash`, `TestBlockStaysValidAfterAKeyIsReplacedOnAllServers`,
+`TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded` and `TestArchiveWithoutARosterObjectDiscardsNothingUnderAWrongNone`. Now expected to fail:
+`TestGatewayInUseByAnotherRollupDiscardsNothingWithoutAValidityHash`, `TestLegacyCommitmentThatThePublishedHashOmitsIsNotDiscarded` and `TestForgedFirstCommitmentIsSkippedWithoutAValidityHash`.

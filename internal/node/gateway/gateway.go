@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -155,9 +156,16 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	reference, err := h.verifyCommitment(request.PathValue("commitment"))
-	if errors.Is(err, altda.ErrInvalid) && !hasValidityHash {
-		err = h.confirmInvalidity(ctx, err)
+	commitment, err := hex.DecodeString(strings.TrimPrefix(request.PathValue("commitment"), "0x"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotHexadecimal, err)
+	}
+	reference, err := h.verifyCommitment(commitment)
+	switch {
+	case errors.Is(err, altda.ErrInvalid) && !hasValidityHash:
+		err = cmp.Or(h.confirmInvalidity(ctx, commitment), err)
+	case errors.Is(err, altda.ErrEarlierEpoch) && hasValidityHash: // The hash binds the rollup to one epoch.
+		err = fmt.Errorf("%w: %w", altda.ErrInvalid, err)
 	}
 	if err != nil {
 		return err
@@ -167,6 +175,9 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	block, err := h.readBlock(ctx, reference, lease)
 	if err != nil {
 		return err
+	}
+	if reference.entry.IsCertified() {
+		h.rosterCheck.hasServedBlock.Store(true)
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
@@ -215,12 +226,8 @@ type blockReference struct {
 	legacyID altda.BlockID
 }
 
-// verifyCommitment takes hexadecimal text, with or without "0x", and contacts no server.
-func (h *handler) verifyCommitment(text string) (blockReference, error) {
-	commitment, err := hex.DecodeString(strings.TrimPrefix(text, "0x"))
-	if err != nil {
-		return blockReference{}, fmt.Errorf("%w: %w", errNotHexadecimal, err)
-	}
+// verifyCommitment contacts no server.
+func (h *handler) verifyCommitment(commitment []byte) (blockReference, error) {
 	if id, isLegacy := altda.DecodeLegacy(commitment); isLegacy {
 		return blockReference{legacyID: id}, h.legacyList.Check(id)
 	}

@@ -94,6 +94,7 @@ func TestInvalidCommitmentStaysEmptyWhateverServersKnow(t *testing.T) {
 	get := newGateway(t, cluster, HandlerConfig{})
 	signed := cluster.AddUncertifiedSquare(1, cluster.ExtendData([]byte("certified after it was posted")))
 	storageOnly := altda.Encode(signed, headertest.Certify(t, cluster.Network, cluster.Keys, signed.Hash()))
+	get.requireReply(t, formatPath(t, cluster, cluster.AddBlock(2, []byte("valid"))), http.StatusOK, "valid")
 	get.requireReply(t, "/get/0x01", http.StatusOK, "") // A server confirms the network file once.
 	cluster.ReplyBytes.Store(0)
 	for _, changeNetwork := range []func(){
@@ -128,6 +129,9 @@ func TestLegacyCommitmentsFollowThePinnedList(t *testing.T) {
 	pinned := newGateway(t, cluster, HandlerConfig{LegacyCommitmentsFile: listPath})
 
 	unpinned.requireReply(t, unlisted, http.StatusOK, "unlisted")
+	pinned.requireReply(t, listed, http.StatusOK, "listed")
+	pinned.requireReply(t, unlisted, http.StatusServiceUnavailable, "") // Derivation may still be before the upgrade.
+	pinned.requireReply(t, formatPath(t, cluster, cluster.AddBlock(3, []byte("valid"))), http.StatusOK, "valid")
 	pinned.requireReply(t, unlisted, http.StatusOK, "")
 	pinned.requireReply(t, listed, http.StatusOK, "listed")
 	for _, path := range absent {

@@ -8,12 +8,9 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
 
@@ -68,36 +65,19 @@ func TestOversizedCommitmentIsSkippedBehindAProxy(t *testing.T) {
 	knownissuetest.ExpectFailure(t, checkSkipped(proxy))
 }
 
-func TestFileOfAnotherRunningNetworkDiscardsNothingWithoutAValidityHash(t *testing.T) {
-	cluster, other := retrievaltest.NewCluster(t, 6), retrievaltest.NewCluster(t, 6)
-	path := formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
-	knownissuetest.ExpectFailure(t, newGateway(t, other, HandlerConfig{}).checkNotDiscarded(path))
+func TestGatewayInUseByAnotherRollupDiscardsNothingWithoutAValidityHash(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	get := newGateway(t, cluster, HandlerConfig{})
+	get.requireReply(t, formatPath(t, cluster, cluster.AddBlock(1, []byte("block"))), http.StatusOK, "block")
+	knownissuetest.ExpectFailure(t, get.checkNotDiscarded(formatForeignPath(t)))
 }
 
-func TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded(t *testing.T) {
+func TestLegacyCommitmentThatThePublishedHashOmitsIsNotDiscarded(t *testing.T) {
 	cluster := retrievaltest.NewCluster(t, 6)
 	path := formatLegacyPath(1, cluster.AddBlock(1, []byte("block")).Hash())
-	cluster.Network.LegacyCommitments = ""
-	newGateway(t, cluster, HandlerConfig{}).requireReply(t, path, http.StatusOK, "block")
-	cluster.Network.LegacyCommitments = roster.NoLegacyCommitments
-	knownissuetest.ExpectFailure(t, newGateway(t, cluster, HandlerConfig{}).checkNotDiscarded(path))
+	knownissuetest.ExpectFailure(t, newGatewayWithHash(t, cluster).checkNotDiscarded(path))
 }
 
-func TestBlockStaysValidAfterAKeyIsReplacedOnAllServers(t *testing.T) {
-	cluster := retrievaltest.NewCluster(t, 6)
-	path := formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
-	cluster.Network = rostertest.ListMismatches(t, cluster.Network)["storage keys"]
-	knownissuetest.ExpectFailure(t, newGateway(t, cluster, HandlerConfig{}).checkNotDiscarded(path))
-}
-
-func TestArchiveWithoutARosterObjectDiscardsNothingUnderAWrongNone(t *testing.T) {
-	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
-		archived := f.addBlock(1)
-		f.runFollower(3 * time.Second)
-		f.Network.LegacyCommitments = roster.NoLegacyCommitments
-		source, err := f.runArchive(false)
-		requireNoError(t, err)
-		violation := newGateway(t, f.Cluster, HandlerConfig{source: source}).checkNotDiscarded(formatLegacyPath(1, archived.Hash()))
-		knownissuetest.ExpectFailure(t, violation)
-	})
+func TestForgedFirstCommitmentIsSkippedWithoutAValidityHash(t *testing.T) {
+	knownissuetest.ExpectFailure(t, newGateway(t, retrievaltest.NewCluster(t, 6), HandlerConfig{}).checkSkipped(formatForeignPath(t)))
 }

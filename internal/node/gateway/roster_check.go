@@ -22,6 +22,8 @@ var validityHashPattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
 type rosterCheck struct {
 	fetcher     *retrieval.Fetcher
 	isConfirmed atomic.Bool
+	// hasServedBlock is set once a commitment of version 2 has yielded its block. See confirmRollup.
+	hasServedBlock atomic.Bool
 }
 
 // confirmRoster relies on the handshake, which fails unless the server has the same keys.
@@ -50,19 +52,19 @@ func (h *handler) checkValidityHash(request *http.Request) (isPresent bool, err 
 	return true, nil
 }
 
-// confirmInvalidity returns invalidErr, or an error that selects status 503 if the network file may be wrong.
-func (h *handler) confirmInvalidity(ctx context.Context, invalidErr error) error {
-	if h.rosterCheck.isConfirmed.Load() {
-		return invalidErr
+// confirmInvalidity returns an error that selects status 503 if commitment may be invalid only because the network file is wrong.
+func (h *handler) confirmInvalidity(ctx context.Context, commitment []byte) error {
+	if h.rosterCheck.isConfirmed.Load() && h.rosterCheck.hasServedBlock.Load() {
+		return nil
 	}
 	if !h.requests.TryAcquire(1) {
 		return errTooManyReads
 	}
 	defer h.requests.Release(1)
-	if err := h.rosterCheck.confirmRoster(ctx); err != nil {
+	if err := h.rosterCheck.confirmRoster(ctx); err != nil || h.rosterCheck.hasServedBlock.Load() {
 		return err
 	}
-	return invalidErr
+	return h.confirmRollup(ctx, commitment)
 }
 
 // checkArchiveRoster fails if the archive was filled under other keys or legacy commitments. Unlike the
@@ -86,13 +88,18 @@ func (s *archiveSource) checkArchiveRoster(ctx context.Context) (isRecorded bool
 
 // recordRoster writes the roster to the archive once it is confirmed, so a start with wrong keys leaves no trace.
 func (s *archiveSource) recordRoster(ctx context.Context) {
+	s.retryWrite(ctx, func() bool { return s.rosterCheck.confirmRoster(ctx) == nil }, s.archive.WriteRoster)
+}
+
+// retryWrite waits until isDue holds and write has succeeded, or until ctx ends.
+func (s *archiveSource) retryWrite(ctx context.Context, isDue func() bool, write func(context.Context) error) {
 	tryRecord := func() bool {
-		if s.rosterCheck.confirmRoster(ctx) != nil {
+		if !isDue() {
 			return false
 		}
 		writeCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
 		defer cancel()
-		err := s.archive.WriteRoster(writeCtx)
+		err := write(writeCtx)
 		s.reportError(err)
 		return err == nil
 	}

@@ -98,6 +98,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 			return err
 		}
 		group.Go(func() { started.run(ctx) })
+		group.Go(func() { source.recordRollup(ctx) })
 		if !isRosterRecorded && source.hasRelayKeys { // A record without relay keys would match any.
 			group.Go(func() { source.recordRoster(ctx) })
 		}

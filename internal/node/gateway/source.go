@@ -23,6 +23,8 @@ type blockSource interface {
 	// findEntry returns the certified header of a legacy commitment.
 	findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error)
 	readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error)
+	// hasRollupRecord reports whether an earlier gateway with this network file has served a valid commitment.
+	hasRollupRecord(ctx context.Context) bool
 }
 
 // networkSource reads from storage nodes and relays.

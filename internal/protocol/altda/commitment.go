@@ -29,6 +29,9 @@ const (
 // Any other error of this package means that the verifier cannot decide.
 var ErrInvalid = errors.New("invalid commitment")
 
+// ErrEarlierEpoch marks a commitment that is invalid only for a rollup that never used its epoch.
+var ErrEarlierEpoch = errors.New("commitment of an earlier epoch")
+
 // Encode returns the commitment to the block of h, which has the given joint certificate.
 func Encode(h header.Header, joint header.Certificate) []byte {
 	return slices.Concat([]byte(prefix), h.Append(nil)[:headerBodySize], []byte(joint))
@@ -43,8 +46,8 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 	h, err := decodeHeader(commitment)
 	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch {
 		// Calling it invalid would change an answer that the earlier roster may have given.
-		return header.Header{}, fmt.Errorf("commitment has epoch %d, and only the roster of epoch %d is known",
-			h.Epoch, network.Epoch)
+		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and only the roster of epoch %d is known",
+			ErrEarlierEpoch, h.Epoch, network.Epoch)
 	}
 	if err == nil {
 		err = verifyCertificate(network, h, GetCertificate(commitment))
@@ -53,6 +56,13 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return h, nil
+}
+
+// DecodeUnverified returns the header in commitment, and whether some network file could make commitment valid.
+func DecodeUnverified(commitment []byte) (_ header.Header, isWellFormed bool) {
+	const minCertificateSize = 1 + header.VoteSize + 2 // one byte per bitmap
+	h, err := decodeHeader(commitment)
+	return h, err == nil && len(GetCertificate(commitment)) >= minCertificateSize
 }
 
 // GetCertificate returns the joint certificate in a commitment whose header is well-formed.
