@@ -108,7 +108,7 @@ func checkRecoveries(in *input, found *finding) {
 		case destruction.Unrecoverable:
 			refusedCount++
 		case !recovered:
-			found.addViolation("no honest storage node recovered %s from light nodes' cells", block)
+			found.addViolation("no honest storage node recovered %s from light nodes' cells, and no honest relay did", block)
 		case !block.summary.Rebuild.IsFinite():
 			found.addViolation("%s was reported recovered, but no later rebuild returned its bytes", block)
 		default:
@@ -122,9 +122,12 @@ func checkRecoveries(in *input, found *finding) {
 		recoveredCount, onTimeCount, rebuildDeadline, refusedCount)
 }
 
-// isCredibleRecovery accepts a colluder's report only if no storage node is honest.
+// isCredibleRecovery accepts a colluding storage node's report only if no storage node is honest.
 // The bytes must then still be rebuilt from honest relays, whose copies were destroyed too.
 func isCredibleRecovery(in *input, recovery history.Recovery) bool {
+	if recovery.Node.Role == history.RoleRelay {
+		return recovery.Recovered && !slices.Contains(in.run.Colluding.Relays, recovery.Node.Index)
+	}
 	colluding := in.run.Colluding.Storage
 	return recovery.Node.Role == history.RoleStorage && (len(colluding) == in.run.StorageCount || !slices.Contains(colluding, recovery.Node.Index))
 }

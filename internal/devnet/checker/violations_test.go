@@ -118,6 +118,14 @@ var mutations = map[history.Check][]mutation{
 	history.CheckRecovery: {
 		{"a copy survived", "no honest storage node recovered", editEvents(func(e *history.Recovery) { e.CellCount = 0 })},
 		{"only a colluder reports", "no honest storage node recovered", func(f *fixture) { f.Run.Colluding.Storage = []int{storageNode.Index} }},
+		{"only a colluding relay reports", "no honest relay did", func(f *fixture) {
+			f.Run.Colluding.Relays = []int{storageNode.Index}
+			editEvents(func(e *history.Recovery) {
+				if e.Recovered {
+					e.Node.Role = history.RoleRelay
+				}
+			})(f)
+		}},
 		{"no explanation", "cannot recover", editEvents(func(e *history.Recovery) { e.Reason = "" })},
 		{"unverified claim", "no later rebuild", removeEvents[history.Rebuild]},
 		{"unrecoverable block rebuilt", "was rebuilt although", func(f *fixture) { f.addRebuild(f.unrecoverable, 9*second) }},

@@ -85,7 +85,7 @@ type Destruction struct {
 	Unrecoverable bool `json:"unrecoverable,omitzero"`
 }
 
-// Recovery is a storage node's account of a recovery from light nodes.
+// Recovery is a storage node's or a relay's account of a recovery from light nodes.
 type Recovery struct {
 	Time      Time   `json:"time"`
 	Header    Hash   `json:"header"`

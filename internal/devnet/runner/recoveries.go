@@ -13,7 +13,7 @@ import (
 
 const recoveryPollInterval = 2 * time.Second
 
-// watchRecoveries records what this host's storage nodes say about their
+// watchRecoveries records what this host's storage nodes and relays say about their
 // recoveries from light nodes, from the first destruction until ctx ends.
 func (r *runner) watchRecoveries(ctx context.Context) {
 	destructions := listDestructions(r.timeline)
@@ -24,7 +24,7 @@ func (r *runner) watchRecoveries(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = timing.Sleep(ctx, recoveryPollInterval)
 		forEach(r.servers, maxConcurrentRequests, func(n *node) {
-			if n.Role == history.RoleStorage && n.isResponsive() {
+			if (n.Role == history.RoleStorage || n.Role == history.RoleRelay) && n.isResponsive() {
 				r.recordRecoveries(context.WithoutCancel(ctx), n, &recorded)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -55,6 +56,8 @@ type call struct {
 	requestTime  time.Time // of the last request from any storage node
 	progressTime time.Time // of the last status change or new cell
 	gatherTime   time.Time // of the last tick at which cells awaited the first release
+	// cancelRebuild is set from the first release on.
+	cancelRebuild context.CancelFunc
 }
 
 func (c *call) isLeased() bool { return time.Since(c.requestTime) < leaseDuration }
@@ -68,16 +71,22 @@ func (p *Pool) closeCall(entry *call) {
 	if entry.cells != nil {
 		p.pooledBytes -= entry.cells.countBytes()
 	}
+	if entry.cancelRebuild != nil {
+		entry.cancelRebuild()
+	}
 	entry.status, entry.cells = CallClosed, nil
 }
 
 func (p *Pool) handleCall(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
-	if from.Role != roster.RoleStorage {
-		return nil, fmt.Errorf("recovery call from %s, which is not a storage node", from)
+	if from.Role != roster.RoleStorage && from.Role != roster.RoleRelay {
+		return nil, fmt.Errorf("recovery call from %s, which is not a storage node or a relay", from)
 	}
 	request, err := DecodeCallRequest(payload)
 	if err != nil {
 		return nil, err
+	}
+	if from.Role == roster.RoleRelay {
+		return p.readCall(request).Encode(), nil
 	}
 	record, err := p.findRecord(request.Header)
 	if err != nil {
@@ -105,10 +114,15 @@ func (p *Pool) renewCall(callerIndex int, record ledger.Record, cursor Cursor) C
 		}
 	}
 	entry.requestTime = time.Now()
-	reply := CallReply{Status: entry.status, Next: cursor}
-	if entry.status == CallOpen {
-		reply.Cells, reply.Next = entry.cells.readBatch(cursor)
-		if entry.cells.isGathering() {
+	return entry.readReply(cursor)
+}
+
+// readReply requires Pool.lock.
+func (c *call) readReply(cursor Cursor) CallReply {
+	reply := CallReply{Status: c.status, Next: cursor}
+	if c.status == CallOpen {
+		reply.Cells, reply.Next = c.cells.readBatch(cursor)
+		if c.cells.isGathering() {
 			reply.Status = CallGathering
 		}
 	}
@@ -168,12 +182,15 @@ func (p *Pool) removeCall(entry *call) {
 
 // runCall drives one call from its check to its removal.
 func (p *Pool) runCall(ctx context.Context, entry *call) {
+	var rebuilds sync.WaitGroup
+	defer rebuilds.Wait()
 	p.checkCall(ctx, entry)
 	for ctx.Err() == nil {
 		scattered, shouldAnnounce, isRemoved := p.advanceCall(entry)
 		if isRemoved {
 			return
 		}
+		p.startRebuild(ctx, entry, &rebuilds)
 		for _, batch := range scattered {
 			p.scatterCells(entry.block.HeaderHash, batch)
 		}
@@ -188,10 +205,7 @@ func (p *Pool) runCall(ctx context.Context, entry *call) {
 // malicious storage node cannot make light nodes reveal cells of available blocks.
 func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	earliestOpenTime := time.Now().Add(minCheckDuration)
-	fetchContext, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	p.replica.ResetFetchBackoff(entry.header.Hash())
-	err := p.replica.FetchBlock(fetchContext, entry.header)
+	err := p.fetchBlock(ctx, entry)
 	if err == nil && entry.class == classCertified {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
 	}
@@ -206,6 +220,13 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	if !isMissing {
 		p.closeCall(entry)
 	}
+}
+
+func (p *Pool) fetchBlock(ctx context.Context, entry *call) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	p.replica.ResetFetchBackoff(entry.block.HeaderHash)
+	return p.replica.FetchBlock(ctx, entry.header)
 }
 
 // advanceCall releases pending cells, closes the call once its block or fraud

@@ -39,6 +39,8 @@ type collector struct {
 	runtime *service.Runtime
 	header  header.Header
 	decoder *square.Decoder
+	// requestBatch sends a KindCall request.
+	requestBatch func(context.Context, roster.NodeID, CallRequest) (CallReply, error)
 	// onClosed is called when a relay claims to have the block or its fraud proof.
 	onClosed func()
 	// hasPeerFailed means that earlier collectors have waited for minOpenDuration already.
@@ -58,6 +60,9 @@ func newCollector(runtime *service.Runtime, blockHeader header.Header, onClosed 
 		onClosed: onClosed,
 		received: newCellSet(blockHeader.Commitment.Geometry()),
 		openTime: time.Now(),
+		requestBatch: func(ctx context.Context, relay roster.NodeID, request CallRequest) (CallReply, error) {
+			return sendCallRequest(ctx, runtime, relay, request)
+		},
 	}
 }
 
@@ -189,10 +194,10 @@ func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 	}
 }
 
-func (c *collector) requestBatch(ctx context.Context, relay roster.NodeID, request CallRequest) (CallReply, error) {
+func sendCallRequest(ctx context.Context, runtime *service.Runtime, relay roster.NodeID, request CallRequest) (CallReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	payload, err := c.runtime.Mesh.Request(ctx, relay, KindCall, request.Encode(), MaxCallReplySize)
+	payload, err := runtime.Mesh.Request(ctx, relay, KindCall, request.Encode(), MaxCallReplySize)
 	if err != nil {
 		return CallReply{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
@@ -44,11 +45,14 @@ type Pool struct {
 	newCalls chan *call
 	// backlogCount is the argument of the last call to SetBacklog.
 	backlogCount atomic.Int64
+	// rebuildSizes enforces maxRebuildSize.
+	rebuildSizes *semaphore.Weighted
 
 	lock  sync.Mutex
 	calls map[header.Hash]*call
 	// pooledBytes is the sum of countBytes over the calls.
 	pooledBytes int
+	rebuilt     []Status // the last maxFinishedCount blocks that this relay rebuilt, oldest first
 }
 
 // NewPool registers the KindCall and KindScatter handlers. While a storage node calls for a
@@ -63,8 +67,9 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 		acceptedCells: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_recovery_uploads_total", Help: "Distinct verified cells uploaded by light nodes.",
 		}),
-		newCalls: make(chan *call, 2*maxSlotCount),
-		calls:    make(map[header.Hash]*call),
+		rebuildSizes: semaphore.NewWeighted(maxRebuildSize),
+		newCalls:     make(chan *call, 2*maxSlotCount),
+		calls:        make(map[header.Hash]*call),
 	}
 	for range runtime.Network.Storage {
 		p.callerLimits = append(p.callerLimits, rate.NewLimiter(callsPerSecond, callBurst))
@@ -74,6 +79,7 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 	}, func() float64 { return float64(len(p.GetOpenCalls())) })
 	runtime.Mesh.HandleRequest(KindCall, transport.RequestOptions{MaxSize: callRequestSize}, p.handleCall)
 	runtime.Mesh.Handle(KindScatter, maxScatterSize, p.handleScatter)
+	runtime.Mux.HandleFunc("GET /v1/recoveries", p.serveRebuiltList)
 	return p
 }
 

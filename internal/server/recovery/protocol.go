@@ -16,7 +16,7 @@ import (
 
 const (
 	// KindCall is a request from a storage node to a relay. It opens or renews
-	// a call, and its reply carries the next batch of cells.
+	// a call, and its reply carries the next batch of cells. From another relay it only reads.
 	KindCall transport.Kind = 64
 	// KindReport tells storage nodes how a collector's attempt ended.
 	KindReport transport.Kind = 65
