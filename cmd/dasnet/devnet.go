@@ -57,7 +57,7 @@ type requestFlags struct {
 }
 
 func (f *requestFlags) register(command *cobra.Command) {
-	f.network = scenario.NewDefault().Network
+	f.network = runner.NewDefaultNetwork()
 	flags, network := command.Flags(), &f.network
 	flags.IntVar(&network.StorageCount, "storage", network.StorageCount, "`NUMBER` of storage nodes")
 	flags.IntVar(&network.RelayCount, "relays", network.RelayCount, "`NUMBER` of relays")

@@ -307,6 +307,9 @@ func printNetworkSummary(output io.Writer, network *roster.Network) error {
 	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
 		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
 	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
+	if len(network.Relays) < roster.MinUnlinkableRelayCount {
+		fmt.Fprintf(table, "anonymity\treduced: with fewer than %d relays, one relay can link a light node's cells\n", roster.MinUnlinkableRelayCount)
+	}
 	for _, id := range network.ListNodes(roster.RoleRelay) {
 		if relay := network.Relays[id.Index]; relay.NonVoting {
 			secret := "the creator of this file may know its secret"

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -99,6 +100,13 @@ func (request Request) parseSettings() (plan.Settings, error) {
 	return settings, err
 }
 
+// NewDefaultNetwork returns the sizes of a new devnet without a scenario, which has enough relays for P5.
+func NewDefaultNetwork() scenario.Network {
+	network := scenario.NewDefault().Network
+	network.RelayCount = roster.MinUnlinkableRelayCount
+	return network
+}
+
 // loadScenario takes each size from the flags, else from the scenario, else from the resumed network.
 func (request Request) loadScenario(previous *plan.Plan) (source *scenario.Scenario, err error) {
 	source = scenario.NewDefault()
@@ -108,6 +116,8 @@ func (request Request) loadScenario(previous *plan.Plan) (source *scenario.Scena
 		}
 	} else if previous != nil {
 		source.Network = previous.Timeline.Network
+	} else {
+		source.Network = NewDefaultNetwork()
 	}
 	if request.OverrideNetwork != nil {
 		request.OverrideNetwork(&source.Network)
