@@ -39,6 +39,8 @@ type download struct {
 	// decode or release. It is taken before mutex.
 	decoderMutex sync.RWMutex
 	decoder      *square.Decoder // nil before the first data and after release
+	// savedRows holds K encoded half-rows from the eviction of a queued block's decoder until the block is decoded.
+	savedRows atomic.Pointer[[]byte]
 
 	mutex sync.Mutex
 	progress

@@ -46,6 +46,7 @@ type downloadTable struct {
 	// Decoding from loose cells may fail, so it has its own slot and cannot delay
 	// a block that has K rows.
 	decodeSlots, speculativeSlots *semaphore.Weighted
+	savedRowBytes                 *semaphore.Weighted
 
 	mutex     sync.RWMutex // taken after download.decoderMutex and before download.mutex
 	downloads map[header.Hash]*download
@@ -62,6 +63,7 @@ func newDownloadTable(role roster.Role, reclaimBuffers func(height uint64), coun
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
 		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
 		speculativeSlots: semaphore.NewWeighted(1),
+		savedRowBytes:    semaphore.NewWeighted(maxSavedRowBytes),
 		downloads:        make(map[header.Hash]*download),
 	}
 }
@@ -109,6 +111,7 @@ func compareLastData(left, right *download) int {
 func (t *downloadTable) removeDownload(d *download) {
 	d.cancel()
 	t.releaseDecoder(d)
+	t.releaseSavedRows(d)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.downloads[d.hash] == d {
@@ -145,8 +148,7 @@ func (t *downloadTable) createDecoder(d *download) error {
 		if victim == nil {
 			return err
 		}
-		t.releaseDecoder(victim)
-		t.countDrop("decoder_evicted")
+		t.evictDecoder(victim)
 	}
 }
 

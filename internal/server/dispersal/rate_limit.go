@@ -215,14 +215,15 @@ func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
 	return account.isAdmitted
 }
 
-// IsOverRateLimit reports whether the rate limits may delay or drop the block of a recent header, here or
+// IsOverRateLimit reports whether the rate limits may delay or drop the block of an undecided header, here or
 // on other servers. Light nodes must not learn of such a header, because its rejection has no deadline.
+// A header whose account was lost in a restart or displaced counts as over the limits.
 func (r *Replica) IsOverRateLimit(hash header.Hash) bool {
 	l := r.admission.blocks
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	account := l.findAccountLocked(hash)
-	return account != nil && !account.hasMargin && !account.isAdmitted
+	return account == nil || !account.hasMargin && !account.isAdmitted
 }
 
 // admitDownload reports whether d may take block data. It is called with the

@@ -80,7 +80,7 @@ func (s *scheduler) runDownload() {
 	defer close(d.done)
 	defer s.replica.downloads.removeDownload(d)
 	for d.ctx.Err() == nil {
-		if d.wasRefused.Load() && !s.replica.admitDownload(d) {
+		if d.wasRefused.Load() && !s.replica.admitDownload(d) || !s.replica.restoreSavedRows(d) {
 			timing.WaitForTick(d.ctx, rateLimitRetryInterval)
 			continue
 		}
@@ -302,6 +302,9 @@ func (s *scheduler) runDecoder(hasEnoughRows bool) (*cachedBlock, error) {
 	d.decoderMutex.Lock()
 	defer d.decoderMutex.Unlock()
 	extended, err := decodeSquare(d.decoder, roots)
+	if d.getProgress().rowCount >= d.geometry.K {
+		r.downloads.releaseSavedRows(d)
+	}
 	if err != nil {
 		d.updateState(func() { d.isSealed = false })
 		return nil, err

@@ -1,0 +1,54 @@
+package dispersal
+
+import (
+	"slices"
+
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// maxSavedRowBytes bounds the rows of the blocks that lost their decoders while they waited for the rate limit.
+// It exceeds the burst that the default limits let a server receive.
+const maxSavedRowBytes = 160 << 20
+
+// evictDecoder releases d's decoder. A block that waits for the rate limit keeps K rows, which take a quarter of the memory.
+func (t *downloadTable) evictDecoder(d *download) {
+	d.decoderMutex.Lock()
+	defer d.decoderMutex.Unlock()
+	size := d.geometry.K * d.geometry.EncodedHalfRowSize()
+	isDecodable := d.decoder != nil && d.decoder.HalfRowCount() >= d.geometry.K
+	if isDecodable && d.getProgress().isQueued && d.savedRows.Load() == nil && t.savedRowBytes.TryAcquire(int64(size)) {
+		encoded := make([]byte, 0, size)
+		for rowIndex := 0; len(encoded) < size; rowIndex++ {
+			if row, found := d.decoder.GetHalfRow(rowIndex); found {
+				encoded = row.Append(encoded)
+			}
+		}
+		d.savedRows.Store(&encoded)
+	}
+	t.releaseDecoderLocked(d)
+	t.countDrop("decoder_evicted")
+}
+
+func (t *downloadTable) releaseSavedRows(d *download) {
+	if encoded := d.savedRows.Swap(nil); encoded != nil {
+		t.savedRowBytes.Release(int64(len(*encoded)))
+	}
+}
+
+// restoreSavedRows copies d's saved rows to a new decoder. It returns false while the block must wait for tokens or memory.
+func (r *Replica) restoreSavedRows(d *download) bool {
+	encoded := d.savedRows.Load()
+	if encoded == nil || d.getProgress().rowCount >= d.geometry.K {
+		return true
+	}
+	if !r.admitDecoding(d) {
+		return false
+	}
+	for encodedRow := range slices.Chunk(*encoded, d.geometry.EncodedHalfRowSize()) {
+		row, err := square.DecodeHalfRow(d.geometry, encodedRow)
+		if err != nil || r.addRow(d, row, deliveryPull) != nil {
+			return false
+		}
+	}
+	return true
+}

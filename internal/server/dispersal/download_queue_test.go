@@ -1,0 +1,56 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+// queueCorruptBlocks sends n whole mis-encoded blocks, of which the last ones exceed limitBurstToOneBlock.
+func (c *cluster) queueCorruptBlocks(n *testNode) (blocks []testBlock) {
+	for height := range uint64(5) {
+		block := c.newCorruptBlock(height+1, 30, 20)
+		c.sendFromProducer(n, KindRecord, EncodeRecord(ledger.Record{Header: block.header, ShardRoots: new(block.extended.RootList().ShardRoots())}))
+		c.sendFromProducer(n, KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+		blocks = append(blocks, block)
+		time.Sleep(10 * time.Millisecond)
+	}
+	return blocks
+}
+
+func limitBurstToOneBlock(network *roster.Network) {
+	network.MinBlockInterval, network.BurstBlockCount = 2*time.Second, 1
+}
+
+func TestQueuedBlocksAreRejectedAfterTheirDecodersWereEvicted(t *testing.T) {
+	runConfiguredCluster(t, 6, limitBurstToOneBlock, func(t *testing.T, c *cluster) {
+		target := c.nodes[0]
+		c.hub.Partition([]roster.NodeID{producerID, target.runtime.Self})
+		c.nodes = c.nodes[:1]
+		blocks := c.queueCorruptBlocks(target)
+		for variant := range 2 { // Their decoders take the whole budget.
+			withheld := c.signHeader(6, variant)
+			c.sendFromProducer(target, KindCells, append(encodeBlockPrefix(withheld, 0), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
+		}
+		for _, block := range blocks {
+			c.waitForNodes("rejected", 3*time.Second, block.isRejectedBy)
+		}
+		if !target.downloads.savedRowBytes.TryAcquire(maxSavedRowBytes) {
+			t.Error("savedRowBytes is in use after all queued blocks were rejected")
+		}
+	})
+}
+
+func TestQueuedBlockStaysOverTheRateLimitAfterARestart(t *testing.T) {
+	runConfiguredCluster(t, 6, limitBurstToOneBlock, func(t *testing.T, c *cluster) {
+		relay := c.nodes[len(c.nodes)-1]
+		queued := c.queueCorruptBlocks(relay)[4]
+		relay.stop()
+		relay = c.startNode(relay.runtime.Self, relay.runtime.DataDirectory)
+		if _, found := relay.ledger.Get(queued.hash); !found || !relay.IsOverRateLimit(queued.hash) {
+			t.Errorf("header is stored: %t, expected a stored header that is over the rate limit", found)
+		}
+	})
+}
