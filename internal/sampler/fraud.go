@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const (
 	forgerExclusion = time.Hour
 	// Each connection may reject distantRejectionBurst headers beyond the height limit, and one more per minimum block interval.
 	distantRejectionBurst = 4 * header.HeightWindow
+	// A standby may announce noticeBurst unknown frauds plus twice the network's burst, and then noticesPerInterval
+	// per minimum block interval. That exceeds what the rate limits let a server reject, old blocks included.
+	noticeBurst, noticesPerInterval = 100, 4
 )
 
 // fraudState is the part of fraud handling that belongs to no connection. docs/formats/fraud.md gives the rules.
@@ -35,8 +39,9 @@ func (s *Sampler) isForger(relayIndex int) bool {
 func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) (err error) {
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
-		if s.canReject(c, typed.Height, typed.HeaderHash) {
-			c.proofs.addOffer(s.newOffer(c, typed))
+		if s.canReject(c, typed.Height, typed.HeaderHash) && c.proofs.addOffer(s.newOffer(c, typed)) && !s.chargeNotice(c) {
+			// That proves no forgery, because a stall or an earlier query can also cause a burst of notices.
+			return errors.New("fraud notices exceed the network's rate limits")
 		}
 	case *lightproto.FraudPart:
 		err = c.proofs.addPart(s.now, typed.Data, func(fraud lightproto.Fraud) error { return s.handleFraud(c, fraud) })
@@ -50,6 +55,17 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 		s.forgedAt[c.relayIndex] = s.now
 	}
 	return err
+}
+
+// chargeNotice returns false if c has exhausted its quota. Greetings and the entry's answers list old frauds, and are exempt.
+func (s *Sampler) chargeNotice(c *connection) bool {
+	if !c.isOpen() || c == s.entry.connection {
+		return true
+	}
+	if c.proofs.noticeQuota == nil {
+		c.proofs.noticeQuota = rate.NewLimiter(rate.Every(s.Network.MinBlockInterval/noticesPerInterval), noticeBurst+2*s.Network.BurstBlockCount)
+	}
+	return c.proofs.noticeQuota.AllowN(s.now, 1)
 }
 
 func (s *Sampler) newOffer(c *connection, notice *lightproto.FraudNotice) proofOffer {
@@ -97,10 +113,10 @@ func (s *Sampler) handleFraud(c *connection, fraud lightproto.Fraud) error {
 	return nil
 }
 
-// handleRejection never overturns "available", which rests on the same quorums and on the node's own samples.
+// handleRejection ignores a certificate if the same quorums have also certified the block. The node's own samples then decide.
 func (s *Sampler) handleRejection(c *connection, rejection *lightproto.Rejection) error {
 	hash, height := rejection.Header.Hash(), rejection.Header.Height
-	if b := s.blocks[hash]; !s.canReject(c, height, hash) || (b != nil && b.status == StatusAvailable) {
+	if b := s.blocks[hash]; !s.canReject(c, height, hash) || (b != nil && b.isDecidedOrSampling()) {
 		return nil
 	}
 	if err := rejection.Header.Verify(s.Network); err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -140,13 +142,16 @@ func (t *proofTransfer) releaseData() {
 type proofSource struct {
 	offers   []proofOffer // Oldest first.
 	transfer *proofTransfer
+	// noticeQuota is nil before the first notice; see Sampler.chargeNotice.
+	noticeQuota *rate.Limiter
 }
 
-func (p *proofSource) addOffer(offer proofOffer) {
+func (p *proofSource) addOffer(offer proofOffer) (isNew bool) {
 	isDuplicate := func(other proofOffer) bool { return other.hash == offer.hash }
-	if p.findTransfer(offer.hash) == nil && !slices.ContainsFunc(p.offers, isDuplicate) {
-		p.offers = append(slices.Delete(p.offers, 0, max(0, len(p.offers)+1-maxProofOfferCount)), offer)
+	if isNew = p.findTransfer(offer.hash) == nil && !slices.ContainsFunc(p.offers, isDuplicate); isNew {
+		p.offers = append(p.offers[max(0, len(p.offers)+1-maxProofOfferCount):], offer)
 	}
+	return isNew
 }
 
 // hasCurrentNotice reports whether the relay owes the proof of hash, and its notice is not stale at now.

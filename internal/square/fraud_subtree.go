@@ -39,10 +39,12 @@ func newSubtreeProof(cells *grid, rowRoots tree, height, nodeIndex int) *subtree
 		leaves:      getChunk(cells.base.hashes, nodeIndex, width<<height),
 		columnPaths: make([]Hash, width*pathLength),
 	}
-	parallel.RunTasks(width, func(column int) {
-		leaves := make([]Hash, width)
-		cells.copyColumnLeaves(leaves, column)
-		buildTree(leaves).copyPath(getChunk(p.columnPaths, column, pathLength), position)
+	parallel.RunTasks(pathLength, func(level int) {
+		siblings := make([]Hash, width)
+		cells.hashColumns(siblings, getChunk(cells.base.hashes, nodeIndex>>level^1, width<<(height+level)))
+		for column, sibling := range siblings {
+			p.columnPaths[column*pathLength+level] = sibling
+		}
 	})
 	return p
 }

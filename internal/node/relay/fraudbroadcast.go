@@ -14,6 +14,9 @@ const (
 	// A relay writes evidence to its subscribers within subscriberSpread, which paces their requests for the proof,
 	// and to its other connections within the following standbySpread.
 	subscriberSpread, standbySpread = 500 * time.Millisecond, time.Second
+	// A relay with more standbys than maxStandbyWriteRate per second allows takes up to maxStandbySpread. Each light node
+	// has 11 standbys, so these writes are most of the cost of a series of mis-encoded blocks, which then share them.
+	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
 	// It writes to at least minFraudWriteCount connections per fraudWriteInterval.
 	minFraudWriteCount, fraudWriteInterval = 64, 50 * time.Millisecond
 )
@@ -70,24 +73,30 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 	return evidence != nil
 }
 
-// broadcastEvidence sends evidence on every connection. The schedule depends on neither
-// the relay's load nor other headers. The message is queued at once, so a burst of them shares its writes.
+// broadcastEvidence sends evidence on every connection. Neither the relay's load nor other headers
+// postpone it. The message is queued at once, so it joins any write that is already scheduled.
 func (e *entry) broadcastEvidence(evidence lightproto.Message) {
 	message := encodeSharedMessage(evidence)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var subscribed, standby []*outbox
+	standbyCount := 0
 	for c := range e.clients {
 		c.outbox.enqueue(message)
 		if c.subscriber != nil {
 			subscribed = append(subscribed, &c.outbox)
-		} else {
+		} else if standbyCount++; !c.outbox.isFlushScheduled.Swap(true) {
 			standby = append(standby, &c.outbox)
 		}
 	}
 	go func() {
 		e.spreadWrites(subscribed, subscriberSpread)
-		e.spreadWrites(standby, standbySpread)
+		spread := min(max(standbySpread, time.Duration(standbyCount)*time.Second/maxStandbyWriteRate), maxStandbySpread)
+		// The writes that are already scheduled come first, so that together they keep the rate.
+		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, maxStandbyWriteRate))
+		if delay == 0 || timing.Sleep(e.sessionContext, delay) {
+			e.spreadWrites(standby, max(spread-delay, fraudWriteInterval))
+		}
 	}()
 }
 
@@ -96,6 +105,7 @@ func (e *entry) spreadWrites(outboxes []*outbox, maxDuration time.Duration) {
 	stepAt := time.Now()
 	for group := range slices.Chunk(outboxes, max(minFraudWriteCount, 1+len(outboxes)/int(maxDuration/fraudWriteInterval))) {
 		for _, o := range group {
+			o.isFlushScheduled.Store(false)
 			o.startFlush()
 		}
 		stepAt = stepAt.Add(fraudWriteInterval)

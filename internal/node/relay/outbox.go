@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/memorylimit"
@@ -22,6 +23,8 @@ const (
 type outbox struct {
 	conn  lightlink.Conn
 	limit *outboxLimit
+	// isFlushScheduled is set while a broadcast of evidence has yet to flush a standby's outbox.
+	isFlushScheduled atomic.Bool
 
 	mutex           sync.Mutex
 	queue           []queuedMessage // In the order of writing.

@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+// noticeConn records when each fraud notice was written.
+type noticeConn struct {
+	lightlink.Conn
+	writeCount  int
+	noticeTimes []time.Time
+}
+
+func (c *noticeConn) Write(data []byte) error {
+	c.writeCount++
+	return lightproto.Decode(data, func(lightproto.Message) error {
+		c.noticeTimes = append(c.noticeTimes, time.Now())
+		return nil
+	})
+}
+
+func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
+	const fraudCount = 16
+	for _, test := range []struct {
+		standbyCount, maxMeanWriteCount int
+		maxDelay                        time.Duration
+	}{{1000, fraudCount, time.Second}, {8600, 7, 4 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			e, limit := &entry{clients: map[*client]struct{}{}, sessionContext: t.Context()}, newTestLimit()
+			conns := make([]noticeConn, test.standbyCount)
+			for index := range conns {
+				e.clients[&client{outbox: outbox{conn: &conns[index], limit: limit}}] = struct{}{}
+			}
+			var broadcastTimes []time.Time
+			for height := range uint64(fraudCount) {
+				if height >= roster.DefaultBurstBlockCount {
+					time.Sleep(roster.DefaultMinBlockInterval)
+				}
+				broadcastTimes = append(broadcastTimes, time.Now())
+				e.broadcastEvidence(&lightproto.FraudNotice{Height: height + 1, ProofSize: 1})
+			}
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			writeCount := 0
+			for _, conn := range conns {
+				writeCount += conn.writeCount
+				for index, broadcastTime := range broadcastTimes {
+					if index >= len(conn.noticeTimes) || conn.noticeTimes[index].Sub(broadcastTime) > test.maxDelay {
+						t.Fatalf("%d standbys: notice %d was not written within %v", test.standbyCount, index, test.maxDelay)
+					}
+				}
+			}
+			if writeCount > test.maxMeanWriteCount*test.standbyCount {
+				t.Errorf("%d writes to %d standbys, expected at most %d each", writeCount, test.standbyCount, test.maxMeanWriteCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package sampler
+
+import (
+	"testing"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+func TestStandbyIsClosedOnlyForMoreNoticesThanTheRateLimitsAdmit(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.Network.MinBlockInterval, s.Network.BurstBlockCount = roster.DefaultMinBlockInterval, roster.DefaultBurstBlockCount
+	standby, sentCount := s.connections[1], 0
+	sendNotices := func(count int) {
+		for range count {
+			sentCount++
+			s.deliverMessage(standby.relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{byte(sentCount), byte(sentCount >> 8)}, ProofSize: 1})
+		}
+	}
+	sendNotices(86 + 21) // The largest bursts of old and of new blocks that a server rejects.
+	for range 30 {
+		s.advanceClock(s.Network.MinBlockInterval)
+		sendNotices(3)
+	}
+	if s.findConnection(standby.relayIndex) != standby {
+		t.Fatal("a standby within the servers' rate limits was closed")
+	}
+	sendNotices(48)
+	if s.findConnection(standby.relayIndex) == standby {
+		t.Error("a standby above the servers' rate limits is still open")
+	}
+}
+
+func TestRejectionCertificateDoesNotInterruptTheSamplingOfACertifiedBlock(t *testing.T) {
+	s := newSimulation(t, 6)
+	valid := s.newBlock(1)
+	s.deliverMessage(s.entry.relayIndex, &valid.Announcement)
+	s.deliverMessage(s.connections[1].relayIndex, s.newRejection(valid))
+	s.requireStatus(s.publishBlock(valid), StatusAvailable)
+}
