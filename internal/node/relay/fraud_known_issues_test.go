@@ -24,16 +24,13 @@ func checkRejection(node *light.Node, block storagetest.Block) error {
 	return nil
 }
 
-func TestKnownIssueSeventhHeaderOfAHeightIsNotRejected(t *testing.T) {
+func TestKnownIssueHeaderOfAHeightWithSixRejectedOnesIsNotRejected(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
-		for variant := range byte(6) {
-			sendRows(c, c.NewBlock(1, variant), 1)
+		for variant := range 6 {
+			requireRejection(t, node, disperseHiddenRoot(c, 1, 1000+variant), light.EvidenceFraudProof, time.Second)
 		}
-		time.Sleep(time.Second)
-		misencoded := c.NewMisencodedBlock(1)
-		discloseBlock(c, misencoded)
-		knownissuetest.ExpectFailure(t, checkRejection(node, misencoded))
+		knownissuetest.ExpectFailure(t, checkRejection(node, disperseHiddenRoot(c, 1, 2000)))
 	})
 }
 

@@ -164,3 +164,22 @@ func TestRejectionIsCertifiedWhileVotesTakeSeconds(t *testing.T) {
 		requireRejection(t, node, hidden, light.EvidenceCertificate, rejectionDeadline/2)
 	})
 }
+
+func TestMisencodedBlocksAreRejectedAtAHeightFullOfUndecidedHeaders(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		for variant := range byte(6) {
+			sendRows(c, c.NewBlock(1, variant), 1)
+		}
+		time.Sleep(time.Second)
+		misencoded := c.NewMisencodedBlock(1)
+		discloseBlock(c, misencoded)
+		requireRejection(t, node, misencoded, light.EvidenceFraudProof, time.Second)
+
+		for variant := range byte(6) { // Valid blocks take no slot of the rejected ones.
+			discloseBlock(c, c.NewBlock(1, 6+variant))
+		}
+		time.Sleep(time.Second)
+		requireRejection(t, node, disperseHiddenRoot(c, 1, unprovableBlockLength), light.EvidenceCertificate, time.Second)
+	})
+}

@@ -88,6 +88,8 @@ type progress struct {
 	isQueued bool
 	// isDisputed means that a relay has requested a rejection vote, so a peer with K rows counts as having the whole block.
 	isDisputed bool
+	// isProvisional means that the download began without a record in the ledger.
+	isProvisional bool
 	// isMisencoded means that decoding has shown an incorrect encoding without a compact proof.
 	isMisencoded bool
 }

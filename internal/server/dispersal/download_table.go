@@ -31,6 +31,8 @@ const (
 	// Pull rounds that are unlikely to succeed share this rate, per second.
 	backgroundRoundRate  = 1
 	backgroundRoundBurst = 24
+	// provisionalRate bounds the new provisional downloads per second.
+	provisionalRate = 1
 )
 
 var errNoDecoder = errors.New("no decoder is available")
@@ -41,8 +43,9 @@ type downloadTable struct {
 	countDrop     func(reason string)
 	servesSamples bool
 	// reclaimBuffers precedes each new decoder; see blockCache.reclaimBuffers.
-	reclaimBuffers   func(height uint64)
-	backgroundRounds *rate.Limiter
+	reclaimBuffers    func(height uint64)
+	backgroundRounds  *rate.Limiter
+	provisionalTokens *rate.Limiter // see startProvisionalDownload
 	// Decoding from loose cells may fail, so it has its own slot and cannot delay
 	// a block that has K rows.
 	decodeSlots, speculativeSlots *semaphore.Weighted
@@ -56,15 +59,16 @@ type downloadTable struct {
 
 func newDownloadTable(role roster.Role, reclaimBuffers func(height uint64), countDrop func(reason string)) *downloadTable {
 	return &downloadTable{
-		countDrop:        countDrop,
-		reclaimBuffers:   reclaimBuffers,
-		servesSamples:    role == roster.RoleRelay,
-		stall:            newStallEstimator(),
-		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
-		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
-		speculativeSlots: semaphore.NewWeighted(1),
-		savedRowBytes:    semaphore.NewWeighted(maxSavedRowBytes),
-		downloads:        make(map[header.Hash]*download),
+		countDrop:         countDrop,
+		reclaimBuffers:    reclaimBuffers,
+		servesSamples:     role == roster.RoleRelay,
+		stall:             newStallEstimator(),
+		backgroundRounds:  rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
+		provisionalTokens: rate.NewLimiter(provisionalRate, headerBurst),
+		decodeSlots:       semaphore.NewWeighted(maxConcurrentDecodes),
+		speculativeSlots:  semaphore.NewWeighted(1),
+		savedRowBytes:     semaphore.NewWeighted(maxSavedRowBytes),
+		downloads:         make(map[header.Hash]*download),
 	}
 }
 

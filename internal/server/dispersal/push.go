@@ -28,13 +28,16 @@ func (r *Replica) newPushHandler(addData func(*download, BlockMessage) error) tr
 		d := r.downloads.getDownload(message.Header.Hash())
 		if d == nil {
 			record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, origin: originData, fromProducer: from == producerID})
-			if err != nil {
-				return ignoreRefusal(err)
-			}
-			if record.Verified && record.Certificate != nil && message.Flags&RowsRepair == 0 {
+			switch {
+			case err != nil:
+				if d, err = r.startProvisionalDownload(message.Header, err); d == nil {
+					return err
+				}
+			case record.Verified && record.Certificate != nil && message.Flags&RowsRepair == 0:
 				return nil
+			default:
+				d = r.startDownload(record)
 			}
-			d = r.startDownload(record)
 		}
 		if d == nil || d.ctx.Err() != nil || !r.admitDownload(d) {
 			return nil

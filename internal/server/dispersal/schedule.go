@@ -64,12 +64,17 @@ type scheduler struct {
 // startDownload returns the download of record's block, or nil if the block is
 // cached or rejected.
 func (r *Replica) startDownload(record ledger.Record) *download {
-	d, isNew := r.downloads.addDownload(r.ctx, r.runtime.Network, record.Header, func() bool {
-		hash := record.Header.Hash()
+	return r.startDownloadWith(record.Header, func(d *download) { d.isRepeated = record.Verified })
+}
+
+// startDownloadWith calls initialize under the mutex of a new download.
+func (r *Replica) startDownloadWith(blockHeader header.Header, initialize func(*download)) *download {
+	d, isNew := r.downloads.addDownload(r.ctx, r.runtime.Network, blockHeader, func() bool {
+		hash := blockHeader.Hash()
 		return r.cache.getBlock(hash) != nil || r.isRejected(hash)
 	})
 	if isNew {
-		d.updateState(func() { d.isRepeated = record.Verified })
+		d.updateState(func() { initialize(d) })
 		r.startTask((&scheduler{replica: r, download: d}).runDownload)
 	}
 	return d
@@ -204,7 +209,7 @@ func (s *scheduler) getStallTime(state progress, timeout time.Duration) time.Tim
 func (s *scheduler) runPullRound(state progress) {
 	r, d := s.replica, s.download
 	record, found := r.ledger.Get(d.hash)
-	if !found || record.Rejected {
+	if !found && (!state.isProvisional || time.Since(state.lastData) > decoderIdleTimeout) || record.Rejected {
 		d.cancel()
 		return
 	}
@@ -230,7 +235,7 @@ func (s *scheduler) runPullRound(state progress) {
 		r.metrics.pullRounds.Inc()
 		r.startPulls(d, r.peers.sampleEachRole(probeCount))
 	}
-	if isUnavailable {
+	if isUnavailable && found {
 		s.handleUnavailable(record, state)
 	}
 }
@@ -308,6 +313,11 @@ func (s *scheduler) runDecoder(hasEnoughRows bool) (*cachedBlock, error) {
 	if err != nil {
 		d.updateState(func() { d.isSealed = false })
 		return nil, err
+	}
+	if r.lacksRecord(d) {
+		extended.Release()
+		d.cancel()
+		return nil, errHeaderNotStored
 	}
 	block := newCachedBlock(d.header, extended, false)
 	r.cache.addBlock(block)

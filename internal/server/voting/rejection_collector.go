@@ -129,6 +129,7 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {
 	records := c.replica.Ledger()
 	record, found := records.Get(hash)
+	found = found || c.replica.HasProvisionalDownload(hash)
 	_, isRequired := c.required.Load(hash)
 	return found && record.RejectionCertificate == nil && (isRequired || !square.IsCompactProofSize(records.GetFraudProofSize(hash)))
 }

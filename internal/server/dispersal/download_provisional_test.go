@@ -1,0 +1,26 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+)
+
+func TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		const slotCount = maxHeadersPerHeight + reservedHeadersPerHeight
+		target := c.nodes[0]
+		for variant := range slotCount {
+			c.sendFromProducer(target, KindRows, c.newBlock(1, smallBlockLength+1+variant).encodeRows(0, 0, 1))
+		}
+		block := c.newBlock(1, smallBlockLength)
+		rows := block.encodeRows(0, 0, block.extended.Geometry().K)
+		c.sendFromProducer(target, KindRows, rows)
+		time.Sleep(time.Second)
+		if target.countRecords() != slotCount || target.cache.getBlock(block.hash) != nil || target.HasProvisionalDownload(block.hash) {
+			t.Fatalf("%d records, expected %d and neither a cached block nor a download", target.countRecords(), slotCount)
+		}
+		c.sendFromProducer(target, KindRecord, EncodeRecord(c.certifyHeader(block.header)))
+		c.sendFromProducer(target, KindRows, rows)
+		c.waitForNodes("verified", 10*time.Second, block.isVerifiedBy)
+	})
+}
