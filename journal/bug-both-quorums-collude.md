@@ -28,6 +28,12 @@ The node receives the same messages in both runs, so it reports "available" in r
 The messages are identical. Letting later samples overturn the rejection would not help: the coalition need never sign the joint certificate, and without it the node has no verdict to return to.
 A wallet can already choose the other side of this conflict, by treating `evidence = "rejection_certificate"` as "unknown".
 
+One case is distinguishable, and is fixed: a node that already has the block's joint certificate now ignores a rejection certificate, as relays do, and lets its samples decide.
+Before, the coalition could reject a valid block at any time until the last sample. `TestRejectionCertificateDoesNotInterruptTheSamplingOfACertifiedBlock` fails without that rule.
+
+Two more rules were considered. Waiting for a joint certificate before rejecting only makes the coalition withhold it for longer, and P3 bounds the wait.
+Letting it overturn "rejected" would pass the test below, but would let the same coalition turn a correct "rejected" into a wrong "available", and verdicts would not be final.
+
 ## A huge height
 
 A coalition that can certify any height can also stop certifying, so a node that ignored the height would gain no verdict from it. A limit on certified heights would in turn lock out a node whose clock or stored head is wrong.

@@ -8,4 +8,9 @@ A relay took a block as within the limits once its reserved tokens were due, alt
 Cost: none. The evicted blocks are still not rejected, but no honest relay announces them. Evicting the largest decoder first would keep their rows, and was not tried.
 A relay that restarts forgets which headers exceeded the limits. That case was not tested.
 
-Test: `TestQueuedBlockStaysOverTheRateLimitUntilItIsDecoded`.
+**Fixed later.** A queued block now keeps K rows when its decoder is evicted, within 160 MiB, and gets a new decoder at its turn. Evicting the largest decoder
+first would not have sufficed, because a paced block must keep its own. A header without an account, as after a restart, counts as over the limits.
+Cost: that memory, under this attack only; and a restarted relay no longer tells wallets of an earlier withheld header.
+`TestQueuedBlocksAreRejectedAfterTheirDecodersWereEvicted` and `TestQueuedBlockStaysOverTheRateLimitAfterARestart` fail without these fixes.
+
+Test of the first fix: `TestQueuedBlockStaysOverTheRateLimitUntilItIsDecoded`.

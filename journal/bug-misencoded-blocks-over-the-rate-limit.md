@@ -28,4 +28,4 @@ A server keeps a bounded number of headers per height, because a page of the inv
 
 **Tests** (relay), each of which fails without the fix: `TestMisencodedBlocksOverTheRateLimitAreRejectedInOrder`, `TestWithheldBlocksDoNotShieldAMisencodedBlock`,
 `TestLaterBlocksDoNotDelayTheRejectionOfAnAnnouncedHeader` and `TestEveryAnnouncedBlockIsRejectedInTimeFarAboveTheRateLimit`.
-`TestKnownIssueBlockFarAboveTheRateLimitIsRejectedLate` and `TestKnownIssueSeventhHeaderOfAHeightIsNotRejected` show what is still open.
+`TestKnownIssueBlockFarAboveTheRateLimitIsRejectedLate` shows what is still open. [A full height](bug-full-height-shields-a-misencoded-block.md) was fixed later.

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -81,8 +82,8 @@ func startThrottledLightNode(c *relaytest.Cluster) *light.Node {
 func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) {
 	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
 		node := startThrottledLightNode(c)
-		c.StopNodes(c.Storage[:3]...)
 		blocks := disperseBurst(c)
+		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
 		time.Sleep(rejectionDeadline)
 		var violation error
 		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {

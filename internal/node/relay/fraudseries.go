@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -31,9 +32,12 @@ func (e *entry) isProofCostly(summary ledger.Summary, proofSize int) bool {
 		e.ledger.ListSummaries(subtractHeights(summary.Height, seriesHeightCount), summary.Height, maxListedRecordCount), isOtherUncertified)
 }
 
-// broadcastUnlessCertified sends notice if no rejection certificate arrives within certificateTimeout.
+// broadcastUnlessCertified sends notice if no rejection certificate arrives within certificateTimeout,
+// or at once if the relay has no links to a storage quorum.
 func (e *entry) broadcastUnlessCertified(notice *lightproto.FraudNotice) {
-	if timing.Sleep(e.sessionContext, certificateTimeout) {
+	network := e.runtime.Network
+	hasQuorum := network.CountNodes(roster.RoleStorage, e.runtime.Mesh.IsConnected) >= network.Quorum()
+	if !hasQuorum || timing.Sleep(e.sessionContext, certificateTimeout) {
 		if record, _ := e.ledger.Get(notice.HeaderHash); !hasCredibleRejection(record.Flags()) {
 			e.broadcastEvidence(notice)
 		}

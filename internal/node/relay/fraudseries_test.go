@@ -70,3 +70,15 @@ func TestSeriesFallsBackToProofsWithoutAStorageQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfProofsIsRejectedInTimeWhileAStorageQuorumIsDown(t *testing.T) {
+	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+		node := startThrottledLightNode(c)
+		c.StopNodes(c.Storage[:3]...)
+		blocks := disperseBurst(c)
+		time.Sleep(rejectionDeadline)
+		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
+			t.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
+		}
+	})
+}
