@@ -2,6 +2,7 @@ package voting
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type sender struct {
 
 	lock    sync.Mutex
 	pending map[header.Hash]*pendingVote
+	evicted []*pendingVote // in ascending order of height; not sent until pending has room
 	// headCertificate belongs to headHeight. Its signers were running recently.
 	headCertificate header.Certificate
 	headHeight      uint64
@@ -77,9 +79,7 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 	}
 	s.lock.Lock()
 	if s.pending[hash] == nil {
-		if evictLowestHeight(s.pending, func(entry *pendingVote) uint64 { return entry.Header.Height }) {
-			s.runtime.CountDrop("pending_vote_evicted")
-		}
+		s.evictLowestVoteLocked()
 		s.pending[hash] = entry
 	}
 	s.lock.Unlock()
@@ -90,6 +90,10 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 func (s *sender) removeVote(hash header.Hash) (elapsed time.Duration, wasPending bool) {
 	s.lock.Lock()
 	defer s.lock.Unlock()
+	if len(s.evicted) > 0 {
+		s.evicted = slices.DeleteFunc(s.evicted, func(entry *pendingVote) bool { return entry.Header.Hash() == hash })
+		timing.SendSignal(s.wakeup)
+	}
 	entry := s.pending[hash]
 	if entry == nil {
 		return 0, false
@@ -181,6 +185,7 @@ func (s *sender) advanceExpiredVotes(now time.Time) (aggregatorCounts map[*pendi
 	aggregatorCounts, nextDeadline = make(map[*pendingVote]int), now.Add(maxTimeout)
 	s.lock.Lock()
 	defer s.lock.Unlock()
+	s.restoreEvictedVotesLocked()
 	for _, entry := range s.pending {
 		if !entry.deadline.After(now) {
 			entry.aggregatorCount = min(2*entry.aggregatorCount, len(entry.rankedNodes))
