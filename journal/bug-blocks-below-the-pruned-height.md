@@ -7,7 +7,8 @@ And a block with a [late receipt](bug-retention-before-receipt.md) outlived high
 
 **Fix.** A tip now describes the set: it also lists the server's records below its pruned height, which come from the ledger and so survive a restart. Catch-up, repair and
 adoption apply their old thresholds to each height. An empty disk fetches those records before it is ready, and before it adopts a pruned height above them.
-It never fetches a block that it has pruned itself, so such a block still expires.
+It never fetches a block that it has pruned itself, so such a block still expires. A running server that replaces a corrupt database keeps its pruned height, and so
+refills like one whose retention has grown (`TestReplacedDatabaseAdmitsTheRecordsThatPeersRetainBelowItsPrunedHeight`).
 
 | Alternative | Why not |
 |---|---|
@@ -18,7 +19,8 @@ It never fetches a block that it has pruned itself, so such a block still expire
 **Cost.** No encoding changed. A tip grows by 41 bytes per such record, at most 10 kB, and usually by nothing. An empty disk of an earlier release still skips these blocks.
 
 **Limit.** Relays tell wallets one pruned height, and must not lower it, because it keeps colluding relays from making a pruned block "available". A wallet that first
-asks for such a block then gets "unknown", with pruning as the reason. Audits do not select it either.
+asks for such a block then gets "unknown", with pruning as the reason (`TestRenewedBlockBelowAPrunedOneCanBeSampled`, expected to fail). A fix needs the exceptions in the status that relays
+send to wallets, and was not tried. Audits do not select it either.
 
 **Tests,** all seen failing: `TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart`, `TestRenewedBlockBelowAPrunedOneIsRepaired`,
 `TestRenewedBlockSurvivesARollingDiskReplacementAndThenExpires` and `TestEmptyDiskFetchesRecordsBelowThePrunedHeightBeforeReady`.

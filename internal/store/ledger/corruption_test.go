@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 // A deadlock on a mutex stops simulated time, so this test uses the real clock.
@@ -158,4 +160,21 @@ func TestBitFlipChangesNoAnswerUnlessTheDatabaseIsReplaced(t *testing.T) {
 		_, err = file.WriteAt(original[offset:offset+1], int64(offset))
 		requireNoError(t, err)
 	}
+}
+
+// An abandoned database leaves goroutines on a mutex, so this test uses the real clock.
+func TestReplacedDatabaseAdmitsTheRecordsThatPeersRetainBelowItsPrunedHeight(t *testing.T) {
+	directory := t.TempDir()
+	l := openLedger(t, directory)
+	l.AdoptPrunedHeight(3, nil)
+	requireNoError(t, l.Flush(t.Context()))
+	l.SetRefillFloor(1)
+	requireEqual(t, "refusal of height 2 by an intact ledger", l.IsPruned(2, header.Hash{}), true)
+
+	requireNoError(t, os.Truncate(filepath.Join(directory, databaseFileName), 0))
+	l.Oldest()
+	requireNoError(t, l.Flush(t.Context()))
+	requireEqual(t, "refusal of height 2", l.IsPruned(2, header.Hash{}), false)
+	requireEqual(t, "refusal of height 1", l.IsPruned(1, header.Hash{}), true)
+	requireEqual(t, "pruned height", l.PrunedHeight(), 3)
 }

@@ -55,6 +55,7 @@ func (l *Ledger) commitUpdates(cutoff time.Time) bool {
 	if isReplaced {
 		l.generation++
 		l.savedSequence = 0
+		l.bounds.floorRetention = time.Nanosecond // The file may have had records below the floor, which need a refill.
 	}
 	sequence, currentBounds := l.sequence, l.bounds
 	isSaved := sequence == l.savedSequence
