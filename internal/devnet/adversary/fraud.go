@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -14,6 +16,8 @@ const (
 	// A concealing relay sends falseNoticeCount notices per falseNoticeInterval, which is more than a node requests.
 	falseNoticeCount    = 24
 	falseNoticeInterval = time.Second
+	// maxFalseNoticeWriterCount keeps a saturated relay from queuing rounds that it would write after the attack's duration.
+	maxFalseNoticeWriterCount = 8
 	// falseProofSize is the size of the line proof of an 8 MiB block.
 	falseProofSize = 107_623
 	// slowPartInterval separates the parts of a slow proof, so that its last part misses the deadline of P3.
@@ -110,6 +114,8 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		injectMessages(e.listConns(), withheld)
 		return
 	}
+	var writers errgroup.Group
+	writers.SetLimit(maxFalseNoticeWriterCount)
 	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, falseNoticeInterval) {
 		var notices []lightproto.Message
 		for range falseNoticeCount {
@@ -122,8 +128,8 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		for _, conn := range e.listConns() {
 			byClass[conn.class] = append(byClass[conn.class], conn)
 		}
-		injectMessages(byClass[classLagging], notices...)
-		injectMessages(byClass[classSampling], append([]lightproto.Message{withheld}, notices...)...)
+		injectMessagesWith(&writers, byClass[classLagging], notices...)
+		injectMessagesWith(&writers, byClass[classSampling], append([]lightproto.Message{withheld}, notices...)...)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -125,14 +127,20 @@ func (c *filteredConn) writeUnfiltered(data []byte) error {
 
 // injectMessages does not block. A failed write closes its connection.
 func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
+	injectMessagesWith(new(errgroup.Group), conns, messages...)
+}
+
+// injectMessagesWith blocks while writers is at its limit.
+func injectMessagesWith(writers *errgroup.Group, conns []*filteredConn, messages ...lightproto.Message) {
 	data := encodeMessages(messages...)
 	const connsPerWriter = 128 // Each concurrent write holds two copies of data.
 	for group := range slices.Chunk(conns, connsPerWriter) {
-		go func() {
+		writers.Go(func() error {
 			for _, conn := range group {
 				_ = conn.writeUnfiltered(data)
 			}
-		}()
+			return nil
+		})
 	}
 }
 

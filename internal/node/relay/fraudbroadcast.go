@@ -49,11 +49,13 @@ func (e *entry) handleFraudProof(record ledger.Record) (needsCertificate bool) {
 	notice, isNotice := e.newEvidence(record.Summarize()).(*lightproto.FraudNotice)
 	switch {
 	case !isNotice:
-	case square.IsCompactProofSize(notice.ProofSize) && e.isProofCostly(record.Summarize(), notice.ProofSize):
-		go e.broadcastUnlessCertified(notice)
+	case !e.isProofCostly(record.Summarize(), min(notice.ProofSize, square.MaxCompactProofSize)):
+		e.broadcastEvidence(notice)
+	case square.IsCompactProofSize(notice.ProofSize):
+		go e.broadcastUnlessCertified(notice, certificateTimeout)
 		return true
 	default:
-		e.broadcastEvidence(notice)
+		go e.broadcastUnlessCertified(notice, largeProofCertificateTimeout)
 	}
 	return false
 }

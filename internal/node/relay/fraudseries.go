@@ -17,9 +17,11 @@ const (
 	defaultMaxSeriesProofBytes = 256 << 20
 	// certificateTimeout is how long the notice of a costly proof waits for a rejection certificate.
 	certificateTimeout = 4 * time.Second
+	// largeProofCertificateTimeout replaces it for a large proof, for which light nodes wait too.
+	largeProofCertificateTimeout = 3 * time.Second
 )
 
-// isProofCostly reports whether a certificate should replace a compact proof. It depends on the
+// isProofCostly reports whether a certificate should replace a proof. It depends on the
 // heights and not on the order of the proofs, so all relays choose the same block of a burst.
 func (e *entry) isProofCostly(summary ledger.Summary, proofSize int) bool {
 	e.mutex.Lock()
@@ -32,12 +34,12 @@ func (e *entry) isProofCostly(summary ledger.Summary, proofSize int) bool {
 		e.ledger.ListSummaries(subtractHeights(summary.Height, seriesHeightCount), summary.Height, maxListedRecordCount), isOtherUncertified)
 }
 
-// broadcastUnlessCertified sends notice if no rejection certificate arrives within certificateTimeout,
+// broadcastUnlessCertified sends notice if no rejection certificate arrives within timeout,
 // or at once if the relay has no links to a storage quorum.
-func (e *entry) broadcastUnlessCertified(notice *lightproto.FraudNotice) {
+func (e *entry) broadcastUnlessCertified(notice *lightproto.FraudNotice, timeout time.Duration) {
 	network := e.runtime.Network
 	hasQuorum := network.CountNodes(roster.RoleStorage, e.runtime.Mesh.IsConnected) >= network.Quorum()
-	if !hasQuorum || timing.Sleep(e.sessionContext, certificateTimeout) {
+	if !hasQuorum || timing.Sleep(e.sessionContext, timeout) {
 		if record, _ := e.ledger.Get(notice.HeaderHash); !hasCredibleRejection(record.Flags()) {
 			e.broadcastEvidence(notice)
 		}

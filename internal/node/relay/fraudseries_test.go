@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -79,6 +80,20 @@ func TestBurstOfProofsIsRejectedInTimeWhileAStorageQuorumIsDown(t *testing.T) {
 		time.Sleep(rejectionDeadline)
 		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
 			t.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
+		}
+	})
+}
+
+func TestLateVotesCauseNoDownloadOfTheLargeProofsOfASeries(t *testing.T) {
+	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		requireRejection(t, node, disperseHiddenRoot(c, 1, 1000), light.EvidenceFraudProof, rejectionDeadline)
+		block := disperseHiddenRoot(c, 2, largeProofBlockLength)
+		time.Sleep(100 * time.Millisecond)
+		c.Hub.SetConditions(transporttest.Conditions{Slow: c.Storage, SlowDelay: 2 * time.Second})
+		requireRejection(t, node, block, light.EvidenceCertificate, 6*time.Second)
+		if downloadBytes := node.GetStatus().DownloadBytes; downloadBytes > largeProofBlockLength/10 {
+			t.Errorf("downloaded %d bytes, expected no part of the large proof", downloadBytes)
 		}
 	})
 }
