@@ -18,7 +18,7 @@ const (
 	forgerExclusion = time.Hour
 	// Each connection may reject distantRejectionBurst headers beyond the height limit, and one more per minimum block interval.
 	distantRejectionBurst = 4 * header.HeightWindow
-	// A standby may announce noticeBurst unknown frauds plus twice the network's burst, and then noticesPerInterval
+	// A relay may announce noticeBurst unknown frauds plus twice the network's burst, and then noticesPerInterval
 	// per minimum block interval. That exceeds what the rate limits let a server reject, old blocks included.
 	noticeBurst, noticesPerInterval = 100, 4
 )
@@ -39,7 +39,7 @@ func (s *Sampler) isForger(relayIndex int) bool {
 func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) (err error) {
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
-		if s.canReject(c, typed.Height, typed.HeaderHash) && c.proofs.addOffer(s.newOffer(c, typed)) && !s.chargeNotice(c) {
+		if s.canReject(c, typed.Height, typed.HeaderHash) && c.proofs.addOffer(s.newOffer(c, typed)) && !s.chargeNotice(c, typed) {
 			// That proves no forgery, because a stall or an earlier query can also cause a burst of notices.
 			return errors.New("fraud notices exceed the network's rate limits")
 		}
@@ -57,9 +57,9 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 	return err
 }
 
-// chargeNotice returns false if c has exhausted its quota. Greetings and the entry's answers list old frauds, and are exempt.
-func (s *Sampler) chargeNotice(c *connection) bool {
-	if !c.isOpen() || c == s.entry.connection {
+// chargeNotice returns false if c has exhausted its quota. Greetings and possible answers to queries list old frauds, and are exempt.
+func (s *Sampler) chargeNotice(c *connection, notice *lightproto.FraudNotice) bool {
+	if !c.isOpen() || c == s.entry.connection && (notice.Height <= s.head || s.isDemanded(notice.Height, notice.HeaderHash)) {
 		return true
 	}
 	if c.proofs.noticeQuota == nil {

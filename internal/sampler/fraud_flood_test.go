@@ -39,3 +39,18 @@ func TestRejectionCertificateDoesNotInterruptTheSamplingOfACertifiedBlock(t *tes
 	s.deliverMessage(s.connections[1].relayIndex, s.newRejection(valid))
 	s.requireStatus(s.publishBlock(valid), StatusAvailable)
 }
+
+func TestEntryIsClosedOnlyForAFloodOfNoticesAboveTheHead(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+	entry := s.entry.connection
+	for _, height := range []uint64{1, 2} {
+		for index := range byte(200) {
+			s.deliverMessage(entry.relayIndex, &lightproto.FraudNotice{Height: height, HeaderHash: header.Hash{index, byte(height)}, ProofSize: 1})
+		}
+		if isOpen := s.findConnection(entry.relayIndex) == entry; isOpen != (height <= s.head) {
+			t.Fatalf("isOpen is %t after notices at height %d with head %d", isOpen, height, s.head)
+		}
+	}
+}
