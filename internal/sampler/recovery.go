@@ -3,6 +3,7 @@ package sampler
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	omissionLifetime = 2 * time.Minute
 	// An entry can make a node answer for calledBlockBurst blocks at once, and for calledBlockRate per second.
 	calledBlockRate, calledBlockBurst = 16, 192
+	// Up to maxSeparateBlockCount called blocks get separate uploads. The key agreements of more would endanger P1's deadline.
+	// From minSharingRelayCount relays on, one exit receives too few uploads for shared ones to approach the bound of P5.
+	maxSeparateBlockCount, minSharingRelayCount = 4, 32
 	// pruneDelay is how long a call postpones pruning. It exceeds the time between two calls.
 	pruneDelay = 2 * time.Minute
 )
@@ -31,19 +35,28 @@ const (
 // uploadHistory remembers the answers to recent recovery calls.
 type uploadHistory struct {
 	answers map[header.Hash]callAnswer
-	quota   *rate.Limiter
+	// repeatEndsAt is omissionLifetime after the last answer. Until then, new exits are random.
+	repeatEndsAt time.Time
+	// The quotas are separate, so that neither the entry nor a standby can spend the other's.
+	quota, standbyQuota *rate.Limiter
+	// standby is the only standby whose calls are answered until standbyEndsAt.
+	standby       *connection
+	standbyEndsAt time.Time
 	// postponedPruneAt is the pruneAt after the last call. Until the node prunes, calls cannot move it beyond pruneDeadline.
 	postponedPruneAt, pruneDeadline time.Time
 }
 
 type callAnswer struct {
-	exits               []int // For the retained cells, in order of shard.
-	entryIndex          int
-	repeatAt, expiresAt time.Time
+	exits                                []int // For the retained cells, in order of shard.
+	entryIndex                           int
+	repeatAt, standbyRepeatAt, expiresAt time.Time
 }
 
 func newUploadHistory() uploadHistory {
-	return uploadHistory{answers: map[header.Hash]callAnswer{}, quota: rate.NewLimiter(calledBlockRate, calledBlockBurst)}
+	return uploadHistory{
+		answers: map[header.Hash]callAnswer{},
+		quota:   rate.NewLimiter(calledBlockRate, calledBlockBurst), standbyQuota: rate.NewLimiter(calledBlockRate, calledBlockBurst),
+	}
 }
 
 // heldBlock is a called block of which the node retains cells.
@@ -54,8 +67,30 @@ type heldBlock struct {
 	previous callAnswer
 }
 
-// handleRecoveryCall sends one upload for each cell of a block. Upload i carries cell i of every called block.
-func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
+// isUploadStandby reports whether the node answers the calls of standby c. The choice is random,
+// because a colluding standby could always call first.
+func (s *Sampler) isUploadStandby(c *connection) bool {
+	if s.hasPassed(s.uploads.standbyEndsAt) {
+		standbys := slices.DeleteFunc(slices.Clone(s.connections), func(other *connection) bool {
+			return other == s.entry.connection || !other.isOpen()
+		})
+		if len(standbys) == 0 {
+			return false
+		}
+		s.uploads.standby, s.uploads.standbyEndsAt = standbys[s.Random.IntN(len(standbys))], s.now.Add(recoveryCallLifetime)
+	}
+	return c == s.uploads.standby
+}
+
+// handleRecoveryCall answers a call through c unless it is repeated too soon. The answer to a standby
+// does not depend on that to the entry, which may never call, or discard the uploads.
+func (s *Sampler) handleRecoveryCall(c *connection, called onion.CalledBlocks) {
+	isEntry, quota := c == s.entry.connection, s.uploads.quota
+	if !isEntry {
+		if quota = s.uploads.standbyQuota; !s.isUploadStandby(c) {
+			return
+		}
+	}
 	// A new node's spare keys cost the relays over twice as much as a node's uploads, and no verdict awaits them.
 	if s.prepareAt.Sub(s.now) < repairDelay {
 		s.prepareAt = s.addJitter(repairDelay)
@@ -65,14 +100,34 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 		s.postponePruning()
 	}
 	isDue := func(b heldBlock) bool {
+		if !isEntry {
+			return s.hasPassed(b.previous.standbyRepeatAt)
+		}
 		return b.previous.entryIndex != s.entry.relayIndex || !s.now.Before(b.previous.repeatAt)
 	}
-	if !s.hasEntry() || !slices.ContainsFunc(held, isDue) || !s.uploads.quota.AllowN(s.now, len(called)) {
+	if !s.hasEntry() || !slices.ContainsFunc(held, isDue) || !quota.AllowN(s.now, len(called)) {
 		return
 	}
+	partialGroups := s.listPartialGroups(called, held)
+	for blocks := range slices.Chunk(called, s.countBlocksPerUpload(len(called))) {
+		s.uploadCells(c, blocks, partialGroups)
+	}
+	s.uploads.repeatEndsAt = s.now.Add(omissionLifetime)
+}
+
+// countBlocksPerUpload returns how many of calledCount blocks share an upload, whose exit links their cells.
+func (s *Sampler) countBlocksPerUpload(calledCount int) int {
+	if calledCount <= maxSeparateBlockCount && len(s.relayRanks) < minSharingRelayCount {
+		return 1
+	}
+	return calledCount
+}
+
+// uploadCells sends one upload for each cell of a block. Upload i carries cell i of every called block.
+func (s *Sampler) uploadCells(c *connection, called onion.CalledBlocks, partialGroups []uint64) {
 	var cellsByUpload [][][]byte
 	var previousExits []int
-	partialGroups := s.listPartialGroups(called, held)
+	held := s.listHeldBlocks(called)
 	isOmitted := func(b heldBlock) bool {
 		return b.previous.expiresAt.IsZero() && slices.Contains(partialGroups, b.Height/onion.GroupLength)
 	}
@@ -91,14 +146,25 @@ func (s *Sampler) handleRecoveryCall(called onion.CalledBlocks) {
 			cellsByUpload[index][b.slotIndex] = cell
 		}
 	}
-	answer := callAnswer{entryIndex: s.entry.relayIndex, repeatAt: s.now.Add(uploadRepeatDelay)}
-	for index, path := range s.chooseUploadPaths(previousExits, len(cellsByUpload)) {
+	// A restart makes a node forget its answer. It must draw the same exits again, or storage nodes would get its cells twice.
+	exitRandom := s.Random
+	if s.hasPassed(s.uploads.repeatEndsAt) {
+		exitRandom = rand.New(rand.NewChaCha8(s.Secret.deriveKey("upload exits", called[0].HeaderHash[:])))
+	}
+	var exits []int
+	for index, path := range s.chooseUploadPaths(exitRandom, c.relayIndex, previousExits, len(cellsByUpload)) {
 		upload := onion.SealUpload(s.Network, path, called, cellsByUpload[index])
-		s.sendMessage(s.entry.connection, &lightproto.Upload{MiddleIndex: path.Middle, Upload: upload})
-		answer.exits = append(answer.exits, path.Exit)
+		s.sendMessage(c, &lightproto.Upload{MiddleIndex: path.Middle, Upload: upload})
+		exits = append(exits, path.Exit)
 	}
 	for _, b := range slices.DeleteFunc(held, isOmitted) {
-		answer.expiresAt = cmp.Or(b.previous.expiresAt, s.now.Add(recoveryCallLifetime))
+		answer := b.previous
+		answer.exits, answer.expiresAt = exits, cmp.Or(answer.expiresAt, s.now.Add(recoveryCallLifetime))
+		if c == s.entry.connection {
+			answer.entryIndex, answer.repeatAt = c.relayIndex, s.now.Add(uploadRepeatDelay)
+		} else {
+			answer.standbyRepeatAt = s.now.Add(uploadRepeatDelay)
+		}
 		s.uploads.answers[b.HeaderHash] = answer
 	}
 }
@@ -171,12 +237,12 @@ func (s *Sampler) encodeRetainedCells(called onion.CalledBlock) (encoded [][]byt
 // Storage nodes see each cell's exit, so two cells of one node must share an exit as often as those
 // of two nodes. Each cell draws one of as many slots as there are live relays, and each distinct
 // slot gets the next relay, which leaves the contacts at the end of the list unused.
-func (s *Sampler) chooseUploadPaths(previousExits []int, cellCount int) []onion.Path {
-	relays := s.listUploadRelays()
+func (s *Sampler) chooseUploadPaths(exitRandom *rand.Rand, entryIndex int, previousExits []int, cellCount int) []onion.Path {
+	relays := s.listUploadRelays(exitRandom, entryIndex)
 	paths := make([]onion.Path, cellCount)
 	var slots []int
 	for index := range paths {
-		slot := s.Random.IntN(len(relays) + 1)
+		slot := exitRandom.IntN(len(relays) + 1)
 		if !slices.Contains(slots, slot) {
 			slots = append(slots, slot)
 		}
@@ -185,16 +251,16 @@ func (s *Sampler) chooseUploadPaths(previousExits []int, cellCount int) []onion.
 			exitIndex = previousExits[index]
 		}
 		middles := removeElement(slices.Clone(relays), exitIndex)
-		paths[index] = onion.Path{Entry: s.entry.relayIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
+		paths[index] = onion.Path{Entry: entryIndex, Middle: middles[s.Random.IntN(len(middles))], Exit: exitIndex}
 	}
 	return paths
 }
 
-// listUploadRelays returns the live relays besides the entry in random order, with the contacts last.
+// listUploadRelays returns the live relays besides entryIndex in random order, with the contacts last.
 // At least two remain, because a roster has six and at most half count as down.
-func (s *Sampler) listUploadRelays() []int {
-	relays := slices.DeleteFunc(s.Random.Perm(len(s.relayRanks)), func(relayIndex int) bool {
-		return relayIndex == s.entry.relayIndex || s.entry.isDown[relayIndex]
+func (s *Sampler) listUploadRelays(random *rand.Rand, entryIndex int) []int {
+	relays := slices.DeleteFunc(random.Perm(len(s.relayRanks)), func(relayIndex int) bool {
+		return relayIndex == entryIndex || s.entry.isDown[relayIndex]
 	})
 	traits := s.listTraits()
 	getPenalty := func(relayIndex int) int {

@@ -43,11 +43,11 @@ func TestBlockIsRejectedDespiteAConcealingEntryAfterATotalLoss(t *testing.T) {
 	knownissuetest.ExpectFailure(t, violation)
 }
 
-func TestExitCannotLinkUploadedCellsOfTwoBlocks(t *testing.T) {
+func TestExitCannotLinkUploadedCellsOfFiveBlocks(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	exitIndices, cellCounts := s.callForBlocks(s.published[:2]...)
+	exitIndices, cellCounts := s.callForBlocks(s.published[:5]...)
 	var violation error
-	if cellCount := cellCounts[0] + cellCounts[1]; cellCount > len(exitIndices) {
+	if cellCount := len(cellCounts) * cellCounts[0]; cellCount > len(exitIndices) {
 		violation = fmt.Errorf("%d uploads carried %d cells, so exits know pairs of cells with one owner", len(exitIndices), cellCount)
 	}
 	knownissuetest.ExpectFailure(t, violation)

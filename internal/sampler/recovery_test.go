@@ -22,8 +22,12 @@ func newRecoveryCall(blocks ...*testBlock) *lightproto.RecoveryCall {
 
 // callForBlocks sends a recovery call and verifies the uploaded cells. It returns the exit of each upload and the number of cells of each block.
 func (s *simulation) callForBlocks(blocks ...*testBlock) (exitIndices, cellCounts []int) {
+	return s.callFromRelay(s.entry.relayIndex, blocks...)
+}
+
+func (s *simulation) callFromRelay(callerIndex int, blocks ...*testBlock) (exitIndices, cellCounts []int) {
 	s.uplink, cellCounts = nil, make([]int, len(blocks))
-	s.deliverMessage(s.entry.relayIndex, newRecoveryCall(blocks...))
+	s.deliverMessage(callerIndex, newRecoveryCall(blocks...))
 	s.settleEvents()
 	newKeys := func(relayIndex int) *onion.KeyCache {
 		return onion.NewKeyCache(s.Network, s.getRelayKey(relayIndex).Onion, 0)
@@ -33,12 +37,13 @@ func (s *simulation) callForBlocks(blocks ...*testBlock) (exitIndices, cellCount
 		if !isUpload {
 			continue
 		}
-		exitIndex, inner, err := newKeys(upload.MiddleIndex).OpenMiddleUpload(upload.Upload, s.entry.relayIndex)
+		exitIndex, inner, err := newKeys(upload.MiddleIndex).OpenMiddleUpload(upload.Upload, callerIndex)
 		s.requireNoError(err)
 		cells, err := newKeys(exitIndex).OpenExitUpload(inner, upload.MiddleIndex)
 		s.requireNoError(err)
-		for index, encoded := range cells {
+		for slotIndex, encoded := range cells {
 			if encoded != nil {
+				index := slices.IndexFunc(blocks, func(b *testBlock) bool { return b.hash == upload.Blocks[slotIndex].HeaderHash })
 				cell, err := square.DecodeProvenCell(blocks[index].cells.Geometry(), encoded)
 				s.requireNoError(err)
 				s.requireNoError(cell.Verify(blocks[index].Header.Commitment))
@@ -122,7 +127,7 @@ func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T
 	}
 	sharedCount := 0
 	for range trialCount {
-		paths := s.chooseUploadPaths(nil, retained.MaxCellCount)
+		paths := s.chooseUploadPaths(s.Random, s.entry.relayIndex, nil, retained.MaxCellCount)
 		for _, path := range paths {
 			if slices.Contains(avoided, path.Exit) || path.Middle == path.Entry || path.Middle == path.Exit {
 				t.Fatalf("path %+v, expected distinct relays and an exit outside %v", path, avoided)

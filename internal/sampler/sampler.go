@@ -233,6 +233,9 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.UnusedHeights:
 		s.handleUnusedHeights(c, typed.Heights)
 		return nil
+	case *lightproto.RecoveryCall:
+		s.handleRecoveryCall(c, typed.Blocks)
+		return nil
 	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
 		return s.handleFraudMessage(c, message)
 	}
@@ -250,8 +253,6 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		s.handleReplies(typed)
 	case *lightproto.CircuitStatus:
 		s.handleCircuitStatus(typed)
-	case *lightproto.RecoveryCall:
-		s.handleRecoveryCall(typed.Blocks)
 	default:
 		return fmt.Errorf("unexpected message %T from an entry", message)
 	}

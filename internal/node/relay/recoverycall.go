@@ -53,6 +53,15 @@ func (e *entry) callForCells(schedule *callSchedule, open recovery.OpenCalls, ac
 			s.outbox.startFlush()
 		}
 	}
+	// A node's own entry may have withheld the first call or its answer.
+	for _, message := range encodeCalls(round.repeated) {
+		for c := range e.clients {
+			if c.subscriber == nil {
+				c.outbox.enqueue(message)
+				c.outbox.startFlush()
+			}
+		}
+	}
 }
 
 // encodeCalls sorts blocks newest first, so that entries with the same calls send the same lists.
@@ -80,7 +89,9 @@ type recoveryCall struct {
 
 // callRound is the calls of one tick: due for those who subscribed before calledBefore, and all for the others.
 type callRound struct {
-	due, all     onion.CalledBlocks
+	due, all onion.CalledBlocks
+	// repeated is the part of due that has been called before, and goes to standbys too.
+	repeated     onion.CalledBlocks
 	calledBefore time.Time
 }
 
@@ -98,7 +109,9 @@ func (s *callSchedule) advance(now time.Time, open recovery.OpenCalls, activity 
 		case !now.Before(call.repeatAt) && (!activity.IsDelivering || now.Sub(call.repeatAt) >= maxRepeatDelay):
 			call.interval = min(max(3*call.interval, minCallInterval), maxCallInterval)
 			call.repeatAt = now.Add(call.interval)
-			round.due = append(round.due, block)
+			if round.due = append(round.due, block); isKnown {
+				round.repeated = append(round.repeated, block)
+			}
 		case call.updatedAt.Before(round.calledBefore):
 			round.calledBefore = call.updatedAt
 		}

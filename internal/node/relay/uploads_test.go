@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
@@ -235,5 +236,18 @@ func TestMiddleBoundsAndDiscardsUploadsWithoutACall(t *testing.T) {
 		}
 		waitForDrops(c, 1, "upload_queue_full", 1)
 		waitForDrops(c, 1, "upload_without_call", peerQuota)
+	})
+}
+
+func TestOnlyRepeatedCallsReachStandbys(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		block, client, standby := c.NewBlock(1, 0), connectUploader(t, c), connectStandby(t, c, 3)
+		client.openCalls(block)
+		client.uploadRows(4, block) // Too few to end the call.
+		time.Sleep(5 * time.Second)
+		if calls := listReceived[*lightproto.RecoveryCall](standby); len(calls) > 0 {
+			t.Errorf("the standby got %d calls before the first repeat, expected none", len(calls))
+		}
+		waitForMessage[*lightproto.RecoveryCall](standby)
 	})
 }

@@ -37,8 +37,8 @@ const (
 type cellSource uint8
 
 const (
-	sourceUpload      cellSource = iota // an upload for one block
-	sourceBatchUpload                   // an upload for several blocks
+	sourceUpload      cellSource = iota // an upload for the only called block
+	sourceBatchUpload                   // an upload while several blocks are called
 	sourceScatter                       // another exit
 )
 
@@ -131,7 +131,7 @@ type cellPool struct {
 	cellSize int
 	hold     exitHold
 	mixer    mixer
-	// mustScatter is set once a cell has shared its upload with other blocks.
+	// mustScatter is set by the first cell from sourceBatchUpload.
 	mustScatter bool
 	// firstScattered holds the first scattered cells for rescatterTickCount, which scatterTickCount counts.
 	firstScattered   [][]byte

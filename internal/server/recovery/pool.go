@@ -160,7 +160,7 @@ func (p *Pool) SetBacklog(uploadCount int) { p.backlogCount.Store(int64(uploadCo
 // them into their pools. It returns the first error, and continues after it. A duplicate is not an error.
 func (p *Pool) AddUpload(blocks onion.CalledBlocks, cells [][]byte) (err error) {
 	source := sourceUpload
-	if len(blocks) > 1 {
+	if len(blocks) > 1 || p.hasSeveralCalls() {
 		source = sourceBatchUpload
 	}
 	for index, cell := range cells {
@@ -174,6 +174,14 @@ func (p *Pool) AddUpload(blocks onion.CalledBlocks, cells [][]byte) (err error) 
 		}
 	}
 	return err
+}
+
+// hasSeveralCalls reports whether light nodes may answer for several blocks, each with its own uploads. A node's
+// exits exclude its contacts, so they coincide more often than those of two nodes, and must be hidden too.
+func (p *Pool) hasSeveralCalls() bool {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	return len(p.calls) > 1
 }
 
 // findAcceptingCall counts a drop and returns nil unless the block has a call that is not closed.
