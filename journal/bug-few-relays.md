@@ -4,7 +4,8 @@
 
 **Cause.** A node needs connections to a third of the relays plus one, and none of those may be an exit. With six relays, three exits carry its eight circuits.
 
-**Fixed:** a new devnet without a scenario has enough relays (`TestDefaultDevnetHasAnExitForEachCircuit`). That costs more processes and memory.
+**Fixed:** a new devnet without a scenario has 18 relays (`TestDefaultDevnetHasAnExitForEachCircuit`). That costs more processes and memory.
+With 1,000 light nodes, `linkability` scored 51.3% on 18 relays. On 14 it scored 51.5%, but 51.8% on uploaded cells, which did not exclude 52%.
 Scenario files keep their default of six, so that no workload changes.
 
 **Open:** smaller rosters (`TestOneRelayOfSixCannotLinkPairsOfCells`). `dasnet network create` has no default size, and refusing small rosters
@@ -17,7 +18,7 @@ Six relays and 400 light nodes, single runs. The bounds are 52% and 1.25 x chanc
 | Exits | `linkability-steady`, pairs | `linkability`, pairs | `linkability`, asker |
 |---|---|---|---|
 | No contacts (today) | 53.6% | 59.6% | 0.94 x |
-| Also standbys, for renewals of whole spans | 51.7% | RENEWALS |
+| Also standbys, for renewals of whole spans | 51.7%, 52.0% | 58.7% | 0.99 x |
 | Also standbys, for all circuits | 51.9% | 53.4% | 3.6 x |
 
 The last row names askers, which is worse than linking two cells. The second helps only a network without faults, and gives a relay that knows a node's address

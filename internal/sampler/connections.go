@@ -182,6 +182,7 @@ func (s *Sampler) returnToPreferredRelays() {
 
 func (s *Sampler) handleGreeting(c *connection) {
 	c.isGreeted = true
+	s.addFallbackContact(c.relayIndex)
 	openCount := s.countOpenConnections()
 	if openCount == 1 && s.dialFailureCount > getFaultLimit(len(s.relayRanks))/2 {
 		clear(s.closedAt) // After an outage, the failed dials say nothing about their relays.

@@ -21,6 +21,22 @@ func (s *Sampler) recordFallbackContacts() {
 			relayIndices = append(relayIndices, c.relayIndex)
 		}
 	}
+	s.storeFallbackContacts(relayIndices)
+}
+
+// addFallbackContact is called for a new connection. Its relay sees when the node stops, and could match that
+// with the circuits of a restart, also if the node completes no block in between.
+func (s *Sampler) addFallbackContact(addedIndex int) {
+	var relayIndices []int
+	for relayIndex := range s.relayRanks {
+		if s.fallbackContacts.Has(relayIndex) || relayIndex == addedIndex && !s.isPreferred(relayIndex) {
+			relayIndices = append(relayIndices, relayIndex)
+		}
+	}
+	s.storeFallbackContacts(relayIndices)
+}
+
+func (s *Sampler) storeFallbackContacts(relayIndices []int) {
 	contacts := wire.NewBitmap(len(s.relayRanks), relayIndices)
 	if contacts.Count()+s.fallbackContacts.Count() == 0 || bytes.Equal(contacts, s.fallbackContacts) {
 		return

@@ -18,7 +18,7 @@ type pathState struct {
 	// workingRelays holds the middles and exits that answered workingHeight, the highest height that any did.
 	workingRelays []int
 	workingHeight uint64
-	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog.
+	// fallbackContacts holds the relays, besides the preferred ones, that were connected when the node last had no backlog, or since.
 	fallbackContacts     wire.Bitmap
 	middleKeys, exitKeys spareKeys
 }

@@ -3,6 +3,7 @@ package sampler
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/retained"
 )
@@ -27,5 +28,24 @@ func TestUploadsKeepTheirExitsAcrossARestart(t *testing.T) {
 	s.restartNode()
 	if exitIndices := s.callForCells(s.published[1]); slices.Equal(exitIndices, expected) {
 		t.Errorf("uploads of another block also went to %v", exitIndices)
+	}
+}
+
+func TestEntryAfterAnOutageIsNoExitAfterARestart(t *testing.T) {
+	s := newSimulation(t, 14) // A node with eight candidates uses them all.
+	s.publishBlocks(2)
+	s.killRelays(selectAll)
+	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{} })
+	s.published = nil
+	s.advanceClock(8 * time.Second)
+	formerEntryIndex := s.entry.relayIndex
+	s.opened = nil
+	if s.restartNode(); len(s.opened) == 0 {
+		t.Fatal("no circuit after the restart")
+	}
+	for _, c := range s.opened {
+		if c.Exit == formerEntryIndex {
+			t.Errorf("circuit %+v ends at the former entry", c.Path)
+		}
 	}
 }

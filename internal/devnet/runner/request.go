@@ -13,7 +13,6 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
-	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -103,7 +102,7 @@ func (request Request) parseSettings() (plan.Settings, error) {
 // NewDefaultNetwork returns the sizes of a new devnet without a scenario, which has enough relays for P5.
 func NewDefaultNetwork() scenario.Network {
 	network := scenario.NewDefault().Network
-	network.RelayCount = roster.MinUnlinkableRelayCount
+	network.RelayCount = 18 // roster.MinUnlinkableRelayCount leaves no margin on the cells uploaded in a recovery.
 	return network
 }
 
