@@ -8,4 +8,4 @@ It now does so once a relay has restarted and half of the roster has restarted o
 
 Cost: a rolling restart of the relays makes each node offer its headers twice instead of once. A malicious signer that keeps running and hides the header still lowers the count.
 
-Test: `TestHeadersBelowTheHeadAreOfferedOnlyIfAllRelaysMayHaveRestarted`. Its case for half of the relays expected no offers, which was this bug. It now expects all, and one relay fewer expects none.
+Test: `TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays`. Its case for half of the relays expected no offers, which was this bug. It now expects all, and one relay fewer expects none.

@@ -12,4 +12,4 @@ Cost: 182 bytes for each retained block after each start of a light node, which 
 
 The devnet's P1 check passed this run, because it rebuilt old blocks only after `destroy-copies`. It now also does so once every storage node has had an old or empty disk.
 
-Tests: `TestHeadersBelowTheHeadAreOfferedOnlyIfAllRelaysMayHaveRestarted`, and the scenario `light-recovery-old-disks`, in which P1 was violated before the fix.
+Tests: `TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays`, and the scenario `light-recovery-old-disks`, in which P1 was violated before the fix.

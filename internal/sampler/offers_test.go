@@ -31,7 +31,7 @@ func (s *simulation) reportRestarts(restartCount int) {
 	s.settleEvents()
 }
 
-func TestHeadersBelowTheHeadAreOfferedOnlyIfAllRelaysMayHaveRestarted(t *testing.T) {
+func TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays(t *testing.T) {
 	const relayCount, blockCount = 12, 2*maxOfferCount + 1
 	for name, test := range map[string]struct {
 		interrupt     func(*simulation)

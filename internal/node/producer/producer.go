@@ -47,6 +47,8 @@ type Options struct {
 	MaxPendingBytes int
 	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
 	LegacyCommitmentsFile string
+
+	offerTimeout time.Duration // See waitForLatestOrOffers.
 }
 
 // disperser is implemented by dispersal.Sender. It does not retain the square.
@@ -81,6 +83,7 @@ type producer struct {
 
 // Run serves the producer's API on runtime until ctx ends.
 func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
+	options.offerTimeout = defaultOfferTimeout
 	p, err := newProducer(runtime, options)
 	if err != nil {
 		return err

@@ -108,7 +108,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 			extended.Release()
 		}
 	}
-	latest, isFound := p.waitForLatest(ctx)
+	latest, isFound := p.waitForLatestOrOffers(ctx)
 	if !isFound {
 		return false
 	}
