@@ -35,6 +35,8 @@ type entry struct {
 	delay                delay
 	// missedCount is the number of heights below the head that, by the entry's report, were certified since followedSince.
 	missedCount uint64
+	// hasUnconfirmedSkip is set from SkipBacklog until the entry is heard again. The head of a dead one is stale.
+	hasUnconfirmedSkip bool
 	// health is the token bucket that pays for failed circuits. isExhausted is set once it could not.
 	health      *rate.Limiter
 	isExhausted bool
@@ -229,5 +231,6 @@ func (s *Sampler) clearEntry() {
 	for _, c := range slices.Backward(s.circuits) {
 		s.removeLostCircuit(c)
 	}
+	s.shouldSkipBacklog = s.shouldSkipBacklog || s.entry.hasUnconfirmedSkip
 	s.entry = entry{}
 }

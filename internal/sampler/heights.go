@@ -55,6 +55,7 @@ func (s *Sampler) SkipBacklog() {
 	}
 	if s.hasEntry() {
 		s.restartQueries()
+		s.entry.hasUnconfirmedSkip = true
 	}
 }
 

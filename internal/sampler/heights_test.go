@@ -130,3 +130,22 @@ func TestNodeSamplesAFastBurstThatIsCertifiedWhileItConnects(t *testing.T) {
 	s.advanceClock(time.Minute)
 	s.requireProgress(burst[0].Header.Height, burst[2].Header.Height, 0)
 }
+
+func TestBacklogIsSkippedAlthoughTheEntryHasDiedSilently(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"unnoticed": 0, "noticed": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 6)
+			s.publishBlocks(1)
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+			s.advanceClock(silence)
+			for range 20 {
+				s.published = append(s.published, s.newBlock(s.getNextHeight()))
+			}
+			s.SkipBacklog()
+			s.performActions(s.Suspend())
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+			s.advanceClock(5 * time.Second)
+			s.requireProgress(21, 21, 0)
+		})
+	}
+}

@@ -42,6 +42,7 @@ func (s *Sampler) recordData(source *connection) {
 	if !s.catchUpAt.IsZero() && !s.isConnected() {
 		s.catchUpAt = s.now
 	}
+	s.entry.hasUnconfirmedSkip = s.entry.hasUnconfirmedSkip && source != s.entry.connection
 	source.askedAt, source.closeAt = time.Time{}, time.Time{}
 	for _, c := range s.connections {
 		if c.closeAt.IsZero() && s.isSilentFor(c, responseTimeout) {

@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -77,7 +78,7 @@ func TestNewNodeIsReadyOnANetworkThatPrunedEveryBlock(t *testing.T) {
 
 func TestClockStepDeletesNothing(t *testing.T) {
 	s := newSteadySimulation(t, 6, 1)
-	keyCount := len(s.store)
+	stored := maps.Clone(s.store)
 	s.skew = 2 * time.Hour
 	s.advanceClock(50 * time.Second)
 	s.restartNode()
@@ -85,8 +86,10 @@ func TestClockStepDeletesNothing(t *testing.T) {
 	s.skew = 0
 	s.advanceClock(time.Minute)
 	s.requireStatus(s.published[0], StatusAvailable)
-	if len(s.store) != keyCount {
-		t.Errorf("%d of %d keys remain", len(s.store), keyCount)
+	for key := range stored {
+		if s.store[key] == nil {
+			t.Errorf("key %q was deleted", key)
+		}
 	}
 }
 

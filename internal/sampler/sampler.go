@@ -88,6 +88,7 @@ type Sampler struct {
 	uploads            uploadHistory
 	retentionClock     timing.RetentionClock
 	startedAt, pruneAt time.Time
+	storedClock        time.Time // The value of clockKey.
 }
 
 // New returns a Sampler that continues from the contents of config.Store.
@@ -135,6 +136,7 @@ func (s *Sampler) Suspend() Output {
 	for _, b := range s.pending {
 		s.storeBlock(b)
 	}
+	s.storeClock(time.Second)
 	s.closeAllConnections()
 	return s.takeOutput()
 }

@@ -90,6 +90,7 @@ func (s *Sampler) loadStore() error {
 			s.loadBlock(key)
 		}
 	}
+	s.loadClock()
 	if err := s.loadProgress(); err != nil {
 		return err
 	}
@@ -163,16 +164,10 @@ func (s *Sampler) decodeRecord(key string, value []byte) (*retained.Record, erro
 	return record, err
 }
 
-// startRetentionClock continues from the newest stored record, so that no error of the wall clock deletes data.
+// startRetentionClock continues from the newest stored timestamp, so that no error of the wall clock deletes data.
 func (s *Sampler) startRetentionClock() {
-	var newest time.Time
-	for _, b := range s.blocks {
-		if b.firstSeen.After(newest) {
-			newest = b.firstSeen
-		}
-	}
 	s.startedAt = s.now
-	s.retentionClock = timing.NewRetentionClock(s.Retention, newest, s.readClocks())
+	s.retentionClock = timing.NewRetentionClock(s.Retention, s.findNewestTimestamp(), s.readClocks())
 }
 
 func (s *Sampler) readClocks() timing.Reading {
@@ -185,7 +180,9 @@ func (s *Sampler) pruneExpiredBlocks() {
 	if s.now.Before(s.pruneAt) {
 		return
 	}
-	s.pruneAt = s.addJitter(min(maxPruneInterval, s.Retention/16))
+	interval := min(maxPruneInterval, s.Retention/16)
+	s.pruneAt = s.addJitter(interval)
+	s.storeClock(interval)
 	cutoff, firstHeight := s.retentionClock.GetCutoff(s.readClocks()), s.firstHeight
 	catchUpHeight := s.findCatchUpHeight()
 	var expired []*block
