@@ -14,6 +14,8 @@ const (
 	// gapTimeout is how long Follow waits for a height below a certified one.
 	// The producer pipelines blocks, so certificates arrive out of order.
 	gapTimeout = 30 * time.Second
+	// shortGapTimeout replaces it for a caller that retries the height.
+	shortGapTimeout = 3 * time.Second
 )
 
 // Follow yields one result per height from firstHeight on, in order: the
@@ -32,7 +34,7 @@ func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entr
 // take longer than a block interval, so a short gap before the first block is yielded without lookups.
 func (f *Fetcher) FollowPastUnavailable(ctx context.Context, firstHeight uint64, isAfterPruned bool) iter.Seq2[Entry, error] {
 	return f.followHeights(ctx, firstHeight, func(g gap) (Entry, error) {
-		isShort, deadline := g.nextListed-g.height <= header.HeightWindow, g.pollTime.Add(gapTimeout)
+		isShort, deadline := g.nextListed-g.height <= header.HeightWindow, g.pollTime.Add(shortGapTimeout)
 		isUrgent := isAfterPruned && g.firstHeight == firstHeight
 		if isUrgent && isShort {
 			return Entry{Header: header.Header{Height: g.height}}, ErrUnavailable

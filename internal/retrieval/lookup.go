@@ -132,11 +132,31 @@ func verifyEntry(network *roster.Network, r request, entry Entry) error {
 // on, one per height, in ascending order. It merges the replies of two servers
 // only, so it is cheap enough for polling, and a missing height proves nothing.
 func (f *Fetcher) listCertified(ctx context.Context, firstHeight uint64) ([]Entry, error) {
+	return f.mergeCertifiedLists(ctx, firstHeight, 2)
+}
+
+// ListRetained returns the lowest certified entries from firstHeight on, one per height, in
+// ascending order. It asks every server before it omits a height.
+func (f *Fetcher) ListRetained(ctx context.Context, firstHeight uint64) ([]Entry, error) {
+	entries, _ := f.listCertified(ctx, firstHeight)
+	count := 0
+	for count < len(entries) && entries[count].Header.Height == firstHeight+uint64(count) {
+		count++
+	}
+	if count > 0 {
+		return entries[:count], nil
+	}
+	entries, err := f.mergeCertifiedLists(ctx, firstHeight, len(f.nodes))
+	return entries[:min(len(entries), maxEntryCount-1)], err // An honest server's full list has at least that many.
+}
+
+// mergeCertifiedLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any.
+func (f *Fetcher) mergeCertifiedLists(ctx context.Context, firstHeight uint64, serverCount int) ([]Entry, error) {
 	r := request{kind: KindListCertified, height: firstHeight}
-	entries, replyCount := map[uint64]Entry{}, 0
+	entries, replyCount, counts := map[uint64]Entry{}, 0, replyCounts{}
 	err := f.runQuery(ctx, query{
-		request: r, maxReplySize: maxEntryListSize, initialCount: 2,
-		handleReply: func(_ roster.NodeID, reply []byte) (bool, error) {
+		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount,
+		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
 			list, err := decodeEntryList(reply)
 			if err != nil {
 				return false, err
@@ -151,8 +171,11 @@ func (f *Fetcher) listCertified(ctx context.Context, firstHeight uint64) ([]Entr
 				entries[entry.Header.Height] = entry
 			}
 			replyCount++
-			return replyCount == 2, nil
+			counts[node.Role]++
+			return replyCount == serverCount, nil
 		},
+		isSufficient: func() bool { return f.hasQuorum(counts) },
+		gracePeriod:  latestGracePeriod,
 	})
 	if replyCount == 0 {
 		return nil, err

@@ -62,6 +62,7 @@ func (f *follower) run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
 	group.Go(func() { f.removeInterruptedWrites(ctx) })
+	group.Go(func() { f.runSweeps(ctx) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
 	for isAfterPruned := false; ctx.Err() == nil; isAfterPruned = true {
@@ -103,13 +104,14 @@ func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
 			f.advanceProgress(height + 1)
 		default:
 			f.advanceProgress(height+1, height)
-			// The next blocks may have been pruned since they were listed. Servers prune at whole seconds,
-			// so without jitter a timeout of whole seconds would start every copy just before that.
-			timing.Sleep(ctx, rand.N(retryInterval/2))
-			return
+			waitAfterFailedCopy(ctx)
+			return // The next blocks may have been pruned since they were listed.
 		}
 	}
 }
+
+// waitAfterFailedCopy adds jitter. Servers prune at whole seconds, so a timeout of whole seconds could start every copy just before that.
+func waitAfterFailedCopy(ctx context.Context) { timing.Sleep(ctx, rand.N(retryInterval/2)) }
 
 func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) {
 	f.mutex.Lock()

@@ -46,6 +46,7 @@ func (s networkSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]
 type archiveSource struct {
 	networkSource
 	archive      *archive.Archive
+	retention    time.Duration
 	isReadOnly   bool
 	hasRelayKeys bool
 	rosterCheck  *rosterCheck
@@ -62,7 +63,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 	metrics.MustRegister(errorCount)
 	return &archiveSource{
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
-		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount,
+		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount, retention: config.Network.Retention,
 		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck, scheduleCopy: func(uint64) {},
 	}
 }

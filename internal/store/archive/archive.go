@@ -50,6 +50,11 @@ func (a *Archive) WriteBlock(ctx context.Context, h header.Header, certificate h
 	return a.store.WriteObject(ctx, a.formatBlockKey(altda.GetBlockID(h)), append(content, block...))
 }
 
+// HasBlock reports whether the block of h has an object, which it does not verify.
+func (a *Archive) HasBlock(ctx context.Context, h header.Header) (bool, error) {
+	return a.store.HasObject(ctx, a.formatBlockKey(altda.GetBlockID(h)))
+}
+
 // ReadHeader returns a block's header and its verified certificate. The header's Signature is not verified.
 func (a *Archive) ReadHeader(ctx context.Context, id altda.BlockID) (h header.Header, certificate header.Certificate, err error) {
 	err = a.readObject(ctx, a.formatBlockKey(id), maxPreambleSize, func(content []byte) error {
@@ -119,7 +124,7 @@ func (a *Archive) RemoveInterruptedWrites(ctx context.Context, cutoff time.Time)
 }
 
 // Progress states that each height below NextHeight is archived, was pruned first, or is in
-// MissingHeights. That stays true, so writers that share an archive may overwrite each other's.
+// MissingHeights. Only a restore falsifies that, so writers that share an archive may overwrite each other's.
 type Progress struct {
 	NextHeight     uint64
 	MissingHeights []uint64

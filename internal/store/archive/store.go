@@ -22,6 +22,8 @@ var ErrAbsentOrForbidden = errors.New("the object is absent or forbidden")
 type Store interface {
 	// OpenObject returns an error that wraps fs.ErrNotExist if key has no object.
 	OpenObject(ctx context.Context, key string) (io.ReadCloser, error)
+	// HasObject reports whether key has an object, without reading it.
+	HasObject(ctx context.Context, key string) (bool, error)
 	// WriteObject replaces the object atomically. It is durable on return.
 	WriteObject(ctx context.Context, key string, content []byte) error
 	// RemoveInterruptedWrites deletes the partial objects below keyPrefix that were last modified before cutoff.
@@ -34,6 +36,15 @@ type Directory string
 // OpenObject implements Store.
 func (d Directory) OpenObject(_ context.Context, key string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), key))
+}
+
+// HasObject implements Store.
+func (d Directory) HasObject(_ context.Context, key string) (bool, error) {
+	_, err := os.Stat(filepath.Join(string(d), key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // WriteObject implements Store.
