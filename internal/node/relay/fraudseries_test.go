@@ -72,14 +72,14 @@ func TestSeriesFallsBackToProofsWithoutAStorageQuorum(t *testing.T) {
 	})
 }
 
-func TestBurstOfProofsIsRejectedInTimeWhileAStorageQuorumIsDown(t *testing.T) {
+func TestSeriesWaitsForNoCertificateWhileAStorageQuorumIsDown(t *testing.T) {
 	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
-		node := startThrottledLightNode(c)
+		node := c.StartLightNode(light.Config{})
 		c.StopNodes(c.Storage[:3]...)
 		blocks := disperseBurst(c)
-		time.Sleep(rejectionDeadline)
+		time.Sleep(2 * time.Second)
 		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
-			t.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
+			t.Errorf("%d of %d blocks were rejected within 2s", count, len(blocks))
 		}
 	})
 }
