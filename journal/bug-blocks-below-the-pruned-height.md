@@ -24,3 +24,6 @@ send to wallets, and was not tried. Audits do not select it either.
 
 **Tests,** all seen failing: `TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart`, `TestRenewedBlockBelowAPrunedOneIsRepaired`,
 `TestRenewedBlockSurvivesARollingDiskReplacementAndThenExpires` and `TestEmptyDiskFetchesRecordsBelowThePrunedHeightBeforeReady`.
+
+The lowered report also kept an empty disk from becoming ready in an idle, fully pruned network whose retention had grown: its peers' head was neither
+pruned nor available. `TestEmptyDiskJoinsAPrunedIdleNetworkWhoseRetentionHasGrown` fails without this fix.

@@ -219,3 +219,21 @@ func TestPrunedHeadLeavesNoRepairBacklogAfterARollingDiskReplacement(t *testing.
 		}
 	})
 }
+
+func TestEmptyDiskJoinsAPrunedIdleNetworkWhoseRetentionHasGrown(t *testing.T) {
+	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		time.Sleep(shortRetention + 10*time.Second)
+		cluster.StopNodes(cluster.ListNodes()...)
+		grown := *cluster.Network
+		grown.Retention *= 10
+		cluster.Network = &grown
+		cluster.RemovePath("", cluster.Storage[:2]...)
+		for _, node := range slices.Concat(cluster.Storage, cluster.Relays) { // The empty disks are the first peers of the others.
+			cluster.StartNodes(node)
+			time.Sleep(2 * time.Second)
+		}
+		cluster.WaitUntilReady(cluster.Storage...)
+		requireLookupError(t, cluster, 1, retrieval.ErrPruned)
+	})
+}
