@@ -47,9 +47,8 @@ func (h *handler) isAbsentWithinRetention(ctx context.Context, id altda.BlockID)
 func (networkSource) hasRollupRecord(context.Context) bool { return false }
 
 func (s *archiveSource) hasRollupRecord(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	return s.archive.HasRollupRecord(ctx)
+	hasRecord, _ := readWithTimeout(ctx, s, func(ctx context.Context) (bool, error) { return s.archive.HasRollupRecord(ctx), nil })
+	return hasRecord
 }
 
 // recordRollup makes the first read of a valid commitment outlast a restart, after which op-node may ask only for an invalid one.

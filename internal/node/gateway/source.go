@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,6 +53,8 @@ type archiveSource struct {
 	rosterCheck  *rosterCheck
 	logger       *slog.Logger
 	errorCount   prometheus.Counter
+	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
+	stalledReadCount atomic.Int64
 	// scheduleCopy has a height copied in the background. newFollower sets it.
 	scheduleCopy func(height uint64)
 }
@@ -75,13 +78,41 @@ func (s *archiveSource) reportError(err error) {
 	}
 }
 
+var errArchiveStalled = fmt.Errorf("%w: a read has not returned within %v", archive.ErrUnavailable, archiveTimeout)
+
+// readWithTimeout does not rely on read's context, which cannot interrupt a file system. While
+// a read is stalled it starts no other, because each would keep a thread.
+func readWithTimeout[T any](ctx context.Context, s *archiveSource, read func(context.Context) (T, error)) (zero T, _ error) {
+	if s.stalledReadCount.Load() > 0 {
+		return zero, errArchiveStalled
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var value T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		value, err = read(ctx)
+	}()
+	select {
+	case <-done:
+		return value, err
+	case <-time.After(archiveTimeout):
+		s.stalledReadCount.Add(1)
+		go func() {
+			<-done
+			s.stalledReadCount.Add(-1)
+		}()
+		return zero, errArchiveStalled
+	}
+}
+
 // readArchiveFirst passes the error of readArchive, if any, to readNetwork.
 func readArchiveFirst[T any](
 	ctx context.Context, s *archiveSource, readArchive func(context.Context) (T, error), readNetwork func(archiveErr error) (T, error),
 ) (T, error) {
-	archiveCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	value, archiveErr := readArchive(archiveCtx)
+	value, archiveErr := readWithTimeout(ctx, s, readArchive)
 	if archiveErr == nil {
 		return value, nil
 	}

@@ -31,11 +31,14 @@ const (
 	Scheme = "s3://"
 
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// responseTimeout bounds the dial and the wait for response headers, so that a read
+	// responseTimeout bounds the dial and a read's wait for response headers, so that it
 	// falls back to the network soon if the server is unreachable.
 	responseTimeout = 5 * time.Second
 	// defaultIdleTimeout ends a transfer that moves no byte, because its caller holds memory that other reads wait for.
 	defaultIdleTimeout = 10 * time.Second
+	// An upload shows no progress while socket buffers and proxies pass on up to maxBufferedBytes, at minUploadRate bytes per second.
+	maxBufferedBytes = 1 << 20
+	minUploadRate    = 32 << 10
 )
 
 var errIdle = errors.New("the transfer made no progress")
@@ -64,7 +67,6 @@ func New(location, endpoint string) (*Store, error) {
 		return nil, err
 	}
 	transport.DialContext = (&net.Dialer{Timeout: responseTimeout}).DialContext
-	transport.ResponseHeaderTimeout = responseTimeout
 	client, err := minio.NewCore(server.Host, &minio.Options{
 		Creds:      credentials.NewEnvAWS(),
 		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
@@ -81,7 +83,11 @@ func New(location, endpoint string) (*Store, error) {
 // OpenObject implements archive.Store.
 func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
 	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, s.idleTimeout, errIdle)
+	responseTimer := time.AfterFunc(responseTimeout, cancel)
 	object, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, key), minio.GetObjectOptions{})
+	if !responseTimer.Stop() && err != nil {
+		err = errIdle
+	}
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		err = fs.ErrNotExist
@@ -128,17 +134,26 @@ func (b objectBody) Close() error {
 }
 
 // progressHook is a minio.PutObjectOptions.Progress, which is read once for each part of the body that is sent.
-type progressHook func()
+type progressHook func(length int)
 
 func (h progressHook) Read(buffer []byte) (int, error) {
-	h()
+	h(len(buffer))
 	return len(buffer), nil
 }
 
 // WriteObject implements archive.Store.
 func (s *Store) WriteObject(ctx context.Context, key string, content []byte) error {
-	ctx, recordProgress, cancel := timing.WithIdleTimeout(ctx, s.idleTimeout, errIdle)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idleTimer, sentLength := time.AfterFunc(s.idleTimeout, func() { cancel(errIdle) }), 0
+	defer idleTimer.Stop()
+	recordProgress := func(length int) {
+		timeout := s.idleTimeout
+		if sentLength += length; sentLength >= len(content) {
+			timeout += time.Duration(min(len(content), maxBufferedBytes)) * time.Second / minUploadRate
+		}
+		idleTimer.Reset(timeout)
+	}
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: progressHook(recordProgress)}
 	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, key), bytes.NewReader(content), int64(len(content)), options)
 	if err != nil && errors.Is(context.Cause(ctx), errIdle) {

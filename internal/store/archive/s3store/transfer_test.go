@@ -55,3 +55,20 @@ func TestInterruptedTransferIsUnavailable(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestUploadMayDrainFromTheSocketBufferForLongerThanTheIdleTimeout(t *testing.T) {
+	t.Setenv("AWS_REGION", "us-east-1")
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		time.Sleep(responseTimeout + time.Second)
+	}))
+	defer server.Close()
+	store, err := New("s3://bucket", server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.idleTimeout = responseTimeout
+	if err := store.WriteObject(t.Context(), "key", make([]byte, 1_000_000)); err != nil {
+		t.Error(err)
+	}
+}
