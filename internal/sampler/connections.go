@@ -44,10 +44,12 @@ type connectionTable struct {
 	hasLostAll bool
 	admissionState
 	keepaliveState
+	yieldState
 }
 
 type connection struct {
 	relayIndex int
+	dialedAt   time.Time
 	isGreeted  bool // Set by the Status that ends the greeting.
 	// revision is 0 unless the relay has answered the query that precedes a Subscribe.
 	revision uint8
@@ -148,7 +150,7 @@ func (s *Sampler) dialNextRelay() {
 	}
 	relayIndex, found := s.chooseDial()
 	if found && s.spendBudget(1, reserve) {
-		s.connections = append(s.connections, &connection{relayIndex: relayIndex})
+		s.connections = append(s.connections, &connection{relayIndex: relayIndex, dialedAt: s.now})
 		s.output.Dials = append(s.output.Dials, relayIndex)
 	}
 }
@@ -204,18 +206,8 @@ func (s *Sampler) handleGreeting(c *connection) {
 	} else if s.isBootstrapping {
 		s.dialAt = s.now.Add(s.drawDuration(2 * answerTimeout))
 	}
-	if s.hasLostAll && c.head == 0 && s.head > 0 {
-		s.yieldToRecovery()
-	}
+	s.yieldToRecovery(c)
 	s.hasLostAll = false
-}
-
-// yieldToRecovery postpones all other work after an outage in which the servers lost
-// their blocks. Every node reconnects at that moment, and P1 depends on their uploads.
-func (s *Sampler) yieldToRecovery() {
-	s.reopenAt[1] = s.now.Add(repairDelay/2 + s.drawDuration(repairDelay/4))
-	s.dialAt = s.now.Add(repairDelay + s.drawDuration(2*repairDelay))
-	s.prepareAt = s.addJitter(rebalanceInterval)
 }
 
 func (s *Sampler) closeConnection(c *connection) {

@@ -145,7 +145,7 @@ func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T
 func TestUploadsComeFirstAfterAllServersLostTheirBlocks(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
 	s.killRelays(selectAll)
-	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{} })
+	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{greetingDelay: overloadedDialExcess} })
 	lost := s.published[11]
 	s.published = nil
 	getWork := s.measureWork()
@@ -169,7 +169,7 @@ func TestRefusedNodeSubscribesWhenItsRetryDelayEndsAfterATotalOutage(t *testing.
 		s.publishBlocks(1)
 		s.published = nil
 		for relayIndex, relay := range s.relays {
-			relay.readyAt = s.clock.Add(startUpDuration)
+			relay.readyAt, relay.greetingDelay = s.clock.Add(startUpDuration), overloadedDialExcess
 			relay.closeConnection()
 			s.HandleDisconnect(s.clock, relayIndex)
 		}

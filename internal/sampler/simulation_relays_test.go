@@ -17,6 +17,8 @@ const replyDeadline = 2 * time.Second
 type testRelay struct {
 	// readyAt is when the relay starts to admit subscribers.
 	readyAt time.Time
+	// greetingDelay is how long a dial takes.
+	greetingDelay time.Duration
 
 	// isKilled refuses dials. isSilent leaves everything unread until it is cleared.
 	isKilled, isSilent bool
@@ -205,6 +207,17 @@ func (s *simulation) announceHeights(relayIndex int, firstHeight, lastHeight uin
 			s.deliverMessage(relayIndex, &b.Announcement)
 		}
 	}
+}
+
+func (s *simulation) startDial(relayIndex int) {
+	relay := s.relays[relayIndex]
+	connect := func() { relay.unread = []func(){func() { s.acceptConnection(relayIndex) }} }
+	if relay.greetingDelay == 0 {
+		connect()
+		return
+	}
+	s.timers = append(s.timers, testTimer{s.clock.Add(relay.greetingDelay), connect})
+	slices.SortStableFunc(s.timers, func(a, b testTimer) int { return a.dueAt.Compare(b.dueAt) })
 }
 
 func (s *simulation) acceptConnection(relayIndex int) {

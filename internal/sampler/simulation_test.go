@@ -260,7 +260,7 @@ func (s *simulation) performActions(output Output) {
 	}
 	for _, relayIndex := range output.Dials {
 		s.dialCount++
-		s.relays[relayIndex].unread = []func(){func() { s.acceptConnection(relayIndex) }}
+		s.startDial(relayIndex)
 	}
 	for _, sent := range output.Messages {
 		relay := s.relays[sent.RelayIndex]
