@@ -191,6 +191,7 @@ func (n *Node) Close() {
 	n.stepMutex.Lock()
 	n.suspendSampler()
 	if !n.isClosed {
+		n.flushFailedWrites()
 		n.isClosed = true
 		close(n.closed)
 	}

@@ -70,6 +70,9 @@ func (n *Node) GetStatus() NodeStatus {
 		Subscribed:       progress.Subscribed,
 		OnDemand:         n.sampler.IsOnDemand(),
 	}
+	if errors.Is(n.failures.storeError, errWriteStalled) { // The node reads from no connection.
+		status.Connected, status.Connections, status.Subscribed = false, 0, false
+	}
 	status.DownloadBytes, status.UploadBytes = n.dialer.GetTraffic()
 	if progress.IsRefused && n.failures.storeError == nil {
 		status.Error = sampler.ReasonRelaysFull

@@ -1,6 +1,7 @@
 package light
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,7 +51,7 @@ type lockedStore interface {
 func (n *Node) unlockStore() {
 	if store, hasLock := n.config.Store.(lockedStore); hasLock {
 		n.unlockedStore = store
-		n.recordStoreResult(store.releaseLock())
+		n.recordStoreResult(cmp.Or(store.releaseLock(), n.failedWrites.lastError))
 	}
 }
 
@@ -60,7 +61,7 @@ func (n *Node) relockStore() bool {
 		return true
 	}
 	err := n.unlockedStore.acquireLock()
-	n.recordStoreResult(err)
+	n.recordStoreResult(cmp.Or(err, n.failedWrites.lastError))
 	if err == nil {
 		n.unlockedStore = nil
 	}

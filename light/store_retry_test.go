@@ -50,3 +50,48 @@ func TestFailedWriteIsRepeatedOnceTheStoreWorks(t *testing.T) {
 		})
 	}
 }
+
+// fillableDirectoryStore is a fillableStore with the file lock of a DirectoryStore.
+type fillableDirectoryStore struct {
+	*light.DirectoryStore
+	fillable *fillableStore
+}
+
+func (s fillableDirectoryStore) Put(key string, value []byte) error {
+	return s.fillable.Put(key, value)
+}
+
+func TestCloseOfAPausedNodeRepeatsFailedWrites(t *testing.T) {
+	for name, isInUse := range map[string]bool{"free store": false, "store in use": true} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				path := t.TempDir()
+				directoryStore, err := light.OpenDirectoryStore(path)
+				c.RequireNoError(err)
+				store := &fillableStore{Store: directoryStore}
+				node := startNode(t, c, light.Config{Store: fillableDirectoryStore{directoryStore, store}, OnDemand: true})
+				store.isFull.Store(true)
+				c.CertifyBlock(1)
+				_, err = node.WaitForHeight(t.Context(), 1)
+				c.RequireNoError(err)
+				node.Pause()
+				if status := node.GetStatus(); !strings.Contains(status.Error, "no space left") {
+					t.Errorf("status = %+v after Pause, expected the store's error", status)
+				}
+
+				store.isFull.Store(false)
+				if !isInUse {
+					node.Close()
+				}
+				nextStore, err := light.OpenDirectoryStore(path)
+				c.RequireNoError(err)
+				t.Cleanup(func() { _ = nextStore.Close() })
+				node.Close()
+				verdict := startNode(t, c, light.Config{Store: nextStore, OnDemand: true}).GetVerdict(1)
+				if isStored := verdict.Status == light.StatusAvailable; isStored == isInUse {
+					t.Errorf("verdict = %+v with isInUse = %t, expected a write only to a free store", verdict, isInUse)
+				}
+			})
+		})
+	}
+}

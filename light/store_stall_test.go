@@ -1,0 +1,47 @@
+package light
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/sampler"
+)
+
+// stallingStore delays every Delete by a minute.
+type stallingStore struct{ Store }
+
+func (s stallingStore) Delete(key string) error {
+	time.Sleep(time.Minute)
+	return s.Store.Delete(key)
+}
+
+func TestStatusReportsAStalledWrite(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	synctest.Test(t, func(t *testing.T) {
+		refuseDial := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		node, err := Start(Config{Network: network, Store: stallingStore{NewMemoryStore()}, OnDemand: true, Dial: refuseDial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer node.Close()
+		node.Pause() // A tick that waits for stepMutex would stop the simulated clock.
+		go func() {
+			node.stepMutex.Lock()
+			defer node.stepMutex.Unlock()
+			node.applyWrites([]sampler.Write{{Key: "block-00"}})
+		}()
+		time.Sleep(15 * time.Second)
+		if status := node.GetStatus(); !strings.Contains(status.Error, `"block-00"`) {
+			t.Errorf("status = %+v during the stall, expected an error that names the key", status)
+		}
+		time.Sleep(time.Minute)
+		if status := node.GetStatus(); status.Error != "" {
+			t.Errorf("status = %+v after the stall, expected no error", status)
+		}
+	})
+}
