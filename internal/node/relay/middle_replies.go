@@ -29,6 +29,8 @@ type replyPool struct {
 	expectedPushes map[int]*middleCircuit
 	state          poolState
 	releaseAt      roundTime
+	// trailsAt is when the missing pushes trail. It is never once they have been reported.
+	trailsAt roundTime
 }
 
 type poolState uint8
@@ -190,6 +192,7 @@ func (m *middle) checkDeadlines(now roundTime) (hasDeadline bool) {
 		m.addBatch(m.getPool(key), wrapReplies(key, dummies))
 	}
 	for _, pool := range m.pools {
+		check.hasDeadline = m.checkTrailing(pool, now) || check.hasDeadline
 		if pool.state != poolHeld {
 			continue
 		}

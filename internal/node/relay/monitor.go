@@ -38,6 +38,8 @@ type monitor struct {
 	mutex  sync.Mutex
 	now    roundTime
 	relays []peerState
+	// churnEndsAt is churnTimeout after the most recent end of a link.
+	churnEndsAt roundTime
 }
 
 // livenessTable is an immutable view of the relays that carry circuits.
@@ -62,6 +64,10 @@ type peerState struct {
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
 	nextExclusion time.Duration
 	faultAt       roundTime
+	// trailedHeight is 0 unless the peer's push of the last block trailed, at trailedAt.
+	trailedHeight uint64
+	trailedAt     roundTime
+	hasBeenTimely bool
 }
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
@@ -75,10 +81,15 @@ func (p *peerState) exclude(now roundTime, firstDuration time.Duration) {
 	if !p.isUp() || (p.faultAt != 0 && now-p.faultAt <= probeTimeout+checkInterval) { // One fault has several symptoms.
 		return
 	}
-	if duration := cmp.Or(p.nextExclusion, firstDuration); duration > 0 {
+	p.startExclusion(now, cmp.Or(p.nextExclusion, firstDuration))
+}
+
+// startExclusion only records the fault if duration is 0.
+func (p *peerState) startExclusion(now roundTime, duration time.Duration) {
+	if duration > 0 {
 		p.excludedUntil = now + duration
 	}
-	p.nextExclusion, p.faultAt = min(max(2*p.nextExclusion, minExclusion), maxExclusion), now
+	p.nextExclusion, p.faultAt = min(max(2*duration, minExclusion), maxExclusion), now
 }
 
 func newMonitor(links *peers) *monitor {
@@ -91,7 +102,9 @@ func newMonitor(links *peers) *monitor {
 	handleFrames(links, relayproto.KindHeartbeat, relayproto.HeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
 	links.onLinkChange(true, func(relayIndex int) { m.update(func() { m.sendHeartbeat(relayIndex, false) }) })
 	// No fault of a process counts against the next one.
-	links.onLinkChange(false, func(relayIndex int) { m.update(func() { m.relays[relayIndex] = peerState{} }) })
+	links.onLinkChange(false, func(relayIndex int) {
+		m.update(func() { m.relays[relayIndex], m.churnEndsAt = peerState{}, m.now+churnTimeout })
+	})
 	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int {
 		return m.liveness.Load().downRelays.Count()
 	})

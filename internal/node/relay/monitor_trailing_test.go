@@ -1,31 +1,52 @@
 package relay_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 )
 
 func TestRelayThatTrailsOnConsecutiveBlocksDismissesItsSubscribers(t *testing.T) {
-	const slowIndex, pushDelay = 5, time.Second // That delay misses no deadline.
-	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		subscriber := connectRawClient(t, c, slowIndex)
-		time.Sleep(2 * blockInterval)
-		for height := uint64(1); height <= 2; height++ {
-			dropPushes(links, slowIndex)
-			c.CertifyBlock(height)
-			time.Sleep(pushDelay)
-			links.injectFrames(links.stopDropping()...)
-			time.Sleep(blockInterval - pushDelay)
-		}
-		var violation error
-		if len(listReceived[*lightproto.Refusal](subscriber)) == 0 {
-			violation = errors.New("the slow relay keeps its subscriber")
-		}
-		knownissuetest.ExpectFailure(t, violation)
-	})
+	const slowIndex, lateDelay = 5, time.Second // That delay misses no deadline.
+	for name, test := range map[string]struct {
+		// hasChurn restarts another relay first, and startDelay precedes the first block.
+		hasChurn     bool
+		startDelay   time.Duration
+		pushDelays   []time.Duration
+		expectedDown []int
+	}{
+		"consecutive blocks":     {pushDelays: []time.Duration{0, lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
+		"every second block":     {pushDelays: []time.Duration{0, lateDelay, 0, lateDelay, 0, lateDelay}},
+		"distant relay":          {pushDelays: []time.Duration{lateDelay / 2, lateDelay / 2, lateDelay / 2}},
+		"new relay":              {pushDelays: []time.Duration{lateDelay, lateDelay}},
+		"slow from the start":    {startDelay: time.Minute, pushDelays: []time.Duration{lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
+		"during churn":           {hasChurn: true, pushDelays: []time.Duration{0, lateDelay, lateDelay}},
+		"one minute after churn": {true, time.Minute, []time.Duration{0, lateDelay, lateDelay}, []int{slowIndex}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+				client, subscriber := connectRawClient(t, c, 0), connectRawClient(t, c, slowIndex)
+				if test.hasChurn {
+					c.StopNodes(c.Relays[1])
+					c.StartRelays(c.Relays[1])
+				}
+				time.Sleep(2*blockInterval + test.startDelay)
+				for index, pushDelay := range test.pushDelays {
+					dropPushes(links, slowIndex)
+					c.CertifyBlock(uint64(index) + 1)
+					time.Sleep(pushDelay)
+					links.injectFrames(links.stopDropping()...)
+					time.Sleep(blockInterval - pushDelay)
+				}
+				requireDownRelays(t, client, test.expectedDown...)
+				if count := len(listReceived[*lightproto.Refusal](subscriber)); count != len(test.expectedDown) {
+					t.Errorf("%d refusals, expected %d", count, len(test.expectedDown))
+				}
+				time.Sleep(time.Minute)
+				requireDownRelays(t, client)
+			})
+		})
+	}
 }
