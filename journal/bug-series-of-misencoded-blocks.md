@@ -24,4 +24,6 @@ which matters only if both quorums collude.
 **Still open.** P3's deadline. A block took 33 core-seconds on the storage nodes, 49 on the relays and 45 on the light nodes, and that machine has 32 per 2 s. So the storage nodes
 alone fill it, whatever the evidence costs. Separate machines were not measured. The overload with large proofs is not explained, and [late votes](bug-rejection-votes-time-out-in-overload.md) were not its only cause.
 
+Later work found [copies between servers](bug-fraud-proof-copies-between-servers.md) and [the cost of notices](bug-fraud-notice-costs.md), and has newer figures.
+
 **Tests** (relay). `TestSeriesOfMisencodedBlocksCostsOneProof` fails without the fix. `TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate` is expected to fail; it models a relay's bandwidth, not the shared machine's CPU time.
