@@ -6,6 +6,14 @@ import type { Verdict } from "./types.js";
 const LOAD_RETRY_DELAY_MS = 2000;
 /** Consecutive failed loads from a reachable site, after which its files count as removed. */
 const MAX_LOAD_FAILURE_COUNT = 3;
+/** Request Timeout, Too Early and Too Many Requests. */
+const TRANSIENT_STATUSES = [408, 425, 429];
+/**
+ * The timeout for the worker's script, and what each stall adds to it. Chromium does not cancel the
+ * request of a terminated worker, and its cache delays another request for that URL by 20 s.
+ */
+const SCRIPT_TIMEOUT_MS = 10_000;
+const SCRIPT_TIMEOUT_INCREMENT_MS = 30_000;
 
 interface PendingCall {
   call: Call;
@@ -24,6 +32,7 @@ export class WorkerConnection {
   #isPaused = true;
   #isOpen = false;
   #loadFailureCount = 0;
+  #scriptTimeoutMs = SCRIPT_TIMEOUT_MS;
   #host: WorkerHost;
 
   /** Resolves with a paused connection once a worker has answered. */
@@ -87,16 +96,19 @@ export class WorkerConnection {
   }
 
   #createHost(): WorkerHost {
-    return new WorkerHost(this.#parameters, (error) => void this.#handleHostFailure(error));
+    return new WorkerHost(this.#parameters, this.#scriptTimeoutMs, (error) => void this.#handleHostFailure(error));
   }
 
   /** A takeover downloads the worker again, so it waits for the end of an outage of the site. */
   async #handleHostFailure(error: Error): Promise<void> {
-    if (!this.#isOpen || !(error instanceof LoadError)) return this.#terminate(error);
+    if (!(error instanceof LoadError) || (!this.#isOpen && error.failure !== "stalled")) return this.#terminate(error);
+    if (error.failure === "stalled") this.#scriptTimeoutMs += SCRIPT_TIMEOUT_INCREMENT_MS;
     const failedHost = this.#host;
-    this.#loadFailureCount = (await isServerReachable(error.probeUrl)) ? this.#loadFailureCount + 1 : 0;
+    const seemsRemoved = error.failure === "unusable" && (await isServerReachable(error.probeUrl));
+    this.#loadFailureCount = seemsRemoved ? this.#loadFailureCount + 1 : 0;
     if (this.#loadFailureCount >= MAX_LOAD_FAILURE_COUNT) return this.#terminate(error);
     await new Promise((resolve) => setTimeout(resolve, LOAD_RETRY_DELAY_MS));
+    if (this.#termination.signal.aborted) return;
     if (this.#host === failedHost && !failedHost.isTerminated) this.#host = this.#createHost();
   }
 
@@ -127,6 +139,7 @@ export class WorkerConnection {
         return this.#pendingCalls.get(message.id)?.reject(new Error(message.message));
       case "started":
         this.#loadFailureCount = 0;
+        this.#host.cancelScriptTimeout(); // The worker of an earlier deployment does not acknowledge its start.
         this.#sendMessage(this.#createCall("setPaused", this.#isPaused));
         return this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
       case "mode":
@@ -142,5 +155,5 @@ export class WorkerConnection {
 async function isServerReachable(url: string): Promise<boolean> {
   const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(LOAD_RETRY_DELAY_MS) } as const;
   const response = await fetch(url, options).catch(() => undefined);
-  return response !== undefined && response.status < 500;
+  return response !== undefined && response.status < 500 && !TRANSIENT_STATUSES.includes(response.status);
 }

@@ -1,12 +1,14 @@
-import type { ExitMessage, HostMessage, StartParameters } from "./messages.js";
+import type { ExitMessage, HostMessage, LoadFailure, StartParameters } from "./messages.js";
 
 /** The worker's script or WebAssembly module could not be downloaded. */
 export class LoadError extends Error {
   /** A URL on the server from which the download failed. */
   readonly probeUrl: string;
+  readonly failure: LoadFailure;
 
-  constructor(message: string, probeUrl: string) {
+  constructor(message: string, probeUrl: string, failure: LoadFailure = "unusable") {
     super(message);
+    this.failure = failure;
     this.probeUrl = probeUrl;
   }
 }
@@ -20,11 +22,12 @@ export class WorkerHost {
   readonly #termination = new AbortController();
   readonly #exit: Promise<void>;
   #worker: Worker | undefined;
+  #scriptTimer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(parameters: StartParameters, handleFailure: (error: Error) => void) {
+  constructor(parameters: StartParameters, scriptTimeoutMs: number, handleFailure: (error: Error) => void) {
     const { signal } = this.#termination;
     this.#exit = navigator.locks
-      .request(parameters.channelName, { signal }, () => this.#runWorker(parameters))
+      .request(parameters.channelName, { signal }, () => this.#runWorker(parameters, scriptTimeoutMs))
       .catch((error) => {
         if (!signal.aborted) handleFailure(error);
       });
@@ -50,13 +53,25 @@ export class WorkerHost {
     this.#termination.abort();
   }
 
-  async #runWorker(parameters: StartParameters): Promise<void> {
+  /** Records that the worker's script has loaded. */
+  cancelScriptTimeout(): void {
+    clearTimeout(this.#scriptTimer);
+  }
+
+  async #runWorker(parameters: StartParameters, scriptTimeoutMs: number): Promise<void> {
     this.#termination.signal.throwIfAborted();
     // Bundlers recognize this exact form of the Worker constructor.
     const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     this.#worker = worker;
     let probeUrl = parameters.wasmUrl;
-    const { error, isLoadFailure } = await new Promise<ExitMessage>((resolve) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => this.cancelScriptTimeout();
+    const { error, isLoadFailure, loadFailure } = await new Promise<ExitMessage>((resolve) => {
+      const error = `the light node's worker did not load within ${scriptTimeoutMs} ms`;
+      this.#scriptTimer = setTimeout(
+        () => resolve({ error, isLoadFailure: true, loadFailure: "stalled" }),
+        scriptTimeoutMs,
+      );
       this.#termination.signal.onabort = () => resolve({});
       worker.onmessage = ({ data }) => resolve(data);
       worker.onerror = ({ message }) => {
@@ -67,10 +82,12 @@ export class WorkerHost {
           isLoadFailure: !message,
         });
       };
-      worker.postMessage({ type: "start", parameters } satisfies HostMessage);
+      worker.postMessage({ type: "start", parameters } satisfies HostMessage, [port2]);
     });
+    this.cancelScriptTimeout();
+    port1.close();
     worker.terminate();
     this.#worker = undefined;
-    if (error !== undefined) throw isLoadFailure ? new LoadError(error, probeUrl) : new Error(error);
+    if (error !== undefined) throw isLoadFailure ? new LoadError(error, probeUrl, loadFailure) : new Error(error);
   }
 }

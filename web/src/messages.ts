@@ -4,6 +4,9 @@ import type { NodeStatus, Verdict } from "./types.js";
 /** Part of the channel's name, so that tabs with incompatible messages never share a worker. */
 export const PROTOCOL_VERSION = 2;
 
+/** Why a file did not load. Only "unusable" suggests that the site has removed or replaced it. */
+export type LoadFailure = "stalled" | "interrupted" | "unusable";
+
 export interface StartParameters {
   /** Names the BroadcastChannel, and the Web Lock whose holder runs the worker. */
   channelName: string;
@@ -48,7 +51,7 @@ export type ChannelMessage =
   /** A new worker has started, and knows no earlier call. */
   | { type: "started" };
 
-/** From the page that runs the worker to that worker. */
+/** From the page that runs the worker to that worker, which acknowledges "start" on the message's port. */
 export type HostMessage = { type: "start"; parameters: StartParameters } | { type: "close" };
 
 /** The only message from a worker to its page. `error` is absent after a requested close. */
@@ -56,4 +59,6 @@ export interface ExitMessage {
   error?: string;
   /** Set if `error` is a failed download, which may succeed later. */
   isLoadFailure?: boolean;
+  /** The kind of that failure. The default is "unusable". */
+  loadFailure?: LoadFailure;
 }

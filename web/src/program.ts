@@ -1,7 +1,18 @@
 // Loads the Go program of ../wasm.
+import type { LoadFailure } from "./messages.js";
 import "./wasm_exec.js";
 
-export class ProgramLoadError extends Error {}
+/** The longest wait for the next bytes of the WebAssembly module. */
+const DOWNLOAD_TIMEOUT_MS = 20_000;
+
+export class ProgramLoadError extends Error {
+  readonly failure: LoadFailure;
+
+  constructor(wasmUrl: string, cause: unknown, failure: LoadFailure) {
+    super(`cannot load ${wasmUrl}: ${describeError(cause)}`);
+    this.failure = failure;
+  }
+}
 
 declare global {
   /** Defined by wasm/main.go once `runProgram` has resolved. */
@@ -10,10 +21,32 @@ declare global {
 
 export async function runProgram(wasmUrl: string, handleExit: () => void): Promise<void> {
   const go = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(fetch(wasmUrl), go.importObject).catch((error) => {
-    throw new ProgramLoadError(`cannot load ${wasmUrl}: ${error.message}`);
-  });
-  void go.run(instance).finally(handleExit);
+  const stall = new AbortController();
+  const response = fetch(wasmUrl, { signal: stall.signal });
+  const [download, compilation] = await Promise.allSettled([
+    watchDownload(response, stall),
+    WebAssembly.instantiateStreaming(response, go.importObject),
+  ]);
+  if (download.status === "rejected") {
+    throw new ProgramLoadError(wasmUrl, download.reason, stall.signal.aborted ? "stalled" : "interrupted");
+  }
+  if (compilation.status === "rejected") throw new ProgramLoadError(wasmUrl, compilation.reason, "unusable");
+  void go.run(compilation.value.instance).finally(handleExit);
+}
+
+/** Reads a clone of `response` to its end, and aborts `stall` after DOWNLOAD_TIMEOUT_MS without data. */
+async function watchDownload(response: Promise<Response>, stall: AbortController): Promise<void> {
+  const startTimer = () => setTimeout(() => stall.abort(), DOWNLOAD_TIMEOUT_MS);
+  let timer = startTimer();
+  try {
+    const reader = (await response).clone().body?.getReader();
+    while (reader && !(await reader.read()).done) {
+      clearTimeout(timer);
+      timer = startTimer();
+    }
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 export function describeError(error: unknown): string {

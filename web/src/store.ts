@@ -5,7 +5,7 @@ const OBJECT_STORE = "entries";
 // The previous worker holds the lock until the browser has terminated it.
 const LOCK_TIMEOUT_MS = 5000;
 /** The keys without which the other records are meaningless (docs/formats/light-store.md). */
-const IDENTITY_KEYS = ["network", "roster", "secret", "secret-copy"];
+const IDENTITY_KEYS = ["network", "roster", "secret", "secret-copy", "progress"];
 
 type RequestFactory<Result> = (entries: IDBObjectStore) => IDBRequest<Result>;
 
@@ -47,6 +47,7 @@ export class Store {
       keyRequest = entries.getAllKeys();
       return entries.getAll();
     });
+    keyRequest.result.forEach((key, index) => this.#recordIdentity(String(key), values[index]));
     return [keyRequest.result, values];
   }
 

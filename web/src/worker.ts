@@ -1,5 +1,5 @@
 // Starts and stops the Go light node on behalf of a WorkerHost.
-import type { ExitMessage, HostMessage, StartParameters } from "./messages.js";
+import type { ExitMessage, HostMessage, LoadFailure, StartParameters } from "./messages.js";
 import { describeError, ProgramLoadError, runProgram } from "./program.js";
 import { CallServer } from "./server.js";
 import { Store } from "./store.js";
@@ -8,8 +8,8 @@ import type { Verdict } from "./types.js";
 /** Undefined until the node has started. */
 let server: CallServer | undefined;
 
-function reportExit(error?: string, isLoadFailure = false): void {
-  postMessage({ error, isLoadFailure } satisfies ExitMessage);
+function reportExit(error?: string, loadFailure?: LoadFailure): void {
+  postMessage({ error, isLoadFailure: loadFailure !== undefined, loadFailure } satisfies ExitMessage);
 }
 
 async function startNode({
@@ -34,7 +34,10 @@ async function closeNode(): Promise<void> {
   reportExit();
 }
 
-onmessage = ({ data }: MessageEvent<HostMessage>) => {
+onmessage = ({ data, ports }: MessageEvent<HostMessage>) => {
+  ports[0]?.postMessage(null);
   const task = data.type === "start" ? startNode(data.parameters) : closeNode();
-  task.catch((error) => reportExit(describeError(error), error instanceof ProgramLoadError));
+  task.catch((error) =>
+    reportExit(describeError(error), error instanceof ProgramLoadError ? error.failure : undefined),
+  );
 };

@@ -5,7 +5,7 @@ import { createWalletHandler, listenOnLoopback } from "../tools/server.js";
 import { WalletSite } from "./site.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
-/** @import { JSHandle, Page } from "playwright-core" */
+/** @import { JSHandle, Page, Route } from "playwright-core" */
 /** @import { LightNode, Verdict } from "@dasnet/light" */
 
 /** The producer repeats these behaviors, from height 1 on. */
@@ -26,6 +26,9 @@ const EXPECTED_VERDICTS = {
 };
 
 const site = new WalletSite();
+
+/** @param {Route} route */
+const isDownload = (route) => route.request().method() === "GET";
 
 /** @param {number} height */
 const getBehavior = (height) => BEHAVIORS[(height - 1) % BEHAVIORS.length] ?? "";
@@ -292,6 +295,51 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
       assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
     });
   }
+
+  /** @type {[string, string, number, (route: Route) => unknown][]} */
+  const downloadFaults = [
+    ["status 429", "light.wasm", 3, (route) => route.fulfill({ status: 429 })],
+    ["interruptions", "light.wasm", 3, (route) => (isDownload(route) ? route.abort() : route.continue())],
+    ["a stall", "light.wasm", 1, (route) => isDownload(route) || route.continue()],
+    ["a stall", "worker.js", 1, () => {}],
+  ];
+  for (const [description, file, faultCount, injectFault] of downloadFaults) {
+    it(`takes over after ${description} in the download of ${file}`, async (test) => {
+      const firstPage = await site.openPage(test);
+      await site.startNode(firstPage);
+      const node = await site.startNode(await firstPage.context().newPage());
+      let downloadCount = 0;
+      await firstPage.context().route(`**/${file}`, (route) => {
+        if (isDownload(route)) downloadCount++;
+        return downloadCount <= faultCount ? injectFault(route) : route.continue();
+      });
+      await firstPage.close();
+      await waitUntil("the download was repeated", () => downloadCount > faultCount);
+      assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
+    });
+  }
+
+  it("rejects calls after a takeover if the site no longer has light.wasm", async (test) => {
+    const firstPage = await site.openPage(test);
+    await site.startNode(firstPage);
+    const node = await site.startNode(await firstPage.context().newPage());
+    await firstPage.context().route("**/light.wasm", (route) => route.fulfill({ status: 404 }));
+    await firstPage.close();
+    const getError = () => node.evaluate((node) => node.getStatus().then(() => "", String));
+    await waitUntil("calls reject", async () => (await getError()).includes("cannot load"));
+  });
+
+  it("keeps the first height when the browser clears the database after a reload", async (test) => {
+    const page = await site.openPage(test);
+    await site.startNode(page);
+    await waitUntil("the progress is stored", () => readStoredValue(page, "progress"));
+    const node = await site.startNode(page);
+    const progress = await readStoredValue(page, "progress");
+    await page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("dasnet").onsuccess = resolve)));
+    await waitForCycle(node, (await waitForHead(node)) + 2);
+    await node.evaluate((node) => node.close());
+    assert.deepEqual(await readStoredValue(page, "progress"), progress);
+  });
 
   it("takes over after an outage of the site during which the origin of wasmUrl answers", async (test) => {
     const wasmServer = createServer((request, response) => {
