@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -32,10 +33,18 @@ func TestProcessesHaveNoDataRace(t *testing.T) {
 	if !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Fatalf("%s was built without -race", binary)
 	}
+	flags := []string{"--block-size", "16KiB", "--interval", "2s"}
 	for _, name := range []string{"kill-all", "bad-encoding", "churn", "readers"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			startSmallScenario(t, name, "--block-size", "16KiB", "--interval", "2s").waitForReport()
+			startSmallScenario(t, name, flags...).waitForReport()
 		})
 	}
+	t.Run("corrupt-shards", func(t *testing.T) {
+		t.Parallel()
+		// An instrumented node may not have a block's shard file 900 ms after the submission.
+		replacer := strings.NewReplacer(`at = "900ms"`, `at = "5s"`, `verdict_p99 = "4s"`, `verdict_p99 = "0s"`)
+		path := writeTestFile(t, "corrupt-shards.toml", replacer.Replace(runDasnet(t, "devnet", "scenarios", "corrupt-shards")))
+		runScenario(t, path, withSmallNetwork(flags...)...)
+	})
 }
