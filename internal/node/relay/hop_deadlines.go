@@ -59,10 +59,11 @@ func (h *hop[Owner]) checkDeadlines(now roundTime) (check deadlineCheck[Owner]) 
 }
 
 // hasMostReplies reports whether half of the relays owe no reply for b. It ignores all other blocks, which may wait for b.
+// It also ignores circuits that arrived after the certificate, because a stream of those would keep b in the window.
 func (h *hop[Owner]) hasMostReplies(b *trackedBlock[Owner]) bool {
 	return never == h.monitor.findQuorumValue(func(nextIndex int) roundTime {
 		for _, group := range h.links[nextIndex].groups {
-			if group.block == b {
+			if group.block == b && group.dueAt <= b.certifiedAt {
 				return group.dueAt
 			}
 		}

@@ -14,6 +14,9 @@ import (
 // or admitWaiting lets a block pass others.
 const maxWindowSize = 16 << 20
 
+// maxWaitingCount bounds the blocks that wait for the window, each of which holds its square in memory.
+const maxWaitingCount = recentHeightCount
+
 // A block leaves the window after certifiedSlotTimeout, or after uncertifiedSlotTimeout without a certificate.
 const certifiedSlotTimeout, uncertifiedSlotTimeout = 4 * time.Second, time.Second
 
@@ -59,7 +62,7 @@ func (w *window) admitWaiting() {
 				size += other.size
 			}
 		}
-		if size > 0 && size+next.size > maxWindowSize && !w.isStopped {
+		if size > 0 && size+next.size > maxWindowSize && len(w.waiting) <= maxWaitingCount && !w.isStopped {
 			return
 		}
 		w.waiting = slices.DeleteFunc(w.waiting, func(other *slot) bool { return other == next })

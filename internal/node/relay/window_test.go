@@ -98,3 +98,12 @@ func TestWindowMakesNoBlockWaitForAHigherOne(t *testing.T) {
 		w.requireAdmitted(checkInterval, 1, 2)
 	})
 }
+
+func TestWindowBoundsTheWaitingBlocks(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		w.requireAdmitted(time.Second, 1)
+		w.requestSlots(maxWindowSize, true, 10, 11)
+		w.requireAdmitted(time.Second, 2, 3)
+	})
+}

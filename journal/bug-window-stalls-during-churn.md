@@ -1,0 +1,8 @@
+# The exit's window stalled during churn
+
+- **Found by** reading the report of `churn` with 25,000 light nodes: exits pushed blocks up to 24 s after their submission, although a quarter of the machine was idle.
+- **Cause.** A block left the window once half of the middles owed no reply for it. Joining nodes request recent blocks all the time, so some reply was always owed.
+  Each block then stayed for the timeout of 4 s, on a clock that stops while the relay is late, which is slower than blocks arrive. Every waiting block held its square, and the window had no limit for those.
+- **Fix.** Only circuits that preceded the certificate count. At most 8 blocks wait.
+- **Cost.** The replies of new circuits, and the pushes beyond 8 waiting blocks, are bounded only by the exit's quotas and the send queues.
+- **Tests.** `TestNewCircuitsDoNotKeepABlockInTheWindow` and `TestWindowBoundsTheWaitingBlocks`, both seen failing.
