@@ -13,9 +13,12 @@ import (
 type delay struct {
 	height    uint64
 	startedAt time.Time
+	// watchedHeight is the higher of height and the head at startedAt. Standbys may have delivered
+	// a lower block before a backlog began, which does not show that they would serve it now.
+	watchedHeight uint64
 	// suspectedAt is set once the height is known to be certified, or the entry is silent.
 	suspectedAt time.Time
-	// deliveredAt and leaveAt are set once a standby has delivered the height, and probeEndsAt once such a standby reports the entry down.
+	// deliveredAt and leaveAt are set once a standby has delivered watchedHeight, and probeEndsAt once such a standby reports the entry down.
 	deliveredAt, leaveAt, probeEndsAt time.Time
 	// confirmedLeaveAt replaces leaveAt while the entry confirms the delay; see isDelayConfirmedByEntry.
 	confirmedLeaveAt time.Time
@@ -82,10 +85,10 @@ func (s *Sampler) watchEntry() {
 		if s.hasPassed(s.entry.overdueAt) && s.isLateSince(s.entry.overdueAt) {
 			return // Unread data may hold the block.
 		}
-		*d = delay{height: height, startedAt: s.now}
+		*d = delay{height: height, startedAt: s.now, watchedHeight: max(height, s.head)}
 		s.pollConnection(s.entry.connection)
 	}
-	deliveredCount, isReportedDown := s.countDeliveries(d.height)
+	deliveredCount, isReportedDown := s.countDeliveries(d.watchedHeight)
 	isEntrySilent := s.isSilentFor(s.entry.connection, answerTimeout)
 	if d.height <= s.head || isEntrySilent {
 		d.suspectedAt = cmp.Or(d.suspectedAt, s.now)
@@ -93,7 +96,7 @@ func (s *Sampler) watchEntry() {
 		d.suspectedAt = time.Time{}
 	}
 	if deliveredCount < minWatchCount && (isEntrySilent || !s.isLateSince(d.startedAt)) {
-		s.addWatches(d.height, s.getWatchCount(d, isEntrySilent)-deliveredCount)
+		s.addWatches(d.watchedHeight, s.getWatchCount(d, isEntrySilent)-deliveredCount)
 	}
 	if deliveredCount == 0 {
 		return
