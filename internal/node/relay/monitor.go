@@ -58,16 +58,32 @@ type peerState struct {
 	// firstHeardAt and heardAt are the times of the first and the last frame on the link.
 	firstHeardAt, heardAt roundTime
 	isSilent              bool
+	faultHistory
+	// trailedHeight is 0 unless the peer's push of the last block trailed, at trailedAt.
+	trailedHeight uint64
+	trailedAt     roundTime
+	hasBeenTimely bool
+}
+
+// faultHistory is the part of peerState that outlives a link.
+type faultHistory struct {
 	// An excluded peer returns once excludedUntil has passed and, after a repeated fault, it has pushed the newest block.
 	excludedUntil roundTime
 	pushedHeight  uint64
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
 	nextExclusion time.Duration
 	faultAt       roundTime
-	// trailedHeight is 0 unless the peer's push of the last block trailed, at trailedAt.
-	trailedHeight uint64
-	trailedAt     roundTime
-	hasBeenTimely bool
+	// An incarnation other than lastIncarnation clears the history, but not before nextResetAt.
+	lastIncarnation onion.Incarnation
+	nextResetAt     roundTime
+}
+
+// startLink clears the faults of a restarted peer at most once per maxExclusion, because any peer can claim a restart.
+func (h *faultHistory) startLink(now roundTime, incarnation onion.Incarnation, head uint64) {
+	if incarnation != h.lastIncarnation && h.nextExclusion != 0 && now >= h.nextResetAt {
+		*h = faultHistory{nextResetAt: now + maxExclusion}
+	}
+	h.lastIncarnation, h.pushedHeight = incarnation, head // The peer could not push without a link.
 }
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
@@ -101,9 +117,11 @@ func newMonitor(links *peers) *monitor {
 	m.liveness.Store(m.buildTable())
 	handleFrames(links, relayproto.KindHeartbeat, relayproto.HeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
 	links.onLinkChange(true, func(relayIndex int) { m.update(func() { m.sendHeartbeat(relayIndex, false) }) })
-	// No fault of a process counts against the next one.
 	links.onLinkChange(false, func(relayIndex int) {
-		m.update(func() { m.relays[relayIndex], m.churnEndsAt = peerState{}, m.now+churnTimeout })
+		m.update(func() {
+			m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory}
+			m.churnEndsAt = m.now + churnTimeout
+		})
 	})
 	links.registerGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int {
 		return m.liveness.Load().downRelays.Count()
@@ -177,7 +195,7 @@ func (m *monitor) limitExclusions() {
 			if !state.isUp() {
 				downCount++
 			}
-			if state.excludedUntil != 0 && (newest == nil || state.faultAt >= newest.faultAt) {
+			if state.excludedUntil != 0 && state.incarnation != 0 && (newest == nil || state.faultAt >= newest.faultAt) {
 				newest = state
 			}
 		}
@@ -212,7 +230,8 @@ func (m *monitor) buildTable() *livenessTable {
 }
 
 func (m *monitor) queueHeartbeat(relayIndex int, isProbe bool) {
-	heartbeat := relayproto.Heartbeat{Incarnation: m.incarnation, IsProbe: isProbe, ExcludesReceiver: m.relays[relayIndex].isExcludedAgain()}
+	state := &m.relays[relayIndex]
+	heartbeat := relayproto.Heartbeat{Incarnation: m.incarnation, IsProbe: isProbe, ExcludesReceiver: state.incarnation != 0 && state.isExcludedAgain()}
 	m.queueControl(relayIndex, relayproto.KindHeartbeat, true, relayproto.EncodeHeartbeat(heartbeat))
 }
 
@@ -224,11 +243,15 @@ func (m *monitor) sendHeartbeat(relayIndex int, isProbe bool) {
 
 // handleHeartbeat rebuilds the liveness table only if the heartbeat changes something, because every peer sends one per tick.
 func (m *monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat) {
+	head := m.getHead()
 	m.mutex.Lock()
 	state := &m.relays[relayIndex]
 	previous := *state
 	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
-	state.incarnation = cmp.Or(state.incarnation, heartbeat.Incarnation)
+	if state.incarnation == 0 && heartbeat.Incarnation != 0 {
+		state.incarnation = heartbeat.Incarnation
+		state.startLink(m.now, heartbeat.Incarnation, head)
+	}
 	state.excludesSelf, state.isSilent = heartbeat.ExcludesReceiver, false
 	hasChanged := *state != previous
 	if heartbeat.IsProbe {
