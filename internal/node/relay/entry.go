@@ -16,7 +16,7 @@ import (
 )
 
 var entryHop = hopConfig{
-	requestKind: relayproto.KindMiddleRequests, closeKind: relayproto.KindMiddleCloses,
+	requestKind: relayproto.KindMiddleRequests, closeKind: relayproto.KindMiddleCloses, extensionCount: 2,
 	minTimeout: 2 * time.Second, archiveTimeout: middleHop.archiveTimeout + 3*time.Second, nextHopTimeout: middleHop.minTimeout,
 }
 
@@ -118,12 +118,10 @@ func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {
 	if e.notices.isDue(now) {
 		e.sendNotices()
 	}
-	switch {
-	case e.rounds.grace.isActive(now): // Light nodes must not leave the other entries either.
-	case check.lowestPushedHeight > 0:
-		e.advanceDeliveredHeight(check.lowestPushedHeight - 1)
-	default:
-		e.advanceDeliveredHeight(e.certifiedHeight)
+	if check.lowestPushedHeight > 0 {
+		e.reportDelivery(now, check.lowestPushedHeight-1)
+	} else {
+		e.reportDelivery(now, e.certifiedHeight)
 	}
 	return check.hasDeadline || e.notices.isPending || e.rounds.grace.isActive(now)
 }

@@ -7,6 +7,9 @@ type pollTable struct {
 	// deliveredHeight is the height up to which every reply on a settled circuit has arrived or ended.
 	deliveredHeight uint64
 	watches         map[*client]lightproto.Poll
+	// unreportedHeight was delivered at unreportedAt, in a grace period.
+	unreportedHeight uint64
+	unreportedAt     roundTime
 	// headAnnouncements is for the height announcedHead.
 	headAnnouncements []queuedMessage
 	announcedHead     uint64
@@ -52,6 +55,18 @@ func (e *entry) getHeadAnnouncements(head uint64) []queuedMessage {
 		}
 	}
 	return e.headAnnouncements
+}
+
+// reportDelivery postpones the report of height in a grace period, so that light nodes do not leave the other entries.
+func (e *entry) reportDelivery(now roundTime, height uint64) {
+	switch {
+	case !e.rounds.grace.isActive(now):
+		e.advanceDeliveredHeight(height)
+	case e.unreportedHeight <= e.deliveredHeight:
+		e.unreportedHeight, e.unreportedAt = height, now
+	case e.rounds.grace.hasExpired(now, e.unreportedAt, entryHop.extensionCount):
+		e.advanceDeliveredHeight(e.unreportedHeight)
+	}
 }
 
 // advanceDeliveredHeight answers the watches up to height.

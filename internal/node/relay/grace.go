@@ -12,13 +12,30 @@ const (
 
 // gracePeriod extends all deadlines while the whole network is late, and for a while afterwards.
 // Replacing a relay that is only the last to clear a backlog would renew the backlog.
-type gracePeriod struct{ endsAt roundTime }
+type gracePeriod struct {
+	endsAt roundTime
+	// extension is the unit by which the period extends one deadline. It follows
+	// from the highest latency, and a lower one replaces it from extensionEndsAt on.
+	extension       time.Duration
+	extensionEndsAt roundTime
+}
 
 // recordLatency notes that this relay, or most others, have not yet done what was due latency ago.
 func (g *gracePeriod) recordLatency(now roundTime, latency time.Duration) {
-	if latency > normalLatency {
-		g.endsAt = max(g.endsAt, now+min(graceRatio*(latency-normalLatency), maxGrace))
+	if latency <= normalLatency {
+		return
+	}
+	duration := min(graceRatio*(latency-normalLatency), maxGrace)
+	g.endsAt = max(g.endsAt, now+duration)
+	if latency+duration >= g.extension || now >= g.extensionEndsAt {
+		g.extension, g.extensionEndsAt = latency+duration, now+duration
 	}
 }
 
 func (g *gracePeriod) isActive(now roundTime) bool { return now < g.endsAt }
+
+// hasExpired reports whether deadline and extensionCount extensions have passed. Relays
+// that are late on every block can renew the period forever, but not those extensions.
+func (g *gracePeriod) hasExpired(now, deadline roundTime, extensionCount int) bool {
+	return now >= deadline && (!g.isActive(now) || now-deadline >= time.Duration(extensionCount)*g.extension)
+}

@@ -43,6 +43,8 @@ type hopConfig struct {
 	minTimeout, archiveTimeout time.Duration
 	// nextHopTimeout is the latency that a few faulty relays beyond this hop can cause.
 	nextHopTimeout time.Duration
+	// extensionCount is higher at an entry, so that the middle's deadlines come first in a grace period too.
+	extensionCount int
 }
 
 type hopLink[Owner any] struct {

@@ -100,7 +100,7 @@ func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now rou
 	} else if group.isSettled {
 		check.lowestPushedHeight = min(cmp.Or(check.lowestPushedHeight, b.height), b.height)
 	}
-	if !group.isMissed && group.deadline != 0 && now >= group.deadline && !h.rounds.grace.isActive(now) {
+	if !group.isMissed && group.deadline != 0 && h.rounds.grace.hasExpired(now, group.deadline, h.extensionCount) {
 		group.isMissed = true
 		h.monitor.recordMiss(nextIndex, group.isSettled)
 	}

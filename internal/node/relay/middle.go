@@ -20,7 +20,7 @@ const mixHeightCount = 6
 
 // middleHop ends replies before entryHop does, so that a light node learns which hop has failed.
 var middleHop = hopConfig{
-	requestKind: relayproto.KindExitRequests, closeKind: relayproto.KindExitCloses, closePhase: 1,
+	requestKind: relayproto.KindExitRequests, closeKind: relayproto.KindExitCloses, closePhase: 1, extensionCount: 1,
 	minTimeout: 1250 * time.Millisecond, archiveTimeout: fetchTimeout + 2*time.Second,
 }
 
