@@ -87,7 +87,7 @@ func (e *entry) announceRecord(record ledger.Record) {
 		for _, bundle := range s.bundles {
 			bundle.isCertified = bundle.isCertified || (isCertified && bundle.blockKey == key)
 		}
-		if !s.expectsReply(key.height) {
+		if !s.expectsReply(key) {
 			e.queueBundles(s, e.isComplete)
 			s.outbox.startFlush()
 		}

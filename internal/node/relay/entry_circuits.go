@@ -86,7 +86,7 @@ func confirmCircuit(c *entryCircuit) {
 	c.owner.isEstablished, c.owner.isUnconfirmed = true, false
 	s.outbox.enqueue(encodeMessage(&lightproto.CircuitStatus{CircuitID: c.owner.clientID, State: lightproto.CircuitEstablished}))
 	if wasUnconfirmed && !slices.ContainsFunc(s.circuits, func(other *entryCircuit) bool {
-		return other.owner.isUnconfirmed || other.recentMask != 0
+		return other.owner.isUnconfirmed || len(other.recentTags) > 0
 	}) {
 		s.outbox.startFlush()
 	}

@@ -88,11 +88,11 @@ func (e *entry) getBundle(s *subscriber, key blockKey) *replyBundle {
 
 // isComplete is false while s has ended circuits to learn of, because the bundle then leaves with that notice.
 func (e *entry) isComplete(s *subscriber, bundle *replyBundle) bool {
-	return bundle.isCertified && s.endedCircuits == nil && !s.expectsReply(bundle.height)
+	return bundle.isCertified && s.endedCircuits == nil && !s.expectsReply(bundle.blockKey)
 }
 
-func (s *subscriber) expectsReply(height uint64) bool {
-	return slices.ContainsFunc(s.circuits, func(c *entryCircuit) bool { return c.expectsReply(height) })
+func (s *subscriber) expectsReply(key blockKey) bool {
+	return slices.ContainsFunc(s.circuits, func(c *entryCircuit) bool { return c.expectsReply(key) })
 }
 
 // lacksCertificate selects the replies that a node can only retain for a recovery.

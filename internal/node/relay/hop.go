@@ -119,7 +119,7 @@ func (h *hop[Owner]) addCircuit(c *circuit[Owner], head uint64) {
 
 // removeCircuit does not tell the next relay.
 func (h *hop[Owner]) removeCircuit(c *circuit[Owner]) {
-	c.isRemoved, c.recentMask, c.archiveMask = true, 0, 0
+	c.isRemoved, c.recentTags, c.archiveTags = true, nil, nil
 	h.links[c.nextIndex].circuitCount--
 }
 

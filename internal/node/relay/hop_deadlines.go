@@ -75,7 +75,7 @@ func (h *hop[Owner]) hasMostReplies(b *trackedBlock[Owner]) bool {
 func (l *hopLink[Owner]) updateGroups(now roundTime) (oldestDueAt roundTime) {
 	oldestDueAt = never
 	l.groups = slices.DeleteFunc(l.groups, func(group *replyGroup[Owner]) bool {
-		for len(group.circuits) > 0 && !group.circuits[0].expectsRecentReply(group.block.height) {
+		for len(group.circuits) > 0 && !group.circuits[0].expectsRecentReply(group.block.blockKey) {
 			group.circuits = group.circuits[1:]
 		}
 		if len(group.circuits) == 0 {
@@ -93,7 +93,7 @@ func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now rou
 	b := group.block
 	if group.isMissed || b.isExpired {
 		for _, c := range group.circuits {
-			if c.expectsRecentReply(b.height) {
+			if c.expectsRecentReply(b.blockKey) {
 				h.expireReply(c, b.blockKey, check)
 			}
 		}
@@ -115,15 +115,15 @@ func (h *hop[Owner]) checkOldBlocks(now roundTime, check *deadlineCheck[Owner]) 
 	h.archiveCheckAt = now + archiveCheckInterval
 	h.catchingUp = slices.DeleteFunc(h.catchingUp, func(c *circuit[Owner]) bool {
 		c.archiveDeadline = cmp.Or(c.archiveDeadline, now+h.archiveTimeout)
-		if c.archiveMask != 0 && now >= c.archiveDeadline && !h.rounds.grace.isActive(now) {
+		if len(c.archiveTags) > 0 && now >= c.archiveDeadline && !h.rounds.grace.isActive(now) {
 			for _, record := range h.listCertified(c.heights.First, c.heights.Last) {
-				if c.archiveMask&c.getHeightBit(record.Header.Height) != 0 {
-					h.expireReply(c, newBlockKey(record.Header), check)
+				if key := newBlockKey(record.Header); slices.Contains(c.archiveTags, key.tag) {
+					h.expireReply(c, key, check)
 				}
 			}
-			c.archiveMask = 0
+			c.archiveTags = nil
 		}
-		return c.archiveMask == 0
+		return len(c.archiveTags) == 0
 	})
 }
 
@@ -131,7 +131,7 @@ func (h *hop[Owner]) expireReply(c *circuit[Owner], key blockKey, check *deadlin
 	if check.expired == nil {
 		check.expired = map[blockKey][]*circuit[Owner]{}
 	}
-	if c.clearExpectation(key.height); !c.isRemoved {
+	if c.clearExpectation(key); !c.isRemoved {
 		check.expired[key] = append(check.expired[key], c)
 		h.runtime.CountDrop("reply_overdue")
 	}

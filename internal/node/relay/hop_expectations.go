@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"hash/maphash"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -10,12 +12,21 @@ import (
 // settledTickCount ticks after its request, a circuit has reached its exit.
 const settledTickCount = 2
 
+// headerTag is a short hash of a header. Its seed is secret, so the producer cannot choose headers that collide.
+type headerTag uint32
+
+var headerTagSeed = maphash.MakeSeed()
+
+func computeHeaderTag(hash header.Hash) headerTag {
+	return headerTag(maphash.Bytes(headerTagSeed, hash[:]))
+}
+
 // expectation holds the replies that the next relay has yet to send on one circuit.
 // Only a certified block has any, so a withheld one expires nothing.
 type expectation struct {
-	// Bit i of these masks is for height heights.First+i.
-	recentMask, archiveMask uint32
-	// archiveDeadline restarts with each reply of archiveMask.
+	// These hold one tag per header, because a height can have several certified ones.
+	recentTags, archiveTags []headerTag
+	// archiveDeadline restarts with each reply of archiveTags.
 	archiveDeadline roundTime
 }
 
@@ -32,21 +43,21 @@ type replyGroup[Owner any] struct {
 	dueAt, deadline roundTime
 }
 
-func (c *circuit[Owner]) expectsReply(height uint64) bool {
-	return c.heights.Contains(height) && (c.recentMask|c.archiveMask)&c.getHeightBit(height) != 0
+func (e *expectation) expectsReply(key blockKey) bool {
+	return e.expectsRecentReply(key) || slices.Contains(e.archiveTags, key.tag)
 }
 
-func (c *circuit[Owner]) expectsRecentReply(height uint64) bool {
-	return c.heights.Contains(height) && c.recentMask&c.getHeightBit(height) != 0
+func (e *expectation) expectsRecentReply(key blockKey) bool {
+	return slices.Contains(e.recentTags, key.tag)
 }
 
-func (c *circuit[Owner]) clearExpectation(height uint64) {
-	bit := c.getHeightBit(height)
-	if c.archiveMask&bit != 0 {
-		c.archiveDeadline = 0
+func (e *expectation) clearExpectation(key blockKey) {
+	if index := slices.Index(e.recentTags, key.tag); index >= 0 {
+		e.recentTags = slices.Delete(e.recentTags, index, index+1)
 	}
-	c.recentMask &^= bit
-	c.archiveMask &^= bit
+	if index := slices.Index(e.archiveTags, key.tag); index >= 0 {
+		e.archiveTags, e.archiveDeadline = slices.Delete(e.archiveTags, index, index+1), 0
+	}
 }
 
 // blockTable holds the headers near the head for which replies have arrived or are expected.
@@ -84,7 +95,7 @@ func (t *blockTable[Owner]) removeBelow(height uint64) {
 
 // expectReply adds c to a group that the next check dates.
 func (h *hop[Owner]) expectReply(c *circuit[Owner], b *trackedBlock[Owner], isSettled bool) {
-	c.recentMask |= c.getHeightBit(b.height)
+	c.recentTags = append(c.recentTags, b.tag)
 	link := &h.links[c.nextIndex]
 	for _, group := range slices.Backward(link.groups) {
 		if group.dueAt != 0 {
@@ -115,7 +126,7 @@ func (h *hop[Owner]) expectBlock(key blockKey) {
 		}
 	}
 	for _, c := range b.answered {
-		c.clearExpectation(b.height)
+		c.clearExpectation(b.blockKey)
 	}
 	b.isCertified, b.answered = true, nil
 	h.rounds.wakeUp.notify()
@@ -133,18 +144,25 @@ func (h *hop[Owner]) expectFrame(nextIndex int, key blockKey) *circuit[Owner] {
 // expectCertifiedHeights expects the replies of a new circuit for the blocks that are already certified.
 // Exits serve all but the newest and those of a backlog in their spare time.
 func (h *hop[Owner]) expectCertifiedHeights(c *circuit[Owner], head uint64) {
+	recentMask, hasOldBlock := uint32(0), false
 	for _, b := range h.blocks {
-		if b.isActive() && (b.height+urgentHeightCount > head || !b.isDelivered) && c.heights.Contains(b.height) {
+		switch {
+		case !b.isCertified || !c.heights.Contains(b.height):
+		case b.isActive() && (b.height+urgentHeightCount > head || !b.isDelivered):
 			h.expectReply(c, b, false)
+			recentMask |= c.getHeightBit(b.height)
+		default:
+			hasOldBlock = true
 		}
 	}
 	last := min(c.heights.Last, head)
-	if c.heights.First > last || c.recentMask == 2*c.getHeightBit(last)-1 {
+	if c.heights.First > last || (!hasOldBlock && recentMask == 2*c.getHeightBit(last)-1) {
 		return
 	}
 	for _, summary := range h.ledger.ListSummaries(c.heights.First, last, maxListedRecordCount) {
-		if summary.Flags.Has(ledger.FlagJointCertified) && !summary.Flags.Has(ledger.FlagRejected) {
-			c.archiveMask |= c.getHeightBit(summary.Height) &^ c.recentMask
+		tag := computeHeaderTag(summary.Hash)
+		if summary.Flags.Has(ledger.FlagJointCertified) && !summary.Flags.Has(ledger.FlagRejected) && !slices.Contains(c.recentTags, tag) {
+			c.archiveTags = append(c.archiveTags, tag)
 		}
 	}
 	h.catchingUp = append(h.catchingUp, c)
@@ -163,7 +181,7 @@ func (h *hop[Owner]) startFrame(key blockKey, isCertified bool) func(*circuit[Ow
 		if early != nil {
 			early.answered = append(early.answered, c)
 		} else {
-			c.clearExpectation(key.height)
+			c.clearExpectation(key)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (m *middle) handleReplies(exitIndex int, record ledger.Record, replies *rel
 	if isPush {
 		pool.hasPushed[exitIndex] = true
 		if expected := pool.expectedPushes[exitIndex]; expected != nil {
-			expected.clearExpectation(key.height)
+			expected.clearExpectation(key)
 		}
 		if isSampled(record) {
 			m.expectPushes(key)
@@ -108,7 +108,7 @@ func (m *middle) admitReplies(exitIndex int, key blockKey, isCertified bool, rep
 	admitted := make([]pooledReply, 0, replies.Len())
 	for c, reply := range pairReplies(m.listBatches(exitIndex, replies.FirstBatchID, replies.LastBatchID), replies) {
 		admitted = append(admitted, pooledReply{c, c.replyCount, reply})
-		isExpected = isExpected || (isCertified && c.expectsReply(key.height))
+		isExpected = isExpected || (isCertified && c.expectsReply(key))
 	}
 	if !isExpected && len(admitted) > (1+maxDummyRatio)*replies.Len() {
 		m.runtime.CountDrop("replies_omitted")

@@ -26,12 +26,14 @@ const (
 // blockKey is what an entry and a middle need to know of a header.
 type blockKey struct {
 	hash          header.Hash
+	tag           headerTag
 	height        uint64
 	exitReplySize int
 }
 
 func newBlockKey(sampled header.Header) blockKey {
-	return blockKey{sampled.Hash(), sampled.Height, onion.GetExitReplySize(sampled.Commitment.Geometry())}
+	hash := sampled.Hash()
+	return blockKey{hash, computeHeaderTag(hash), sampled.Height, onion.GetExitReplySize(sampled.Commitment.Geometry())}
 }
 
 func (k blockKey) getMiddleReplySize() int { return k.exitReplySize + onion.MiddleReplyOverhead }
