@@ -27,9 +27,10 @@ const (
 
 type circuit struct {
 	onion.Request
-	id    uint16
-	keys  onion.Keys
-	state circuitState
+	id       uint16
+	keys     onion.Keys
+	state    circuitState
+	openedAt time.Time
 	// isRenewal marks a circuit that middles forward in one batch with other nodes' renewals.
 	isRenewal bool
 	// Bit i of abandonedMask is set if another circuit takes over at height Heights.First+i.
@@ -78,7 +79,7 @@ func (s *Sampler) openCircuit(class onion.Class, heights onion.HeightRange, isRe
 	for s.findCircuit(s.lastCircuitID) != nil {
 		s.lastCircuitID++
 	}
-	c := &circuit{id: s.lastCircuitID, isRenewal: isRenewal}
+	c := &circuit{id: s.lastCircuitID, openedAt: s.now, isRenewal: isRenewal}
 	c.Subscription = onion.NewSubscription(class, heights, s.Secret.newDeriver().deriveSeed)
 	c.Entry = s.entry.relayIndex
 	exit := s.takeKey(c, &s.exitKeys, s.chooseExit(c))

@@ -55,8 +55,9 @@ func (s *Sampler) maintainCoverage() {
 		}
 	}
 	var plans []circuitPlan
+	windowStart := s.findWindowStart()
 	for class := range onion.Class(onion.ClassCount) {
-		heights, suspectHeights := s.listUncoveredHeights(class, expected)
+		heights, suspectHeights := s.listUncoveredHeights(class, expected, windowStart)
 		plans = s.planCircuits(s.planCircuits(plans, class, heights, tip), class, suspectHeights, tip)
 	}
 	// The newest heights get the budget first. Beyond that, the order must not tell the entry a circuit's class.
@@ -74,10 +75,11 @@ func (s *Sampler) isAwaited(c *circuit) bool {
 func (s *Sampler) isAwaitingSamples() bool { return slices.ContainsFunc(s.circuits, s.isAwaited) }
 
 // listUncoveredHeights lists the heights up to the last block that seems withheld separately, so that no later height shares their circuits.
-func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64) (heights, suspectHeights []uint64) {
+func (s *Sampler) listUncoveredHeights(class onion.Class, expected []uint64, windowStart uint64) (heights, suspectHeights []uint64) {
 	for _, b := range s.pending {
 		switch {
 		case !s.needsSamples(b, class) || s.findCovering(class, b.height) != nil:
+		case b.height < windowStart && s.isDeferrable(b):
 		case b.isSuspect():
 			suspectHeights = append(suspectHeights, b.height)
 		default:

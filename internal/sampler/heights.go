@@ -15,7 +15,7 @@ import (
 const (
 	// maxBacklog is the number of missed heights that a node catches up on: 24 h of 4 s blocks, which relays cache.
 	maxBacklog = 21600
-	// maxActiveHeightCount is the number of heights that are sampled at once during catch-up.
+	// maxActiveHeightCount bounds the heights that are sampled at once during catch-up.
 	maxActiveHeightCount = 4 * onion.SpanLength
 )
 
@@ -167,7 +167,7 @@ func (s *Sampler) closeHeight(height uint64) {
 		s.availableThrough = 0
 	}
 	s.updateAvailableThrough()
-	if len(s.backlog) == 0 && s.countActiveHeights() == 0 {
+	if len(s.backlog) == 0 && len(s.listActiveHeights()) == 0 {
 		s.recordFallbackContacts()
 	}
 }
@@ -197,16 +197,16 @@ func (s *Sampler) updateAvailableThrough() {
 	}
 }
 
-// countActiveHeights counts the open heights that are not waiting in a backoff.
-func (s *Sampler) countActiveHeights() (count int) {
+// listActiveHeights returns the open heights that are not waiting in a backoff, in any order.
+func (s *Sampler) listActiveHeights() (heights []uint64) {
 	for height, open := range s.openHeights {
 		blocks := s.blocksByHeight[height]
 		index := slices.IndexFunc(blocks, (*block).isAwaitingSamples)
 		if (index >= 0 && blocks[index].retryAt.IsZero()) || (index < 0 && open.queryCount <= 2) {
-			count++
+			heights = append(heights, height)
 		}
 	}
-	return count
+	return heights
 }
 
 func (s *Sampler) openHeight(height uint64, queryAt time.Time) {
@@ -215,10 +215,11 @@ func (s *Sampler) openHeight(height uint64, queryAt time.Time) {
 	}
 }
 
-// openBacklog opens the newest queued heights, a circuit's worth at a time, while few are active.
+// openBacklog opens the newest queued heights, at most a circuit's worth at a time, while they fit in the entry's window.
 func (s *Sampler) openBacklog(queryAt time.Time) {
-	for len(s.backlog) > 0 && s.countActiveHeights()+onion.SpanLength <= maxActiveHeightCount {
-		remainingCount := max(0, len(s.backlog)-onion.SpanLength)
+	batchSize := min(s.entry.congestion.getWindowSize(), onion.SpanLength)
+	for len(s.backlog) > 0 && s.canOpenHeights(batchSize) {
+		remainingCount := max(0, len(s.backlog)-batchSize)
 		for _, height := range s.backlog[remainingCount:] {
 			s.openHeight(height, queryAt)
 		}

@@ -35,7 +35,7 @@ func (s *Sampler) advanceQuery(q *query) *connection {
 // another header may have been certified there. Once every connection has been asked about any other height,
 // it is unused, or it waits behind the rest of the backlog for its next queries.
 func (s *Sampler) queryOpenHeights() {
-	if len(s.backlog) > lookahead {
+	if len(s.backlog) > lookahead || slices.ContainsFunc(s.backlog, s.isOldHeight) {
 		s.openBacklog(s.now)
 	} else {
 		s.openBacklog(s.now.Add(retryInterval)) // The entry is about to announce blocks that were certified out of order.

@@ -94,6 +94,7 @@ func (s *Sampler) acceptReply(b *block, c *circuit, checks []square.SampleCheck,
 		c.abandonedMask &^= c.getHeightBit(b.height)
 		b.servingRelays = append(b.servingRelays, c.Entry, c.Middle, c.Exit)
 		s.recordWorkingPath(c, b.height)
+		s.recordReplyDelay(c, b)
 	}
 }
 

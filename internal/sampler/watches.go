@@ -114,7 +114,7 @@ func (s *Sampler) watchEntry() {
 		d.probeEndsAt = s.entry.askedAt.Add(answerTimeout)
 	}
 	// A block that no entry delivers must not drain the budget for the next one.
-	if (isExpired && s.hasSpareBudget()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
+	if (isExpired && s.hasSpareBudget() && !s.isEntryCongested()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
 		s.failEntry("standbys have delivered a block that it has not")
 	}
 }
