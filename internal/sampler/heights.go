@@ -53,9 +53,11 @@ func (s *Sampler) SkipBacklog() {
 			s.stopSampling(b)
 		}
 	}
-	if s.hasEntry() {
+	if s.isConnected() {
 		s.restartQueries()
 		s.entry.hasUnconfirmedSkip = true
+	} else if s.hasEntry() {
+		s.leaveEntry("its head is too stale for a skip of the backlog")
 	}
 }
 

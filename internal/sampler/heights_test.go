@@ -149,3 +149,14 @@ func TestBacklogIsSkippedAlthoughTheEntryHasDiedSilently(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogIsSkippedAlthoughAStalledEntryResumes(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+	s.publishBlocks(20)
+	s.SkipBacklog()
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+	s.advanceClock(5 * time.Second)
+	s.requireProgress(21, 21, 0)
+}
