@@ -2,6 +2,7 @@ package light
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,6 +62,14 @@ func (n *Node) relockStore() bool {
 		return true
 	}
 	err := n.unlockedStore.acquireLock()
+	if err == nil {
+		n.stateMutex.Lock()
+		err = n.sampler.ReloadStore()
+		n.stateMutex.Unlock()
+		if err != nil {
+			err = errors.Join(err, n.unlockedStore.releaseLock())
+		}
+	}
 	n.recordStoreResult(cmp.Or(err, n.failedWrites.lastError))
 	if err == nil {
 		n.unlockedStore = nil

@@ -79,16 +79,28 @@ func (s *Sampler) storeProgress() {
 	s.output.Writes = append(s.output.Writes, Write{progressKey, wire.AppendChecksum(binary.BigEndian.AppendUint64(value, s.availableThrough))})
 }
 
-func (s *Sampler) loadStore() error {
+// loadBlocks loads the record of every block on which the node has no final verdict.
+func (s *Sampler) loadBlocks() error {
 	keys, err := s.Store.List()
 	if err != nil {
 		return fmt.Errorf("list stored keys: %w", err)
 	}
+	isDecided := map[string]bool{}
+	for hash, b := range s.blocks {
+		isDecided[getBlockKey(hash)] = b.status != StatusUnknown
+	}
 	slices.Sort(keys)
 	for _, key := range keys {
-		if strings.HasPrefix(key, blockKeyPrefix) {
+		if strings.HasPrefix(key, blockKeyPrefix) && !isDecided[key] {
 			s.loadBlock(key)
 		}
+	}
+	return nil
+}
+
+func (s *Sampler) loadStore() error {
+	if err := s.loadBlocks(); err != nil {
+		return err
 	}
 	s.loadClock()
 	if err := s.loadProgress(); err != nil {
@@ -138,7 +150,12 @@ func (s *Sampler) loadBlock(key string) {
 		s.output.Writes = append(s.output.Writes, Write{Key: key})
 		return
 	}
-	b := s.addBlock(record.Header.Hash(), record.Header.Height)
+	b := s.blocks[record.Header.Hash()]
+	if b == nil {
+		b = s.addBlock(record.Header.Hash(), record.Header.Height)
+	} else if Status(record.Status&^statusFlags) != StatusUnknown {
+		s.stopSampling(b)
+	}
 	b.firstSeen, b.storedCellCount = record.FirstSeen, bits.OnesCount32(record.ShardMask())
 	b.status, b.isFirstAvailable = Status(record.Status&^statusFlags), record.Status&^requestedFlag == uint8(StatusAvailable)|firstAvailableFlag
 	b.isRequested = record.Status&requestedFlag != 0
