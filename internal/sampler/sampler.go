@@ -88,7 +88,8 @@ type Sampler struct {
 	uploads            uploadHistory
 	retentionClock     timing.RetentionClock
 	startedAt, pruneAt time.Time
-	storedClock        time.Time // The value of clockKey.
+	// storedClock and clockOrigin are the value of clockKey. The time between them is running time.
+	storedClock, clockOrigin time.Time
 }
 
 // New returns a Sampler that continues from the contents of config.Store.

@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -184,7 +185,10 @@ func (s *Sampler) decodeRecord(key string, value []byte) (*retained.Record, erro
 // startRetentionClock continues from the newest stored timestamp, so that no error of the wall clock deletes data.
 func (s *Sampler) startRetentionClock() {
 	s.startedAt = s.now
-	s.retentionClock = timing.NewRetentionClock(s.Retention, s.findNewestTimestamp(), s.readClocks())
+	newest := cmp.Or(s.findNewestTimestamp(), s.wallTime)
+	// All runs since clockOrigin count as one, because a wall clock that is behind stops pruning early in a run.
+	s.clockOrigin = cmp.Or(s.clockOrigin, newest)
+	s.retentionClock = timing.NewRetentionClock(s.Retention, s.clockOrigin, timing.Reading{Elapsed: s.clockOrigin.Sub(newest)})
 }
 
 func (s *Sampler) readClocks() timing.Reading {
