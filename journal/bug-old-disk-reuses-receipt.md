@@ -10,6 +10,5 @@ the start has decided that. The status of a restored block comes from the networ
 
 After an old disk, a retry without a key adds its block again. Earlier releases ignore the new file.
 
-One case remains. If no greater height was signed after the backup, the disk and every server are in the same state as after a crash just before the receipt,
-where the same bytes must join. No rule in the producer can satisfy both. The servers would have to store which receipts were sent.
-`TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt` is expected to fail.
+If no greater height was signed after the backup, the disk and every server were in the same state as after a crash just before the receipt.
+Servers now [store which receipts were sent](bug-producer-state-only-on-its-disk.md).

@@ -9,8 +9,6 @@ until the first has stopped. The probe is a request of an unknown kind, which ev
 A producer that restarts while its old links are half-open, as on another host after a power loss, waits 2 s longer. Two processes that start at the same moment may split the servers, and then
 neither is ready until one stops.
 
-One case remains. A process that is paused or cut off for over 2 s is replaced, and signs used heights when it resumes. Servers refuse it while its successor answers, and storage nodes
-vote once per height, so no second receipt follows. Excluding the signature would take a reservation of each height at a quorum before signing, and a 503 could then
-no longer name a height during an outage.
+A process that is paused or cut off for over 2 s is replaced. [Reservations](bug-producer-state-only-on-its-disk.md) keep it from publishing used heights when it resumes.
 
-Tests: `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers` and `TestRestartedProducerReplacesAHalfOpenLink`. `TestReplacedProducerProcessSignsNoUsedHeight` is expected to fail.
+Tests: `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers` and `TestRestartedProducerReplacesAHalfOpenLink`.

@@ -101,12 +101,14 @@ func TestDevnetFailsOnViolation(t *testing.T) {
 	}
 }
 
-// The producer receives nothing, so it dies with the block certified and no receipt sent.
+// The producer receives from two thirds of the storage nodes only, which suffices for a reservation
+// but not for a witness quorum. So it dies with the block certified and no receipt sent.
 const lostReceiptScenario = `
 settle = "4s"
 block = [{ at = "200ms" }]
+group = [{ name = "muted", role = "storage", fraction = "1/3" }]
 event = [
-  { action = "partition", group = "storage", peers = ["producer"], one_way = true },
+  { action = "partition", group = "muted", peers = ["producer"], one_way = true },
   { action = "partition", group = "relays", peers = ["producer"], one_way = true },
   { at = "3s", action = "kill", group = "producer" },
 ]`

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -107,7 +108,9 @@ func (p *producer) submitRequest(writer http.ResponseWriter, request *http.Reque
 		return blockID{}, err
 	}
 	p.arrivals.recordArrival(getBlockID(signed), arrivedAt)
-	writer.Header().Set("Dasnet-Header", hex.EncodeToString(signed.Append(nil)))
+	if signed.Signature != (header.Header{}).Signature {
+		writer.Header().Set("Dasnet-Header", hex.EncodeToString(signed.Append(nil)))
+	}
 	return getBlockID(signed), err
 }
 

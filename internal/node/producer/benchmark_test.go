@@ -35,7 +35,7 @@ func BenchmarkSubmit8MiB(b *testing.B) {
 	cluster := retrievaltest.NewCluster(b, 6)
 	cluster.Network.MinBlockInterval = time.Millisecond
 	cluster.Network.MaxBytesPerSecond = 8 << 30
-	p, err := newProducer(newClusterRuntime(b, cluster, b.TempDir()), Options{})
+	p, err := newProducer(newClusterRuntime(b, newReservationServers(b, cluster, func() bool { return false }), b.TempDir()), Options{})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -36,6 +36,7 @@ type fixture struct {
 	*retrievaltest.Cluster
 	t        *testing.T
 	producer *producer
+	servers  *reservationServers
 	// stopProducer returns the error with which the producer's tasks ended.
 	stopProducer func() error
 	// dropsBlocks makes dispersals reach no node that answers lookups.
@@ -54,6 +55,7 @@ func runProducerTest(t *testing.T, options Options, test func(*testing.T, *fixtu
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: retrievaltest.NewCluster(t, 6), t: t, headers: map[uint64]header.Header{}}
 		f.Network.MaxBlockSize = testMaxBlockSize
+		f.servers = newReservationServers(t, f.Cluster, f.dropsBlocks.Load)
 		f.requireNoError(f.startProducer(t.TempDir(), options))
 		test(t, f)
 	})
@@ -61,26 +63,27 @@ func runProducerTest(t *testing.T, options Options, test func(*testing.T, *fixtu
 
 type clusterMesh struct {
 	transport.Mesh
-	cluster *retrievaltest.Cluster
+	servers *reservationServers
 }
 
 func (m clusterMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
-	return m.cluster.Request(ctx, to, kind, payload, maxReplySize)
+	return m.servers.Request(ctx, to, kind, payload, maxReplySize)
 }
 
 func (m clusterMesh) IsConnected(peer roster.NodeID) bool {
-	return m.cluster.GetFault(peer) != retrievaltest.FaultCrashed
+	return m.servers.cluster.GetFault(peer) != retrievaltest.FaultCrashed
 }
 
-func newClusterRuntime(t testing.TB, cluster *retrievaltest.Cluster, dataDirectory string) *service.Runtime {
+func newClusterRuntime(t testing.TB, servers *reservationServers, dataDirectory string) *service.Runtime {
+	cluster := servers.cluster
 	key := cluster.Keys[roster.NodeID{Role: roster.RoleProducer}]
 	runtime := servicetest.NewRuntime(t, transporttest.NewHub(cluster.Network), cluster.Network, key, dataDirectory)
-	runtime.Mesh = clusterMesh{runtime.Mesh, cluster}
+	runtime.Mesh = clusterMesh{runtime.Mesh, servers}
 	return runtime
 }
 
 func (f *fixture) startProducer(dataDirectory string, options Options) (err error) {
-	if f.producer, err = newProducer(newClusterRuntime(f.t, f.Cluster, dataDirectory), options); err != nil {
+	if f.producer, err = newProducer(newClusterRuntime(f.t, f.servers, dataDirectory), options); err != nil {
 		return err
 	}
 	f.producer.sender = f

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -21,25 +19,6 @@ func (f *fixture) checkSubmissionHeight(data, key string, expectedHeight uint64)
 		return fmt.Errorf("block %q with key %q has a receipt for height %d, expected %d", data, key, height, expectedHeight)
 	}
 	return nil
-}
-
-func TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitPendingBlock("block", "first")
-		oldDisk := f.copyDisk()
-		f.dropsBlocks.Store(false)
-		f.submitWithKey("block", "first", http.StatusOK, 1)
-		f.restartProducer(oldDisk)
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "second", 2))
-	})
-}
-
-func TestKeySurvivesTheLossOfTheProducersDisk(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitWithKey("block", "key", http.StatusOK, 1)
-		f.restartProducer(t.TempDir())
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "key", 1))
-	})
 }
 
 // A certified block has height 1, and none of the running servers reports it.
@@ -72,20 +51,4 @@ func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestReplacedProducerProcessSignsNoUsedHeight(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitData("first", http.StatusOK, 1)
-		time.Sleep(2 * heightPollInterval)
-		synctest.Wait()
-		other := f.AddBlock(2, []byte("signed by a second process while this one was paused"))
-		f.contestedHeight.Store(2)
-		f.submitData("third", http.StatusOK, 3)
-		var violation error
-		if signed, isSigned := f.headers[2]; isSigned {
-			violation = fmt.Errorf("height 2 has the headers %s and %s", other.Hash(), signed.Hash())
-		}
-		knownissuetest.ExpectFailure(t, violation)
-	})
 }

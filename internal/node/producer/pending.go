@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -36,11 +37,13 @@ func getReservationSize(blockLength int) int { return max(blockLength, minReserv
 
 // pendingBlock is a block that is bound to a height on disk.
 type pendingBlock struct {
-	file       blockFile
-	lease      *service.Lease
-	done       chan struct{} // closed when the block is certified or abandoned
-	err        error         // why it was abandoned; valid after done
-	isRestored bool          // by this process, from the disk
+	file        blockFile
+	lease       *service.Lease
+	done        chan struct{} // closed when the block is certified or abandoned
+	err         error         // why it was abandoned; valid after done
+	isRestored  bool          // by this process, from the disk or from a recoveredBlock
+	isRecovered bool          // from a recoveredBlock
+	isReserved  atomic.Bool   // see reserveHeight
 
 	submittedAt time.Time
 
@@ -82,6 +85,8 @@ type pendingSet struct {
 	blockFinished chan struct{}              // closed and replaced when a block finishes or is suspended
 	// oldDiskHeight is the highest height that only a known key joins. It is unknown, and so maximal, during the start.
 	oldDiskHeight uint64
+	recovered     map[keyDigest]*recoveredBlock
+	abandoned     map[header.Hash]bool // by this process, so their reservations are void
 }
 
 func newPendingSet(maxBytes int, maxReceiptAge time.Duration) *pendingSet {
@@ -93,6 +98,8 @@ func newPendingSet(maxBytes int, maxReceiptAge time.Duration) *pendingSet {
 		finished:      map[*pendingBlock]struct{}{},
 		blockFinished: make(chan struct{}),
 		oldDiskHeight: math.MaxUint64,
+		recovered:     map[keyDigest]*recoveredBlock{},
+		abandoned:     map[header.Hash]bool{},
 	}
 }
 
@@ -169,6 +176,9 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 			return nil, fmt.Errorf("%w, at height %d", errKeyReused, block.file.Height)
 		}
 	}
+	if s.recovered[key] != nil {
+		return nil, nil // takeRecoveredBlock decides.
+	}
 	for _, block := range candidates {
 		if block.header.Commitment == commitment && !block.isDelivered && block.file.Height > s.oldDiskHeight {
 			if !key.isZero() && block.certificate == nil && len(block.keys) >= maxPendingKeyCount {
@@ -230,6 +240,7 @@ func (s *pendingSet) removeUndeliveredReceipt(block *pendingBlock) bool {
 		return false
 	}
 	s.certified = slices.DeleteFunc(s.certified, func(other *pendingBlock) bool { return other == block })
+	s.abandoned[block.file.Hash] = true
 	s.finished[block] = struct{}{}
 	return true
 }
@@ -249,9 +260,11 @@ func (s *pendingSet) finishBlock(hash header.Hash, certificate header.Certificat
 	if err == nil {
 		s.status.certifiedCount++
 		s.status.certifiedHeight = max(s.status.certifiedHeight, block.file.Height)
-		block.certificate, block.certifiedAt = slices.Clone(certificate), time.Now()
+		block.certificate, block.certifiedAt = slices.Clone(certificate), cmp.Or(block.certifiedAt, time.Now())
 		index, _ := slices.BinarySearchFunc(s.certified, block, compareHeights)
 		s.certified = slices.Insert(s.certified, index, block)
+	} else {
+		s.abandoned[hash] = true
 	}
 	block.err = err
 	close(block.done)

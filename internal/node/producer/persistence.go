@@ -11,9 +11,12 @@ import (
 )
 
 // saveJoinedKey makes key durable, which it must be before a reply names the height of block.
-func (p *producer) saveJoinedKey(block *pendingBlock, key keyDigest) error {
+func (p *producer) saveJoinedKey(ctx context.Context, block *pendingBlock, key keyDigest) error {
 	if key.isZero() || key == block.file.key {
 		return nil
+	}
+	if !p.pending.isDelivered(block) {
+		_ = p.storeReservation(ctx, block.file.blockID, []keyDigest{key}, retryDelayStep) // After a failure, storeDelivery stores the key.
 	}
 	block.fileMutex.Lock()
 	defer block.fileMutex.Unlock()
@@ -30,8 +33,12 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error 
 	block.fileMutex.Lock()
 	defer block.fileMutex.Unlock()
 	delivered, _ := p.pending.copyReceipt(block)
+	wasDelivered := delivered.isDelivered
 	delivered.isDelivered = true
 	err := p.saveReceiptLocked(block, delivered)
+	if err == nil && ctx.Err() == nil && !wasDelivered {
+		err = p.storeDelivery(ctx, block, delivered)
+	}
 	if err == nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: the request ended before the receipt of height %d was sent", errTimeout, block.file.Height)
 	}

@@ -4,7 +4,8 @@
 // It never signs a second header at a height that its disk or any reachable
 // server knows: a block is durably bound to its height before it is signed, and
 // nothing is signed after a start until a witness quorum has reported its highest
-// headers. A receipt is given only once a witness quorum has stored the header.
+// headers. A signed header leaves the process only once a quorum of storage nodes has
+// reserved its height. A receipt is given only once a witness quorum has stored the header.
 package producer
 
 import (
@@ -12,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +23,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/inspection"
+	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -67,6 +70,8 @@ type producer struct {
 	sender  disperser
 	pending *pendingSet
 	pacer   *pacer
+	// reservations is a copy of the servers' records, so that a start fetches only the newer ones.
+	reservations *reservation.Table
 
 	extendingBytes *semaphore.Weighted
 	// storeFailures carries an error after which it is unknown whether a
@@ -77,6 +82,8 @@ type producer struct {
 	// construction until synchronizeHeight has finished.
 	sequencer  *semaphore.Weighted
 	nextHeight uint64
+	// hasLostHeight is set when another process has used a height, until resynchronizeState.
+	hasLostHeight atomic.Bool
 
 	arrivals arrivalLog
 }
@@ -120,6 +127,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
 		storeFailures:  make(chan error, 1),
 		pacer:          newPacer(runtime.Network),
+		reservations:   reservation.OpenTable(runtime.DataDirectory, runtime.Logger),
 		sequencer:      semaphore.NewWeighted(1),
 	}
 	p.sequencer.TryAcquire(1)

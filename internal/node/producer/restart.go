@@ -116,7 +116,11 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	p.resolveBlocks(ctx, slices.DeleteFunc(p.pending.listBlocks(), func(block *pendingBlock) bool { return p.pending.getSuspension(block) == nil }))
 	localHeight := p.nextHeight - 1
 	var oldDiskHeight uint64
-	lastHeight := max(localHeight, p.getNetworkHeight(latest))
+	reservedHeight, err := p.recoverKeys(ctx, p.getFirstUnsettledHeight())
+	if err != nil { // Only the end of ctx ends the wait for a quorum.
+		return false
+	}
+	lastHeight := max(localHeight, p.getNetworkHeight(latest), reservedHeight)
 	if lastHeight > localHeight {
 		p.runtime.Logger.Warn("the data directory is behind the network",
 			"local_height", localHeight, "network_height", lastHeight)

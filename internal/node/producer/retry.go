@@ -62,7 +62,7 @@ func (p *producer) runRetries(ctx context.Context) {
 			case <-ctx.Done():
 			case <-block.done:
 			default:
-				p.retryBlock(block)
+				p.retryBlock(ctx, block)
 			}
 		}
 	}
@@ -96,6 +96,8 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 		p.abandonHeight(block, err)
 	case p.isBlockLost(block, err):
 		p.abandonBlock(block, fmt.Errorf("it cannot be dispersed: %w", p.pending.getSuspension(block)))
+	case p.isRecoveredBlockTooOld(block, err):
+		p.abandonHeight(block, errors.New("storage nodes do not certify its height, which is far below the head"))
 	case errors.Is(err, retrieval.ErrNotCertified) && block.attemptCount >= maxContestedAttemptCount:
 		if other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); err == nil {
 			p.abandonHeight(block, fmt.Errorf("header %s contests its height", other.Hash()))
@@ -103,8 +105,17 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 	}
 }
 
+// isRecoveredBlockTooOld reports whether a recovered block stays uncertified far below the head, where storage
+// nodes may no longer vote. lookupErr is the error of the lookup of its height.
+func (p *producer) isRecoveredBlockTooOld(block *pendingBlock, lookupErr error) bool {
+	return block.isRecovered && block.attemptCount >= maxContestedAttemptCount &&
+		block.file.Height+header.HeightWindow < p.pending.getStatus().certifiedHeight &&
+		(errors.Is(lookupErr, retrieval.ErrNotFound) || errors.Is(lookupErr, retrieval.ErrNotCertified))
+}
+
 // abandonHeight abandons block, and lets the submissions that wait for it continue at a new height.
 func (p *producer) abandonHeight(block *pendingBlock, cause error) {
+	p.hasLostHeight.Store(true)
 	if extended := p.loadSquare(block); extended != nil {
 		cause = &heightLostError{cause, extended.AppendBlock(nil)}
 		extended.Release()
@@ -112,11 +123,13 @@ func (p *producer) abandonHeight(block *pendingBlock, cause error) {
 	p.abandonBlock(block, cause)
 }
 
-func (p *producer) retryBlock(block *pendingBlock) {
+func (p *producer) retryBlock(ctx context.Context, block *pendingBlock) {
 	if extended := p.loadSquare(block); extended != nil {
-		p.runtime.Logger.Warn("dispersing an uncertified block again",
-			"height", block.file.Height, "attempt", block.attemptCount)
-		p.sender.Disperse(block.header, extended, block.attemptCount)
+		if p.reserveHeight(ctx, block, reserveHeightTimeout) {
+			p.runtime.Logger.Warn("dispersing an uncertified block again",
+				"height", block.file.Height, "attempt", block.attemptCount)
+			p.sender.Disperse(block.header, extended, block.attemptCount)
+		}
 		extended.Release()
 	}
 	block.attemptCount++

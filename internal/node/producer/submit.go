@@ -16,7 +16,7 @@ import (
 const maxSquareHoldTime = time.Second
 
 // submitBlock receives a block and returns its header once it is certified. With
-// an error, the header is non-zero if a height was assigned.
+// an error, the header is non-zero if a height was assigned, and signed if that height is reserved.
 func (p *producer) submitBlock(ctx context.Context, request submission) (header.Header, error) {
 	start := time.Now()
 	received, err := p.receiveUpload(ctx, request)
@@ -32,7 +32,7 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 	if err != nil {
 		return header.Header{}, p.addTimeoutCause(err)
 	}
-	if err := p.saveJoinedKey(block, request.key); err != nil {
+	if err := p.saveJoinedKey(certifyCtx, block, request.key); err != nil {
 		return header.Header{}, err
 	}
 	err = block.waitForCertificate(certifyCtx)
@@ -42,7 +42,11 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		return p.submitBlock(certifyCtx, request)
 	}
 	if err != nil {
-		return block.header, p.addTimeoutCause(err)
+		assigned := block.header
+		if !block.isReserved.Load() {
+			clear(assigned.Signature[:])
+		}
+		return assigned, p.addTimeoutCause(err)
 	}
 	if err := p.confirmBlock(certifyCtx, block); err != nil {
 		return block.header, err
@@ -66,10 +70,14 @@ func (p *producer) confirmBlock(ctx context.Context, block *pendingBlock) error 
 	}
 	start := time.Now()
 	if err := p.sender.ConfirmHeader(ctx, block.header, block.certificate); err != nil {
-		return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, err, block.header.Height)
+		return newUnconfirmedError(block, err)
 	}
 	p.runtime.ObserveStage("confirm", time.Since(start))
 	return nil
+}
+
+func newUnconfirmedError(block *pendingBlock, cause error) error {
+	return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", errUnconfirmed, cause, block.file.Height)
 }
 
 // addTimeoutCause adds to a timeout the members that the producer waits for. It returns other errors unchanged.
@@ -119,8 +127,10 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 		return nil, err
 	}
 	block, isNew, err := p.assignHeight(ctx, received, commitment)
+	// The next block waits for this reservation, so blocks are dispersed in order of height.
+	isReserved := isNew && p.reserveHeight(ctx, block, retryDelayStep)
 	p.pacer.dequeueBlock(queued)
-	if isNew {
+	if isReserved {
 		p.sender.Disperse(block.header, received.extended, 0)
 	}
 	return block, err
@@ -165,7 +175,7 @@ func (p *producer) releaseSquare(received *upload) {
 	}
 }
 
-// assignHeight binds received to the next height on disk and then signs it.
+// assignHeight binds received on disk to the height that its key has reserved, or else to the next height, and then signs it.
 func (p *producer) assignHeight(ctx context.Context, received *upload, commitment square.Commitment) (block *pendingBlock, isNew bool, err error) {
 	start := time.Now()
 	if err := received.waitForSync(); err != nil {
@@ -176,8 +186,14 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	if err := p.sequencer.Acquire(ctx, 1); err != nil {
 		return nil, false, errQueued
 	}
-	block, err = p.pending.joinBlock(commitment, received.key)
+	if err = p.resynchronizeState(ctx); err == nil {
+		block, err = p.pending.joinBlock(commitment, received.key)
+	}
+	var recovered *recoveredBlock
 	if block == nil && err == nil {
+		recovered, err = p.takeRecoveredBlock(commitment, received.key)
+	}
+	if block == nil && recovered == nil && err == nil {
 		err = p.waitForNextHeight(ctx, commitment.BlockLength)
 	}
 	if block != nil || err != nil {
@@ -186,8 +202,12 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	}
 
 	start = time.Now()
-	p.nextHeight = max(p.nextHeight, p.store.lastHeight.getHeight()+1)
-	file := blockFile{p.computeBlockID(p.nextHeight, commitment), received.key}
+	file := blockFile{key: received.key}
+	if recovered != nil {
+		file.blockID = recovered.blockID
+	} else {
+		file.blockID = p.computeBlockID(p.takeNextHeight(), commitment)
+	}
 	if err := p.store.commitUpload(received.path, file); err != nil {
 		// The height may be bound on disk, so the sequencer stays locked.
 		err = fmt.Errorf("%w: bind height %d: %w", errDisk, file.Height, err)
@@ -197,7 +217,6 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	defer p.sequencer.Release(1)
 	// The stage covers only the part that receiving and extending did not overlap.
 	p.runtime.ObserveStage("persist", syncDuration+time.Since(start))
-	p.nextHeight++
 	signed := header.Sign(p.runtime.Network, p.runtime.Key, file.Height, commitment)
 	block = &pendingBlock{
 		file:         file,
@@ -207,9 +226,22 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 		attemptCount: 1,
 		retryAt:      time.Now().Add(getRetryDelay(1)),
 	}
+	if recovered != nil {
+		recovered.restoreInto(block)
+	}
 	p.pending.addBlock(block)
 	received.isCommitted = true
-	return block, true, nil
+	return block, recovered == nil, nil
+}
+
+// takeNextHeight skips the heights that pollNetworkHeight has found since resynchronizeState. The caller holds the sequencer.
+func (p *producer) takeNextHeight() uint64 {
+	height := max(p.nextHeight, p.store.lastHeight.getHeight()+1)
+	if height > p.nextHeight {
+		p.hasLostHeight.Store(true)
+	}
+	p.nextHeight = height + 1
+	return height
 }
 
 // waitForNextHeight keeps to the limits on height and rate that other nodes enforce.

@@ -132,6 +132,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.HandleRequest(KindGetInventory, transport.RequestOptions{MaxSize: heightRangeSize}, r.serveInventory)
 	mesh.HandleRequest(KindGetRecords, transport.RequestOptions{MaxSize: maxHashListSize}, r.serveRecords)
 	mesh.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, r.serveWitnessRequest)
+	r.serveReservations(mesh)
 	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
 	inspection.ServeStatus(r.runtime, func() (uint64, uint64) { return r.ledger.Head(), r.ledger.PrunedHeight() })

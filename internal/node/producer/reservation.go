@@ -1,0 +1,135 @@
+package producer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/reservation"
+)
+
+// reserveHeightTimeout bounds an attempt of runRetries to reserve a height.
+const reserveHeightTimeout = 10 * time.Second
+
+// errHeightRefused is not authenticated: see isHeightContested.
+var errHeightRefused = errors.New("a storage node has another header at this height")
+
+// signRecords returns one record for each key of current, or one without a key.
+func (p *producer) signRecords(id blockID, current receipt) (records []reservation.Record) {
+	record := reservation.Record{Height: id.Height, Hash: id.Hash, Time: time.Now(), IsDelivered: current.isDelivered}
+	if current.isDelivered {
+		record.Time = current.certifiedAt
+	}
+	if len(current.keys) == 0 {
+		current.keys = []keyDigest{{}}
+	}
+	for _, key := range current.keys {
+		record.KeyDigest = key
+		records = append(records, record.Sign(p.runtime.Network, p.runtime.Key))
+	}
+	return records
+}
+
+// storeRecords sends records to the servers of roles, until checkQuorum accepts those that have stored them.
+func (p *producer) storeRecords(ctx context.Context, records []reservation.Record, checkQuorum func(func(roster.NodeID) bool) error, roles ...roster.Role) error {
+	network, mesh := p.runtime.Network, p.runtime.Mesh
+	nodes := network.ListNodes(roles...)
+	var refusals sync.Map
+	hasRefused := func(node roster.NodeID) bool {
+		_, found := refusals.Load(node)
+		return found
+	}
+	checkWithoutRefusals := func(isPresent func(roster.NodeID) bool) error {
+		return checkQuorum(func(node roster.NodeID) bool { return isPresent(node) && !hasRefused(node) })
+	}
+	answered := dispersal.Replication{
+		Nodes: nodes, Preferred: network.ListNodes(roster.RoleStorage),
+		StoreAt: func(ctx context.Context, node roster.NodeID) error {
+			isStored, err := reservation.StoreRecords(ctx, mesh, node, records)
+			if err == nil && !isStored {
+				refusals.Store(node, true)
+			}
+			return err
+		},
+		IsSufficient: func(answered roster.NodeSet) bool {
+			return checkWithoutRefusals(answered.Has) == nil || slices.ContainsFunc(nodes, hasRefused) && checkWithoutRefusals(mesh.IsConnected) != nil
+		},
+	}.Run(ctx)
+	if err := checkWithoutRefusals(answered.Has); err != nil {
+		if slices.ContainsFunc(nodes, hasRefused) {
+			return errHeightRefused
+		}
+		return err
+	}
+	if err := p.reservations.WriteRecords(records); err != nil {
+		p.runtime.Logger.Warn("cannot write the local copy of a reservation", "error", err)
+	}
+	return nil
+}
+
+// storeReservation returns nil once a quorum of storage nodes has the height of id and keys.
+// Any two quorums intersect, so at most one header of a height is reserved.
+func (p *producer) storeReservation(ctx context.Context, id blockID, keys []keyDigest, timeout time.Duration) error {
+	checkQuorum := func(isPresent func(roster.NodeID) bool) error {
+		return p.runtime.Network.CheckCount(roster.RoleStorage, p.runtime.Network.Quorum(), isPresent)
+	}
+	if err := checkQuorum(p.runtime.Mesh.IsConnected); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), checkQuorum, roster.RoleStorage)
+}
+
+// reserveHeight reports whether the signed header of block may leave this process. It abandons the height if another header has it.
+func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, timeout time.Duration) bool {
+	if block.isReserved.Load() {
+		return true
+	}
+	current, _ := p.pending.copyReceipt(block)
+	err := p.storeReservation(ctx, block.file.blockID, current.keys, timeout)
+	if err == nil {
+		block.isReserved.Store(true)
+	} else if errors.Is(err, errHeightRefused) && p.isHeightContested(ctx, block.file.blockID) {
+		p.abandonHeight(block, err)
+	}
+	return err == nil
+}
+
+// isHeightContested reports whether a server proves that the producer has signed or reserved another header at the height of id.
+func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
+	ctx, cancel := context.WithTimeout(ctx, reserveHeightTimeout)
+	defer cancel()
+	if _, err := p.fetcher.FindConflict(ctx, id.Height, id.Hash); err == nil {
+		return true
+	}
+	records, _ := p.fetchRecords(ctx, id.Height)
+	return slices.ContainsFunc(records, func(record reservation.Record) bool { return record.Height == id.Height && record.Hash != id.Hash })
+}
+
+// storeDelivery returns nil once a witness quorum knows that the receipt of block may have been sent.
+func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, delivered receipt) error {
+	ctx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
+	defer cancel()
+	err := p.storeRecords(ctx, p.signRecords(block.file.blockID, delivered), p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
+	if err != nil {
+		return newUnconfirmedError(block, err)
+	}
+	return nil
+}
+
+// fetchRecords returns the servers' records from firstHeight on, and an error unless a witness quorum has answered.
+func (p *producer) fetchRecords(ctx context.Context, firstHeight uint64) ([]reservation.Record, error) {
+	network := p.runtime.Network
+	collector := reservation.NewCollector(p.runtime.Mesh, network, firstHeight)
+	answered := dispersal.Replication{
+		Nodes: network.ListNodes(roster.RoleStorage, roster.RoleRelay), Preferred: network.ListNodes(roster.RoleStorage),
+		StoreAt:      collector.FetchRecords,
+		IsSufficient: func(answered roster.NodeSet) bool { return network.HasWitnessQuorum(answered.Has) },
+	}.Run(ctx)
+	return collector.ListRecords(), network.CheckWitnessQuorum(answered.Has)
+}

@@ -1,0 +1,195 @@
+package producer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/reservation"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// reservationServers adds the handlers of package reservation to the servers of a cluster.
+type reservationServers struct {
+	cluster *retrievaltest.Cluster
+	// isUnreachable fails every store request.
+	isUnreachable func() bool
+	// isOldRelease answers like a release without reservations.
+	isOldRelease atomic.Bool
+	meshes       map[roster.NodeID]handlerMesh
+}
+
+type handlerMesh struct {
+	transport.Mesh
+	handlers map[transport.Kind]transport.RequestHandler
+}
+
+func (m handlerMesh) HandleRequest(kind transport.Kind, _ transport.RequestOptions, handler transport.RequestHandler) {
+	m.handlers[kind] = handler
+}
+
+func newReservationServers(t testing.TB, cluster *retrievaltest.Cluster, isUnreachable func() bool) *reservationServers {
+	s := &reservationServers{cluster: cluster, isUnreachable: isUnreachable, meshes: map[roster.NodeID]handlerMesh{}}
+	for _, node := range cluster.Servers {
+		s.meshes[node] = handlerMesh{handlers: map[transport.Kind]transport.RequestHandler{}}
+		fetcher := retrieval.NewFetcher(cluster, cluster.Network, retrieval.Options{Nodes: []roster.NodeID{node}})
+		reservation.Serve(s.meshes[node], t.TempDir(), slog.New(slog.DiscardHandler), func(height uint64) []header.Hash {
+			if known, err := fetcher.FindConflict(t.Context(), height, header.Hash{}); err == nil {
+				return []header.Hash{known.Hash()}
+			}
+			return nil
+		})
+	}
+	return s
+}
+
+func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	handler, fault := s.meshes[to].handlers[kind], s.cluster.GetFault(to)
+	switch {
+	case handler == nil, fault == retrievaltest.FaultCrashed, fault == retrievaltest.FaultPaused:
+		return s.cluster.Request(ctx, to, kind, payload, maxReplySize)
+	case s.isOldRelease.Load():
+		return nil, &transport.RemoteError{Message: fmt.Sprintf("unknown request kind %d", kind)}
+	case kind == reservation.KindStore && s.isUnreachable():
+		return nil, transport.ErrNotConnected
+	}
+	return handler(ctx, roster.NodeID{Role: roster.RoleProducer}, payload)
+}
+
+func TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt(t *testing.T) {
+	for name, isCertified := range map[string]bool{"Pending": false, "Certified": true} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+				f.submitPendingBlock("block", "first")
+				if isCertified {
+					f.dropsBlocks.Store(false)
+					time.Sleep(2 * maxRetryDelay)
+				}
+				oldDisk := f.copyDisk()
+				f.dropsBlocks.Store(false)
+				f.submitWithKey("block", "first", http.StatusOK, 1)
+				f.restartProducer(oldDisk)
+				f.submitWithKey("block", "second", http.StatusOK, 2)
+				f.restartProducer(f.copyDisk())
+				f.submitData("block", http.StatusOK, 3)
+				f.submitWithKey("block", "first", http.StatusOK, 1)
+			})
+		})
+	}
+}
+
+func TestKeySurvivesTheLossOfTheProducersDisk(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[:2]...)
+		f.submitWithKey("block", "second", http.StatusOK, 2)
+		f.submitWithKey("block", "expired", http.StatusOK, 3)
+		f.SetFault(retrievaltest.FaultNone, f.Storage...)
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[4:]...)
+		f.restartProducer(f.t.TempDir())
+		f.submitWithKey("other block", "key", http.StatusUnprocessableEntity, 0)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.submitWithKey("block", "new", http.StatusOK, 4)
+		f.restartProducer(f.copyDisk())
+		var retries sync.WaitGroup
+		for range 3 {
+			retries.Go(func() { f.submitWithKey("block", "second", http.StatusOK, 2) })
+		}
+		retries.Wait()
+		f.Network.Retention = time.Minute
+		time.Sleep(f.Network.Retention / 2)
+		f.restartProducer(f.t.TempDir())
+		f.submitWithKey("block", "expired", http.StatusOK, 5)
+		f.requireIdle()
+	})
+}
+
+func TestKeysOfAPendingBlockSurviveTheLossOfTheProducersDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		certifiedData  string // at height 1, while the producer is down
+		expectedHeight uint64
+	}{"Uncertified": {"", 1}, "Certified": {"block", 1}, "HeightReused": {"other block", 2}} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+				f.contestedHeight.Store(1)
+				f.submitWithKey("block", "first", http.StatusServiceUnavailable, 1)
+				f.submitWithKey("block", "joined", http.StatusServiceUnavailable, 1)
+				f.requireNoError(f.stopProducer())
+				f.contestedHeight.Store(0)
+				if test.certifiedData != "" {
+					f.AddBlock(1, []byte(test.certifiedData))
+				}
+				f.restartProducer(t.TempDir())
+				f.submitWithKey("block", "joined", http.StatusOK, test.expectedHeight)
+				if test.expectedHeight == 1 {
+					f.submitWithKey("block", "first", http.StatusOK, 1)
+				}
+				f.requireIdle()
+			})
+		})
+	}
+}
+
+func TestReplacedProducerProcessSignsNoUsedHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		time.Sleep(2 * heightPollInterval)
+		synctest.Wait()
+		other := f.AddBlock(2, []byte("signed by a second process while this one was paused"))
+		f.contestedHeight.Store(2)
+		f.submitData("third", http.StatusOK, 3)
+		if signed, isSigned := f.headers[2]; isSigned {
+			t.Errorf("height 2 has the headers %s and %s", other.Hash(), signed.Hash())
+		}
+	})
+}
+
+// The fixture fails if a height has two dispersed headers.
+func TestResumedProcessLearnsTheHeightsAndKeysOfItsReplacement(t *testing.T) {
+	runProducerTest(t, Options{CertifyTimeout: time.Second}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		resumed := f.producer
+		f.requireNoError(f.startProducer(t.TempDir(), resumed.options))
+		f.submitWithKey("second", "key", http.StatusOK, 2)
+		f.submitWithKey("third", "other key", http.StatusOK, 3)
+		f.contestedHeight.Store(4)
+		f.submitData("reserved, but its header reached no server", http.StatusServiceUnavailable, 4)
+		f.requireNoError(f.stopProducer())
+		f.producer = resumed
+		f.submitWithKey("third", "other key", http.StatusOK, 3)
+		f.submitWithKey("second", "key", http.StatusOK, 2)
+		f.submitData("fifth", http.StatusOK, 5)
+	})
+}
+
+func TestReplyHasNoSignatureOfAnUnreservedHeight(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[:3]...)
+		if signed := f.submitData("block", http.StatusServiceUnavailable, 1).recorder.Header().Get("Dasnet-Header"); signed != "" {
+			t.Errorf("Dasnet-Header is %s, expected none", signed)
+		}
+		f.SetFault(retrievaltest.FaultNone, f.Storage...)
+		f.submitData("block", http.StatusOK, 1)
+	})
+}
+
+func TestProducerWorksWithServersOfAnEarlierRelease(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.servers.isOldRelease.Store(true)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.restartProducer(f.copyDisk())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.servers.isOldRelease.Store(false)
+		f.submitData("block", http.StatusOK, 2)
+	})
+}
