@@ -24,6 +24,9 @@ const maxReplySize = 4 << 10
 type SubmitterOptions struct {
 	// Token is the producer's bearer token, if it requires one.
 	Token string
+	// AllowPlaintextToken permits an http URL of another host, as on a trusted private network.
+	// Without it, a token requires https or a loopback address.
+	AllowPlaintextToken bool
 	// HTTPClient sends the requests. Nil selects http.DefaultClient.
 	HTTPClient *http.Client
 }
@@ -69,6 +72,12 @@ func NewSubmitter(producerURL string, options SubmitterOptions) (*Submitter, err
 		return nil, fmt.Errorf("invalid producer URL: %w", err)
 	}
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	if (options.Token != "" || base.User != nil) && !options.AllowPlaintextToken {
+		if isPlaintextRemote(base) {
+			return nil, fmt.Errorf("%w: use an https URL, or set AllowPlaintextToken on a trusted network", ErrPlaintextToken)
+		}
+		options.HTTPClient = addTokenGuard(*options.HTTPClient)
+	}
 	submitter := &Submitter{credentials: base.User, options: options}
 	base.User = nil
 	submitter.endpoint = base.JoinPath("v1", "blocks").String()

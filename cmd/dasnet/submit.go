@@ -22,6 +22,7 @@ import (
 func newSubmitCommand() *cobra.Command {
 	var producerURL, tokenFile, idempotencyKey string
 	var timeout time.Duration
+	var allowPlaintextToken bool
 	command := &cobra.Command{
 		Use:   "submit --producer URL FILE",
 		Short: "Submit a block and print its height and header hash once it is certified",
@@ -32,8 +33,10 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			submitter, err := client.NewSubmitter(producerURL, client.SubmitterOptions{Token: token})
-			if err != nil {
+			submitter, err := client.NewSubmitter(producerURL, client.SubmitterOptions{Token: token, AllowPlaintextToken: allowPlaintextToken})
+			if errors.Is(err, client.ErrPlaintextToken) {
+				return fmt.Errorf("%w: use an https URL, or add --allow-plaintext-token on a trusted network", client.ErrPlaintextToken)
+			} else if err != nil {
 				return err
 			}
 			file, length, err := openBlockFile(arguments[0])
@@ -61,6 +64,7 @@ func newSubmitCommand() *cobra.Command {
 		"limit for the upload and the certification together; with 0, only 2m without progress end it")
 	command.Flags().StringVar(&idempotencyKey, "idempotency-key", "",
 		"`KEY` under which repeated submissions get the first receipt (default: random)")
+	command.Flags().BoolVar(&allowPlaintextToken, "allow-plaintext-token", false, "send the token to another host over http, without TLS")
 	registerTokenFileFlag(command, &tokenFile)
 	cobra.CheckErr(command.MarkFlagRequired("producer"))
 	return command

@@ -40,7 +40,10 @@ func (r *runner) submitBlocks(ctx context.Context) {
 	if !r.isProducerHost() {
 		return
 	}
-	submitter, err := client.NewSubmitter(r.findProducer().HTTP, client.SubmitterOptions{Token: os.Getenv(producer.TokenVariable), HTTPClient: httpClient})
+	submitter, err := client.NewSubmitter(r.findProducer().HTTP, client.SubmitterOptions{
+		Token: os.Getenv(producer.TokenVariable), HTTPClient: httpClient,
+		AllowPlaintextToken: true, // The producer runs on this host, whatever its address.
+	})
 	if err != nil {
 		r.recordFailure(err)
 		return
