@@ -81,6 +81,9 @@ func NewNode(config Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.endpoint.initialize(n.ctx, config.Network, self.Role, config.CountDrop)
+	if self.Role == roster.RoleProducer {
+		n.endpoint.isOutnumbered = n.isOutnumbered
+	}
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
 			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}

@@ -58,6 +58,8 @@ type peer struct {
 	mismatch atomic.Pointer[error]
 	// hasDialFailed is set from a failed dial until the next link opens.
 	hasDialFailed atomic.Bool
+	// isRefusing is set after a dial, unless it failed or its link proved stable. Without an open link, it shows that a server keeps another producer process.
+	isRefusing atomic.Bool
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
@@ -88,9 +90,11 @@ func (n *Node) maintainLink(p *peer) {
 		}
 		l := p.link.Load()
 		p.hasDialFailed.Store(err != nil && !l.isOpen())
+		p.isRefusing.Store(err == nil)
 		if l.isOpen() {
 			warned = false
 			if p.waitForDisconnect(l) >= stableLinkAge {
+				p.isRefusing.Store(false)
 				backoff = minBackoff
 			}
 		} else if err != nil && (isTimeout(err) || backoff == maxBackoff) {

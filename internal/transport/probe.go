@@ -20,3 +20,17 @@ func (l *link) probePeer() bool {
 	_, err := l.sendRequest(ctx, kindProbe, nil, 0)
 	return ctx.Err() == nil && !errors.Is(err, ErrBusy)
 }
+
+// isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it. It then
+// answers probes with ErrBusy. Otherwise two processes that have split the servers would both stay without a quorum.
+func (n *Node) isOutnumbered() bool {
+	linkCount, refusalCount := 0, 0
+	for _, p := range n.peers {
+		if p.link.Load().isOpen() {
+			linkCount++
+		} else if p.isRefusing.Load() {
+			refusalCount++
+		}
+	}
+	return refusalCount >= linkCount
+}

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -47,4 +48,27 @@ func TestRestartedProducerReplacesAHalfOpenLink(t *testing.T) {
 		requireEqual(t, "link events", server.getEventCount(producerID), 3)
 		requireEcho(t, restarted, server)
 	})
+}
+
+func TestProducerProcessesThatSplitTheServersConverge(t *testing.T) {
+	for _, firstCount := range []int{2, 6, 7} {
+		runCluster(t, func(t *testing.T, c *cluster) {
+			const serverCount = 12
+			first, second := c.newMember(producerID), c.newMember(producerID)
+			c.listeners.Delete(c.network.Producer.Address)
+			for index := range serverCount {
+				if c.startNode(index); index == firstCount-1 {
+					first.Start()
+					synctest.Wait()
+				}
+			}
+			second.Start()
+			synctest.Wait()
+			requireEqual(t, "links of the second process", second.GetStatistics().MemberLinkCount, serverCount-firstCount)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			linkCount := max(first.GetStatistics().MemberLinkCount, second.GetStatistics().MemberLinkCount)
+			requireEqual(t, "links of the process with the most", linkCount, serverCount)
+		})
+	}
 }

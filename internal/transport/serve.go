@@ -128,6 +128,9 @@ func (s *servedRequests) getLastRequestTime() time.Time {
 func (l *link) admitRequest(header frameHeader) (bool, error) {
 	route := l.endpoint.requestRoutes[header.kind].Load()
 	switch {
+	case header.kind == kindProbe && l.endpoint.isOutnumbered != nil && !l.isAnonymous() && l.endpoint.isOutnumbered():
+		l.sendFailure(header, ErrBusy)
+		return false, nil
 	case route == nil:
 		l.endpoint.countDrop("unknown_kind")
 		l.sendFailure(header, fmt.Errorf("unknown request kind %d", header.kind))
