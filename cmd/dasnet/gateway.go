@@ -37,6 +37,9 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if options.RollupRecordFile, err = gateway.GetRollupRecordPath(config.HTTPAddress); err != nil {
+				gateway.WarnOfMissingRollupRecord(config.Logger, err)
+			}
 			return gateway.Run(command.Context(), config, options)
 		},
 	}

@@ -56,6 +56,8 @@ type HandlerConfig struct {
 	Logger  *slog.Logger
 	// LegacyCommitmentsFile is the path of the list that Network pins, if any.
 	LegacyCommitmentsFile string
+	// RollupRecordFile, if not empty, is the path of this process's archive.RollupRecord.
+	RollupRecordFile string
 
 	source      blockSource  // nil selects Fetcher alone
 	rosterCheck *rosterCheck // likewise
@@ -97,6 +99,7 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 	if config.rosterCheck == nil {
 		config.rosterCheck = &rosterCheck{fetcher: config.Fetcher}
 	}
+	config.rosterCheck.openRollupRecordFile(config)
 	validityHash, _ := altda.ComputeValidityHash(config.Network)
 	if legacyList == nil {
 		config.Logger.Warn("the network file does not set legacy_commitments, so an invalid 43-byte commitment can halt a rollup")
@@ -177,7 +180,7 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	if reference.entry.IsCertified() {
-		h.rosterCheck.hasServedBlock.Store(true)
+		h.recordServedBlock(ctx, altda.GetBlockID(reference.entry.Header))
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -13,45 +15,70 @@ var errUnconfirmedRollup = errors.New("the commitment is invalid under this netw
 	"and no valid commitment was read yet; correct the file, or put the rollup's validity hash into op-node's URL")
 
 // confirmRollup returns nil if an invalid commitment may be discarded for a client without the validity hash. Servers
-// confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block.
+// confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block,
+// in this run or in one that an archive.RollupRecord covers.
 func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 	id, isLegacy := altda.DecodeLegacy(commitment)
-	claimed, isWellFormed := altda.DecodeUnverified(commitment)
-	if !isLegacy && !isWellFormed {
+	if !isLegacy && !altda.IsWellFormed(commitment) {
 		return nil
 	}
-	if isWellFormed {
-		id = altda.GetBlockID(claimed)
+	maxRecordedHeight := uint64(math.MaxUint64)
+	if isLegacy {
+		switch _, err := h.source.findEntry(ctx, id); {
+		case err == nil: // legacy_commitments may omit it by mistake, unless the rollup used version 2 by then.
+			maxRecordedHeight = id.Height
+		case !errors.Is(err, retrieval.ErrNotFound):
+			return err
+		default:
+			if isAbsent, _ := h.rosterCheck.isAbsentWithinRetention(ctx, id); isAbsent {
+				return nil
+			}
+		}
 	}
-	_, err := h.source.findEntry(ctx, id)
-	switch {
-	case err == nil && isLegacy: // legacy_commitments may omit it by mistake.
-		return errUnconfirmedRollup
-	case err == nil: // These keys certified the header, so only the commitment's certificate is wrong.
-		return nil
-	case isLegacy && h.isAbsentWithinRetention(ctx, id), h.source.hasRollupRecord(ctx):
+	isSufficient := func(recordedHeight uint64) bool { return recordedHeight != 0 && recordedHeight <= maxRecordedHeight }
+	if isSufficient(h.rosterCheck.recordedHeight) || isSufficient(h.source.readRollupRecord(ctx)) {
 		return nil
 	}
 	return errUnconfirmedRollup
 }
 
 // isAbsentWithinRetention reports whether servers lack the block of id, and have not pruned its height.
-func (h *handler) isAbsentWithinRetention(ctx context.Context, id altda.BlockID) bool {
-	entry, err := h.Fetcher.FindByHeight(ctx, id.Height)
-	if err == nil {
-		return entry.Header.Hash() != id.Hash
+func (c *rosterCheck) isAbsentWithinRetention(ctx context.Context, id altda.BlockID) (bool, error) {
+	if id.Height == 0 {
+		return true, nil
 	}
-	return id.Height == 0 || errors.Is(err, retrieval.ErrNotFound) && !errors.Is(err, retrieval.ErrPruned)
+	entry, err := c.fetcher.FindByHeight(ctx, id.Height)
+	if errors.Is(err, retrieval.ErrNotFound) {
+		return !errors.Is(err, retrieval.ErrPruned), nil
+	}
+	return err == nil && entry.Header.Hash() != id.Hash, err
 }
 
-func (networkSource) hasRollupRecord(context.Context) bool { return false }
-
-func (s *archiveSource) hasRollupRecord(ctx context.Context) bool {
-	hasRecord, _ := readWithTimeout(ctx, s, func(ctx context.Context) (bool, error) { return s.archive.HasRollupRecord(ctx), nil })
-	return hasRecord
+// recordServedBlock runs before the reply, so that the record covers a crash directly after it.
+func (h *handler) recordServedBlock(ctx context.Context, id altda.BlockID) {
+	isFirst := h.rosterCheck.servedBlock.Swap(&id) == nil
+	if _, isFromServers := h.source.(networkSource); isFromServers {
+		h.rosterCheck.setConfirmedHeight(id.Height)
+	} else if isFirst { // Later reads from the archive do not wait for servers, which may be down.
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		h.rosterCheck.confirmServedBlock(ctx)
+	}
 }
 
-// recordRollup makes the first read of a valid commitment outlast a restart, after which op-node may ask only for an invalid one.
-func (s *archiveSource) recordRollup(ctx context.Context) {
-	s.retryWrite(ctx, s.rosterCheck.hasServedBlock.Load, s.archive.WriteRollupRecord)
+// confirmServedBlock reports whether the servers have held a block that a client has read. An archived block alone
+// does not confirm the keys, because after one key is replaced the certificates without its vote still verify.
+func (c *rosterCheck) confirmServedBlock(ctx context.Context) bool {
+	if id := c.servedBlock.Load(); id != nil && c.confirmedHeight.Load() == 0 {
+		if isAbsent, err := c.isAbsentWithinRetention(ctx, *id); err == nil && !isAbsent {
+			c.setConfirmedHeight(id.Height)
+		}
+	}
+	return c.confirmedHeight.Load() != 0
+}
+
+func (c *rosterCheck) setConfirmedHeight(height uint64) {
+	if c.confirmedHeight.CompareAndSwap(0, height) && c.recordHeight != nil {
+		c.recordHeight(height)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/store/archive"
@@ -22,8 +23,14 @@ var validityHashPattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
 type rosterCheck struct {
 	fetcher     *retrieval.Fetcher
 	isConfirmed atomic.Bool
-	// hasServedBlock is set once a commitment of version 2 has yielded its block. See confirmRollup.
-	hasServedBlock atomic.Bool
+	// servedBlock is the last block that a commitment of version 2 has yielded.
+	servedBlock atomic.Pointer[altda.BlockID]
+	// confirmedHeight is that of the first servedBlock that the servers hold or have pruned, or 0. See confirmRollup.
+	confirmedHeight atomic.Uint64
+	// recordedHeight is the confirmedHeight of an earlier run, or 0.
+	recordedHeight uint64
+	// recordHeight, if not nil, stores confirmedHeight for the next run.
+	recordHeight func(height uint64)
 }
 
 // confirmRoster relies on the handshake, which fails unless the server has the same keys.
@@ -54,14 +61,14 @@ func (h *handler) checkValidityHash(request *http.Request) (isPresent bool, err 
 
 // confirmInvalidity returns an error that selects status 503 if commitment may be invalid only because the network file is wrong.
 func (h *handler) confirmInvalidity(ctx context.Context, commitment []byte) error {
-	if h.rosterCheck.isConfirmed.Load() && h.rosterCheck.hasServedBlock.Load() {
+	if h.rosterCheck.isConfirmed.Load() && h.rosterCheck.confirmedHeight.Load() != 0 {
 		return nil
 	}
 	if !h.requests.TryAcquire(1) {
 		return errTooManyReads
 	}
 	defer h.requests.Release(1)
-	if err := h.rosterCheck.confirmRoster(ctx); err != nil || h.rosterCheck.hasServedBlock.Load() {
+	if err := h.rosterCheck.confirmRoster(ctx); err != nil || h.rosterCheck.confirmServedBlock(ctx) {
 		return err
 	}
 	return h.confirmRollup(ctx, commitment)

@@ -22,6 +22,8 @@ import (
 type Options struct {
 	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
 	LegacyCommitmentsFile string
+	// RollupRecordFile is as in HandlerConfig. See GetRollupRecordPath.
+	RollupRecordFile string
 	// Archive, if not nil, supplies blocks after retention. The gateway copies every
 	// certified block into it unless IsArchiveReadOnly is set.
 	Archive           archive.Store
@@ -43,7 +45,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-		rosterCheck: &rosterCheck{fetcher: fetcher},
+		RollupRecordFile: options.RollupRecordFile, rosterCheck: &rosterCheck{fetcher: fetcher},
 	}
 	// The list is checked first, so that a wrong legacy_commitments is not recorded in the archive.
 	if _, err := altda.LoadLegacyList(network, options.LegacyCommitmentsFile); err != nil {
@@ -73,6 +75,9 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 		server.SetReady(isConnected || options.Archive != nil)
 	}
 	group.Go(func() { updateReadiness(ctx, fetcher, setConnected, logger) })
+	group.Go(func() {
+		timing.RunPeriodically(ctx, retryInterval, func() { handlerConfig.rosterCheck.confirmServedBlock(ctx) })
+	})
 	logger.Info("gateway started", "network", network.Name, "http", server.Address())
 	return server.Run(ctx)
 }

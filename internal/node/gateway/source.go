@@ -21,11 +21,12 @@ const archiveTimeout = 2 * time.Minute
 
 // blockSource returns verified headers and blocks.
 type blockSource interface {
-	// findEntry returns the certified header of a legacy commitment.
+	// findEntry returns the certified header of a legacy commitment. Its error wraps
+	// retrieval.ErrNotFound only if neither the servers nor the archive have the block.
 	findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error)
 	readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error)
-	// hasRollupRecord reports whether an earlier gateway with this network file has served a valid commitment.
-	hasRollupRecord(ctx context.Context) bool
+	// readRollupRecord returns the height in the archive's archive.RollupRecord, or 0.
+	readRollupRecord(ctx context.Context) uint64
 }
 
 // networkSource reads from storage nodes and relays.
@@ -34,7 +35,7 @@ type networkSource struct{ fetcher *retrieval.Fetcher }
 func (s networkSource) findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error) {
 	entry, err := s.fetcher.FindByHash(ctx, id.Hash)
 	if err == nil && entry.Header.Height != id.Height {
-		err = fmt.Errorf("header %s has height %d, expected %d", id.Hash, entry.Header.Height, id.Height)
+		err = fmt.Errorf("%w: header %s has height %d, expected %d", retrieval.ErrNotFound, id.Hash, entry.Header.Height, id.Height)
 	}
 	return entry, err
 }
@@ -53,8 +54,8 @@ type archiveSource struct {
 	rosterCheck  *rosterCheck
 	logger       *slog.Logger
 	errorCount   prometheus.Counter
-	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
-	stalledReadCount atomic.Int64
+	// stalledReadCount and stalledWriteCount count the archive operations of requests that still run after archiveTimeout.
+	stalledReadCount, stalledWriteCount atomic.Int64
 	// scheduleCopy has a height copied in the background. newFollower sets it.
 	scheduleCopy func(height uint64)
 }
@@ -78,12 +79,12 @@ func (s *archiveSource) reportError(err error) {
 	}
 }
 
-var errArchiveStalled = fmt.Errorf("%w: a read has not returned within %v", archive.ErrUnavailable, archiveTimeout)
+var errArchiveStalled = fmt.Errorf("%w: an operation has not returned within %v", archive.ErrUnavailable, archiveTimeout)
 
-// readWithTimeout does not rely on read's context, which cannot interrupt a file system. While
-// a read is stalled it starts no other, because each would keep a thread.
-func readWithTimeout[T any](ctx context.Context, s *archiveSource, read func(context.Context) (T, error)) (zero T, _ error) {
-	if s.stalledReadCount.Load() > 0 {
+// runWithTimeout does not rely on operation's context, which cannot interrupt a file system. While
+// stalledCount is positive it starts no operation, because each would keep a thread.
+func runWithTimeout[T any](ctx context.Context, stalledCount *atomic.Int64, operation func(context.Context) (T, error)) (zero T, _ error) {
+	if stalledCount.Load() > 0 {
 		return zero, errArchiveStalled
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -93,26 +94,31 @@ func readWithTimeout[T any](ctx context.Context, s *archiveSource, read func(con
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		value, err = read(ctx)
+		value, err = operation(ctx)
 	}()
 	select {
 	case <-done:
 		return value, err
 	case <-time.After(archiveTimeout):
-		s.stalledReadCount.Add(1)
+		stalledCount.Add(1)
 		go func() {
 			<-done
-			s.stalledReadCount.Add(-1)
+			stalledCount.Add(-1)
 		}()
 		return zero, errArchiveStalled
 	}
+}
+
+func writeWithTimeout(ctx context.Context, stalledCount *atomic.Int64, write func(context.Context) error) error {
+	_, err := runWithTimeout(ctx, stalledCount, func(ctx context.Context) (struct{}, error) { return struct{}{}, write(ctx) })
+	return err
 }
 
 // readArchiveFirst passes the error of readArchive, if any, to readNetwork.
 func readArchiveFirst[T any](
 	ctx context.Context, s *archiveSource, readArchive func(context.Context) (T, error), readNetwork func(archiveErr error) (T, error),
 ) (T, error) {
-	value, archiveErr := readWithTimeout(ctx, s, readArchive)
+	value, archiveErr := runWithTimeout(ctx, &s.stalledReadCount, readArchive)
 	if archiveErr == nil {
 		return value, nil
 	}
@@ -128,7 +134,11 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 		return retrieval.Entry{Header: certified, Certificate: certificate}, err
 	}, func(archiveErr error) (retrieval.Entry, error) {
 		entry, err := s.networkSource.findEntry(ctx, id)
-		if err != nil || s.isReadOnly || errors.Is(archiveErr, fs.ErrNotExist) {
+		isAbsent := errors.Is(archiveErr, fs.ErrNotExist)
+		if errors.Is(err, retrieval.ErrNotFound) && !isAbsent {
+			return entry, archiveErr
+		}
+		if err != nil || s.isReadOnly || isAbsent {
 			return entry, err
 		}
 		if !errors.Is(archiveErr, archive.ErrCorrupt) || !s.copyBlock(ctx, entry) {

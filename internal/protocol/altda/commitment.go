@@ -58,11 +58,10 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 	return h, nil
 }
 
-// DecodeUnverified returns the header in commitment, and whether some network file could make commitment valid.
-func DecodeUnverified(commitment []byte) (_ header.Header, isWellFormed bool) {
-	const minCertificateSize = 1 + header.VoteSize + 2 // one byte per bitmap
-	h, err := decodeHeader(commitment)
-	return h, err == nil && len(GetCertificate(commitment)) >= minCertificateSize
+// IsWellFormed reports whether some network file could make commitment valid.
+func IsWellFormed(commitment []byte) bool {
+	_, err := decodeHeader(commitment)
+	return err == nil && GetCertificate(commitment).IsWellFormedJoint()
 }
 
 // GetCertificate returns the joint certificate in a commitment whose header is well-formed.

@@ -16,10 +16,16 @@ func computeThird(count int) int { return (count + 2) / 3 }
 func (n *Network) StorageFaultCount() int { return computeThird(len(n.Storage)) }
 
 // Quorum returns the number of votes in a certificate: n - ceil(n/3) of n storage nodes.
-func (n *Network) Quorum() int { return len(n.Storage) - n.StorageFaultCount() }
+func (n *Network) Quorum() int { return ComputeQuorum(len(n.Storage)) }
+
+// ComputeQuorum returns the Quorum of storageCount storage nodes.
+func ComputeQuorum(storageCount int) int { return storageCount - computeThird(storageCount) }
 
 // RelayQuorum returns the number of relay votes in a joint certificate: ceil(r/2) of r relays.
-func (n *Network) RelayQuorum() int { return (len(n.Relays) + 1) / 2 }
+func (n *Network) RelayQuorum() int { return ComputeRelayQuorum(len(n.Relays)) }
+
+// ComputeRelayQuorum returns the RelayQuorum of relayCount relays.
+func ComputeRelayQuorum(relayCount int) int { return (relayCount + 1) / 2 }
 
 // NodeSet is a set of roster members.
 type NodeSet map[NodeID]bool

@@ -1,37 +1,57 @@
 package archive
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"path/filepath"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-func (a *Archive) formatRollupKey() string { return fmt.Sprintf("%x/rollup", a.network.ID) }
-
-func (a *Archive) encodeRollupRecord() ([]byte, error) {
-	hash, err := altda.ComputeValidityHash(a.network)
-	return append([]byte{formatVersion}, hash...), err
+// RollupRecord holds the height of a commitment that a client has read, and that is valid under the network file.
+type RollupRecord struct {
+	archive *Archive
+	key     string
 }
 
-// WriteRollupRecord records that a client has read a commitment that is valid under the network file.
-func (a *Archive) WriteRollupRecord(ctx context.Context) error {
-	content, err := a.encodeRollupRecord()
+// GetRollupRecord returns the record that the gateways of a share.
+func (a *Archive) GetRollupRecord() *RollupRecord {
+	return &RollupRecord{a, fmt.Sprintf("%x/rollup", a.network.ID)}
+}
+
+// NewRollupRecordFile returns the record in the file at path, which need not exist.
+func NewRollupRecordFile(path string, network *roster.Network) *RollupRecord {
+	return &RollupRecord{New(Directory(filepath.Dir(path)), network), filepath.Base(path)}
+}
+
+// WriteHeight replaces the record, unless ReadHeight returns a height in [1, height].
+func (r *RollupRecord) WriteHeight(ctx context.Context, height uint64) error {
+	if stored := r.ReadHeight(ctx); stored != 0 && stored <= height {
+		return nil
+	}
+	hash, err := altda.ComputeValidityHash(r.archive.network)
 	if err != nil {
 		return err
 	}
-	return a.store.WriteObject(ctx, a.formatRollupKey(), content)
+	content := append(binary.BigEndian.AppendUint64([]byte{formatVersion}, height), hash...)
+	return r.archive.store.WriteObject(ctx, r.key, wire.AppendChecksum(content))
 }
 
-// HasRollupRecord reports whether it can read a record of WriteRollupRecord with the network file's validity hash.
-func (a *Archive) HasRollupRecord(ctx context.Context) (isEqual bool) {
-	expected, err := a.encodeRollupRecord()
-	if err == nil {
-		err = a.readObject(ctx, a.formatRollupKey(), len(expected), func(content []byte) error {
-			isEqual = bytes.Equal(content, expected)
-			return nil
-		})
+// ReadHeight returns 0 unless it can read a record with the network file's validity hash.
+func (r *RollupRecord) ReadHeight(ctx context.Context) (height uint64) {
+	const maxSize = 128
+	var hash string
+	readErr := r.archive.readObject(ctx, r.key, maxSize, func(content []byte) error {
+		reader := wire.NewCheckedReader(content)
+		reader.ExpectVersion(formatVersion)
+		height, hash = reader.ReadUint64(), string(reader.ReadRemaining())
+		return reader.Finish()
+	})
+	if expected, err := altda.ComputeValidityHash(r.archive.network); err != nil || readErr != nil || hash != expected {
+		return 0
 	}
-	return err == nil && isEqual
+	return height
 }

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/store/archive"
+)
+
+// GetRollupRecordPath returns a file in systemd's state directory or the user's cache directory, because a gateway has no data
+// directory. Each httpAddress has its own, as it has its own clients. An address with an arbitrary port has none.
+func GetRollupRecordPath(httpAddress string) (string, error) {
+	if httpAddress == "" || strings.HasSuffix(httpAddress, ":0") {
+		return "", nil
+	}
+	directory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	if directory == "" {
+		cacheDirectory, err := os.UserCacheDir()
+		if err != nil {
+			return "", fmt.Errorf("$STATE_DIRECTORY is not set, and %w", err)
+		}
+		directory = filepath.Join(cacheDirectory, "dasnet")
+	}
+	return filepath.Join(directory, "rollup-"+url.QueryEscape(httpAddress)), nil
+}
+
+// WarnOfMissingRollupRecord logs that err prevents a RollupRecordFile.
+func WarnOfMissingRollupRecord(logger *slog.Logger, err error) {
+	logger.Warn("the rollup record cannot be stored, so after a restart an op-node without the validity hash "+
+		"may wait at an invalid commitment", "error", err)
+}
+
+// openRollupRecordFile makes confirmedHeight outlast a restart, after which op-node may ask only for an invalid commitment.
+func (c *rosterCheck) openRollupRecordFile(config HandlerConfig) {
+	if config.RollupRecordFile == "" {
+		return
+	}
+	record := archive.NewRollupRecordFile(config.RollupRecordFile, config.Network)
+	c.recordedHeight = record.ReadHeight(context.Background())
+	c.recordHeight = func(height uint64) {
+		write := func(ctx context.Context) error { return record.WriteHeight(ctx, height) }
+		if err := writeWithTimeout(context.Background(), new(atomic.Int64), write); err != nil {
+			WarnOfMissingRollupRecord(config.Logger, err)
+		}
+	}
+}
+
+func (networkSource) readRollupRecord(context.Context) uint64 { return 0 }
+
+func (s *archiveSource) readRollupRecord(ctx context.Context) uint64 {
+	height, _ := runWithTimeout(ctx, &s.stalledReadCount, func(ctx context.Context) (uint64, error) {
+		return s.archive.GetRollupRecord().ReadHeight(ctx), nil
+	})
+	return height
+}
+
+// recordRollup shares confirmedHeight with the later gateways of the archive.
+func (s *archiveSource) recordRollup(ctx context.Context) {
+	s.retryWrite(ctx, func() bool { return s.rosterCheck.confirmedHeight.Load() != 0 }, func(ctx context.Context) error {
+		return s.archive.GetRollupRecord().WriteHeight(ctx, s.rosterCheck.confirmedHeight.Load())
+	})
+}
