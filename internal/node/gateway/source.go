@@ -141,7 +141,7 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 		if err != nil || s.isReadOnly || isAbsent {
 			return entry, err
 		}
-		if !errors.Is(archiveErr, archive.ErrCorrupt) || !s.copyBlock(ctx, entry) {
+		if !errors.Is(archiveErr, archive.ErrCorrupt) || !s.copyBlockWith(ctx, entry, s.writeRequestedBlock) {
 			s.scheduleCopy(id.Height)
 		}
 		return entry, nil
@@ -159,7 +159,7 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 			return block, err
 		}
 		if isAbsentOrCorrupt(archiveErr) { // After another error the store may be down, and the reply must not wait for it.
-			archiveErr = s.writeBlock(ctx, entry, block)
+			archiveErr = s.writeRequestedBlock(ctx, entry, block)
 			s.reportError(archiveErr)
 		}
 		if archiveErr != nil {
@@ -170,9 +170,15 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 }
 
 func (s *archiveSource) copyBlock(ctx context.Context, entry retrieval.Entry) (isArchived bool) {
+	return s.copyBlockWith(ctx, entry, s.writeBlock)
+}
+
+func (s *archiveSource) copyBlockWith(
+	ctx context.Context, entry retrieval.Entry, write func(context.Context, retrieval.Entry, []byte) error,
+) (isArchived bool) {
 	block, err := s.networkSource.readBlock(ctx, entry)
 	if err == nil {
-		err = s.writeBlock(ctx, entry, block)
+		err = write(ctx, entry, block)
 	}
 	s.reportError(err)
 	return err == nil
@@ -186,4 +192,9 @@ func (s *archiveSource) writeBlock(ctx context.Context, entry retrieval.Entry, b
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	return s.archive.WriteBlock(ctx, entry.Header, entry.Certificate, block)
+}
+
+// writeRequestedBlock is writeBlock for a client's request, which must not wait for a hung file system.
+func (s *archiveSource) writeRequestedBlock(ctx context.Context, entry retrieval.Entry, block []byte) error {
+	return writeWithTimeout(ctx, &s.stalledWriteCount, func(ctx context.Context) error { return s.writeBlock(ctx, entry, block) })
 }

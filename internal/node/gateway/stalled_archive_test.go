@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,4 +38,37 @@ func TestStalledArchiveDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 			t.Errorf("stalledReadCount is %d after the stall, expected 0", count)
 		}
 	})
+}
+
+// stalledWriteStore reads at once, like a frozen file system.
+type stalledWriteStore struct{ archive.Store }
+
+func (stalledWriteStore) WriteObject(context.Context, string, []byte) error {
+	time.Sleep(stallDuration)
+	return syscall.EIO
+}
+
+func TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+			archived := f.addBlock(1)
+			f.runFollower(3 * time.Second)
+			f.PruneThrough(1)
+			source, corrupt, scheduledHeight := f.newSource(false), f.addBlock(2), uint64(0)
+			source.archive = archive.New(stalledWriteStore{&damagedStore{Store: f, keyPart: "2-", readErr: syscall.EIO}}, f.Network)
+			source.scheduleCopy = func(height uint64) { scheduledHeight = height }
+			get, path, start := f.newGateway(source), formatPath(t, f.Cluster, corrupt), time.Now()
+			if isLegacy {
+				path = formatLegacyPath(2, corrupt.Hash())
+			}
+			for range 5 {
+				get.requireReply(t, path, http.StatusOK, formatBlock(2))
+			}
+			get.requireReply(t, formatPath(t, f.Cluster, archived), http.StatusOK, formatBlock(1))
+			if elapsed := time.Since(start); elapsed > archiveTimeout+time.Minute || scheduledHeight != 2 {
+				t.Errorf("the reads took %v and scheduled a copy of height %d, expected one archiveTimeout and height 2", elapsed, scheduledHeight)
+			}
+			time.Sleep(stallDuration)
+		})
+	}
 }
