@@ -16,7 +16,7 @@ var errUnconfirmedRollup = errors.New("the commitment is invalid under this netw
 
 // confirmRollup returns nil if an invalid commitment may be discarded for a client without the validity hash. Servers
 // confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block,
-// in this run or in one that an archive.RollupRecord covers.
+// which has not happened at this gateway, but may have at another one of its archive.
 func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 	id, isLegacy := altda.DecodeLegacy(commitment)
 	if !isLegacy && !altda.IsWellFormed(commitment) {
@@ -35,8 +35,7 @@ func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 			}
 		}
 	}
-	isSufficient := func(recordedHeight uint64) bool { return recordedHeight != 0 && recordedHeight <= maxRecordedHeight }
-	if isSufficient(h.rosterCheck.recordedHeight) || isSufficient(h.source.readRollupRecord(ctx)) {
+	if recordedHeight := h.source.readRollupRecord(ctx); recordedHeight != 0 && recordedHeight <= maxRecordedHeight {
 		return nil
 	}
 	return errUnconfirmedRollup

@@ -54,7 +54,8 @@ func TestFailedLookupDoesNotDiscardAnOmittedLegacyCommitment(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		f.Network.LegacyCommitments = roster.NoLegacyCommitments
 		omittedPath, absentPath := formatLegacyPath(1, f.addBlock(1).Hash()), formatLegacyPath(1, header.Hash{1})
-		f.newGateway(f.startOnStore(f)).requireReply(t, formatPath(t, f.Cluster, f.addBlock(2)), http.StatusOK, formatBlock(2))
+		served := f.addBlock(2)
+		f.newGateway(f.startOnStore(f)).requireReply(t, formatPath(t, f.Cluster, served), http.StatusOK, formatBlock(2))
 		time.Sleep(3 * time.Second)
 		f.PruneThrough(2)
 		for _, readErr := range []error{archive.ErrUnavailable, syscall.EIO} {
@@ -63,6 +64,8 @@ func TestFailedLookupDoesNotDiscardAnOmittedLegacyCommitment(t *testing.T) {
 			f.newGateway(source).requireReply(t, omittedPath, http.StatusServiceUnavailable, "")
 		}
 		get := f.newGateway(f.newSource(true))
+		get.requireReply(t, omittedPath, http.StatusServiceUnavailable, "")
+		get.requireReply(t, formatLegacyPath(2, served.Hash()), http.StatusOK, "") // The rollup used version 2 by then.
 		get.requireReply(t, absentPath, http.StatusOK, "")
 		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
 		get.requireReply(t, absentPath, http.StatusServiceUnavailable, "")
@@ -82,7 +85,7 @@ func TestGatewayWithoutAnArchiveSkipsAnInvalidCommitmentAfterARestart(t *testing
 	requireFirstReply(formatPath(t, cluster, cluster.AddBlock(3, []byte("later"))), http.StatusOK, "later")
 	requireFirstReply(foreignPath, http.StatusOK, "")
 	requireFirstReply(formatLegacyPath(2, served.Hash()), http.StatusOK, "")
-	requireFirstReply(formatLegacyPath(1, earlier.Hash()), http.StatusServiceUnavailable, "") // legacy_commitments may omit it by mistake.
+	requireFirstReply(formatLegacyPath(1, earlier.Hash()), http.StatusOK, "")
 
 	validPath := formatPath(t, cluster, served)
 	cluster = retrievaltest.NewCluster(t, 6)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -21,13 +22,21 @@ func GetRollupRecordPath(httpAddress string) (string, error) {
 	}
 	directory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
 	if directory == "" {
-		cacheDirectory, err := os.UserCacheDir()
+		cacheDirectory, err := findCacheDirectory()
 		if err != nil {
 			return "", fmt.Errorf("$STATE_DIRECTORY is not set, and %w", err)
 		}
 		directory = filepath.Join(cacheDirectory, "dasnet")
 	}
 	return filepath.Join(directory, "rollup-"+url.QueryEscape(httpAddress)), nil
+}
+
+func findCacheDirectory() (string, error) {
+	directory, err := os.UserCacheDir()
+	if account, lookupErr := user.Current(); err != nil && lookupErr == nil { // A process supervisor may not set $HOME.
+		return filepath.Join(account.HomeDir, ".cache"), nil
+	}
+	return directory, err
 }
 
 // WarnOfMissingRollupRecord logs that err prevents a RollupRecordFile.
@@ -42,7 +51,7 @@ func (c *rosterCheck) openRollupRecordFile(config HandlerConfig) {
 		return
 	}
 	record := archive.NewRollupRecordFile(config.RollupRecordFile, config.Network)
-	c.recordedHeight = record.ReadHeight(context.Background())
+	c.confirmedHeight.Store(record.ReadHeight(context.Background()))
 	c.recordHeight = func(height uint64) {
 		write := func(ctx context.Context) error { return record.WriteHeight(ctx, height) }
 		if err := writeWithTimeout(context.Background(), new(atomic.Int64), write); err != nil {

@@ -27,8 +27,6 @@ type rosterCheck struct {
 	servedBlock atomic.Pointer[altda.BlockID]
 	// confirmedHeight is that of the first servedBlock that the servers hold or have pruned, or 0. See confirmRollup.
 	confirmedHeight atomic.Uint64
-	// recordedHeight is the confirmedHeight of an earlier run, or 0.
-	recordedHeight uint64
 	// recordHeight, if not nil, stores confirmedHeight for the next run.
 	recordHeight func(height uint64)
 }
