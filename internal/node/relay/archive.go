@@ -25,6 +25,7 @@ type archive struct {
 	*peers
 	replica        *dispersal.Replica
 	shards         *shardstore.Store
+	writer         *cacheWriter
 	assignedShards []int
 	fetchQuota     fetchQuota
 
@@ -39,6 +40,7 @@ func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Sto
 		recent:         newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 		fetchQuota: newFetchQuota(links.relayCount(), networkFetchRate/links.relayCount(), exitFetchBurst),
 	}
+	a.writer = newCacheWriter(shards.SyncBlock, a.reportWriteFailure)
 	a.shardFetches.admitJob = a.admitFetch
 	links.registerGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", func() int {
 		return a.old.countBlocks() + a.shardFetches.countBlocks() + a.blockFetches.countBlocks()
@@ -47,7 +49,7 @@ func newArchive(links *peers, replica *dispersal.Replica, shards *shardstore.Sto
 }
 
 func (a *archive) listTasks() []task {
-	tasks := []task{a.recent.newWorker(a.serveLocally), a.old.newWorker(limitDutyCycle(a.serveLocally))}
+	tasks := []task{a.writer.syncBlocks, a.recent.newWorker(a.serveLocally), a.old.newWorker(limitDutyCycle(a.serveLocally))}
 	for range shardFetcherCount {
 		tasks = append(tasks, a.shardFetches.newWorker(a.serveFromFetchedShards))
 	}
@@ -77,10 +79,14 @@ func limitDutyCycle(process jobProcessor) jobProcessor {
 }
 
 func (a *archive) storeBlock(verified header.Header, cells *square.Square) {
-	if err := a.shards.PutSquare(verified, cells, a.assignedShards); err != nil {
-		a.runtime.CountDrop("shard_cache_write_failed")
-		a.runtime.Logger.Warn("cannot cache shards", "height", verified.Height, "error", err)
-	}
+	a.writer.runWrite(shardstore.NewKey(verified), cells.Geometry().BlockLength, func() error {
+		return a.shards.PutSquare(verified, cells, a.assignedShards)
+	})
+}
+
+func (a *archive) reportWriteFailure(key shardstore.Key, err error) {
+	a.runtime.CountDrop("shard_cache_write_failed")
+	a.runtime.Logger.Warn("cannot cache shards", "height", key.Height, "error", err)
 }
 
 // serveBatch queues the replies that one batch of new circuits is owed for known blocks.

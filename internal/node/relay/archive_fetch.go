@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/shardstore"
 )
 
 const (
@@ -49,8 +50,8 @@ func (a *archive) fetchShard(ctx context.Context, sampled header.Header, shardIn
 	if err != nil {
 		return func(*square.RowSampler, int) error { return err }
 	}
-	if slices.Contains(a.assignedShards, shardIndex) && a.shards.PutShard(sampled, roots, shardIndex, shard) != nil {
-		a.runtime.CountDrop("shard_cache_write_failed")
+	if slices.Contains(a.assignedShards, shardIndex) {
+		a.writer.runWrite(shardstore.NewKey(sampled), len(shard), func() error { return a.shards.PutShard(sampled, roots, shardIndex, shard) })
 	}
 	geometry := sampled.Commitment.Geometry()
 	return func(sampler *square.RowSampler, rowIndex int) error {

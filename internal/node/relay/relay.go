@@ -68,7 +68,7 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 // New opens the relay's data and registers its handlers on runtime.Mesh.
 func New(runtime *service.Runtime) (*Relay, error) {
 	shards, err := shardstore.Open(filepath.Join(runtime.DataDirectory, "shards"), shardstore.Options{
-		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now, Sync: true,
+		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)

@@ -46,6 +46,15 @@ func (s *Store) ReplaceFile(blockHeader header.Header, roots *square.RootList, s
 	return s.PutShards(blockHeader, roots, shards)
 }
 
+// SyncBlock makes the earlier Puts of a block durable, in a store without Options.Sync.
+func (s *Store) SyncBlock(key Key) error {
+	handle, err := os.OpenFile(s.getFilePath(key), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.syncFile(blockFile{File: handle}, getBucket(key.Height)), handle.Close())
+}
+
 // ProbeDisk checks that size bytes can be written durably to the store's directory.
 func (s *Store) ProbeDisk(size int) error {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
