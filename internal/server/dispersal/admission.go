@@ -91,6 +91,7 @@ func newAdmission(network *roster.Network, role roster.Role, records *ledger.Led
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
 		offers: newOfferLimits(network, records), offerVerifier: offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst)},
 	}
+	a.certifiedOffers.highestChanged = make(chan struct{}, 1)
 	a.blocks.allowance.certifiedOffers = &a.certifiedOffers
 	return a
 }
@@ -277,7 +278,7 @@ func isHeightFull(c candidate, siblings []ledger.Summary) bool {
 
 func (a *admission) getHeightLimit(c candidate) uint64 {
 	// The height of a returned joint certificate once was the head of half of the relays.
-	head, relayHead := a.ledger.Head(), max(a.getRelayMajorityHead(), a.certifiedOffers.getHighestHeight())
+	head, relayHead := a.ledger.Head(), max(a.getRelayMajorityHead(), a.certifiedOffers.getHighestOffer().header.Height)
 	switch {
 	case c.record.JointCertificate != nil:
 		return header.MaxHeight // Half of the relays have applied this limit, from a head that may be newer than this node's.

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // maxCertifiedOfferCount covers the two hours for which light nodes may hold cells, at one block every 2 s.
@@ -21,12 +23,20 @@ type certifiedOffer struct {
 	receivedAt  time.Time
 }
 
+func (o certifiedOffer) verifySignatures(network *roster.Network) error {
+	if err := o.header.Verify(network); err != nil {
+		return err
+	}
+	return o.certificate.VerifyJoint(network, o.header.Hash())
+}
+
 // certifiedOfferTable holds verified offers until their header is certified again or pruned. It is safe for concurrent use.
 type certifiedOfferTable struct {
 	mutex  sync.Mutex
 	offers map[header.Hash]certifiedOffer
-	// highestHeight is that of any offer in this run.
-	highestHeight uint64
+	// highest outlasts its removal from offers, and a restart.
+	highest        certifiedOffer
+	highestChanged chan struct{}
 }
 
 func (t *certifiedOfferTable) hasOffer(hash header.Hash) bool {
@@ -36,10 +46,10 @@ func (t *certifiedOfferTable) hasOffer(hash header.Hash) bool {
 	return found
 }
 
-func (t *certifiedOfferTable) getHighestHeight() uint64 {
+func (t *certifiedOfferTable) getHighestOffer() certifiedOffer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.highestHeight
+	return t.highest
 }
 
 func (t *certifiedOfferTable) listOffers() []certifiedOffer {
@@ -94,6 +104,10 @@ func (t *certifiedOfferTable) addOffer(offer certifiedOffer) bool {
 		t.offers = map[header.Hash]certifiedOffer{}
 	}
 	offer.certificate, offer.receivedAt = slices.Clone(offer.certificate), time.Now()
-	t.offers[hash], t.highestHeight = offer, max(t.highestHeight, offer.header.Height)
+	t.offers[hash] = offer
+	if offer.header.Height > t.highest.header.Height {
+		t.highest = offer
+		timing.SendSignal(t.highestChanged)
+	}
 	return true
 }

@@ -90,12 +90,7 @@ func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error
 	if !r.needsCertifiedOffer(offer.header) {
 		return nil
 	}
-	network, hash := r.runtime.Network, offer.header.Hash()
-	err := offer.header.Verify(network)
-	if err == nil {
-		err = offer.certificate.VerifyJoint(network, hash)
-	}
-	if err != nil {
+	if err := offer.verifySignatures(r.runtime.Network); err != nil {
 		r.runtime.CountDrop("invalid_record")
 		return fmt.Errorf("offer at height %d: %w", offer.header.Height, err)
 	}
@@ -105,7 +100,7 @@ func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error
 	if payload := encodeCertifiedOffers(offer); source == originLocal {
 		r.peers.sendControl(r.peers.listConnected(), KindCertifiedOffers, payload)
 	} else {
-		r.peers.sendGossip(hash, KindCertifiedOffers, payload)
+		r.peers.sendGossip(offer.header.Hash(), KindCertifiedOffers, payload)
 	}
 	return r.admitOffer(candidate{record: ledger.Record{Header: offer.header}, origin: source, fromLightNode: true})
 }

@@ -108,6 +108,9 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
+	if err := r.loadHighestOffer(); err != nil {
+		runtime.Logger.Warn("cannot load the highest offer", "path", r.getOfferPath(), "error", err)
+	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp, listReported: r.listReportedRecords}
 	shards.SetRetentionCheck(r.isFileRetained)
@@ -158,6 +161,7 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
+	r.startTask(r.runOfferWriter)
 	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })
 	r.startTask(r.reserveRemainingBuffers)
 	<-ctx.Done()
