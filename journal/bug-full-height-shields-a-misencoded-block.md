@@ -11,7 +11,6 @@ A valid block is discarded without a vote, as before. The rate limits on receive
 
 **Still open.** Four rejected headers, or six if they came first, fill a height. Every wallet has then rejected a block of that height, and no honest relay announces a further one.
 An inventory page and a wallet's memory need some bound per height, so a larger one would only move the threshold.
-A server that got no row of a hidden root at a full height cannot fetch its header, and does not vote.
 
 **Tests.** `TestMisencodedBlocksAreRejectedAtAHeightFullOfUndecidedHeaders` (relay) replaces the expected failure, with 1 s in place of 10.
 `TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified` (dispersal) guards the bound. `TestKnownIssueHeaderOfAHeightWithSixRejectedOnesIsNotRejected` is expected to fail.

@@ -183,3 +183,23 @@ func TestMisencodedBlocksAreRejectedAtAHeightFullOfUndecidedHeaders(t *testing.T
 		requireRejection(t, node, disperseHiddenRoot(c, 1, unprovableBlockLength), light.EvidenceCertificate, time.Second)
 	})
 }
+
+func TestHiddenRootAtAFullHeightIsRejectedAfterAStorageQuorumReturns(t *testing.T) {
+	for _, outage := range []time.Duration{2 * time.Second, 3 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				node := c.StartLightNode(light.Config{})
+				for variant := range byte(6) {
+					sendRows(c, c.NewBlock(1, variant), 1)
+				}
+				time.Sleep(2 * time.Second)
+				stopped := c.Storage[:len(c.Storage)/2]
+				c.StopNodes(stopped...)
+				hidden := disperseHiddenRoot(c, 1, unprovableBlockLength)
+				time.Sleep(outage)
+				c.StartNodes(stopped...)
+				requireRejection(t, node, hidden, light.EvidenceCertificate, max(rejectionDeadline-outage, outage/2))
+			})
+		})
+	}
+}

@@ -13,17 +13,33 @@ import (
 // and no server announces that it holds it. It does not block. The caller limits the rate of calls per peer.
 func (r *Replica) CheckDisputedBlock(peer roster.NodeID, hash header.Hash) {
 	r.startTask(func() {
-		record, found := r.ledger.Get(hash)
-		if !found {
-			record, found = r.fetchDisputedRecord(peer, hash)
-		}
-		if !found || record.Verified {
-			return
-		}
-		if d := r.startDownload(record); d != nil {
+		if d := r.startDisputedDownload(peer, hash); d != nil {
 			d.addDisputingPeer(peer)
 		}
 	})
+}
+
+// startDisputedDownload admits an unknown header like one with block data, so that a flood of headers does not exclude it.
+func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *download {
+	record, found := r.ledger.Get(hash)
+	if !found {
+		if d := r.downloads.getDownload(hash); d != nil {
+			return d
+		}
+		fetched, found := r.fetchDisputedRecord(peer, hash)
+		if !found {
+			return nil
+		}
+		var err error
+		if record, _, err = r.storeCandidate(candidate{record: fetched, origin: originData}); err != nil {
+			d, _ := r.startProvisionalDownload(fetched.Header, err)
+			return d
+		}
+	}
+	if record.Verified {
+		return nil
+	}
+	return r.startDownload(record)
 }
 
 // addDisputingPeer has peer probed once the broadcast has stalled, regardless of the backoff.
@@ -36,7 +52,7 @@ func (d *download) addDisputingPeer(peer roster.NodeID) {
 	})
 }
 
-// fetchDisputedRecord admits the header like one with block data, so that a flood of headers does not exclude it.
+// fetchDisputedRecord verifies only the hash of the record.
 func (r *Replica) fetchDisputedRecord(peer roster.NodeID, hash header.Hash) (_ ledger.Record, found bool) {
 	reply, err := r.sendRequest(r.ctx, syncTimeout, peer, KindGetRecords, encodeHashList([]header.Hash{hash}), maxRecordListSize)
 	if err != nil {
@@ -46,6 +62,5 @@ func (r *Replica) fetchDisputedRecord(peer roster.NodeID, hash header.Hash) (_ l
 	if err != nil || len(records) != 1 || records[0].Header.Hash() != hash {
 		return ledger.Record{}, false
 	}
-	record, _, err := r.storeCandidate(candidate{record: records[0], origin: originData})
-	return record, err == nil
+	return records[0], true
 }

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"errors"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
@@ -24,6 +25,12 @@ func (r *Replica) startProvisionalDownload(blockHeader header.Header, admissionE
 		d.isProvisional = true
 		r.downloads.provisionalTokens.Allow()
 	}), nil
+}
+
+// canContinueWithoutRecord keeps a mis-encoded block for as long as a record would, because servers that return need its rows to vote.
+func (r *Replica) canContinueWithoutRecord(state progress) bool {
+	idleTime := time.Since(state.lastData)
+	return state.isProvisional && (idleTime <= decoderIdleTimeout || state.isMisencoded && idleTime <= r.runtime.Network.Retention)
 }
 
 // lacksRecord reports whether d is still provisional.

@@ -141,6 +141,8 @@ func (r *Replica) serveRecords(_ context.Context, _ roster.NodeID, payload []byt
 	for _, hash := range hashes {
 		if record, found := r.ledger.Get(hash); found {
 			records = append(records, selectProvableFields(record))
+		} else if d := r.downloads.getDownload(hash); d != nil && d.getProgress().isMisencoded {
+			records = append(records, ledger.Record{Header: d.header}) // A peer needs it for its rejection vote.
 		}
 	}
 	return wire.AppendList(nil, records, ledger.Record.Append), nil

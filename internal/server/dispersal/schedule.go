@@ -209,7 +209,7 @@ func (s *scheduler) getStallTime(state progress, timeout time.Duration) time.Tim
 func (s *scheduler) runPullRound(state progress) {
 	r, d := s.replica, s.download
 	record, found := r.ledger.Get(d.hash)
-	if !found && (!state.isProvisional || time.Since(state.lastData) > decoderIdleTimeout) || record.Rejected {
+	if !found && !r.canContinueWithoutRecord(state) || record.Rejected {
 		d.cancel()
 		return
 	}
