@@ -7,4 +7,4 @@
 - **Cost.** The replies of new circuits, and the pushes beyond 8 waiting blocks, are bounded only by the exit's quotas and the send queues.
 - **Tests.** `TestNewCircuitsDoNotKeepABlockInTheWindow` and `TestWindowBoundsTheWaitingBlocks`, both seen failing.
 - **Still open.** With this fix and [that for failovers](bug-failovers-during-a-backlog.md), the same run on 16 cores missed blocks in 1 of 2 runs, and its p99 failed in both.
-  The one that collapsed needed 76 core-s per block where 64 exist, and its exits were as late as before. So the runs do not show that this loop caused the collapse.
+  The one that collapsed needed 78 core-s per block where 64 exist, and its exits were as late as before. So the runs do not show that this loop caused the collapse.
