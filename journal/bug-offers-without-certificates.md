@@ -22,7 +22,7 @@ against other headers, and is recovered with the certified class. Storage nodes 
 
 **Cost.** Block records have version 4. An earlier release deletes them and samples those blocks again. Nodes keep 0.2% fewer cells of an 8 MiB block, and at most 3.6% fewer of the smallest squares.
 An offer grows from 182 to 312 bytes with 264 servers, and a connection's first subscription by 43 bytes. While a block lacks its new certificate, each server sends two messages of up to 20 KB per second.
-A relay verifies at most 32 forged certificates per second. Beyond that it ignores certificates, so during such a flood a height that the producer has filled depends on one of many nodes' offers finding a token.
+A relay [bounds its verifications of forged certificates](bug-forged-offers-exclude-valid-ones.md).
 
 **What remains.** A block that is certified at a lost height before any light node returns keeps that height, and the lost block is readable only by hash: no server knew better, and a receipt cannot be revoked.
 Blocks that only nodes of earlier releases hold have the old limits.

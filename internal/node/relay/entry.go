@@ -33,7 +33,7 @@ type entry struct {
 	maxSeriesProofBytes int
 	proofs              proofCache
 
-	offerCertifiedHeader func(header.Header, header.Certificate) error
+	replica *dispersal.Replica
 
 	sessionContext context.Context
 	endSessions    context.CancelFunc
@@ -76,7 +76,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 		pollTable: pollTable{watches: map[*client]lightproto.Poll{}},
 	}
 	e.outboxLimit.isExceeded, e.outboxLimit.onOverflow = newSignal(), func() { links.runtime.CountDrop("client_not_reading") }
-	e.offerCertifiedHeader = replica.OfferCertifiedHeader
+	e.replica = replica
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)

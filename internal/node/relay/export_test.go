@@ -64,3 +64,6 @@ func (r *Relay) FillBundles() {
 	defer r.entry.mutex.Unlock()
 	r.entry.bundleSize = maxBundledSize
 }
+
+// WasCertified reports whether the relay has verified an offered certificate of hash.
+func (r *Relay) WasCertified(hash header.Hash) bool { return r.replica.WasCertified(hash) }

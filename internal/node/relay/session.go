@@ -34,6 +34,8 @@ type client struct {
 	hasAskedRevision atomic.Bool
 	// subscriber is nil unless this relay is the node's entry. It is guarded by entry.mutex.
 	subscriber *subscriber
+	// deferredOffers is nil until the session's goroutine defers an offer.
+	deferredOffers *deferredOffers
 }
 
 func (e *entry) serveClient(conn lightlink.Conn) {
@@ -68,6 +70,7 @@ func (e *entry) addClient(c *client) bool {
 
 func (e *entry) removeClient(c *client) {
 	c.outbox.close()
+	c.deferredOffers.stopWorker()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.removeSubscription(c)
@@ -129,7 +132,7 @@ func (e *entry) handleMessage(c *client, message lightproto.Message) error {
 			e.runtime.CountDrop("offer_refused")
 		}
 	case *lightproto.CertifiedOffer:
-		return e.handleCertifiedOffer(typed)
+		return e.handleCertifiedOffer(c, typed)
 	case *lightproto.Poll:
 		e.handlePoll(c, *typed)
 	case *lightproto.GetHeaders:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -91,6 +92,7 @@ func newAdmission(network *roster.Network, role roster.Role, records *ledger.Led
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
 		offers: newOfferLimits(network, records), offerVerifier: offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst)},
 	}
+	a.offerVerifier.deferredSlot = semaphore.NewWeighted(1)
 	a.certifiedOffers.highestChanged = make(chan struct{}, 1)
 	a.blocks.allowance.certifiedOffers = &a.certifiedOffers
 	return a

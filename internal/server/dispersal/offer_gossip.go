@@ -1,13 +1,17 @@
 package dispersal
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -29,6 +33,8 @@ const (
 type offerVerifier struct {
 	mutex         sync.Mutex // held during a verification
 	forgeryTokens *rate.Limiter
+	// deferredSlot serves the connections in order of arrival while forgeryTokens is empty.
+	deferredSlot *semaphore.Weighted
 }
 
 func encodeCertifiedOffers(offers ...certifiedOffer) []byte {
@@ -52,15 +58,15 @@ func (r *Replica) WasCertified(hash header.Hash) bool {
 
 // OfferCertifiedHeader is OfferLostHeader with the header's joint certificate, which exempts it from the limits on headers that
 // the producer can create alone. Any error but a *RefusalError means that the header or the certificate is invalid.
+// During a flood of forgeries it takes only the header. NeedsCertifiedOffer then stays true; see AdmitDeferredOffers.
 func (r *Replica) OfferCertifiedHeader(blockHeader header.Header, certificate header.Certificate) error {
-	if !r.needsCertifiedOffer(blockHeader) {
+	if !r.NeedsCertifiedOffer(blockHeader) {
 		return r.OfferLostHeader(blockHeader)
 	}
 	verifier := &r.admission.offerVerifier
 	verifier.mutex.Lock()
 	if verifier.forgeryTokens.Tokens() < 1 {
 		verifier.mutex.Unlock()
-		r.runtime.CountDrop("offer_certificate_ignored")
 		return r.OfferLostHeader(blockHeader)
 	}
 	defer verifier.mutex.Unlock()
@@ -71,6 +77,23 @@ func (r *Replica) OfferCertifiedHeader(blockHeader header.Header, certificate he
 	return err
 }
 
+// AdmitDeferredOffers verifies the offers of one connection after those of earlier callers. It fails at the
+// first invalid one, so each connection of a forger delays the others once, by 1/forgedOfferRate seconds.
+func (r *Replica) AdmitDeferredOffers(ctx context.Context, offers iter.Seq2[header.Header, header.Certificate]) error {
+	slot := r.admission.offerVerifier.deferredSlot
+	if err := slot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slot.Release(1)
+	for blockHeader, certificate := range offers {
+		if err := ignoreRefusal(r.admitCertifiedOffer(certifiedOffer{header: blockHeader, certificate: certificate}, originLocal)); err != nil {
+			timing.Sleep(r.ctx, time.Second/forgedOfferRate)
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *Replica) handleCertifiedOffers(_ roster.NodeID, payload []byte) error {
 	offers, err := decodeCertifiedOffers(payload)
 	for index := 0; err == nil && index < len(offers); index++ {
@@ -79,7 +102,8 @@ func (r *Replica) handleCertifiedOffers(_ roster.NodeID, payload []byte) error {
 	return err
 }
 
-func (r *Replica) needsCertifiedOffer(blockHeader header.Header) bool {
+// NeedsCertifiedOffer reports whether this server would store a valid offered certificate of blockHeader.
+func (r *Replica) NeedsCertifiedOffer(blockHeader header.Header) bool {
 	hash := blockHeader.Hash()
 	record, _ := r.ledger.Get(hash)
 	return record.Certificate == nil && !r.ledger.IsPruned(blockHeader.Height, hash) &&
@@ -87,7 +111,7 @@ func (r *Replica) needsCertifiedOffer(blockHeader header.Header) bool {
 }
 
 func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error {
-	if !r.needsCertifiedOffer(offer.header) {
+	if !r.NeedsCertifiedOffer(offer.header) {
 		return nil
 	}
 	if err := offer.verifySignatures(r.runtime.Network); err != nil {
