@@ -117,7 +117,9 @@ func (s *Sampler) queryDemands() {
 		case !s.demandQuota.AllowN(s.now, 1):
 			return
 		case d.height == 0:
-			s.sendMessage(s.advanceQuery(&d.query), &lightproto.GetRecord{HeaderHash: d.hash})
+			c := s.advanceQuery(&d.query)
+			c.proofs.exemptNoticeCount++
+			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: d.hash})
 		default:
 			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})
 		}

@@ -21,6 +21,8 @@ const (
 	// A relay may announce noticeBurst unknown frauds plus twice the network's burst, and then noticesPerInterval
 	// per minimum block interval. That exceeds what the rate limits let a server reject, old blocks included.
 	noticeBurst, noticesPerInterval = 100, 4
+	// noticesPerQueriedHeight exceeds the headers that a server stores for one height.
+	noticesPerQueriedHeight = 2 * maxHeadersPerHeight
 )
 
 // fraudState is the part of fraud handling that belongs to no connection. docs/formats/fraud.md gives the rules.
@@ -39,7 +41,7 @@ func (s *Sampler) isForger(relayIndex int) bool {
 func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) (err error) {
 	switch typed := message.(type) {
 	case *lightproto.FraudNotice:
-		if s.canReject(c, typed.Height, typed.HeaderHash) && c.proofs.addOffer(s.newOffer(c, typed)) && !s.chargeNotice(c, typed) {
+		if s.canReject(c, typed.Height, typed.HeaderHash) && c.proofs.addOffer(s.newOffer(c, typed)) && !s.chargeNotice(c) {
 			// That proves no forgery, because a stall or an earlier query can also cause a burst of notices.
 			return errors.New("fraud notices exceed the network's rate limits")
 		}
@@ -57,9 +59,13 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 	return err
 }
 
-// chargeNotice returns false if c has exhausted its quota. Greetings and possible answers to queries list old frauds, and are exempt.
-func (s *Sampler) chargeNotice(c *connection, notice *lightproto.FraudNotice) bool {
-	if !c.isOpen() || c == s.entry.connection && (notice.Height <= s.head || s.isDemanded(notice.Height, notice.HeaderHash)) {
+// chargeNotice returns false if c has exhausted its quota. Greetings and answers to queries list old frauds, and are exempt.
+func (s *Sampler) chargeNotice(c *connection) bool {
+	if !c.isOpen() {
+		return true
+	}
+	if c.proofs.exemptNoticeCount > 0 {
+		c.proofs.exemptNoticeCount--
 		return true
 	}
 	if c.proofs.noticeQuota == nil {

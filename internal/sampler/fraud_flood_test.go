@@ -40,17 +40,23 @@ func TestRejectionCertificateDoesNotInterruptTheSamplingOfACertifiedBlock(t *tes
 	s.requireStatus(s.publishBlock(valid), StatusAvailable)
 }
 
-func TestEntryIsClosedOnlyForAFloodOfNoticesAboveTheHead(t *testing.T) {
-	s := newSimulation(t, 6)
-	s.publishBlocks(1)
-	s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
-	entry := s.entry.connection
-	for _, height := range []uint64{1, 2} {
+func TestEntryIsClosedOnlyForAFloodOfNoticesThatAnswerNoQuery(t *testing.T) {
+	for _, test := range []struct {
+		height    uint64
+		isQueried bool
+	}{{1, true}, {1, false}, {2, false}} {
+		s := newSimulation(t, 6)
+		s.publishBlocks(1)
+		s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+		entry := s.entry.connection
 		for index := range byte(200) {
-			s.deliverMessage(entry.relayIndex, &lightproto.FraudNotice{Height: height, HeaderHash: header.Hash{index, byte(height)}, ProofSize: 1})
+			if test.isQueried && index%maxHeadersPerHeight == 0 {
+				s.queryHeights(entry, []uint64{test.height})
+			}
+			s.deliverMessage(entry.relayIndex, &lightproto.FraudNotice{Height: test.height, HeaderHash: header.Hash{index}, ProofSize: 1})
 		}
-		if isOpen := s.findConnection(entry.relayIndex) == entry; isOpen != (height <= s.head) {
-			t.Fatalf("isOpen is %t after notices at height %d with head %d", isOpen, height, s.head)
+		if isOpen := s.findConnection(entry.relayIndex) == entry; isOpen != test.isQueried {
+			t.Errorf("isOpen is %t after notices for %+v with head %d", isOpen, test, s.head)
 		}
 	}
 }
