@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/retrieval"
 )
 
 const (
@@ -17,33 +19,43 @@ const (
 func (f *follower) runSweeps(ctx context.Context) {
 	for ctx.Err() == nil {
 		endHeight := f.getProgress().NextHeight
-		for height := uint64(1); height < endHeight && ctx.Err() == nil; {
-			height = f.sweepPage(ctx, height, endHeight)
+		for height, isDescending := uint64(1), false; height < endHeight && ctx.Err() == nil; {
+			var isComplete bool
+			height, isComplete = f.sweepPage(ctx, height, endHeight, isDescending)
+			// While a list waits for a silent server, its lowest block can be pruned every time.
+			isDescending = !isComplete && !isDescending
 		}
 		timing.Sleep(ctx, min(max(f.retention/sweepsPerRetention, retryInterval), maxSweepInterval))
 	}
 }
 
 // sweepPage checks the lowest retained blocks in [firstHeight, endHeight), and stops at the first failure.
-func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64) (nextHeight uint64) {
+func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64, isDescending bool) (nextHeight uint64, isComplete bool) {
 	entries, err := f.fetcher.ListRetained(ctx, firstHeight)
 	if err != nil {
 		timing.Sleep(ctx, retryInterval)
-		return firstHeight
+		return firstHeight, false
 	}
-	nextHeight = endHeight
+	if len(entries) == 0 {
+		return endHeight, true
+	}
+	nextHeight = entries[len(entries)-1].Header.Height + 1
+	entries = slices.DeleteFunc(entries, func(entry retrieval.Entry) bool { return entry.Header.Height >= endHeight })
+	if isDescending {
+		slices.Reverse(entries)
+	}
 	for _, entry := range entries {
-		height := entry.Header.Height
-		if nextHeight = height + 1; height >= endHeight {
-			break
-		}
 		isArchived, err := f.archive.HasBlock(ctx, entry.Header)
 		f.reportError(err)
-		if !isArchived && !f.copyBlock(ctx, entry) {
-			f.addMissingHeight(height)
-			waitAfterFailedCopy(ctx)
-			break
+		if isArchived || f.copyBlock(ctx, entry) {
+			continue
 		}
+		f.addMissingHeight(entry.Header.Height)
+		waitAfterFailedCopy(ctx)
+		if isDescending {
+			return firstHeight, false
+		}
+		return entry.Header.Height + 1, false
 	}
-	return nextHeight
+	return nextHeight, true
 }

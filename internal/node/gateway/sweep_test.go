@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 func (f *archiveFixture) removeObject(index int) {
@@ -63,5 +65,26 @@ func TestUnusedHeightDoesNotStallAnArchiveThatRestartsOften(t *testing.T) {
 			f.runFollower(10 * time.Second)
 		}
 		f.requireArchived(aboveGap)
+	})
+}
+
+func TestSweepOvertakesPruningWhileAServerIsSilent(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		const head = 60
+		for height := uint64(1); height <= head; height++ {
+			f.addBlock(height)
+		}
+		requireNoError(t, f.newSource(false).archive.WriteProgress(t.Context(), archive.Progress{NextHeight: head + 1}))
+		f.SetFault(retrievaltest.FaultPaused, f.Storage[0])
+		prunedHeight := uint64(1)
+		f.PruneThrough(prunedHeight)
+		go timing.RunPeriodically(t.Context(), 900*time.Millisecond, func() {
+			prunedHeight++
+			f.PruneThrough(prunedHeight)
+		})
+		f.runFollower(head * time.Second)
+		if files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*")); len(files) < head/2 {
+			t.Errorf("the archive has %d blocks, expected at least %d", len(files), head/2)
+		}
 	})
 }

@@ -1,0 +1,11 @@
+# With a silent server, a sweep of the archive copied nothing
+
+**Found by** a tester, who paused one storage node while an archive lacked its oldest retained blocks. Almost all of them were lost.
+
+**Cause.** A list that starts at a pruned height waits 1 s for the silent server, by when its first block is pruned. The sweep abandoned the list at that failure and asked again.
+
+**Fix.** After a failure, the sweep takes the next list from its highest block down.
+
+**Cost.** The oldest blocks of that list are copied last.
+
+**Test.** `TestSweepOvertakesPruningWhileAServerIsSilent`.
