@@ -8,7 +8,7 @@ And a context does not interrupt a file system call, so a read of a hung directo
 **Fix.** Only reads have the 5 s. After its last byte, an upload gets 10 s plus the time for up to 1 MiB at 32 KiB/s. A read of the archive is abandoned after 2 minutes,
 and later reads skip the archive until it returns.
 
-**Hung writes.** On a file system that reads but does not write, the write that follows a read from the network still blocked every reply with a new block. It now has the same timeout and
-its own counter, so the first such reply takes 2 minutes, and later ones leave the copy to the follower (`TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork`).
+**Hung writes.** On a file system that reads but does not write, the write that follows a read from the network still blocked every reply with a new block. A tester also showed that
+the longer upload timeout delayed each such reply while S3 did not answer uploads. The write now continues in the background after 2 s. Beyond 16 such writes or two largest blocks, the follower makes the copy (`TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork`).
 
 **Tests,** both seen failing: `TestUploadMayDrainFromTheSocketBufferForLongerThanTheIdleTimeout`, `TestStalledArchiveDoesNotBlockReadsFromTheNetwork`.

@@ -9,7 +9,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -53,17 +52,18 @@ func (c *rosterCheck) openRollupRecordFile(config HandlerConfig) {
 	record := archive.NewRollupRecordFile(config.RollupRecordFile, config.Network)
 	c.confirmedHeight.Store(record.ReadHeight(context.Background()))
 	c.recordHeight = func(height uint64) {
-		write := func(ctx context.Context) error { return record.WriteHeight(ctx, height) }
-		if err := writeWithTimeout(context.Background(), new(atomic.Int64), write); err != nil {
-			WarnOfMissingRollupRecord(config.Logger, err)
-		}
+		startWrite(func() {
+			if err := record.WriteHeight(context.Background(), height); err != nil {
+				WarnOfMissingRollupRecord(config.Logger, err)
+			}
+		})
 	}
 }
 
 func (networkSource) readRollupRecord(context.Context) uint64 { return 0 }
 
 func (s *archiveSource) readRollupRecord(ctx context.Context) uint64 {
-	height, _ := runWithTimeout(ctx, &s.stalledReadCount, func(ctx context.Context) (uint64, error) {
+	height, _ := readWithTimeout(ctx, s, func(ctx context.Context) (uint64, error) {
 		return s.archive.GetRollupRecord().ReadHeight(ctx), nil
 	})
 	return height

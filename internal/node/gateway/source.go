@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -54,8 +55,10 @@ type archiveSource struct {
 	rosterCheck  *rosterCheck
 	logger       *slog.Logger
 	errorCount   prometheus.Counter
-	// stalledReadCount and stalledWriteCount count the archive operations of requests that still run after archiveTimeout.
-	stalledReadCount, stalledWriteCount atomic.Int64
+	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
+	stalledReadCount atomic.Int64
+	// writingBytes has the size maxWritingBytes.
+	writingBytes *semaphore.Weighted
 	// scheduleCopy has a height copied in the background. newFollower sets it.
 	scheduleCopy func(height uint64)
 }
@@ -69,6 +72,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
 		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount, retention: config.Network.Retention,
 		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck, scheduleCopy: func(uint64) {},
+		writingBytes: semaphore.NewWeighted(maxWritingBytes),
 	}
 }
 
@@ -79,12 +83,12 @@ func (s *archiveSource) reportError(err error) {
 	}
 }
 
-var errArchiveStalled = fmt.Errorf("%w: an operation has not returned within %v", archive.ErrUnavailable, archiveTimeout)
+var errArchiveStalled = fmt.Errorf("%w: a read has not returned within %v", archive.ErrUnavailable, archiveTimeout)
 
-// runWithTimeout does not rely on operation's context, which cannot interrupt a file system. While
-// stalledCount is positive it starts no operation, because each would keep a thread.
-func runWithTimeout[T any](ctx context.Context, stalledCount *atomic.Int64, operation func(context.Context) (T, error)) (zero T, _ error) {
-	if stalledCount.Load() > 0 {
+// readWithTimeout does not rely on read's context, which cannot interrupt a file system. While
+// a read is stalled it starts no other, because each would keep a thread.
+func readWithTimeout[T any](ctx context.Context, s *archiveSource, read func(context.Context) (T, error)) (zero T, _ error) {
+	if s.stalledReadCount.Load() > 0 {
 		return zero, errArchiveStalled
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -94,31 +98,26 @@ func runWithTimeout[T any](ctx context.Context, stalledCount *atomic.Int64, oper
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		value, err = operation(ctx)
+		value, err = read(ctx)
 	}()
 	select {
 	case <-done:
 		return value, err
 	case <-time.After(archiveTimeout):
-		stalledCount.Add(1)
+		s.stalledReadCount.Add(1)
 		go func() {
 			<-done
-			stalledCount.Add(-1)
+			s.stalledReadCount.Add(-1)
 		}()
 		return zero, errArchiveStalled
 	}
-}
-
-func writeWithTimeout(ctx context.Context, stalledCount *atomic.Int64, write func(context.Context) error) error {
-	_, err := runWithTimeout(ctx, stalledCount, func(ctx context.Context) (struct{}, error) { return struct{}{}, write(ctx) })
-	return err
 }
 
 // readArchiveFirst passes the error of readArchive, if any, to readNetwork.
 func readArchiveFirst[T any](
 	ctx context.Context, s *archiveSource, readArchive func(context.Context) (T, error), readNetwork func(archiveErr error) (T, error),
 ) (T, error) {
-	value, archiveErr := runWithTimeout(ctx, &s.stalledReadCount, readArchive)
+	value, archiveErr := readWithTimeout(ctx, s, readArchive)
 	if archiveErr == nil {
 		return value, nil
 	}
@@ -141,7 +140,12 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 		if err != nil || s.isReadOnly || isAbsent {
 			return entry, err
 		}
-		if !errors.Is(archiveErr, archive.ErrCorrupt) || !s.copyBlockWith(ctx, entry, s.writeRequestedBlock) {
+		if !errors.Is(archiveErr, archive.ErrCorrupt) {
+			s.scheduleCopy(id.Height)
+		} else if block, err := s.networkSource.readBlock(ctx, entry); err == nil {
+			s.writeRequestedBlock(ctx, entry, block)
+		} else {
+			s.reportError(err)
 			s.scheduleCopy(id.Height)
 		}
 		return entry, nil
@@ -159,10 +163,8 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 			return block, err
 		}
 		if isAbsentOrCorrupt(archiveErr) { // After another error the store may be down, and the reply must not wait for it.
-			archiveErr = s.writeRequestedBlock(ctx, entry, block)
-			s.reportError(archiveErr)
-		}
-		if archiveErr != nil {
+			s.writeRequestedBlock(ctx, entry, block)
+		} else {
 			s.scheduleCopy(entry.Header.Height)
 		}
 		return block, nil
@@ -170,15 +172,9 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 }
 
 func (s *archiveSource) copyBlock(ctx context.Context, entry retrieval.Entry) (isArchived bool) {
-	return s.copyBlockWith(ctx, entry, s.writeBlock)
-}
-
-func (s *archiveSource) copyBlockWith(
-	ctx context.Context, entry retrieval.Entry, write func(context.Context, retrieval.Entry, []byte) error,
-) (isArchived bool) {
 	block, err := s.networkSource.readBlock(ctx, entry)
 	if err == nil {
-		err = write(ctx, entry, block)
+		err = s.writeBlock(ctx, entry, block)
 	}
 	s.reportError(err)
 	return err == nil
@@ -192,9 +188,4 @@ func (s *archiveSource) writeBlock(ctx context.Context, entry retrieval.Entry, b
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	return s.archive.WriteBlock(ctx, entry.Header, entry.Certificate, block)
-}
-
-// writeRequestedBlock is writeBlock for a client's request, which must not wait for a hung file system.
-func (s *archiveSource) writeRequestedBlock(ctx context.Context, entry retrieval.Entry, block []byte) error {
-	return writeWithTimeout(ctx, &s.stalledWriteCount, func(ctx context.Context) error { return s.writeBlock(ctx, entry, block) })
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -54,9 +55,9 @@ func TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 			archived := f.addBlock(1)
 			f.runFollower(3 * time.Second)
 			f.PruneThrough(1)
-			source, corrupt, scheduledHeight := f.newSource(false), f.addBlock(2), uint64(0)
+			source, corrupt, scheduledHeight := f.newSource(false), f.addBlock(2), new(atomic.Uint64)
 			source.archive = archive.New(stalledWriteStore{&damagedStore{Store: f, keyPart: "2-", readErr: syscall.EIO}}, f.Network)
-			source.scheduleCopy = func(height uint64) { scheduledHeight = height }
+			source.scheduleCopy = scheduledHeight.Store
 			get, path, start := f.newGateway(source), formatPath(t, f.Cluster, corrupt), time.Now()
 			if isLegacy {
 				path = formatLegacyPath(2, corrupt.Hash())
@@ -65,10 +66,13 @@ func TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 				get.requireReply(t, path, http.StatusOK, formatBlock(2))
 			}
 			get.requireReply(t, formatPath(t, f.Cluster, archived), http.StatusOK, formatBlock(1))
-			if elapsed := time.Since(start); elapsed > archiveTimeout+time.Minute || scheduledHeight != 2 {
-				t.Errorf("the reads took %v and scheduled a copy of height %d, expected one archiveTimeout and height 2", elapsed, scheduledHeight)
+			if elapsed := time.Since(start); elapsed > 30*time.Second {
+				t.Errorf("6 reads took %v, expected at most 5 s each", elapsed)
 			}
-			time.Sleep(stallDuration)
+			time.Sleep(stallDuration + time.Second)
+			if height := scheduledHeight.Load(); height != 2 {
+				t.Errorf("the failed write scheduled a copy of height %d, expected 2", height)
+			}
 		})
 	}
 }
