@@ -14,7 +14,7 @@ The archive's record gained a height. The 43-byte form of a block from that heig
 **What remains.** A gateway without a record cannot tell a forgery from a valid commitment under a wrong file, so it waits at a first one
 (`TestForgedFirstCommitmentIsSkippedWithoutAValidityHash`). So does a new one at the 43-byte form of an existing block below the archive's recorded height, which is how a legacy list is checked.
 
-**Test.** `TestGatewayWithoutAnArchiveSkipsAnInvalidCommitmentAfterARestart`.
+**Test.** `TestGatewayWithoutAnArchiveSkipsAnInvalidCommitmentAfterARestart`, and `TestRestartedProducerSkipsAnInvalidCommitment` for the producer, whose record is in its data directory.
 
 **Changed tests.** The safe default added a read of a valid commitment to `TestInvalidCommitmentStaysEmptyWhateverServersKnow` and `TestLegacyCommitmentsFollowThePinnedList`.
 Their earlier versions required an empty 200 from a new gateway for the unlisted 43-byte form of an existing block. `TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded` forbids that
