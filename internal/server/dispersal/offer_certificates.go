@@ -52,6 +52,14 @@ func (t *certifiedOfferTable) getHighestOffer() certifiedOffer {
 	return t.highest
 }
 
+// CountCertifiedOffers returns the number of hashes for which WasCertified is true.
+func (r *Replica) CountCertifiedOffers() int {
+	table := &r.admission.certifiedOffers
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return len(table.offers)
+}
+
 func (t *certifiedOfferTable) listOffers() []certifiedOffer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 )
 
@@ -59,5 +60,17 @@ func TestBlockAboveMaxBlockSizeAtASkippedHeightIsCertifiedOnlyIfItWasBefore(t *t
 		if time.Sleep(10 * time.Second); cluster.IsCertified(blocks[1]) {
 			t.Error("a new block above max_block_size was certified")
 		}
+	})
+}
+
+func TestOfferIsRecoveredAfterCertifiedOffersHaveEvictedItsDownload(t *testing.T) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
+		block := offerLostBlocks(cluster, 1, 1)[0]
+		time.Sleep(100 * time.Millisecond)
+		for index := range uint64(256) {
+			signed := header.Sign(cluster.Network, cluster.Keys[cluster.Producer], 2+index, block.Header.Commitment)
+			cluster.OfferCertifiedHeader(storagetest.Block{Header: signed, Hash: signed.Hash()})
+		}
+		cluster.WaitForCustody(block, cluster.Storage...)
 	})
 }

@@ -56,18 +56,21 @@ func (r *Recoverer) queueOffers(scanner *offerScanner) {
 	r.lock.Lock()
 	hasOffers := false
 	for _, entry := range r.jobs {
-		hasOffers = hasOffers || entry.class == classOffered
+		hasOffers = hasOffers || entry.class == classOffered || r.replica.WasCertified(entry.hash)
 	}
 	r.lock.Unlock()
 	if !hasOffers {
 		return
 	}
 	for _, record := range scanner.listOffers(time.Now()) {
-		if r.countJobs() < maxJobCount && NeedsBlock(r.replica, record.Header.Hash()) {
+		if r.countJobs() < r.getJobLimit() && NeedsBlock(r.replica, record.Header.Hash()) {
 			r.StartRecovery(record)
 		}
 	}
 }
+
+// getJobLimit gives each certified offer its own job. Anybody can replay old certificates, which must evict no other block.
+func (r *Recoverer) getJobLimit() int { return maxJobCount + r.replica.CountCertifiedOffers() }
 
 func (r *Recoverer) countJobs() int {
 	r.lock.Lock()

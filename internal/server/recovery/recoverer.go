@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxJobCount covers the hour that light nodes retain, at one block every 2 s.
+	// maxJobCount covers the hour that light nodes retain, at one block every 2 s. See also getJobLimit.
 	maxJobCount = 2048
 	// A job starts once no other has been added for startDelay, or after maxStartDelay. The headers
 	// of one incident thus accumulate, so that all nodes select the newest and these share their uploads.
@@ -97,7 +97,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		header: record.Header, hash: hash, class: classifyHeader(r.replica, record),
 		state: StateQueued, startTime: now, dueTime: now.Add(startDelay),
 	}
-	if len(r.jobs) > maxJobCount {
+	if len(r.jobs) > r.getJobLimit() {
 		r.removeJob(slices.MaxFunc(slices.Collect(maps.Values(r.jobs)), compareImportance))
 		r.runtime.CountDrop("recovery_queue_full")
 	}
