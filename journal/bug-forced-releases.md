@@ -17,7 +17,8 @@ Relays then cache the block's shards, so a new call does not open either. A reco
 
 **Cost.** If honest collectors need over 1.5 s, two more nodes collect the block. A relay holds up to 128 MiB of squares for that. Relays may now send
 kind 64 to each other; older relays refuse it, and then only storage nodes can rebuild. The devnet's check `recovery` also accepts an honest relay's report,
-because a relay can now finish first.
+because a relay can now finish first. A tester noticed that it then passed although no storage node got the block. It now also requires an honest storage node's report
+that it rebuilt or received it, which two more cases of `TestEveryCheckRejectsItsIncorrectHistories` cover.
 
 **What remains.** If collecting and sending take over 2.5 s, as for an 8 MiB block to 63 relays over 1 Gbit/s, one further release happens. Delaying it
 would spend P1's time whenever the first release is really too small.

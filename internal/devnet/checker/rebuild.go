@@ -93,11 +93,12 @@ func checkRecoveries(in *input, found *finding) {
 		if !destroyed {
 			continue
 		}
-		recovered, explained := false, false
+		recovered, explained, hasReachedStorage := false, false, len(in.run.Colluding.Storage) == in.run.StorageCount
 		for _, recovery := range recoveries[block.Header] {
 			if isCredibleRecovery(in, recovery) {
 				recovered = recovered || (recovery.Recovered && recovery.CellCount > 0)
 				explained = explained || (!recovery.Recovered && recovery.Reason != "")
+				hasReachedStorage = hasReachedStorage || recovery.Node.Role == history.RoleStorage && (recovery.Recovered || recovery.Received)
 			}
 		}
 		switch {
@@ -109,6 +110,8 @@ func checkRecoveries(in *input, found *finding) {
 			refusedCount++
 		case !recovered:
 			found.addViolation("no honest storage node recovered %s from light nodes' cells, and no honest relay did", block)
+		case !hasReachedStorage:
+			found.addViolation("a relay recovered %s, but no honest storage node received it", block)
 		case !block.summary.Rebuild.IsFinite():
 			found.addViolation("%s was reported recovered, but no later rebuild returned its bytes", block)
 		default:

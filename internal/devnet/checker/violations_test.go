@@ -120,11 +120,14 @@ var mutations = map[history.Check][]mutation{
 		{"only a colluder reports", "no honest storage node recovered", func(f *fixture) { f.Run.Colluding.Storage = []int{storageNode.Index} }},
 		{"only a colluding relay reports", "no honest relay did", func(f *fixture) {
 			f.Run.Colluding.Relays = []int{storageNode.Index}
-			editEvents(func(e *history.Recovery) {
-				if e.Recovered {
-					e.Node.Role = history.RoleRelay
-				}
-			})(f)
+			attributeRecoveryToRelay(f)
+			f.Add(history.Recovery{Header: f.destroyed.Header, Node: storageNode, Received: true})
+		}},
+		{"a relay's block reaches no storage node", "no honest storage node received", attributeRecoveryToRelay},
+		{"a relay's block reaches only a colluder", "no honest storage node received", func(f *fixture) {
+			f.Run.Colluding.Storage = []int{storageNode.Index}
+			attributeRecoveryToRelay(f)
+			f.Add(history.Recovery{Header: f.destroyed.Header, Node: storageNode, Received: true})
 		}},
 		{"no explanation", "cannot recover", editEvents(func(e *history.Recovery) { e.Reason = "" })},
 		{"unverified claim", "no later rebuild", removeEvents[history.Rebuild]},
@@ -229,4 +232,12 @@ func TestEveryCheckRejectsItsIncorrectHistories(t *testing.T) {
 			})
 		}
 	}
+}
+
+func attributeRecoveryToRelay(f *fixture) {
+	editEvents(func(e *history.Recovery) {
+		if e.Recovered {
+			e.Node.Role = history.RoleRelay
+		}
+	})(f)
 }

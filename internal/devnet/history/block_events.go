@@ -93,6 +93,8 @@ type Recovery struct {
 	Recovered bool   `json:"recovered"`
 	CellCount int    `json:"cell_count"`      // distinct cells received from light nodes
 	Reason    string `json:"reason,omitzero"` // the node's explanation of a failure
+	// Received means that a storage node's recovery ended because it verified the block of another server.
+	Received bool `json:"received,omitzero"`
 }
 
 // Rebuild is the final result, after any retries, of rebuilding a block from

@@ -35,7 +35,8 @@ func (r *runner) recordRecoveries(ctx context.Context, n *node, recorded *sync.M
 	statuses, _ := fetchJSON[[]recovery.Status](ctx, n.HTTP, "/v1/recoveries") // The next poll asks again.
 	for _, status := range statuses {
 		event := history.Recovery{Header: history.Hash(status.HeaderHash), Node: n.Node, Recovered: status.State == recovery.StateRebuilt}
-		if !event.Recovered && status.State != recovery.StateInsufficient {
+		event.Received = status.State == recovery.StateAvailable
+		if !event.Recovered && !event.Received && status.State != recovery.StateInsufficient {
 			continue
 		}
 		if _, isRepeated := recorded.LoadOrStore(event, nil); isRepeated {
@@ -43,7 +44,7 @@ func (r *runner) recordRecoveries(ctx context.Context, n *node, recorded *sync.M
 		}
 		if event.CellCount = status.CellCount; event.Recovered {
 			r.console.Printf("%s recovered height %d from %d cells of light nodes", n.Node, status.Height, status.CellCount)
-		} else {
+		} else if !event.Received {
 			event.Reason = fmt.Sprintf("light nodes supplied too few cells (%d)", status.CellCount)
 		}
 		r.recorder.Record(event)
