@@ -104,3 +104,24 @@ func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *tes
 		knownissuetest.ExpectFailure(t, violation)
 	})
 }
+
+func TestKnownIssueBurstOfRowsForOldHeadersIsRejectedLate(t *testing.T) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		var blocks []storagetest.Block
+		for index := range uint64(17) {
+			blocks = append(blocks, c.NewMisencodedBlock(index+1))
+			announceBlock(c, blocks[index])
+			time.Sleep(c.Network.MinBlockInterval)
+		}
+		time.Sleep(rejectionDeadline)
+		for _, block := range blocks {
+			sendRows(c, block, block.Square.Geometry().K)
+			time.Sleep(100 * time.Millisecond)
+		}
+		last := blocks[len(blocks)-1]
+		violation := checkRejection(node, last)
+		requireRejection(t, node, last, light.EvidenceFraudProof, 2*rejectionDeadline)
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
