@@ -91,3 +91,20 @@ func TestReceiptAgesFromItsCertificate(t *testing.T) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }
+
+func TestRetryRenewsAnUnsentReceipt(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.Network.Retention = 4 * time.Minute
+		f.restartProducer(f.copyDisk())
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		for range 4 {
+			time.Sleep(30 * time.Second)
+			f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
+		}
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.submitData("block", http.StatusOK, 1)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.restartProducer(f.copyDisk())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}

@@ -25,6 +25,8 @@ const (
 	minReservation = 256 << 10
 	// maxReceiptCount bounds the certified blocks that a repeated submission can join.
 	maxReceiptCount = 4096
+	// receiptAgeDivisor is the ratio of the retention period to maxReceiptAge.
+	receiptAgeDivisor = 4
 	// maxPendingKeyCount bounds the keys that join a block before its certificate.
 	maxPendingKeyCount = 1024
 	// reservationTimeout bounds the wait for bytes that other uploads hold.
@@ -54,7 +56,8 @@ type pendingBlock struct {
 	// Guarded by pendingSet.mutex. The header of a restored
 	// block is zero until its file has been checked, and immutable afterwards.
 	receipt
-	suspension error // why the block cannot be dispersed, or nil; see suspendBlock
+	retriedAt  time.Time // see renewReceiptLocked
+	suspension error     // why the block cannot be dispersed, or nil; see suspendBlock
 
 	// Owned by runRetries after addBlock.
 	attemptCount int
@@ -171,6 +174,7 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 		switch {
 		case !slices.Contains(block.keys, key):
 		case block.header.Commitment == commitment:
+			s.renewReceiptLocked(block)
 			return block, nil
 		default:
 			return nil, fmt.Errorf("%w, at height %d", errKeyReused, block.file.Height)
@@ -185,10 +189,18 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 				return nil, fmt.Errorf("%w: the same bytes are pending under %d other keys", errOverloaded, len(block.keys))
 			}
 			block.addKey(key)
+			s.renewReceiptLocked(block)
 			return block, nil
 		}
 	}
 	return nil, nil
+}
+
+// renewReceiptLocked keeps an undelivered receipt from expiring between retries. confirmBlock restarts the block's retention.
+func (s *pendingSet) renewReceiptLocked(block *pendingBlock) {
+	if block.certificate != nil && !block.isDelivered {
+		block.retriedAt = time.Now()
+	}
 }
 
 func (s *pendingSet) listJoinableLocked() []*pendingBlock {
@@ -203,7 +215,11 @@ func (s *pendingSet) hasKey(key keyDigest) bool {
 
 func (s *pendingSet) newExpiryPredicate() func(*pendingBlock) bool {
 	cutoff := time.Now().Add(-s.maxReceiptAge)
-	return func(block *pendingBlock) bool { return block.certifiedAt.Before(cutoff) }
+	// Retries must not keep the receipt of a block that the servers have pruned.
+	pruneCutoff := time.Now().Add(-receiptAgeDivisor * s.maxReceiptAge)
+	return func(block *pendingBlock) bool {
+		return block.certifiedAt.Before(cutoff) && (block.retriedAt.Before(cutoff) || block.certifiedAt.Before(pruneCutoff))
+	}
 }
 
 // waitForCertificate returns nil once the block is certified.
@@ -218,10 +234,10 @@ func (b *pendingBlock) waitForCertificate(ctx context.Context) error {
 }
 
 // markDelivered makes the bytes of a certified block a new block for submissions without one of its keys.
-func (s *pendingSet) markDelivered(block *pendingBlock) {
+func (s *pendingSet) markDelivered(block *pendingBlock, deliveredAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	block.isDelivered = true
+	block.isDelivered, block.certifiedAt = true, deliveredAt
 	s.finished[block] = struct{}{}
 }
 

@@ -34,7 +34,9 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error 
 	defer block.fileMutex.Unlock()
 	delivered, _ := p.pending.copyReceipt(block)
 	wasDelivered := delivered.isDelivered
-	delivered.isDelivered = true
+	if !wasDelivered {
+		delivered.isDelivered, delivered.certifiedAt = true, time.Now()
+	}
 	err := p.saveReceiptLocked(block, delivered)
 	if err == nil && ctx.Err() == nil && !wasDelivered {
 		err = p.storeDelivery(ctx, block, delivered)
@@ -46,7 +48,7 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error 
 		p.pending.addFinishedBlocks(block) // The pruner writes the previous state again.
 		return err
 	}
-	p.pending.markDelivered(block)
+	p.pending.markDelivered(block, delivered.certifiedAt)
 	return nil
 }
 

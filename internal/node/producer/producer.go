@@ -124,7 +124,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 		options:        options,
 		store:          blocks,
 		fetcher:        retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
-		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/4),
+		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/receiptAgeDivisor),
 		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
 		storeFailures:  make(chan error, 1),
 		pacer:          newPacer(runtime.Network),

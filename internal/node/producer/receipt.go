@@ -57,7 +57,7 @@ func parseIdempotencyKey(fields http.Header, isStored func(keyDigest) bool) (key
 type receipt struct {
 	header      header.Header
 	certificate header.Certificate
-	certifiedAt time.Time // when this producer learned of the certificate
+	certifiedAt time.Time // when this producer learned of the certificate, or first delivered the receipt
 	keys        []keyDigest
 	// isDelivered is set once a connected client was answered with this receipt.
 	isDelivered bool

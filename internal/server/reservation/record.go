@@ -26,7 +26,7 @@ type Record struct {
 	Hash   header.Hash
 	// KeyDigest is zero for a submission without a key.
 	KeyDigest [16]byte
-	// Time is that of the certificate if IsDelivered is set, and otherwise that of the reservation.
+	// Time is that of the first receipt if IsDelivered is set, and otherwise that of the reservation.
 	Time time.Time
 	// IsDelivered means that the producer may have sent the block's receipt.
 	IsDelivered bool
