@@ -46,6 +46,8 @@ type pendingBlock struct {
 	isRestored  bool          // by this process, from the disk or from a recoveredBlock
 	isRecovered bool          // from a recoveredBlock
 	isReserved  atomic.Bool   // see reserveHeight
+	// hasOwnDeliveryRecord is set once this process has sent a delivered record, even if it sent no receipt.
+	hasOwnDeliveryRecord atomic.Bool
 
 	submittedAt time.Time
 
@@ -245,6 +247,19 @@ func (s *pendingSet) isDelivered(block *pendingBlock) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return block.isDelivered
+}
+
+func (s *pendingSet) isAbandoned(hash header.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.abandoned[hash]
+}
+
+// hasOtherUnreservedBlock reports whether a block other than excluded awaits its reservation, as after a disconnection.
+func (s *pendingSet) hasOtherUnreservedBlock(excluded *pendingBlock) bool {
+	return slices.ContainsFunc(s.listBlocks(), func(block *pendingBlock) bool {
+		return block != excluded && !block.isReserved.Load() && s.getSuspension(block) == nil
+	})
 }
 
 // removeUndeliveredReceipt makes the bytes and the keys of a certified block new for every submission.

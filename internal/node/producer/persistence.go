@@ -39,6 +39,7 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error 
 	}
 	err := p.saveReceiptLocked(block, delivered)
 	if err == nil && ctx.Err() == nil && !wasDelivered {
+		block.hasOwnDeliveryRecord.Store(true)
 		err = p.storeDelivery(ctx, block, delivered)
 	}
 	if err == nil && ctx.Err() != nil {

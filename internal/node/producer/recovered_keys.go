@@ -24,7 +24,7 @@ type recoveredBlock struct {
 // recoverKeys learns the reservations of other processes, and returns the highest reserved height.
 // It skips the heights below firstHeight. The caller holds the sequencer.
 func (p *producer) recoverKeys(ctx context.Context, firstHeight uint64) (reservedHeight uint64, err error) {
-	fetched, err := p.fetchRecords(ctx, firstHeight)
+	fetched, err := p.fetchRecords(ctx, firstHeight, p.runtime.Network.CheckWitnessQuorum)
 	if err != nil {
 		return 0, err
 	}
@@ -89,8 +89,7 @@ func (s *pendingSet) mergeRecords(records []reservation.Record) {
 	for _, record := range records {
 		key := keyDigest(record.KeyDigest)
 		if block := local[record.Hash]; block != nil {
-			block.addKey(key)
-			block.isDelivered = block.isDelivered || record.IsDelivered
+			block.mergeRecordLocked(record)
 			continue
 		}
 		if key.isZero() || s.abandoned[record.Hash] {
@@ -109,6 +108,14 @@ func (s *pendingSet) mergeRecords(records []reservation.Record) {
 		if other := s.recovered[key]; other == nil || other.Height < block.Height || other.Height == block.Height && block.isDelivered {
 			s.recovered[key] = block
 		}
+	}
+}
+
+// mergeRecordLocked takes a record of b. The caller holds pendingSet.mutex.
+func (b *pendingBlock) mergeRecordLocked(record reservation.Record) {
+	b.addKey(record.KeyDigest)
+	if record.IsDelivered && !b.isDelivered {
+		b.isDelivered, b.certifiedAt = true, record.Time
 	}
 }
 

@@ -71,30 +71,38 @@ func (p *producer) storeRecords(ctx context.Context, records []reservation.Recor
 	return nil
 }
 
+func (p *producer) checkStorageQuorum(isPresent func(roster.NodeID) bool) error {
+	return p.runtime.Network.CheckCount(roster.RoleStorage, p.runtime.Network.Quorum(), isPresent)
+}
+
 // storeReservation returns nil once a quorum of storage nodes has the height of id and keys.
 // Any two quorums intersect, so at most one header of a height is reserved.
 func (p *producer) storeReservation(ctx context.Context, id blockID, keys []keyDigest, timeout time.Duration) error {
-	checkQuorum := func(isPresent func(roster.NodeID) bool) error {
-		return p.runtime.Network.CheckCount(roster.RoleStorage, p.runtime.Network.Quorum(), isPresent)
-	}
-	if err := checkQuorum(p.runtime.Mesh.IsConnected); err != nil {
+	if err := p.checkStorageQuorum(p.runtime.Mesh.IsConnected); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), checkQuorum, roster.RoleStorage)
+	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), p.checkStorageQuorum, roster.RoleStorage)
 }
 
-// reserveHeight reports whether the signed header of block may leave this process. It abandons the height if another header has it.
-func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, timeout time.Duration) bool {
+// reserveHeight reports whether the signed header of block may leave this process. It abandons the height if another
+// header has it. With isStale, another process may have run unnoticed, so it also does if a key of block has another height.
+func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, isStale bool, timeout time.Duration) bool {
 	if block.isReserved.Load() {
 		return true
 	}
 	current, _ := p.pending.copyReceipt(block)
-	err := p.storeReservation(ctx, block.file.blockID, current.keys, timeout)
+	var err error
+	if isStale {
+		err = p.checkKeysUnreserved(ctx, block, current, timeout)
+	}
+	if err == nil {
+		err = p.storeReservation(ctx, block.file.blockID, current.keys, timeout)
+	}
 	if err == nil {
 		block.isReserved.Store(true)
-	} else if errors.Is(err, errHeightRefused) && p.isHeightContested(ctx, block.file.blockID) {
+	} else if errors.Is(err, errKeyReserved) || errors.Is(err, errHeightRefused) && p.isHeightContested(ctx, block.file.blockID) {
 		p.abandonHeight(block, err)
 	}
 	return err == nil
@@ -107,7 +115,7 @@ func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 	if _, err := p.fetcher.FindConflict(ctx, id.Height, id.Hash); err == nil {
 		return true
 	}
-	records, _ := p.fetchRecords(ctx, id.Height)
+	records, _ := p.fetchRecords(ctx, id.Height, p.runtime.Network.CheckWitnessQuorum)
 	return slices.ContainsFunc(records, func(record reservation.Record) bool { return record.Height == id.Height && record.Hash != id.Hash })
 }
 
@@ -122,14 +130,14 @@ func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, deliv
 	return nil
 }
 
-// fetchRecords returns the servers' records from firstHeight on, and an error unless a witness quorum has answered.
-func (p *producer) fetchRecords(ctx context.Context, firstHeight uint64) ([]reservation.Record, error) {
+// fetchRecords returns the servers' records from firstHeight on, and an error unless checkQuorum accepts those that answered.
+func (p *producer) fetchRecords(ctx context.Context, firstHeight uint64, checkQuorum func(func(roster.NodeID) bool) error) ([]reservation.Record, error) {
 	network := p.runtime.Network
 	collector := reservation.NewCollector(p.runtime.Mesh, network, firstHeight)
 	answered := dispersal.Replication{
 		Nodes: network.ListNodes(roster.RoleStorage, roster.RoleRelay), Preferred: network.ListNodes(roster.RoleStorage),
 		StoreAt:      collector.FetchRecords,
-		IsSufficient: func(answered roster.NodeSet) bool { return network.HasWitnessQuorum(answered.Has) },
+		IsSufficient: func(answered roster.NodeSet) bool { return checkQuorum(answered.Has) == nil },
 	}.Run(ctx)
-	return collector.ListRecords(), network.CheckWitnessQuorum(answered.Has)
+	return collector.ListRecords(), checkQuorum(answered.Has)
 }

@@ -125,7 +125,7 @@ func (p *producer) abandonHeight(block *pendingBlock, cause error) {
 
 func (p *producer) retryBlock(ctx context.Context, block *pendingBlock) {
 	if extended := p.loadSquare(block); extended != nil {
-		if p.reserveHeight(ctx, block, reserveHeightTimeout) {
+		if p.reserveHeight(ctx, block, true, reserveHeightTimeout) {
 			p.runtime.Logger.Warn("dispersing an uncertified block again",
 				"height", block.file.Height, "attempt", block.attemptCount)
 			p.sender.Disperse(block.header, extended, block.attemptCount)

@@ -114,6 +114,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 	if err := p.repairBlocks(received.data, commitment); err != nil {
 		return nil, err
 	}
+	p.refreshDeliveries(ctx, commitment, received.key)
 	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
 		return block, err
 	}
@@ -128,7 +129,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 	}
 	block, isNew, err := p.assignHeight(ctx, received, commitment)
 	// The next block waits for this reservation, so blocks are dispersed in order of height.
-	isReserved := isNew && p.reserveHeight(ctx, block, retryDelayStep)
+	isReserved := isNew && p.reserveHeight(ctx, block, p.pending.hasOtherUnreservedBlock(block), retryDelayStep)
 	p.pacer.dequeueBlock(queued)
 	if isReserved {
 		p.sender.Disperse(block.header, received.extended, 0)
