@@ -9,3 +9,8 @@
 **Cost.** The oldest blocks of that list are copied last.
 
 **Test.** `TestSweepOvertakesPruningWhileAServerIsSilent`.
+
+**The same mistake in the follower.** It relied on jitter to escape, and a tester's run on a busy machine still lost new blocks: a failed copy waits 3 s for the silent server, and the next
+lowest block was pruned during its copy again. It now also continues from the highest block of the next list (`TestFollowerOvertakesPruningThatInterruptsEveryCopyOfTheLowestBlock`).
+
+**An outage of the store** made a sweep queue archived blocks as missing, and later log them as lost. It now waits for the store (`TestSweepDuringAnOutageCallsNoArchivedBlockMissing`).

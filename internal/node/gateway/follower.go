@@ -105,9 +105,37 @@ func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
 		default:
 			f.advanceProgress(height+1, height)
 			waitAfterFailedCopy(ctx)
+			f.copyNextPageDescending(ctx)
 			return // The next blocks may have been pruned since they were listed.
 		}
 	}
+}
+
+// copyNextPageDescending overtakes pruning, which can remove the lowest retained block during every attempt to copy it.
+// It stops at the first failure, and leaves the heights that it has passed without a copy to retryMissingHeights.
+func (f *follower) copyNextPageDescending(ctx context.Context) {
+	const maxHeightCount = 1024
+	firstHeight := f.getProgress().NextHeight
+	entries, _ := f.fetcher.ListRetained(ctx, firstHeight)
+	var copiedHeights, missingHeights []uint64
+	for _, entry := range slices.Backward(entries) {
+		if entry.Header.Height-firstHeight >= maxHeightCount {
+			continue
+		}
+		if !f.copyBlock(ctx, entry) {
+			break
+		}
+		copiedHeights = append(copiedHeights, entry.Header.Height)
+	}
+	if len(copiedHeights) == 0 {
+		return
+	}
+	for height := firstHeight; height < copiedHeights[0]; height++ {
+		if !slices.Contains(copiedHeights, height) {
+			missingHeights = append(missingHeights, height)
+		}
+	}
+	f.advanceProgress(copiedHeights[0]+1, missingHeights...)
 }
 
 // waitAfterFailedCopy adds jitter. Servers prune at whole seconds, so a timeout of whole seconds could start every copy just before that.

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 const (
@@ -47,6 +49,10 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 	for _, entry := range entries {
 		isArchived, err := f.archive.HasBlock(ctx, entry.Header)
 		f.reportError(err)
+		if errors.Is(err, archive.ErrUnavailable) { // The block may be archived, so it is not missing.
+			timing.Sleep(ctx, retryInterval)
+			return firstHeight, false
+		}
 		if isArchived || f.copyBlock(ctx, entry) {
 			continue
 		}
