@@ -135,6 +135,11 @@ func isSameOutput(path, otherPath string, standardOutput io.Writer) bool {
 	}
 	info, err := statOutput(path)
 	otherInfo, otherErr := statOutput(otherPath)
+	directory, name := filepath.Split(path)
+	if otherDirectory, otherName := filepath.Split(otherPath); err != nil && name == otherName && path != "-" && otherPath != "-" {
+		info, err = os.Stat(directory + ".")
+		otherInfo, otherErr = os.Stat(otherDirectory + ".")
+	}
 	return filepath.Clean(path) == filepath.Clean(otherPath) ||
 		err == nil && otherErr == nil && os.SameFile(info, otherInfo) && info.Mode()&os.ModeCharDevice == 0
 }

@@ -34,3 +34,23 @@ func TestOutputToAFileDescriptorKeepsTheFileContent(t *testing.T) {
 		}
 	}
 }
+
+func TestPathsOfOneAbsentFileAreTheSameOutput(t *testing.T) {
+	directory := t.TempDir()
+	t.Chdir(directory)
+	if err := os.Symlink(directory, "link"); err != nil {
+		t.Fatal(err)
+	}
+	for paths, expected := range map[[2]string]bool{
+		{"x", filepath.Join(directory, "x")}:   true,
+		{"x", "link/x"}:                        true,
+		{"x", "link/y"}:                        false,
+		{"x", filepath.Join(t.TempDir(), "x")}: false,
+		{"x", ""}:                              false,
+		{"-", "link/-"}:                        false,
+	} {
+		if actual := isSameOutput(paths[0], paths[1], io.Discard); actual != expected {
+			t.Errorf("isSameOutput(%q) is %t, expected %t", paths, actual, expected)
+		}
+	}
+}
