@@ -172,6 +172,9 @@ relay's operator first regenerates its member file from the existing key with
 			if err != nil {
 				return err
 			}
+			if err := options.checkSameParameters(upgraded); err != nil {
+				return err
+			}
 			return options.writeNetwork(command.OutOrStdout(), upgraded)
 		},
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,18 +18,36 @@ func (f *networkOutputFlags) findReplacedNetwork(network *roster.Network) *roste
 	return nil
 }
 
-// checkReplacement fails if network would give other keys to the network ID of the output file.
+// checkReplacement fails if network would give other keys to the network ID of the output file, or if that file is invalid.
 func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
 	if err := checkNotKeyFile(f.outputPath); err != nil {
 		return err
 	}
-	replaced := f.findReplacedNetwork(network)
-	if replaced == nil {
+	replaced, err := roster.LoadNetwork(f.outputPath)
+	if err != nil {
+		if info, statErr := os.Stat(f.outputPath); statErr == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			return fmt.Errorf("%w; --force cannot keep the ID and parameters of this file, so correct it, "+
+				"or delete it if its network has never certified a block", err)
+		}
+	}
+	if replaced == nil || replaced.ID != network.ID {
 		return nil
 	}
 	if err := replaced.ComputeDigest().Compare(network.ComputeDigest(), "the new roster"); err != nil {
 		return fmt.Errorf("%w; every certified block would become invalid, so create a network with another name, "+
 			"or delete %s if its network has never certified a block", err, f.outputPath)
+	}
+	return nil
+}
+
+// checkSameParameters fails if the output file describes the network of upgraded with other parameters.
+func (f *networkOutputFlags) checkSameParameters(upgraded *roster.Network) error {
+	listParameters := func(n *roster.Network) [7]any {
+		return [...]any{n.LegacyCommitments, n.MaxBlockSize, n.Retention, n.MinBlockInterval, n.MaxBytesPerSecond, n.BurstBlockCount, n.BurstSize}
+	}
+	if replaced := f.findReplacedNetwork(upgraded); replaced != nil && listParameters(replaced) != listParameters(upgraded) {
+		return fmt.Errorf("%s has other parameters (limits, retention or legacy_commitments) than the old file, "+
+			"and replacing it would lose them; choose another output file", f.outputPath)
 	}
 	return nil
 }

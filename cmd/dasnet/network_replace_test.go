@@ -51,3 +51,48 @@ func TestReplacingANetworkFileKeepsItsID(t *testing.T) {
 	_, err := runOperatorCommand("network create --name derived --force keys")
 	rostertest.RequireMismatch(t, err, "producer")
 }
+
+// editNetworkFile replaces the first occurrence of text in the file at path, and returns the new content.
+func editNetworkFile(t *testing.T, path, text, replacement string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil || !bytes.Contains(content, []byte(text)) {
+		t.Fatalf("%s does not contain %q (error %v)", path, text, err)
+	}
+	content = bytes.Replace(content, []byte(text), []byte(replacement), 1)
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
+
+func TestInvalidNetworkFileIsNotReplaced(t *testing.T) {
+	generateMemberFiles(t)
+	if err := os.WriteFile("network.toml", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectOperatorOutput(t, "network create --name demo --retention 30d --force keys", "30d")
+	expected := editNetworkFile(t, "network.toml", "\nretention", "\nretension")
+	requireCommandError(t, "network create --name demo --force keys", "retension")
+	if actual, _ := os.ReadFile("network.toml"); !bytes.Equal(actual, expected) {
+		t.Error("the network file was replaced")
+	}
+}
+
+func TestRepeatedUpgradeKeepsTheParametersOfTheNewerFile(t *testing.T) {
+	generateVersion3MemberFiles(t)
+	const upgrade = "network upgrade --force -o new.toml network.toml keys"
+	expectOperatorOutput(t, upgrade, "wrote")
+	expectOperatorOutput(t, upgrade, "wrote")
+	for _, edit := range [][2]string{
+		{"\nretention", "\nlegacy_commitments = \"none\"\nretention"},
+		{"\nburst_block_count = ", "\nburst_block_count = 2 # "},
+	} {
+		expected := editNetworkFile(t, "new.toml", edit[0], edit[1])
+		requireCommandError(t, upgrade, "other parameters")
+		if actual, _ := os.ReadFile("new.toml"); !bytes.Equal(actual, expected) {
+			t.Fatalf("the edit %q was lost", edit[1])
+		}
+		editNetworkFile(t, "new.toml", edit[1], edit[0])
+	}
+}

@@ -59,7 +59,7 @@ func TestOperatorsAssembleNetworkFromMemberFiles(t *testing.T) {
 	expectOperatorOutput(t, "network member --key keys/s0 --address s0.test:7400", string(memberFile))
 }
 
-func TestOperatorsUpgradeNetworkFileOfVersion3(t *testing.T) {
+func generateVersion3MemberFiles(t *testing.T) *roster.Network {
 	t.Chdir(rostertest.CopyVersion3Files(t))
 	released, err := roster.LoadNetwork("network.toml")
 	if err != nil {
@@ -74,6 +74,11 @@ func TestOperatorsUpgradeNetworkFileOfVersion3(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	return released
+}
+
+func TestOperatorsUpgradeNetworkFileOfVersion3(t *testing.T) {
+	released := generateVersion3MemberFiles(t)
 	expectOperatorOutput(t, "network upgrade --force network.toml keys", fmt.Sprintf("%x", released.ID))
 	expectOperatorOutput(t, "network verify network.toml --key keys/relay-4", "relay-4")
 	expectOperatorOutput(t, "network verify network.toml --key keys/storage-2", "storage-2")
