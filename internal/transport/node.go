@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -37,6 +38,7 @@ type Node struct {
 	self        roster.NodeID
 	credentials credentials
 	endpoint    endpoint
+	createdAt   time.Time
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}
@@ -79,6 +81,7 @@ func NewNode(config Config) (*Node, error) {
 		memberPool:  newRequestPool(memberRequestLimits),
 		anonymous:   newAnonymousLinks(),
 	}
+	n.createdAt = time.Now()
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.endpoint.initialize(n.ctx, config.Network, self.Role, config.CountDrop)
 	if self.Role == roster.RoleProducer {

@@ -21,8 +21,12 @@ func (l *link) probePeer() bool {
 	return ctx.Err() == nil && !errors.Is(err, ErrBusy)
 }
 
-// isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it. It then
-// answers probes with ErrBusy. Otherwise two processes that have split the servers would both stay without a quorum.
+// startupGracePeriod is how long a new producer process may have a minority of its links without being replaced.
+const startupGracePeriod = 10 * time.Second
+
+// isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it, or it is linked
+// to neither a majority of the servers nor a witness quorum. It then answers probes with ErrBusy.
+// Otherwise two processes that have split the servers would both stay without a quorum.
 func (n *Node) isOutnumbered() bool {
 	linkCount, refusalCount := 0, 0
 	for _, p := range n.peers {
@@ -32,5 +36,6 @@ func (n *Node) isOutnumbered() bool {
 			refusalCount++
 		}
 	}
-	return refusalCount >= linkCount
+	isInMinority := 2*linkCount <= len(n.peers) && !n.config.Network.HasWitnessQuorum(n.IsConnected)
+	return refusalCount >= linkCount || isInMinority && time.Since(n.createdAt) > startupGracePeriod
 }

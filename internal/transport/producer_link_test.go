@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +20,10 @@ func (c *cluster) startProducer() *testNode {
 
 func TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
+		const majorityCount = 7
+		for index := 1; index < majorityCount; index++ {
+			c.startNode(index)
+		}
 		server, first := c.startNode(0), c.startProducer()
 		time.Sleep(time.Second)
 		second := c.startProducer()
@@ -71,4 +76,33 @@ func TestProducerProcessesThatSplitTheServersConverge(t *testing.T) {
 			requireEqual(t, "links of the process with the most", linkCount, serverCount)
 		})
 	}
+}
+
+func TestPartitionedProducerProcessReleasesItsServers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const serverCount, reachableCount = 12, 3
+		complete := c.network
+		partial := *complete
+		partial.Storage, partial.Relays = slices.Clone(complete.Storage), slices.Clone(complete.Relays)
+		for _, members := range [][]roster.Member{partial.Storage[reachableCount:], partial.Relays} {
+			for index := range members {
+				members[index].Address = "unreachable.test:1"
+			}
+		}
+		c.network = &partial
+		partitioned := c.newMember(producerID)
+		c.network = complete
+		connected := c.newMember(producerID)
+		c.listeners.Delete(c.network.Producer.Address)
+		for index := range serverCount {
+			c.startNode(index)
+		}
+		partitioned.Start()
+		synctest.Wait()
+		requireEqual(t, "links of the partitioned process", partitioned.GetStatistics().MemberLinkCount, reachableCount)
+		connected.Start()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		requireEqual(t, "links of the connected process", connected.GetStatistics().MemberLinkCount, serverCount)
+	})
 }
