@@ -108,3 +108,18 @@ func TestRetryRenewsAnUnsentReceipt(t *testing.T) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }
+
+func TestRestartRenewsAnUnsentReceipt(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.Network.Retention = 4 * time.Minute
+		f.restartProducer(f.copyDisk())
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		for range 4 {
+			time.Sleep(30 * time.Second)
+			f.submitData("block", http.StatusServiceUnavailable, 1)
+		}
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.restartProducer(f.copyDisk())
+		f.submitData("block", http.StatusOK, 1)
+	})
+}

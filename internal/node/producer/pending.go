@@ -147,6 +147,7 @@ func (s *pendingSet) addReceipt(restored receipt) {
 	close(block.done)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.renewReceiptLocked(block) // The time of its latest retry is not on disk.
 	s.certified = append(s.certified, block)
 }
 
@@ -172,7 +173,8 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	candidates := s.listJoinableLocked()
-	for _, block := range candidates {
+	// A key names its newest block: a restart may have renewed an expired receipt with the same key.
+	for _, block := range slices.Backward(candidates) {
 		switch {
 		case !slices.Contains(block.keys, key):
 		case block.header.Commitment == commitment:
