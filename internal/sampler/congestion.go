@@ -26,6 +26,9 @@ type congestionState struct {
 	windowGrowth int
 	// repliedAt is the time of the last valid reply. New blocks may be queued behind other replies until congestedUntil.
 	repliedAt, congestedUntil time.Time
+	// probeAt is the earliest time for the next of probes.
+	probeAt time.Time
+	probes  []bandwidthProbe
 }
 
 // getWindowSize returns the number of old heights that may be active, from 1 to maxActiveHeightCount.
@@ -60,7 +63,7 @@ func (s *Sampler) recordReplyDelay(c *circuit, b *block) {
 }
 
 // isEntryCongested reports whether replies that the node asked for explain the entry's delay. A failover would discard them
-// and request them again over the same link. An entry can feign that, so it excuses a delay for at most oldBlockTimeout.
+// and request them again over the same link. An entry can feign that, so downloads from standbys bound the excused delay.
 func (s *Sampler) isEntryCongested() bool {
 	state := &s.entry.congestion
 	awaitedCount, requestedCount, requestedAt := 0, 0, s.now
@@ -76,7 +79,7 @@ func (s *Sampler) isEntryCongested() bool {
 	silenceTimeout := min(time.Duration(awaitedCount+1)*minBlockGap, oldBlockTimeout/2)
 	return (isUnmeasured || !s.hasPassed(state.congestedUntil)) &&
 		!s.hasPassed(cmp.Or(state.repliedAt, requestedAt).Add(silenceTimeout)) &&
-		!s.hasPassed(s.entry.delay.deliveredAt.Add(oldBlockTimeout)) && !s.isReportedDown(s.entry.connection)
+		!s.hasPassed(s.entry.delay.deliveredAt.Add(state.getMaxQueueDelay())) && !s.isReportedDown(s.entry.connection)
 }
 
 // findAwaitedCircuit returns a circuit that owes samples of b, or nil.

@@ -206,7 +206,7 @@ func (s *Sampler) computeTickDelay() time.Duration {
 	deadlines := [...]time.Time{
 		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
 		d.startedAt.Add(answerTimeout), d.startedAt.Add(retryInterval), d.deliveredAt.Add(answerTimeout), d.probeEndsAt, d.leaveAt, s.lateUntil,
-		d.confirmedLeaveAt, s.findRefusalEnd(), s.offerAt,
+		d.confirmedLeaveAt, s.findRefusalEnd(), s.offerAt, s.entry.congestion.probeAt,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {
@@ -229,6 +229,7 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.Status:
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
+		s.recordProbeHeader(c)
 		return s.handleAnnouncement(c, typed)
 	case *lightproto.Revision:
 		c.revision = typed.Number

@@ -113,8 +113,12 @@ func (s *Sampler) watchEntry() {
 		s.pollConnection(s.entry.connection)
 		d.probeEndsAt = s.entry.askedAt.Add(answerTimeout)
 	}
+	isCongested := s.isEntryCongested()
+	if isCongested {
+		s.probeBandwidth()
+	}
 	// A block that no entry delivers must not drain the budget for the next one.
-	if (isExpired && s.hasSpareBudget() && !s.isEntryCongested()) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
+	if (isExpired && s.hasSpareBudget() && !isCongested) || (lacksBlock && s.hasEntryMissed(d.probeEndsAt)) {
 		s.failEntry("standbys have delivered a block that it has not")
 	}
 }

@@ -1,0 +1,30 @@
+package sampler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestEntryThatFeignsCongestionIsLeftOnTime(t *testing.T) {
+	for colluderCount := range 3 {
+		t.Run(fmt.Sprint(colluderCount, " colluding standbys"), func(t *testing.T) {
+			s := newSlowLink(newSimulation(t, 12), 3)
+			// Only the entry and its colluders are slow, so the bottleneck is not the node's link.
+			s.configureRelays(func(relayIndex int) bool { return s.relayRanks[relayIndex] > colluderCount },
+				func(relay *testRelay) { relay.alterMessage = nil })
+			const head = 40
+			entryIndex := s.entry.relayIndex
+			s.relays[entryIndex].endsNoReply = true
+			s.dropReplies(func(c testCircuit, b *testBlock) bool {
+				return c.Entry == entryIndex && b.Header.Height+recentHeightCount > head
+			})
+			s.restartAfterMissing(head - 1)
+			// The blocks are overdue after 7 s, and late standbys can double entryTimeout.
+			s.transferData(7*time.Second + 2*entryTimeout + time.Duration(colluderCount)*retryInterval)
+			if s.entry.relayIndex == entryIndex {
+				t.Errorf("the node still has entry %d, which has delivered no recent block", entryIndex)
+			}
+		})
+	}
+}
