@@ -50,14 +50,14 @@ func (n *Node) updateSampler(update func()) {
 // WaitForHeight requests the block at height, and waits until its verdict is available or rejected. It returns
 // the unknown verdict and an error if ctx ends, if the node closes (ErrClosed), or if the block is pruned (ErrPruned).
 func (n *Node) WaitForHeight(ctx context.Context, height uint64) (Verdict, error) {
-	getVerdict := func() Verdict { return n.sampler.GetVerdict(height) }
+	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.sampler.GetVerdict(height)) }
 	return n.waitForVerdict(ctx, getVerdict, func() { n.RequestHeight(height) })
 }
 
 // WaitForHeader is WaitForHeight for the header with hash. Relays cannot tell a pruned header from
 // one that does not exist yet, so it returns ErrPruned only if the node still holds the header.
 func (n *Node) WaitForHeader(ctx context.Context, hash Hash) (Verdict, error) {
-	getVerdict := func() Verdict { return n.sampler.GetHeaderVerdict(hash) }
+	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.sampler.GetHeaderVerdict(hash)) }
 	return n.waitForVerdict(ctx, getVerdict, func() { n.RequestHeader(hash) })
 }
 
@@ -69,7 +69,7 @@ func (n *Node) waitForVerdict(ctx context.Context, getVerdict func() Verdict, re
 	for err := ctx.Err(); ; {
 		n.stateMutex.Lock()
 		verdict := getVerdict()
-		isPruned := n.sampler.IsPruned(verdict.Height)
+		isPruned := n.sampler.IsPruned(verdict.Height) && verdict.Reason != reasonUnwritten
 		if n.stepEnded == nil {
 			n.stepEnded = make(chan struct{})
 		}

@@ -111,6 +111,8 @@ type Node struct {
 	// stepEnded is closed after the next step. It is nil while nobody waits.
 	stepEnded chan struct{}
 	failures  failureLog
+	// unwrittenVerdicts are hidden from readers until their writes have returned, so that a crash revokes none.
+	unwrittenVerdicts []Verdict
 }
 
 // Start starts a light node, which connects in the background. A node with an empty Store begins at
@@ -235,20 +237,20 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	output := n.sampler.Advance(now)
 	n.clearResolvedFailure()
 	n.timer.Reset(output.TickDelay)
-	stepEnded := n.stepEnded
-	n.stepEnded = nil
+	n.unwrittenVerdicts = output.ListUnwrittenVerdicts()
 	n.stateMutex.Unlock()
 
 	n.performActions(output)
-	if stepEnded != nil {
-		close(stepEnded)
+
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	if n.stepEnded != nil {
+		close(n.stepEnded)
+		n.stepEnded = nil
 	}
 }
 
 func (n *Node) performActions(output sampler.Output) {
-	for _, verdict := range output.Verdicts {
-		n.publishVerdict(verdict)
-	}
 	for _, relayIndex := range output.Disconnects {
 		n.links[relayIndex].close()
 		delete(n.links, relayIndex)
@@ -260,4 +262,10 @@ func (n *Node) performActions(output sampler.Output) {
 		n.links[message.RelayIndex].send(message.Data)
 	}
 	n.applyWrites(output.Writes)
+	n.stateMutex.Lock()
+	n.unwrittenVerdicts = nil
+	n.stateMutex.Unlock()
+	for _, verdict := range output.Verdicts {
+		n.publishVerdict(verdict)
+	}
 }

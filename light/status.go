@@ -70,6 +70,7 @@ func (n *Node) GetStatus() NodeStatus {
 		Subscribed:       progress.Subscribed,
 		OnDemand:         n.sampler.IsOnDemand(),
 	}
+	n.maskUnwrittenHeights(&status)
 	if errors.Is(n.failures.storeError, errWriteStalled) { // The node reads from no connection.
 		status.Connected, status.Connections, status.Subscribed = false, 0, false
 	}

@@ -42,11 +42,11 @@ type Config struct {
 
 // Output lists the actions that the caller performs, in the order of the fields.
 type Output struct {
-	Verdicts []Verdict
 	// Disconnects and Dials hold relay indices. A failed dial is reported with HandleDisconnect.
 	Disconnects, Dials []int
 	Messages           []Message
 	Writes             []Write
+	Verdicts           []Verdict
 	// TickDelay is the longest time until the next call to Advance.
 	TickDelay time.Duration
 }

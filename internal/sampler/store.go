@@ -33,6 +33,17 @@ const (
 
 func getBlockKey(hash header.Hash) string { return blockKeyPrefix + hex.EncodeToString(hash[:13]) }
 
+// ListUnwrittenVerdicts returns the final Verdicts whose records are among Writes.
+func (o *Output) ListUnwrittenVerdicts() (verdicts []Verdict) {
+	for _, verdict := range o.Verdicts {
+		key := getBlockKey(verdict.HeaderHash)
+		if verdict.Status != StatusUnknown && slices.ContainsFunc(o.Writes, func(write Write) bool { return write.Key == key }) {
+			verdicts = append(verdicts, verdict)
+		}
+	}
+	return verdicts
+}
+
 // storeBlock writes the record of a block that is being sampled, if it has a final status or more cells than before.
 func (s *Sampler) storeBlock(b *block) {
 	if b.status == StatusUnknown && b.storedCellCount >= 0 && b.storedShards == b.verifiedShards {
