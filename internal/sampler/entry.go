@@ -64,6 +64,9 @@ func (s *Sampler) maintainEntry() {
 		s.entry.refusedUntil = s.addJitter(retryInterval)
 		s.leaveEntry("it reports over a third of the relays down")
 	case s.hasEntry():
+		if s.entry.hasUnconfirmedSkip && s.entry.askedAt.IsZero() {
+			s.pollConnection(s.entry.connection)
+		}
 		s.watchEntry()
 	}
 	if s.entry.state == entryNone {

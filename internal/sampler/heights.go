@@ -61,6 +61,14 @@ func (s *Sampler) SkipBacklog() {
 	}
 }
 
+// confirmSkip follows the entry's first data after SkipBacklog. After a stall, a new subscription repeats the skip.
+func (s *Sampler) confirmSkip() {
+	if s.isSilentFor(s.entry.connection, answerTimeout) {
+		s.leaveEntry("it was stalled during a skip of the backlog")
+	}
+	s.entry.hasUnconfirmedSkip = false
+}
+
 // restartQueries asks the entry again about every height that has no verdict.
 func (s *Sampler) restartQueries() {
 	for _, d := range s.demands {

@@ -160,3 +160,17 @@ func TestBacklogIsSkippedAlthoughAStalledEntryResumes(t *testing.T) {
 	s.advanceClock(5 * time.Second)
 	s.requireProgress(21, 21, 0)
 }
+
+func TestBacklogIsSkippedDuringAnUnnoticedStall(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+	for range 20 {
+		s.published = append(s.published, s.newBlock(s.getNextHeight()))
+	}
+	s.SkipBacklog()
+	s.advanceClock(answerTimeout)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+	s.advanceClock(5 * time.Second)
+	s.requireProgress(20, 21, 0) // One block may have been certified since the skip.
+}

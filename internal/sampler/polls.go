@@ -42,7 +42,9 @@ func (s *Sampler) recordData(source *connection) {
 	if !s.catchUpAt.IsZero() && !s.isConnected() {
 		s.catchUpAt = s.now
 	}
-	s.entry.hasUnconfirmedSkip = s.entry.hasUnconfirmedSkip && source != s.entry.connection
+	if s.entry.hasUnconfirmedSkip && source == s.entry.connection {
+		s.confirmSkip()
+	}
 	source.askedAt, source.closeAt = time.Time{}, time.Time{}
 	for _, c := range s.connections {
 		if c.closeAt.IsZero() && s.isSilentFor(c, responseTimeout) {
