@@ -122,3 +122,15 @@ func TestSlowEntryCannotWithholdANewBlockThroughoutACatchUp(t *testing.T) {
 	s.transferData(oldBlockTimeout + repairDelay)
 	s.requireStatus(withheld, StatusAvailable)
 }
+
+func TestFraudIsRejectedInTimeDuringACatchUpOnASlowLink(t *testing.T) {
+	runWithSeeds(t, 4, nil, func(t *testing.T, seed byte) {
+		s := newSlowLink(newSeededSimulation(t, 6, seed), 2)
+		s.restartAfterMissing(40)
+		s.transferData(time.Duration(5+10*int(seed)) * time.Second)
+		misencoded, fraud := s.newFraud(s.getNextHeight())
+		s.publishFraud(fraud)
+		s.transferData(8 * time.Second) // Real standbys delay their notices by up to 1.5 s.
+		s.requireStatus(misencoded, StatusRejected)
+	})
+}
