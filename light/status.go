@@ -81,6 +81,8 @@ func (n *Node) GetStatus() NodeStatus {
 		status.Error = err.Error()
 	} else if progress.IsUnanswered {
 		status.Error = "the relays do not answer; the network may be down"
+	} else if err := n.sampler.GetReadError(); err != nil {
+		status.Error = err.Error()
 	}
 	return status
 }

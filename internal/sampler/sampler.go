@@ -90,6 +90,9 @@ type Sampler struct {
 	startedAt, pruneAt time.Time
 	// storedClock and clockOrigin are the value of clockKey. The time between them is running time.
 	storedClock, clockOrigin time.Time
+	// readErrors holds, by key, why block records could not be loaded.
+	readErrors         map[string]error
+	readErrorsExpireAt time.Time
 }
 
 // New returns a Sampler that continues from the contents of config.Store.

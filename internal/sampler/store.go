@@ -71,6 +71,7 @@ func (s *Sampler) storeBlock(b *block) {
 	}
 	if cellCount := bits.OnesCount32(mask); b.status != StatusUnknown || cellCount >= b.storedCellCount {
 		b.storedCellCount = cellCount
+		delete(s.readErrors, getBlockKey(b.hash))
 		s.output.Writes = append(s.output.Writes, Write{getBlockKey(b.hash), record.Encode(b.shardRoots)})
 	}
 }
@@ -149,13 +150,14 @@ func (s *Sampler) loadProgress() error {
 	return nil
 }
 
-// loadBlock deletes a damaged record, and leaves an unreadable one for the next start. Either block is sampled again.
+// loadBlock deletes a damaged record, and leaves an unreadable one to retryUnreadableRecords. Either block is sampled again.
 func (s *Sampler) loadBlock(key string) {
 	value, err := s.Store.Get(key)
 	if err != nil {
-		s.Logger.Warn("skipping an unreadable block record", "key", key, "error", err)
+		s.recordReadError(key, err)
 		return
 	}
+	delete(s.readErrors, key)
 	record, err := s.decodeRecord(key, value)
 	if err != nil {
 		s.Logger.Warn("deleting a damaged block record", "key", key, "error", err)
@@ -215,6 +217,7 @@ func (s *Sampler) pruneExpiredBlocks() {
 	interval := min(maxPruneInterval, s.Retention/16)
 	s.pruneAt = s.addJitter(interval)
 	s.storeClock(interval)
+	s.retryUnreadableRecords()
 	cutoff, firstHeight := s.retentionClock.GetCutoff(s.readClocks()), s.firstHeight
 	catchUpHeight := s.findCatchUpHeight()
 	var expired []*block

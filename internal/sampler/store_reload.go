@@ -5,13 +5,20 @@ import "github.com/baltra/dasnet/internal/protocol/header"
 // ReloadStore adds the records that another node has stored since Suspend, so that its final verdicts stay final.
 // The next Advance reports them.
 func (s *Sampler) ReloadStore() error {
-	previous := map[header.Hash]Status{}
+	defer s.reportLoadedVerdicts(s.collectStatuses())
+	return s.loadBlocks()
+}
+
+func (s *Sampler) collectStatuses() map[header.Hash]Status {
+	statuses := map[header.Hash]Status{}
 	for hash, b := range s.blocks {
-		previous[hash] = b.status
+		statuses[hash] = b.status
 	}
-	if err := s.loadBlocks(); err != nil {
-		return err
-	}
+	return statuses
+}
+
+// reportLoadedVerdicts reports the verdicts that differ from previous, and closes their heights.
+func (s *Sampler) reportLoadedVerdicts(previous map[header.Hash]Status) {
 	for _, verdict := range s.ListVerdicts() {
 		if verdict.Status != previous[verdict.HeaderHash] {
 			s.output.Verdicts = append(s.output.Verdicts, verdict)
@@ -23,5 +30,4 @@ func (s *Sampler) ReloadStore() error {
 		}
 	}
 	s.updateAvailableThrough()
-	return nil
 }
