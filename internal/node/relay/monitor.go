@@ -186,7 +186,7 @@ func (m *monitor) update(modify func()) {
 }
 
 // limitExclusions ends the newest exclusions while over a third of the relays carry no circuits.
-// A producer that starves one set of relays after another thus causes no further failover.
+// A producer that starves one set of relays after another thus causes no further failover. A cancelled exclusion does not double the next.
 func (m *monitor) limitExclusions() {
 	for {
 		downCount, newest := 0, (*peerState)(nil)
@@ -202,7 +202,7 @@ func (m *monitor) limitExclusions() {
 		if newest == nil || downCount <= len(m.relays)/3 {
 			return
 		}
-		newest.excludedUntil = 0
+		newest.excludedUntil, newest.nextExclusion = 0, max(newest.nextExclusion/2, minExclusion)
 	}
 }
 
