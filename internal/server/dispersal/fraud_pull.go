@@ -55,7 +55,8 @@ func (t *fraudPullTable) addNotice(ctx context.Context, peer roster.NodeID, hash
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pull, isPulling := t.pulls[hash]
-	if isPulling && pull.announcers.Has(peer) {
+	// A cancelled pull takes no announcers, because overlapping notices would keep it in the table.
+	if isPulling && (pull.announcers.Has(peer) || pull.ctx.Err() != nil) {
 		return nil, false
 	}
 	if t.noticeCounts[peer] == maxFraudNoticesPerPeer {
