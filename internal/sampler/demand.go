@@ -118,7 +118,7 @@ func (s *Sampler) queryDemands() {
 			return
 		case d.height == 0:
 			c := s.advanceQuery(&d.query)
-			c.proofs.exemptNoticeCount++
+			c.proofs.exemptions.addNotices(s.now, 1)
 			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: d.hash})
 		default:
 			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})

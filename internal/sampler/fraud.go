@@ -61,11 +61,7 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 
 // chargeNotice returns false if c has exhausted its quota. Greetings and answers to queries list old frauds, and are exempt.
 func (s *Sampler) chargeNotice(c *connection) bool {
-	if !c.isOpen() {
-		return true
-	}
-	if c.proofs.exemptNoticeCount > 0 {
-		c.proofs.exemptNoticeCount--
+	if !c.isOpen() || c.proofs.exemptions.takeNotice(s.now) {
 		return true
 	}
 	if c.proofs.noticeQuota == nil {

@@ -60,3 +60,21 @@ func TestEntryIsClosedOnlyForAFloodOfNoticesThatAnswerNoQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestOldQueriesExemptNoNotices(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+	standby := s.connections[1]
+	for range 20 {
+		s.advanceClock(repairDelay / 2)
+		s.queryHeights(standby, []uint64{1})
+	}
+	for batchIndex, expected := range []bool{true, false} {
+		for index := range byte(100) {
+			s.deliverMessage(standby.relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{index, byte(batchIndex)}, ProofSize: 1})
+		}
+		if isOpen := s.findConnection(standby.relayIndex) == standby; isOpen != expected {
+			t.Fatalf("isOpen is %t after %d notices, expected %t", isOpen, 100*(batchIndex+1), expected)
+		}
+	}
+}

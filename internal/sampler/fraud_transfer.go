@@ -144,8 +144,7 @@ type proofSource struct {
 	transfer *proofTransfer
 	// noticeQuota is nil before the first notice; see Sampler.chargeNotice.
 	noticeQuota *rate.Limiter
-	// exemptNoticeCount further notices may be answers to the node's queries.
-	exemptNoticeCount uint64
+	exemptions  noticeExemptions
 }
 
 func (p *proofSource) addOffer(offer proofOffer) (isNew bool) {

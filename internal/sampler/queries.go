@@ -84,7 +84,7 @@ func (s *Sampler) queryUnusedHeights() {
 
 // queryHeights sends one query for each run of consecutive heights, newest first.
 func (s *Sampler) queryHeights(c *connection, heights []uint64) {
-	c.proofs.exemptNoticeCount += noticesPerQueriedHeight * uint64(len(heights))
+	c.proofs.exemptions.addNotices(s.now, noticesPerQueriedHeight*len(heights))
 	slices.Sort(heights)
 	for _, run := range lightproto.SplitIntoRanges(heights) {
 		s.sendMessage(c, &lightproto.GetHeaders{Heights: run})
