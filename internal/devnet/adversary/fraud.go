@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// A concealing relay sends falseNoticeCount notices per falseNoticeInterval, which is more than a node requests.
+	// A concealing relay sends up to falseNoticeCount notices per falseNoticeInterval, which is more than a node requests.
 	falseNoticeCount    = 24
 	falseNoticeInterval = time.Second
+	// A connection's false notices stay below a light node's quota, because the node would close it and so end the
+	// concealment. The burst exceeds the notices that a node remembers, and leaves room for true ones.
+	falseNoticeBurst, falseNoticesPerBlockInterval = 80, 2
 	// maxFalseNoticeWriterCount keeps a saturated relay from queuing rounds that it would write after the attack's duration.
 	maxFalseNoticeWriterCount = 8
 	// falseProofSize is the size of the line proof of an 8 MiB block.
@@ -128,8 +131,24 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		for _, conn := range e.listConns() {
 			byClass[conn.class] = append(byClass[conn.class], conn)
 		}
-		injectMessagesWith(&writers, byClass[classLagging], notices...)
-		injectMessagesWith(&writers, byClass[classSampling], append([]lightproto.Message{withheld}, notices...)...)
+		injectMessagesWith(&writers, byClass[classLagging], limitNotices(nil, notices))
+		injectMessagesWith(&writers, byClass[classSampling], limitNotices(encodeMessages(withheld), notices))
+	}
+}
+
+// limitNotices returns a function that returns data followed by as many of notices as the connection's quota admits.
+func limitNotices(data []byte, notices []lightproto.Message) func(*filteredConn) []byte {
+	lengths := []int{len(data)}
+	for _, falseNotice := range notices {
+		data = lightproto.Append(data, falseNotice)
+		lengths = append(lengths, len(data))
+	}
+	return func(conn *filteredConn) []byte {
+		count := 0
+		for count < len(notices) && conn.noticeQuota.Allow() {
+			count++
+		}
+		return data[:lengths[count]]
 	}
 }
 

@@ -46,7 +46,7 @@ func newColludingRelay(runtime *service.Runtime, timeline *scenario.Timeline) *c
 		timeline:          timeline,
 		relays:            relays,
 		mesh:              mesh,
-		entry:             &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0]},
+		entry:             &colludingEntry{isTargetEntry: runtime.Self == relays.colluding[0], minBlockInterval: runtime.Network.MinBlockInterval},
 		middle:            &colludingMiddle{Mesh: mesh},
 		exit:              newColludingExit(runtime),
 		voter:             &colludingVoter{runtime: runtime},

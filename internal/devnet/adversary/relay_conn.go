@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -16,7 +18,8 @@ import (
 // colludingEntry removes, changes and adds messages on the connections of light nodes.
 type colludingEntry struct {
 	// isTargetEntry is true at the one relay whose clients an attack singles out.
-	isTargetEntry bool
+	isTargetEntry    bool
+	minBlockInterval time.Duration
 	// proofSelectors maps a header.Hash to its proofSelector.
 	proofSelectors sync.Map
 
@@ -42,11 +45,14 @@ type filteredConn struct {
 	// hints is the honest entry's last encoded lightproto.Hints. It is nil unless the client is subscribed.
 	hints      atomic.Pointer[[]byte]
 	writeMutex sync.Mutex
+	// noticeQuota limits the false notices of all attacks.
+	noticeQuota *rate.Limiter
 }
 
 func (e *colludingEntry) serveClient(conn lightlink.Conn, serveHonestly func(lightlink.Conn)) {
 	e.mutex.Lock()
 	filtered := &filteredConn{Conn: conn, entry: e, class: e.nextClass}
+	filtered.noticeQuota = rate.NewLimiter(rate.Every(e.minBlockInterval/falseNoticesPerBlockInterval), falseNoticeBurst)
 	e.conns = append(e.conns, filtered)
 	e.nextClass = (e.nextClass + 1) % classCount
 	e.mutex.Unlock()
@@ -127,17 +133,19 @@ func (c *filteredConn) writeUnfiltered(data []byte) error {
 
 // injectMessages does not block. A failed write closes its connection.
 func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
-	injectMessagesWith(new(errgroup.Group), conns, messages...)
+	data := encodeMessages(messages...)
+	injectMessagesWith(new(errgroup.Group), conns, func(*filteredConn) []byte { return data })
 }
 
 // injectMessagesWith blocks while writers is at its limit.
-func injectMessagesWith(writers *errgroup.Group, conns []*filteredConn, messages ...lightproto.Message) {
-	data := encodeMessages(messages...)
+func injectMessagesWith(writers *errgroup.Group, conns []*filteredConn, selectData func(*filteredConn) []byte) {
 	const connsPerWriter = 128 // Each concurrent write holds two copies of data.
 	for group := range slices.Chunk(conns, connsPerWriter) {
 		writers.Go(func() error {
 			for _, conn := range group {
-				_ = conn.writeUnfiltered(data)
+				if data := selectData(conn); len(data) > 0 {
+					_ = conn.writeUnfiltered(data)
+				}
 			}
 			return nil
 		})
