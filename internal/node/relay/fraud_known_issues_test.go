@@ -84,13 +84,7 @@ func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) 
 		node := startThrottledLightNode(c)
 		blocks := disperseBurst(c)
 		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
-		time.Sleep(rejectionDeadline)
-		var violation error
-		if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
-			violation = fmt.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
-		}
-		c.WaitForStatus(node, light.StatusRejected, blocks...)
-		knownissuetest.ExpectFailure(t, violation)
+		knownissuetest.ExpectFailure(t, checkBurstRejection(c, node, blocks))
 	})
 }
 
@@ -124,4 +118,33 @@ func TestKnownIssueBurstOfRowsForOldHeadersIsRejectedLate(t *testing.T) {
 		requireRejection(t, node, last, light.EvidenceFraudProof, 2*rejectionDeadline)
 		knownissuetest.ExpectFailure(t, violation)
 	})
+}
+
+// The node's random choice of relays decides how many proofs it downloads twice, and about one run in five meets the deadline.
+// P3 must hold in every run, so the test ends with the first late one.
+func TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown(t *testing.T) {
+	t.Parallel()
+	const maxRunCount = 32
+	var violation error
+	runBurst := func(t *testing.T) {
+		relaytest.RunCustomTest(t, emulateManyConnections, func(_ *testing.T, c *relaytest.Cluster) {
+			node := startThrottledLightNode(c)
+			c.StopNodes(c.Storage[:3]...)
+			violation = checkBurstRejection(c, node, disperseBurst(c))
+		})
+	}
+	for runIndex := 0; runIndex < maxRunCount && violation == nil; runIndex++ {
+		t.Run("run", func(t *testing.T) { t.Run("burst", runBurst) }) // The outer call waits for the parallel subtest.
+	}
+	knownissuetest.ExpectFailure(t, violation)
+}
+
+// checkBurstRejection returns an error unless node has verified the proofs of blocks after rejectionDeadline. It requires their later rejection.
+func checkBurstRejection(c *relaytest.Cluster, node *light.Node, blocks []storagetest.Block) (violation error) {
+	time.Sleep(rejectionDeadline)
+	if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
+		violation = fmt.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
+	}
+	c.WaitForStatus(node, light.StatusRejected, blocks...)
+	return violation
 }
