@@ -30,7 +30,9 @@ func (p *producer) checkKeysUnreserved(ctx context.Context, block *pendingBlock,
 	if len(current.keys) == 0 || slices.ContainsFunc(records, isOwn) && !block.isRestored {
 		return nil
 	}
-	fetched, err := p.fetchReservations(ctx, p.getFirstUnsettledHeight(), timeout)
+	// An unnoticed process continued above the highest certified height, which was at most pipelineDepth below block.
+	firstHeight := max(p.getFirstUnsettledHeight(), block.file.Height-min(block.file.Height, 2*pipelineDepth))
+	fetched, err := p.fetchReservations(ctx, firstHeight, timeout)
 	if err != nil {
 		return err
 	}

@@ -75,3 +75,25 @@ func TestReceiptThatAnotherProcessSentIsNotReused(t *testing.T) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }
+
+func TestRestartFetchesTheKeysOfSkippedHeights(t *testing.T) {
+	for name, skippedHeight := range map[string]uint64{"FirstHeight": 1, "LaterHeight": 2} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+				if skippedHeight > 1 {
+					f.submitData("first", http.StatusOK, 1)
+				}
+				f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+				f.submitData("abandoned", http.StatusServiceUnavailable, skippedHeight)
+				f.submitData("next", http.StatusServiceUnavailable, skippedHeight+1)
+				time.Sleep(retryPollInterval / 2)
+				f.SetFault(retrievaltest.FaultNone, f.Servers...)
+				f.addDeliveredBlock(skippedHeight, "block", "key")
+				f.submitData("next", http.StatusOK, skippedHeight+1)
+				time.Sleep(2 * maxRetryDelay)
+				f.restartProducer(f.copyDisk())
+				f.submitWithKey("block", "key", http.StatusOK, skippedHeight)
+			})
+		})
+	}
+}

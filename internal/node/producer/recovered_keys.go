@@ -48,6 +48,10 @@ func (p *producer) getFirstUnsettledHeight() uint64 {
 	}
 	var height uint64
 	for _, record := range records {
+		// Another process may have used a height without a record. A full table has evicted the lowest ones.
+		if record.Height > height+1 && (height > 0 || len(records) < reservation.MaxRecordCount) {
+			break
+		}
 		if height = record.Height; !isDelivered[height] {
 			break
 		}

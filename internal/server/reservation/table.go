@@ -19,6 +19,8 @@ const (
 	fileName = "reservations-v1"
 	// slotCount covers the producer's 4,096 receipts and 1,024 further keys.
 	slotCount = 5120
+	// MaxRecordCount is the number of records in a full Table.
+	MaxRecordCount = slotCount
 	// slotSize divides a disk sector, so a power loss tears no slot.
 	slotSize = 256
 )
