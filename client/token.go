@@ -21,6 +21,10 @@ func isPlaintextRemote(target *url.URL) bool {
 type tokenGuard struct{ inner http.RoundTripper }
 
 func (g tokenGuard) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.EqualFold(request.URL.Hostname(), "localhost") { // HTTP_PROXY exempts only the lowercase name.
+		request = request.Clone(request.Context())
+		request.URL.Host = strings.ToLower(request.URL.Host)
+	}
 	if !isPlaintextRemote(request.URL) || request.Header.Get("Authorization") == "" {
 		return g.inner.RoundTrip(request)
 	}

@@ -7,3 +7,6 @@ They now send it only over TLS or to a loopback address. **Cost:** a setup that 
 `--allow-plaintext-token` or `AllowPlaintextToken`. Other programs, such as op-batcher, still send what their URL says: a server cannot prevent that.
 
 **Test:** `TestTokenDoesNotLeaveTheHostUnencrypted`, which was an expected failure.
+
+A tester then found that `http://LOCALHOST` passed the check but went to `HTTP_PROXY`, which exempts only the lowercase name.
+The client now lowercases it (`TestTokenForLocalhostBypassesTheProxy`).
