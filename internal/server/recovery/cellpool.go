@@ -31,6 +31,9 @@ const (
 	stragglerTickCount = int(time.Second / tickInterval)
 	// After rescatterTickCount, an exit scatters its first cells to other relays, because faulty relays may have dropped some.
 	rescatterTickCount = 2 * releaseTickCount
+	// In rosters of these sizes, exits also scatter the first cells of the only called block. Smaller rosters
+	// exceed P5's bound on pairs anyway, and in larger ones too few pairs of cells share an exit to approach it.
+	minScatterRelayCount, maxScatterRelayCount = 14, 31
 )
 
 // cellSource is the way in which a cell reached a relay.
@@ -133,6 +136,8 @@ type cellPool struct {
 	mixer    mixer
 	// mustScatter is set by the first cell from sourceBatchUpload.
 	mustScatter bool
+	// shouldScatterOnce is set until the exit has scattered the first cells of the only called block.
+	shouldScatterOnce bool
 	// firstScattered holds the first scattered cells for rescatterTickCount, which scatterTickCount counts.
 	firstScattered   [][]byte
 	scatterTickCount int
@@ -151,7 +156,8 @@ func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
 			minReleaseCount: min(max(cellCount/(32*relayCount), 8), 128),
 			decodableCount:  cellCount * 3 / (5 * relayCount),
 		},
-		mixer: mixer{cellBuffer: newCellBuffer(geometry), senders: make(map[int]struct{})},
+		mixer:             mixer{cellBuffer: newCellBuffer(geometry), senders: make(map[int]struct{})},
+		shouldScatterOnce: relayCount >= minScatterRelayCount && relayCount <= maxScatterRelayCount,
 	}
 }
 
@@ -182,11 +188,10 @@ func (p *cellPool) advance(relayCount, backlogCount int) (scattered []scatterBat
 	if !p.hold.isGathering() {
 		p.batches = append(p.batches, joinCells(p.mixer.takeDue(relayCount))...)
 	}
-	due := p.hold.takeDue(backlogCount)
 	if !p.mustScatter {
-		p.batches = append(p.batches, joinCells(due)...)
-		return nil
+		return p.advanceSingleBlock(backlogCount)
 	}
+	due := p.hold.takeDue(backlogCount)
 	if p.scatterTickCount == 0 && p.firstScattered == nil {
 		p.firstScattered = due
 	} else if p.scatterTickCount++; p.scatterTickCount == rescatterTickCount {
@@ -194,6 +199,23 @@ func (p *cellPool) advance(relayCount, backlogCount int) (scattered []scatterBat
 	}
 	if len(due) > 0 {
 		scattered = append(scattered, scatterBatch{cells: due})
+	}
+	return scattered
+}
+
+// advanceSingleBlock is the exit's part of advance while only one block is called. Scattering the first cells keeps
+// storage nodes from rebuilding the block from the few earliest exits, and from seeing which cells share an exit.
+// Faulty relays may drop those cells, so they stay pending, and the exit releases them itself if the call stays open.
+func (p *cellPool) advanceSingleBlock(backlogCount int) (scattered []scatterBatch) {
+	pending := p.hold.pending
+	if due := p.hold.takeDue(backlogCount); p.shouldScatterOnce && len(due) > 0 {
+		p.shouldScatterOnce, p.hold.pending, p.hold.holdTickCount = false, pending, rescatterTickCount
+		scattered = []scatterBatch{{cells: due}}
+	} else {
+		p.batches = append(p.batches, joinCells(due)...)
+	}
+	if p.mixer.hasReleased {
+		p.hold.holdTickCount = min(p.hold.holdTickCount, releaseTickCount)
 	}
 	return scattered
 }
