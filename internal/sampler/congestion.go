@@ -11,7 +11,7 @@ import (
 const (
 	// initialWindowSize is the number of old heights for which a node first asks an entry.
 	initialWindowSize = 4
-	// A block's worth of replies within promptReplyDelay of their request adds one height to the window,
+	// A block's worth of replies within a round trip and promptReplyDelay of their request adds one height to the window,
 	// and one after lateReplyDelay removes one. That keeps about 4 s of data queued before a new block.
 	promptReplyDelay, lateReplyDelay = 1500 * time.Millisecond, entryTimeout
 	// drainTimePerReply is the time in which a link with a quarter of spare capacity makes up for one queued reply.
@@ -24,6 +24,9 @@ const (
 type congestionState struct {
 	// windowGrowth is the number of prompt replies minus that of late ones, within the limits of the window.
 	windowGrowth int
+	// roundTrip is the time from subscribedAt to the first hints. It is part of every delay, even on an idle link.
+	subscribedAt time.Time
+	roundTrip    time.Duration
 	// repliedAt is the time of the last valid reply. New blocks may be queued behind other replies until congestedUntil.
 	repliedAt, congestedUntil time.Time
 	// probeAt is the earliest time for the next of probes.
@@ -52,7 +55,7 @@ func (s *Sampler) recordReplyDelay(c *circuit, b *block) {
 	if !b.isCertified || c.openedAt.Before(b.startedAt) {
 		return
 	}
-	switch delay := s.now.Sub(c.openedAt); {
+	switch delay := s.now.Sub(c.openedAt) - state.roundTrip; {
 	case delay < promptReplyDelay:
 		state.windowGrowth = min(state.windowGrowth+1, (maxActiveHeightCount-initialWindowSize)*onion.ClassCount)
 	case delay > lateReplyDelay && len(s.backlog)+len(s.openHeights) >= minCongestedHeightCount:

@@ -142,6 +142,7 @@ func (s *Sampler) subscribe(c *connection) {
 		return
 	}
 	s.entry = entry{connection: c, state: entrySubscribing, overdueAt: s.addJitter(s.getEntryTimeout())}
+	s.entry.congestion.subscribedAt = s.now
 	if c.revision == 0 {
 		s.queueMessage(c, &lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash})
 	}
@@ -170,6 +171,7 @@ func (s *Sampler) handleHints(hints *lightproto.Hints) error {
 	if isNewEntry {
 		s.Logger.Debug("connected", "entry", s.entry.relayIndex)
 		s.entry.state = entryActive
+		s.entry.congestion.roundTrip = min(s.now.Sub(s.entry.congestion.subscribedAt), entryTimeout)
 		s.recordAdmission()
 		s.entry.health = rate.NewLimiter(entryHealthRate, entryHealthBurst)
 		s.entry.overdueAt = s.now.Add(minBlockGap + 2*overdueMargin)
