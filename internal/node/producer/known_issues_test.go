@@ -72,16 +72,3 @@ func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
 		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "key", 1))
 	})
 }
-
-func TestDisconnectedProcessDoesNotReuseASentReceipt(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
-		f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
-		f.addDeliveredBlock(1, "block", "key")
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
-		f.submitWithKey("block", "new key", http.StatusServiceUnavailable, 1)
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "new key", 2))
-	})
-}

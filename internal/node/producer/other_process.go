@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/server/reservation"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 var errKeyReserved = errors.New("another producer process has reserved its key")
@@ -48,28 +47,4 @@ func (p *producer) checkKeysUnreserved(ctx context.Context, block *pendingBlock,
 		}
 	}
 	return nil
-}
-
-// refreshDeliveries learns whether another process has sent the receipt of a block that a submission
-// would join only by its commitment. It has no effect unless a quorum of storage nodes is connected.
-func (p *producer) refreshDeliveries(ctx context.Context, commitment square.Commitment, key keyDigest) {
-	s := p.pending
-	s.mutex.Lock()
-	blocks := slices.DeleteFunc(s.listJoinableLocked(), func(block *pendingBlock) bool {
-		return block.header.Commitment != commitment || block.isDelivered || slices.Contains(block.keys, key)
-	})
-	s.mutex.Unlock()
-	if len(blocks) == 0 {
-		return
-	}
-	records, _ := p.fetchReservations(ctx, slices.MinFunc(blocks, compareHeights).file.Height, retryLookupTimeout)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, block := range blocks {
-		for _, record := range records {
-			if record.Hash == block.file.Hash && record.IsDelivered && !block.hasOwnDeliveryRecord.Load() {
-				block.mergeRecordLocked(record)
-			}
-		}
-	}
 }

@@ -46,8 +46,6 @@ type pendingBlock struct {
 	isRestored  bool          // by this process, from the disk or from a recoveredBlock
 	isRecovered bool          // from a recoveredBlock
 	isReserved  atomic.Bool   // see reserveHeight
-	// hasOwnDeliveryRecord is set once this process has sent a delivered record, even if it sent no receipt.
-	hasOwnDeliveryRecord atomic.Bool
 
 	submittedAt time.Time
 
@@ -60,6 +58,10 @@ type pendingBlock struct {
 	receipt
 	retriedAt  time.Time // see renewReceiptLocked
 	suspension error     // why the block cannot be dispersed, or nil; see suspendBlock
+	// ownDeliveryTimes holds the Unix milliseconds of the delivered records that this process originated, even if it sent no receipt.
+	ownDeliveryTimes     []int64
+	isDeliveredElsewhere bool        // by another process, after the state of this block was read or created
+	supersededKeys       []keyDigest // see removeSupersededKeysLocked
 
 	// Owned by runRetries after addBlock.
 	attemptCount int
@@ -188,7 +190,8 @@ func (s *pendingSet) joinBlock(commitment square.Commitment, key keyDigest) (*pe
 		return nil, nil // takeRecoveredBlock decides.
 	}
 	for _, block := range candidates {
-		if block.header.Commitment == commitment && !block.isDelivered && block.file.Height > s.oldDiskHeight {
+		if block.header.Commitment == commitment && !block.isDelivered && block.file.Height > s.oldDiskHeight &&
+			!slices.Contains(block.supersededKeys, key) {
 			if !key.isZero() && block.certificate == nil && len(block.keys) >= maxPendingKeyCount {
 				return nil, fmt.Errorf("%w: the same bytes are pending under %d other keys", errOverloaded, len(block.keys))
 			}
@@ -238,10 +241,13 @@ func (b *pendingBlock) waitForCertificate(ctx context.Context) error {
 }
 
 // markDelivered makes the bytes of a certified block a new block for submissions without one of its keys.
-func (s *pendingSet) markDelivered(block *pendingBlock, deliveredAt time.Time) {
+func (s *pendingSet) markDelivered(block *pendingBlock, delivered receipt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	block.isDelivered, block.certifiedAt = true, deliveredAt
+	block.isDelivered, block.certifiedAt = true, delivered.certifiedAt
+	for _, key := range delivered.keys {
+		block.addKey(key) // A concurrent merge of records may have removed it.
+	}
 	s.finished[block] = struct{}{}
 }
 

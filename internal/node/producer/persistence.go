@@ -27,20 +27,33 @@ func (p *producer) saveJoinedKey(ctx context.Context, block *pendingBlock, key k
 	return p.saveReceiptLocked(block, current)
 }
 
-// saveDelivery durably records that the receipt of a certified block is sent. After an error it must not
-// be sent. ctx ends when the client disconnects.
-func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error {
+// saveDelivery durably records that the receipt of a certified block is sent to a submission with key.
+// After an error it must not be sent. ctx ends when the client disconnects.
+func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock, key keyDigest) error {
 	block.fileMutex.Lock()
 	defer block.fileMutex.Unlock()
+	serverCtx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
+	defer cancel()
+	needsRecord := !p.hasDeliveredRecord(block, key)
+	if needsRecord {
+		if err := p.fetchDeliveries(serverCtx, block); err != nil {
+			return err
+		}
+	}
+	if !p.pending.ownsReceipt(block, key) {
+		return fmt.Errorf("%w: another producer process has sent the receipt of height %d, or another receipt for this key", errAbandoned, block.file.Height)
+	}
 	delivered, _ := p.pending.copyReceipt(block)
 	wasDelivered := delivered.isDelivered
 	if !wasDelivered {
 		delivered.isDelivered, delivered.certifiedAt = true, time.Now()
 	}
 	err := p.saveReceiptLocked(block, delivered)
-	if err == nil && ctx.Err() == nil && !wasDelivered {
-		block.hasOwnDeliveryRecord.Store(true)
-		err = p.storeDelivery(ctx, block, delivered)
+	if err == nil && ctx.Err() == nil && needsRecord {
+		if !wasDelivered {
+			p.pending.addOwnDeliveryTime(block, delivered.certifiedAt)
+		}
+		err = p.storeDelivery(serverCtx, block, delivered)
 	}
 	if err == nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: the request ended before the receipt of height %d was sent", errTimeout, block.file.Height)
@@ -49,7 +62,7 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock) error 
 		p.pending.addFinishedBlocks(block) // The pruner writes the previous state again.
 		return err
 	}
-	p.pending.markDelivered(block, delivered.certifiedAt)
+	p.pending.markDelivered(block, delivered)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -88,38 +88,40 @@ func (s *pendingSet) mergeRecords(records []reservation.Record) {
 	for _, block := range s.certified {
 		local[block.file.Hash] = block
 	}
-	recovered := map[header.Hash]*recoveredBlock{}
 	clear(s.recovered)
-	for _, record := range records {
-		key := keyDigest(record.KeyDigest)
-		if block := local[record.Hash]; block != nil {
-			block.mergeRecordLocked(record)
-			continue
+	for hash, group := range groupRecordsByHash(records) {
+		if block := local[hash]; block != nil {
+			block.mergeRecordsLocked(group)
+		} else if !s.abandoned[hash] {
+			s.addRecoveredBlockLocked(group)
 		}
-		if key.isZero() || s.abandoned[record.Hash] {
-			continue
-		}
-		block := recovered[record.Hash]
-		if block == nil {
-			block = &recoveredBlock{blockID: blockID{record.Height, record.Hash}, recordedAt: record.Time}
-			recovered[record.Hash] = block
-		}
-		block.keys = append(block.keys, key)
-		if record.IsDelivered {
-			block.isDelivered, block.recordedAt = true, record.Time
-		}
-		// A key has several heights if its block was moved, or if its receipt expired.
-		if other := s.recovered[key]; other == nil || other.Height < block.Height || other.Height == block.Height && block.isDelivered {
-			s.recovered[key] = block
-		}
+	}
+	for _, block := range s.certified {
+		s.removeSupersededKeysLocked(block, records)
 	}
 }
 
-// mergeRecordLocked takes a record of b. The caller holds pendingSet.mutex.
-func (b *pendingBlock) mergeRecordLocked(record reservation.Record) {
-	b.addKey(record.KeyDigest)
-	if record.IsDelivered && !b.isDelivered {
-		b.isDelivered, b.certifiedAt = true, record.Time
+// addRecoveredBlockLocked takes one group of groupRecordsByHash.
+func (s *pendingSet) addRecoveredBlockLocked(group []reservation.Record) {
+	latest := slices.MaxFunc(group, func(left, right reservation.Record) int { return left.Time.Compare(right.Time) })
+	block := &recoveredBlock{blockID: blockID{latest.Height, latest.Hash}, recordedAt: latest.Time, isDelivered: latest.IsDelivered}
+	getDeliveryTime := func(block *recoveredBlock) time.Time {
+		if block.isDelivered && time.Since(block.recordedAt) <= s.maxReceiptAge {
+			return block.recordedAt
+		}
+		return time.Time{}
+	}
+	for _, record := range group {
+		key := keyDigest(record.KeyDigest)
+		if key.isZero() {
+			continue
+		}
+		block.keys = append(block.keys, key)
+		// A key has several heights if its block was moved, or if its receipt expired.
+		if other := s.recovered[key]; other == nil || cmp.Or(getDeliveryTime(block).Compare(getDeliveryTime(other)),
+			cmp.Compare(block.Height, other.Height), block.recordedAt.Compare(other.recordedAt)) > 0 {
+			s.recovered[key] = block
+		}
 	}
 }
 

@@ -121,8 +121,6 @@ func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 
 // storeDelivery returns nil once a witness quorum knows that the receipt of block may have been sent.
 func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, delivered receipt) error {
-	ctx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
-	defer cancel()
 	err := p.storeRecords(ctx, p.signRecords(block.file.blockID, delivered), p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
 	if err != nil {
 		return newUnconfirmedError(block, err)

@@ -55,7 +55,7 @@ func (p *producer) submitBlock(ctx context.Context, request submission) (header.
 		err = request.prepareReply(certifyCtx, block.header)
 	}
 	if err == nil {
-		err = p.saveDelivery(ctx, block)
+		err = p.saveDelivery(ctx, block, request.key)
 	}
 	return block.header, err
 }
@@ -114,7 +114,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 	if err := p.repairBlocks(received.data, commitment); err != nil {
 		return nil, err
 	}
-	p.refreshDeliveries(ctx, commitment, received.key)
+	p.refreshDeliveries(ctx, commitment)
 	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
 		return block, err
 	}

@@ -1,0 +1,129 @@
+package producer
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+)
+
+// submitWithoutReceipt leaves data certified at height 1, with an unsent receipt.
+func (f *fixture) submitWithoutReceipt(data, key string) {
+	f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+	f.submitWithKey(data, key, http.StatusServiceUnavailable, 1)
+	f.SetFault(retrievaltest.FaultNone, f.Servers...)
+}
+
+func TestOldDiskDoesNotRenewAReceiptThatItsKeyHasReplaced(t *testing.T) {
+	for name, isSent := range map[string]bool{"Unsent": false, "SentAfterTheBackup": true} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+				f.Network.Retention = 4 * time.Minute
+				f.restartProducer(f.copyDisk())
+				f.submitWithoutReceipt("block", "key")
+				time.Sleep(time.Second)
+				oldDisk := f.copyDisk()
+				if isSent {
+					f.submitWithKey("block", "key", http.StatusOK, 1)
+				}
+				time.Sleep(f.producer.pending.maxReceiptAge + time.Second)
+				f.submitWithKey("block", "key", http.StatusOK, 2)
+				f.restartProducer(oldDisk)
+				f.submitWithKey("block", "key", http.StatusOK, 2)
+				f.restartProducer(f.copyDisk())
+				f.submitWithKey("block", "key", http.StatusOK, 2)
+			})
+		})
+	}
+}
+
+func TestResumedProcessReturnsTheReceiptThatItsReplacementSentForAKey(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		f.addDeliveredBlock(2, "block", "key")
+		f.submitWithKey("block", "key", http.StatusOK, 2)
+	})
+}
+
+func TestSentReceiptTakesPrecedenceOverAGreaterReservedHeightOfItsKey(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		id := f.producer.computeBlockID(2, f.ExtendData([]byte("block")).Commitment())
+		f.requireNoError(f.producer.storeReservation(t.Context(), id, []keyDigest{hashKey("key")}, time.Second))
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}
+
+func TestDisconnectedProcessDoesNotReuseASentReceipt(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"Running": false, "Restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+				f.submitWithoutReceipt("block", "key")
+				f.addDeliveredBlock(1, "block", "key")
+				f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+				f.submitWithKey("block", "new key", http.StatusServiceUnavailable, 1)
+				f.SetFault(retrievaltest.FaultNone, f.Servers...)
+				if isRestarted {
+					f.restartProducer(f.copyDisk())
+				}
+				f.submitWithKey("block", "new key", http.StatusOK, 2)
+				f.submitWithKey("block", "key", http.StatusOK, 1)
+			})
+		})
+	}
+}
+
+func TestSubmissionThatWaitsForAReconnectionDoesNotReuseASentReceipt(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.submitPendingBlock("block", "key")
+		time.Sleep(retryPollInterval / 2)
+		f.dropsBlocks.Store(false)
+		f.addDeliveredBlock(1, "block", "key")
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		var submissions sync.WaitGroup
+		submissions.Go(func() { f.submitWithKey("block", "new key", http.StatusServiceUnavailable, 0) })
+		submissions.Go(func() { f.submitData("block", http.StatusServiceUnavailable, 0) })
+		submissions.Go(func() { f.submitWithKey("block", "key", http.StatusOK, 1) })
+		time.Sleep(time.Second)
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		submissions.Wait()
+		f.submitWithKey("block", "new key", http.StatusOK, 2)
+	})
+}
+
+// The same bytes at the same height have the same header, so no server refuses the reservation.
+func TestResumedProcessThatAssignsTheSameHeaderDoesNotReuseItsReceipt(t *testing.T) {
+	for name, isDiskLost := range map[string]bool{"Running": false, "EmptyDisk": true} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+				f.addDeliveredBlock(1, "block", "key")
+				f.submitWithKey("block", "new key", http.StatusServiceUnavailable, 0)
+				if isDiskLost {
+					f.restartProducer(t.TempDir())
+				}
+				f.submitWithKey("block", "new key", http.StatusOK, 2)
+				f.submitWithKey("block", "key", http.StatusOK, 1)
+			})
+		})
+	}
+}
+
+func TestKeyThatJoinsDuringADeliverySurvivesTheLossOfTheProducersDisk(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		time.Sleep(time.Second)
+		commitment := f.ExtendData([]byte("block")).Commitment()
+		// The next store request is that of the delivered record.
+		f.servers.isUnreachable = sync.OnceValue(func() bool {
+			_, err := f.producer.pending.joinBlock(commitment, hashKey("joined"))
+			return err != nil
+		})
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.submitWithKey("block", "joined", http.StatusOK, 1)
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "joined", http.StatusOK, 1)
+	})
+}
