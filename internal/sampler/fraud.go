@@ -18,9 +18,6 @@ const (
 	forgerExclusion = time.Hour
 	// Each connection may reject distantRejectionBurst headers beyond the height limit, and one more per minimum block interval.
 	distantRejectionBurst = 4 * header.HeightWindow
-	// A relay may announce noticeBurst unknown frauds plus twice the network's burst, and then noticesPerInterval
-	// per minimum block interval. That exceeds what the rate limits let a server reject, old blocks included.
-	noticeBurst, noticesPerInterval = 100, 4
 	// noticesPerQueriedHeight exceeds the headers that a server stores for one height.
 	noticesPerQueriedHeight = 2 * maxHeadersPerHeight
 )
@@ -65,7 +62,8 @@ func (s *Sampler) chargeNotice(c *connection) bool {
 		return true
 	}
 	if c.proofs.noticeQuota == nil {
-		c.proofs.noticeQuota = rate.NewLimiter(rate.Every(s.Network.MinBlockInterval/noticesPerInterval), noticeBurst+2*s.Network.BurstBlockCount)
+		interval := s.Network.MinBlockInterval / lightproto.NoticesPerInterval
+		c.proofs.noticeQuota = rate.NewLimiter(rate.Every(interval), lightproto.NoticeBurst+2*s.Network.BurstBlockCount)
 	}
 	return c.proofs.noticeQuota.AllowN(s.now, 1)
 }

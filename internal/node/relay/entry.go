@@ -30,6 +30,7 @@ type entry struct {
 	isOverRateLimit     func(header.Hash) bool
 	maxSubscriberCount  int
 	uncertifiedQuota    *rate.Limiter
+	fraudNoticeQuota    *rate.Limiter
 	maxSeriesProofBytes int
 	proofs              proofCache
 
@@ -69,6 +70,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 		maxSubscriberCount:  Options{}.getMaxClientCount(),
 		maxSeriesProofBytes: defaultMaxSeriesProofBytes,
 		uncertifiedQuota:    rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
+		fraudNoticeQuota:    rate.NewLimiter(rate.Every(links.runtime.Network.MinBlockInterval/lightproto.NoticesPerInterval), lightproto.NoticeBurst),
 		reservations:        map[*client]time.Time{},
 		clients:             map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
 		middles:   newHop[entryState](links, monitor, entryHop),

@@ -38,13 +38,7 @@ func TestKnownIssueHeaderOfAHeightWithSixRejectedOnesIsNotRejected(t *testing.T)
 func TestKnownIssueBlockFarAboveTheRateLimitIsRejectedLate(t *testing.T) {
 	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
-		var last storagetest.Block
-		for height := range uint64(16) {
-			last = c.NewMisencodedBlock(height + 1)
-			discloseBlock(c, last)
-			time.Sleep(10 * time.Millisecond)
-		}
-		knownissuetest.ExpectFailure(t, checkRejection(node, last))
+		knownissuetest.ExpectFailure(t, checkBurstRejection(c, node, discloseBurst(c, 48, 0)))
 	})
 }
 
@@ -95,27 +89,6 @@ func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *tes
 		block := disperseHiddenRoot(c, 1, unprovableBlockLength-1)
 		violation := checkRejection(node, block)
 		requireRejection(t, node, block, light.EvidenceFraudProof, rejectionDeadline)
-		knownissuetest.ExpectFailure(t, violation)
-	})
-}
-
-func TestKnownIssueBurstOfRowsForOldHeadersIsRejectedLate(t *testing.T) {
-	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
-		node := c.StartLightNode(light.Config{})
-		var blocks []storagetest.Block
-		for index := range uint64(17) {
-			blocks = append(blocks, c.NewMisencodedBlock(index+1))
-			announceBlock(c, blocks[index])
-			time.Sleep(c.Network.MinBlockInterval)
-		}
-		time.Sleep(rejectionDeadline)
-		for _, block := range blocks {
-			sendRows(c, block, block.Square.Geometry().K)
-			time.Sleep(100 * time.Millisecond)
-		}
-		last := blocks[len(blocks)-1]
-		violation := checkRejection(node, last)
-		requireRejection(t, node, last, light.EvidenceFraudProof, 2*rejectionDeadline)
 		knownissuetest.ExpectFailure(t, violation)
 	})
 }

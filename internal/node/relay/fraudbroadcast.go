@@ -50,7 +50,7 @@ func (e *entry) handleFraudProof(record ledger.Record) (needsCertificate bool) {
 	switch {
 	case !isNotice:
 	case !e.isProofCostly(record.Summarize(), min(notice.ProofSize, square.MaxCompactProofSize)):
-		e.broadcastEvidence(notice)
+		e.broadcastNotice(notice)
 	case square.IsCompactProofSize(notice.ProofSize):
 		go e.broadcastUnlessCertified(notice, certificateTimeout)
 		return true
@@ -73,6 +73,19 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 		c.outbox.enqueue(encodeMessage(evidence))
 	}
 	return evidence != nil
+}
+
+// broadcastNotice delays a notice for which light nodes would close their connections.
+func (e *entry) broadcastNotice(notice *lightproto.FraudNotice) {
+	if e.fraudNoticeQuota.Allow() {
+		e.broadcastEvidence(notice)
+		return
+	}
+	go func() {
+		if e.fraudNoticeQuota.Wait(e.sessionContext) == nil {
+			e.broadcastEvidence(notice)
+		}
+	}()
 }
 
 // broadcastEvidence sends evidence on every connection. Neither the relay's load nor other headers

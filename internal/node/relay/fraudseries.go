@@ -41,7 +41,7 @@ func (e *entry) broadcastUnlessCertified(notice *lightproto.FraudNotice, timeout
 	hasQuorum := network.CountNodes(roster.RoleStorage, e.runtime.Mesh.IsConnected) >= network.Quorum()
 	if !hasQuorum || timing.Sleep(e.sessionContext, timeout) {
 		if record, _ := e.ledger.Get(notice.HeaderHash); !hasCredibleRejection(record.Flags()) {
-			e.broadcastEvidence(notice)
+			e.broadcastNotice(notice)
 		}
 	}
 }

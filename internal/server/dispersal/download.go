@@ -302,6 +302,8 @@ func (d *download) releaseClaims(rowIndices []int, expiry time.Time) {
 }
 
 // getDecoderSize returns the memory that a full decoder uses, in bytes.
-func (d *download) getDecoderSize() int {
-	return d.geometry.Width() * d.geometry.Width() * d.geometry.CellSize
+func (d *download) getDecoderSize() int { return computeDecoderSize(d.geometry) }
+
+func computeDecoderSize(geometry square.Geometry) int {
+	return geometry.Width() * geometry.Width() * geometry.CellSize
 }

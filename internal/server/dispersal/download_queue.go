@@ -37,14 +37,20 @@ func (t *downloadTable) releaseSavedRows(d *download) {
 
 // restoreSavedRows copies d's saved rows to a new decoder. It returns false while the block must wait for tokens or memory.
 func (r *Replica) restoreSavedRows(d *download) bool {
-	encoded := d.savedRows.Load()
-	if encoded == nil || d.getProgress().rowCount >= d.geometry.K {
-		return true
+	return d.getMissingSavedRows() == nil || r.admitDecoding(d) && r.copySavedRows(d)
+}
+
+// getMissingSavedRows returns nil unless d has saved rows and its decoder has fewer than K.
+func (d *download) getMissingSavedRows() []byte {
+	if encoded := d.savedRows.Load(); encoded != nil && d.getProgress().rowCount < d.geometry.K {
+		return *encoded
 	}
-	if !r.admitDecoding(d) {
-		return false
-	}
-	for encodedRow := range slices.Chunk(*encoded, d.geometry.EncodedHalfRowSize()) {
+	return nil
+}
+
+// copySavedRows returns false if no decoder is available for d's saved rows.
+func (r *Replica) copySavedRows(d *download) bool {
+	for encodedRow := range slices.Chunk(d.getMissingSavedRows(), d.geometry.EncodedHalfRowSize()) {
 		row, err := square.DecodeHalfRow(d.geometry, encodedRow)
 		if err != nil || r.addRow(d, row, deliveryPull) != nil {
 			return false

@@ -85,10 +85,11 @@ func newBlockBudget(network *roster.Network, burstBlockCount int) *blockBudget {
 
 // blockAccount records what one block has been charged.
 type blockAccount struct {
-	hash header.Hash
+	hash        header.Hash
+	decoderSize int
 	// priorityExpiry is zero unless the header was paced. Until then the block takes its tokens even from empty buckets.
 	priorityExpiry time.Time
-	// hasMargin means that the header left half of the slack, so other servers have found it paced too.
+	// hasMargin means that the header left half of the slack, so other servers have found it paced too, and has lasting priority.
 	hasMargin bool
 	// decodeTime is when the block's reserved tokens are due, or zero without a reservation.
 	decodeTime time.Time
@@ -109,6 +110,7 @@ type blockLimiter struct {
 	// Recovered blocks, which lie below the head, do not take the tokens of new ones.
 	newBlocks, recoveredBlocks *blockBudget
 	accounts                   []*blockAccount // oldest first
+	awaited                    []*blockAccount // see addAwaitedLocked; these may have left accounts
 }
 
 func newBlockLimiter(network *roster.Network, role roster.Role, records *ledger.Ledger) *blockLimiter {
@@ -140,9 +142,11 @@ func (l *blockLimiter) selectBudget(blockHeader header.Header) *blockBudget {
 
 // findAccountLocked returns nil if the block of hash has no account.
 func (l *blockLimiter) findAccountLocked(hash header.Hash) *blockAccount {
-	for _, account := range slices.Backward(l.accounts) {
-		if account.hash == hash {
-			return account
+	for _, accounts := range [][]*blockAccount{l.awaited, l.accounts} {
+		for _, account := range slices.Backward(accounts) {
+			if account.hash == hash {
+				return account
+			}
 		}
 	}
 	return nil
@@ -154,11 +158,11 @@ func (l *blockLimiter) openAccountLocked(budget *blockBudget, blockHeader header
 	if account := l.findAccountLocked(hash); account != nil {
 		return account
 	}
-	account := &blockAccount{hash: hash}
+	account := &blockAccount{hash: hash, decoderSize: computeDecoderSize(blockHeader.Commitment.Geometry())}
 	hasBlockToken, hasByteTokens := budget.headerCount.drainTokens(now, 1), budget.headerBytes.drainTokens(now, blockHeader.Commitment.BlockLength)
 	if hasBlockToken && hasByteTokens {
 		account.priorityExpiry = now.Add(priorityDuration)
-		account.hasMargin = budget.headerCount.hasHalfOfSlack(now) && budget.headerBytes.hasHalfOfSlack(now)
+		account.hasMargin = l.addAwaitedLocked(account) && budget.headerCount.hasHalfOfSlack(now) && budget.headerBytes.hasHalfOfSlack(now)
 	}
 	l.accounts = append(slices.Delete(l.accounts, 0, max(0, len(l.accounts)+1-maxAccountCount)), account)
 	return account
@@ -182,7 +186,7 @@ func (l *blockLimiter) admitData(blockHeader header.Header) (isAdmitted, hasPrio
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, blockLength := time.Now(), blockHeader.Commitment.BlockLength
-	hasPriority = now.Before(l.openAccountLocked(budget, blockHeader, now).priorityExpiry)
+	hasPriority = l.hasPriorityLocked(l.openAccountLocked(budget, blockHeader, now), now)
 	if !hasPriority && budget.receivedBytes.getDelay(now, blockLength) > 0 {
 		return false, false
 	}
@@ -202,7 +206,7 @@ func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
 	now, size := time.Now(), min(size, blockHeader.Commitment.BlockLength)
 	account := l.openAccountLocked(budget, blockHeader, now)
 	var delay time.Duration
-	if !now.Before(account.priorityExpiry) {
+	if !l.hasPriorityLocked(account, now) {
 		delay = max(budget.decodedCount.getDelay(now, 1), budget.decodedBytes.getDelay(now, size))
 	}
 	hasDebt := budget.decodedCount.TokensAt(now) < 0 || budget.decodedBytes.TokensAt(now) < 0
@@ -213,6 +217,23 @@ func (l *blockLimiter) admitBlock(blockHeader header.Header, size int) bool {
 	}
 	account.isAdmitted = !account.decodeTime.IsZero() && !now.Before(account.decodeTime)
 	return account.isAdmitted
+}
+
+// hasReservation reports whether the block of hash has been charged its decoding tokens.
+func (l *blockLimiter) hasReservation(hash header.Hash) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	account := l.findAccountLocked(hash)
+	return account != nil && !account.decodeTime.IsZero()
+}
+
+// admitReservedBlock ends the wait of a block with a reservation. Later blocks still wait for its tokens.
+func (l *blockLimiter) admitReservedBlock(hash header.Hash) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if account := l.findAccountLocked(hash); account != nil && !account.decodeTime.IsZero() {
+		account.decodeTime = time.Now()
+	}
 }
 
 // IsOverRateLimit reports whether the rate limits may delay or drop the block of an undecided header, here or

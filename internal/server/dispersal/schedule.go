@@ -53,6 +53,7 @@ type scheduler struct {
 	decodedVersion   int       // progress.version at the last failed decode
 	decodeBackoff    time.Time // no decode starts earlier
 	hasFallbackProof bool      // its publication is scheduled
+	isChecked        bool      // see checkQueuedBlock
 
 	lastReport     time.Time // zero before the first stall report
 	lastRound      time.Time // zero before the first pull round
@@ -86,6 +87,7 @@ func (s *scheduler) runDownload() {
 	defer s.replica.downloads.removeDownload(d)
 	for d.ctx.Err() == nil {
 		if d.wasRefused.Load() && !s.replica.admitDownload(d) || !s.replica.restoreSavedRows(d) {
+			s.checkQueuedBlock()
 			timing.WaitForTick(d.ctx, rateLimitRetryInterval)
 			continue
 		}
@@ -97,6 +99,7 @@ func (s *scheduler) runDownload() {
 		pullTime := s.getPullTime(state)
 		switch {
 		case canDecode && !decodeTime.After(now) && !s.replica.admitDecoding(d):
+			s.checkQueuedBlock()
 			timing.WaitForTick(d.ctx, rateLimitRetryInterval)
 		case canDecode && !decodeTime.After(now):
 			s.decodeBlock(state)
