@@ -84,10 +84,26 @@ func (s *scheduler) reportFraud(decodeError error) {
 	fraud, hasProof := errors.AsType[*square.FraudError](decodeError)
 	if errors.Is(decodeError, square.ErrUnprovable) || hasProof && !square.IsCompactProofSize(len(fraud.Proof)) {
 		s.replica.reportMisencoded(s.download.header)
+		if !s.download.getProgress().isMisencoded {
+			s.replica.startTask(func() { s.replica.saveMisencoded(s.download.header) })
+		}
 		s.download.updateState(func() { s.download.isMisencoded = true })
 	}
 	if hasProof {
 		s.publishFraud(fraud)
+	}
+}
+
+// sendMisencodedRow gives one relay a row of a mis-encoded block that no inventory lists. If all relays
+// have missed or lost the block, that one pulls the other rows, and its requests for votes inform the rest.
+func (r *Replica) sendMisencodedRow(d *download) {
+	d.decoderMutex.RLock()
+	defer d.decoderMutex.RUnlock()
+	for rowIndex := 0; d.decoder != nil && rowIndex < d.geometry.Width(); rowIndex++ {
+		if row, found := d.decoder.GetHalfRow(rowIndex); found {
+			sendRows(r.runtime, r.peers.sampleConnected(r.peers.relays, 1), d.header, RowsRepair, [][]byte{row.Append(nil)})
+			return
+		}
 	}
 }
 

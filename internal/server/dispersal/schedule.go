@@ -240,6 +240,8 @@ func (s *scheduler) runPullRound(state progress) {
 	}
 	if isUnavailable && found {
 		s.handleUnavailable(record, state)
+	} else if isUnavailable && state.isMisencoded {
+		r.sendMisencodedRow(d)
 	}
 }
 

@@ -75,6 +75,9 @@ func (c *RejectionCollector) RequireCertificate(rejected header.Header) {
 func (c *RejectionCollector) Run(ctx context.Context) error {
 	var collections sync.WaitGroup
 	defer collections.Wait()
+	for _, rejected := range c.replica.PruneMisencoded() { // An earlier run did not finish these.
+		c.HandleMisencoded(rejected)
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -129,7 +132,7 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {
 	records := c.replica.Ledger()
 	record, found := records.Get(hash)
-	found = found || c.replica.HasProvisionalDownload(hash)
+	found = found || c.replica.HasProvisionalDownload(hash) || c.replica.IsMisencoded(hash)
 	_, isRequired := c.required.Load(hash)
 	return found && record.RejectionCertificate == nil && (isRequired || !square.IsCompactProofSize(records.GetFraudProofSize(hash)))
 }

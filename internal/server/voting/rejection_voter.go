@@ -75,7 +75,7 @@ func (v *RejectionVoter) serveVote(_ context.Context, from roster.NodeID, payloa
 		return nil, err
 	}
 	record, _ := v.replica.Ledger().Get(hash)
-	if vote, found := v.getVote(hash, record.Rejected); found {
+	if vote, found := v.getVote(hash, record.Rejected || v.replica.IsMisencoded(hash)); found {
 		return vote[:], nil
 	}
 	v.replica.CheckDisputedBlock(from, hash) // The relay's next round gets the vote.
