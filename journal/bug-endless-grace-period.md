@@ -6,5 +6,5 @@
 - **Fix.** A relay cannot tell this from a backlog, so the period stays on. But it extends a push's deadline by only about five times the lateness,
   and an entry's deadline and each report of a delivery by twice that. With equal extensions, the entry's deadline preceded that of an honest middle.
 - **Cost.** In a lasting backlog, a relay that takes over about seven times as long as the median one is excluded.
-- **Not changed.** Replies for old blocks get no dummy during the period. The light node leaves its entry instead, now that watches are answered.
+- **Old blocks** were [fixed later](bug-grace-period-holds-old-blocks.md).
 - **Test.** `TestLateThirdAndStarvedThirdDoNotSuspendDeadlinesAndWatches`, seen failing for both the deadline and the delivered height.

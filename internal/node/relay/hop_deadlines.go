@@ -106,7 +106,7 @@ func (h *hop[Owner]) checkGroup(nextIndex int, group *replyGroup[Owner], now rou
 	}
 }
 
-// checkOldBlocks ends no reply during a backlog, in which exits have no spare time for old blocks.
+// checkOldBlocks extends its timeout during a backlog, in which exits have no spare time for old blocks.
 func (h *hop[Owner]) checkOldBlocks(now roundTime, check *deadlineCheck[Owner]) {
 	check.hasDeadline = check.hasDeadline || len(h.catchingUp) > 0
 	if now < h.archiveCheckAt {
@@ -115,7 +115,7 @@ func (h *hop[Owner]) checkOldBlocks(now roundTime, check *deadlineCheck[Owner]) 
 	h.archiveCheckAt = now + archiveCheckInterval
 	h.catchingUp = slices.DeleteFunc(h.catchingUp, func(c *circuit[Owner]) bool {
 		c.archiveDeadline = cmp.Or(c.archiveDeadline, now+h.archiveTimeout)
-		if len(c.archiveTags) > 0 && now >= c.archiveDeadline && !h.rounds.grace.isActive(now) {
+		if len(c.archiveTags) > 0 && h.rounds.grace.hasExpired(now, c.archiveDeadline, h.extensionCount) {
 			for _, record := range h.listCertified(c.heights.First, c.heights.Last) {
 				if key := newBlockKey(record.Header); slices.Contains(c.archiveTags, key.tag) {
 					h.expireReply(c, key, check)
