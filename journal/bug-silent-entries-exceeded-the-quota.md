@@ -6,6 +6,12 @@
 
 **Fix.** Each connection gets a burst of 80 and two per minimum block interval, for all concurrent attacks together. That still overflows the 64 that a node remembers.
 
-**Cost.** No scenario exceeds the quota now; the sampler's tests cover that. Scenarios with silent entries send fewer notices, so their times are not comparable with earlier ones. No format changed.
+**Cost.** Scenarios with silent entries send fewer notices, so their times are not comparable with earlier ones. No format changed.
 
 **Test.** `TestFalseNoticesStayWithinTheQuotaOfALightNode` fails without the fix.
+
+**The flood is a separate attack.** A review judged this change weaker, because no scenario exceeded the quota any more. The option `flood_notices` restores the original rate without a limit.
+The scenario `notice-flood` is `large-fraud-proofs-at-rate-limit` as it was, which had the heaviest flood, and `TestFraudIsRejectedInTimeDuringAFloodOfFalseNotices` runs it on all of a node's connections but one.
+
+**The assertion that 0cd77f9 reversed was wrong.** It required an entry to stay open after 200 false notices that answered no query, which is the bug that the commit fixed.
+Its purpose was that answers to queries close no honest entry. The case `isQueried` of `TestEntryIsClosedOnlyForAFloodOfNoticesThatAnswerNoQuery` still requires that for the same 200 notices.

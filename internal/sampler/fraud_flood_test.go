@@ -1,7 +1,9 @@
 package sampler
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -75,6 +77,34 @@ func TestOldQueriesExemptNoNotices(t *testing.T) {
 		}
 		if isOpen := s.findConnection(standby.relayIndex) == standby; isOpen != expected {
 			t.Fatalf("isOpen is %t after %d notices, expected %t", isOpen, 100*(batchIndex+1), expected)
+		}
+	}
+}
+
+func TestFraudIsRejectedInTimeDuringAFloodOfFalseNotices(t *testing.T) {
+	for _, countPerSecond := range []int{24, 144} { // The adversary's flood for one block, and for a burst of six.
+		s := newSimulation(t, 12)
+		s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+		colluders := removeElement(slices.Clone(s.connections), s.connections[len(s.connections)-1])
+		for _, c := range colluders {
+			hideFraud(s.relays[c.relayIndex])
+		}
+		misencoded, fraud := s.newFraud(1)
+		for second := range byte(rejectionDeadline / time.Second) {
+			for _, c := range colluders {
+				s.deliverMessage(c.relayIndex, fraud.NewNotice())
+				for index := range byte(countPerSecond) {
+					s.deliverMessage(c.relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{second, index}, ProofSize: 1})
+				}
+			}
+			if second == 1 {
+				s.publishFraud(fraud)
+			}
+			s.advanceClock(time.Second)
+		}
+		s.requireStatus(misencoded, StatusRejected)
+		if slices.ContainsFunc(s.connections, func(c *connection) bool { return slices.Contains(colluders, c) }) {
+			t.Errorf("a connection is open after %d false notices per second", countPerSecond)
 		}
 	}
 }

@@ -110,10 +110,10 @@ func (e *colludingEntry) stallProof(ctx context.Context, concealed header.Header
 
 // sendFalseNotices makes clients spend their requests on proofs that this relay does not complete or that do not exist.
 // A relay with a delivery offers only the concealed proof, to every client and before any honest relay can.
-func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.Header, delivery string) {
-	e.stallProof(ctx, concealed, delivery)
+func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.Header, options attack.Options) {
+	e.stallProof(ctx, concealed, options.Delivery)
 	withheld := &lightproto.FraudNotice{Height: concealed.Height, HeaderHash: concealed.Hash(), ProofSize: falseProofSize}
-	if delivery != "" {
+	if options.Delivery != "" {
 		injectMessages(e.listConns(), withheld)
 		return
 	}
@@ -131,13 +131,13 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		for _, conn := range e.listConns() {
 			byClass[conn.class] = append(byClass[conn.class], conn)
 		}
-		injectMessagesWith(&writers, byClass[classLagging], limitNotices(nil, notices))
-		injectMessagesWith(&writers, byClass[classSampling], limitNotices(encodeMessages(withheld), notices))
+		injectMessagesWith(&writers, byClass[classLagging], limitNotices(nil, notices, options.FloodNotices))
+		injectMessagesWith(&writers, byClass[classSampling], limitNotices(encodeMessages(withheld), notices, options.FloodNotices))
 	}
 }
 
-// limitNotices returns a function that returns data followed by as many of notices as the connection's quota admits.
-func limitNotices(data []byte, notices []lightproto.Message) func(*filteredConn) []byte {
+// limitNotices returns a function that returns data followed by notices: all if isFlood is set, else those within the connection's quota.
+func limitNotices(data []byte, notices []lightproto.Message, isFlood bool) func(*filteredConn) []byte {
 	lengths := []int{len(data)}
 	for _, falseNotice := range notices {
 		data = lightproto.Append(data, falseNotice)
@@ -145,7 +145,7 @@ func limitNotices(data []byte, notices []lightproto.Message) func(*filteredConn)
 	}
 	return func(conn *filteredConn) []byte {
 		count := 0
-		for count < len(notices) && conn.noticeQuota.Allow() {
+		for count < len(notices) && (isFlood || conn.noticeQuota.Allow()) {
 			count++
 		}
 		return data[:lengths[count]]

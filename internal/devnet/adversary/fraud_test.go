@@ -17,7 +17,7 @@ func TestStalledProofIsIncompleteAtTheDeadline(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			entry := &colludingEntry{}
 			connectClients(t, entry, 1)
-			entry.sendFalseNotices(t.Context(), attackedHeader, delivery)
+			entry.sendFalseNotices(t.Context(), attackedHeader, attack.Options{Delivery: delivery})
 			checkReceived(t, entry, "F")
 			entry.listConns()[0].interceptProofRequest(
 				&lightproto.GetFraudParts{HeaderHash: attackedHeader.Hash(), PartCount: lightproto.FraudWindowPartCount})

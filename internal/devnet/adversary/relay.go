@@ -209,7 +209,7 @@ func (r *colludingRelay) censorBlock(ctx context.Context, planned attack.Attack,
 	if planned.SilentEntries {
 		r.entry.concealBlock(ctx, attacked)
 		r.entry.reportRelaysDown(ctx, r.relays)
-		go r.entry.sendFalseNotices(ctx, attacked, planned.Delivery)
+		go r.entry.sendFalseNotices(ctx, attacked, planned.Options)
 	}
 	// These two behaviors test the spread of a fraud proof, and recovery.
 	isForwarded := planned.Block.Behavior == attack.BadEncoding || planned.Block.Behavior == attack.PartialDisclosure

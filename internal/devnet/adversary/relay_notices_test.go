@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -20,7 +21,7 @@ func TestFalseNoticesStayWithinTheQuotaOfALightNode(t *testing.T) {
 		for intervalCount := 1; intervalCount <= 30; intervalCount++ {
 			if intervalCount%10 == 1 { // Concurrent attacks share the quota.
 				concealed.Height++
-				go entry.sendFalseNotices(t.Context(), concealed, "")
+				go entry.sendFalseNotices(t.Context(), concealed, attack.Options{})
 			}
 			time.Sleep(roster.DefaultMinBlockInterval)
 			synctest.Wait()
@@ -31,6 +32,22 @@ func TestFalseNoticesStayWithinTheQuotaOfALightNode(t *testing.T) {
 				t.Fatalf("%d notices after %d intervals, expected over %d and at most %d", count, intervalCount, max(previousCount, rememberedCount), quota)
 			}
 			previousCount = count
+		}
+	})
+}
+
+func TestFloodOfFalseNoticesHasNoQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 10
+		entry := &colludingEntry{minBlockInterval: roster.DefaultMinBlockInterval}
+		connectClients(t, entry, int(classCount))
+		go entry.sendFalseNotices(t.Context(), attackedHeader, attack.Options{FloodNotices: true})
+		time.Sleep(roundCount*falseNoticeInterval - time.Millisecond)
+		conn := entry.listConns()[classLagging]
+		conn.writeMutex.Lock()
+		defer conn.writeMutex.Unlock()
+		if count := strings.Count(conn.Conn.(*recordingConn).initials, "F"); count != roundCount*falseNoticeCount {
+			t.Errorf("%d notices, expected %d", count, roundCount*falseNoticeCount)
 		}
 	})
 }

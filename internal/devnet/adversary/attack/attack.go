@@ -79,6 +79,8 @@ type Options struct {
 	Quadrant      int  `toml:"quadrant"`
 	HideRoots     bool `toml:"hide_roots"`
 	SilentEntries bool `toml:"silent_entries"`
+	// FloodNotices makes silent entries exceed a light node's quota of fraud notices.
+	FloodNotices bool `toml:"flood_notices"`
 	// Delivery is how silent entries answer a request for the fraud proof. By default they do not.
 	Delivery string `toml:"delivery"`
 	// Split is the share of honest servers that complete the first of two blocks first.
@@ -114,7 +116,7 @@ var behaviors = map[string]behavior{
 	BadEncoding: {history.ExpectRejected, optionValues{
 		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding, defectSubtree},
 		"quadrant": {"0", "1", "2", "3"}, "hide_roots": nil, "silent_entries": nil,
-		"delivery": {DeliverySlow, DeliveryTruncated},
+		"delivery": {DeliverySlow, DeliveryTruncated}, "flood_notices": nil,
 	}},
 	DelayDelivery:    {history.ExpectAvailable, nil},
 	ForgedFraudProof: {history.ExpectAvailable, nil},
@@ -156,7 +158,7 @@ func New(timeline *scenario.Timeline, blockIndex int) (Attack, error) {
 	if options.Height == 0 || options.Height > header.MaxHeight {
 		return Attack{}, fmt.Errorf("height %d out of range [1, %d]", options.Height, header.MaxHeight)
 	}
-	options.SilentEntries = options.SilentEntries || options.Delivery != ""
+	options.SilentEntries = options.SilentEntries || options.FloodNotices || options.Delivery != ""
 	if options.HideRoots && canPreventCertificates(timeline) {
 		definition.expected = history.ExpectNeverAvailable
 	}
