@@ -5,7 +5,11 @@ A process released its links only if servers refused it, and a failed dial is no
 
 A process with links to neither a majority of the servers nor a witness quorum now fails the probe too.
 
-**Cost:** while half of the servers are down, a second process can replace the first. A partitioned process that reaches a majority but no quorum still keeps its links.
+**Cost:** while half of the servers are down, a second process can replace the first.
+
+Review showed that a process that reached a majority but no quorum still kept its links. It now fails the probe too (subtest `MajorityWithoutAQuorum`), so a second
+process can replace the first whenever no witness quorum is up. Refusing servers count as reached, or two well-connected processes would both yield forever.
+That alone did not work, because the two processes took each link back and forth. The partitioned one therefore opens no link for 20 s after a probe, even if the other has ended.
 
 **Test:** `TestPartitionedProducerProcessReleasesItsServers`. The first process of `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers`
 reached one server of twelve, which is this bug's state. It now reaches seven.

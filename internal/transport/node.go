@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,7 @@ type Node struct {
 	credentials credentials
 	endpoint    endpoint
 	createdAt   time.Time
+	yieldedAt   atomic.Pointer[time.Time] // see yieldDuration
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}

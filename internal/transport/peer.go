@@ -177,6 +177,10 @@ func (n *Node) dialPeer(p *peer) error {
 // they must keep the same connection, so the end with the lower node ID
 // decides: it confirms a connection with an empty record, or closes it.
 func (n *Node) installLink(p *peer, s *session) error {
+	if n.isYielding() {
+		_ = s.conn.Close()
+		return errYielding
+	}
 	isArbiter := cmp.Or(cmp.Compare(n.self.Role, p.id.Role), cmp.Compare(n.self.Index, p.id.Index)) < 0
 	if !isArbiter {
 		if err := s.runHandshakeStep(n.ctx, s.readConfirmation); err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
@@ -24,8 +26,14 @@ func (l *link) probePeer() bool {
 // startupGracePeriod is how long a new producer process may have a minority of its links without being replaced.
 const startupGracePeriod = 10 * time.Second
 
-// isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it, or it is linked
-// to neither a majority of the servers nor a witness quorum. It then answers probes with ErrBusy.
+// yieldDuration is how long a partitioned producer process opens no link after a probe. The other
+// process dials every server meanwhile, and would otherwise lose each link before it has a majority.
+const yieldDuration = maxBackoff + 2*probeTimeout
+
+var errYielding = errors.New("another process with the producer's key is taking over")
+
+// isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it, it is linked to
+// neither a majority of the servers nor a witness quorum, or it reaches no witness quorum. It then answers probes with ErrBusy.
 // Otherwise two processes that have split the servers would both stay without a quorum.
 func (n *Node) isOutnumbered() bool {
 	linkCount, refusalCount := 0, 0
@@ -37,5 +45,15 @@ func (n *Node) isOutnumbered() bool {
 		}
 	}
 	isInMinority := 2*linkCount <= len(n.peers) && !n.config.Network.HasWitnessQuorum(n.IsConnected)
-	return refusalCount >= linkCount || isInMinority && time.Since(n.createdAt) > startupGracePeriod
+	isPartitioned := !n.config.Network.HasWitnessQuorum(func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() })
+	isNew := time.Since(n.createdAt) <= startupGracePeriod
+	if isPartitioned && !isNew {
+		n.yieldedAt.Store(new(time.Now()))
+	}
+	return refusalCount >= linkCount || (isInMinority || isPartitioned) && !isNew
+}
+
+func (n *Node) isYielding() bool {
+	yieldedAt := n.yieldedAt.Load()
+	return yieldedAt != nil && time.Since(*yieldedAt) < yieldDuration
 }

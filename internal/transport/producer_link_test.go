@@ -79,12 +79,17 @@ func TestProducerProcessesThatSplitTheServersConverge(t *testing.T) {
 }
 
 func TestPartitionedProducerProcessReleasesItsServers(t *testing.T) {
+	t.Run("Minority", func(t *testing.T) { checkPartitionedProducerProcess(t, 0) })
+	t.Run("MajorityWithoutAQuorum", func(t *testing.T) { checkPartitionedProducerProcess(t, 6) })
+}
+
+func checkPartitionedProducerProcess(t *testing.T, reachableRelayCount int) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		const serverCount, reachableCount = 12, 3
 		complete := c.network
 		partial := *complete
 		partial.Storage, partial.Relays = slices.Clone(complete.Storage), slices.Clone(complete.Relays)
-		for _, members := range [][]roster.Member{partial.Storage[reachableCount:], partial.Relays} {
+		for _, members := range [][]roster.Member{partial.Storage[reachableCount:], partial.Relays[reachableRelayCount:]} {
 			for index := range members {
 				members[index].Address = "unreachable.test:1"
 			}
@@ -99,7 +104,7 @@ func TestPartitionedProducerProcessReleasesItsServers(t *testing.T) {
 		}
 		partitioned.Start()
 		synctest.Wait()
-		requireEqual(t, "links of the partitioned process", partitioned.GetStatistics().MemberLinkCount, reachableCount)
+		requireEqual(t, "links of the partitioned process", partitioned.GetStatistics().MemberLinkCount, reachableCount+reachableRelayCount)
 		connected.Start()
 		time.Sleep(time.Minute)
 		synctest.Wait()

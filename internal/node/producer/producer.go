@@ -85,6 +85,8 @@ type producer struct {
 	nextHeight uint64
 	// hasLostHeight is set when another process has used a height, until resynchronizeState.
 	hasLostHeight atomic.Bool
+	// isSynchronized is set when synchronizeHeight has finished.
+	isSynchronized atomic.Bool
 
 	arrivals arrivalLog
 }
@@ -161,6 +163,7 @@ func (p *producer) listTasks() []func(context.Context) error {
 		var poller sync.WaitGroup
 		defer poller.Wait()
 		poller.Go(func() { p.pollNetworkHeight(ctx) })
+		poller.Go(func() { p.pollReadiness(ctx) })
 		p.runRetries(ctx)
 		return nil
 	}

@@ -133,6 +133,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	p.pending.setOldDiskHeight(p.store.oldDiskHeight.getHeight())
 	p.nextHeight = lastHeight + 1
 	p.runtime.Logger.Info("accepting blocks", "next_height", p.nextHeight, "pending_blocks", p.pending.getStatus().blockCount)
+	p.isSynchronized.Store(true)
 	p.sequencer.Release(1)
 	p.runtime.SetReady(true)
 	return true

@@ -85,7 +85,7 @@ func (p *producer) addTimeoutCause(err error) error {
 	if !errors.Is(err, errTimeout) {
 		return err
 	}
-	if cause := p.runtime.GetUnreadyCause(); cause != nil {
+	if cause := p.runtime.GetUnreadyCause(); cause != nil && !p.isSynchronized.Load() {
 		return fmt.Errorf("%w: no height was assigned, because the producer has not learned the highest height since its start: %w", errTimeout, cause)
 	}
 	network := p.runtime.Network
