@@ -25,6 +25,8 @@ const (
 	// maxContestedAttemptCount is how often a block is dispersed at a height that has another
 	// header. Storage nodes may have split their votes, and then neither can be certified.
 	maxContestedAttemptCount = 3
+	// votableHeightCount is the size of a storage node's signing record. It votes at no height that far below one it has signed.
+	votableHeightCount = 4096
 )
 
 // heightLostError reports that a block was abandoned only because of its height.
@@ -96,7 +98,7 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 		p.abandonHeight(block, err)
 	case p.isBlockLost(block, err):
 		p.abandonBlock(block, fmt.Errorf("it cannot be dispersed: %w", p.pending.getSuspension(block)))
-	case p.isRecoveredBlockTooOld(block, err):
+	case p.isRecoveredBlockTooOld(lookupCtx, block, err):
 		p.abandonHeight(block, errors.New("storage nodes do not certify its height, which is far below the head"))
 	case errors.Is(err, retrieval.ErrNotCertified) && block.attemptCount >= maxContestedAttemptCount:
 		if other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash); err == nil {
@@ -105,12 +107,18 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 	}
 }
 
-// isRecoveredBlockTooOld reports whether a recovered block stays uncertified far below the head, where storage
-// nodes may no longer vote. lookupErr is the error of the lookup of its height.
-func (p *producer) isRecoveredBlockTooOld(block *pendingBlock, lookupErr error) bool {
-	return block.isRecovered && block.attemptCount >= maxContestedAttemptCount &&
-		block.file.Height+header.HeightWindow < p.pending.getStatus().certifiedHeight &&
-		(errors.Is(lookupErr, retrieval.ErrNotFound) || errors.Is(lookupErr, retrieval.ErrNotCertified))
+// isRecoveredBlockTooOld reports whether a recovered block is so far below the head that servers do not admit it, or that
+// storage nodes no longer vote. Otherwise their votes may still combine. lookupErr is the error of the lookup of its height.
+func (p *producer) isRecoveredBlockTooOld(ctx context.Context, block *pendingBlock, lookupErr error) bool {
+	head := p.pending.getStatus().certifiedHeight
+	if !block.isRecovered || block.attemptCount < maxContestedAttemptCount || block.file.Height+header.HeightWindow >= head {
+		return false
+	}
+	if !errors.Is(lookupErr, retrieval.ErrNotCertified) {
+		return errors.Is(lookupErr, retrieval.ErrNotFound)
+	}
+	_, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash)
+	return errors.Is(err, retrieval.ErrPruned) || block.file.Height+votableHeightCount <= head
 }
 
 // abandonHeight abandons block, and lets the submissions that wait for it continue at a new height.
