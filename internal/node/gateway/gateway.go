@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -81,6 +82,12 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 	}
 	// A batcher can post megabytes as a commitment, and op-node would retry a 431 forever.
 	server.TruncateRequestTargets(routePrefix, len("0x")+2*(altda.MaxSize+1))
+	server.AddTask(func(ctx context.Context) {
+		timing.RunPeriodically(ctx, retryInterval, func() {
+			h.rosterCheck.confirmServedBlock(ctx)
+			h.rosterCheck.saveLocalRecord()
+		})
+	})
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})

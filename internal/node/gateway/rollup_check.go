@@ -38,6 +38,9 @@ func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 	if recordedHeight := h.source.readRollupRecord(ctx); recordedHeight != 0 && recordedHeight <= maxRecordedHeight {
 		return nil
 	}
+	if h.rosterCheck.loadLocalRecord(ctx) { // The read at the start may have failed.
+		return nil
+	}
 	return errUnconfirmedRollup
 }
 
@@ -77,7 +80,7 @@ func (c *rosterCheck) confirmServedBlock(ctx context.Context) bool {
 }
 
 func (c *rosterCheck) setConfirmedHeight(height uint64) {
-	if c.confirmedHeight.CompareAndSwap(0, height) && c.recordHeight != nil {
-		c.recordHeight(height)
+	if c.confirmedHeight.CompareAndSwap(0, height) {
+		c.saveLocalRecord()
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"os/user"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -44,20 +46,42 @@ func WarnOfMissingRollupRecord(logger *slog.Logger, err error) {
 		"may wait at an invalid commitment", "error", err)
 }
 
-// openRollupRecordFile makes confirmedHeight outlast a restart, after which op-node may ask only for an invalid commitment.
+// localRecord is the file that makes confirmedHeight outlast a restart, after which op-node may ask only for an invalid commitment.
+type localRecord struct {
+	*archive.RollupRecord
+	logger  *slog.Logger
+	warning sync.Once
+	// isWriteStarted is true while a write runs, and after one has succeeded.
+	isWriteStarted atomic.Bool
+}
+
 func (c *rosterCheck) openRollupRecordFile(config HandlerConfig) {
-	if config.RollupRecordFile == "" {
+	if config.RollupRecordFile != "" {
+		c.record = &localRecord{RollupRecord: archive.NewRollupRecordFile(config.RollupRecordFile, config.Network), logger: config.Logger}
+		c.loadLocalRecord(context.Background())
+	}
+}
+
+// loadLocalRecord sets confirmedHeight from the file unless it is set, and reports whether it is set afterwards.
+func (c *rosterCheck) loadLocalRecord(ctx context.Context) bool {
+	if c.record != nil {
+		c.confirmedHeight.CompareAndSwap(0, c.record.ReadHeight(ctx))
+	}
+	return c.confirmedHeight.Load() != 0
+}
+
+// saveLocalRecord writes a nonzero confirmedHeight to the file, unless a write is running or has succeeded.
+func (c *rosterCheck) saveLocalRecord() {
+	record, height := c.record, c.confirmedHeight.Load()
+	if record == nil || height == 0 || record.isWriteStarted.Swap(true) {
 		return
 	}
-	record := archive.NewRollupRecordFile(config.RollupRecordFile, config.Network)
-	c.confirmedHeight.Store(record.ReadHeight(context.Background()))
-	c.recordHeight = func(height uint64) {
-		startWrite(func() {
-			if err := record.WriteHeight(context.Background(), height); err != nil {
-				WarnOfMissingRollupRecord(config.Logger, err)
-			}
-		})
-	}
+	startWrite(func() {
+		if err := record.WriteHeight(context.Background(), height); err != nil {
+			record.warning.Do(func() { WarnOfMissingRollupRecord(record.logger, err) })
+			record.isWriteStarted.Store(false)
+		}
+	})
 }
 
 func (networkSource) readRollupRecord(context.Context) uint64 { return 0 }

@@ -27,8 +27,8 @@ type rosterCheck struct {
 	servedBlock atomic.Pointer[altda.BlockID]
 	// confirmedHeight is that of the first servedBlock that the servers hold or have pruned, or 0. See confirmRollup.
 	confirmedHeight atomic.Uint64
-	// recordHeight, if not nil, stores confirmedHeight for the next run.
-	recordHeight func(height uint64)
+	// record, if not nil, stores confirmedHeight for the next run.
+	record *localRecord
 }
 
 // confirmRoster relies on the handshake, which fails unless the server has the same keys.

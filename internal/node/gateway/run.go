@@ -75,9 +75,6 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 		server.SetReady(isConnected || options.Archive != nil)
 	}
 	group.Go(func() { updateReadiness(ctx, fetcher, setConnected, logger) })
-	group.Go(func() {
-		timing.RunPeriodically(ctx, retryInterval, func() { handlerConfig.rosterCheck.confirmServedBlock(ctx) })
-	})
 	logger.Info("gateway started", "network", network.Name, "http", server.Address())
 	return server.Run(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ type HTTPServer struct {
 	listener net.Listener
 	server   *http.Server
 	drops    *prometheus.CounterVec
+	tasks    []func(context.Context)
 	ready    atomic.Bool
 	// unreadyCause is what /readyz reports while ready is false. It may be nil or point to nil.
 	unreadyCause atomic.Pointer[error]
@@ -101,8 +103,20 @@ func (s *HTTPServer) EnableProfiling() {
 	s.Mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 }
 
+// AddTask makes Run execute task, which must return when its context ends. Call it before Run.
+func (s *HTTPServer) AddTask(task func(context.Context)) { s.tasks = append(s.tasks, task) }
+
 // Run serves until ctx ends, which also cancels the contexts of requests.
-func (s *HTTPServer) Run(ctx context.Context) error { return RunHTTPServer(ctx, s.server, s.listener) }
+func (s *HTTPServer) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range s.tasks {
+		group.Go(func() { task(ctx) })
+	}
+	return RunHTTPServer(ctx, s.server, s.listener)
+}
 
 // Close releases the port and closes all connections. It is idempotent.
 func (s *HTTPServer) Close() {
