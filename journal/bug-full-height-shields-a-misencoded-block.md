@@ -9,8 +9,19 @@ A valid block is discarded without a vote, as before. The rate limits on receive
 
 **Cost.** The further headers of a flood now take tokens and decoder memory, as headers of other heights always did. No format changed.
 
-**Still open.** Four rejected headers, or six if they came first, fill a height. Every wallet has then rejected a block of that height, and no honest relay announces a further one.
-An inventory page and a wallet's memory need some bound per height, so a larger one would only move the threshold.
-
 **Tests.** `TestMisencodedBlocksAreRejectedAtAHeightFullOfUndecidedHeaders` (relay) replaces the expected failure, with 1 s in place of 10.
-`TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified` (dispersal) guards the bound. `TestKnownIssueHeaderOfAHeightWithSixRejectedOnesIsNotRejected` is expected to fail.
+`TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified` (dispersal) guards the bound.
+
+## Rejected headers filled a height too
+
+**Symptom.** After four to six rejected headers, no further one of that height was rejected. Wallets stopped at 16.
+
+**Cause.** Lists by height have a bounded length and must include the certified headers, so every stored header needed a slot.
+
+**Fix.** Further rejected headers go to a second database that is read only by hash. The rate limits and the retention bound it, as they bound rejections at distinct heights.
+A greeting adds the relay's last 64 broadcasts, so a wallet that connects during one misses nothing. That also covers the newest frauds after more than 512 uncertified headers.
+A wallet charges such headers to the connection's quota, and they take no slot of a certified one.
+
+**Cost.** A new database after such an attack, which earlier releases ignore. Anti-entropy does not repair it: a relay that was down does not learn those headers, and wallets get them from the others. Wallets of earlier releases still stop at 16.
+
+**Tests.** `TestRejectedHeadersDoNotFillAHeight` replaces the expected failure. It, `TestRejectedHeaderOfAFullHeightIsListedOnlyOnceItIsCertified` and `TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne` fail without the fix.

@@ -120,7 +120,7 @@ func (s *Sampler) needsAnnouncement(height uint64, hash header.Hash, isCertified
 	case b != nil && b.isDecidedOrSampling():
 		return false
 	case isCertified:
-		return s.canCertify(height) && (b != nil || s.canAdmit(height, hash, 3*maxHeadersPerHeight))
+		return s.canCertify(height) && (b != nil || s.canAdmit(height, hash, 3*maxHeadersPerHeight+countElements(s.blocksByHeight[height], (*block).isRejected)))
 	case b != nil:
 		return b.sampling == nil
 	}

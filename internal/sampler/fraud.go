@@ -3,6 +3,7 @@ package sampler
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 const (
 	// forgerExclusion is how long a node that has other connections does not dial a relay that sent false evidence.
 	forgerExclusion = time.Hour
-	// Each connection may reject distantRejectionBurst headers beyond the height limit, and one more per minimum block interval.
+	// Each connection may reject distantRejectionBurst headers beyond the limits on headers, and one more per minimum block interval.
 	distantRejectionBurst = 4 * header.HeightWindow
 	// noticesPerQueriedHeight exceeds the headers that a server stores for one height.
 	noticesPerQueriedHeight = 2 * maxHeadersPerHeight
@@ -134,10 +135,10 @@ func (s *Sampler) rejectHeader(c *connection, rejected header.Header, verified E
 	hash := rejected.Hash()
 	b := s.blocks[hash]
 	if b == nil {
-		b = s.addBlock(hash, rejected.Height)
-		if s.isDistantHeight(rejected.Height) {
+		if s.exceedsHeaderLimits(rejected.Height) {
 			s.getDistantQuota(c).AllowN(s.now, 1)
 		}
+		b = s.addBlock(hash, rejected.Height)
 	}
 	if b.sampling == nil {
 		b.sampling = &sampling{header: rejected}
@@ -158,7 +159,12 @@ func (s *Sampler) canReject(c *connection, height uint64, hash header.Hash) bool
 	if b := s.blocks[hash]; b != nil {
 		return !b.isRejected()
 	}
-	return s.canAdmit(height, hash, 2*maxHeadersPerHeight) && (!s.isDistantHeight(height) || s.getDistantQuota(c).TokensAt(s.now) >= 1)
+	return s.canAdmit(height, hash, math.MaxInt) && (!s.exceedsHeaderLimits(height) || s.getDistantQuota(c).TokensAt(s.now) >= 1)
+}
+
+// exceedsHeaderLimits reports whether a new rejected header of height is charged to its connection's quota.
+func (s *Sampler) exceedsHeaderLimits(height uint64) bool {
+	return s.isDistantHeight(height) || len(s.blocksByHeight[height]) >= 2*maxHeadersPerHeight
 }
 
 // isDistantHeight allows for the servers' limit, which follows the storage certificates and so may be ahead.

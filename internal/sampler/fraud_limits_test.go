@@ -134,3 +134,15 @@ func TestKnownIssueBothQuorumsRejectAValidBlock(t *testing.T) {
 	s.advanceClock(rejectionDeadline)
 	knownissuetest.ExpectFailure(t, s.checkStatus(valid, StatusAvailable))
 }
+
+func TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne(t *testing.T) {
+	const expectedCount = 2*maxHeadersPerHeight + distantRejectionBurst
+	s := newSimulation(t, 6)
+	for range expectedCount + 1 {
+		s.deliverMessage(s.entry.relayIndex, s.newRejection(s.newUncertifiedBlock(1)))
+	}
+	if len(s.blocks) != expectedCount {
+		t.Errorf("the node holds %d blocks, expected %d", len(s.blocks), expectedCount)
+	}
+	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
+}

@@ -61,6 +61,8 @@ type entry struct {
 	announced map[header.Hash]*announcedHeader
 	// certifiedHeight trails the head until the head's replies are expected.
 	certifiedHeight uint64
+	// recentEvidence holds the headers of the last maxRecentEvidenceCount broadcasts, oldest first.
+	recentEvidence []blockKey
 	pollTable
 }
 

@@ -25,16 +25,6 @@ func checkRejection(node *light.Node, block storagetest.Block) error {
 	return nil
 }
 
-func TestKnownIssueHeaderOfAHeightWithSixRejectedOnesIsNotRejected(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		node := c.StartLightNode(light.Config{})
-		for variant := range 6 {
-			requireRejection(t, node, disperseHiddenRoot(c, 1, 1000+variant), light.EvidenceFraudProof, time.Second)
-		}
-		knownissuetest.ExpectFailure(t, checkRejection(node, disperseHiddenRoot(c, 1, 2000)))
-	})
-}
-
 func TestKnownIssueBlockFarAboveTheRateLimitIsRejectedLate(t *testing.T) {
 	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -19,6 +20,8 @@ const (
 	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
 	// It writes to at least minFraudWriteCount connections per fraudWriteInterval.
 	minFraudWriteCount, fraudWriteInterval = 64, 50 * time.Millisecond
+	// maxRecentEvidenceCount is the number of notices that a light node remembers per connection.
+	maxRecentEvidenceCount = 2 * header.HeightWindow
 )
 
 // newEvidence returns the message that tells a light node of the rejection of a header, or nil if there is none.
@@ -62,7 +65,7 @@ func (e *entry) handleFraudProof(record ledger.Record) (needsCertificate bool) {
 
 func (e *entry) handleRejectionCertificate(record ledger.Record) {
 	if hasCredibleRejection(record.Flags()) {
-		e.broadcastEvidence(&lightproto.Rejection{Header: record.Header, Certificate: record.RejectionCertificate})
+		e.broadcastEvidence(newBlockKey(record.Header), &lightproto.Rejection{Header: record.Header, Certificate: record.RejectionCertificate})
 	}
 }
 
@@ -75,25 +78,42 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 	return evidence != nil
 }
 
+// queueRecentEvidence queues the latest broadcasts from firstHeight on whose headers are not in listed.
+func (e *entry) queueRecentEvidence(c *client, firstHeight uint64, listed []ledger.Summary) {
+	e.mutex.Lock()
+	recent := slices.Clone(e.recentEvidence)
+	e.mutex.Unlock()
+	for _, evidence := range recent {
+		if evidence.height < firstHeight || slices.ContainsFunc(listed, func(s ledger.Summary) bool { return s.Hash == evidence.hash }) {
+			continue
+		}
+		if record, found := e.ledger.Get(evidence.hash); found {
+			e.queueEvidence(c, record.Summarize())
+		}
+	}
+}
+
 // broadcastNotice delays a notice for which light nodes would close their connections.
 func (e *entry) broadcastNotice(notice *lightproto.FraudNotice) {
+	key := blockKey{height: notice.Height, hash: notice.HeaderHash}
 	if e.fraudNoticeQuota.Allow() {
-		e.broadcastEvidence(notice)
+		e.broadcastEvidence(key, notice)
 		return
 	}
 	go func() {
 		if e.fraudNoticeQuota.Wait(e.sessionContext) == nil {
-			e.broadcastEvidence(notice)
+			e.broadcastEvidence(key, notice)
 		}
 	}()
 }
 
 // broadcastEvidence sends evidence on every connection. Neither the relay's load nor other headers
 // postpone it. The message is queued at once, so it joins any write that is already scheduled.
-func (e *entry) broadcastEvidence(evidence lightproto.Message) {
+func (e *entry) broadcastEvidence(key blockKey, evidence lightproto.Message) {
 	message := encodeSharedMessage(evidence)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.recentEvidence = append(e.recentEvidence[max(0, len(e.recentEvidence)+1-maxRecentEvidenceCount):], key)
 	var subscribed, standby []*outbox
 	standbyCount := 0
 	for c := range e.clients {

@@ -43,7 +43,7 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 					time.Sleep(roster.DefaultMinBlockInterval)
 				}
 				broadcastTimes = append(broadcastTimes, time.Now())
-				e.broadcastEvidence(&lightproto.FraudNotice{Height: height + 1, ProofSize: 1})
+				e.broadcastEvidence(blockKey{}, &lightproto.FraudNotice{Height: height + 1, ProofSize: 1})
 			}
 			time.Sleep(time.Minute)
 			synctest.Wait()

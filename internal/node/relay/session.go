@@ -98,6 +98,7 @@ func (e *entry) greetClient(c *client) {
 	for _, summary := range summaries {
 		e.queueEvidence(c, summary)
 	}
+	e.queueRecentEvidence(c, firstHeight, summaries)
 	e.handlePoll(c, lightproto.Poll{Head: header.MaxHeight})
 }
 

@@ -175,7 +175,7 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 		tokens.Allow()
 		a.chargeDistantOffer(c)
 	}
-	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
+	stored, added, err := a.mergeCandidate(c, hash, missing)
 	if err != nil {
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
@@ -241,7 +241,7 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 		return nil, "header_size_limit"
 	case a.exceedsHeightLimit(c):
 		return nil, "header_height_limit"
-	case isHeightFull(c, siblings):
+	case isHeightFull(c, siblings) && !c.isRejected():
 		return nil, "header_count_limit"
 	case !missing.Has(ledger.FlagHeader):
 		return nil, ""

@@ -72,6 +72,7 @@ type Ledger struct {
 	readClocks func() timing.Reading
 	database   *database
 	failureLog rate.Sometimes
+	unlisted   unlistedTable
 
 	mutex             sync.RWMutex
 	bounds            bounds
@@ -123,6 +124,7 @@ func Open(directory string, options Options) (*Ledger, error) {
 		return nil, errors.Join(err, l.database.close())
 	}
 	l.clock = timing.NewRetentionClock(options.Retention, l.database.findNewestTimestamp(), l.readClocks())
+	l.unlisted.openExisting(directory, options)
 	l.closeOnce = sync.OnceValue(l.shutDown)
 	l.writer.Go(l.runWriter)
 	return l, nil
@@ -135,7 +137,7 @@ func (l *Ledger) shutDown() error {
 	close(l.stop)
 	l.writer.Wait()
 	l.commitUpdates(l.getCutoff())
-	return l.database.close()
+	return errors.Join(l.database.close(), l.unlisted.close())
 }
 
 // Merge adds the facts of update to the record of its header, and returns the
@@ -240,14 +242,20 @@ func (l *Ledger) GetGeneration() (generation uint64, isIntact bool) {
 // Get returns the record of the header with this hash.
 func (l *Ledger) Get(hash header.Hash) (Record, bool) {
 	l.mutex.RLock()
-	defer l.mutex.RUnlock()
 	current, found := l.findLocked(hash)
+	l.mutex.RUnlock()
+	if unlisted := l.unlisted.ledger.Load(); !found && unlisted != nil {
+		return unlisted.Get(hash)
+	}
 	return current.record, found
 }
 
 // GetFraudProof returns the proof that rejected the header with this hash. The
 // caller must not modify it.
 func (l *Ledger) GetFraudProof(hash header.Hash) ([]byte, bool) {
+	if l.IsUnlisted(hash) {
+		return l.unlisted.ledger.Load().GetFraudProof(hash)
+	}
 	l.mutex.RLock()
 	proof := l.entries[hash].proof
 	l.mutex.RUnlock()
@@ -259,6 +267,9 @@ func (l *Ledger) GetFraudProof(hash header.Hash) ([]byte, bool) {
 
 // GetFraudProofSize returns the length of GetFraudProof's result without reading it, or 0 if there is none.
 func (l *Ledger) GetFraudProofSize(hash header.Hash) int {
+	if l.IsUnlisted(hash) {
+		return l.unlisted.ledger.Load().GetFraudProofSize(hash)
+	}
 	l.mutex.RLock()
 	size := len(l.entries[hash].proof)
 	l.mutex.RUnlock()
