@@ -36,7 +36,6 @@ but a node with one honest standby has little margin left. Relays with at most 2
 
 **Old heights.** At first all of an entry's notices up to the head were exempt, because they might answer a query. Each query now exempts a fixed number, on the connection that got it.
 
-**Still open.** Only new notices have a quota. A relay that repeats messages which the node ignores can still make it read without limit (`TestRelayThatRepeatsANoticeWithoutLimitIsClosed`).
-Storage nodes that stay connected and do not vote still delay a series by 4 s (`TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate`).
+**Still open.** Storage nodes that stay connected and do not vote still delay a series by 4 s (`TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate`).
 Without that wait, the test's node at 1.28 Mbit/s needed 8.0 to 13.7 s in 16 runs, and met the deadline in 3: its connections share the link, so it requests some proofs twice.
 A review found that no test covered this case any more. `TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown` restores it, with the same throttle and deadline.

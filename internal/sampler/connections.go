@@ -59,6 +59,7 @@ type connection struct {
 	downRelays                       wire.Bitmap
 	proofs                           proofSource
 	distantQuota                     *rate.Limiter // See getDistantQuota.
+	downlinkQuota                    downlinkQuota
 	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
 	hasExcessiveHints bool
 	// refusedUntil, failedAt and isFull record what happened when the relay was last chosen as the entry.
@@ -269,6 +270,7 @@ func (s *Sampler) sendMessage(c *connection, message lightproto.Message) {
 
 // queueMessage lets message wait for the connection's next write.
 func (s *Sampler) queueMessage(c *connection, message lightproto.Message) {
+	c.downlinkQuota.creditRequest(message)
 	c.outgoing = lightproto.Append(c.outgoing, message)
 	if len(c.outgoing) >= lightproto.MaxUplinkBatchSize {
 		s.flushConnection(c)

@@ -1,13 +1,11 @@
 package sampler
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -48,19 +46,6 @@ func TestEntryWithAFalseStatusLearnsNoRequestedBlock(t *testing.T) {
 	var violation error
 	if s.collectOffers(time.Second)[requested.hash] > 0 {
 		violation = fmt.Errorf("the entry was offered the requested height %d", requested.Header.Height)
-	}
-	knownissuetest.ExpectFailure(t, violation)
-}
-
-func TestRelayThatRepeatsANoticeWithoutLimitIsClosed(t *testing.T) {
-	s := newSimulation(t, 6)
-	standby := s.connections[1]
-	for count := 0; count < 10_000 && s.findConnection(standby.relayIndex) == standby; count++ {
-		s.deliverMessage(standby.relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{1}, ProofSize: 1})
-	}
-	var violation error
-	if s.findConnection(standby.relayIndex) == standby {
-		violation = errors.New("the connection is open after 10,000 copies of one notice")
 	}
 	knownissuetest.ExpectFailure(t, violation)
 }

@@ -49,12 +49,16 @@ func (s *Sampler) handleFraudMessage(c *connection, message lightproto.Message) 
 		err = s.handleRejection(c, typed)
 	}
 	if err != nil {
-		if s.forgedAt == nil {
-			s.forgedAt = map[int]time.Time{}
-		}
-		s.forgedAt[c.relayIndex] = s.now
+		s.recordForgery(c)
 	}
 	return err
+}
+
+func (s *Sampler) recordForgery(c *connection) {
+	if s.forgedAt == nil {
+		s.forgedAt = map[int]time.Time{}
+	}
+	s.forgedAt[c.relayIndex] = s.now
 }
 
 // chargeNotice returns false if c has exhausted its quota. Greetings and answers to queries list old frauds, and are exempt.

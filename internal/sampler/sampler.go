@@ -120,7 +120,10 @@ func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 		return
 	}
 	s.recordData(c)
-	err := lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
+	err := s.chargeDownlink(c, len(data))
+	if err == nil {
+		err = lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
+	}
 	if err != nil {
 		s.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)
 		s.closeConnection(c)
