@@ -20,13 +20,12 @@ It returns to 52 s after a restart or a suspension. A shorter constant would hav
 | Case | Why | Test that is expected to fail |
 |---|---|---|
 | Before the node has detected the NAT's timeout | A silent drop shows only when a keepalive goes unanswered | `TestKnownIssueConcealedFraudBeforeTheNodeHasDetectedItsNATTimeout` |
-| A node that every relay refuses as full | It holds no connection, because the relays' connection limits are what protects the admitted nodes' standbys. It reports nothing as available | `TestKnownIssueRefusedNodeLearnsOfNoFraud` |
+| A node that every relay refuses as full | It holds [at most one connection](bug-refused-nodes-learned-of-no-fraud.md), because the relays' connection limits are what protects the admitted nodes' standbys. It reports nothing as available | `TestKnownIssueRefusedNodeLearnsOfNoFraud` |
 | A concealing entry and round trips of seconds | The node waits, and then measures, before it downloads from a standby. Without that it took up to 12 copies, which [overloaded the relays](fraud-proofs-once.md) | `TestKnownIssueConcealedFraudOnASlowNetworkIsRejectedLate` |
 | A hidden root over 1 MiB without a rejection quorum | No proof shorter than the block exists under this commitment | `TestKnownIssueHiddenRootIsNotRejectedWithoutAStorageQuorum` |
 | A 1.1 MB proof without a rejection quorum | 780 copies take a relay 7 s at 1 Gbit/s, and a producer may send one such block every 2 s | `TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth` |
 
-Three further rules were considered, and none was built:
+Two further rules were considered, and neither was built:
 
 - **Short keepalives until an idle connection has survived 52 s.** The idle one may be the node's only honest standby, and a colluding one can keep its own NAT mapping alive.
 - **Requesting the whole proof in time for a round trip of 4 s.** At that moment no standby has answered, so the node would have to ask all of them. An overload of honest relays looks the same, and would get up to 12 copies per node.
-- **Standbys for refused nodes.** Their number is unbounded. They learn of a fraud from the greeting of their next attempt, within 30 s.

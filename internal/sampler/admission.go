@@ -11,13 +11,15 @@ const ReasonRelaysFull = "the relays that the node has tried are full"
 // For refusalLifetime after a refusal, a failed dial counts as another, because full relays limit their handshakes.
 const refusalLifetime = 90 * time.Second
 
-// admissionState is the search for a relay with capacity. During it the node holds no standby,
+// admissionState is the search for a relay with capacity. During it the node holds at most one connection, with a WaitPermit,
 // because any number of refused nodes must leave the relays' connection limits to the admitted ones.
 type admissionState struct {
 	// refusalCount counts the failed attempts of the search.
 	refusalCount int
 	// refusedAt is when the node last left full relays, and admittedAt when the last search ended.
 	refusedAt, admittedAt time.Time
+	// waitingConnection reports frauds until the next attempt. It may be nil.
+	waitingConnection *connection
 }
 
 // isRefused is false once no relay has answered for refusalLifetime.
@@ -31,8 +33,11 @@ func (s *Sampler) leaveFullRelays() {
 	if slices.ContainsFunc(s.connections, mayAdmit) {
 		return
 	}
+	s.waitingConnection = nil
 	for _, c := range slices.Backward(s.connections) {
-		if c.isOpen() {
+		if c.hasWaitPermit && s.waitingConnection == nil {
+			s.waitingConnection, c.refusedUntil = c, s.now.Add(refusalLifetime) // The next attempt must go to another relay.
+		} else if c.isOpen() {
 			s.closeConnection(c)
 		}
 	}
@@ -51,6 +56,7 @@ func (s *Sampler) scheduleAttempt() {
 func (s *Sampler) recordAdmission() {
 	s.entry.isFull = false
 	if s.refusalCount > 0 {
+		s.closePermittedConnections()
 		s.admissionState, s.dialAt = admissionState{admittedAt: s.now}, s.now
 	}
 }

@@ -64,7 +64,7 @@ type connection struct {
 	hasExcessiveHints bool
 	// refusedUntil, failedAt and isFull record what happened when the relay was last chosen as the entry.
 	refusedUntil, failedAt time.Time
-	isFull                 bool
+	isFull, hasWaitPermit  bool
 	outgoing               []byte
 	shouldFlush            bool
 }
@@ -144,6 +144,7 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 }
 
 func (s *Sampler) dialNextRelay() {
+	s.closePermittedConnections()
 	s.dialAt = s.addJitter(repairDelay)
 	reserve := retryReserve
 	if s.isBootstrapping && !s.isRefused() {
@@ -233,6 +234,10 @@ func (s *Sampler) closeConnection(c *connection) {
 		s.middleKeys, s.exitKeys = nil, nil
 	}
 	s.isBootstrapping = s.isBootstrapping || 3*openCount <= s.targetCount
+	if c == s.waitingConnection { // The next attempt is scheduled.
+		s.waitingConnection, s.hasLostAll = nil, false
+		return
+	}
 	if s.isRefused() && !c.isOpen() {
 		s.scheduleAttempt()
 		return

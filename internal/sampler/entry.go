@@ -146,6 +146,7 @@ func (s *Sampler) subscribe(c *connection) {
 	if c.revision == 0 {
 		s.queueMessage(c, &lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash})
 	}
+	s.requestWaitPermit(c)
 	s.sendRequest(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
 }
 

@@ -89,6 +89,7 @@ func TestKnownIssueConcealedFraudBeforeTheNodeHasDetectedItsNATTimeout(t *testin
 	knownissuetest.ExpectFailure(t, s.checkStatus(s.concealFraud(), StatusRejected))
 }
 
+// The simulated relays grant no WaitPermit.
 func TestKnownIssueRefusedNodeLearnsOfNoFraud(t *testing.T) {
 	s := newSimulation(t, 24)
 	s.fillRelays()

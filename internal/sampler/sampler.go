@@ -257,6 +257,8 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleHints(typed)
 	case *lightproto.CertificateAges:
 		s.handleCertificateAges(typed.Ages)
+	case *lightproto.WaitPermit:
+		c.hasWaitPermit = true
 	case *lightproto.Refusal:
 		s.handleRefusal(typed)
 	case *lightproto.Replies:

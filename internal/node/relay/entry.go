@@ -49,6 +49,7 @@ type entry struct {
 	clients              map[*client]struct{}
 	pendingSubscriptions map[*client]uint64 // The heads of the clients whose Subscribe has no answer yet.
 	subscribers          map[*subscriber]struct{}
+	waitingClients       map[*client]struct{}  // See permitWaiting.
 	reservations         map[*client]time.Time // The expiry times; see reservationLifetime.
 	middles              *hop[entryState]
 	// bundleSize counts the bytes of all bundles. bundledHeight is the height of the last one that was written.
@@ -73,6 +74,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 		maxSeriesProofBytes: defaultMaxSeriesProofBytes,
 		uncertifiedQuota:    rate.NewLimiter(uncertifiedRate, uncertifiedBurst),
 		fraudNoticeQuota:    rate.NewLimiter(rate.Every(links.runtime.Network.MinBlockInterval/lightproto.NoticesPerInterval), lightproto.NoticeBurst),
+		waitingClients:      map[*client]struct{}{},
 		reservations:        map[*client]time.Time{},
 		clients:             map[*client]struct{}{}, pendingSubscriptions: map[*client]uint64{}, subscribers: map[*subscriber]struct{}{},
 		middles:   newHop[entryState](links, monitor, entryHop),

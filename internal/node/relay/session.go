@@ -32,6 +32,8 @@ type client struct {
 	liveQuota, workQuota *rate.Limiter
 	// hasAskedRevision is set if the node accepts the messages of revision 1.
 	hasAskedRevision atomic.Bool
+	// hasAskedToWait is set from a query for a WaitPermit until the answer to the next Subscribe.
+	hasAskedToWait atomic.Bool
 	// subscriber is nil unless this relay is the node's entry. It is guarded by entry.mutex.
 	subscriber *subscriber
 	// deferredOffers is nil until the session's goroutine defers an offer.
@@ -65,6 +67,7 @@ func (e *entry) addClient(c *client) bool {
 	}
 	e.sessions.Add(1)
 	e.clients[c] = struct{}{}
+	e.evictWaitingClient()
 	return true
 }
 
@@ -75,6 +78,7 @@ func (e *entry) removeClient(c *client) {
 	defer e.mutex.Unlock()
 	e.removeSubscription(c)
 	delete(e.reservations, c)
+	delete(e.waitingClients, c)
 	delete(e.watches, c)
 	delete(e.clients, c)
 	e.sessions.Done()
@@ -221,6 +225,8 @@ func (e *entry) sendRecord(c *client, hash header.Hash) {
 	if hash == lightproto.RevisionQueryHash {
 		c.hasAskedRevision.Store(true)
 		c.outbox.enqueue(encodeMessage(&lightproto.Revision{Number: lightproto.CurrentRevision})) // It leaves with the next write.
+	} else if hash == lightproto.WaitQueryHash {
+		c.hasAskedToWait.Store(true)
 	} else if record, found := e.ledger.Get(hash); found {
 		e.queueRecords(c, []ledger.Record{record})
 		c.outbox.flush()

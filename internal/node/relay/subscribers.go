@@ -155,10 +155,15 @@ func (e *entry) answerSubscriptions() {
 	maps.DeleteFunc(e.reservations, func(_ *client, expiry time.Time) bool { return now.After(expiry) })
 	for c, clientHead := range e.pendingSubscriptions {
 		delete(e.reservations, c)
+		delete(e.waitingClients, c)
+		hasAskedToWait := c.hasAskedToWait.Swap(false)
 		switch {
 		case !e.isReady.Load():
 			e.refuseClient(c, "client_refused_not_ready", lightproto.Refusal{RetryDelay: notReadyRetryDelay})
 		case len(e.subscribers)+len(e.reservations) >= e.maxSubscriberCount:
+			if hasAskedToWait {
+				e.permitWaiting(c)
+			}
 			e.refuseClient(c, "client_refused_full", lightproto.Refusal{RetryDelay: fullRetryDelay, IsFull: true})
 		default:
 			// A node without a head starts at the newest block.

@@ -64,6 +64,7 @@ var constructors = map[messageType]func() Message{
 	typeCertifiedOffer:  func() Message { return new(CertifiedOffer) },
 	typeRevision:        func() Message { return new(Revision) },
 	typeCertificateAges: func() Message { return new(CertificateAges) },
+	typeWaitPermit:      func() Message { return new(WaitPermit) },
 	typeUpload:          func() Message { return new(Upload) },
 	typeSubscribe:       func() Message { return new(Subscribe) },
 	typeGetRecord:       func() Message { return new(GetRecord) },

@@ -41,6 +41,7 @@ func listTestMessages() []Message {
 		&CertifiedOffer{Header: signed, Certificate: []byte{2}},
 		&CertificateAges{Ages: []CertificateAge{{Height: 9, Age: time.Second}}},
 		&Revision{Number: 1},
+		&WaitPermit{},
 		&Upload{MiddleIndex: 7, Upload: onion.Upload{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}}}, Layer: []byte{1}}},
 	}
 }

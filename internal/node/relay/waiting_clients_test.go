@@ -1,0 +1,49 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/light"
+)
+
+func TestRefusedNodeRejectsMisencodedBlocks(t *testing.T) {
+	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
+		for relayIndex := range c.Relays {
+			waitForMessage[*lightproto.Hints](connectRawClient(t, c, relayIndex))
+		}
+		node, err := light.Start(light.Config{Network: c.Network, Dial: c.Dial})
+		c.RequireNoError(err)
+		defer node.Close()
+		time.Sleep(time.Minute) // Its attempts are now 10 to 30 s apart.
+		for height := range uint64(4) {
+			misencoded := c.NewMisencodedBlock(height + 1)
+			discloseBlock(c, misencoded)
+			requireRejection(t, node, misencoded, light.EvidenceFraudProof, 2*time.Second)
+		}
+	})
+}
+
+func TestWaitingClientsAreLimitedAndYieldToOtherConnections(t *testing.T) {
+	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
+		const maxConnectionCount = 14
+		waitForMessage[*lightproto.Hints](connectRawClient(t, c, 0))
+		for _, expected := range []int{1, 0} {
+			refused := connectStandby(t, c, 0)
+			refused.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.WaitQueryHash}, &lightproto.Subscribe{})
+			waitForMessage[*lightproto.Refusal](refused)
+			if actual := len(listReceived[*lightproto.WaitPermit](refused)); actual != expected {
+				t.Errorf("%d permits, expected %d", actual, expected)
+			}
+		}
+		for count := 4; count <= maxConnectionCount+1; count++ {
+			connectStandby(t, c, 0)
+			time.Sleep(100 * time.Millisecond)
+			if actual := c.SumMetric("dasnet_relay_connections", c.Relays[0]); actual != min(count, maxConnectionCount) {
+				t.Fatalf("%d connections after %d dials, expected %d", actual, count, min(count, maxConnectionCount))
+			}
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package sampler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+func TestWaitPermitsNeitherAddDialsNorEndTheSearch(t *testing.T) {
+	s := newSimulation(t, 24)
+	s.fillRelays()
+	for relayIndex, relay := range s.relays {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if refusal, isRefusal := message.(*lightproto.Refusal); isRefusal {
+				s.deliverMessage(relayIndex, &lightproto.WaitPermit{})
+				refusal.RetryDelay = time.Second // Repeated refusals of one relay must not postpone the next dial.
+			}
+			return message
+		}
+	}
+	s.disconnectEntry()
+	s.advanceClock(time.Minute)
+	getWork := s.measureWork()
+	for range 5 {
+		if s.advanceClock(2 * repairDelay); len(s.connections) != 1 {
+			t.Fatalf("%d connections, expected 1", len(s.connections))
+		}
+		s.HandleDisconnect(s.clock, s.connections[0].relayIndex)
+	}
+	if dialCount, _ := getWork(); dialCount < 6 || dialCount > 14 {
+		t.Errorf("%d dials in %v, expected about one per %v", dialCount, 10*repairDelay, repairDelay)
+	}
+	s.advanceClock(2 * repairDelay)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isFull = false })
+	s.waitForEntry(2 * repairDelay)
+	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
+}
