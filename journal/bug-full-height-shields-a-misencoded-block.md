@@ -22,6 +22,7 @@ A valid block is discarded without a vote, as before. The rate limits on receive
 A greeting adds the relay's last 64 broadcasts, so a wallet that connects during one misses nothing. That also covers the newest frauds after more than 512 uncertified headers.
 A wallet charges such headers to the connection's quota, and they take no slot of a certified one.
 
-**Cost.** A new database after such an attack, which earlier releases ignore. Anti-entropy does not repair it: a relay that was down does not learn those headers, and wallets get them from the others. Wallets of earlier releases still stop at 16.
+**Cost.** A new database after such an attack, which earlier releases ignore. Anti-entropy does not repair it, so a relay repeats those of its last broadcasts on each new link (`TestReturningRelayLearnsTheRejectionsOfAFullHeight`).
+That list is in memory (`TestKnownIssueRestartedRelaysOmitTheRejectionsOfAFullHeightFromGreetings`). Wallets of earlier releases still stop at 16.
 
 **Tests.** `TestRejectedHeadersDoNotFillAHeight` replaces the expected failure. It, `TestRejectedHeaderOfAFullHeightIsListedOnlyOnceItIsCertified` and `TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne` fail without the fix.

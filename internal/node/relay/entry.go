@@ -86,6 +86,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)
+	links.runtime.Mesh.OnLinkChange(e.repeatUnlistedEvidence)
 	monitor.subscribers = append(monitor.subscribers, e.handleRelayChange)
 	e.registerCount("dasnet_relay_clients", "Light nodes whose entry is this relay.", func() int { return len(e.subscribers) })
 	e.registerCount("dasnet_relay_max_clients", "The limit of dasnet_relay_clients.", func() int { return e.maxSubscriberCount })

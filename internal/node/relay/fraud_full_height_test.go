@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -31,5 +32,41 @@ func TestRejectedHeadersDoNotFillAHeight(t *testing.T) {
 		if notices := listReceived[*lightproto.FraudNotice](standby); len(notices) == 0 || notices[len(notices)-1].HeaderHash != last.Hash {
 			t.Errorf("a restarted relay sent the notices %v, expected the last for header %s", notices, last.Hash)
 		}
+	})
+}
+
+func fillHeightWithRejectedHeaders(c *relaytest.Cluster) {
+	for variant := range 6 {
+		disperseHiddenRoot(c, 1, 1000+variant)
+	}
+	time.Sleep(time.Second)
+}
+
+func TestReturningRelayLearnsTheRejectionsOfAFullHeight(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		fillHeightWithRejectedHeaders(c)
+		c.StopNodes(c.Relays[0])
+		disperseHiddenRoot(c, 1, 2000)
+		disperseHiddenRoot(c, 1, unprovableBlockLength)
+		time.Sleep(time.Second)
+		c.StartRelays(c.Relays[0])
+		time.Sleep(time.Second)
+		standby := connectStandby(t, c, 0)
+		time.Sleep(time.Second)
+		noticeCount, rejectionCount := len(listReceived[*lightproto.FraudNotice](standby)), len(listReceived[*lightproto.Rejection](standby))
+		if noticeCount != 7 || rejectionCount != 1 {
+			t.Errorf("%d notices and %d rejections, expected 7 and 1", noticeCount, rejectionCount)
+		}
+	})
+}
+
+func TestKnownIssueRestartedRelaysOmitTheRejectionsOfAFullHeightFromGreetings(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		fillHeightWithRejectedHeaders(c)
+		misencoded := disperseHiddenRoot(c, 1, 2000)
+		time.Sleep(100 * time.Millisecond)
+		c.StopNodes(c.Relays...)
+		c.StartRelays(c.Relays...)
+		knownissuetest.ExpectFailure(t, checkRejection(c.StartLightNode(light.Config{}), misencoded))
 	})
 }

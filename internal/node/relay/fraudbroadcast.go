@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -78,12 +79,26 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 	return evidence != nil
 }
 
+func (e *entry) listRecentEvidence() []blockKey {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Clone(e.recentEvidence)
+}
+
+// repeatUnlistedEvidence gives a newly linked relay the recent rejections that anti-entropy omits. It does not block.
+func (e *entry) repeatUnlistedEvidence(peer roster.NodeID, isConnected bool) {
+	if isConnected && peer.Role == roster.RoleRelay {
+		go func() {
+			for _, evidence := range e.listRecentEvidence() {
+				e.replica.AnnounceUnlisted(peer, evidence.hash)
+			}
+		}()
+	}
+}
+
 // queueRecentEvidence queues the latest broadcasts from firstHeight on whose headers are not in listed.
 func (e *entry) queueRecentEvidence(c *client, firstHeight uint64, listed []ledger.Summary) {
-	e.mutex.Lock()
-	recent := slices.Clone(e.recentEvidence)
-	e.mutex.Unlock()
-	for _, evidence := range recent {
+	for _, evidence := range e.listRecentEvidence() {
 		if evidence.height < firstHeight || slices.ContainsFunc(listed, func(s ledger.Summary) bool { return s.Hash == evidence.hash }) {
 			continue
 		}
