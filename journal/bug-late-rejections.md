@@ -29,3 +29,11 @@ Two further rules were considered, and neither was built:
 
 - **Short keepalives until an idle connection has survived 52 s.** The idle one may be the node's only honest standby, and a colluding one can keep its own NAT mapping alive.
 - **Requesting the whole proof in time for a round trip of 4 s.** At that moment no standby has answered, so the node would have to ask all of them. An overload of honest relays looks the same, and would get up to 12 copies per node.
+
+## Attempts against concealing entries that were not kept
+
+| Case | Attempt | Result |
+|---|---|---|
+| Undetected NAT timeout | Poll a quarter of the connections every 13 s for the first 156 s | The expected failure passed. But four tests that bound the polls in stalls, bursts and the steady state failed, the polled standbys may all collude, and a later change of network is not covered |
+| Round trips of seconds | Request the whole proof without measuring if no download has begun for 4 s | Still late, and a stall of honest relays cost 2.02 copies per node, against a limit of 1.2 |
+| Two colluders after a total loss | Dial a standby every 8 s, not only the first | The expected failure passed, but only for its timing: a fraud in the first 6 s would still wait for the third connection, at 16 s. The dials would also compete with the uploads on which P1 depends |
