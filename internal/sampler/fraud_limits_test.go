@@ -137,8 +137,9 @@ func TestKnownIssueBothQuorumsRejectAValidBlock(t *testing.T) {
 }
 
 func TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne(t *testing.T) {
-	const expectedCount = 2*maxHeadersPerHeight + distantRejectionBurst
+	const tokenCount, expectedCount = maxHeadersPerHeight, 3 * maxHeadersPerHeight
 	s := newSimulation(t, 6)
+	s.getDistantQuota(s.entry.connection).AllowN(s.clock, distantRejectionBurst-tokenCount)
 	for range expectedCount + 1 {
 		s.deliverMessage(s.entry.relayIndex, s.newRejection(s.newUncertifiedBlock(1)))
 	}
