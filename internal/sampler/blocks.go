@@ -36,7 +36,7 @@ type blockTable struct {
 type block struct {
 	hash             header.Hash
 	height           uint64
-	firstSeen        time.Time // From the wall clock.
+	firstSeen        time.Time // From the wall clock; see renewRetention.
 	status           Status
 	isFirstAvailable bool
 	storedCellCount  int // -1 until a record is stored.
@@ -83,11 +83,12 @@ func (b *block) isDecidedOrSampling() bool { return b.status != StatusUnknown ||
 func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Announcement) error {
 	hash, height := announcement.Header.Hash(), announcement.Header.Height
 	isCertified := len(announcement.Certificate) > 0
+	suggestsRollback := isCertified && s.suggestsRollback(c, height)
 	if isCertified {
 		c.head = max(c.head, height)
 	}
 	isNeeded := s.needsAnnouncement(height, hash, isCertified)
-	if !isNeeded && (!isCertified || height <= s.head) {
+	if !isNeeded && !suggestsRollback && (!isCertified || height <= s.head) {
 		return nil
 	}
 	if err := s.verifyAnnouncement(announcement, hash); err != nil {
@@ -95,6 +96,9 @@ func (s *Sampler) handleAnnouncement(c *connection, announcement *lightproto.Ann
 	}
 	if isCertified {
 		s.advanceHead(height)
+	}
+	if suggestsRollback {
+		s.suspectRollback(height)
 	}
 	if !isNeeded {
 		return nil
@@ -166,6 +170,11 @@ func (s *Sampler) addBlock(hash header.Hash, height uint64) *block {
 	return b
 }
 
+// renewRetention keeps the time for which a block awaited its certificate or its samples from shortening its retention.
+func (s *Sampler) renewRetention(b *block) {
+	b.firstSeen = s.retentionClock.GetTimestamp(s.readClocks())
+}
+
 func (s *Sampler) removeBlock(b *block) {
 	s.stopSampling(b)
 	delete(s.blocks, b.hash)
@@ -213,6 +222,7 @@ func (s *Sampler) listPending(heights onion.HeightRange) []*block {
 
 func (s *Sampler) markCertified(b *block) {
 	b.isCertified = true
+	s.renewRetention(b)
 	b.isOld = s.isOldHeight(b.height)
 	b.startedAt = s.now
 	s.restartTimeout(b)
@@ -251,6 +261,7 @@ func (s *Sampler) decideVerdict(b *block) {
 func (s *Sampler) finishBlock(b *block, status Status) {
 	b.isFirstAvailable = status == StatusAvailable && s.GetVerdict(b.height).Status != StatusAvailable
 	b.status = status
+	s.renewRetention(b)
 	s.output.Verdicts = append(s.output.Verdicts, s.newVerdict(b))
 	s.storeBlock(b)
 	s.stopSampling(b)

@@ -34,6 +34,7 @@ type entry struct {
 	verdictGap           time.Duration
 	delay                delay
 	congestion           congestionState
+	rollback             rollbackSuspicion
 	// missedCount is the number of heights below the head that, by the entry's report, were certified since followedSince.
 	missedCount uint64
 	// hasUnconfirmedSkip is set from SkipBacklog until the entry is heard again. The head of a dead one is stale.

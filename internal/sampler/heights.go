@@ -45,6 +45,17 @@ func (s *Sampler) isFollowed(height uint64) bool {
 // SkipBacklog gives up on the heights that the node has missed. They stay unknown. Call Advance afterwards.
 func (s *Sampler) SkipBacklog() {
 	s.shouldSkipBacklog, s.followedSince = true, time.Time{}
+	s.dropBacklog()
+	if s.isConnected() {
+		s.restartQueries()
+		s.entry.hasUnconfirmedSkip = true
+	} else if s.hasEntry() {
+		s.leaveEntry("its head is too stale for a skip of the backlog")
+	}
+}
+
+// dropBacklog ends the work on every height that the user has not requested.
+func (s *Sampler) dropBacklog() {
 	s.backlog = nil
 	clear(s.openHeights)
 	for _, b := range slices.Backward(s.pending) {
@@ -52,12 +63,6 @@ func (s *Sampler) SkipBacklog() {
 			s.storeBlock(b)
 			s.stopSampling(b)
 		}
-	}
-	if s.isConnected() {
-		s.restartQueries()
-		s.entry.hasUnconfirmedSkip = true
-	} else if s.hasEntry() {
-		s.leaveEntry("its head is too stale for a skip of the backlog")
 	}
 }
 

@@ -88,6 +88,7 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	} else {
 		s.handleGreeting(c)
 	}
+	s.confirmRollback()
 	s.updatePrunedHeight()
 	return nil
 }

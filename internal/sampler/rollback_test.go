@@ -1,0 +1,49 @@
+package sampler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// newExpiredSimulation returns a node that has followed 22 blocks and pruned them all.
+func newExpiredSimulation(t *testing.T) *simulation {
+	s := newSimulation(t, 12)
+	s.publishBlocks(22)
+	s.advanceClock(s.Retention + 2*maxPruneInterval)
+	s.requireProgress(23, 22, 0)
+	return s
+}
+
+func TestNodeFollowsRestoredServersThatUseHeightsAgain(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			s := newExpiredSimulation(t)
+			s.published = s.published[:2]
+			for relayIndex, relay := range s.relays {
+				relay.closeConnection()
+				s.HandleDisconnect(s.clock, relayIndex)
+			}
+			if isRestarted {
+				s.restartNode()
+			}
+			s.advanceClock(10 * time.Second)
+			for _, b := range s.publishBlocks(5) {
+				s.requireStatus(b, StatusAvailable)
+			}
+			s.restartNode()
+			s.requireProgress(3, 7, 0)
+		})
+	}
+}
+
+func TestEntryAloneCannotLowerTheFirstHeight(t *testing.T) {
+	s := newExpiredSimulation(t)
+	s.entry.head = 0 // As if the entry had understated its head since its greeting.
+	s.deliverMessage(s.entry.relayIndex, &s.published[2].Announcement)
+	s.advanceClock(time.Minute)
+	if s.entry.rollback.height != 3 {
+		t.Errorf("the suspected height is %d, expected 3", s.entry.rollback.height)
+	}
+	s.requireProgress(23, 22, 0)
+}
