@@ -27,8 +27,4 @@ stops no block that could be certified. A lease per process was the alternative,
 Tests: `TestKeySurvivesTheLossOfTheProducersDisk`, `TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt` and `TestReplacedProducerProcessSignsNoUsedHeight`,
 which were expected failures, and the others in `internal/node/producer/reservation_test.go`.
 
-## Open: servers with old disks
-
-`TestKeySurvivesOldDisksOfServersAndProducer` shows a missed key. A larger read quorum would keep the producer from starting with a third of each role down.
-The fix left to try: a restarted server copies the delivered records from its start quorum before it counts as current. It must not copy undelivered ones,
-or it could hold, and so accept, two hashes of one height.
+Servers with old disks were [a separate bug](bug-reservations-lost-with-old-disks.md).

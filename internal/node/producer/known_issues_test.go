@@ -52,23 +52,3 @@ func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 		})
 	}
 }
-
-// Storage nodes and relays 0 to 3 have stored the key. Of each role, 0 and 1 are down, and 2 and 3 have old disks.
-func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		listServers := func(start, end int) []roster.NodeID {
-			return slices.Concat(f.Storage[start:end], f.Servers[len(f.Storage):][start:end])
-		}
-		f.SetFault(retrievaltest.FaultCrashed, listServers(4, 6)...)
-		f.submitWithKey("block", "key", http.StatusOK, 1)
-		f.requireNoError(f.stopProducer())
-		emptyServers := newReservationServers(t, f.Cluster, f.dropsBlocks.Load)
-		for _, node := range listServers(2, 4) {
-			f.servers.meshes[node] = emptyServers.meshes[node]
-		}
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
-		f.SetFault(retrievaltest.FaultCrashed, listServers(0, 2)...)
-		f.restartProducer(t.TempDir())
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "key", 1))
-	})
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,16 +42,25 @@ func (m handlerMesh) HandleRequest(kind transport.Kind, _ transport.RequestOptio
 func newReservationServers(t testing.TB, cluster *retrievaltest.Cluster, isUnreachable func() bool) *reservationServers {
 	s := &reservationServers{cluster: cluster, isUnreachable: isUnreachable, meshes: map[roster.NodeID]handlerMesh{}}
 	for _, node := range cluster.Servers {
-		s.meshes[node] = handlerMesh{handlers: map[transport.Kind]transport.RequestHandler{}}
-		fetcher := retrieval.NewFetcher(cluster, cluster.Network, retrieval.Options{Nodes: []roster.NodeID{node}})
-		reservation.Serve(s.meshes[node], t.TempDir(), slog.New(slog.DiscardHandler), func(height uint64) []header.Hash {
+		s.startServer(t, node)
+	}
+	return s
+}
+
+// startServer gives node an empty disk.
+func (s *reservationServers) startServer(t testing.TB, node roster.NodeID) *reservation.Copier {
+	s.meshes[node] = handlerMesh{Mesh: clusterMesh{servers: s}, handlers: map[transport.Kind]transport.RequestHandler{}}
+	fetcher := retrieval.NewFetcher(s.cluster, s.cluster.Network, retrieval.Options{Nodes: []roster.NodeID{node}})
+	return reservation.Serve(s.meshes[node], reservation.Config{
+		Network: s.cluster.Network, Role: node.Role, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		IsCurrent: func() bool { return true },
+		ListHashes: func(height uint64) []header.Hash {
 			if known, err := fetcher.FindConflict(t.Context(), height, header.Hash{}); err == nil {
 				return []header.Hash{known.Hash()}
 			}
 			return nil
-		})
-	}
-	return s
+		},
+	})
 }
 
 func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
@@ -191,5 +201,25 @@ func TestProducerWorksWithServersOfAnEarlierRelease(t *testing.T) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 		f.servers.isOldRelease.Store(false)
 		f.submitData("block", http.StatusOK, 2)
+	})
+}
+
+// Storage nodes and relays 0 to 3 have stored the key. Of each role, 0 and 1 are down, and 2 and 3 have old disks.
+func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		listServers := func(start, end int) []roster.NodeID {
+			return slices.Concat(f.Storage[start:end], f.Servers[len(f.Storage):][start:end])
+		}
+		f.SetFault(retrievaltest.FaultCrashed, listServers(4, 6)...)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.requireNoError(f.stopProducer())
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		// A storage node answers the producer only after this catch-up, for which it needs server 0 or 1 of a role.
+		for _, node := range listServers(2, 4) {
+			f.requireNoError(f.servers.startServer(t, node).CopyRecords(t.Context(), f.Storage[0], false))
+		}
+		f.SetFault(retrievaltest.FaultCrashed, listServers(0, 2)...)
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/inspection"
+	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -74,6 +75,8 @@ type Replica struct {
 	syncState  *syncState
 
 	renewalTokens *rate.Limiter // see renewRetention
+
+	reservations *reservation.Copier
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc

@@ -4,15 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/store/ledger"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -116,15 +113,6 @@ func (c *confirmation) storeAt(ctx context.Context, node roster.NodeID) error {
 		c.incarnations[node] = append(known, string(reply))
 	}
 	return nil
-}
-
-func (r *Replica) serveReservations(mesh transport.Mesh) {
-	reservation.Serve(mesh, r.runtime.DataDirectory, r.runtime.Logger, func(height uint64) (hashes []header.Hash) {
-		for _, summary := range r.ledger.ListSummaries(height, height, math.MaxInt) {
-			hashes = append(hashes, summary.Hash)
-		}
-		return hashes
-	})
 }
 
 // serveWitnessRequest answers once the record is on this server's disk. The reply is

@@ -38,6 +38,17 @@ func StoreRecords(ctx context.Context, requester transport.Requester, node roste
 	return true, nil
 }
 
+// requestRecords returns no record for a release without kind.
+func requestRecords(ctx context.Context, requester transport.Requester, node roster.NodeID, kind transport.Kind, payload []byte) ([]Record, error) {
+	reply, err := requester.Request(ctx, node, kind, payload, getListSize(slotCount))
+	if isUnsupported(err, kind) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeRecords(reply)
+}
+
 // Collector merges the records of several servers. It is safe for concurrent use.
 type Collector struct {
 	requester   transport.Requester
@@ -56,13 +67,7 @@ func NewCollector(requester transport.Requester, network *roster.Network, firstH
 // FetchRecords adds those records of node that the producer has signed.
 func (c *Collector) FetchRecords(ctx context.Context, node roster.NodeID) error {
 	payload := binary.BigEndian.AppendUint64([]byte{formatVersion}, c.firstHeight)
-	reply, err := c.requester.Request(ctx, node, KindList, payload, getListSize(slotCount))
-	if isUnsupported(err, KindList) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	records, err := decodeRecords(reply)
+	records, err := requestRecords(ctx, c.requester, node, KindList, payload)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,10 +15,11 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Request kinds, which only the producer may send.
+// Request kinds. Only the producer may send the first two.
 const (
 	KindStore transport.Kind = 37 // a list of records of one header; the reply is whether they are stored
 	KindList  transport.Kind = 38 // a version and the first height; the reply is a list of records
+	KindCopy  transport.Kind = 31 // the fingerprints of a server's records; the reply is a list of the others
 )
 
 const (
@@ -32,15 +34,44 @@ type server struct {
 	table      *Table
 	logger     *slog.Logger
 	listHashes func(height uint64) []header.Hash
+	isCurrent  func() bool
+	// copies holds the records from peers. They may have several hashes at one height, so hasConflict ignores them.
+	copies *Table
 	// mutex makes the check for a conflict and the write atomic.
 	mutex sync.Mutex
+
+	snapshotMutex sync.Mutex
+	snapshot      *snapshot
 }
 
-// Serve registers a server's handlers on mesh. listHashes returns the headers that the server knows at a height.
-func Serve(mesh transport.Mesh, dataDirectory string, logger *slog.Logger, listHashes func(height uint64) []header.Hash) {
-	s := &server{table: OpenTable(dataDirectory, logger), logger: logger, listHashes: listHashes}
+// Config describes a server.
+type Config struct {
+	Network       *roster.Network
+	Role          roster.Role
+	DataDirectory string
+	Logger        *slog.Logger
+	// ListHashes returns the headers that the server knows at a height.
+	ListHashes func(height uint64) []header.Hash
+	// IsCurrent reports whether the server has copied the records of a start quorum.
+	IsCurrent func() bool
+}
+
+// Serve registers a server's handlers on mesh, and returns the Copier for its catch-up.
+func Serve(mesh transport.Mesh, config Config) *Copier {
+	s := &server{
+		table: OpenTable(config.DataDirectory, config.Logger), copies: openCopyTable(config.DataDirectory, config.Logger),
+		logger: config.Logger, listHashes: config.ListHashes, isCurrent: config.IsCurrent,
+	}
 	mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: getListSize(maxBatchCount)}, requireProducer(s.serveStore))
-	mesh.HandleRequest(KindList, transport.RequestOptions{MaxSize: listRequestSize}, requireProducer(s.serveList))
+	mesh.HandleRequest(KindList, transport.RequestOptions{MaxSize: listRequestSize}, requireProducer(func(payload []byte) ([]byte, error) {
+		// This makes every witness quorum that answers a start quorum.
+		if config.Role == roster.RoleStorage && !s.isCurrent() {
+			return nil, errNotCurrent
+		}
+		return s.serveList(payload)
+	}))
+	mesh.HandleRequest(KindCopy, transport.RequestOptions{MaxSize: maxCopyRequestSize}, s.serveCopy)
+	return &Copier{server: s, requester: mesh, network: config.Network, slots: make(chan struct{}, copySlotCount)}
 }
 
 func requireProducer(handle func(payload []byte) ([]byte, error)) transport.RequestHandler {
@@ -99,5 +130,14 @@ func (s *server) serveList(payload []byte) ([]byte, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	return encodeRecords(s.table.ListRecords(firstHeight)), nil
+	return encodeRecords(s.listRecords(firstHeight)), nil
+}
+
+// listRecords is Table.ListRecords for the slotCount greatest heights of both tables.
+func (s *server) listRecords(firstHeight uint64) []Record {
+	records, copies := s.table.ListRecords(firstHeight), s.copies.ListRecords(firstHeight)
+	if len(copies) > 0 {
+		records = slices.SortedFunc(maps.Values(newRecordSet(append(records, copies...))), compareHeights)
+	}
+	return records[max(0, len(records)-slotCount):]
 }

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	fileName = "reservations-v1"
+	fileName     = "reservations-v1"
+	copyFileName = "copied-reservations-v1"
 	// slotCount covers the producer's 4,096 receipts and 1,024 further keys.
 	slotCount = 5120
 	// MaxRecordCount is the number of records in a full Table.
@@ -29,6 +30,9 @@ const (
 type Table struct {
 	path              string
 	isDirectorySynced atomic.Bool
+	// keepsUnwritten makes the table list records that WriteRecords failed to write.
+	keepsUnwritten bool
+	changeCount    atomic.Uint64
 
 	mutex sync.Mutex
 	slots []Record // Height is 0 in a corrupt slot
@@ -36,7 +40,14 @@ type Table struct {
 
 // OpenTable loads the table in dataDirectory. It skips what it cannot read, which is as safe as an old disk.
 func OpenTable(dataDirectory string, logger *slog.Logger) *Table {
-	t := &Table{path: filepath.Join(dataDirectory, fileName)}
+	return loadTable(&Table{path: filepath.Join(dataDirectory, fileName)}, logger)
+}
+
+func openCopyTable(dataDirectory string, logger *slog.Logger) *Table {
+	return loadTable(&Table{path: filepath.Join(dataDirectory, copyFileName), keepsUnwritten: true}, logger)
+}
+
+func loadTable(t *Table, logger *slog.Logger) *Table {
 	content, err := os.ReadFile(t.path)
 	for slot := range slices.Chunk(content[:min(len(content), slotCount*slotSize)], slotSize) {
 		reader := wire.NewCheckedReader(slot[:min(len(slot), recordSize+wire.ChecksumSize)])
@@ -72,24 +83,27 @@ func (t *Table) WriteRecords(records []Record) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	file, err := os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+	if err == nil {
+		defer func() { err = errors.Join(err, file.Close()) }()
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
 	for _, record := range records {
 		index, isNeeded := t.selectSlotLocked(record)
 		if !isNeeded {
 			continue
 		}
-		if _, err := file.WriteAt(wire.AppendChecksum(record.appendTo(nil)), int64(index*slotSize)); err != nil {
+		if err == nil {
+			_, err = file.WriteAt(wire.AppendChecksum(record.appendTo(nil)), int64(index*slotSize))
+		}
+		if err != nil && !t.keepsUnwritten {
 			return err
 		}
 		if index == len(t.slots) {
 			t.slots = append(t.slots, Record{})
 		}
 		t.slots[index] = record
+		t.changeCount.Add(1)
 	}
-	return nil
+	return err
 }
 
 func (t *Table) selectSlotLocked(record Record) (index int, isNeeded bool) {

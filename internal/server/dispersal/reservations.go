@@ -1,0 +1,28 @@
+package dispersal
+
+import (
+	"math"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/reservation"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+func (r *Replica) serveReservations(mesh transport.Mesh) {
+	r.reservations = reservation.Serve(mesh, reservation.Config{
+		Network: r.runtime.Network, Role: r.runtime.Self.Role, DataDirectory: r.runtime.DataDirectory, Logger: r.runtime.Logger,
+		IsCurrent: r.isCurrent,
+		ListHashes: func(height uint64) (hashes []header.Hash) {
+			for _, summary := range r.ledger.ListSummaries(height, height, math.MaxInt) {
+				hashes = append(hashes, summary.Hash)
+			}
+			return hashes
+		},
+	})
+}
+
+// copyReservations reports whether this server has the reservations of peer, whose tip reported isCurrent.
+func (c *catchUp) copyReservations(peer roster.NodeID, isCurrent bool) bool {
+	return c.hasAnswered(peer) && !isCurrent || c.replica.reservations.CopyRecords(c.ctx, peer, isCurrent) == nil
+}

@@ -1,0 +1,63 @@
+package dispersal
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/server/reservation"
+)
+
+func (c *cluster) storeReservation(t *testing.T, record reservation.Record, nodes []*testNode) {
+	records := []reservation.Record{record.Sign(c.producer.Network, c.producer.Key)}
+	for _, n := range nodes {
+		isStored, err := reservation.StoreRecords(t.Context(), c.producer.Mesh, n.runtime.Self, records)
+		if !isStored {
+			t.Fatalf("%v did not store height %d: %v", n.runtime.Self, record.Height, err)
+		}
+	}
+}
+
+func (c *cluster) countReservations(t *testing.T, n *testNode) (int, error) {
+	collector := reservation.NewCollector(c.producer.Mesh, c.producer.Network, 0)
+	err := collector.FetchRecords(t.Context(), n.runtime.Self)
+	return len(collector.ListRecords()), err
+}
+
+func TestReservationsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		nodes := slices.Clone(c.nodes)
+		c.storeReservation(t, reservation.Record{Height: 1, IsDelivered: true}, slices.Concat(nodes[:4], nodes[6:10]))
+		c.storeReservation(t, reservation.Record{Height: 2}, nodes[:4])
+		for index, n := range nodes {
+			n.stop()
+			nodes[index] = c.startNode(n.runtime.Self, t.TempDir())
+			time.Sleep(syncTimeout)
+		}
+		for _, n := range nodes {
+			n.stop()
+		}
+		for index, n := range nodes {
+			nodes[index] = c.startNode(n.runtime.Self, n.runtime.DataDirectory)
+		}
+		time.Sleep(syncTimeout)
+		for _, n := range nodes {
+			if count, err := c.countReservations(t, n); count != 2 {
+				t.Errorf("%v lists %d records with error %v, expected 2", n.runtime.Self, count, err)
+			}
+		}
+	})
+}
+
+func TestStorageNodeListsNoReservationsUntilItIsCurrent(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		n := c.startNode(c.nodes[0].runtime.Self, t.TempDir())
+		time.Sleep(2 * syncTimeout)
+		if count, err := c.countReservations(t, n); err == nil {
+			t.Errorf("an empty disk lists %d records without a start quorum, expected an error", count)
+		}
+	})
+}
