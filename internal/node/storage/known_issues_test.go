@@ -44,11 +44,11 @@ func TestBlockIsCertifiedAfterARestartWithAThirdOfEachRoleDown(t *testing.T) {
 	})
 }
 
-// The disks are those after a malicious aggregator skipped the certificate logs and every server crashed before a commit.
-func TestUnloggedCertificateIsReadableAfterARestartWithAThirdOfEachRoleDown(t *testing.T) {
+// Storage nodes 2 to 5 signed, and the certificate was lost as in TestUnloggedCertificateIsReadableAfterARestartWithAThirdOfEachRoleDown.
+func TestUnloggedCertificateIsReadableWhileItsSignersAreDown(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.StopNodes(cluster.Storage[:2]...)
 		block := cluster.CertifyBlock(1)
-		cluster.WaitForCustody(block, cluster.Storage...)
 		restartWithAThirdDown(cluster, "ledger", storage.CertificateLogFileName)
 		knownissuetest.ExpectFailure(t, checkCertificate(cluster, block))
 	})

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -65,7 +64,7 @@ func (v *voter) run(ctx context.Context) error {
 	if err := v.record.persistAll(); err != nil {
 		v.health.reportWriteFailure(slotCount*slotSize, err)
 	}
-	if !timing.WaitForSignal(ctx, v.replica.Ready()) {
+	if !v.repeatVotesUntilReady(ctx) {
 		return nil
 	}
 	lowestHeight, marginEnd := v.findLowestHeight(), time.After(catchUpMargin)
