@@ -68,6 +68,8 @@ type admission struct {
 	ledger  *ledger.Ledger
 	blocks  *blockLimiter
 
+	getReservedHeight func() uint64 // set by serveReservations
+
 	// mutex is not held during verification, so no header waits for that of another.
 	mutex         sync.Mutex
 	verifications map[header.Hash]chan struct{} // see lockHeader
@@ -290,7 +292,7 @@ func (a *admission) getHeightLimit(c candidate) uint64 {
 	case head == 0 && relayHead == 0 && !c.fromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
 	case head == 0 && relayHead == 0:
-		return a.ledger.FindHeightBelow(math.MaxUint64) + header.HeightWindow
+		return max(a.ledger.FindHeightBelow(math.MaxUint64)+header.HeightWindow, a.getReservedHeight())
 	case c.origin == originLocal:
 		return max(head, relayHead) + header.HeightWindow/2 // The producer continues above offered headers.
 	default:

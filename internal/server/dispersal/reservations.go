@@ -20,6 +20,8 @@ func (r *Replica) serveReservations(mesh transport.Mesh) {
 			return hashes
 		},
 	})
+	// The producer continues above every reservation, even if no server has a header near it.
+	r.admission.getReservedHeight = r.reservations.GetHighestHeight
 }
 
 // copyReservations reports whether this server has the reservations of peer, whose tip reported isCurrent.

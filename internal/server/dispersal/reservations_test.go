@@ -61,3 +61,12 @@ func TestStorageNodeListsNoReservationsUntilItIsCurrent(t *testing.T) {
 		}
 	})
 }
+
+// All headers are pruned or erased, and one server still has a reservation, above which the producer continues.
+func TestServersWithoutAHeadAcceptTheHeightThatTheProducerReserved(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		const height = 1000
+		c.storeReservation(t, reservation.Record{Height: height, Hash: c.newBlock(height, smallBlockLength).hash}, c.nodes[:6])
+		c.commitBlock(height, smallBlockLength)
+	})
+}

@@ -108,6 +108,14 @@ type Copier struct {
 	mutex sync.Mutex
 }
 
+// GetHighestHeight returns the greatest height that the server lists, or 0.
+func (c *Copier) GetHighestHeight() uint64 {
+	if records := c.server.getSnapshot().records; len(records) > 0 {
+		return records[len(records)-1].Height
+	}
+	return 0
+}
+
 // CopyRecords returns nil once this server lists the records of peer. With
 // mustBeCurrent, it fails unless peer is current when it answers.
 func (c *Copier) CopyRecords(ctx context.Context, peer roster.NodeID, mustBeCurrent bool) error {
