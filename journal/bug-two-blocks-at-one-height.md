@@ -1,11 +1,21 @@
-# Two blocks at one height (open)
+# Two blocks at one height (partly fixed)
 
-The documents listed these three limits. None was fixed. In each, the servers that answer a start are in a state that they also have in a run where the start must succeed.
+The documents listed three limits of "one block per height".
 
-| Case | The run that looks the same | What a fix would take |
-|---|---|---|
-| A lying server claims to be current, beside a third of each role down and old disks in the rest of the witness quorum | The producer alone restarts with a third of each role down | Dropping the start quorum of current servers, which docs/durability.md promises |
-| An available block without a receipt, a third of storage down, and old disks in a third of each role | A restart with 6 of 9 storage nodes and 7 of 9 relays | Five sixths of the relays for a start, or two thirds for a verdict. Both break a promised quorum |
-| Every disk is lost, and no light node returns the header in time | A new network | Nothing: no reachable node has the information |
+## An available block without a receipt
 
-They are the subtests of `TestCertifiedHeightIsNotSignedAgain`, and are expected to fail.
+Its height was known only to its signers, and a start quorum could miss them all: a third of the storage nodes down, and old disks in a third of each role.
+
+**Fix.** A reservation now needs a witness quorum, like a receipt, so every start finds the height of every dispersed header
+(`TestHeightOfABlockWithoutAReceiptIsNotSignedAgain`).
+
+**Cost.** Without a witness quorum no new block is dispersed. Such a block could get a verdict before, but no receipt. With a third of the storage nodes
+down, relays also fsync each reservation, and if those nodes are stalled instead, each dispersal starts 250 ms later.
+Tests that needed a certificate without a receipt now begin their fault after the reservation.
+
+**Open.** A malicious producer skips the reservation (`TestMaliciousProducerGetsNoSecondCertificateBesideOldDisks`). To the servers, that run is a restart with
+4 of 6 storage nodes and 5 of 6 relays, which must succeed. A fix takes over five sixths of the relays for every start, or two thirds for every verdict.
+
+## A lying server, and the loss of every disk
+
+Both are subtests of `TestCertifiedHeightIsNotSignedAgain`, which is expected to fail.

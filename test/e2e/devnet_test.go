@@ -101,15 +101,15 @@ func TestDevnetFailsOnViolation(t *testing.T) {
 	}
 }
 
-// The producer receives from two thirds of the storage nodes only, which suffices for a reservation
-// but not for a witness quorum. So it dies with the block certified and no receipt sent.
+// Each round trip of the producer takes 800 ms. It hears the servers for long enough to reserve the height, but not for
+// the three or more round trips that follow. So it dies with the block certified and no receipt sent.
 const lostReceiptScenario = `
 settle = "4s"
 block = [{ at = "200ms" }]
-group = [{ name = "muted", role = "storage", fraction = "1/3" }]
 event = [
-  { action = "partition", group = "muted", peers = ["producer"], one_way = true },
-  { action = "partition", group = "relays", peers = ["producer"], one_way = true },
+  { action = "set-link", group = "producer", delay = "400ms" },
+  { at = "2s", action = "partition", group = "storage", peers = ["producer"], one_way = true },
+  { at = "2s", action = "partition", group = "relays", peers = ["producer"], one_way = true },
   { at = "3s", action = "kill", group = "producer" },
 ]`
 

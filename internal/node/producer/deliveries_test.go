@@ -11,9 +11,9 @@ import (
 
 // submitWithoutReceipt leaves data certified at height 1, with an unsent receipt.
 func (f *fixture) submitWithoutReceipt(data, key string) {
-	f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+	f.failsConfirmations.Store(true)
 	f.submitWithKey(data, key, http.StatusServiceUnavailable, 1)
-	f.SetFault(retrievaltest.FaultNone, f.Servers...)
+	f.failsConfirmations.Store(false)
 }
 
 func TestOldDiskDoesNotRenewAReceiptThatItsKeyHasReplaced(t *testing.T) {

@@ -59,7 +59,9 @@ func TestJoinedKeysSurviveCrash(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runProducerTest(t, Options{CertifyTimeout: 3 * time.Second}, func(_ *testing.T, f *fixture) {
 				f.dropsBlocks.Store(!isCertified)
-				f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+				if f.crashesAtDispersal.Store(isCertified); !isCertified {
+					f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+				}
 				for index := range keyCount {
 					f.submitWithKey("block", fmt.Sprint(index), http.StatusServiceUnavailable, 1)
 				}
@@ -96,7 +98,7 @@ func TestRetryRenewsAnUnsentReceipt(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.Network.Retention = 4 * time.Minute
 		f.restartProducer(f.copyDisk())
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		f.crashesAtDispersal.Store(true)
 		for range 4 {
 			time.Sleep(30 * time.Second)
 			f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
@@ -113,7 +115,7 @@ func TestRestartRenewsAnUnsentReceipt(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
 		f.Network.Retention = 4 * time.Minute
 		f.restartProducer(f.copyDisk())
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		f.crashesAtDispersal.Store(true)
 		for range 4 {
 			time.Sleep(30 * time.Second)
 			f.submitData("block", http.StatusServiceUnavailable, 1)

@@ -43,6 +43,10 @@ type fixture struct {
 	dropsBlocks atomic.Bool
 	// contestedHeight is a height at which storage nodes certify nothing.
 	contestedHeight atomic.Uint64
+	// failsConfirmations leaves certified blocks without a receipt.
+	failsConfirmations atomic.Bool
+	// crashesAtDispersal makes the next dispersal crash every server but the 4 storage nodes that certify it.
+	crashesAtDispersal atomic.Bool
 
 	mutex           sync.Mutex
 	headers         map[uint64]header.Header
@@ -130,6 +134,9 @@ func (f *fixture) SetLatestCertificate(certified header.Header, certificate head
 
 // ConfirmHeader takes every running server as a witness.
 func (f *fixture) ConfirmHeader(context.Context, header.Header, header.Certificate) error {
+	if f.failsConfirmations.Load() {
+		return transport.ErrNotConnected
+	}
 	return f.Network.CheckWitnessQuorum(f.producer.runtime.Mesh.IsConnected)
 }
 
@@ -142,6 +149,9 @@ func (f *fixture) readBlockFile(id blockID) ([]byte, error) {
 }
 
 func (f *fixture) Disperse(signed header.Header, extended *square.Square, _ int) {
+	if f.crashesAtDispersal.Swap(false) {
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+	}
 	data, err := f.readBlockFile(getBlockID(signed))
 	if string(data) != string(extended.AppendBlock(nil)) {
 		f.t.Errorf("height %d was dispersed without its block on disk: %v", signed.Height, err)

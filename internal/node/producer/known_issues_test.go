@@ -29,8 +29,6 @@ func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 	}{
 		// Storage nodes and relays 0 to 3 were witnesses, and 2 and 3 have old disks. Storage node 2 lies.
 		"LyingServerClaimsToBeCurrent": {2, 2, []int{2, 4, 5}},
-		// Storage nodes 0 to 3 and relays 0 to 2 signed. The last two of each have old disks.
-		"AvailableBlockWithoutReceipt": {2, 1, nil},
 		"EveryDiskIsLost":              {0, 0, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

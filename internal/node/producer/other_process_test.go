@@ -67,9 +67,7 @@ func TestReconnectedProcessDoesNotDuplicateAKey(t *testing.T) {
 
 func TestReceiptThatAnotherProcessSentIsNotReused(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
-		f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.submitWithoutReceipt("block", "key")
 		f.addDeliveredBlock(1, "block", "key")
 		f.submitWithKey("block", "new key", http.StatusOK, 2)
 		f.submitWithKey("block", "key", http.StatusOK, 1)

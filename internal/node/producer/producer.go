@@ -4,7 +4,7 @@
 // It never signs a second header at a height that its disk or any reachable
 // server knows: a block is durably bound to its height before it is signed, and
 // nothing is signed after a start until a witness quorum has reported its highest
-// headers. A signed header leaves the process only once a quorum of storage nodes has
+// headers. A signed header leaves the process only once a witness quorum has
 // reserved its height. A receipt is given only once a witness quorum has stored the header.
 package producer
 

@@ -75,15 +75,15 @@ func (p *producer) checkStorageQuorum(isPresent func(roster.NodeID) bool) error 
 	return p.runtime.Network.CheckCount(roster.RoleStorage, p.runtime.Network.Quorum(), isPresent)
 }
 
-// storeReservation returns nil once a quorum of storage nodes has the height of id and keys.
-// Any two quorums intersect, so at most one header of a height is reserved.
+// storeReservation returns nil once a witness quorum has the height of id and keys. Any two
+// of them intersect, so at most one header of a height is reserved, and every later start finds it.
 func (p *producer) storeReservation(ctx context.Context, id blockID, keys []keyDigest, timeout time.Duration) error {
-	if err := p.checkStorageQuorum(p.runtime.Mesh.IsConnected); err != nil {
+	if err := p.runtime.Network.CheckWitnessQuorum(p.runtime.Mesh.IsConnected); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), p.checkStorageQuorum, roster.RoleStorage)
+	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
 }
 
 // reserveHeight reports whether the signed header of block may leave this process. It abandons the height if another

@@ -184,12 +184,12 @@ func TestRefusalNamesTheMembersThatTheProducerWaitsFor(t *testing.T) {
 
 func TestRestoredCertificateGetsNoReceiptIfItsHeightWasReused(t *testing.T) {
 	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
+		f.failsConfirmations.Store(true)
 		f.submitData("unconfirmed", http.StatusServiceUnavailable, 1)
 		time.Sleep(time.Second)
 		oldDisk := f.copyDisk()
 
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.failsConfirmations.Store(false)
 		f.AddBlock(1, []byte("acknowledged by a producer with an empty disk"))
 		f.restartProducer(oldDisk)
 		f.submitData("unconfirmed", http.StatusServiceUnavailable, 0)
