@@ -16,6 +16,19 @@ Tests that needed a certificate without a receipt now begin their fault after th
 **Open.** A malicious producer skips the reservation (`TestMaliciousProducerGetsNoSecondCertificateBesideOldDisks`). To the servers, that run is a restart with
 4 of 6 storage nodes and 5 of 6 relays, which must succeed. A fix takes over five sixths of the relays for every start, or two thirds for every verdict.
 
-## A lying server, and the loss of every disk
+## A server that falsely claims to be current
 
-Both are subtests of `TestCertifiedHeightIsNotSignedAgain`, which is expected to fail.
+With a third of each role down, one such server makes restored storage nodes current, and the producer took their answers as a start quorum.
+
+**Fix.** A producer whose disk has no height knows that it may have lost one. It now needs a quorum that rests on no claim (`TestEmptyDiskDoesNotRelyOnCurrentServers`).
+
+**Cost.** With an empty producer disk and a third of each role down, the producer waits for one more server.
+
+**Open.** A backup looks like the intact disk after a crash, and a producer crash with a third of each role down must not halt the rollup. An attempt to require
+the stronger quorum at least for a disk that is behind the servers failed `TestOldDisksOfProducerAndStorageNodesWaitForRelays`, which holds that promise,
+and left a backup of the previous height exposed anyway.
+
+## The loss of every disk
+
+If no light node returns the header in time, no reachable node has the information, and the network looks new.
+This case and the previous one are the subtests of `TestCertifiedHeightIsNotSignedAgain`, which is expected to fail.

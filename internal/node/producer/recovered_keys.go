@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -23,8 +24,8 @@ type recoveredBlock struct {
 
 // recoverKeys learns the reservations of other processes, and returns the highest reserved height.
 // It skips the heights below firstHeight. The caller holds the sequencer.
-func (p *producer) recoverKeys(ctx context.Context, firstHeight uint64) (reservedHeight uint64, err error) {
-	fetched, err := p.fetchRecords(ctx, firstHeight, p.runtime.Network.CheckWitnessQuorum)
+func (p *producer) recoverKeys(ctx context.Context, firstHeight uint64, checkQuorum func(func(roster.NodeID) bool) error) (reservedHeight uint64, err error) {
+	fetched, err := p.fetchRecords(ctx, firstHeight, checkQuorum)
 	if err != nil {
 		return 0, err
 	}
@@ -68,7 +69,7 @@ func (p *producer) resynchronizeState(ctx context.Context) error {
 	if !p.hasLostHeight.Swap(false) && p.store.lastHeight.getHeight() < p.nextHeight {
 		return nil
 	}
-	reservedHeight, err := p.recoverKeys(ctx, 0)
+	reservedHeight, err := p.recoverKeys(ctx, 0, p.runtime.Network.CheckWitnessQuorum)
 	if err != nil {
 		p.hasLostHeight.Store(true)
 		return fmt.Errorf("%w: no height was assigned, because the keys of another producer process are unknown", errTimeout)

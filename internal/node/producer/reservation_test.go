@@ -219,6 +219,9 @@ func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
 			f.requireNoError(f.servers.startServer(t, node).CopyRecords(t.Context(), f.Storage[0], false))
 		}
 		f.SetFault(retrievaltest.FaultCrashed, listServers(0, 2)...)
+		// An empty producer disk needs one more server. This one has no record.
+		f.servers.startServer(t, f.Servers[len(f.Storage)])
+		f.SetFault(retrievaltest.FaultNone, f.Servers[len(f.Storage)])
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})

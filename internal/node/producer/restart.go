@@ -116,7 +116,7 @@ func (p *producer) synchronizeHeight(ctx context.Context) bool {
 	p.resolveBlocks(ctx, slices.DeleteFunc(p.pending.listBlocks(), func(block *pendingBlock) bool { return p.pending.getSuspension(block) == nil }))
 	localHeight := p.nextHeight - 1
 	var oldDiskHeight uint64
-	reservedHeight, err := p.recoverKeys(ctx, p.getFirstUnsettledHeight())
+	reservedHeight, err := p.recoverKeys(ctx, p.getFirstUnsettledHeight(), p.checkStartQuorumForDisk)
 	if err != nil { // Only the end of ctx ends the wait for a quorum.
 		return false
 	}
@@ -145,7 +145,7 @@ func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
 	defer p.runtime.SetUnreadyCause(nil)
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		latest, err := p.fetcher.FindLatestWithQuorum(ctx, p.checkStartQuorum)
+		latest, err := p.fetcher.FindLatestWithQuorum(ctx, p.checkStartQuorumForDisk)
 		if err == nil {
 			err = p.checkReportedHeads(latest)
 		}
@@ -155,6 +155,14 @@ func (p *producer) waitForLatest(ctx context.Context) (retrieval.Latest, bool) {
 		p.runtime.SetUnreadyCause(err)
 		logLimit.Do(func() { p.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
 	}
+}
+
+// checkStartQuorumForDisk takes no server as current if the disk has no height, because one lying server can make the others so.
+func (p *producer) checkStartQuorumForDisk(hasAnswered func(roster.NodeID) bool) error {
+	if err := p.checkStartQuorum(hasAnswered); err != nil || p.nextHeight > 1 {
+		return err
+	}
+	return p.runtime.Network.CheckStartQuorum(hasAnswered, roster.NodeSet{}.Has)
 }
 
 // checkStartQuorum takes the storage nodes that answered as current, because no other storage node answers GetLatest.
