@@ -2,6 +2,7 @@
 
 Found by review. The producer continues above the greatest reservation of any server. If all headers were pruned or erased and one server still had
 a reservation above height 32, the others refused every header of the producer, because servers without a head accepted only the first 32 heights from it.
+A tester reached the same halt with a producer that had learned its height from the servers, but had no receipt of its own, when they all lost their disks.
 
 They now also accept the heights that are reserved on them. That gives a malicious producer nothing: in that state anyone can already offer a header of any height.
 Servers with a head need no change, because their limit grows at the network's block rate.

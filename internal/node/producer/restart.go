@@ -182,6 +182,11 @@ func (p *producer) checkRestoredBlock(ctx context.Context, block *pendingBlock) 
 	if !block.isRestored {
 		return nil
 	}
+	return p.checkCertifiedBlock(ctx, block)
+}
+
+// checkCertifiedBlock is checkRestoredBlock for any certified block.
+func (p *producer) checkCertifiedBlock(ctx context.Context, block *pendingBlock) error {
 	other, err := p.fetcher.FindConflict(ctx, block.file.Height, block.file.Hash)
 	cause := fmt.Errorf("header %s contests height %d", other.Hash(), other.Height)
 	switch {

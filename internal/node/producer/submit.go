@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -69,11 +70,13 @@ func (p *producer) confirmBlock(ctx context.Context, block *pendingBlock) error 
 		return err
 	}
 	start := time.Now()
-	if err := p.sender.ConfirmHeader(ctx, block.header, block.certificate); err != nil {
+	if err := p.sender.ConfirmHeader(ctx, block.header, block.certificate); errors.Is(err, retrieval.ErrPruned) && p.pending.removeUndeliveredReceipt(block) {
+		return fmt.Errorf("%w: %w", errAbandoned, err)
+	} else if err != nil {
 		return newUnconfirmedError(block, err)
 	}
 	p.runtime.ObserveStage("confirm", time.Since(start))
-	return nil
+	return p.checkCustody(ctx, block)
 }
 
 func newUnconfirmedError(block *pendingBlock, cause error) error {
@@ -115,8 +118,11 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 		return nil, err
 	}
 	p.refreshDeliveries(ctx, commitment)
-	if block, err := p.pending.joinBlock(commitment, received.key); block != nil || err != nil {
-		return block, err
+	if block, err := p.pending.joinBlock(commitment, received.key); err != nil {
+		return nil, err
+	} else if block != nil {
+		p.pacer.dequeueBlock(queued)
+		return block, p.restoreCustody(ctx, block, received.extended)
 	}
 	if rateLimitErr != nil {
 		return nil, rateLimitErr

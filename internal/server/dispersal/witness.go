@@ -3,13 +3,17 @@ package dispersal
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -31,20 +35,26 @@ type confirmation struct {
 	// repeated holds the servers whose reply in this round equals one in an earlier round.
 	// All of them had the header when this round began.
 	repeated roster.NodeSet
+	pruned   roster.NodeSet // the servers that refused because they have pruned the header
 }
 
 // ConfirmHeader returns nil once a witness quorum holds a certified header durably. The certificate's
 // signers already do. Servers then keep the block for the network's retention. If ctx ends first, the
-// error names the members that did not answer.
+// error names the members that did not answer. It wraps retrieval.ErrPruned if the servers that have not pruned the header are no witness quorum.
 //
 // The members of a mixed quorum must hold the header at one moment. Otherwise a member could lose its disk
 // and become current without the header, before the last one has stored it.
-func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
+func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, certificate header.Certificate) (err error) {
 	network := s.runtime.Network
 	c := &confirmation{
 		sender: s, certificate: certificate, payload: EncodeRecord(ledger.Record{Header: blockHeader, Certificate: certificate}),
-		incarnations: map[roster.NodeID][]string{},
+		incarnations: map[roster.NodeID][]string{}, pruned: roster.NodeSet{},
 	}
+	defer func() {
+		if err != nil && !network.HasWitnessQuorum(func(node roster.NodeID) bool { return !c.pruned[node] }) {
+			err = fmt.Errorf("height %d: %w", blockHeader.Height, retrieval.ErrPruned)
+		}
+	}()
 	nonSigners := slices.DeleteFunc(slices.Clone(s.peers.storage), c.includeSigners(nil))
 	holders := c.runRound(ctx, slices.Concat(nonSigners, s.peers.relays), s.peers.sampleConnected(nonSigners, preferredWitnessCount),
 		func(holders roster.NodeSet) bool { return network.HasWitnessQuorum(c.includeSigners(holders)) })
@@ -99,11 +109,14 @@ func (c *confirmation) runRound(ctx context.Context, nodes, preferred []roster.N
 
 func (c *confirmation) storeAt(ctx context.Context, node roster.NodeID) error {
 	reply, err := c.sender.runtime.Mesh.Request(ctx, node, KindWitnessHeader, c.payload, incarnationSize)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if remote, isRemote := errors.AsType[*transport.RemoteError](err); isRemote && strings.HasSuffix(remote.Message, "refused: header_pruned") {
+		c.pruned[node] = true
+	}
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	switch known := c.incarnations[node]; {
 	case slices.Contains(known, string(reply)):
 		c.repeated[node] = true
