@@ -104,6 +104,8 @@ func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, isSta
 		block.isReserved.Store(true)
 	} else if errors.Is(err, errKeyReserved) || errors.Is(err, errHeightRefused) && p.isHeightContested(ctx, block.file.blockID) {
 		p.abandonHeight(block, err)
+	} else {
+		p.runtime.Logger.Warn("cannot reserve a height", "height", block.file.Height, "error", err)
 	}
 	return err == nil
 }

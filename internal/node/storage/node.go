@@ -117,6 +117,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		HasSigned: func(height uint64, hash header.Hash) bool {
 			return record.hasClaim(shardstore.Key{Height: height, Hash: hash})
 		},
+		OnReservationFailure: func(err error) { n.health.reportWriteFailure(slotCount*slotSize, err) },
 	})
 	if err != nil {
 		return nil, err

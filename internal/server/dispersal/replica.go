@@ -54,6 +54,8 @@ type Events struct {
 	// OnUnavailable reports that no server supplied a known header's block. It
 	// repeats with backoff.
 	OnUnavailable func(ledger.Record)
+	// OnReservationFailure reports a failed write of a reservation. It must not block.
+	OnReservationFailure func(error)
 	// HasSigned reports whether this node has voted for a header. It must not block.
 	HasSigned func(height uint64, hash header.Hash) bool
 }

@@ -12,7 +12,7 @@ import (
 func (r *Replica) serveReservations(mesh transport.Mesh) {
 	r.reservations = reservation.Serve(mesh, reservation.Config{
 		Network: r.runtime.Network, Role: r.runtime.Self.Role, DataDirectory: r.runtime.DataDirectory, Logger: r.runtime.Logger,
-		IsCurrent: r.isCurrent,
+		IsCurrent: r.isCurrent, OnWriteFailure: r.events.OnReservationFailure,
 		ListHashes: func(height uint64) (hashes []header.Hash) {
 			for _, summary := range r.ledger.ListSummaries(height, height, math.MaxInt) {
 				hashes = append(hashes, summary.Hash)

@@ -31,10 +31,11 @@ const (
 var errWrite = errors.New("cannot write the reservations")
 
 type server struct {
-	table      *Table
-	logger     *slog.Logger
-	listHashes func(height uint64) []header.Hash
-	isCurrent  func() bool
+	table          *Table
+	logger         *slog.Logger
+	listHashes     func(height uint64) []header.Hash
+	isCurrent      func() bool
+	onWriteFailure func(error)
 	// copies holds the records from peers. They may have several hashes at one height, so hasConflict ignores them.
 	copies *Table
 	// mutex makes the check for a conflict and the write atomic.
@@ -54,13 +55,15 @@ type Config struct {
 	ListHashes func(height uint64) []header.Hash
 	// IsCurrent reports whether the server has copied the records of a start quorum.
 	IsCurrent func() bool
+	// OnWriteFailure, if not nil, receives the errors of the producer's store requests in place of the log.
+	OnWriteFailure func(error)
 }
 
 // Serve registers a server's handlers on mesh, and returns the Copier for its catch-up.
 func Serve(mesh transport.Mesh, config Config) *Copier {
 	s := &server{
 		table: OpenTable(config.DataDirectory, config.Logger), copies: openCopyTable(config.DataDirectory, config.Logger),
-		logger: config.Logger, listHashes: config.ListHashes, isCurrent: config.IsCurrent,
+		logger: config.Logger, listHashes: config.ListHashes, isCurrent: config.IsCurrent, onWriteFailure: config.OnWriteFailure,
 	}
 	mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: getListSize(maxBatchCount)}, requireProducer(s.serveStore))
 	mesh.HandleRequest(KindList, transport.RequestOptions{MaxSize: listRequestSize}, requireProducer(func(payload []byte) ([]byte, error) {
@@ -93,7 +96,11 @@ func (s *server) serveStore(payload []byte) ([]byte, error) {
 		err = s.table.SyncFile()
 	}
 	if err != nil {
-		s.logger.Debug("cannot write the reservations", "error", err)
+		if s.onWriteFailure != nil {
+			s.onWriteFailure(err)
+		} else {
+			s.logger.Warn("cannot write the reservations", "error", err)
+		}
 		return nil, errWrite
 	}
 	return wire.AppendBool(nil, isStored), nil
