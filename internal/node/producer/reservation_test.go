@@ -64,7 +64,8 @@ func (s *reservationServers) startServer(t testing.TB, node roster.NodeID) *rese
 }
 
 func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
-	handler, fault := s.meshes[to].handlers[kind], s.cluster.GetFault(to)
+	fault := s.cluster.GetFault(to) // Its lock orders the next read after a startServer that precedes SetFault.
+	handler := s.meshes[to].handlers[kind]
 	switch {
 	case handler == nil, fault == retrievaltest.FaultCrashed, fault == retrievaltest.FaultPaused:
 		return s.cluster.Request(ctx, to, kind, payload, maxReplySize)
