@@ -1,7 +1,9 @@
 package producer
 
 import (
+	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,4 +96,24 @@ func TestRestartFetchesTheKeysOfSkippedHeights(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetryThatWaitsForItsHeightDuringAReconnectionDoesNotDuplicateItsKey(t *testing.T) {
+	runProducerTest(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		for index := range uint64(pipelineDepth) {
+			f.submitData(fmt.Sprint("other block ", index), http.StatusServiceUnavailable, index+1)
+		}
+		var retry sync.WaitGroup
+		retry.Go(func() { f.submitWithKey("block", "key", http.StatusOK, 1) })
+		time.Sleep(time.Second + retryPollInterval/2)
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.addDeliveredBlock(1, "block", "key")
+		// The last of the other blocks is settled before the retry continues.
+		blocks := f.producer.pending.listBlocks()
+		for _, block := range blocks[1:] {
+			f.producer.reserveHeight(f.t.Context(), block, false, time.Second)
+		}
+		retry.Wait()
+	})
 }

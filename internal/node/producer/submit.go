@@ -135,7 +135,7 @@ func (p *producer) admitUpload(ctx context.Context, received *upload, timeout *t
 	}
 	block, isNew, err := p.assignHeight(ctx, received, commitment)
 	// The next block waits for this reservation, so blocks are dispersed in order of height.
-	isReserved := isNew && p.reserveHeight(ctx, block, p.pending.hasOtherUnreservedBlock(block), retryDelayStep)
+	isReserved := isNew && p.reserveHeight(ctx, block, p.pending.hasOtherUnreservedBlock(block) || p.hasLostHeight.Load(), retryDelayStep)
 	p.pacer.dequeueBlock(queued)
 	if isReserved {
 		p.sender.Disperse(block.header, received.extended, 0)
@@ -193,15 +193,12 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	if err := p.sequencer.Acquire(ctx, 1); err != nil {
 		return nil, false, errQueued
 	}
-	if err = p.resynchronizeState(ctx); err == nil {
-		block, err = p.pending.joinBlock(commitment, received.key)
-	}
-	var recovered *recoveredBlock
-	if block == nil && err == nil {
-		recovered, err = p.takeRecoveredBlock(commitment, received.key)
-	}
+	block, recovered, err := p.findRepeatedBlock(ctx, commitment, received.key)
 	if block == nil && recovered == nil && err == nil {
-		err = p.waitForNextHeight(ctx, commitment.BlockLength)
+		// Another process may be detected during this wait.
+		if err = p.waitForNextHeight(ctx, commitment.BlockLength); err == nil {
+			block, recovered, err = p.findRepeatedBlock(ctx, commitment, received.key)
+		}
 	}
 	if block != nil || err != nil {
 		p.sequencer.Release(1)
@@ -239,6 +236,18 @@ func (p *producer) assignHeight(ctx context.Context, received *upload, commitmen
 	p.pending.addBlock(block)
 	received.isCommitted = true
 	return block, recovered == nil, nil
+}
+
+// findRepeatedBlock returns the local or recovered block that a submission repeats, if any. The caller holds the sequencer.
+func (p *producer) findRepeatedBlock(ctx context.Context, commitment square.Commitment, key keyDigest) (*pendingBlock, *recoveredBlock, error) {
+	if err := p.resynchronizeState(ctx); err != nil {
+		return nil, nil, err
+	}
+	if block, err := p.pending.joinBlock(commitment, key); block != nil || err != nil {
+		return block, nil, err
+	}
+	recovered, err := p.takeRecoveredBlock(commitment, key)
+	return nil, recovered, err
 }
 
 // takeNextHeight skips the heights that pollNetworkHeight has found since resynchronizeState. The caller holds the sequencer.
