@@ -102,6 +102,7 @@ type Node struct {
 	// unlockedStore is set from Pause until the store's lock has been acquired again.
 	unlockedStore lockedStore
 	failedWrites  failedWrites
+	stall         stallDetector
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
 	stateMutex  sync.Mutex

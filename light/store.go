@@ -64,7 +64,9 @@ func (n *Node) relockStore() bool {
 	err := n.unlockedStore.acquireLock()
 	if err == nil {
 		n.stateMutex.Lock()
-		err = n.sampler.ReloadStore()
+		if err = n.sampler.ReloadStore(); err == nil {
+			n.discardObsoleteWrites()
+		}
 		n.stateMutex.Unlock()
 		if err != nil {
 			err = errors.Join(err, n.unlockedStore.releaseLock())

@@ -3,6 +3,7 @@ package light
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -44,4 +45,47 @@ func TestStatusReportsAStalledWrite(t *testing.T) {
 			t.Errorf("status = %+v after the stall, expected no error", status)
 		}
 	})
+}
+
+// slowStore delays every Delete by 5 s.
+type slowStore struct{ Store }
+
+func (s slowStore) Delete(key string) error {
+	time.Sleep(5 * time.Second)
+	return s.Store.Delete(key)
+}
+
+func TestStatusReportsConsecutiveSlowWrites(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	for name, test := range map[string]struct {
+		stepCount, writeCount int
+		idleTime              time.Duration
+	}{"one step": {1, 4, 0}, "four steps": {4, 1, 0}, "idle between steps": {4, 1, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node, err := Start(Config{Network: network, Store: slowStore{NewMemoryStore()}, OnDemand: true})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer node.Close()
+				node.Pause()
+				go func() {
+					node.stepMutex.Lock()
+					defer node.stepMutex.Unlock()
+					for range test.stepCount {
+						node.applyWrites(slices.Repeat([]sampler.Write{{Key: "block-00"}}, test.writeCount))
+						time.Sleep(test.idleTime)
+					}
+				}()
+				time.Sleep(17 * time.Second)
+				if status := node.GetStatus(); (status.Error != "") != (test.idleTime == 0) {
+					t.Errorf("status = %+v with idleTime = %v, expected an error only without idle time", status, test.idleTime)
+				}
+				time.Sleep(time.Minute)
+				if status := node.GetStatus(); status.Error != "" {
+					t.Errorf("status = %+v after the writes, expected no error", status)
+				}
+			})
+		})
+	}
 }

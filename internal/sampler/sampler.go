@@ -91,8 +91,8 @@ type Sampler struct {
 	// storedClock and clockOrigin are the value of clockKey. The time between them is running time.
 	storedClock, clockOrigin time.Time
 	// readErrors holds, by key, why block records could not be loaded.
-	readErrors         map[string]error
-	readErrorsExpireAt time.Time
+	readErrors map[string]error
+	unreadable unreadableAge
 }
 
 // New returns a Sampler that continues from the contents of config.Store.
@@ -144,6 +144,7 @@ func (s *Sampler) Suspend() Output {
 		s.storeBlock(b)
 	}
 	s.storeClock(time.Second)
+	s.updateUnreadableAge()
 	s.closeAllConnections()
 	return s.takeOutput()
 }

@@ -49,6 +49,9 @@ func (s *Sampler) storeBlock(b *block) {
 	if b.status == StatusUnknown && b.storedCellCount >= 0 && b.storedShards == b.verifiedShards {
 		return
 	}
+	if b.status == StatusUnknown && s.readErrors[getBlockKey(b.hash)] != nil {
+		return // The unreadable record may hold a final verdict.
+	}
 	b.storedShards = b.verifiedShards
 	record := retained.Record{Header: b.header, Status: uint8(b.status), FirstSeen: b.firstSeen}
 	if b.isFirstAvailable {
@@ -116,6 +119,7 @@ func (s *Sampler) loadStore() error {
 		return err
 	}
 	s.loadClock()
+	s.loadUnreadableAge()
 	if err := s.loadProgress(); err != nil {
 		return err
 	}

@@ -40,3 +40,25 @@ func TestUnreadableRecordIsDeletedAfterTheRetention(t *testing.T) {
 		t.Errorf("error = %v with %d stored bytes, expected neither", s.GetReadError(), len(s.store[key]))
 	}
 }
+
+func TestUnreadableRecordExpiresInShortSessions(t *testing.T) {
+	s := newSimulation(t, 6)
+	key := getBlockKey(s.publishBlock(s.newBlock(1)).hash)
+	s.killRelays(selectAll)
+	s.Store, s.Retention = unreadableStore{s.store}, time.Minute
+	runSessions := func(count int) {
+		for range count {
+			s.restartNode()
+			s.advanceClock(10 * time.Second)
+			s.performActions(s.Suspend())
+		}
+	}
+	runSessions(5)
+	s.store["block-00"] = []byte{1} // A newer record must not inherit the elapsed time.
+	if runSessions(5); s.store[key] == nil || s.store["block-00"] == nil {
+		t.Error("a record was deleted 50 s after the newer one became unreadable")
+	}
+	if runSessions(3); s.GetReadError() != nil || s.store[key] != nil || s.store["unreadable"] != nil {
+		t.Errorf("error = %v with %d stored bytes, expected neither", s.GetReadError(), len(s.store[key]))
+	}
+}

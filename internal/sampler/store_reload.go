@@ -9,6 +9,21 @@ func (s *Sampler) ReloadStore() error {
 	return s.loadBlocks()
 }
 
+// IsObsoleteWrite reports whether write, which has failed, would now remove a record that may hold a final verdict
+// and store none instead. Call it after ReloadStore. The node deletes an expired record again.
+func (s *Sampler) IsObsoleteWrite(write Write) bool {
+	if !IsBlockKey(write.Key) || s.hasFinalStatus(write.Key, write.Value) {
+		return false
+	}
+	stored, err := s.Store.Get(write.Key)
+	return err != nil || s.hasFinalStatus(write.Key, stored)
+}
+
+func (s *Sampler) hasFinalStatus(key string, value []byte) bool {
+	record, err := s.decodeRecord(key, value)
+	return err == nil && Status(record.Status&^statusFlags) != StatusUnknown
+}
+
 func (s *Sampler) collectStatuses() map[header.Hash]Status {
 	statuses := map[header.Hash]Status{}
 	for hash, b := range s.blocks {
