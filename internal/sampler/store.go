@@ -90,9 +90,11 @@ func (b *block) selectStoredShards(certificateSize int) (mask uint32) {
 	return mask
 }
 
+// storeProgress omits what the records show. After a rollback, commit ae93e62 would believe it without them.
 func (s *Sampler) storeProgress() {
+	availableThrough := min(s.availableThrough, max(s.firstHeight, 1)-1)
 	value := binary.BigEndian.AppendUint64([]byte{progressVersion}, s.firstHeight)
-	s.output.Writes = append(s.output.Writes, Write{progressKey, wire.AppendChecksum(binary.BigEndian.AppendUint64(value, s.availableThrough))})
+	s.output.Writes = append(s.output.Writes, Write{progressKey, wire.AppendChecksum(binary.BigEndian.AppendUint64(value, availableThrough))})
 }
 
 // loadBlocks loads the record of every block on which the node has no final verdict.
