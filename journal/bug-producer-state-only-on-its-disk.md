@@ -22,7 +22,7 @@ stops no block that could be certified. A lease per process was the alternative,
   `TestDevnetAttributesBlockWhoseReceiptWasLost` therefore loses the replies of a third of the storage nodes instead of all.
 - A height that was reserved but not dispersed when the disk was lost stays unused, unless its key is retried. It was signed twice before.
 - A start with an empty disk reads up to 666 kB from each storage node.
-- Keys that were used before the servers' upgrade are not protected. Earlier releases ignore the file.
+- Keys that were used before the servers' upgrade were [not protected](bug-keys-of-earlier-releases-were-not-reserved.md). Earlier releases ignore the file.
 
 Tests: `TestKeySurvivesTheLossOfTheProducersDisk`, `TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt` and `TestReplacedProducerProcessSignsNoUsedHeight`,
 which were expected failures, and the others in `internal/node/producer/reservation_test.go`.

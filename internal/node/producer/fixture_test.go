@@ -20,6 +20,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
@@ -72,6 +73,13 @@ type clusterMesh struct {
 
 func (m clusterMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
 	return m.servers.Request(ctx, to, kind, payload, maxReplySize)
+}
+
+func (m clusterMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+	if kind == reservation.KindCopy {
+		m.servers.serveProducerCopy = handler
+	}
+	m.Mesh.HandleRequest(kind, options, handler)
 }
 
 func (m clusterMesh) IsConnected(peer roster.NodeID) bool {

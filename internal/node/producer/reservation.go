@@ -34,6 +34,21 @@ func (p *producer) signRecords(id blockID, current receipt) (records []reservati
 	return records
 }
 
+// serveRecords lets servers copy the keys that they, or the producer, did not reserve under an earlier release.
+func (p *producer) serveRecords(receipts []receipt) {
+	hasRecord := map[blockID]bool{}
+	for _, record := range p.reservations.ListRecords(0) {
+		hasRecord[blockID{record.Height, record.Hash}] = true
+	}
+	var missing []reservation.Record
+	for _, restored := range receipts {
+		if id := getBlockID(restored.header); len(restored.keys) > 0 && !hasRecord[id] {
+			missing = append(missing, p.signRecords(id, restored)...)
+		}
+	}
+	reservation.ServeCopies(p.runtime.Mesh, p.reservations, missing)
+}
+
 // storeRecords sends records to the servers of roles, until checkQuorum accepts those that have stored them.
 func (p *producer) storeRecords(ctx context.Context, records []reservation.Record, checkQuorum func(func(roster.NodeID) bool) error, roles ...roster.Role) error {
 	network, mesh := p.runtime.Network, p.runtime.Mesh

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,8 @@ type reservationServers struct {
 	// isOldRelease answers like a release without reservations.
 	isOldRelease atomic.Bool
 	meshes       map[roster.NodeID]handlerMesh
+
+	serveProducerCopy transport.RequestHandler
 }
 
 type handlerMesh struct {
@@ -64,6 +68,9 @@ func (s *reservationServers) startServer(t testing.TB, node roster.NodeID) *rese
 }
 
 func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	if to.Role == roster.RoleProducer {
+		return s.serveProducerCopy(ctx, s.cluster.Storage[0], payload)
+	}
 	fault := s.cluster.GetFault(to) // Its lock orders the next read after a startServer that precedes SetFault.
 	handler := s.meshes[to].handlers[kind]
 	switch {
@@ -226,4 +233,27 @@ func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
+}
+
+func TestKeyOfAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t *testing.T) {
+	for name, hasTable := range map[string]bool{"EarlierServers": true, "EarlierProducer": false} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+				f.servers.isOldRelease.Store(true)
+				f.submitWithKey("block", "key", http.StatusOK, 1)
+				disk := f.copyDisk()
+				if !hasTable {
+					f.requireNoError(os.Remove(filepath.Join(disk, "reservations-v1")))
+				}
+				f.servers.isOldRelease.Store(false)
+				f.restartProducer(disk)
+				f.requireNoError(f.stopProducer())
+				for _, node := range f.Servers {
+					f.requireNoError(f.servers.startServer(t, node).CopyRecords(t.Context(), f.producer.runtime.Self, false))
+				}
+				f.restartProducer(t.TempDir())
+				f.submitWithKey("block", "key", http.StatusOK, 1)
+			})
+		})
+	}
 }

@@ -62,6 +62,7 @@ func (p *producer) restoreState() error {
 		}
 		lastHeight = max(lastHeight, file.Height)
 	}
+	p.serveRecords(receipts)
 	p.pacer.drainTokens(lastSignedAt)
 	p.nextHeight = lastHeight + 1
 	return nil

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"math"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/reservation"
@@ -22,6 +23,23 @@ func (r *Replica) serveReservations(mesh transport.Mesh) {
 	})
 	// The producer continues above every reservation, even if no server has a header near it.
 	r.admission.getReservedHeight = r.reservations.GetHighestHeight
+	linkUp := make(chan struct{}, 1)
+	mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
+		if connected && peer == producerID {
+			timing.SendSignal(linkUp)
+		}
+	})
+	r.startTask(func() { r.copyProducerReservations(linkUp) })
+}
+
+// copyProducerReservations fetches, after each signal, the keys that the producer got while it or this server ran an earlier release.
+func (r *Replica) copyProducerReservations(linkUp chan struct{}) {
+	for timing.WaitForSignal(r.ctx, linkUp) {
+		if r.reservations.CopyRecords(r.ctx, producerID, false) != nil && r.runtime.Mesh.IsConnected(producerID) {
+			timing.SendSignal(linkUp)
+		}
+		timing.Sleep(r.ctx, tipInterval)
+	}
 }
 
 // copyReservations reports whether this server has the reservations of peer, whose tip reported isCurrent.

@@ -70,3 +70,16 @@ func TestServersWithoutAHeadAcceptTheHeightThatTheProducerReserved(t *testing.T)
 		c.commitBlock(height, smallBlockLength)
 	})
 }
+
+func TestServerCopiesTheProducersReservationsOnANewLink(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		record := reservation.Record{Height: 1, IsDelivered: true}.Sign(c.producer.Network, c.producer.Key)
+		reservation.ServeCopies(c.producer.Mesh, reservation.OpenTable(t.TempDir(), c.producer.Logger), []reservation.Record{record})
+		c.nodes[0].stop()
+		n := c.startNode(c.nodes[0].runtime.Self, c.nodes[0].runtime.DataDirectory)
+		time.Sleep(syncTimeout)
+		if count, err := c.countReservations(t, n); count != 1 {
+			t.Errorf("the server lists %d records with error %v, expected 1", count, err)
+		}
+	})
+}

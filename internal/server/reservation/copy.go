@@ -98,6 +98,12 @@ func (s *server) serveCopy(_ context.Context, _ roster.NodeID, payload []byte) (
 	return encodeRecords(missing), nil
 }
 
+// ServeCopies lets servers copy the records of the producer's table, and additional ones.
+func ServeCopies(mesh transport.Mesh, table *Table, additional []Record) {
+	s := &server{table: table, copies: &Table{slots: additional}, isCurrent: func() bool { return false }}
+	mesh.HandleRequest(KindCopy, transport.RequestOptions{MaxSize: maxCopyRequestSize}, s.serveCopy)
+}
+
 // Copier adds the records of peers to those that a server lists. It is safe for concurrent use.
 type Copier struct {
 	server    *server
