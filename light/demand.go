@@ -37,6 +37,7 @@ func (n *Node) SetOnDemand(isOnDemand bool) {
 
 // SkipBacklog makes the node continue at the newest block, and raises NodeStatus.FirstHeight to it. The blocks
 // that it missed stay unknown until they are requested. Call it before Resume, so that it does not begin to download them.
+// The skip survives a restart. A paused node stores it at the next Pause, Resume or Close.
 func (n *Node) SkipBacklog() { n.updateSampler(n.sampler.SkipBacklog) }
 
 // updateSampler leaves the resulting actions to the next step, so it works during a pause and waits for no Store.

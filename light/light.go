@@ -174,6 +174,8 @@ func (n *Node) Pause() {
 	if !n.isPaused {
 		n.suspendSampler()
 		n.unlockStore()
+	} else if !n.isClosed && n.queueSkipWrites() {
+		n.flushFailedWrites()
 	}
 }
 
@@ -192,8 +194,9 @@ func (n *Node) Resume() {
 // Close stops the node and waits for its goroutines. It is idempotent, and the Get methods keep working.
 func (n *Node) Close() {
 	n.stepMutex.Lock()
-	n.suspendSampler()
 	if !n.isClosed {
+		n.queueSkipWrites()
+		n.suspendSampler()
 		n.flushFailedWrites()
 		n.isClosed = true
 		close(n.closed)

@@ -17,6 +17,10 @@ type failedWrites struct {
 	lastError error // nil while writes is empty.
 }
 
+func (f *failedWrites) removeKey(key string) {
+	f.writes = slices.DeleteFunc(f.writes, func(write sampler.Write) bool { return write.Key == key })
+}
+
 // applyWrites applies writes, and then repeats earlier ones until one fails again. It requires stepMutex.
 func (n *Node) applyWrites(writes []sampler.Write) {
 	failed := &n.failedWrites
@@ -40,7 +44,7 @@ func (n *Node) applyWrites(writes []sampler.Write) {
 // attemptWrite keeps the store's error in the status until no write is outstanding.
 func (n *Node) attemptWrite(write sampler.Write) {
 	failed := &n.failedWrites
-	failed.writes = slices.DeleteFunc(failed.writes, func(other sampler.Write) bool { return other.Key == write.Key })
+	failed.removeKey(write.Key)
 	n.stall.currentKey.Store(write.Key)
 	err := applyWrite(n.config.Store, write)
 	if err != nil {
@@ -57,6 +61,17 @@ func (n *Node) discardObsoleteWrites() {
 	if failed.writes = slices.DeleteFunc(failed.writes, n.sampler.IsObsoleteWrite); len(failed.writes) == 0 {
 		failed.lastError = nil
 	}
+}
+
+// queueSkipWrites leaves a SkipBacklog of a paused node to flushFailedWrites. It requires stepMutex.
+func (n *Node) queueSkipWrites() (isQueued bool) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	for _, write := range n.sampler.TakeSkipWrites() {
+		n.failedWrites.removeKey(write.Key)
+		n.failedWrites.writes, isQueued = append(n.failedWrites.writes, write), true
+	}
+	return isQueued
 }
 
 // flushFailedWrites repeats the failed writes of a suspended node, unless its store is in use. It requires stepMutex.

@@ -93,6 +93,7 @@ type Sampler struct {
 	// readErrors holds, by key, why block records could not be loaded.
 	readErrors map[string]error
 	unreadable unreadableAge
+	storedSkip []byte // The value of skipKey.
 }
 
 // New returns a Sampler that continues from the contents of config.Store.
@@ -145,6 +146,7 @@ func (s *Sampler) Suspend() Output {
 	}
 	s.storeClock(time.Second)
 	s.updateUnreadableAge()
+	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
 	s.closeAllConnections()
 	return s.takeOutput()
 }
@@ -177,6 +179,7 @@ func (s *Sampler) Advance(now time.Time) Output {
 	}
 	s.reportOverdueBlocks()
 	s.pruneExpiredBlocks()
+	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
 	for _, c := range s.connections {
 		if c.shouldFlush {
 			s.flushConnection(c)

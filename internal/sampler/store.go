@@ -129,6 +129,7 @@ func (s *Sampler) loadStore() error {
 		s.queueHeights(s.firstHeight, s.head)
 	}
 	s.updateAvailableThrough()
+	s.loadPendingSkip()
 	return s.loadFallbackContacts()
 }
 

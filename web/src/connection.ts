@@ -6,6 +6,8 @@ import type { Verdict } from "./types.js";
 const LOAD_RETRY_DELAY_MS = 2000;
 /** Consecutive failed loads from a reachable site, after which its files count as removed. */
 const MAX_LOAD_FAILURE_COUNT = 3;
+/** The same if the site serves the worker's script, whose imports may be missing or forbidden. */
+const MAX_SERVED_SCRIPT_FAILURE_COUNT = 30;
 /** Request Timeout, Too Early and Too Many Requests. */
 const TRANSIENT_STATUSES = [408, 425, 429];
 /**
@@ -106,7 +108,12 @@ export class WorkerConnection {
     const failedHost = this.#host;
     const seemsRemoved = error.failure === "unusable" && (await isServerReachable(error.probeUrl));
     this.#loadFailureCount = seemsRemoved ? this.#loadFailureCount + 1 : 0;
-    if (this.#loadFailureCount >= MAX_LOAD_FAILURE_COUNT) return this.#terminate(error);
+    if (this.#loadFailureCount >= MAX_LOAD_FAILURE_COUNT) {
+      const state = error.scriptUrl === undefined ? "removed" : await probeScript(error.scriptUrl);
+      if (state === "interrupted") this.#loadFailureCount = 0;
+      if (state === "removed" || this.#loadFailureCount >= MAX_SERVED_SCRIPT_FAILURE_COUNT)
+        return this.#terminate(error);
+    }
     await new Promise((resolve) => setTimeout(resolve, LOAD_RETRY_DELAY_MS));
     if (this.#termination.signal.aborted) return;
     if (this.#host === failedHost && !failedHost.isTerminated) this.#host = this.#createHost();
@@ -152,8 +159,24 @@ export class WorkerConnection {
   }
 }
 
+/** A Worker does not tell why its script failed, so a separate download distinguishes a removal from an interruption. */
+async function probeScript(scriptUrl: string): Promise<"served" | "interrupted" | "removed"> {
+  try {
+    const response = await fetch(scriptUrl, { cache: "no-store", signal: AbortSignal.timeout(SCRIPT_TIMEOUT_MS) });
+    await response.arrayBuffer();
+    if (isTransientStatus(response.status)) return "interrupted";
+    return response.ok && /javascript/i.test(response.headers.get("Content-Type") ?? "") ? "served" : "removed";
+  } catch {
+    return "interrupted";
+  }
+}
+
+function isTransientStatus(status: number): boolean {
+  return status >= 500 || TRANSIENT_STATUSES.includes(status);
+}
+
 async function isServerReachable(url: string): Promise<boolean> {
   const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(LOAD_RETRY_DELAY_MS) } as const;
   const response = await fetch(url, options).catch(() => undefined);
-  return response !== undefined && response.status < 500 && !TRANSIENT_STATUSES.includes(response.status);
+  return response !== undefined && !isTransientStatus(response.status);
 }

@@ -5,16 +5,37 @@ export class LoadError extends Error {
   /** A URL on the server from which the download failed. */
   readonly probeUrl: string;
   readonly failure: LoadFailure;
+  /** The URL of the worker's script, if that is what failed. */
+  readonly scriptUrl: string | undefined;
 
-  constructor(message: string, probeUrl: string, failure: LoadFailure = "unusable") {
+  constructor(message: string, probeUrl: string, failure: LoadFailure = "unusable", scriptUrl?: string) {
     super(message);
     this.failure = failure;
     this.probeUrl = probeUrl;
+    this.scriptUrl = scriptUrl;
   }
 }
 
 export function getDefaultWasmUrl(): string {
   return new URL("./light.wasm", import.meta.url).href;
+}
+
+/** Bundlers reveal the URL of worker.js only to the Worker constructor, so a proxy records it during that one call. */
+function createWorker(): { worker: Worker; scriptUrl: string | undefined } {
+  const original = globalThis.Worker;
+  let scriptUrl: string | undefined;
+  const construct = (target: typeof Worker, [url, options]: [URL, WorkerOptions]) => {
+    scriptUrl = String(url);
+    return new target(url, options);
+  };
+  Reflect.set(globalThis, "Worker", new Proxy(original, { construct })); // Without effect on a frozen global.
+  try {
+    // Bundlers recognize this exact form of the Worker constructor.
+    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    return { worker, scriptUrl };
+  } finally {
+    Reflect.set(globalThis, "Worker", original);
+  }
 }
 
 /** Runs the shared worker in this page, as soon as no other WorkerHost of the channel does. */
@@ -60,10 +81,10 @@ export class WorkerHost {
 
   async #runWorker(parameters: StartParameters, scriptTimeoutMs: number): Promise<void> {
     this.#termination.signal.throwIfAborted();
-    // Bundlers recognize this exact form of the Worker constructor.
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    const { worker, scriptUrl } = createWorker();
     this.#worker = worker;
     let probeUrl = parameters.wasmUrl;
+    let failedScriptUrl: string | undefined;
     const { port1, port2 } = new MessageChannel();
     port1.onmessage = () => this.cancelScriptTimeout();
     const { error, isLoadFailure, loadFailure } = await new Promise<ExitMessage>((resolve) => {
@@ -75,8 +96,8 @@ export class WorkerHost {
       this.#termination.signal.onabort = () => resolve({});
       worker.onmessage = ({ data }) => resolve(data);
       worker.onerror = ({ message }) => {
-        // Bundlers do not expose the URL of worker.js, but put the default light.wasm on the same server.
-        probeUrl = getDefaultWasmUrl();
+        probeUrl = getDefaultWasmUrl(); // It is on the same server, and scriptUrl may be undefined.
+        failedScriptUrl = scriptUrl;
         resolve({
           error: `the light node's worker failed: ${message ?? "cannot load its script"}`,
           isLoadFailure: !message,
@@ -88,6 +109,7 @@ export class WorkerHost {
     port1.close();
     worker.terminate();
     this.#worker = undefined;
-    if (error !== undefined) throw isLoadFailure ? new LoadError(error, probeUrl, loadFailure) : new Error(error);
+    if (error !== undefined)
+      throw isLoadFailure ? new LoadError(error, probeUrl, loadFailure, failedScriptUrl) : new Error(error);
   }
 }

@@ -14,7 +14,7 @@ export interface StartParameters {
   databaseName: string;
   retentionMs: number;
   isOnDemand: boolean;
-  /** Set from `skipBacklog` until the node has learned the head, because the store does not hold that request. */
+  /** Set only by the worker of an earlier deployment, which does not store a pending `skipBacklog`. */
   isSkipPending?: boolean;
   wasmUrl: string;
 }

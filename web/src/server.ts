@@ -8,7 +8,6 @@ export class CallServer {
   readonly #isPausedByClient = new Map<string, boolean>();
   #channel: BroadcastChannel | undefined;
   #lastChange: Promise<unknown> = Promise.resolve();
-  #isSkipPending = false;
 
   constructor(channelName: string, isSkipPending = false) {
     if (isSkipPending) void this.#changeNode("skipBacklog", null);
@@ -26,7 +25,6 @@ export class CallServer {
 
   publishVerdict(verdict: Verdict): void {
     this.sendMessage({ type: "verdict", verdict });
-    if (this.#isSkipPending) this.#lastChange = this.#lastChange.then(() => this.#publishMode());
   }
 
   /** Leaves the running calls unanswered, so that their callers repeat them to the next worker. */
@@ -74,17 +72,14 @@ export class CallServer {
   /** Chains calls that cannot fail, because Go runs each on its own goroutine and may reorder them. */
   #changeNode(method: string, parameter: unknown): Promise<unknown> {
     this.#lastChange = this.#lastChange.then(async () => {
-      if (this.#isSkipPending) await this.#publishMode(); // A pause would hide that the skip has taken effect.
       await callLightNode(method, parameter);
-      this.#isSkipPending ||= method === "skipBacklog";
       await this.#publishMode();
     });
     return this.#lastChange;
   }
 
   async #publishMode(): Promise<void> {
-    const { onDemand, connected } = (await callLightNode("getStatus", null)) as NodeStatus;
-    this.#isSkipPending &&= !connected;
-    this.sendMessage({ type: "mode", isOnDemand: onDemand, isSkipPending: this.#isSkipPending });
+    const { onDemand } = (await callLightNode("getStatus", null)) as NodeStatus;
+    this.sendMessage({ type: "mode", isOnDemand: onDemand, isSkipPending: false });
   }
 }

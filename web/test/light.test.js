@@ -319,8 +319,7 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     });
   }
 
-  const todo = "known issue: failed downloads of worker.js look like its removal";
-  it("takes over after interruptions in the download of worker.js", { todo }, async (test) => {
+  it("takes over after interruptions in the download of worker.js", async (test) => {
     const firstPage = await site.openPage(test);
     await site.startNode(firstPage);
     const node = await site.startNode(await firstPage.context().newPage());
@@ -333,14 +332,38 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
   });
 
-  it("rejects calls after a takeover if the site no longer has light.wasm", async (test) => {
-    const firstPage = await site.openPage(test);
-    await site.startNode(firstPage);
-    const node = await site.startNode(await firstPage.context().newPage());
-    await firstPage.context().route("**/light.wasm", (route) => route.fulfill({ status: 404 }));
-    await firstPage.close();
-    const getError = () => node.evaluate((node) => node.getStatus().then(() => "", String));
-    await waitUntil("calls reject", async () => (await getError()).includes("cannot load"));
+  for (const file of ["worker.js", "light.wasm"]) {
+    it(`rejects calls after a takeover if the site no longer has ${file}`, async (test) => {
+      const firstPage = await site.openPage(test);
+      await site.startNode(firstPage);
+      const node = await site.startNode(await firstPage.context().newPage());
+      await firstPage.context().route(`**/${file}`, (route) => route.fulfill({ status: 404 }));
+      await firstPage.close();
+      const getError = () => node.evaluate((node) => node.getStatus().then(() => "", String));
+      await waitUntil("calls reject", async () => (await getError()).includes("cannot load"));
+    });
+  }
+
+  it("reports no final verdict before IndexedDB has committed it", async (test) => {
+    const page = await site.openPage(test);
+    const node = await site.startNode(page, { onDemand: true });
+    const published = await collectVerdicts(node);
+    // The worker's transactions wait for this one.
+    const blocker = await page.evaluateHandle(async () => {
+      const request = indexedDB.open("dasnet");
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const entries = request.result.transaction("entries", "readwrite").objectStore("entries");
+      const state = { isActive: true };
+      const extendTransaction = () => void (state.isActive && (entries.count().onsuccess = extendTransaction));
+      extendTransaction();
+      return state;
+    });
+    const wait = await node.evaluateHandle((node) => [node.waitForHeight(1)]);
+    const getReason = async () => (await node.evaluate((node) => node.getVerdict(1))).reason;
+    await waitUntil("the verdict waits for its write", async () => (await getReason()).includes("being written"));
+    assert.ok((await published.jsonValue()).every(({ status }) => status === "unknown"));
+    await blocker.evaluate((state) => (state.isActive = false));
+    assert.equal((await wait.evaluate(([verdict]) => verdict))?.status, "available");
   });
 
   it("keeps the first height when the browser clears the database after a reload", async (test) => {

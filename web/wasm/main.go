@@ -64,7 +64,9 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 	case "setOnDemand":
 		b.node.SetOnDemand(parameter.Bool())
 	case "skipBacklog":
-		b.node.SkipBacklog()
+		if b.node.SkipBacklog(); b.isPaused.Load() {
+			b.node.Pause() // Stores the skip for the next worker.
+		}
 	case "notifyNetworkChange":
 		b.node.NotifyNetworkChange()
 	case "close":

@@ -1,0 +1,11 @@
+# A pending skip of the backlog was lost at a restart, or repeated in a takeover
+
+Testers found both by reading the code. Only memory held a skip until the node had an entry. In the browser the tabs held a copy, which only
+a verdict or a change of the mode cleared, so a takeover after a connection without a verdict skipped again.
+
+**Fix.** The new key `skip` holds it, and the tabs no longer do. Earlier releases ignore the key.
+**Cost.** Two writes per skip without a connection. A tab that is killed between a skip and that write makes the next one catch up.
+**Tests.** `TestPendingSkipOfTheBacklogSurvivesARestart`, `TestCompletedSkipIsNotRepeatedAfterARestart`, `TestPauseAndCloseStoreTheSkipOfAPausedNode`, web/test/server.test.js.
+
+**Open.** `SkipBacklog` waits for no store, and a paused node must not take its lock in the background. So a paused node stores the skip
+only at its next `Pause`, `Resume` or `Close`: `TestSkipOfAPausedNodeSurvivesACrash`.
