@@ -2,13 +2,16 @@ package light
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/sampler"
 )
@@ -88,4 +91,43 @@ func TestStatusReportsConsecutiveSlowWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+// blockingStore blocks every Delete until released is closed.
+type blockingStore struct {
+	Store
+	entered, released chan struct{}
+}
+
+func (s blockingStore) Delete(key string) error {
+	close(s.entered)
+	<-s.released
+	return s.Store.Delete(key)
+}
+
+// It uses real time, because a step that waits for stepMutex would stop the simulated clock.
+func TestSamplingContinuesDuringAStalledWrite(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	store := blockingStore{NewMemoryStore(), make(chan struct{}), make(chan struct{})}
+	if err := store.Put("block-00", []byte("a damaged record, which the first step deletes")); err != nil {
+		t.Fatal(err)
+	}
+	var hasDialed atomic.Bool
+	node, err := Start(Config{Network: network, Store: store, OnDemand: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		hasDialed.Store(true)
+		return nil, net.ErrClosed
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	defer close(store.released)
+	<-store.entered
+	node.RequestHeight(1)
+	time.Sleep(500 * time.Millisecond)
+	var violation error
+	if !hasDialed.Load() {
+		violation = errors.New("the node dialed no relay for a request during the write")
+	}
+	knownissuetest.ExpectFailure(t, violation)
 }

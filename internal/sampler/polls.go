@@ -90,5 +90,6 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	}
 	s.confirmRollback()
 	s.updatePrunedHeight()
+	s.scheduleUnconfirmedOffers()
 	return nil
 }

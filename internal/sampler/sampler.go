@@ -74,6 +74,7 @@ type Sampler struct {
 	output            Output
 	retryBudget       *rate.Limiter
 	entry             entry
+	startCheck        startCheck
 
 	blockTable
 	heightTable
@@ -195,6 +196,7 @@ func (s *Sampler) maintainSampling() {
 	s.maintainConnections()
 	s.requestFraudProofs()
 	s.maintainEntry()
+	s.queryStandbyAges()
 	if s.hasEntry() {
 		s.queryOpenHeights()
 		s.queryDemands()
@@ -254,6 +256,9 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleFraudMessage(c, message)
 	}
 	if c != s.entry.connection {
+		if ages, isAges := message.(*lightproto.CertificateAges); isAges {
+			s.handleStandbyAges(ages.Ages)
+		}
 		return nil // A former entry may have sent it before the cancellation arrived.
 	}
 	switch typed := message.(type) {

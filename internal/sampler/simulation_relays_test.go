@@ -314,6 +314,9 @@ func (s *simulation) reportCertificateAges(relayIndex int) {
 }
 
 func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
+	if hash == lightproto.AgesQueryHash {
+		s.reportCertificateAges(relayIndex)
+	}
 	if hash == lightproto.RevisionQueryHash && !s.relays[relayIndex].hasNoRevision {
 		s.deliverMessage(relayIndex, &lightproto.Revision{Number: lightproto.CurrentRevision})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -32,6 +33,18 @@ func TestNewNodeStartsAtTheFirstBlockCertifiedDuringItsDial(t *testing.T) {
 		c.WaitForStatus(node, light.StatusAvailable, burst...)
 		if firstHeight := node.GetStatus().FirstHeight; firstHeight != 2 {
 			t.Errorf("first_height is %d, expected 2", firstHeight)
+		}
+	})
+}
+
+func TestRelayReportsCertificateAgesWithoutASubscription(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlock(1)
+		time.Sleep(3 * time.Second)
+		standby := connectStandby(t, c, 0)
+		standby.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.AgesQueryHash})
+		if ages := waitForMessage[*lightproto.CertificateAges](standby).Ages; len(ages) != 1 || ages[0].Height != 1 || ages[0].Age < time.Second {
+			t.Errorf("ages = %+v, expected about 3 s for height 1", ages)
 		}
 	})
 }

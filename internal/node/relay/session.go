@@ -225,6 +225,9 @@ func (e *entry) sendRecord(c *client, hash header.Hash) {
 	if hash == lightproto.RevisionQueryHash {
 		c.hasAskedRevision.Store(true)
 		c.outbox.enqueue(encodeMessage(&lightproto.Revision{Number: lightproto.CurrentRevision})) // It leaves with the next write.
+	} else if hash == lightproto.AgesQueryHash {
+		c.outbox.enqueue(e.encodeCertificateAges(e.getHead()))
+		c.outbox.flush()
 	} else if hash == lightproto.WaitQueryHash {
 		c.hasAskedToWait.Store(true)
 	} else if record, found := e.ledger.Get(hash); found {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 const typeCertificateAges messageType = 11
@@ -17,6 +18,9 @@ type CertificateAge struct {
 	Height uint64
 	Age    time.Duration
 }
+
+// AgesQueryHash, in a GetRecord, asks for CertificateAges. A relay of an earlier release finds no such header and does not answer.
+var AgesQueryHash = header.Hash([]byte("dasnet light messages: the ages?"))
 
 // CertificateAges precedes the Hints that accept a node which has asked for the Revision.
 // It shows a new node which blocks were certified while it connected.
