@@ -11,4 +11,5 @@
 - **Cause:** no export condition is specific to Vite.
 - **Tried:** the entry `./dist/index.js?development`. `@web/dev-server` then starts and Vite 7 leaves the file in place,
   but esbuild with `--conditions=development` cannot resolve the package, which is worse.
+  The extensions `.JS`, `.MJS`, `.jsm` and `.es` fail likewise: esbuild has no loader for them.
 - **Test:** "gives unbundled development servers an entry that they serve as JavaScript", marked `todo`.

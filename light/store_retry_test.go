@@ -2,11 +2,13 @@ package light_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/light"
 )
@@ -94,4 +96,21 @@ func TestCloseOfAPausedNodeRepeatsFailedWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVerdictWhoseWriteFailedSurvivesARestart(t *testing.T) {
+	var violation error
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		store := &fillableStore{Store: light.NewMemoryStore()}
+		node := c.StartLightNode(light.Config{Store: store})
+		store.isFull.Store(true)
+		c.CertifyBlock(1)
+		time.Sleep(3 * time.Second)
+		node.Close()
+		before, after := node.GetVerdict(1), startNode(t, c, light.Config{Store: store.Store, OnDemand: true}).GetVerdict(1)
+		if before.Status != after.Status {
+			violation = fmt.Errorf("status %v before the restart and %v after it", before.Status, after.Status)
+		}
+	})
+	knownissuetest.ExpectFailure(t, violation)
 }

@@ -319,18 +319,26 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     });
   }
 
-  it("takes over after interruptions in the download of worker.js", async (test) => {
-    const firstPage = await site.openPage(test);
-    await site.startNode(firstPage);
-    const node = await site.startNode(await firstPage.context().newPage());
-    let downloadCount = 0;
-    await firstPage
-      .context()
-      .route("**/worker.js", (route) => (downloadCount++ < 3 ? route.abort() : route.continue()));
-    await firstPage.close();
-    await waitUntil("the takeover has begun", () => downloadCount > 0);
-    assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
-  });
+  for (const writable of [true, false]) {
+    const todo = !writable && "known issue: without its URL, failed downloads of worker.js look like its removal";
+    it(
+      `takes over after interruptions in the download of worker.js${writable ? "" : " with a read-only Worker"}`,
+      { todo },
+      async (test) => {
+        const firstPage = await site.openPage(test);
+        await site.startNode(firstPage);
+        const node = await site.startNode(await firstPage.context().newPage());
+        await node.evaluate((_, writable) => void Object.defineProperty(globalThis, "Worker", { writable }), writable);
+        let downloadCount = 0;
+        await firstPage
+          .context()
+          .route("**/worker.js", (route) => (downloadCount++ < 3 ? route.abort() : route.continue()));
+        await firstPage.close();
+        await waitUntil("the takeover has begun", () => downloadCount > 0);
+        assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
+      },
+    );
+  }
 
   for (const file of ["worker.js", "light.wasm"]) {
     it(`rejects calls after a takeover if the site no longer has ${file}`, async (test) => {
