@@ -192,8 +192,8 @@ func (l *Ledger) mergeLocked(hash header.Hash, update Record, fraudProof []byte,
 		current.record.Rejected, current.proof = true, bytes.Clone(fraudProof)
 	}
 	current.record.Verified = current.record.Verified || update.Verified
-	if added.Has(renewalFlags) {
-		current.record.RetentionStart = update.RetentionStart
+	if current.record.isRenewedBy(added) {
+		current.record.RetentionStart, current.record.isVersion1 = update.RetentionStart, false
 	}
 	l.storeLocked(hash, current)
 	return current.record, added

@@ -60,6 +60,8 @@ type Record struct {
 	// RetentionStart is when this node first saw the header or, if later, one of its certificates or a
 	// renewal. It is read from the ledger's retention clock.
 	RetentionStart time.Time
+	// isVersion1 marks a record that was stored before joint certificates existed. Its receipt and verdicts needed none.
+	isVersion1 bool
 }
 
 // Summary identifies a record and lists its facts.
@@ -171,7 +173,7 @@ func decodeStoredRecord(value []byte) (record Record, proof []byte, err error) {
 	reader := wire.NewReader(body)
 	retentionStart := time.Unix(0, int64(reader.ReadUint64()))
 	record = ReadRecord(reader)
-	record.RetentionStart = retentionStart
+	record.RetentionStart, record.isVersion1 = retentionStart, value[0] == 1
 	if reader.Len() > 0 {
 		proof = bytes.Clone(reader.ReadRemaining())
 	}

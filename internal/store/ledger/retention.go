@@ -7,8 +7,10 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-// renewalFlags restart a record's retention window: a receipt or an "available" verdict may follow them.
-const renewalFlags = FlagCertified | FlagJointCertified
+// isRenewedBy reports whether added restarts the retention window, because a receipt or a first "available" verdict may follow.
+func (r Record) isRenewedBy(added Flags) bool {
+	return added.Has(FlagCertified) || added.Has(FlagJointCertified) && !r.isVersion1
+}
 
 // mayBeCertified reports whether this node may have voted for an undecided header whose certificate it would
 // still accept. Such a record does not expire, because the vote promises the block to a later certificate.
