@@ -92,12 +92,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} answers 503, so an OP node cannot derive the chain"
       - alert: DasnetGatewayArchiveFailing
-        expr: increase(dasnet_gateway_archive_errors_total[5m]) > 0
+        expr: |
+          increase(dasnet_gateway_archive_errors_total[5m]) > 0
+          or (dasnet_gateway_archive_errors_total > 0 unless dasnet_gateway_archive_errors_total offset 5m)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot read or fill its archive"
       - alert: DasnetGatewayInvalidCommitment
-        expr: increase(dasnet_gateway_invalid_commitments_total[5m]) > 0
+        expr: |
+          increase(dasnet_gateway_invalid_commitments_total[5m]) > 0
+          or (dasnet_gateway_invalid_commitments_total > 0 unless dasnet_gateway_invalid_commitments_total offset 5m)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} discarded a commitment: check the batcher and this node's network file"

@@ -50,6 +50,27 @@ tests:
           - exp_labels: { job: dasnet, instance: gateway, code: "503", severity: critical }
             exp_annotations: { summary: "gateway answers 503, so an OP node cannot derive the chain" }
 
+  - name: a gateway counts errors before its first scrape
+    interval: 15s
+    input_series:
+      - series: dasnet_gateway_archive_errors_total{job="dasnet", instance="gateway"}
+        values: 1x32
+      - series: dasnet_gateway_invalid_commitments_total{job="dasnet", instance="gateway"}
+        values: 1x32
+    alert_rule_test:
+      - alertname: DasnetGatewayArchiveFailing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: gateway, severity: warning }
+            exp_annotations: { summary: "gateway cannot read or fill its archive" }
+      - alertname: DasnetGatewayInvalidCommitment
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: gateway, severity: critical }
+            exp_annotations: { summary: "gateway discarded a commitment: check the batcher and this node's network file" }
+      - { alertname: DasnetGatewayArchiveFailing, eval_time: 7m }
+      - { alertname: DasnetGatewayInvalidCommitment, eval_time: 7m }
+
   - name: a ready light node's head is frozen after an idle period
     interval: 15s
     input_series:

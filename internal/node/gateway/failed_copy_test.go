@@ -55,8 +55,8 @@ func TestFollowerOvertakesPruningThatInterruptsEveryCopyOfTheLowestBlock(t *test
 
 type unavailableStore struct{ *archiveFixture }
 
-func (unavailableStore) HasObject(context.Context, string) (bool, error) {
-	return false, archive.ErrUnavailable
+func (unavailableStore) GetObjectSize(context.Context, string) (int64, error) {
+	return 0, archive.ErrUnavailable
 }
 
 func TestSweepDuringAnOutageCallsNoArchivedBlockMissing(t *testing.T) {

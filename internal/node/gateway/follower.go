@@ -26,6 +26,7 @@ type follower struct {
 
 	mutex    sync.Mutex
 	progress archive.Progress // MissingHeights is a queue, and its elements are never overwritten
+	activeAt time.Time        // of the last answered poll or advance of the progress
 }
 
 // newFollower writes the progress once, so that an unusable store is an error at the start.
@@ -37,7 +38,7 @@ func newFollower(ctx context.Context, source *archiveSource, metrics prometheus.
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{archiveSource: source, progress: progress}
+	f := &follower{archiveSource: source, progress: progress, activeAt: time.Now()}
 	source.scheduleCopy = f.addMissingHeight
 	metrics.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -63,6 +64,7 @@ func (f *follower) run(ctx context.Context) {
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
 	group.Go(func() { f.removeInterruptedWrites(ctx) })
 	group.Go(func() { f.runSweeps(ctx) })
+	group.Go(func() { timing.RunPeriodically(ctx, minStallTimeout/2, f.reportStall) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
 	for isAfterPruned := false; ctx.Err() == nil; isAfterPruned = true {
@@ -88,7 +90,7 @@ func (f *follower) addMissingHeight(height uint64) {
 }
 
 func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
-	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight, isAfterPruned) {
+	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight, isAfterPruned, f.recordActivity) {
 		height := entry.Header.Height
 		switch {
 		case ctx.Err() != nil:
@@ -144,6 +146,7 @@ func waitAfterFailedCopy(ctx context.Context) { timing.Sleep(ctx, rand.N(retryIn
 func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.activeAt = time.Now()
 	f.progress = archive.Progress{NextHeight: nextHeight, MissingHeights: append(f.progress.MissingHeights, missingHeights...)}
 }
 

@@ -47,7 +47,7 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 		slices.Reverse(entries)
 	}
 	for _, entry := range entries {
-		isArchived, err := f.archive.HasBlock(ctx, entry.Header)
+		isArchived, err := f.archive.HasBlock(ctx, entry.Header, entry.Certificate)
 		f.reportError(err)
 		if errors.Is(err, archive.ErrUnavailable) { // The block may be archived, so it is not missing.
 			timing.Sleep(ctx, retryInterval)

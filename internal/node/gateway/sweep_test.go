@@ -88,3 +88,18 @@ func TestSweepOvertakesPruningWhileAServerIsSilent(t *testing.T) {
 		}
 	})
 }
+
+func TestTruncatedObjectsOfARestoredArchiveAreReplaced(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		blocks := []header.Header{f.addBlock(1), f.addBlock(2), f.addBlock(3)}
+		f.runFollower(3 * time.Second)
+		files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))
+		info, err := os.Stat(files[0])
+		requireNoError(t, err)
+		for index, size := range []int64{info.Size() - 1, info.Size() / 2, 0} {
+			requireNoError(t, os.Truncate(files[index], size))
+		}
+		f.runFollower(3 * time.Second)
+		f.requireArchived(blocks...)
+	})
+}

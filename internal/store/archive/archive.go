@@ -46,13 +46,26 @@ func (a *Archive) formatProgressKey() string { return fmt.Sprintf("%x/progress",
 
 // WriteBlock stores the verified block of h, with a storage certificate or a joint certificate.
 func (a *Archive) WriteBlock(ctx context.Context, h header.Header, certificate header.Certificate, block []byte) error {
-	content := wire.AppendVariable(h.Append([]byte{formatVersion}), certificate)
-	return a.store.WriteObject(ctx, a.formatBlockKey(altda.GetBlockID(h)), append(content, block...))
+	return a.store.WriteObject(ctx, a.formatBlockKey(altda.GetBlockID(h)), append(encodePreamble(h, certificate), block...))
 }
 
-// HasBlock reports whether the block of h has an object, which it does not verify.
-func (a *Archive) HasBlock(ctx context.Context, h header.Header) (bool, error) {
-	return a.store.HasObject(ctx, a.formatBlockKey(altda.GetBlockID(h)))
+// HasBlock reports whether the block of h has an object of the right size, which it does not verify.
+// It reads the object's preamble only if that size is not the one with certificate.
+func (a *Archive) HasBlock(ctx context.Context, h header.Header, certificate header.Certificate) (bool, error) {
+	id := altda.GetBlockID(h)
+	size, err := a.store.GetObjectSize(ctx, a.formatBlockKey(id))
+	preambleSize := size - int64(h.Commitment.BlockLength)
+	if err != nil || preambleSize <= 0 {
+		return false, err
+	}
+	if preambleSize != int64(len(encodePreamble(h, certificate))) {
+		_, certificate, err = a.ReadHeader(ctx, id)
+	}
+	return err == nil && preambleSize == int64(len(encodePreamble(h, certificate))), err
+}
+
+func encodePreamble(h header.Header, certificate header.Certificate) []byte {
+	return wire.AppendVariable(h.Append([]byte{formatVersion}), certificate)
 }
 
 // ReadHeader returns a block's header and its verified certificate. The header's Signature is not verified.

@@ -22,8 +22,8 @@ var ErrAbsentOrForbidden = errors.New("the object is absent or forbidden")
 type Store interface {
 	// OpenObject returns an error that wraps fs.ErrNotExist if key has no object.
 	OpenObject(ctx context.Context, key string) (io.ReadCloser, error)
-	// HasObject reports whether key has an object, without reading it.
-	HasObject(ctx context.Context, key string) (bool, error)
+	// GetObjectSize returns 0 if key has no object. It does not read the object.
+	GetObjectSize(ctx context.Context, key string) (int64, error)
 	// WriteObject replaces the object atomically. It is durable on return.
 	WriteObject(ctx context.Context, key string, content []byte) error
 	// RemoveInterruptedWrites deletes the partial objects below keyPrefix that were last modified before cutoff.
@@ -38,13 +38,16 @@ func (d Directory) OpenObject(_ context.Context, key string) (io.ReadCloser, err
 	return os.Open(filepath.Join(string(d), key))
 }
 
-// HasObject implements Store.
-func (d Directory) HasObject(_ context.Context, key string) (bool, error) {
-	_, err := os.Stat(filepath.Join(string(d), key))
+// GetObjectSize implements Store.
+func (d Directory) GetObjectSize(_ context.Context, key string) (int64, error) {
+	info, err := os.Stat(filepath.Join(string(d), key))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return 0, nil
 	}
-	return err == nil, err
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 // WriteObject implements Store.

@@ -101,15 +101,15 @@ func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, erro
 	return objectBody{object, recordProgress, cancel}, nil
 }
 
-// HasObject implements archive.Store. Without s3:ListBucket, S3 reports an absent object as forbidden.
-func (s *Store) HasObject(ctx context.Context, key string) (bool, error) {
+// GetObjectSize implements archive.Store. Without s3:ListBucket, S3 reports an absent object as forbidden.
+func (s *Store) GetObjectSize(ctx context.Context, key string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.idleTimeout)
 	defer cancel()
-	_, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, key), minio.StatObjectOptions{})
+	info, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, key), minio.StatObjectOptions{})
 	if statusCode := minio.ToErrorResponse(err).StatusCode; statusCode == http.StatusNotFound || statusCode == http.StatusForbidden {
-		return false, nil
+		return 0, nil
 	}
-	return err == nil, s.wrapError("stat", key, err)
+	return info.Size, s.wrapError("stat", key, err)
 }
 
 // objectBody reports every failure of a download as archive.ErrUnavailable.
