@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
@@ -13,11 +15,11 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
-func TestExitChargesMiddlesForTheShardsThatItFetches(t *testing.T) {
-	// The exit has a burst of two circuits and gains one per 4 s. Each middle has half of that.
-	const heightCount, shardsPerCircuit = 4, 4 * onion.ShardsPerClass
-	links := &interceptor{}
-	configure := func(c *relaytest.Cluster) {
+const quotaHeightCount, shardsPerCircuit = 4, 4 * onion.ShardsPerClass
+
+// limitFetchQuota gives an exit a burst of two circuits, and one more per 4 s. Each middle has half of that.
+func limitFetchQuota(links *interceptor) func(*relaytest.Cluster) {
+	return func(c *relaytest.Cluster) {
 		links.wrapRelays(c)
 		newRelay, geometry := c.NewRelay, c.NewBlock(1, 0).Square.Geometry()
 		circuitSize := shardsPerCircuit * (geometry.ShardSize() + geometry.RootListSize() + relay.ShardFetchOverhead)
@@ -28,12 +30,23 @@ func TestExitChargesMiddlesForTheShardsThatItFetches(t *testing.T) {
 			return limited, nil
 		}
 	}
-	relaytest.RunCustomTest(t, configure, func(t *testing.T, c *relaytest.Cluster) {
-		blocks, exit := c.CertifyBlocks(1, heightCount+8), c.Relays[validPath.Exit]
-		c.StopNodes(exit)
-		c.RemovePath("shards", exit)
-		c.StartRelays(exit)
-		time.Sleep(blockCacheTimeout)
+}
+
+// certifyUncachedBlocks returns blocks that the exit of validPath must fetch. The first quotaHeightCount are not recent.
+func certifyUncachedBlocks(c *relaytest.Cluster) []storagetest.Block {
+	blocks, exit := c.CertifyBlocks(1, quotaHeightCount+8), c.Relays[validPath.Exit]
+	c.StopNodes(exit)
+	c.RemovePath("shards", exit)
+	c.StartRelays(exit)
+	time.Sleep(blockCacheTimeout)
+	return blocks
+}
+
+func TestExitChargesMiddlesForTheShardsThatItFetches(t *testing.T) {
+	const heightCount = quotaHeightCount
+	links := &interceptor{}
+	relaytest.RunCustomTest(t, limitFetchQuota(links), func(t *testing.T, c *relaytest.Cluster) {
+		blocks, exit := certifyUncachedBlocks(c), c.Relays[validPath.Exit]
 		client, listReadShards := connectRawClient(t, c, 0), delayShardReads(links, time.Millisecond)
 		openCircuit := func(middleIndex int, class onion.Class, first, last uint64) *clientCircuit {
 			circuit := client.newCircuit(onion.Path{Middle: middleIndex, Exit: exit.Index}, class, onion.HeightRange{First: first, Last: last})
@@ -70,5 +83,28 @@ func TestExitChargesMiddlesForTheShardsThatItFetches(t *testing.T) {
 		requirePromptSamples("a circuit for a class that the exit caches", 1, findClass(true))
 		head := blocks[len(blocks)-1]
 		client.waitForSamples(head, openCircuit(1, findClass(false), heightCount+1, head.Header.Height))
+	})
+}
+
+func TestFloodThroughSeveralMiddlesLeavesFetchQuotaForOtherClients(t *testing.T) {
+	relaytest.RunCustomTest(t, limitFetchQuota(&interceptor{}), func(t *testing.T, c *relaytest.Cluster) {
+		blocks := certifyUncachedBlocks(c)[:quotaHeightCount]
+		checkServed := func(client *rawClient, middleIndex int, class onion.Class) error {
+			circuit := client.newCircuit(onion.Path{Middle: middleIndex, Exit: validPath.Exit}, class, onion.HeightRange{First: 1, Last: quotaHeightCount})
+			client.sendMessages(circuit.open)
+			time.Sleep(time.Second)
+			if slices.ContainsFunc(listReceived[*lightproto.CircuitStatus](client), func(status *lightproto.CircuitStatus) bool {
+				return status.State == lightproto.CircuitOverloaded
+			}) && slices.ContainsFunc(blocks, func(block storagetest.Block) bool { return !client.hasSamples(circuit, block) }) {
+				return errors.New("the exit reported the circuit as overloaded")
+			}
+			return nil
+		}
+		attacker, victim := connectRawClient(t, c, 0), connectRawClient(t, c, 0)
+		c.RequireNoError(checkServed(victim, 5, findClass(false)))
+		for index := range 24 {
+			_ = checkServed(attacker, []int{1, 3, 4}[index%3], findClass(false)+onion.Class(index%3))
+		}
+		knownissuetest.ExpectFailure(t, checkServed(victim, 5, findClass(false)+3))
 	})
 }

@@ -3,7 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
-	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/base/timing"
 )
 
@@ -23,25 +24,33 @@ const (
 
 	stallAge         = time.Second
 	evictionInterval = 100 * time.Millisecond
+	// contendedTransferDuration sets the minimum rate of the transfers beyond the first half of the budget: their lease per this duration.
+	contendedTransferDuration = 8 * time.Second
+	// maxWaiterCountPerSource bounds the requests of one public address that wait for bytes.
+	maxWaiterCountPerSource = 4
 )
 
 // ErrEvicted reports that a transfer was aborted in favor of another request.
-var ErrEvicted = fmt.Errorf("fewer than %d bytes were transferred in %s while other requests waited for memory",
-	ProgressUnit, stallAge)
+var ErrEvicted = fmt.Errorf("the transfer was slower than %d bytes per %s, or than its length per %s, while other requests waited for memory",
+	ProgressUnit, stallAge, contendedTransferDuration)
+
+var errTooManyWaiters = fmt.Errorf("%d requests of this address already wait for memory", maxWaiterCountPerSource)
 
 // Budget bounds the bytes that HTTP requests hold together. A request that waits for bytes aborts
-// the transfers of stalled clients, so a client holds the budget only while it makes progress.
+// the transfers of stalled clients, and those of slow clients that hold more than half of the budget together.
 type Budget struct {
+	capacity    int
 	freeBytes   *semaphore.Weighted
 	leasedBytes atomic.Int64
 
 	mutex     sync.Mutex
-	transfers map[*Transfer]struct{} // neither finished nor evicted
+	transfers []*Transfer // neither finished nor evicted, oldest first
+	waiters   sourceCounts
 }
 
 // NewBudget returns a Budget of capacity bytes.
 func NewBudget(capacity int) *Budget {
-	return &Budget{freeBytes: semaphore.NewWeighted(int64(capacity)), transfers: map[*Transfer]struct{}{}}
+	return &Budget{capacity: capacity, freeBytes: semaphore.NewWeighted(int64(capacity)), waiters: sourceCounts{}}
 }
 
 // CountLeasedBytes returns the total size of all leases.
@@ -54,31 +63,76 @@ func (b *Budget) acquireBytes(ctx context.Context, byteCount int) error {
 	if b.freeBytes.TryAcquire(int64(byteCount)) {
 		return nil
 	}
+	if conn, isRequest := ctx.Value(connKey{}).(net.Conn); isRequest {
+		source := netsource.FromAddress(conn.RemoteAddr())
+		if !b.addWaiter(source) {
+			return errTooManyWaiters
+		}
+		defer b.removeWaiter(source)
+	}
 	var evictor sync.WaitGroup
 	defer evictor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	evictor.Go(func() {
 		for timing.Sleep(ctx, evictionInterval) {
-			b.evictStalledTransfers(byteCount)
+			b.evictTransfers(byteCount)
 		}
 	})
 	return b.freeBytes.Acquire(ctx, int64(byteCount))
 }
 
-// evictStalledTransfers aborts the longest stalled transfers until their leases total byteCount.
-func (b *Budget) evictStalledTransfers(byteCount int) {
+// addWaiter returns false if source is at its quota.
+func (b *Budget) addWaiter(source netsource.Source) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	compareProgress := func(left, right *Transfer) int { return left.unitStart.Compare(right.unitStart) }
-	for _, transfer := range slices.SortedFunc(maps.Keys(b.transfers), compareProgress) {
-		if byteCount <= 0 || time.Since(transfer.unitStart) < stallAge {
-			return
+	if b.waiters.isAtQuota(source, maxWaiterCountPerSource) {
+		return false
+	}
+	b.waiters[source]++
+	return true
+}
+
+func (b *Budget) removeWaiter(source netsource.Source) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiters.decrementCount(source)
+}
+
+// evictTransfers aborts transfers until their leases total byteCount.
+func (b *Budget) evictTransfers(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, transfer := range b.listEvictableLocked() {
+		if byteCount <= 0 {
+			break
 		}
-		delete(b.transfers, transfer)
+		transfer.isEvicted = true
 		_ = transfer.setDeadline(time.Now())
 		byteCount -= transfer.leaseSize
 	}
+	b.transfers = slices.DeleteFunc(b.transfers, func(transfer *Transfer) bool { return transfer.isEvicted })
+}
+
+// listEvictableLocked returns the stalled transfers, longest stalled first, and then the slow ones, newest first.
+// The oldest transfers may be slow until they hold half of the budget, or slow clients that retry would never finish.
+func (b *Budget) listEvictableLocked() []*Transfer {
+	var stalled, slow []*Transfer
+	now, olderBytes := time.Now(), 0
+	for _, transfer := range b.transfers {
+		if now.Sub(transfer.unitStart) >= stallAge {
+			stalled = append(stalled, transfer)
+			continue
+		}
+		dueFraction := float64(now.Sub(transfer.startedAt)-stallAge) / float64(contendedTransferDuration)
+		if olderBytes >= b.capacity/2 && float64(transfer.totalBytes) < dueFraction*float64(transfer.leaseSize) {
+			slow = append(slow, transfer)
+		}
+		olderBytes += transfer.leaseSize
+	}
+	slices.SortFunc(stalled, func(left, right *Transfer) int { return left.unitStart.Compare(right.unitStart) })
+	slices.Reverse(slow)
+	return append(stalled, slow...)
 }
 
 // Lease is a share of a Budget. It is not safe for concurrent use.
@@ -111,8 +165,12 @@ type Transfer struct {
 	budget      *Budget
 	leaseSize   int
 	setDeadline func(time.Time) error
+	startedAt   time.Time
 
-	// The ProgressUnit being transferred. Guarded by budget.mutex.
+	// The remaining fields are guarded by budget.mutex.
+	isEvicted  bool
+	totalBytes int
+	// The ProgressUnit being transferred.
 	unitStart time.Time
 	unitBytes int
 }
@@ -120,11 +178,11 @@ type Transfer struct {
 // StartTransfer takes the function that sets the connection's read or write deadline, through
 // which the transfer is aborted. The caller must call Finish.
 func (l *Lease) StartTransfer(setDeadline func(time.Time) error) *Transfer {
-	started := &Transfer{budget: l.budget, leaseSize: l.size, setDeadline: setDeadline, unitStart: time.Now()}
+	started := &Transfer{budget: l.budget, leaseSize: l.size, setDeadline: setDeadline, startedAt: time.Now(), unitStart: time.Now()}
 	_ = setDeadline(time.Now().Add(TransferTimeout))
 	l.budget.mutex.Lock()
 	defer l.budget.mutex.Unlock()
-	l.budget.transfers[started] = struct{}{}
+	l.budget.transfers = append(l.budget.transfers, started)
 	return started
 }
 
@@ -132,11 +190,12 @@ func (l *Lease) StartTransfer(setDeadline func(time.Time) error) *Transfer {
 func (t *Transfer) RecordProgress(byteCount int) {
 	t.budget.mutex.Lock()
 	defer t.budget.mutex.Unlock()
-	if _, isActive := t.budget.transfers[t]; !isActive {
+	if t.isEvicted {
 		return
 	}
 	now := time.Now()
 	_ = t.setDeadline(now.Add(TransferTimeout))
+	t.totalBytes += byteCount
 	t.unitBytes += byteCount
 	if t.unitBytes >= ProgressUnit {
 		t.unitStart, t.unitBytes = now, 0
@@ -147,9 +206,9 @@ func (t *Transfer) RecordProgress(byteCount int) {
 func (t *Transfer) Finish() error {
 	t.budget.mutex.Lock()
 	defer t.budget.mutex.Unlock()
-	if _, isActive := t.budget.transfers[t]; !isActive {
+	if t.isEvicted {
 		return ErrEvicted
 	}
-	delete(t.budget.transfers, t)
+	t.budget.transfers = slices.DeleteFunc(t.budget.transfers, func(other *Transfer) bool { return other == t })
 	return nil
 }

@@ -1,64 +1,50 @@
 package service
 
 import (
-	"bufio"
-	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
-	"github.com/baltra/dasnet/internal/base/timing"
 )
 
-func TestClientIsServedWhileEightAddressesHoldConnections(t *testing.T) {
+func TestNewConnectionAtAFullPortSurvivesAFloodFromManyAddresses(t *testing.T) {
 	runServerTest(t, maxAPIConnectionCount, func(t *testing.T, s *memoryServer) {
-		for index := range maxAPIConnectionCount {
-			address := fmt.Sprintf("2001:db8:%x::1", index%sourceShareDivisor)
-			s.requireStatus(s.sendText(address, upgradeRequest), http.StatusSwitchingProtocols)
+		s.holdConnections(0, sourceShareDivisor, maxAPIConnectionCount)
+		client := s.holdConnections(100, 1, 1)
+		s.holdConnections(1000, maxOverflowCount, maxOverflowCount)
+		var violation error
+		if countOpenConnections(client) == 0 {
+			violation = fmt.Errorf("after %d more addresses have connected: %w", maxOverflowCount, net.ErrClosed)
 		}
-		response, err := http.ReadResponse(bufio.NewReader(s.sendText("2001:db8:ffff::1", validRequest)), nil)
-		if err == nil {
-			_ = response.Body.Close()
-		} else {
-			err = fmt.Errorf("a client with another address got no reply: %w", err)
-		}
-		knownissuetest.ExpectFailure(t, err)
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }
 
-func TestRequestGetsMemoryWhileEightClientsTransferSlowly(t *testing.T) {
-	const clientCount, leaseSize = 8, 32 << 20
+func TestSilentConnectionsOfFiveAddressesDelayNoClient(t *testing.T) {
+	runServerTest(t, maxAPIConnectionCount, func(t *testing.T, s *memoryServer) {
+		start := time.Now()
+		for index := range maxWaitingCount + 1 {
+			s.sendText(formatPublicAddress(index%5), "")
+		}
+		s.requireStatus(s.sendText(formatPublicAddress(100), validRequest), http.StatusOK)
+		var violation error
+		if elapsed := time.Since(start); elapsed > time.Second {
+			violation = fmt.Errorf("the client was accepted after %v", elapsed)
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
+}
+
+func TestRequestGetsMemoryBehindTheRequestsOfManyAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewBudget(clientCount * leaseSize)
-		for range clientCount {
-			lease := budget.NewLease()
-			if err := lease.Resize(t.Context(), leaseSize); err != nil {
-				t.Fatal(err)
-			}
-			ctx, abort := context.WithCancel(t.Context())
-			transfer := lease.StartTransfer(func(deadline time.Time) error {
-				if !deadline.After(time.Now()) {
-					abort()
-				}
-				return nil
-			})
-			go func() {
-				defer lease.Release()
-				defer abort()
-				for timing.Sleep(ctx, stallAge*9/10) {
-					transfer.RecordProgress(ProgressUnit)
-				}
-			}()
+		budget := NewBudget(8 * testLeaseSize)
+		for index := range 256 {
+			startClient(newRequestContext(t, formatPublicAddress(index/maxWaiterCountPerSource)), budget, slowUnitInterval)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), TransferTimeout)
-		defer cancel()
-		err := budget.NewLease().Resize(ctx, 1<<20)
-		if err != nil {
-			err = fmt.Errorf("a request for 1 MiB got no memory within %v: %w", TransferTimeout, err)
-		}
-		knownissuetest.ExpectFailure(t, err)
+		knownissuetest.ExpectFailure(t, acquireWithin(t.Context(), budget, 30*time.Second))
 	})
 }
