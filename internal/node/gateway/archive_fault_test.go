@@ -117,3 +117,28 @@ func TestTemporaryFilesOfACrashAreRemoved(t *testing.T) {
 		f.requireArchived(archived)
 	})
 }
+
+// unlistableStore reports an absent object as S3 does without s3:ListBucket.
+type unlistableStore struct{ archive.Store }
+
+func (s unlistableStore) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	object, err := s.Store.OpenObject(ctx, key)
+	if err != nil {
+		return nil, archive.ErrAbsentOrForbidden
+	}
+	return object, nil
+}
+
+func TestBlocksAreArchivedWithoutPermissionToList(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		f.runFollower(time.Second)
+		get, followed := f.newGateway(f.startOnStore(unlistableStore{f})), f.addBlock(1)
+		requested := f.AddUncertifiedSquare(2, f.ExtendData([]byte(formatBlock(2)))) // Only its commitment has the certificate.
+		get.requireReply(t, formatPath(t, f.Cluster, requested), http.StatusOK, formatBlock(2))
+		time.Sleep(5 * time.Second)
+		f.PruneThrough(2)
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		get.requireReply(t, formatPath(t, f.Cluster, followed), http.StatusOK, formatBlock(1))
+		get.requireReply(t, formatPath(t, f.Cluster, requested), http.StatusOK, formatBlock(2))
+	})
+}

@@ -162,7 +162,8 @@ func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([
 		if err != nil || s.isReadOnly {
 			return block, err
 		}
-		if isAbsentOrCorrupt(archiveErr) { // After another error the store may be down, and the reply must not wait for it.
+		// After another error the store may be down, and the reply must not wait for it.
+		if isAbsentOrCorrupt(archiveErr) || errors.Is(archiveErr, archive.ErrAbsentOrForbidden) {
 			s.writeRequestedBlock(ctx, entry, block)
 		} else {
 			s.scheduleCopy(entry.Header.Height)
