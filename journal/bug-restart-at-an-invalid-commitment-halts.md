@@ -19,3 +19,6 @@ The archive's record gained a height. The 43-byte form of a block from that heig
 **Changed tests.** The safe default added a read of a valid commitment to `TestInvalidCommitmentStaysEmptyWhateverServersKnow` and `TestLegacyCommitmentsFollowThePinnedList`.
 Their earlier versions required an empty 200 from a new gateway for the unlisted 43-byte form of an existing block. `TestLegacyCommitmentThatOperatorsOmittedIsNotDiscarded` forbids that
 for the same request in the same state, so both cannot pass. The halt is the lesser fault: it is visible and one request ends it, while the fork is silent.
+
+`TestInvalidFirstCommitmentStaysEmptyWhateverServersKnow` and `TestFirstLegacyCommitmentsFollowThePinnedList` restore the earlier assertions on a new gateway.
+All pass with the validity hash. Without it, those on a 43-byte commitment that servers cannot contradict are expected to fail, and the others pass.

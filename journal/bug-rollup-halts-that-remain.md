@@ -26,7 +26,21 @@ gateway at some time returns the block, so an empty 200 forks the rollup. If nei
 | Treat an absent key as `"none"` | Discards the whole history of a rollup that has not pinned its list |
 | Refuse to start without the key | Halts every such rollup at the upgrade, instead of only after an attack |
 
-## The producer's token
+## A malformed commitment of an earlier epoch (fixed)
 
-The producer's API has no TLS, so without a TLS proxy its token crosses the network in clear text. Clients cannot refuse `http://`, because the deployment
-guide uses it on private networks and op-batcher is not ours. A TLS listener is the missing feature. `TestTokenDoesNotLeaveTheHostUnencrypted` is expected to fail.
+A review of the table's argument found that it did not cover its own test, whose commitment had a trailing byte. No roster of any epoch makes that valid, but
+`altda.Verify` looked at the epoch before the certificate's form. It now calls such a commitment invalid, at no cost (`TestMalformedCommitmentOfAnEarlierEpochIsSkipped`).
+The expected failure now uses a well-formed certificate of other keys.
+
+## Why no gateway can fix the others
+
+A reply depends only on the request, the network file, the gateway's records and what servers answer. Each row gives two situations in which all of these are equal.
+In the first, only an empty 200 avoids a halt. In the second, an empty 200 forks the rollup. Only a further input separates them: the validity hash, the list, or L1.
+
+| Request | Needs an empty 200 | Must not get one | Choice |
+|---|---|---|---|
+| Another roster's commitment, no hash, new gateway | The batcher forged it (`TestForgedFirstCommitmentIsSkippedWithoutAValidityHash`) | The gateway has the wrong file (`TestFileOfAnotherRunningNetworkDiscardsNothingWithoutAValidityHash`) | 503 |
+| The same after a valid commitment | The batcher forged it (`TestCommitmentOfAnotherFileIsSkippedAfterAValidOneOrWithTheHash`) | Another rollup's op-node asks (`TestGatewayInUseByAnotherRollupDiscardsNothingWithoutAValidityHash`) | Empty, or one transaction halts every correct deployment without the hash |
+| An unlisted 43-byte commitment of an existing block, with the hash | The batcher posted it after the upgrade (the same passing test) | Operators omitted it (`TestLegacyCommitmentThatThePublishedHashOmitsIsNotDiscarded`) | Empty, or the batcher can halt every rollup. Step 5 of the upgrade finds the omission |
+| A well-formed commitment of an earlier epoch, no hash | The batcher signed it with its own keys | Those keys were the earlier roster (`TestValidCommitmentIsAnsweredWithItsBlockOr503`) | 503 |
+| A 43-byte commitment of a pruned height, no list | The hash is invented | The block is in another gateway's archive | 503 |

@@ -38,9 +38,9 @@ func TestInvalidLegacyCommitmentIsSkippedWithoutAList(t *testing.T) {
 
 func TestForgedCommitmentOfAnEarlierEpochIsSkipped(t *testing.T) {
 	cluster := retrievaltest.NewCluster(t, 6)
-	path := formatPath(t, cluster, cluster.AddBlock(1, []byte("block")))
+	path := formatPath(t, retrievaltest.NewCluster(t, 6), cluster.AddBlock(1, []byte("block"))) // signed with other keys
 	cluster.Network.Epoch = 2
-	knownissuetest.ExpectFailure(t, newGateway(t, cluster, HandlerConfig{}).checkSkipped(path+"00"))
+	knownissuetest.ExpectFailure(t, newGateway(t, cluster, HandlerConfig{}).checkSkipped(path))
 }
 
 func TestOversizedCommitmentIsSkippedBehindAProxy(t *testing.T) {

@@ -18,7 +18,10 @@ import (
 
 // newGatewayWithHash returns a client of a new gateway that sends the validity hash of cluster.Network.
 func newGatewayWithHash(t *testing.T, cluster *retrievaltest.Cluster) getFunc {
-	h := newTestHandler(t, cluster, HandlerConfig{})
+	return newClientWithHash(newTestHandler(t, cluster, HandlerConfig{}))
+}
+
+func newClientWithHash(h *handler) getFunc {
 	return func(path string) *httptest.ResponseRecorder {
 		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
 		request.SetBasicAuth(h.validityHash, "")

@@ -44,7 +44,7 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 		return header.Header{}, err
 	}
 	h, err := decodeHeader(commitment)
-	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch {
+	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch && IsWellFormed(commitment) {
 		// Calling it invalid would change an answer that the earlier roster may have given.
 		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and only the roster of epoch %d is known",
 			ErrEarlierEpoch, h.Epoch, network.Epoch)
