@@ -81,3 +81,11 @@ func TestLegacyCommitmentThatThePublishedHashOmitsIsNotDiscarded(t *testing.T) {
 func TestForgedFirstCommitmentIsSkippedWithoutAValidityHash(t *testing.T) {
 	knownissuetest.ExpectFailure(t, newGateway(t, retrievaltest.NewCluster(t, 6), HandlerConfig{}).checkSkipped(formatForeignPath(t)))
 }
+
+func TestForgedCommitmentIsSkippedAfterOnlyLegacyOnes(t *testing.T) {
+	cluster := retrievaltest.NewCluster(t, 6)
+	cluster.Network.LegacyCommitments = ""
+	get := newGateway(t, cluster, HandlerConfig{})
+	get.requireReply(t, formatLegacyPath(1, cluster.AddBlock(1, []byte("block")).Hash()), http.StatusOK, "block")
+	knownissuetest.ExpectFailure(t, get.checkSkipped(formatPath(t, retrievaltest.NewCluster(t, 6), cluster.AddBlock(2, []byte("block")))))
+}

@@ -12,7 +12,7 @@ import (
 
 // errUnconfirmedRollup selects status 503.
 var errUnconfirmedRollup = errors.New("the commitment is invalid under this network file but may be valid under another, " +
-	"and no valid commitment was read yet; correct the file, or put the rollup's validity hash into op-node's URL")
+	"and no valid commitment of version 2 was read yet; correct the file, or put the rollup's validity hash into op-node's URL")
 
 // confirmRollup returns nil if an invalid commitment may be discarded for a client without the validity hash. Servers
 // confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block,
@@ -24,9 +24,9 @@ func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 	}
 	maxRecordedHeight := uint64(math.MaxUint64)
 	if isLegacy {
+		maxRecordedHeight = id.Height // legacy_commitments may omit it by mistake, unless the rollup used version 2 by then.
 		switch _, err := h.source.findEntry(ctx, id); {
-		case err == nil: // legacy_commitments may omit it by mistake, unless the rollup used version 2 by then.
-			maxRecordedHeight = id.Height
+		case err == nil:
 		case !errors.Is(err, retrieval.ErrNotFound):
 			return err
 		default:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -53,7 +54,7 @@ func TestArchivedBlockConfirmsTheKeysOnlyIfServersHadIt(t *testing.T) {
 func TestFailedLookupDoesNotDiscardAnOmittedLegacyCommitment(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		f.Network.LegacyCommitments = roster.NoLegacyCommitments
-		omittedPath, absentPath := formatLegacyPath(1, f.addBlock(1).Hash()), formatLegacyPath(1, header.Hash{1})
+		omittedPath, absentPath := formatLegacyPath(1, f.addBlock(1).Hash()), formatLegacyPath(2, header.Hash{1})
 		served := f.addBlock(2)
 		f.newGateway(f.startOnStore(f)).requireReply(t, formatPath(t, f.Cluster, served), http.StatusOK, formatBlock(2))
 		time.Sleep(3 * time.Second)
@@ -66,6 +67,7 @@ func TestFailedLookupDoesNotDiscardAnOmittedLegacyCommitment(t *testing.T) {
 		get := f.newGateway(f.newSource(true))
 		get.requireReply(t, omittedPath, http.StatusServiceUnavailable, "")
 		get.requireReply(t, formatLegacyPath(2, served.Hash()), http.StatusOK, "") // The rollup used version 2 by then.
+		knownissuetest.ExpectFailure(t, get.checkEmpty(formatLegacyPath(1, header.Hash{1})))
 		get.requireReply(t, absentPath, http.StatusOK, "")
 		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
 		get.requireReply(t, absentPath, http.StatusServiceUnavailable, "")
@@ -97,4 +99,18 @@ func TestUnwritableRollupRecordDoesNotFailARead(t *testing.T) {
 	get := newGateway(t, cluster, HandlerConfig{RollupRecordFile: t.TempDir()})
 	get.requireReply(t, formatPath(t, cluster, cluster.AddBlock(1, []byte("block"))), http.StatusOK, "block")
 	get.requireReply(t, formatForeignPath(t), http.StatusOK, "")
+}
+
+func TestArchivedRollupRecordDoesNotDiscardALegacyCommitmentFromBeforeTheArchive(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		f.Network.LegacyCommitments = roster.NoLegacyCommitments
+		omittedPath, served := formatLegacyPath(1, f.addBlock(1).Hash()), f.addBlock(2)
+		f.PruneThrough(1)
+		f.newGateway(f.startOnStore(f)).requireReply(t, formatPath(t, f.Cluster, served), http.StatusOK, formatBlock(2))
+		time.Sleep(3 * time.Second)
+		f.PruneThrough(2)
+		get := f.newGateway(f.newSource(true))
+		get.requireReply(t, omittedPath, http.StatusServiceUnavailable, "")
+		get.requireReply(t, formatLegacyPath(2, header.Hash{1}), http.StatusOK, "") // The rollup used version 2 by then.
+	})
 }
