@@ -25,6 +25,7 @@ With a third of each role down, one such server makes restored storage nodes cur
 **Fix.** A producer whose disk has no height knows that it may have lost one. It now needs a quorum that rests on no claim (`TestEmptyDiskDoesNotRelyOnCurrentServers`).
 
 **Cost.** With an empty producer disk and a third of each role down, the producer waits for one more server.
+A tester found that such a process then kept its links from one that had a disk. It now yields them (`TestProducerProcessThatCannotStartReleasesItsServers`).
 
 **Open.** A backup looks like the intact disk after a crash, and a producer crash with a third of each role down must not halt the rollup. An attempt to require
 the stronger quorum at least for a disk that is behind the servers failed `TestOldDisksOfProducerAndStorageNodesWaitForRelays`, which holds that promise,

@@ -41,6 +41,8 @@ type Node struct {
 	endpoint    endpoint
 	createdAt   time.Time
 	yieldedAt   atomic.Pointer[time.Time] // see yieldDuration
+	// needsStartQuorum is the latest argument of RequireStartQuorum.
+	needsStartQuorum atomic.Bool
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}

@@ -45,13 +45,18 @@ func (n *Node) isOutnumbered() bool {
 		}
 	}
 	isInMinority := 2*linkCount <= len(n.peers) && !n.config.Network.HasWitnessQuorum(n.IsConnected)
-	isPartitioned := !n.config.Network.HasWitnessQuorum(func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() })
+	isReached := func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() }
+	isPartitioned := !n.config.Network.HasWitnessQuorum(isReached) ||
+		n.needsStartQuorum.Load() && n.config.Network.CheckStartQuorum(isReached, roster.NodeSet{}.Has) != nil
 	isNew := time.Since(n.createdAt) <= startupGracePeriod
 	if isPartitioned && !isNew {
 		n.yieldedAt.Store(new(time.Now()))
 	}
 	return refusalCount >= linkCount || (isInMinority || isPartitioned) && !isNew
 }
+
+// RequireStartQuorum sets whether this producer process yields its links to another unless it reaches a start quorum without current servers.
+func (n *Node) RequireStartQuorum(isRequired bool) { n.needsStartQuorum.Store(isRequired) }
 
 func (n *Node) isYielding() bool {
 	yieldedAt := n.yieldedAt.Load()

@@ -111,3 +111,22 @@ func checkPartitionedProducerProcess(t *testing.T, reachableRelayCount int) {
 		requireEqual(t, "links of the connected process", connected.GetStatistics().MemberLinkCount, serverCount)
 	})
 }
+
+func TestProducerProcessThatCannotStartReleasesItsServers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		blocked, restarted := c.newMember(producerID), c.newMember(producerID)
+		c.listeners.Delete(c.network.Producer.Address)
+		runningIndices := []int{0, 1, 2, 3, 6, 7, 8, 9}
+		for _, index := range runningIndices {
+			c.startNode(index)
+		}
+		blocked.RequireStartQuorum(true)
+		blocked.Start()
+		time.Sleep(time.Minute)
+		requireEqual(t, "links of the blocked process", blocked.GetStatistics().MemberLinkCount, len(runningIndices))
+		restarted.Start()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		requireEqual(t, "links of the restarted process", restarted.GetStatistics().MemberLinkCount, len(runningIndices))
+	})
+}

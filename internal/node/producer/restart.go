@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -100,6 +101,11 @@ func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err erro
 // synchronizeHeight learns the highest header from the network and then opens
 // the producer for submissions. It returns false if ctx ends first.
 func (p *producer) synchronizeHeight(ctx context.Context) bool {
+	// A process that checkStartQuorumForDisk holds back must not lock out one that has a disk.
+	if node, isNode := p.runtime.Mesh.(*transport.Node); isNode && p.nextHeight == 1 {
+		node.RequireStartQuorum(true)
+		defer node.RequireStartQuorum(false)
+	}
 	// Restored blocks must be joinable before any new height is assigned.
 	for _, block := range p.pending.listBlocks() {
 		if ctx.Err() != nil {
