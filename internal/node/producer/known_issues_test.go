@@ -70,3 +70,15 @@ func TestReservationSurvivesARestoreDuringItsOwnRequest(t *testing.T) {
 		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("third", "key", 3))
 	})
 }
+
+func TestKeyThatJoinedDuringAnOutageSurvivesTheLossOfTheProducersDisk(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		f.submitWithKey("block", "joined", http.StatusServiceUnavailable, 1)
+		f.requireNoError(f.stopProducer())
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.restartProducer(t.TempDir())
+		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "joined", 1))
+	})
+}

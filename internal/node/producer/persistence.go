@@ -30,10 +30,11 @@ func (p *producer) saveJoinedKey(ctx context.Context, block *pendingBlock, key k
 // saveDelivery durably records that the receipt of a certified block is sent to a submission with key.
 // After an error it must not be sent. ctx ends when the client disconnects.
 func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock, key keyDigest) error {
-	block.fileMutex.Lock()
-	defer block.fileMutex.Unlock()
+	// The timeout includes the wait for the lock, or those of concurrent retries would add up.
 	serverCtx, cancel := context.WithTimeout(ctx, p.options.CertifyTimeout)
 	defer cancel()
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
 	needsRecord := !p.hasDeliveredRecord(block, key)
 	if needsRecord {
 		if err := p.fetchDeliveries(serverCtx, block); err != nil {

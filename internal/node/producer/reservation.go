@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/reservation"
 )
@@ -114,6 +115,14 @@ func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, isSta
 	}
 	if err == nil {
 		err = p.storeReservation(ctx, block.file.blockID, current.keys, timeout)
+	}
+	if errors.Is(err, errHeightRefused) && block.isRestored {
+		// An earlier process has reserved and dispersed a header that servers know, so it may still be certified.
+		lookupCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if _, lookupErr := p.fetcher.FindSignedHeader(lookupCtx, block.file.Hash); !errors.Is(lookupErr, retrieval.ErrNotFound) {
+			err = lookupErr
+		}
 	}
 	if err == nil {
 		block.isReserved.Store(true)

@@ -257,3 +257,19 @@ func TestKeyOfAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleReservationOnOneServerDoesNotMoveADispersedBlock(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		stale := f.producer.signRecords(blockID{Height: 1}, receipt{})
+		_, err := reservation.StoreRecords(t.Context(), f.producer.runtime.Mesh, f.Storage[0], stale)
+		f.requireNoError(err)
+		f.contestedHeight.Store(1)
+		f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
+		f.AddUncertifiedSquare(1, f.ExtendData([]byte("block")))
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[4:]...)
+		f.restartProducer(f.copyDisk())
+		time.Sleep(time.Second)
+		f.contestedHeight.Store(0)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}
