@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -22,5 +23,14 @@ func TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted(t *testing.T) {
 		c.waitForCertifiedOffer(lost.hash)
 		c.nodes[0].PublishBlock(lost.header, lost.extended)
 		c.waitForNodes("verified", 5*time.Second, lost.isVerifiedBy)
+	})
+}
+
+func TestOfferWithoutACertificateIsAdmittedAboveALoweredMaxBlockSize(t *testing.T) {
+	lowerLimit := func(network *roster.Network) { network.MaxBlockSize = smallBlockLength }
+	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
+		c.commitBlock(1, smallBlockLength)
+		requireNoError(t, c.nodes[6].OfferLostHeader(c.newBlock(2, smallBlockLength).header))
+		knownissuetest.ExpectFailure(t, c.nodes[6].OfferLostHeader(c.newBlock(3, smallBlockLength+1).header))
 	})
 }

@@ -38,3 +38,10 @@ func TestOfferWithoutACertificateIsRecoveredAtAFullHeight(t *testing.T) {
 		knownissuetest.ExpectFailure(t, violation)
 	})
 }
+
+func TestProducerContinuesAboveAnOfferWithoutACertificateAfterRestartingFromHeightOne(t *testing.T) {
+	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.CertifyBlock(1)
+		knownissuetest.ExpectFailure(t, checkReportedHeight(t, cluster, lostHeight, lostHeight))
+	})
+}
