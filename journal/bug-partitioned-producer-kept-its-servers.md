@@ -9,7 +9,8 @@ A process with links to neither a majority of the servers nor a witness quorum n
 
 Review showed that a process that reached a majority but no quorum still kept its links. It now fails the probe too (subtest `MajorityWithoutAQuorum`), so a second
 process can replace the first whenever no witness quorum is up. Refusing servers count as reached, or two well-connected processes would both yield forever.
-That alone did not work, because the two processes took each link back and forth. The partitioned one therefore opens no link for 20 s after a probe, even if the other has ended.
+That alone did not work, because the two processes took each link back and forth. The partitioned one therefore opens no link to a server for 20 s after its probe, even if the other has ended.
+At first it opened none to any server, and a tester halted it with one relay that kept probing (`TestProbesOfOneServerDoNotKeepTheProducerFromOthers`).
 
 **Test:** `TestPartitionedProducerProcessReleasesItsServers`. The first process of `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers`
 reached one server of twelve, which is this bug's state. It now reaches seven.

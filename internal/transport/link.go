@@ -47,7 +47,7 @@ type endpoint struct {
 	requestRoutes [256]atomic.Pointer[requestRoute]
 	role          roster.Role
 	countDrop     func(reason string)
-	isOutnumbered func() bool // nil unless the role is the producer
+	isOutnumbered func(prober roster.NodeID) bool // nil unless the role is the producer
 	budget        *sendBudget
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64

@@ -40,7 +40,6 @@ type Node struct {
 	credentials credentials
 	endpoint    endpoint
 	createdAt   time.Time
-	yieldedAt   atomic.Pointer[time.Time] // see yieldDuration
 	// needsStartQuorum is the latest argument of RequireStartQuorum.
 	needsStartQuorum atomic.Bool
 	// peers is immutable after NewNode.

@@ -60,6 +60,7 @@ type peer struct {
 	hasDialFailed atomic.Bool
 	// isRefusing is set after a dial, unless it failed or its link proved stable. Without an open link, it shows that a server keeps another producer process.
 	isRefusing atomic.Bool
+	yieldedAt  atomic.Pointer[time.Time] // see yieldDuration
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
@@ -90,7 +91,7 @@ func (n *Node) maintainLink(p *peer) {
 		}
 		l := p.link.Load()
 		p.hasDialFailed.Store(err != nil && !l.isOpen())
-		p.isRefusing.Store(err == nil)
+		p.isRefusing.Store(err == nil || errors.Is(err, errYielding))
 		if l.isOpen() {
 			warned = false
 			if p.waitForDisconnect(l) >= stableLinkAge {
@@ -177,7 +178,7 @@ func (n *Node) dialPeer(p *peer) error {
 // they must keep the same connection, so the end with the lower node ID
 // decides: it confirms a connection with an empty record, or closes it.
 func (n *Node) installLink(p *peer, s *session) error {
-	if n.isYielding() {
+	if p.isYielding() {
 		_ = s.conn.Close()
 		return errYielding
 	}

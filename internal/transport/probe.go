@@ -26,7 +26,7 @@ func (l *link) probePeer() bool {
 // startupGracePeriod is how long a new producer process may have a minority of its links without being replaced.
 const startupGracePeriod = 10 * time.Second
 
-// yieldDuration is how long a partitioned producer process opens no link after a probe. The other
+// yieldDuration is how long a partitioned producer process opens no link to a server that has probed it. The other
 // process dials every server meanwhile, and would otherwise lose each link before it has a majority.
 const yieldDuration = maxBackoff + 2*probeTimeout
 
@@ -35,7 +35,7 @@ var errYielding = errors.New("another process with the producer's key is taking 
 // isOutnumbered reports whether at least as many servers refuse this producer process as are linked to it, it is linked to
 // neither a majority of the servers nor a witness quorum, or it reaches no witness quorum. It then answers probes with ErrBusy.
 // Otherwise two processes that have split the servers would both stay without a quorum.
-func (n *Node) isOutnumbered() bool {
+func (n *Node) isOutnumbered(prober roster.NodeID) bool {
 	linkCount, refusalCount := 0, 0
 	for _, p := range n.peers {
 		if p.link.Load().isOpen() {
@@ -50,7 +50,7 @@ func (n *Node) isOutnumbered() bool {
 		n.needsStartQuorum.Load() && n.config.Network.CheckStartQuorum(isReached, roster.NodeSet{}.Has) != nil
 	isNew := time.Since(n.createdAt) <= startupGracePeriod
 	if isPartitioned && !isNew {
-		n.yieldedAt.Store(new(time.Now()))
+		n.peers[prober].yieldedAt.Store(new(time.Now()))
 	}
 	return refusalCount >= linkCount || (isInMinority || isPartitioned) && !isNew
 }
@@ -58,7 +58,7 @@ func (n *Node) isOutnumbered() bool {
 // RequireStartQuorum sets whether this producer process yields its links to another unless it reaches a start quorum without current servers.
 func (n *Node) RequireStartQuorum(isRequired bool) { n.needsStartQuorum.Store(isRequired) }
 
-func (n *Node) isYielding() bool {
-	yieldedAt := n.yieldedAt.Load()
+func (p *peer) isYielding() bool {
+	yieldedAt := p.yieldedAt.Load()
 	return yieldedAt != nil && time.Since(*yieldedAt) < yieldDuration
 }

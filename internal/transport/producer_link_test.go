@@ -130,3 +130,19 @@ func TestProducerProcessThatCannotStartReleasesItsServers(t *testing.T) {
 		requireEqual(t, "links of the restarted process", restarted.GetStatistics().MemberLinkCount, len(runningIndices))
 	})
 }
+
+func TestProbesOfOneServerDoNotKeepTheProducerFromOthers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const serverCount = 12
+		faulty, producer := c.startNode(0), c.startProducer()
+		for second := range 60 {
+			time.Sleep(time.Second)
+			_, _ = faulty.Request(t.Context(), producerID, 255, nil, 0)
+			for index := 1; second == 15 && index < serverCount; index++ {
+				c.startNode(index)
+			}
+		}
+		synctest.Wait()
+		requireEqual(t, "links of the producer", producer.GetStatistics().MemberLinkCount, serverCount)
+	})
+}
