@@ -5,6 +5,9 @@ a reservation above height 32, the others refused every header of the producer, 
 A tester reached the same halt with a producer that had learned its height from the servers, but had no receipt of its own, when they all lost their disks.
 
 They now also accept the heights that are reserved on them. That gives a malicious producer nothing: in that state anyone can already offer a header of any height.
-Servers with a head need no change, because their limit grows at the network's block rate.
+
+**Open.** A tester restored one of the erased servers from an old backup. The others date that head from when they fetch it, so their limit reaches the producer's
+height only hours later (`TestServersWithAnOldHeadAcceptTheProducersNextHeight`). A reservation must not lift the limit there, or a malicious producer could use any height.
+The fix left to try: the producer stores and sends a joint certificate, which has no height limit.
 
 **Test:** `TestServersWithoutAHeadAcceptTheHeightThatTheProducerReserved`.

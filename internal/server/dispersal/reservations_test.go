@@ -1,10 +1,12 @@
 package dispersal
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/server/reservation"
 )
 
@@ -81,5 +83,24 @@ func TestServerCopiesTheProducersReservationsOnANewLink(t *testing.T) {
 		if count, err := c.countReservations(t, n); count != 1 {
 			t.Errorf("the server lists %d records with error %v, expected 1", count, err)
 		}
+	})
+}
+
+// The servers are as after a loss of all disks and the restore of one old backup.
+func TestServersWithAnOldHeadAcceptTheProducersNextHeight(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.commitBlock(2, smallBlockLength)
+		latest, block := c.certifyHeader(c.signHeader(100_000, 0)), c.newBlock(100_001, smallBlockLength)
+		for _, n := range c.nodes {
+			c.sendFromProducer(n, KindRecord, EncodeRecord(latest))
+		}
+		c.storeReservation(t, reservation.Record{Height: block.header.Height, Hash: block.hash}, c.nodes)
+		c.sender.Disperse(block.header, block.extended, 0)
+		time.Sleep(10 * time.Second)
+		var violation error
+		if !block.isVerifiedBy(c.nodes[0]) {
+			violation = errors.New("servers refuse the height after the producer's latest certificate")
+		}
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }
