@@ -4,10 +4,16 @@
 
 **Cause.** A new disk starts a new retention window for every block. The audit took the median pruned height, which such servers then set.
 
-**Fix.** A node may lack a block if it and a third of the servers report that height pruned, and the height is in the older half, since no window is more than doubled.
+**First fix.** A third of the servers could excuse a block in the older half of the heights. That let a colluding third hide those blocks at any time,
+and the false failure remained with over two thirds of the disks new.
 
-**Cost and limits.** A colluding third can now hide the older half of its own blocks. With over two thirds of the disks new, the false failure remains
-(`TestAuditPassesTheLastNodeWithItsOriginalDisk`, expected to fail).
-Headers have no time, so an auditor cannot tell that from a minority with a short retention. Passing a record's age to the new disk would fix both, needs a new message, and was not tried.
+**Fix.** A server that starts with an empty ledger stores the head at which it caught up, and reports it. Its retention of a block up to that height is no evidence
+against others. In the older half, a node may lack a block if it and half of the remaining servers report it pruned.
 
-**Test.** `TestAuditPassesNodesThatPruneBeforeAMajorityWithNewDisks`, seen failing.
+**Cost.** A new request and the file `join-height`, which earlier releases ignore.
+
+**Limits.** Liars pass while they are as many as the honest servers with old disks (`TestAuditFailsAColludingThirdBesideAThirdWithNewDisks`, expected to fail).
+Headers have no time, and passing a record's age to the new disk was not tried. A disk that was filled by an earlier release, or restarted before it was ready, counts as old,
+so a majority of such disks causes the false failure.
+
+**Tests,** all seen failing: `TestAuditPassesNodesThatPruneBeforeAMajorityWithNewDisks`, `TestAuditPassesTheLastNodeWithItsOriginalDisk` and `TestAuditFailsAColludingThirdThatReportsBlocksAsPruned`.

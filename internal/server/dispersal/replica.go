@@ -13,6 +13,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -77,6 +78,7 @@ type Replica struct {
 	syncState  *syncState
 
 	renewalTokens *rate.Limiter // see renewRetention
+	joinHeight    atomic.Uint64 // see trackJoinHeight
 
 	reservations *reservation.Copier
 
@@ -143,6 +145,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	r.serveReservations(mesh)
 	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
+	inspection.ServeJoinHeight(mesh, r.joinHeight.Load)
 	inspection.ServeStatus(r.runtime, func() (uint64, uint64) { return r.ledger.Head(), r.ledger.PrunedHeight() })
 }
 
@@ -167,6 +170,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runOfferWriter)
+	r.startTask(r.trackJoinHeight)
 	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })
 	r.startTask(r.reserveRemainingBuffers)
 	<-ctx.Done()

@@ -178,23 +178,14 @@ func (i *Inspector) recheckMissingShards(ctx context.Context, checksByNode [][]s
 	if !slices.ContainsFunc(slices.Concat(checksByNode...), shardCheck.isMissing) || !timing.Sleep(ctx, recheckDelay) {
 		return checksByNode
 	}
-	servers := i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
-	minPrunedHeight, maxPrunedHeight := getPlausiblePrunedHeights(servers)
+	reports := i.queryPruning(ctx)
 	isExpired := func(check shardCheck) bool {
-		return check.isMissing() && check.header.Height <= max(minPrunedHeight, min(servers[check.node.Index].PrunedHeight, maxPrunedHeight))
+		return check.isMissing() && reports.mayHavePruned(check.node.Index, check.header.Height)
 	}
 	return mapConcurrently(checksByNode, len(checksByNode), func(checks []shardCheck) []shardCheck {
 		checks = slices.DeleteFunc(checks, isExpired)
 		return i.runChecks(ctx, checks, func(check shardCheck) bool { return check.isMissing() && check.mayBePending })
 	})
-}
-
-// getPlausiblePrunedHeights bounds the pruned height of an honest node. Servers with new disks keep blocks up to twice as
-// long, and may be the majority. The upper bound therefore needs only a third of the servers, within the older half of the heights.
-func getPlausiblePrunedHeights(servers []MemberStatus) (lowest, highest uint64) {
-	head, median := getMedianHeights(servers)
-	sorted := slices.SortedFunc(slices.Values(servers), func(left, right MemberStatus) int { return cmp.Compare(right.PrunedHeight, left.PrunedHeight) })
-	return median, min(sorted[(len(sorted)-1)/3].PrunedHeight, median+(head-median)/2)
 }
 
 func summarizeChecks(status MemberStatus, checks []shardCheck) NodeAudit {

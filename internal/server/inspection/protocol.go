@@ -17,10 +17,11 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Both kinds are open to anonymous readers, and share their quotas.
+// All kinds are open to anonymous readers, and share their quotas.
 const (
-	kindGetStatus transport.Kind = 112
-	kindProveCell transport.Kind = 113
+	kindGetStatus     transport.Kind = 112
+	kindProveCell     transport.Kind = 113
+	kindGetJoinHeight transport.Kind = 114
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/store/shardstore"
 )
 
-const KindProveCell = kindProveCell
+const KindGetStatus, KindProveCell = kindGetStatus, kindProveCell
 
 func FuzzAnswerChallenge(f *testing.F) {
 	extended, err := square.Extend(bytes.Repeat([]byte("content"), 20_000))

@@ -1,12 +1,19 @@
 package inspection_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/inspection"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // auditAfterReplacements replaces diskCount disks of each role, and audits once the others have pruned height 1.
@@ -25,6 +32,12 @@ func auditAfterReplacements(t *testing.T, diskCount int) (err error) {
 		storeBlock(c, 2, c.Storage)
 		storeBlock(c, 3, c.Storage)
 		time.Sleep(12 * time.Second)
+		if _, err = newInspector(t, c, nil).AuditStorage(t.Context(), 3); err != nil {
+			return
+		}
+		c.StopNodes(c.Relays[:diskCount]...)
+		c.StartNodes(c.Relays[:diskCount]...) // The join heights must survive.
+		time.Sleep(2 * time.Second)
 		_, err = newInspector(t, c, nil).AuditStorage(t.Context(), 3)
 	})
 	return err
@@ -37,5 +50,64 @@ func TestAuditPassesNodesThatPruneBeforeAMajorityWithNewDisks(t *testing.T) {
 }
 
 func TestAuditPassesTheLastNodeWithItsOriginalDisk(t *testing.T) {
-	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 5))
+	if err := auditAfterReplacements(t, 5); err != nil {
+		t.Error(err)
+	}
+}
+
+// collusionProxy makes the last two servers of each role report height 1 as pruned, and lack its shards.
+type collusionProxy struct {
+	transport.Requester
+	hidden storagetest.Block
+}
+
+func (p collusionProxy) Request(ctx context.Context, node roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	reply, err := p.Requester.Request(ctx, node, kind, payload, maxReplySize)
+	switch {
+	case err != nil || node.Index < 4:
+	case kind == inspection.KindGetStatus:
+		binary.BigEndian.PutUint64(reply[9:], p.hidden.Header.Height)
+	case kind == inspection.KindProveCell && bytes.Contains(payload, p.hidden.Header.Append(nil)):
+		reply = nil
+	}
+	return reply, err
+}
+
+// checkColludersFail replaces diskCount honest disks of each role, and returns an error if the audit passes a colluder.
+func checkColludersFail(t *testing.T, diskCount int) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := storagetest.NewCluster(t, 6)
+		c.StartNodes(c.ListNodes()...)
+		c.WaitUntilReady(c.Storage...)
+		hidden := storeBlock(c, 1, c.Storage)
+		for index := range diskCount {
+			c.RestartWithout("", c.Storage[index], c.Relays[index])
+			time.Sleep(3 * time.Second)
+		}
+		storeBlock(c, 2, c.Storage)
+		storeBlock(c, 3, c.Storage)
+		reader := c.Hub.NewReader()
+		defer reader.Close()
+		report, _ := inspection.NewInspector(collusionProxy{reader, hidden}, c.Network).AuditStorage(t.Context(), 3)
+		for index, node := range report.Nodes {
+			if index < 4 && !node.HasPassed {
+				t.Errorf("an honest node failed: %+v", node)
+			} else if index >= 4 && node.HasPassed {
+				violation = fmt.Errorf("%s passed without the shards of height 1", node.Name)
+			}
+		}
+	})
+	return violation
+}
+
+func TestAuditFailsAColludingThirdThatReportsBlocksAsPruned(t *testing.T) {
+	for diskCount := range 2 {
+		if err := checkColludersFail(t, diskCount); err != nil {
+			t.Errorf("diskCount %d: %v", diskCount, err)
+		}
+	}
+}
+
+func TestAuditFailsAColludingThirdBesideAThirdWithNewDisks(t *testing.T) {
+	knownissuetest.ExpectFailure(t, checkColludersFail(t, 2))
 }
