@@ -18,9 +18,7 @@ refills like one whose retention has grown (`TestReplacedDatabaseAdmitsTheRecord
 
 **Cost.** No encoding changed. A tip grows by 41 bytes per such record, at most 10 kB, and usually by nothing. An empty disk of an earlier release still skips these blocks.
 
-**Limit.** Relays tell wallets one pruned height, and must not lower it, because it keeps colluding relays from making a pruned block "available". A wallet that first
-asks for such a block then gets "unknown", with pruning as the reason (`TestRenewedBlockBelowAPrunedOneCanBeSampled`, expected to fail). A fix needs the exceptions in the status that relays
-send to wallets, and was not tried. Audits do not select it either.
+**Limit.** Audits do not select such a block. Wallets [called it pruned](bug-wallet-calls-a-renewed-block-pruned.md).
 
 **Tests,** all seen failing: `TestRefilledBlockIsRepairedAfterTheRefilledNodesRestart`, `TestRenewedBlockBelowAPrunedOneIsRepaired`,
 `TestRenewedBlockSurvivesARollingDiskReplacementAndThenExpires` and `TestEmptyDiskFetchesRecordsBelowThePrunedHeightBeforeReady`.

@@ -116,12 +116,12 @@ func (s *Sampler) queryDemands() {
 		switch {
 		case !s.demandQuota.AllowN(s.now, 1):
 			return
-		case d.height == 0:
+		case d.height == 0 && !s.mayBeRenewed(s.getDemandedHeight(d)):
 			c := s.advanceQuery(&d.query)
 			c.proofs.exemptions.addNotices(s.now, 1)
 			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: d.hash})
 		default:
-			s.queryHeights(s.advanceQuery(&d.query), []uint64{d.height})
+			s.queryHeights(s.advanceQuery(&d.query), []uint64{s.getDemandedHeight(d)})
 		}
 		// A relay does not answer a query for a block that it lacks, and no overdue block makes this node poll.
 		if s.isOnDemand && s.entry.askedAt.IsZero() && s.hasPassed(s.entry.statusAt.Add(answerTimeout)) {
@@ -133,5 +133,5 @@ func (s *Sampler) queryDemands() {
 func (s *Sampler) isQueryDue(d *demand) bool {
 	b := s.blocks[d.hash]
 	isSampling := s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
-	return !isSampling && d.height <= s.head+header.HeightWindow && s.hasPassed(d.queryAt)
+	return (!isSampling || s.mayBeRenewed(s.getDemandedHeight(d))) && d.height <= s.head+header.HeightWindow && s.hasPassed(d.queryAt)
 }

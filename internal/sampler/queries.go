@@ -92,6 +92,7 @@ func (s *Sampler) queryHeights(c *connection, heights []uint64) {
 }
 
 func (s *Sampler) handleUnusedHeights(c *connection, heights onion.HeightRange) {
+	s.recordAbsentHeights(c, heights)
 	for height := heights.First; height <= heights.Last; height++ {
 		if open := s.openHeights[height]; open != nil && !slices.Contains(open.unusedReporters, c.relayIndex) {
 			open.unusedReporters = append(open.unusedReporters, c.relayIndex)

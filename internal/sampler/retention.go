@@ -18,6 +18,8 @@ type retentionEvidence struct {
 	prunedHeight uint64
 	// expiredHeight is the highest height that all of them, and thus an honest one, have pruned.
 	expiredHeight uint64
+	// absentHeights holds the latest requested heights up to prunedHeight at which most relays have reported no block.
+	absentHeights []uint64
 	// liveHeight is the first recent height that was found available, or 0. Higher blocks are younger than that one.
 	liveHeight uint64
 	// hasLostCircuit is false while every path is a first random draw, which colluders cannot influence.
@@ -38,6 +40,9 @@ func (s *Sampler) isLive(b *block) bool {
 // IsPruned reports whether most of the node's relays say that height has left the network's retention.
 // For a height that is above the head, or that the node samples as it arrives, all of them must.
 func (s *Sampler) IsPruned(height uint64) bool {
+	if s.mayBeRenewed(height) {
+		return false
+	}
 	if height > s.head || s.isLiveHeight(height) {
 		return height <= s.expiredHeight
 	}
@@ -46,7 +51,7 @@ func (s *Sampler) IsPruned(height uint64) bool {
 
 // isPruned lets first draws disprove a false report.
 func (s *Sampler) isPruned(b *block) bool {
-	return b.height <= s.expiredHeight && s.hasLostCircuit && !s.isLive(b)
+	return b.height <= s.expiredHeight && s.hasLostCircuit && !s.isLive(b) && !s.isRenewalCandidate(b)
 }
 
 // isRetained requires a set of relays that includes an honest one, of those that forwarded the block's samples, which an
@@ -74,7 +79,7 @@ func (s *Sampler) isRetained(b *block) bool {
 func (s *Sampler) requestThroughOtherRelays(b *block) {
 	isRecent := !b.isOld && !s.hasPassed(b.startedAt.Add(liveTimeout))
 	needsThird := s.hasLostCircuit && getFaultLimit(len(s.relayRanks)) >= s.targetCount && s.countOpenConnections() == s.targetCount
-	if !needsThird || s.isPruned(b) || b.height <= s.prunedHeight && !isRecent {
+	if !needsThird || s.isPruned(b) || b.height <= s.prunedHeight && !isRecent && !s.isRenewalCandidate(b) {
 		return
 	}
 	class := onion.Class(b.height % onion.ClassCount)
