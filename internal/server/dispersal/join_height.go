@@ -25,7 +25,11 @@ func (r *Replica) trackJoinHeight() {
 		}
 		return
 	}
-	if !timing.WaitForSignal(r.ctx, r.Ready()) || r.ledger.Head() == 0 {
+	if !timing.WaitForSignal(r.ctx, r.Ready()) {
+		return
+	}
+	if r.ledger.Head() == 0 {
+		_ = os.Remove(path) // It describes an earlier ledger.
 		return
 	}
 	r.joinHeight.Store(r.ledger.Head())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,8 @@ import (
 )
 
 // auditAfterReplacements replaces diskCount disks of each role, and audits once the others have pruned height 1.
-func auditAfterReplacements(t *testing.T, diskCount int) (err error) {
+// It audits again after restarting the replaced servers without the files removedNames.
+func auditAfterReplacements(t *testing.T, diskCount int, removedNames ...string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := storagetest.NewCluster(t, 6)
 		c.Network.Retention = 40 * time.Second
@@ -35,8 +37,12 @@ func auditAfterReplacements(t *testing.T, diskCount int) (err error) {
 		if _, err = newInspector(t, c, nil).AuditStorage(t.Context(), 3); err != nil {
 			return
 		}
-		c.StopNodes(c.Relays[:diskCount]...)
-		c.StartNodes(c.Relays[:diskCount]...) // The join heights must survive.
+		replaced := slices.Concat(c.Storage[:diskCount], c.Relays[:diskCount])
+		c.StopNodes(replaced...)
+		for _, name := range removedNames {
+			c.RemovePath(name, replaced...)
+		}
+		c.StartNodes(replaced...)
 		time.Sleep(2 * time.Second)
 		_, err = newInspector(t, c, nil).AuditStorage(t.Context(), 3)
 	})
@@ -53,6 +59,10 @@ func TestAuditPassesTheLastNodeWithItsOriginalDisk(t *testing.T) {
 	if err := auditAfterReplacements(t, 5); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAuditPassesNodesBesideNewDisksWithoutAJoinHeight(t *testing.T) {
+	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 4, "join-height"))
 }
 
 // collusionProxy makes the last two servers of each role report height 1 as pruned, and lack its shards.
