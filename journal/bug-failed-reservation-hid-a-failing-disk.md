@@ -4,3 +4,6 @@ A tester failed the disks of half of the storage nodes. The reservation had beco
 so the shard write that reports a failing disk never ran. A failed reservation now reports it too, and the producer logs the nodes that it waits for.
 
 **Test:** `TestFailedWriteOfAReservationMarksTheDiskAsFailing`.
+
+A second tester made only `reservations-v1` unwritable. The probe did not cover that file, so the node's health alternated and no alert fired.
+The probe now repeats the failed reservation, at no cost (`TestDiskStaysUnhealthyWhileOnlyReservationsFail`).

@@ -33,6 +33,17 @@ func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("third", "key", 3))
 		})
 	})
+	t.Run("FullDisksAndOldDisks", func(t *testing.T) {
+		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+			f.submitWithFailingDisks(f.Servers[4:])
+			f.eraseServers(1, f.Servers[2:])
+			f.failsConfirmations.Store(false)
+			delete(f.headers, 1)
+			f.SetFault(retrievaltest.FaultCrashed, f.Storage[:2]...)
+			f.restartProducer(t.TempDir())
+			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("second", "key", 2))
+		})
+	})
 	t.Run("EveryDiskIsLost", func(t *testing.T) {
 		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
 			f.SetLostHeader(f.AddBlock(1, []byte("first")))

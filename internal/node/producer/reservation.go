@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -51,16 +52,21 @@ func (p *producer) serveRecords(receipts []receipt) {
 }
 
 // storeRecords sends records to the servers of roles, until checkQuorum accepts those that have stored them.
+// Undelivered records need only be on the disks of a quorum of storage nodes, and in the memory of the other servers.
 func (p *producer) storeRecords(ctx context.Context, records []reservation.Record, checkQuorum func(func(roster.NodeID) bool) error, roles ...roster.Role) error {
 	network, mesh := p.runtime.Network, p.runtime.Mesh
 	nodes := network.ListNodes(roles...)
-	var refusals sync.Map
+	var refusals, writeFailures sync.Map
 	hasRefused := func(node roster.NodeID) bool {
 		_, found := refusals.Load(node)
 		return found
 	}
 	checkWithoutRefusals := func(isPresent func(roster.NodeID) bool) error {
-		return checkQuorum(func(node roster.NodeID) bool { return isPresent(node) && !hasRefused(node) })
+		isDurable := func(node roster.NodeID) bool { return isPresent(node) && !hasRefused(node) }
+		return cmp.Or(checkQuorum(func(node roster.NodeID) bool {
+			_, isInMemory := writeFailures.Load(node)
+			return isInMemory || isDurable(node)
+		}), p.checkStorageQuorum(isDurable))
 	}
 	answered := dispersal.Replication{
 		Nodes: nodes, Preferred: network.ListNodes(roster.RoleStorage),
@@ -68,6 +74,8 @@ func (p *producer) storeRecords(ctx context.Context, records []reservation.Recor
 			isStored, err := reservation.StoreRecords(ctx, mesh, node, records)
 			if err == nil && !isStored {
 				refusals.Store(node, true)
+			} else if reservation.IsWriteFailure(err) && !records[0].IsDelivered {
+				writeFailures.Store(node, true)
 			}
 			return err
 		},

@@ -36,7 +36,8 @@ type reservationServers struct {
 
 type handlerMesh struct {
 	transport.Mesh
-	handlers map[transport.Kind]transport.RequestHandler
+	handlers      map[transport.Kind]transport.RequestHandler
+	dataDirectory string
 }
 
 func (m handlerMesh) HandleRequest(kind transport.Kind, _ transport.RequestOptions, handler transport.RequestHandler) {
@@ -53,10 +54,10 @@ func newReservationServers(t testing.TB, cluster *retrievaltest.Cluster, isUnrea
 
 // startServer gives node an empty disk.
 func (s *reservationServers) startServer(t testing.TB, node roster.NodeID) *reservation.Copier {
-	s.meshes[node] = handlerMesh{Mesh: clusterMesh{servers: s}, handlers: map[transport.Kind]transport.RequestHandler{}}
+	s.meshes[node] = handlerMesh{Mesh: clusterMesh{servers: s}, handlers: map[transport.Kind]transport.RequestHandler{}, dataDirectory: t.TempDir()}
 	fetcher := retrieval.NewFetcher(s.cluster, s.cluster.Network, retrieval.Options{Nodes: []roster.NodeID{node}})
 	return reservation.Serve(s.meshes[node], reservation.Config{
-		Network: s.cluster.Network, Role: node.Role, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		Network: s.cluster.Network, Role: node.Role, DataDirectory: s.meshes[node].dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		IsCurrent: func() bool { return true },
 		ListHashes: func(height uint64) []header.Hash {
 			if known, err := fetcher.FindConflict(t.Context(), height, header.Hash{}); err == nil {
@@ -81,7 +82,11 @@ func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind
 	case kind == reservation.KindStore && s.isUnreachable():
 		return nil, transport.ErrNotConnected
 	}
-	return handler(ctx, roster.NodeID{Role: roster.RoleProducer}, payload)
+	reply, err := handler(ctx, roster.NodeID{Role: roster.RoleProducer}, payload)
+	if err != nil {
+		return nil, &transport.RemoteError{Message: err.Error()}
+	}
+	return reply, nil
 }
 
 func TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt(t *testing.T) {

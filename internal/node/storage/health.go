@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 )
@@ -20,6 +21,7 @@ type health struct {
 	runtime     *service.Runtime
 	shards      *shardstore.Store
 	record      *signingRecord
+	replica     *dispersal.Replica
 	diskHealthy prometheus.Gauge
 	diskErrors  prometheus.Counter
 
@@ -29,12 +31,13 @@ type health struct {
 	failedSize int
 }
 
-func newHealth(runtime *service.Runtime, shards *shardstore.Store, record *signingRecord) *health {
+func newHealth(runtime *service.Runtime, shards *shardstore.Store, record *signingRecord, replica *dispersal.Replica) *health {
 	factory := promauto.With(runtime.Metrics)
 	h := &health{
 		runtime: runtime,
 		shards:  shards,
 		record:  record,
+		replica: replica,
 		diskHealthy: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "dasnet_storage_disk_healthy", Help: "0 from a failed write until a probe write succeeds, otherwise 1.",
 		}),
@@ -78,7 +81,7 @@ func (h *health) isDiskHealthy() bool { return h.getFailedSize() == 0 }
 // run probes a failed disk until it accepts writes again.
 func (h *health) run(ctx context.Context) error {
 	timing.RunPeriodically(ctx, probeInterval, func() {
-		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil {
+		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil && h.replica.RetryFailedReservation() == nil {
 			h.runtime.Logger.Info("disk accepts writes again")
 			h.updateState(func() { h.failedSize = 0 })
 		}

@@ -128,7 +128,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 	n.certifier = voting.NewCertifier(runtime, voting.Hooks{AdmitHeader: n.admitHeader, OnCertificate: n.publisher.enqueueCertificate})
 	n.rejector = voting.NewRejectionVoter(runtime, n.replica)
 	n.recoverer = recovery.NewRecoverer(runtime, n.replica)
-	n.health = newHealth(runtime, n.shards, record)
+	n.health = newHealth(runtime, n.shards, record, n.replica)
 	n.voter = newVoter(n, record)
 	n.metrics = registerMetrics(n)
 	inspection.ServeAudit(runtime.Mesh, n.shards)

@@ -32,6 +32,9 @@ func (r *Replica) serveReservations(mesh transport.Mesh) {
 	r.startTask(func() { r.copyProducerReservations(linkUp) })
 }
 
+// RetryFailedReservation repeats the write that Events.OnReservationFailure last reported.
+func (r *Replica) RetryFailedReservation() error { return r.reservations.RetryFailedWrite() }
+
 // copyProducerReservations fetches, after each signal, the keys that the producer got while it or this server ran an earlier release.
 func (r *Replica) copyProducerReservations(linkUp chan struct{}) {
 	for timing.WaitForSignal(r.ctx, linkUp) {

@@ -20,6 +20,13 @@ func isUnsupported(err error, kind transport.Kind) bool {
 	return isRemote && remote.Message == fmt.Sprintf("unknown request kind %d", kind)
 }
 
+// IsWriteFailure reports whether an error of StoreRecords is that of the server's disk.
+// The server then lists undelivered records from memory, but refuses no other header because of them.
+func IsWriteFailure(err error) bool {
+	remote, isRemote := errors.AsType[*transport.RemoteError](err)
+	return isRemote && remote.Message == errWrite.Error()
+}
+
 // StoreRecords returns true once node has records on disk, and false if it has another header at their height.
 // It returns true for a release without reservations, so that nodes can be upgraded in any order.
 func StoreRecords(ctx context.Context, requester transport.Requester, node roster.NodeID, records []Record) (isStored bool, err error) {

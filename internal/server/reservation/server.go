@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -40,6 +41,8 @@ type server struct {
 	copies *Table
 	// mutex makes the check for a conflict and the write atomic.
 	mutex sync.Mutex
+
+	failedRecords atomic.Pointer[[]Record] // of the latest failed write, until RetryFailedWrite succeeds
 
 	snapshotMutex sync.Mutex
 	snapshot      *snapshot
@@ -91,11 +94,12 @@ func (s *server) serveStore(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	isStored, err := s.writeUnlessConflicting(records)
-	if isStored && err == nil {
-		err = s.table.SyncFile()
-	}
+	isStored, err := s.storeDurably(records)
 	if err != nil {
+		s.failedRecords.Store(&records)
+		if !slices.ContainsFunc(records, func(record Record) bool { return record.IsDelivered }) {
+			_ = s.copies.WriteRecords(records) // See IsWriteFailure.
+		}
 		if s.onWriteFailure != nil {
 			s.onWriteFailure(err)
 		} else {
@@ -104,6 +108,23 @@ func (s *server) serveStore(payload []byte) ([]byte, error) {
 		return nil, errWrite
 	}
 	return wire.AppendBool(nil, isStored), nil
+}
+
+// RetryFailedWrite repeats the latest store request that failed, if any.
+func (c *Copier) RetryFailedWrite() (err error) {
+	if records := c.server.failedRecords.Load(); records != nil {
+		if _, err = c.server.storeDurably(*records); err == nil {
+			c.server.failedRecords.CompareAndSwap(records, nil)
+		}
+	}
+	return err
+}
+
+func (s *server) storeDurably(records []Record) (isStored bool, err error) {
+	if isStored, err = s.writeUnlessConflicting(records); isStored && err == nil {
+		err = s.table.SyncFile()
+	}
+	return isStored, err
 }
 
 func (s *server) writeUnlessConflicting(records []Record) (isStored bool, err error) {
