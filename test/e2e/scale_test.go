@@ -44,3 +44,7 @@ func TestVerdictsAreTimelyUnderFaultsAtTheReferenceLoad(t *testing.T) {
 func TestSeriesOfMisencodedBlocksIsRejectedInTimeAtTheReferenceLoad(t *testing.T) {
 	knownissuetest.ExpectFailure(t, findViolation(t, "P3", "bad-encoding-at-rate-limit", listReferenceLoadFlags()...))
 }
+
+func TestAdmittedNodesAreTimelyWhileAsManyAreRefused(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(t, "latency", "../../scenarios/benchmarks/capacity.toml", "--env", "relay:GOMAXPROCS=1"))
+}
