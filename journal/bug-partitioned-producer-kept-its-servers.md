@@ -14,3 +14,6 @@ At first it opened none to any server, and a tester halted it with one relay tha
 
 **Test:** `TestPartitionedProducerProcessReleasesItsServers`. The first process of `TestSecondProducerProcessGetsNoLinkWhileTheFirstAnswers`
 reached one server of twelve, which is this bug's state. It now reaches seven.
+
+A tester then ran a second process for 1 s during an outage of the storage nodes. The first refused the servers that it had yielded for 20 s, although the quorum had returned.
+It now dials them as soon as a new link ends its partition, at no cost (`TestProducerStopsYieldingOnceItReachesAWitnessQuorum`).

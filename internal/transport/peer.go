@@ -94,6 +94,7 @@ func (n *Node) maintainLink(p *peer) {
 		p.isRefusing.Store(err == nil || errors.Is(err, errYielding))
 		if l.isOpen() {
 			warned = false
+			n.reclaimYieldedLinks()
 			if p.waitForDisconnect(l) >= stableLinkAge {
 				p.isRefusing.Store(false)
 				backoff = minBackoff

@@ -45,14 +45,30 @@ func (n *Node) isOutnumbered(prober roster.NodeID) bool {
 		}
 	}
 	isInMinority := 2*linkCount <= len(n.peers) && !n.config.Network.HasWitnessQuorum(n.IsConnected)
-	isReached := func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() }
-	isPartitioned := !n.config.Network.HasWitnessQuorum(isReached) ||
-		n.needsStartQuorum.Load() && n.config.Network.CheckStartQuorum(isReached, roster.NodeSet{}.Has) != nil
+	isPartitioned := n.isPartitioned()
 	isNew := time.Since(n.createdAt) <= startupGracePeriod
 	if isPartitioned && !isNew {
 		n.peers[prober].yieldedAt.Store(new(time.Now()))
 	}
 	return refusalCount >= linkCount || (isInMinority || isPartitioned) && !isNew
+}
+
+func (n *Node) isPartitioned() bool {
+	isReached := func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() }
+	return !n.config.Network.HasWitnessQuorum(isReached) ||
+		n.needsStartQuorum.Load() && n.config.Network.CheckStartQuorum(isReached, roster.NodeSet{}.Has) != nil
+}
+
+// reclaimYieldedLinks dials the servers that this producer process has yielded, unless it is still partitioned.
+func (n *Node) reclaimYieldedLinks() {
+	if n.self.Role != roster.RoleProducer || n.isPartitioned() {
+		return
+	}
+	for id, p := range n.peers {
+		if p.yieldedAt.Swap(nil) != nil {
+			n.Redial(id)
+		}
+	}
 }
 
 // RequireStartQuorum sets whether this producer process yields its links to another unless it reaches a start quorum without current servers.

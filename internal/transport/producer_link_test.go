@@ -146,3 +146,20 @@ func TestProbesOfOneServerDoNotKeepTheProducerFromOthers(t *testing.T) {
 		requireEqual(t, "links of the producer", producer.GetStatistics().MemberLinkCount, serverCount)
 	})
 }
+
+func TestProducerStopsYieldingOnceItReachesAWitnessQuorum(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const serverCount = 12
+		c.startNode(0)
+		first := c.startProducer()
+		time.Sleep(11 * time.Second)
+		second := c.startProducer()
+		time.Sleep(time.Second)
+		second.Close()
+		for index := 1; index < serverCount; index++ {
+			first.Redial(c.startNode(index).Self())
+		}
+		time.Sleep(time.Second)
+		requireEqual(t, "links of the producer", first.GetStatistics().MemberLinkCount, serverCount)
+	})
+}
