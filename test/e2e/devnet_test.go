@@ -101,15 +101,14 @@ func TestDevnetFailsOnViolation(t *testing.T) {
 	}
 }
 
-// Each round trip of the producer takes 800 ms. It hears the servers for long enough to reserve the height, but not for
-// the three or more round trips that follow. So it dies with the block certified and no receipt sent.
+// Only two thirds of the storage nodes can write, which suffices for a reservation but never
+// for a receipt. So the producer dies with the block certified and no receipt sent.
 const lostReceiptScenario = `
 settle = "4s"
 block = [{ at = "200ms" }]
+group = [{ name = "full", role = "storage", fraction = "1/3" }]
 event = [
-  { action = "set-link", group = "producer", delay = "400ms" },
-  { at = "2s", action = "partition", group = "storage", peers = ["producer"], one_way = true },
-  { at = "2s", action = "partition", group = "relays", peers = ["producer"], one_way = true },
+  { action = "fail-writes", groups = ["full", "relays"] },
   { at = "3s", action = "kill", group = "producer" },
 ]`
 
