@@ -98,11 +98,12 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	if err != nil {
 		return err
 	}
-	p.sender = dispersal.NewSender(runtime, p.handleCertificate)
+	sender := dispersal.NewSender(runtime, p.handleCertificate)
+	p.sender = sender
 	if err := p.restoreState(); err != nil {
 		return err
 	}
-	return runtime.Run(ctx, p.listTasks()...)
+	return runtime.Run(ctx, append(p.listTasks(), sender.RefreshJointCertificate)...)
 }
 
 func newProducer(runtime *service.Runtime, options Options) (*producer, error) {

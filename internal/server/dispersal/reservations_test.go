@@ -86,7 +86,7 @@ func TestServerCopiesTheProducersReservationsOnANewLink(t *testing.T) {
 	})
 }
 
-// The servers are as after a loss of all disks and the restore of one old backup.
+// The servers are as after a loss of all disks and the restore of one old backup. The producer has no joint certificate.
 func TestServersWithAnOldHeadAcceptTheProducersNextHeight(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		c.commitBlock(2, smallBlockLength)
