@@ -97,11 +97,11 @@ func (s *pendingSet) removeSupersededKeysLocked(block *pendingBlock, records []r
 	return isRemoved
 }
 
-// hasDeliveredRecord reports whether servers have stored that the receipt of block was sent for key.
+// hasDeliveredRecord reports whether a witness quorum has stored that the receipt of block was sent for key.
 // It is false for a submission without a key, and for a key that joined during the delivery to another.
 func (p *producer) hasDeliveredRecord(block *pendingBlock, key keyDigest) bool {
 	return !key.isZero() && p.pending.isDelivered(block) &&
-		slices.ContainsFunc(p.reservations.ListRecords(block.file.Height), func(record reservation.Record) bool {
+		slices.ContainsFunc(p.deliveries.ListRecords(block.file.Height), func(record reservation.Record) bool {
 			return record.IsDelivered && record.Hash == block.file.Hash && record.KeyDigest == key
 		})
 }

@@ -2,11 +2,15 @@ package producer
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/reservation"
 )
 
 // submitWithoutReceipt leaves data certified at height 1, with an unsent receipt.
@@ -125,5 +129,42 @@ func TestKeyThatJoinsDuringADeliverySurvivesTheLossOfTheProducersDisk(t *testing
 		f.submitWithKey("block", "joined", http.StatusOK, 1)
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "joined", http.StatusOK, 1)
+	})
+}
+
+// An earlier process crashed while it stored the delivered record.
+func TestDeliveredRecordOfAMinorityIsStoredAgainBeforeTheReceipt(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		records := f.producer.signRecords(getBlockID(f.headers[1]), receipt{keys: []keyDigest{hashKey("key")}, isDelivered: true, certifiedAt: time.Now()})
+		_, err := reservation.StoreRecords(t.Context(), f.servers, f.Storage[0], records)
+		f.requireNoError(err)
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers[5:]...)
+		f.restartProducer(f.copyDisk())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage[0])
+		f.restartProducer(t.TempDir())
+		time.Sleep(time.Second)
+		if recovered := f.producer.reservations.ListRecords(1); !slices.ContainsFunc(recovered, func(record reservation.Record) bool { return record.IsDelivered }) {
+			t.Errorf("a start quorum lists %+v, expected a delivered record", recovered)
+		}
+	})
+}
+
+func TestKeyOfABlockFileFromAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.servers.isOldRelease.Store(true)
+		f.submitPendingBlock("block", "key")
+		disk := f.copyDisk()
+		f.requireNoError(os.RemoveAll(filepath.Join(disk, "reservations-v1")))
+		f.dropsBlocks.Store(false)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.servers.isOldRelease.Store(false)
+		f.restartProducer(disk)
+		f.submitWithKey("other block", "other key", http.StatusOK, 2)
+		time.Sleep(time.Second)
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }

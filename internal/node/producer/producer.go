@@ -73,6 +73,7 @@ type producer struct {
 	pacer   *pacer
 	// reservations is a copy of the servers' records, so that a start fetches only the newer ones.
 	reservations *reservation.Table
+	deliveries   *reservation.Table // see hasDeliveredRecord
 
 	extendingBytes *semaphore.Weighted
 	// storeFailures carries an error after which it is unknown whether a
@@ -132,6 +133,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 		storeFailures:  make(chan error, 1),
 		pacer:          newPacer(runtime.Network),
 		reservations:   reservation.OpenTable(runtime.DataDirectory, runtime.Logger),
+		deliveries:     reservation.OpenDeliveryTable(runtime.DataDirectory, runtime.Logger),
 		sequencer:      semaphore.NewWeighted(1),
 	}
 	p.sequencer.TryAcquire(1)

@@ -142,6 +142,17 @@ func (p *producer) reserveHeight(ctx context.Context, block *pendingBlock, isSta
 	return err == nil
 }
 
+// reserveRestoredKeys stores the keys of a certified block from a release without reservations. It returns false if it must be repeated.
+func (p *producer) reserveRestoredKeys(ctx context.Context, block *pendingBlock) bool {
+	current, _ := p.pending.copyReceipt(block)
+	hasRecord := slices.ContainsFunc(p.reservations.ListRecords(block.file.Height), func(record reservation.Record) bool { return record.Hash == block.file.Hash })
+	if !block.isRestored || block.isRecovered || len(current.keys) == 0 || hasRecord {
+		return true
+	}
+	err := p.storeReservation(ctx, block.file.blockID, current.keys, retryDelayStep)
+	return err == nil || errors.Is(err, errHeightRefused)
+}
+
 // isHeightContested reports whether a server proves that the producer has signed or reserved another header at the height of id.
 func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 	ctx, cancel := context.WithTimeout(ctx, reserveHeightTimeout)
@@ -155,9 +166,12 @@ func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 
 // storeDelivery returns nil once a witness quorum knows that the receipt of block may have been sent.
 func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, delivered receipt) error {
-	err := p.storeRecords(ctx, p.signRecords(block.file.blockID, delivered), p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
-	if err != nil {
+	records := p.signRecords(block.file.blockID, delivered)
+	if err := p.storeRecords(ctx, records, p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay); err != nil {
 		return newUnconfirmedError(block, err)
+	}
+	if err := p.deliveries.WriteRecords(records); err != nil {
+		p.runtime.Logger.Warn("cannot write the local copy of a delivered record", "error", err)
 	}
 	return nil
 }

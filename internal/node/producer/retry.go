@@ -91,7 +91,9 @@ func (p *producer) resolveFromNetwork(ctx context.Context, block *pendingBlock) 
 	switch {
 	case err == nil && entry.Header.Hash() == block.file.Hash:
 		p.sender.SetLatestCertificate(entry.Header, entry.Certificate)
-		p.handleCertificate(entry.Header, entry.Certificate)
+		if p.reserveRestoredKeys(ctx, block) {
+			p.handleCertificate(entry.Header, entry.Certificate)
+		}
 	case err == nil:
 		p.abandonHeight(block, fmt.Errorf("header %s is certified at its height", entry.Header.Hash()))
 	case errors.Is(err, retrieval.ErrPruned):

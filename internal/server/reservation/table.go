@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	fileName     = "reservations-v1"
-	copyFileName = "copied-reservations-v1"
+	fileName         = "reservations-v1"
+	copyFileName     = "copied-reservations-v1"
+	deliveryFileName = "deliveries-v1"
 	// slotCount covers the producer's 4,096 receipts and 1,024 further keys.
 	slotCount = 5120
 	// MaxRecordCount is the number of records in a full Table.
@@ -41,6 +42,11 @@ type Table struct {
 // OpenTable loads the table in dataDirectory. It skips what it cannot read, which is as safe as an old disk.
 func OpenTable(dataDirectory string, logger *slog.Logger) *Table {
 	return loadTable(&Table{path: filepath.Join(dataDirectory, fileName)}, logger)
+}
+
+// OpenDeliveryTable is OpenTable for the delivered records that the producer has stored on a witness quorum.
+func OpenDeliveryTable(dataDirectory string, logger *slog.Logger) *Table {
+	return loadTable(&Table{path: filepath.Join(dataDirectory, deliveryFileName), keepsUnwritten: true}, logger)
 }
 
 func openCopyTable(dataDirectory string, logger *slog.Logger) *Table {
