@@ -13,7 +13,6 @@ against others. In the older half, a node may lack a block if it and half of the
 **Cost.** A new request and the file `join-height`, which earlier releases ignore.
 
 **Limits.** Liars pass while they are as many as the honest servers with old disks (`TestAuditFailsAColludingThirdBesideAThirdWithNewDisks`, expected to fail).
-Headers have no time, and passing a record's age to the new disk was not tried. A disk that was filled by an earlier release, or restarted before it was ready, counts as old,
-so a majority of such disks causes the false failure (`TestAuditPassesNodesBesideNewDisksWithoutAJoinHeight`, expected to fail).
+Headers have no time, and passing a record's age to the new disk was not tried. Disks without a join height caused [a regression](bug-audit-unknown-join-height.md).
 
 **Tests,** all seen failing: `TestAuditPassesNodesThatPruneBeforeAMajorityWithNewDisks`, `TestAuditPassesTheLastNodeWithItsOriginalDisk` and `TestAuditFailsAColludingThirdThatReportsBlocksAsPruned`.

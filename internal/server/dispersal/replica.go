@@ -77,8 +77,8 @@ type Replica struct {
 	fraudPulls *fraudPullTable
 	syncState  *syncState
 
-	renewalTokens *rate.Limiter // see renewRetention
-	joinHeight    atomic.Uint64 // see trackJoinHeight
+	renewalTokens *rate.Limiter                         // see renewRetention
+	joinHeight    atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
 
 	reservations *reservation.Copier
 

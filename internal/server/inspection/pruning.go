@@ -1,52 +1,74 @@
 package inspection
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-const joinHeightSize = 8
+const joinHeightSize, joinHeightVersion = 17, 2
 
-// ServeJoinHeight reports the height up to which this server's retention windows started at a catch-up with an empty ledger.
-func ServeJoinHeight(mesh transport.Mesh, getJoinHeight func() uint64) {
+// JoinHeight bounds the height up to which a server's retention windows started at a catch-up with an empty ledger.
+type JoinHeight struct{ Min, Max uint64 }
+
+var unknownJoinHeight = JoinHeight{Max: math.MaxUint64}
+
+// Encode returns the versioned encoding for replies and for the disk.
+func (j JoinHeight) Encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{joinHeightVersion}, j.Min), j.Max)
+}
+
+// DecodeJoinHeight is the inverse of JoinHeight.Encode.
+func DecodeJoinHeight(data []byte) (JoinHeight, error) {
+	reader := wire.NewReader(data)
+	reader.ExpectVersion(joinHeightVersion)
+	joinHeight := JoinHeight{Min: reader.ReadUint64(), Max: reader.ReadUint64()}
+	return joinHeight, reader.Finish()
+}
+
+// ServeJoinHeight reports the result of getJoinHeight, which is nil until the server has determined it.
+func ServeJoinHeight(mesh transport.Mesh, getJoinHeight func() *JoinHeight) {
 	options := transport.RequestOptions{MaxSize: 1, Public: true}
 	mesh.HandleRequest(kindGetJoinHeight, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 		reader := wire.NewReader(payload)
 		reader.ExpectVersion(protocolVersion)
-		return binary.BigEndian.AppendUint64(nil, getJoinHeight()), reader.Finish()
+		return cmp.Or(getJoinHeight(), &unknownJoinHeight).Encode(), reader.Finish()
 	})
 }
 
 // pruningReports holds the servers' unverified claims about retention.
 type pruningReports struct {
 	servers []MemberStatus
-	// joinHeights has the indices of servers. It is 0 for a server that reports none.
-	joinHeights              []uint64
+	// joinHeights has the indices of servers.
+	joinHeights              []JoinHeight
 	head, medianPrunedHeight uint64
 }
 
 func (i *Inspector) queryPruning(ctx context.Context) (reports pruningReports) {
 	reports.servers = i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
 	reports.head, reports.medianPrunedHeight = getMedianHeights(reports.servers)
-	reports.joinHeights = mapConcurrently(reports.servers, len(reports.servers), func(server MemberStatus) uint64 {
+	reports.joinHeights = mapConcurrently(reports.servers, len(reports.servers), func(server MemberStatus) JoinHeight {
 		if !server.IsReachable {
-			return 0
+			return unknownJoinHeight
 		}
 		reply, err := i.fetcher.Request(ctx, server.id, kindGetJoinHeight, []byte{protocolVersion}, joinHeightSize)
-		if err != nil || len(reply) != joinHeightSize {
-			return 0
+		joinHeight, decodeErr := DecodeJoinHeight(reply)
+		if err != nil || decodeErr != nil {
+			return unknownJoinHeight
 		}
-		return binary.BigEndian.Uint64(reply)
+		return joinHeight
 	})
 	return reports
 }
 
 // mayHavePruned reports whether the storage node with nodeIndex may lack height. Servers that joined after that block keep it
 // up to twice as long, and may be the majority. In the older half of the heights, half of the other servers therefore suffice.
+// A server that may have joined before or after the block is counted only against less than a third of all servers.
 func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height <= r.medianPrunedHeight {
 		return true
@@ -54,13 +76,19 @@ func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height > min(r.servers[nodeIndex].PrunedHeight, r.medianPrunedHeight+(r.head-r.medianPrunedHeight)/2) {
 		return false
 	}
-	prunedCount, retainedCount := 0, 0
+	prunedCount, retainedCount, uncertainCount := 0, 0, 0
 	for index, server := range r.servers {
-		if server.PrunedHeight >= height {
+		switch joinHeight := r.joinHeights[index]; {
+		case server.PrunedHeight >= height:
 			prunedCount++
-		} else if server.IsReachable && r.joinHeights[index] < height {
+		case joinHeight.Max < height:
 			retainedCount++
+		case server.IsReachable && joinHeight.Min < height:
+			uncertainCount++
 		}
+	}
+	if 3*prunedCount < len(r.servers) {
+		retainedCount += uncertainCount
 	}
 	return prunedCount >= retainedCount
 }

@@ -62,10 +62,16 @@ func TestAuditPassesTheLastNodeWithItsOriginalDisk(t *testing.T) {
 }
 
 func TestAuditPassesNodesBesideNewDisksWithoutAJoinHeight(t *testing.T) {
-	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 4, "join-height"))
+	if err := auditAfterReplacements(t, 4, "join-height"); err != nil {
+		t.Error(err)
+	}
 }
 
-// collusionProxy makes the last two servers of each role report height 1 as pruned, and lack its shards.
+func TestAuditPassesTheLastOriginalDiskBesideDisksWithoutAJoinHeight(t *testing.T) {
+	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 5, "join-height"))
+}
+
+// collusionProxy makes the last two servers of each role report hidden as pruned, and lack its shards.
 type collusionProxy struct {
 	transport.Requester
 	hidden storagetest.Block
@@ -84,11 +90,8 @@ func (p collusionProxy) Request(ctx context.Context, node roster.NodeID, kind tr
 }
 
 // checkColludersFail replaces diskCount honest disks of each role, and returns an error if the audit passes a colluder.
-func checkColludersFail(t *testing.T, diskCount int) (violation error) {
-	synctest.Test(t, func(t *testing.T) {
-		c := storagetest.NewCluster(t, 6)
-		c.StartNodes(c.ListNodes()...)
-		c.WaitUntilReady(c.Storage...)
+func checkColludersFail(t *testing.T, diskCount int) error {
+	return auditColluders(t, 3, func(c *storagetest.Cluster) storagetest.Block {
 		hidden := storeBlock(c, 1, c.Storage)
 		for index := range diskCount {
 			c.RestartWithout("", c.Storage[index], c.Relays[index])
@@ -96,14 +99,39 @@ func checkColludersFail(t *testing.T, diskCount int) (violation error) {
 		}
 		storeBlock(c, 2, c.Storage)
 		storeBlock(c, 3, c.Storage)
+		return hidden
+	})
+}
+
+// checkColludersFailAfterUpgrade restarts all servers at height 1 without a join height, as an earlier release leaves them.
+func checkColludersFailAfterUpgrade(t *testing.T, hiddenHeight int) error {
+	return auditColluders(t, 4, func(c *storagetest.Cluster) storagetest.Block {
+		blocks := []storagetest.Block{storeBlock(c, 1, c.Storage)}
+		time.Sleep(3 * time.Second)
+		c.RestartWithout("join-height", slices.Concat(c.Storage, c.Relays)...)
+		time.Sleep(3 * time.Second)
+		for height := uint64(2); height <= 4; height++ {
+			blocks = append(blocks, storeBlock(c, height, c.Storage))
+		}
+		return blocks[hiddenHeight-1]
+	})
+}
+
+// auditColluders returns an error if the audit passes a colluder. storeBlocks stores blockCount blocks and returns the hidden one.
+func auditColluders(t *testing.T, blockCount int, storeBlocks func(*storagetest.Cluster) storagetest.Block) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := storagetest.NewCluster(t, 6)
+		c.StartNodes(c.ListNodes()...)
+		c.WaitUntilReady(c.Storage...)
+		hidden := storeBlocks(c)
 		reader := c.Hub.NewReader()
 		defer reader.Close()
-		report, _ := inspection.NewInspector(collusionProxy{reader, hidden}, c.Network).AuditStorage(t.Context(), 3)
+		report, _ := inspection.NewInspector(collusionProxy{reader, hidden}, c.Network).AuditStorage(t.Context(), blockCount)
 		for index, node := range report.Nodes {
 			if index < 4 && !node.HasPassed {
 				t.Errorf("an honest node failed: %+v", node)
 			} else if index >= 4 && node.HasPassed {
-				violation = fmt.Errorf("%s passed without the shards of height 1", node.Name)
+				violation = fmt.Errorf("%s passed without the shards of height %d", node.Name, hidden.Header.Height)
 			}
 		}
 	})
@@ -120,4 +148,14 @@ func TestAuditFailsAColludingThirdThatReportsBlocksAsPruned(t *testing.T) {
 
 func TestAuditFailsAColludingThirdBesideAThirdWithNewDisks(t *testing.T) {
 	knownissuetest.ExpectFailure(t, checkColludersFail(t, 2))
+}
+
+func TestAuditFailsAColludingThirdForBlocksAfterAnUpgrade(t *testing.T) {
+	if err := checkColludersFailAfterUpgrade(t, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAuditFailsAColludingThirdForBlocksBeforeAnUpgrade(t *testing.T) {
+	knownissuetest.ExpectFailure(t, checkColludersFailAfterUpgrade(t, 1))
 }
