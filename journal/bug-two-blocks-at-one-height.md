@@ -15,7 +15,6 @@ Tests that needed a certificate without a receipt now begin their fault after th
 
 **Open.** A malicious producer skips the reservation (`TestMaliciousProducerGetsNoSecondCertificateBesideOldDisks`). To the servers, that run is a restart with
 4 of 6 storage nodes and 5 of 6 relays, which must succeed. A fix takes over five sixths of the relays for every start, or two thirds for every verdict.
-Unlike a header, a reservation is also not confirmed twice, so a server that is restored during the request still counts (`TestReservationSurvivesARestoreDuringItsOwnRequest`).
 The fix left to try is an incarnation in the store reply.
 
 ## A server that falsely claims to be current

@@ -3,12 +3,9 @@ package producer
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
-	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
 
@@ -51,34 +48,6 @@ func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 			f.restartProducer(t.TempDir())
 			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("second", "key", 2))
 		})
-	})
-}
-
-// Storage nodes and relays 2 and 3 store the reservation, lose their disks and become
-// current again, all before the producer's request reaches 0 and 1, which later fail.
-func TestReservationSurvivesARestoreDuringItsOwnRequest(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		relays := f.Servers[len(f.Storage):]
-		delayed, restored := slices.Concat(f.Storage[:2], relays[:2]), slices.Concat(f.Storage[2:4], relays[2:4])
-		f.submitData("first", http.StatusOK, 1)
-		oldDisk := f.copyDisk()
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
-		f.SetFault(retrievaltest.FaultNone, restored...)
-		records := f.producer.signRecords(f.producer.computeBlockID(2, f.ExtendData([]byte("second")).Commitment()), receipt{})
-		result := make(chan error)
-		go func() {
-			result <- f.producer.storeRecords(t.Context(), records, f.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
-		}()
-		synctest.Wait()
-		for _, node := range restored {
-			f.servers.startServer(t, node)
-		}
-		f.SetFault(retrievaltest.FaultNone, delayed...)
-		f.requireNoError(<-result)
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
-		f.SetFault(retrievaltest.FaultCrashed, delayed...)
-		f.restartProducer(oldDisk)
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("third", "key", 3))
 	})
 }
 

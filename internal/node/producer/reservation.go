@@ -1,11 +1,9 @@
 package producer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -51,50 +49,6 @@ func (p *producer) serveRecords(receipts []receipt) {
 	reservation.ServeCopies(p.runtime.Mesh, p.reservations, missing)
 }
 
-// storeRecords sends records to the servers of roles, until checkQuorum accepts those that have stored them.
-// Undelivered records need only be on the disks of a quorum of storage nodes, and in the memory of the other servers.
-func (p *producer) storeRecords(ctx context.Context, records []reservation.Record, checkQuorum func(func(roster.NodeID) bool) error, roles ...roster.Role) error {
-	network, mesh := p.runtime.Network, p.runtime.Mesh
-	nodes := network.ListNodes(roles...)
-	var refusals, writeFailures sync.Map
-	hasRefused := func(node roster.NodeID) bool {
-		_, found := refusals.Load(node)
-		return found
-	}
-	checkWithoutRefusals := func(isPresent func(roster.NodeID) bool) error {
-		isDurable := func(node roster.NodeID) bool { return isPresent(node) && !hasRefused(node) }
-		return cmp.Or(checkQuorum(func(node roster.NodeID) bool {
-			_, isInMemory := writeFailures.Load(node)
-			return isInMemory || isDurable(node)
-		}), p.checkStorageQuorum(isDurable))
-	}
-	answered := dispersal.Replication{
-		Nodes: nodes, Preferred: network.ListNodes(roster.RoleStorage),
-		StoreAt: func(ctx context.Context, node roster.NodeID) error {
-			isStored, err := reservation.StoreRecords(ctx, mesh, node, records)
-			if err == nil && !isStored {
-				refusals.Store(node, true)
-			} else if reservation.IsWriteFailure(err) && !records[0].IsDelivered {
-				writeFailures.Store(node, true)
-			}
-			return err
-		},
-		IsSufficient: func(answered roster.NodeSet) bool {
-			return checkWithoutRefusals(answered.Has) == nil || slices.ContainsFunc(nodes, hasRefused) && checkWithoutRefusals(mesh.IsConnected) != nil
-		},
-	}.Run(ctx)
-	if err := checkWithoutRefusals(answered.Has); err != nil {
-		if slices.ContainsFunc(nodes, hasRefused) {
-			return errHeightRefused
-		}
-		return err
-	}
-	if err := p.reservations.WriteRecords(records); err != nil {
-		p.runtime.Logger.Warn("cannot write the local copy of a reservation", "error", err)
-	}
-	return nil
-}
-
 func (p *producer) checkStorageQuorum(isPresent func(roster.NodeID) bool) error {
 	return p.runtime.Network.CheckCount(roster.RoleStorage, p.runtime.Network.Quorum(), isPresent)
 }
@@ -107,7 +61,7 @@ func (p *producer) storeReservation(ctx context.Context, id blockID, keys []keyD
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}), p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay)
+	return p.storeRecords(ctx, p.signRecords(id, receipt{keys: keys}))
 }
 
 // reserveHeight reports whether the signed header of block may leave this process. It abandons the height if another
@@ -167,7 +121,7 @@ func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 // storeDelivery returns nil once a witness quorum knows that the receipt of block may have been sent.
 func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, delivered receipt) error {
 	records := p.signRecords(block.file.blockID, delivered)
-	if err := p.storeRecords(ctx, records, p.runtime.Network.CheckWitnessQuorum, roster.RoleStorage, roster.RoleRelay); err != nil {
+	if err := p.storeRecords(ctx, records); err != nil {
 		return newUnconfirmedError(block, err)
 	}
 	if err := p.deliveries.WriteRecords(records); err != nil {

@@ -16,11 +16,12 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Request kinds. Only the producer may send the first two.
+// Request kinds. Only the producer may send the first three.
 const (
-	KindStore transport.Kind = 37 // a list of records of one header; the reply is whether they are stored
-	KindList  transport.Kind = 38 // a version and the first height; the reply is a list of records
-	KindCopy  transport.Kind = 31 // the fingerprints of a server's records; the reply is a list of the others
+	KindConfirm transport.Kind = 30 // a version and a fingerprint; see ConfirmRecords
+	KindStore   transport.Kind = 37 // a list of records of one header; the reply is whether they are stored
+	KindList    transport.Kind = 38 // a version and the first height; the reply is a list of records
+	KindCopy    transport.Kind = 31 // the fingerprints of a server's records; the reply is a list of the others
 )
 
 const (
@@ -42,6 +43,7 @@ type server struct {
 	// mutex makes the check for a conflict and the write atomic.
 	mutex sync.Mutex
 
+	recentStores  recentStores
 	failedRecords atomic.Pointer[[]Record] // of the latest failed write, until RetryFailedWrite succeeds
 
 	snapshotMutex sync.Mutex
@@ -69,6 +71,7 @@ func Serve(mesh transport.Mesh, config Config) *Copier {
 		logger: config.Logger, listHashes: config.ListHashes, isCurrent: config.IsCurrent, onWriteFailure: config.OnWriteFailure,
 	}
 	mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: getListSize(maxBatchCount)}, requireProducer(s.serveStore))
+	mesh.HandleRequest(KindConfirm, transport.RequestOptions{MaxSize: 1 + fingerprintSize}, requireProducer(s.recentStores.serveConfirm))
 	mesh.HandleRequest(KindList, transport.RequestOptions{MaxSize: listRequestSize}, requireProducer(func(payload []byte) ([]byte, error) {
 		// This makes every witness quorum that answers a start quorum.
 		if config.Role == roster.RoleStorage && !s.isCurrent() {
@@ -99,6 +102,7 @@ func (s *server) serveStore(payload []byte) ([]byte, error) {
 		s.failedRecords.Store(&records)
 		if !slices.ContainsFunc(records, func(record Record) bool { return record.IsDelivered }) {
 			_ = s.copies.WriteRecords(records) // See IsWriteFailure.
+			s.recentStores.addRequest(records)
 		}
 		if s.onWriteFailure != nil {
 			s.onWriteFailure(err)
@@ -106,6 +110,9 @@ func (s *server) serveStore(payload []byte) ([]byte, error) {
 			s.logger.Warn("cannot write the reservations", "error", err)
 		}
 		return nil, errWrite
+	}
+	if isStored {
+		s.recentStores.addRequest(records)
 	}
 	return wire.AppendBool(nil, isStored), nil
 }
