@@ -108,3 +108,25 @@ func TestFraudIsRejectedInTimeDuringAFloodOfFalseNotices(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstOfNoticesIsRejectedWithTheOldestLast(t *testing.T) {
+	s := newSimulation(t, 6)
+	var blocks []*testBlock
+	for index := range uint64(lightproto.NoticeBurst) {
+		misencoded, fraud := s.newFraud(1 + index)
+		blocks, s.frauds = append(blocks, misencoded), append(s.frauds, fraud)
+	}
+	s.relays[s.entry.relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+		if s.GetHeaderVerdict(blocks[1].hash).Status == StatusRejected {
+			s.requireStatus(blocks[len(blocks)-1], StatusRejected)
+		}
+		return message
+	}
+	for _, fraud := range s.frauds {
+		s.deliverMessage(s.entry.relayIndex, fraud.NewNotice())
+	}
+	s.advanceClock(rejectionDeadline)
+	for _, misencoded := range blocks {
+		s.requireStatus(misencoded, StatusRejected)
+	}
+}

@@ -16,8 +16,10 @@ import (
 
 // journal/fraud-proofs-once.md derives these values.
 const (
-	// maxProofOfferCount bounds the notices of one connection that await a request. The oldest are dropped.
+	// maxProofOfferCount bounds the notices of one connection that await a request. The oldest are deferred.
 	maxProofOfferCount = 2 * header.HeightWindow
+	// maxDeferredOfferCount exceeds the notices of the largest greeting and the largest burst together. The oldest are dropped.
+	maxDeferredOfferCount = 1024
 	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
 	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
 	// A relay whose notice is older than staleNoticeAge has had its time to answer.
@@ -140,8 +142,10 @@ func (t *proofTransfer) releaseData() {
 // proofSource is one connection as a source of fraud proofs. A relay gets a request only after it
 // has answered the previous one in full, so false notices and stalled proofs block only their sender.
 type proofSource struct {
-	offers   []proofOffer // Oldest first.
-	transfer *proofTransfer
+	offers []proofOffer // Oldest first.
+	// deferredOffers are older than offers. They are requested newest first while offers is empty, so no new notice waits for them.
+	deferredOffers []proofOffer
+	transfer       *proofTransfer
 	// noticeQuota is nil before the first notice; see Sampler.chargeNotice.
 	noticeQuota *rate.Limiter
 	exemptions  noticeExemptions
@@ -150,7 +154,11 @@ type proofSource struct {
 func (p *proofSource) addOffer(offer proofOffer) (isNew bool) {
 	isDuplicate := func(other proofOffer) bool { return other.hash == offer.hash }
 	if isNew = p.findTransfer(offer.hash) == nil && !slices.ContainsFunc(p.offers, isDuplicate); isNew {
-		p.offers = append(p.offers[max(0, len(p.offers)+1-maxProofOfferCount):], offer)
+		p.offers, p.deferredOffers = append(p.offers, offer), slices.DeleteFunc(p.deferredOffers, isDuplicate)
+	}
+	if len(p.offers) > maxProofOfferCount {
+		p.deferredOffers = append(p.deferredOffers[max(0, len(p.deferredOffers)+1-maxDeferredOfferCount):], p.offers[0])
+		p.offers = p.offers[1:]
 	}
 	return isNew
 }
@@ -178,6 +186,9 @@ func (p *proofSource) takeRequest(
 			return nil, time.Time{}
 		}
 		return t.takeRequest(now, summarize(t.hash))
+	}
+	if lastIndex := len(p.deferredOffers) - 1; len(p.offers) == 0 && lastIndex >= 0 {
+		p.offers, p.deferredOffers = append(p.offers, p.deferredOffers[lastIndex]), p.deferredOffers[:lastIndex]
 	}
 	for index, offer := range p.offers {
 		others := summarize(offer.hash)
@@ -226,7 +237,8 @@ func (p *proofSource) addPart(now time.Time, data []byte, handleFraud func(light
 
 // cancelProof ends the requests for the proof of hash.
 func (p *proofSource) cancelProof(hash header.Hash) {
-	p.offers = slices.DeleteFunc(p.offers, func(offer proofOffer) bool { return offer.hash == hash })
+	hasHash := func(offer proofOffer) bool { return offer.hash == hash }
+	p.offers, p.deferredOffers = slices.DeleteFunc(p.offers, hasHash), slices.DeleteFunc(p.deferredOffers, hasHash)
 	if t := p.findTransfer(hash); t != nil {
 		t.isCancelled = true
 		t.releaseData()
