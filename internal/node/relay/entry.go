@@ -34,7 +34,8 @@ type entry struct {
 	maxSeriesProofBytes int
 	proofs              proofCache
 
-	replica *dispersal.Replica
+	replica          *dispersal.Replica
+	linkChangeCounts []atomic.Uint64 // By relay index.
 
 	sessionContext context.Context
 	endSessions    context.CancelFunc
@@ -82,7 +83,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 		pollTable: pollTable{watches: map[*client]lightproto.Poll{}},
 	}
 	e.outboxLimit.isExceeded, e.outboxLimit.onOverflow = newSignal(), func() { links.runtime.CountDrop("client_not_reading") }
-	e.replica = replica
+	e.replica, e.linkChangeCounts = replica, make([]atomic.Uint64, links.relayCount())
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)

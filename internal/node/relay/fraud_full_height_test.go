@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,5 +69,41 @@ func TestKnownIssueRestartedRelaysOmitTheRejectionsOfAFullHeightFromGreetings(t 
 		c.StopNodes(c.Relays...)
 		c.StartRelays(c.Relays...)
 		knownissuetest.ExpectFailure(t, checkRejection(c.StartLightNode(light.Config{}), misencoded))
+	})
+}
+
+// checkMissedRejections requires a relay that was down during a series of rejections at one height to greet with all of them after timeout.
+func checkMissedRejections(t *testing.T, c *relaytest.Cluster, timeout time.Duration) error {
+	const rejectedCount = 12
+	c.StopNodes(c.Relays[0])
+	for variant := range rejectedCount {
+		disperseHiddenRoot(c, 1, 1000+variant)
+		time.Sleep(c.Network.MinBlockInterval)
+	}
+	c.StopNodes(c.Relays[2:]...)
+	c.StartRelays(c.Relays[0])
+	time.Sleep(timeout)
+	standby := connectStandby(t, c, 0)
+	time.Sleep(time.Second)
+	if count := len(listReceived[*lightproto.FraudNotice](standby)); count != rejectedCount {
+		return fmt.Errorf("%d notices after %v, expected %d", count, timeout, rejectedCount)
+	}
+	return nil
+}
+
+func useSmallestBurst(c *relaytest.Cluster) {
+	useDefaultRateLimits(c)
+	c.Network.BurstBlockCount = 1
+}
+
+func TestReturningRelayLearnsMoreRejectionsThanOneBurst(t *testing.T) {
+	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+		c.RequireNoError(checkMissedRejections(t, c, 35*time.Second))
+	})
+}
+
+func TestKnownIssueReturningRelayLearnsRejectionsOnlyAtTheRateLimit(t *testing.T) {
+	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+		knownissuetest.ExpectFailure(t, checkMissedRejections(t, c, rejectionDeadline))
 	})
 }

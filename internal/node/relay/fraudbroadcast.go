@@ -21,8 +21,10 @@ const (
 	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
 	// It writes to at least minFraudWriteCount connections per fraudWriteInterval.
 	minFraudWriteCount, fraudWriteInterval = 64, 50 * time.Millisecond
-	// maxRecentEvidenceCount is the number of notices that a light node remembers per connection.
+	// maxRecentEvidenceCount is the number of notices that a light node serves first on each connection.
 	maxRecentEvidenceCount = 2 * header.HeightWindow
+	// The delay between the repetitions of unlisted evidence on one link doubles within these bounds.
+	minUnlistedRepeatDelay, maxUnlistedRepeatDelay = 2 * time.Second, time.Minute
 )
 
 // newEvidence returns the message that tells a light node of the rejection of a header, or nil if there is none.
@@ -86,14 +88,27 @@ func (e *entry) listRecentEvidence() []blockKey {
 }
 
 // repeatUnlistedEvidence gives a newly linked relay the recent rejections that anti-entropy omits. It does not block.
+// It repeats them while the link lasts, because the peer's rate limits admit only some at a time.
 func (e *entry) repeatUnlistedEvidence(peer roster.NodeID, isConnected bool) {
-	if isConnected && peer.Role == roster.RoleRelay {
+	if peer.Role != roster.RoleRelay {
+		return
+	}
+	changeCount := &e.linkChangeCounts[peer.Index]
+	if initialCount := changeCount.Add(1); isConnected {
 		go func() {
-			for _, evidence := range e.listRecentEvidence() {
-				e.replica.AnnounceUnlisted(peer, evidence.hash)
+			delay := minUnlistedRepeatDelay
+			for changeCount.Load() == initialCount && e.announceUnlistedEvidence(peer) && timing.Sleep(e.sessionContext, delay) {
+				delay = min(2*delay, maxUnlistedRepeatDelay)
 			}
 		}()
 	}
+}
+
+func (e *entry) announceUnlistedEvidence(peer roster.NodeID) (hasUnlisted bool) {
+	for _, evidence := range e.listRecentEvidence() {
+		hasUnlisted = e.replica.AnnounceUnlisted(peer, evidence.hash) || hasUnlisted
+	}
+	return hasUnlisted
 }
 
 // queueRecentEvidence queues the latest broadcasts from firstHeight on whose headers are not in listed.

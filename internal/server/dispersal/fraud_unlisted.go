@@ -29,13 +29,14 @@ func (a *admission) mergeCandidate(c candidate, hash header.Hash, missing ledger
 func (c candidate) isRejected() bool { return getDecision(c.record.Flags()) == ledger.FlagRejected }
 
 // AnnounceUnlisted tells peer of the evidence against the header of hash, if no inventory lists it.
-func (r *Replica) AnnounceUnlisted(peer roster.NodeID, hash header.Hash) {
+func (r *Replica) AnnounceUnlisted(peer roster.NodeID, hash header.Hash) (isUnlisted bool) {
 	if !r.ledger.IsUnlisted(hash) {
-		return
+		return false
 	}
 	if record, _ := r.ledger.Get(hash); record.RejectionCertificate != nil {
 		r.peers.sendControl([]roster.NodeID{peer}, KindRecord, EncodeRecord(record))
 	} else {
 		r.peers.sendControl([]roster.NodeID{peer}, KindFraudNotice, EncodeHash(hash))
 	}
+	return true
 }

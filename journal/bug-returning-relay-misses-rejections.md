@@ -1,0 +1,9 @@
+# A returning relay learned only one burst of unlisted rejections
+
+**Found** by a tester with real processes: five relays were down while 22 headers of one height were rejected. Wallets that joined 20 s after their return rejected only 13.
+**Cause.** A relay announced its unlisted rejections once per link. The receiver's rate limits refused most, and left them to anti-entropy, which never lists them.
+**Fix.** The announcements repeat while the link lasts, at intervals that double from 2 s to 1 min. They end once none of the last 64 broadcasts is unlisted.
+**Cost.** Only after such an attack: up to 64 hashes or rejection certificates per minute on each newer link, and repeated downloads of refused proofs. No format changes.
+**Test.** `TestReturningRelayLearnsMoreRejectionsThanOneBurst` fails without the fix.
+**Open.** Missed proofs still pass the rate limit for blocks (`TestKnownIssueReturningRelayLearnsRejectionsOnlyAtTheRateLimit`).
+An exemption on a peer's word would let one relay and the producer make every wallet download proofs without limit.
