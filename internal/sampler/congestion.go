@@ -32,12 +32,17 @@ type congestionState struct {
 	// probeAt is the earliest time for the next of probes.
 	probeAt time.Time
 	probes  []bandwidthProbe
+	// demandRetryAt is when requested blocks that found no slot in their window are queried again.
+	demandRetryAt time.Time
 }
 
 // getWindowSize returns the number of old heights that may be active, from 1 to maxActiveHeightCount.
 func (c *congestionState) getWindowSize() int {
 	return initialWindowSize + c.windowGrowth/onion.ClassCount
 }
+
+// discardGrowth limits the window to initialWindowSize, because the link may be slower than when it grew.
+func (c *congestionState) discardGrowth() { c.windowGrowth = min(c.windowGrowth, 0) }
 
 // canOpenHeights reports whether count more heights fit in the window. One that is reported unused takes no bandwidth.
 func (s *Sampler) canOpenHeights(count int) bool {
@@ -58,7 +63,10 @@ func (s *Sampler) recordReplyDelay(c *circuit, b *block) {
 	switch delay := s.now.Sub(c.openedAt) - state.roundTrip; {
 	case delay < promptReplyDelay:
 		state.windowGrowth = min(state.windowGrowth+1, (maxActiveHeightCount-initialWindowSize)*onion.ClassCount)
-	case delay > lateReplyDelay && len(s.backlog)+len(s.openHeights) >= minCongestedHeightCount:
+	case delay > lateReplyDelay && len(s.backlog)+len(s.openHeights)+countElements(s.demands, s.isOldDemand) >= minCongestedHeightCount:
+		if s.isDemanded(b.height, b.hash) {
+			state.discardGrowth()
+		}
 		state.windowGrowth = max(state.windowGrowth-1, (1-initialWindowSize)*onion.ClassCount)
 		remaining := max(state.congestedUntil.Sub(s.now), 0)
 		state.congestedUntil = s.now.Add(min(remaining+drainTimePerReply, oldBlockTimeout))
@@ -93,10 +101,14 @@ func (s *Sampler) findAwaitedCircuit(b *block) *circuit {
 	return nil
 }
 
-// isDeferrable reports whether b is part of a catch-up. The retry budget paces the blocks that had a fault.
+// isOldDownload reports whether b counts against a window. The retry budget paces the blocks that had a fault.
+func (s *Sampler) isOldDownload(b *block) bool {
+	return s.isOldHeight(b.height) && b.isCertified && b.faultScore == 0 && b.verifiedShards != allShards && !s.isPruned(b)
+}
+
+// isDeferrable reports whether b is part of a catch-up.
 func (s *Sampler) isDeferrable(b *block) bool {
-	return s.isOldHeight(b.height) && b.isCertified && b.faultScore == 0 && b.verifiedShards != allShards &&
-		!s.isPruned(b) && !s.isDemanded(b.height, b.hash)
+	return s.isOldDownload(b) && !s.isDemanded(b.height, b.hash)
 }
 
 // findWindowStart returns the height below which deferrable blocks wait for their circuits.

@@ -33,6 +33,7 @@ type demandTable struct {
 // demand names a height, or a header if height is 0.
 type demand struct {
 	query
+	demandSlot
 	height    uint64
 	hash      header.Hash
 	expiresAt time.Time
@@ -76,6 +77,9 @@ func (s *Sampler) addDemand(now time.Time, added demand) {
 	if s.demandQuota == nil {
 		s.demandQuota = rate.NewLimiter(demandQueryRate, demandQueryBurst)
 	}
+	if len(s.demands)+len(s.backlog) == 0 {
+		s.entry.congestion.discardGrowth()
+	}
 	added.expiresAt = now.Add(DemandLifetime)
 	for _, d := range s.demands {
 		if d.height == added.height && d.hash == added.hash {
@@ -112,15 +116,27 @@ func (s *Sampler) expireDemands() (shouldConnect bool) {
 func (s *Sampler) queryDemands() {
 	due := slices.DeleteFunc(slices.Clone(s.demands), func(d *demand) bool { return !s.isQueryDue(d) })
 	slices.SortStableFunc(due, func(a, b *demand) int { return a.queryAt.Compare(b.queryAt) })
+	if len(due) == 0 {
+		return
+	}
+	freeSlotCount, isWindowFull := s.countFreeDemandSlots(), false
 	for _, d := range due {
-		switch {
-		case !s.demandQuota.AllowN(s.now, 1):
+		needsSlot := s.isOldDemand(d) && !s.isQueryInFlight(d)
+		if needsSlot && freeSlotCount <= 0 {
+			isWindowFull = true
+			continue
+		}
+		if !s.demandQuota.AllowN(s.now, 1) {
 			return
-		case d.height == 0 && !s.mayBeRenewed(s.getDemandedHeight(d)):
+		}
+		if needsSlot {
+			d.demandSlot, freeSlotCount = demandSlot{queriedAt: s.now}, freeSlotCount-1
+		}
+		if d.height == 0 && !s.mayBeRenewed(s.getDemandedHeight(d)) {
 			c := s.advanceQuery(&d.query)
 			c.proofs.exemptions.addNotices(s.now, 1)
 			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: d.hash})
-		default:
+		} else {
 			s.queryHeights(s.advanceQuery(&d.query), []uint64{s.getDemandedHeight(d)})
 		}
 		// A relay does not answer a query for a block that it lacks, and no overdue block makes this node poll.
@@ -128,10 +144,16 @@ func (s *Sampler) queryDemands() {
 			s.pollConnection(s.entry.connection)
 		}
 	}
+	if isWindowFull {
+		s.waitForDemandSlot()
+	}
 }
 
 func (s *Sampler) isQueryDue(d *demand) bool {
+	return (!s.isSamplingDemand(d) || s.mayBeRenewed(s.getDemandedHeight(d))) && d.height <= s.head+header.HeightWindow && s.hasPassed(d.queryAt)
+}
+
+func (s *Sampler) isSamplingDemand(d *demand) bool {
 	b := s.blocks[d.hash]
-	isSampling := s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
-	return (!isSampling || s.mayBeRenewed(s.getDemandedHeight(d))) && d.height <= s.head+header.HeightWindow && s.hasPassed(d.queryAt)
+	return s.hasBlockAwaitingSamples(d.height) || (b != nil && b.isAwaitingSamples())
 }

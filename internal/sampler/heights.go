@@ -77,7 +77,7 @@ func (s *Sampler) confirmSkip() {
 // restartQueries asks the entry again about every height that has no verdict.
 func (s *Sampler) restartQueries() {
 	for _, d := range s.demands {
-		d.query = query{}
+		d.query, d.demandSlot = query{}, demandSlot{}
 	}
 	if s.isOnDemand {
 		return

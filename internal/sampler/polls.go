@@ -88,6 +88,9 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	} else {
 		s.handleGreeting(c)
 	}
+	if c == s.entry.connection {
+		s.confirmDemandQueries()
+	}
 	s.confirmRollback()
 	s.updatePrunedHeight()
 	s.scheduleUnconfirmedOffers()

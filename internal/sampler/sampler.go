@@ -218,7 +218,7 @@ func (s *Sampler) computeTickDelay() time.Duration {
 	deadlines := [...]time.Time{
 		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
 		d.startedAt.Add(answerTimeout), d.startedAt.Add(retryInterval), d.deliveredAt.Add(answerTimeout), d.probeEndsAt, d.leaveAt, s.lateUntil,
-		d.confirmedLeaveAt, s.findRefusalEnd(), s.offerAt, s.entry.congestion.probeAt,
+		d.confirmedLeaveAt, s.findRefusalEnd(), s.offerAt, s.entry.congestion.probeAt, s.entry.congestion.demandRetryAt,
 	}
 	for _, deadline := range deadlines {
 		if !s.hasPassed(deadline) {
