@@ -7,5 +7,11 @@ a verdict or a change of the mode cleared, so a takeover after a connection with
 **Cost.** Two writes per skip without a connection. A tab that is killed between a skip and that write makes the next one catch up.
 **Tests.** `TestPendingSkipOfTheBacklogSurvivesARestart`, `TestCompletedSkipIsNotRepeatedAfterARestart`, `TestPauseAndCloseStoreTheSkipOfAPausedNode`, web/test/server.test.js.
 
+**Gaps that the fix's tester found.** A skip on silently dead connections, or in on-demand mode, was not stored, because the key followed only
+`shouldSkipBacklog`. A stored skip outlived a session of an earlier release, and then dropped a later backlog. A skip directly before `Pause` also
+skipped the blocks of the pause. Now the key follows `isSkipPending`, and version 2 of its value names the highest followed block.
+A node that stops within 400 ms of a skip on dead connections cannot tell them from working ones, and catches up.
+Tests, seen failing: `TestRestartRepeatsOnlyAPendingSkip`, `TestSkipDirectlyBeforeAPauseSparesItsBlocks`.
+
 **Open.** `SkipBacklog` waits for no store, and a paused node must not take its lock in the background. So a paused node stores the skip
 only at its next `Pause`, `Resume` or `Close`: `TestSkipOfAPausedNodeSurvivesACrash`.

@@ -45,8 +45,10 @@ func (s *Sampler) SetOnDemand(isOnDemand bool) {
 	if isOnDemand == s.isOnDemand {
 		return
 	}
+	isSkipImplicit := isOnDemand && !s.isSkipPending()
 	s.isOnDemand = isOnDemand
 	s.SkipBacklog()
+	s.isSkipImplicit = isSkipImplicit
 	for _, c := range slices.Backward(s.circuits) {
 		if !s.isAwaited(c) {
 			s.closeCircuit(c)

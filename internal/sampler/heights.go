@@ -33,6 +33,8 @@ type heightTable struct {
 	unusedQueryAt time.Time
 	// shouldSkipBacklog is set until the node has an entry, and thus knows the current head.
 	shouldSkipBacklog bool
+	// isSkipImplicit is set if only the on-demand mode, which ends with the process, has set shouldSkipBacklog.
+	isSkipImplicit bool
 	// followedSince is the time of the first step after the start or SkipBacklog, or zero before it.
 	followedSince time.Time
 }
@@ -44,7 +46,7 @@ func (s *Sampler) isFollowed(height uint64) bool {
 
 // SkipBacklog gives up on the heights that the node has missed. They stay unknown. Call Advance afterwards.
 func (s *Sampler) SkipBacklog() {
-	s.shouldSkipBacklog, s.followedSince = true, time.Time{}
+	s.shouldSkipBacklog, s.isSkipImplicit, s.followedSince = true, false, time.Time{}
 	s.dropBacklog()
 	if s.isConnected() {
 		s.restartQueries()
@@ -105,7 +107,7 @@ func (s *Sampler) handleCertificateAges(ages []lightproto.CertificateAge) {
 // findStartHeight returns the lowest height that may have been certified while the node waited for an entry. Whatever the entry
 // reports, it counts the blocks of the rate limit, and one of a burst per answerTimeout. A prompt node downloads only the head.
 func (s *Sampler) findStartHeight() uint64 {
-	delay := s.now.Sub(cmp.Or(s.followedSince, s.now))
+	delay := max(s.now.Sub(cmp.Or(s.followedSince, s.now)), 0)
 	missedCount := uint64(delay/s.Network.MinBlockInterval) + min(uint64(delay/answerTimeout), uint64(s.Network.BurstBlockCount))
 	missedCount = max(missedCount, s.entry.missedCount)
 	return max(s.head, missedCount+1) - missedCount

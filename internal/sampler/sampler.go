@@ -145,6 +145,9 @@ func (s *Sampler) Suspend() Output {
 	for _, b := range s.pending {
 		s.storeBlock(b)
 	}
+	if s.entry.hasUnconfirmedSkip { // The next entry repeats the skip, which must spare the blocks of this suspension.
+		s.followedSince = cmp.Or(s.followedSince, s.now.Add(max(s.WallClock().Sub(s.wallTime), 0)))
+	}
 	s.storeClock(time.Second)
 	s.updateUnreadableAge()
 	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
@@ -213,6 +216,9 @@ func (s *Sampler) computeTickDelay() time.Duration {
 		slices.ContainsFunc(s.connections, func(c *connection) bool { return !c.askedAt.IsZero() })
 	if isWaiting || len(s.pending)+len(s.backlog)+len(s.openHeights)+len(s.demands) > 0 {
 		delay = retryInterval // For retries, queries, watches and reports, and for the budget to refill.
+	}
+	if s.entry.hasUnconfirmedSkip && !s.isSilentFor(s.entry.connection, answerTimeout) {
+		delay = answerTimeout // See isSkipPending.
 	}
 	d := &s.entry.delay
 	deadlines := [...]time.Time{

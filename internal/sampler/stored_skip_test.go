@@ -45,3 +45,54 @@ func TestCompletedSkipIsNotRepeatedAfterARestart(t *testing.T) {
 		s.requireProgress(2, 5, 0)
 	}
 }
+
+func TestRestartRepeatsOnlyAPendingSkip(t *testing.T) {
+	for name, test := range map[string]struct {
+		runSession func(*simulation)
+		isPending  bool
+	}{
+		"silent entry": {func(s *simulation) {
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+			s.SkipBacklog()
+			s.advanceClock(answerTimeout)
+		}, true},
+		"stop within a round trip": {func(s *simulation) { s.SkipBacklog(); s.performActions(s.Advance(s.clock)) }, false},
+		"skip on demand":           {func(s *simulation) { s.SetOnDemand(true); s.SkipBacklog() }, true},
+		"on demand without a skip": {func(s *simulation) { s.SetOnDemand(true); s.advanceClock(time.Second) }, false},
+		"session of a release that ignores the key": {func(s *simulation) {
+			s.performActions(s.Suspend())
+			s.SkipBacklog()
+			writes := s.TakeSkipWrites()
+			s.restartNode()
+			s.publishBlocks(1)
+			s.performActions(s.Suspend())
+			s.store[skipKey] = writes[0].Value
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 6)
+			s.publishBlocks(1)
+			test.runSession(s)
+			s.performActions(s.Suspend())
+			s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{} })
+			s.restartAfterMissing(3)
+			s.advanceClock(time.Second)
+			if progress := s.GetProgress(); (progress.FirstHeight > 1) != test.isPending {
+				t.Errorf("progress = %+v with isPending = %t", progress, test.isPending)
+			}
+		})
+	}
+}
+
+func TestSkipDirectlyBeforeAPauseSparesItsBlocks(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.SkipBacklog()
+	s.performActions(s.Suspend())
+	for range 3 {
+		s.clock = s.clock.Add(blockInterval)
+		s.published = append(s.published, s.newBlock(s.getNextHeight()))
+	}
+	s.advanceClock(5 * time.Second)
+	s.requireProgress(1, 4, 0)
+}
