@@ -18,7 +18,7 @@ type admissionState struct {
 	refusalCount int
 	// refusedAt is when the node last left full relays, and admittedAt when the last search ended.
 	refusedAt, admittedAt time.Time
-	// waitingConnection reports frauds until the next attempt. It may be nil.
+	// waitingConnection reports frauds until an attempt reaches another relay. It may be nil.
 	waitingConnection *connection
 }
 

@@ -88,3 +88,23 @@ func TestNodeKeepsItsStandbysUnlessAllAreFull(t *testing.T) {
 		t.Errorf("%d open connections, expected %d", count, s.targetCount-1)
 	}
 }
+
+func TestNodeWithAPendingSkipRejectsMisencodedBlocks(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.fillRelays()
+	s.configureRelays(selectAll, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if _, isRefusal := message.(*lightproto.Refusal); isRefusal {
+				return &lightproto.Refusal{RetryDelay: time.Second} // The node keeps its connections.
+			}
+			return message
+		}
+	})
+	s.disconnectEntry()
+	s.SkipBacklog()
+	misencoded, fraud := s.newFraud(s.getNextHeight())
+	s.publishFraud(fraud)
+	s.advanceClock(3 * time.Second)
+	s.requireStatus(misencoded, StatusRejected)
+}

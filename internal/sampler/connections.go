@@ -124,7 +124,7 @@ func (s *Sampler) maintainConnections() {
 // chooseDial returns the next relay to dial. It avoids the exits of unscheduled
 // circuits, which could attribute such a circuit to a node that connects soon afterwards.
 func (s *Sampler) chooseDial() (relayIndex int, found bool) {
-	isOffline := s.countOpenConnections() == 0
+	isOffline := s.countOpenConnections() == 0 || s.waitingConnection != nil
 	maps.DeleteFunc(s.closedAt, func(relayIndex int, _ time.Time) bool { return !s.wasRecentlyClosed(relayIndex) })
 	var candidates []int
 	for relayIndex := range s.relayRanks {
@@ -144,7 +144,6 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 }
 
 func (s *Sampler) dialNextRelay() {
-	s.closePermittedConnections()
 	s.dialAt = s.addJitter(repairDelay)
 	reserve := retryReserve
 	if s.isBootstrapping && !s.isRefused() {
@@ -185,6 +184,7 @@ func (s *Sampler) returnToPreferredRelays() {
 }
 
 func (s *Sampler) handleGreeting(c *connection) {
+	s.closePermittedConnections()
 	c.isGreeted = true
 	s.addFallbackContact(c.relayIndex)
 	openCount := s.countOpenConnections()

@@ -3,7 +3,6 @@ package sampler
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -163,7 +162,9 @@ func (s *Sampler) canReject(c *connection, height uint64, hash header.Hash) bool
 	if b := s.blocks[hash]; b != nil {
 		return !b.isRejected()
 	}
-	return s.canAdmit(height, hash, math.MaxInt) && (!s.exceedsHeaderLimits(height) || s.getDistantQuota(c).TokensAt(s.now) >= 1)
+	// A pending skip does not count, because a node without an entry must still learn of frauds.
+	isRelevant := (!s.isOnDemand && height >= s.firstHeight) || s.isDemanded(height, hash)
+	return isRelevant && (!s.exceedsHeaderLimits(height) || s.getDistantQuota(c).TokensAt(s.now) >= 1)
 }
 
 // exceedsHeaderLimits reports whether a new rejected header of height is charged to its connection's quota.

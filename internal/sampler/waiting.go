@@ -13,7 +13,7 @@ func (s *Sampler) requestWaitPermit(c *connection) {
 	}
 }
 
-// closePermittedConnections runs before each attempt and after an admission, because a relay may close such a connection at any time.
+// closePermittedConnections runs once an attempt has reached a relay, and after an admission, because a relay may close such a connection at any time.
 func (s *Sampler) closePermittedConnections() {
 	for _, c := range slices.Backward(s.connections) {
 		if c.hasWaitPermit && c != s.entry.connection {

@@ -1,6 +1,9 @@
 package relay_test
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,15 +12,30 @@ import (
 	"github.com/baltra/dasnet/light"
 )
 
-func TestRefusedNodeRejectsMisencodedBlocks(t *testing.T) {
+func TestRefusedNodeRejectsMisencodedBlocks(t *testing.T) { checkRejectionsOfRefusedNode(t, 0) }
+
+func TestRefusedNodeRejectsMisencodedBlocksWhileItsDialsFail(t *testing.T) {
+	checkRejectionsOfRefusedNode(t, 35*time.Second)
+}
+
+// checkRejectionsOfRefusedNode fails every dial from outageDuration before the first block on, unless that is 0.
+func checkRejectionsOfRefusedNode(t *testing.T, outageDuration time.Duration) {
 	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
 		for relayIndex := range c.Relays {
 			waitForMessage[*lightproto.Hints](connectRawClient(t, c, relayIndex))
 		}
-		node, err := light.Start(light.Config{Network: c.Network, Dial: c.Dial})
+		var shouldFailDials atomic.Bool
+		node, err := light.Start(light.Config{Network: c.Network, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if shouldFailDials.Load() {
+				return nil, net.ErrClosed
+			}
+			return c.Dial(ctx, network, address)
+		}})
 		c.RequireNoError(err)
 		defer node.Close()
 		time.Sleep(time.Minute) // Its attempts are now 10 to 30 s apart.
+		shouldFailDials.Store(outageDuration > 0)
+		time.Sleep(outageDuration)
 		for height := range uint64(4) {
 			misencoded := c.NewMisencodedBlock(height + 1)
 			discloseBlock(c, misencoded)
