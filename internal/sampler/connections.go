@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
 // A node that most relays refuse as outdated dials after minOutdatedDelay, which doubles up to maxOutdatedDelay.
@@ -60,6 +61,8 @@ type connection struct {
 	proofs                           proofSource
 	distantQuota                     *rate.Limiter // See getDistantQuota.
 	downlinkQuota                    downlinkQuota
+	// lackedHeights are those that the node had passed, and that the relay had not reached, at its greeting.
+	lackedHeights onion.HeightRange
 	// hasExcessiveHints is set if the last hints since a rebalance had over a third of the relays down.
 	hasExcessiveHints bool
 	// refusedUntil, failedAt and isFull record what happened when the relay was last chosen as the entry.
@@ -186,6 +189,7 @@ func (s *Sampler) returnToPreferredRelays() {
 func (s *Sampler) handleGreeting(c *connection) {
 	s.closePermittedConnections()
 	c.isGreeted = true
+	s.recordGreetingHead(c)
 	s.addFallbackContact(c.relayIndex)
 	openCount := s.countOpenConnections()
 	if openCount == 1 && s.dialFailureCount > getFaultLimit(len(s.relayRanks))/2 {

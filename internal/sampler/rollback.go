@@ -1,6 +1,11 @@
 package sampler
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/onion"
+)
 
 // rollbackSuspicion records that the entry announced a new certified block below firstHeight. Servers that were
 // restored from a backup use those heights again, unless a light node still has a higher block to offer.
@@ -32,20 +37,38 @@ func (s *Sampler) suspectRollback(height uint64) {
 	s.pollAllConnections()
 }
 
-// confirmRollback follows the network from the suspected height on, once most of
-// targetCount relays have reported a head below a height that the node has passed.
+func (s *Sampler) recordGreetingHead(c *connection) {
+	if passedHeight := max(s.firstHeight, 1) - 1; c.head < passedHeight {
+		c.lackedHeights = onion.HeightRange{First: max(c.head, min(c.prunedHeight, passedHeight)) + 1, Last: passedHeight}
+	}
+}
+
+// confirmRollback follows the network from the first reused height on, once most of targetCount relays
+// have reported a head below a height that the node has passed, or lacked the suspected height at their greeting.
 func (s *Sampler) confirmRollback() {
 	suspicion := s.entry.rollback
-	isBehind := func(c *connection) bool {
-		return !c.statusAt.Before(suspicion.announcedAt) && c.head < suspicion.passedHeight
-	}
-	if suspicion.height == 0 || countElements(s.connections, isBehind) <= s.targetCount/2 || s.hasFollowedAvailableBlock() {
+	if suspicion.height == 0 {
 		return
+	}
+	var firstHeights []uint64
+	for _, c := range s.connections {
+		if c.lackedHeights.Contains(suspicion.height) {
+			firstHeights = append(firstHeights, c.lackedHeights.First)
+		} else if !c.statusAt.Before(suspicion.announcedAt) && c.head < suspicion.passedHeight {
+			firstHeights = append(firstHeights, suspicion.height)
+		}
+	}
+	if len(firstHeights) <= s.targetCount/2 || s.hasFollowedAvailableBlock() {
+		return
+	}
+	slices.Sort(firstHeights)
+	for _, c := range s.connections {
+		c.lackedHeights = onion.HeightRange{}
 	}
 	s.Logger.Warn("the network uses heights again", "height", suspicion.height, "first_height", s.firstHeight)
 	s.leaveEntry("the circuits are for heights above the head")
 	s.dropBacklog()
-	s.head, s.headAdvancedAt, s.firstHeight = suspicion.height, s.wallTime, suspicion.height
+	s.head, s.headAdvancedAt, s.firstHeight = suspicion.height, s.wallTime, firstHeights[s.targetCount/2]
 	s.availableThrough, s.liveHeight = 0, 0
 	clear(s.unusedHeights)
 	s.storeProgress()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 )
 
 // newExpiredSimulation returns a node that has followed 22 blocks and pruned them all.
@@ -19,11 +21,7 @@ func TestNodeFollowsRestoredServersThatUseHeightsAgain(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
 			s := newExpiredSimulation(t)
-			s.published = s.published[:2]
-			for relayIndex, relay := range s.relays {
-				relay.closeConnection()
-				s.HandleDisconnect(s.clock, relayIndex)
-			}
+			s.restoreServers(2)
 			if isRestarted {
 				s.restartNode()
 			}
@@ -46,4 +44,34 @@ func TestEntryAloneCannotLowerTheFirstHeight(t *testing.T) {
 		t.Errorf("the suspected height is %d, expected 3", s.entry.rollback.height)
 	}
 	s.requireProgress(23, 22, 0)
+}
+
+// restoreServers disconnects the node, and keeps only the first blockCount blocks.
+func (s *simulation) restoreServers(blockCount int) {
+	s.published = s.published[:blockCount]
+	for relayIndex, relay := range s.relays {
+		relay.closeConnection()
+		s.HandleDisconnect(s.clock, relayIndex)
+	}
+}
+
+func TestNodeFollowsReusedHeightsThatReachItsOldHeadAtOnce(t *testing.T) {
+	s := newExpiredSimulation(t)
+	s.restoreServers(20)
+	s.advanceClock(10 * time.Second)
+	s.published = append(s.published, s.newBlock(21)) // The entry announces the higher block first.
+	s.publishBlocks(2)
+	s.requireProgress(21, 23, 0)
+}
+
+func TestNodeFollowsHeightsThatWereReusedWhileItWasOffline(t *testing.T) {
+	s := newExpiredSimulation(t)
+	s.restoreServers(20)
+	s.restartAfterMissing(2)
+	s.publishBlocks(2)
+	var violation error
+	if verdict := s.GetVerdict(21); verdict.Status != StatusAvailable {
+		violation = fmt.Errorf("verdict = %+v, expected available", verdict)
+	}
+	knownissuetest.ExpectFailure(t, violation)
 }
