@@ -7,3 +7,5 @@
   A server with such a block and no record keeps sending a relay one row, for relays that lost their disks or were down.
 - **Cost.** A small file and its fsync per such block, in a new directory that earlier releases ignore. One row per server and pull round until a certificate exists.
 - **Test.** Three of the five cases of `TestHiddenRootIsRejectedAfterRestartsBeforeItsCertificate` fail without the fix.
+- **Open.** The fix's tester restarted all decoders while half of the storage nodes were down. Those can then never decode or vote, because no rows are stored:
+  `TestKnownIssueHiddenRootIsNotRejectedIfItsDecodersRestartBeforeAQuorumReturns`. Storing the rows, with a limit on their disk space, has not been attempted.
