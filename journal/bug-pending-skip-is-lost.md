@@ -13,5 +13,5 @@ skipped the blocks of the pause. Now the key follows `isSkipPending`, and versio
 A node that stops within 400 ms of a skip on dead connections cannot tell them from working ones, and catches up.
 Tests, seen failing: `TestRestartRepeatsOnlyAPendingSkip`, `TestSkipDirectlyBeforeAPauseSparesItsBlocks`.
 
-**Open.** `SkipBacklog` waits for no store, and a paused node must not take its lock in the background. So a paused node stores the skip
-only at its next `Pause`, `Resume` or `Close`: `TestSkipOfAPausedNodeSurvivesACrash`.
+**A paused node** must not take its lock in the background, so it lost a skip at a kill. `SkipBacklog` and `SetOnDemand` now write it before they return,
+and so wait for the store during a pause. `TestSkipOfAPausedNodeSurvivesACrash` was the expected failure.

@@ -32,13 +32,28 @@ func (n *Node) RequestHeader(hash Hash) {
 // SetOnDemand selects whether the node samples only requested blocks, which suits a metered link.
 // Without a request it then has no connection. The blocks that it skips stay unknown until they are requested.
 func (n *Node) SetOnDemand(isOnDemand bool) {
-	n.updateSampler(func() { n.sampler.SetOnDemand(isOnDemand) })
+	n.updateSkip(func() { n.sampler.SetOnDemand(isOnDemand) })
 }
 
 // SkipBacklog makes the node continue at the newest block, and raises NodeStatus.FirstHeight to it. The blocks
 // that it missed stay unknown until they are requested. Call it before Resume, so that it does not begin to download them.
-// The skip survives a restart. A paused node stores it at the next Pause, Resume or Close.
-func (n *Node) SkipBacklog() { n.updateSampler(n.sampler.SkipBacklog) }
+// The skip survives a restart. A paused node stores it before the call returns, unless its store is in use.
+func (n *Node) SkipBacklog() { n.updateSkip(n.sampler.SkipBacklog) }
+
+// updateSkip is updateSampler for an update that changes the pending skip. A paused node has no next step, and
+// must not take the store's lock in the background, so it writes at once. Config.OnVerdict is not running then.
+func (n *Node) updateSkip(update func()) {
+	var isPauseComplete bool
+	n.updateSampler(func() {
+		update()
+		isPauseComplete, n.hasSkipSinceSuspend = n.isPauseComplete, true
+	})
+	if isPauseComplete {
+		n.stepMutex.Lock()
+		defer n.stepMutex.Unlock()
+		n.storeSkipOfPausedNode()
+	}
+}
 
 // updateSampler leaves the resulting actions to the next step, so it works during a pause and waits for no Store.
 func (n *Node) updateSampler(update func()) {

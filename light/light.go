@@ -114,6 +114,8 @@ type Node struct {
 	failures  failureLog
 	// unwrittenVerdicts are hidden from readers until their writes have returned, so that a crash revokes none.
 	unwrittenVerdicts []Verdict
+	// isPauseComplete is set from the end of Pause until Resume. hasSkipSinceSuspend reveals a skip that is concurrent with Pause.
+	isPauseComplete, hasSkipSinceSuspend bool
 }
 
 // Start starts a light node, which connects in the background. A node with an empty Store begins at
@@ -174,8 +176,13 @@ func (n *Node) Pause() {
 	if !n.isPaused {
 		n.suspendSampler()
 		n.unlockStore()
-	} else if !n.isClosed && n.queueSkipWrites() {
-		n.flushFailedWrites()
+	}
+	n.stateMutex.Lock()
+	n.isPauseComplete = true
+	hasSkip := n.hasSkipSinceSuspend
+	n.stateMutex.Unlock()
+	if hasSkip {
+		n.storeSkipOfPausedNode()
 	}
 }
 
@@ -185,7 +192,9 @@ func (n *Node) Resume() {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
 	if !n.isClosed {
-		n.isPaused = false
+		n.stateMutex.Lock()
+		n.isPaused, n.isPauseComplete = false, false
+		n.stateMutex.Unlock()
 		n.relockStore()
 		n.timer.Reset(time.Nanosecond)
 	}
@@ -213,6 +222,7 @@ func (n *Node) suspendSampler() {
 	n.timer.Stop()
 	n.stateMutex.Lock()
 	output := n.sampler.Suspend()
+	n.hasSkipSinceSuspend = false
 	n.stateMutex.Unlock()
 	n.failedWrites.retryAt = time.Time{}
 	n.performActions(output)

@@ -63,6 +63,13 @@ func (n *Node) discardObsoleteWrites() {
 	}
 }
 
+// storeSkipOfPausedNode requires stepMutex.
+func (n *Node) storeSkipOfPausedNode() {
+	if n.isPaused && !n.isClosed && n.queueSkipWrites() {
+		n.flushFailedWrites()
+	}
+}
+
 // queueSkipWrites leaves a SkipBacklog of a paused node to flushFailedWrites. It requires stepMutex.
 func (n *Node) queueSkipWrites() (isQueued bool) {
 	n.stateMutex.Lock()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/light"
 )
@@ -41,5 +40,7 @@ func TestPauseAndCloseStoreTheSkipOfAPausedNode(t *testing.T) {
 }
 
 func TestSkipOfAPausedNodeSurvivesACrash(t *testing.T) {
-	knownissuetest.ExpectFailure(t, checkSkipDuringPause(t, func(*light.Node) { time.Sleep(time.Second) }))
+	if err := checkSkipDuringPause(t, func(*light.Node) {}); err != nil {
+		t.Error(err)
+	}
 }

@@ -64,9 +64,7 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 	case "setOnDemand":
 		b.node.SetOnDemand(parameter.Bool())
 	case "skipBacklog":
-		if b.node.SkipBacklog(); b.isPaused.Load() {
-			b.node.Pause() // Stores the skip for the next worker.
-		}
+		b.node.SkipBacklog()
 	case "notifyNetworkChange":
 		b.node.NotifyNetworkChange()
 	case "close":
