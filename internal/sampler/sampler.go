@@ -146,13 +146,21 @@ func (s *Sampler) Suspend() Output {
 		s.storeBlock(b)
 	}
 	if s.entry.hasUnconfirmedSkip { // The next entry repeats the skip, which must spare the blocks of this suspension.
-		s.followedSince = cmp.Or(s.followedSince, s.now.Add(max(s.WallClock().Sub(s.wallTime), 0)))
+		s.followedSince = cmp.Or(s.followedSince, s.estimateTime())
 	}
 	s.storeClock(time.Second)
-	s.updateUnreadableAge()
+	s.updateUnreadableAge(s.estimateTime())
 	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
 	s.closeAllConnections()
 	return s.takeOutput()
+}
+
+// estimateTime returns the current time between two steps, or zero before the first.
+func (s *Sampler) estimateTime() time.Time {
+	if s.now.IsZero() {
+		return s.now
+	}
+	return s.now.Add(min(max(s.WallClock().Sub(s.wallTime), 0), suspensionGap))
 }
 
 // setTime starts a step. After a sleep, in which the monotonic clock may have stopped, the node

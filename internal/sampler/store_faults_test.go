@@ -62,3 +62,18 @@ func TestUnreadableRecordExpiresInShortSessions(t *testing.T) {
 		t.Errorf("error = %v with %d stored bytes, expected neither", s.GetReadError(), len(s.store[key]))
 	}
 }
+
+func TestUnreadableRecordExpiresInSessionsWithoutATick(t *testing.T) {
+	s := newSimulation(t, 6)
+	key := getBlockKey(s.publishBlock(s.newBlock(1)).hash)
+	s.killRelays(selectAll)
+	s.Store, s.Retention = unreadableStore{s.store}, 20*time.Second
+	for sessionIndex := range 5 {
+		s.restartNode()
+		if isDeleted := s.store[key] == nil; isDeleted != (sessionIndex == 4) {
+			t.Errorf("isDeleted = %t after %d sessions of 5 s", isDeleted, sessionIndex)
+		}
+		s.clock = s.clock.Add(5 * time.Second)
+		s.performActions(s.Suspend())
+	}
+}

@@ -35,7 +35,7 @@ func (s *Sampler) loadUnreadableAge() {
 }
 
 // updateUnreadableAge adds the time since the last update, and writes the result.
-func (s *Sampler) updateUnreadableAge() {
+func (s *Sampler) updateUnreadableAge(now time.Time) {
 	u := &s.unreadable
 	if len(s.readErrors) == 0 && u.isStored {
 		*u = unreadableAge{}
@@ -44,8 +44,8 @@ func (s *Sampler) updateUnreadableAge() {
 	if len(s.readErrors) == 0 {
 		return
 	}
-	u.age += s.now.Sub(cmp.Or(u.updatedAt, s.now))
-	u.updatedAt, u.isStored = s.now, true
+	u.age += now.Sub(cmp.Or(u.updatedAt, now))
+	u.updatedAt, u.isStored = now, true
 	if keysHash := sha256.Sum256([]byte(strings.Join(slices.Sorted(maps.Keys(s.readErrors)), ""))); keysHash != u.keysHash {
 		u.keysHash, u.age = keysHash, 0
 	}
@@ -75,12 +75,12 @@ func (s *Sampler) retryUnreadableRecords() {
 	if len(s.readErrors) > 0 {
 		s.reloadUnreadableRecords()
 	}
-	if s.updateUnreadableAge(); s.unreadable.age >= s.Retention {
+	if s.updateUnreadableAge(s.now); s.unreadable.age >= s.Retention {
 		for _, key := range slices.Sorted(maps.Keys(s.readErrors)) {
 			s.output.Writes = append(s.output.Writes, Write{Key: key})
 		}
 		clear(s.readErrors)
-		s.updateUnreadableAge()
+		s.updateUnreadableAge(s.now)
 	}
 }
 
