@@ -170,7 +170,8 @@ func (s *Sampler) setTime(now time.Time) {
 	hasSlept := max(now.Sub(s.now), wallTime.Sub(s.wallTime)) > suspensionGap
 	s.now = now
 	s.wallTime = wallTime
-	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && !hasSlept && now.Add(latenessFactor*lateness).After(s.lateUntil) {
+	mayHaveUnreadData := !hasSlept && len(s.connections) > 0
+	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && mayHaveUnreadData && now.Add(latenessFactor*lateness).After(s.lateUntil) {
 		s.lateUntil, s.lateness = now.Add(latenessFactor*lateness), lateness
 	}
 	if s.startedAt.IsZero() {

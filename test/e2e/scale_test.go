@@ -48,3 +48,22 @@ func TestSeriesOfMisencodedBlocksIsRejectedInTimeAtTheReferenceLoad(t *testing.T
 func TestAdmittedNodesAreTimelyWhileAsManyAreRefused(t *testing.T) {
 	knownissuetest.ExpectFailure(t, findViolation(t, "latency", "../../scenarios/benchmarks/capacity.toml", "--env", "relay:GOMAXPROCS=1"))
 }
+
+func TestCatchUpThroughSlowRelaysEndsDespiteAPausedOne(t *testing.T) {
+	knownissuetest.ExpectFailure(t, findViolation(t, "no-block-missed", writeTestFile(t, "slow-catch-up.toml", `
+require = ["no-block-missed"]
+settle = "25s"
+network = { storage = 6, relays = 6, light = 30, block_size = "64KiB", interval = "500ms" }
+group = [
+  { name = "sleepers", role = "light", count = 15 },
+  { name = "dead", role = "relay", count = 1 },
+  { name = "slow", role = "relay", exclude = ["dead"] },
+]
+block = [{ count = 30 }, { count = 10, every = "2s", delayed = true }, { count = 10, every = "4s" }]
+event = [
+  { at = "1s", action = "pause", group = "sleepers", duration = "19s" },
+  { at = "15s", action = "set-link", group = "slow", delay = "300ms", jitter = "100ms" },
+  { at = "24s", action = "pause", group = "dead" },
+]
+`)))
+}
