@@ -15,3 +15,4 @@ Tests, seen failing: `TestRestartRepeatsOnlyAPendingSkip`, `TestSkipDirectlyBefo
 
 **A paused node** must not take its lock in the background, so it lost a skip at a kill. `SkipBacklog` and `SetOnDemand` now write it before they return,
 and so wait for the store during a pause. `TestSkipOfAPausedNodeSurvivesACrash` was the expected failure.
+If the store is in use then, every later `Pause` repeats the write: `TestPauseStoresASkipAfterALockConflict`.

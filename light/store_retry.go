@@ -65,20 +65,20 @@ func (n *Node) discardObsoleteWrites() {
 
 // storeSkipOfPausedNode requires stepMutex.
 func (n *Node) storeSkipOfPausedNode() {
-	if n.isPaused && !n.isClosed && n.queueSkipWrites() {
+	if n.isPaused && !n.isClosed {
+		n.queueSkipWrites()
 		n.flushFailedWrites()
 	}
 }
 
 // queueSkipWrites leaves a SkipBacklog of a paused node to flushFailedWrites. It requires stepMutex.
-func (n *Node) queueSkipWrites() (isQueued bool) {
+func (n *Node) queueSkipWrites() {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	for _, write := range n.sampler.TakeSkipWrites() {
 		n.failedWrites.removeKey(write.Key)
-		n.failedWrites.writes, isQueued = append(n.failedWrites.writes, write), true
+		n.failedWrites.writes = append(n.failedWrites.writes, write)
 	}
-	return isQueued
 }
 
 // flushFailedWrites repeats the failed writes of a suspended node, unless its store is in use. It requires stepMutex.

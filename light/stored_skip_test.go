@@ -44,3 +44,20 @@ func TestSkipOfAPausedNodeSurvivesACrash(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestPauseStoresASkipAfterALockConflict(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		path := t.TempDir()
+		node := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlocks(1, 1)...)
+		node.Pause()
+		otherStore, err := light.OpenDirectoryStore(path)
+		c.RequireNoError(err)
+		node.SkipBacklog()
+		c.RequireNoError(otherStore.Close())
+		node.Pause()
+		if value, err := otherStore.Get("skip"); value == nil {
+			t.Errorf("the key skip is absent, with error %v", err)
+		}
+	})
+}

@@ -1,8 +1,11 @@
 package sampler
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 )
 
 func TestPendingSkipOfTheBacklogSurvivesARestart(t *testing.T) {
@@ -95,4 +98,18 @@ func TestSkipDirectlyBeforeAPauseSparesItsBlocks(t *testing.T) {
 	}
 	s.advanceClock(5 * time.Second)
 	s.requireProgress(1, 4, 0)
+}
+
+func TestSkipOnDeadConnectionsSurvivesAnImmediateStop(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.publishBlocks(1)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+	s.SkipBacklog()
+	s.settleEvents()
+	s.performActions(s.Suspend())
+	var violation error
+	if s.store[skipKey] == nil {
+		violation = errors.New("the skip is not stored")
+	}
+	knownissuetest.ExpectFailure(t, violation)
 }
