@@ -8,6 +8,8 @@ const LOAD_RETRY_DELAY_MS = 2000;
 const MAX_LOAD_FAILURE_COUNT = 3;
 /** The same if the site serves the worker's script, whose imports may be missing or forbidden. */
 const MAX_SERVED_SCRIPT_FAILURE_COUNT = 30;
+/** Matches the static imports of the package's unbundled modules. */
+const RELATIVE_IMPORT_PATTERN = /^import [^"]*"(\.\/\w+\.js)";/gm;
 /** Request Timeout, Too Early and Too Many Requests. */
 const TRANSIENT_STATUSES = [408, 425, 429];
 /**
@@ -160,12 +162,22 @@ export class WorkerConnection {
 }
 
 /** A Worker does not tell why its script failed, so a separate download distinguishes a removal from an interruption. */
-async function probeScript(scriptUrl: string): Promise<"served" | "interrupted" | "removed"> {
+async function probeScript(
+  scriptUrl: string,
+  probedUrls = new Set<string>(),
+): Promise<"served" | "interrupted" | "removed"> {
   try {
     const response = await fetch(scriptUrl, { cache: "no-store", signal: AbortSignal.timeout(SCRIPT_TIMEOUT_MS) });
-    await response.arrayBuffer();
+    const source = await response.text();
     if (isTransientStatus(response.status)) return "interrupted";
-    return response.ok && /javascript/i.test(response.headers.get("Content-Type") ?? "") ? "served" : "removed";
+    if (!response.ok || !/javascript/i.test(response.headers.get("Content-Type") ?? "")) return "removed";
+    probedUrls.add(scriptUrl);
+    for (const [, path = ""] of source.matchAll(RELATIVE_IMPORT_PATTERN)) {
+      const importUrl = new URL(path, response.url).href;
+      if (!probedUrls.has(importUrl) && (await probeScript(importUrl, probedUrls)) === "interrupted")
+        return "interrupted";
+    }
+    return "served";
   } catch {
     return "interrupted";
   }

@@ -340,6 +340,25 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     );
   }
 
+  it("takes over after a long throttling of an import of worker.js", async (test) => {
+    const firstPage = await site.openPage(test);
+    await site.startNode(firstPage);
+    const node = await site.startNode(await firstPage.context().newPage());
+    await node.evaluate(() => {
+      const setRealTimeout = globalThis.setTimeout;
+      /** @type {(callback: () => void, delayMs: number) => unknown} Shortens the delay between two loads. */
+      const setShortTimeout = (callback, delayMs) => setRealTimeout(callback, delayMs === 2000 ? 1 : delayMs);
+      Object.assign(globalThis, { setTimeout: setShortTimeout });
+    });
+    let downloadCount = 0;
+    await firstPage
+      .context()
+      .route("**/program.js", (route) => (downloadCount++ < 64 ? route.fulfill({ status: 429 }) : route.continue()));
+    await firstPage.close();
+    await waitUntil("the takeover has begun", () => downloadCount > 0);
+    assert.equal((await node.evaluate((node) => node.waitForHeight(1))).status, "available");
+  });
+
   for (const file of ["worker.js", "light.wasm"]) {
     it(`rejects calls after a takeover if the site no longer has ${file}`, async (test) => {
       const firstPage = await site.openPage(test);
