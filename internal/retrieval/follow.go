@@ -22,7 +22,7 @@ const (
 // certified entry, or ErrNotFound or ErrNotCertified with only the entry's
 // height set. Its last result is ctx's error.
 func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
-	return f.followHeights(ctx, firstHeight, func() {}, func(g gap) (Entry, error) {
+	return f.followHeights(ctx, firstHeight, func(g gap) (Entry, error) {
 		return f.waitForHeight(ctx, g.height, g.pollTime.Add(gapTimeout), true)
 	})
 }
@@ -32,9 +32,8 @@ func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entr
 //
 // isAfterPruned means that firstHeight may follow a pruned height. The next blocks are then about to be pruned, and a lookup can
 // take longer than a block interval, so a short gap before the first block is yielded without lookups.
-// reportPoll is called after each poll that a server has answered.
-func (f *Fetcher) FollowPastUnavailable(ctx context.Context, firstHeight uint64, isAfterPruned bool, reportPoll func()) iter.Seq2[Entry, error] {
-	return f.followHeights(ctx, firstHeight, reportPoll, func(g gap) (Entry, error) {
+func (f *Fetcher) FollowPastUnavailable(ctx context.Context, firstHeight uint64, isAfterPruned bool) iter.Seq2[Entry, error] {
+	return f.followHeights(ctx, firstHeight, func(g gap) (Entry, error) {
 		isShort, deadline := g.nextListed-g.height <= header.HeightWindow, g.pollTime.Add(shortGapTimeout)
 		isUrgent := isAfterPruned && g.firstHeight == firstHeight
 		if isUrgent && isShort {
@@ -55,15 +54,12 @@ type gap struct {
 }
 
 // followHeights yields the result of resolveGap for each unlisted height below a certified one.
-func (f *Fetcher) followHeights(ctx context.Context, firstHeight uint64, reportPoll func(), resolveGap func(gap) (Entry, error)) iter.Seq2[Entry, error] {
+func (f *Fetcher) followHeights(ctx context.Context, firstHeight uint64, resolveGap func(gap) (Entry, error)) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		nextHeight := max(firstHeight, 1)
 		for ctx.Err() == nil {
 			// A failed poll is equivalent to an empty one.
-			entries, err := f.listCertified(ctx, nextHeight)
-			if err == nil {
-				reportPoll()
-			}
+			entries, _ := f.listCertified(ctx, nextHeight)
 			pollTime := time.Now()
 			for _, listed := range entries {
 				for gapStart := nextHeight; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {

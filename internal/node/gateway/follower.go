@@ -26,7 +26,7 @@ type follower struct {
 
 	mutex    sync.Mutex
 	progress archive.Progress // MissingHeights is a queue, and its elements are never overwritten
-	activeAt time.Time        // of the last answered poll or advance of the progress
+	activeAt time.Time        // when the progress last advanced, or a quorum confirmed that it covers the head
 }
 
 // newFollower writes the progress once, so that an unusable store is an error at the start.
@@ -64,7 +64,7 @@ func (f *follower) run(ctx context.Context) {
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
 	group.Go(func() { f.removeInterruptedWrites(ctx) })
 	group.Go(func() { f.runSweeps(ctx) })
-	group.Go(func() { timing.RunPeriodically(ctx, minStallTimeout/2, f.reportStall) })
+	group.Go(func() { timing.RunPeriodically(ctx, minStallTimeout/2, func() { f.reportStall(ctx) }) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
 	for isAfterPruned := false; ctx.Err() == nil; isAfterPruned = true {
@@ -90,7 +90,7 @@ func (f *follower) addMissingHeight(height uint64) {
 }
 
 func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
-	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight, isAfterPruned, f.recordActivity) {
+	for entry, err := range f.fetcher.FollowPastUnavailable(ctx, f.getProgress().NextHeight, isAfterPruned) {
 		height := entry.Header.Height
 		switch {
 		case ctx.Err() != nil:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -14,12 +15,24 @@ func (f *follower) recordActivity() {
 	f.activeAt = time.Now()
 }
 
-// reportStall covers the faults that no operation reports: unanswered polls and hung writes.
-func (f *follower) reportStall() {
+// reportStall covers the faults that no operation reports: unanswered or stale polls, and hung writes.
+func (f *follower) reportStall(ctx context.Context) {
 	f.mutex.Lock()
 	duration := time.Since(f.activeAt)
 	f.mutex.Unlock()
-	if duration > min(max(f.retention/4, minStallTimeout), maxStallTimeout) {
+	switch timeout := min(max(f.retention/4, minStallTimeout), maxStallTimeout); {
+	case duration < timeout/2:
+	case f.hasReachedHead(ctx):
+		f.recordActivity()
+	case duration > timeout && ctx.Err() == nil:
 		f.reportError(fmt.Errorf("the archive has not followed the head for %v: too few servers answer, or a write hangs", duration.Round(time.Second)))
 	}
+}
+
+// hasReachedHead asks a storage quorum, because a server that is cut off with the gateway answers polls too.
+func (f *follower) hasReachedHead(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, minStallTimeout/2)
+	defer cancel()
+	latest, err := f.fetcher.FindLatest(ctx)
+	return err == nil && latest.Certified.Header.Height < max(f.getProgress().NextHeight, 1)
 }

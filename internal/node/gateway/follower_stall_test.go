@@ -12,8 +12,9 @@ import (
 
 func TestStalledFollowerKeepsCountingErrors(t *testing.T) {
 	for name, stall := range map[string]func(*archiveFixture){
-		"unreachable servers": func(f *archiveFixture) { f.SetFault(retrievaltest.FaultCrashed, f.Servers...) },
-		"hung write":          func(f *archiveFixture) { f.addBlock(1) },
+		"unreachable servers":  func(f *archiveFixture) { f.SetFault(retrievaltest.FaultCrashed, f.Servers...) },
+		"one reachable server": func(f *archiveFixture) { f.SetFault(retrievaltest.FaultCrashed, f.Servers[1:]...) },
+		"hung write":           func(f *archiveFixture) { f.addBlock(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runArchiveTest(t, func(t *testing.T, f *archiveFixture) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -101,5 +102,20 @@ func TestTruncatedObjectsOfARestoredArchiveAreReplaced(t *testing.T) {
 		}
 		f.runFollower(3 * time.Second)
 		f.requireArchived(blocks...)
+	})
+}
+
+func TestSweepReplacesADamagedObjectOfAPlausibleSize(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		block := f.addBlock(1)
+		f.runFollower(3 * time.Second)
+		files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))
+		content, err := os.ReadFile(files[0])
+		requireNoError(t, err)
+		content[len(content)-1] ^= 1
+		requireNoError(t, os.WriteFile(files[0], content, 0o600))
+		f.runFollower(3 * time.Second)
+		_, violation := f.newSource(true).archive.ReadBlock(t.Context(), block)
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }
