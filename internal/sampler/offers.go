@@ -24,8 +24,6 @@ type offerSchedule struct {
 	knownIncarnations []onion.Incarnation
 	// offerAt is when the next offers are due, or zero if none are queued.
 	offerAt time.Time
-	// hasUnconfirmedOffers is set while a requested block waits for a standby to confirm that relays lack it.
-	hasUnconfirmedOffers bool
 }
 
 // haveRelaysRestarted reports whether a relay has restarted since knownIncarnations, and those that have restarted
@@ -55,7 +53,7 @@ func (s *Sampler) queueOffers(isNewEntry bool) {
 	}
 	for _, b := range s.blocks {
 		// Unlike a followed block, a requested one tells the entry what the user was interested in.
-		isLacking := hasRestarted && !b.isRequested || s.entry.lacksHeight(b.height)
+		isLacking := hasRestarted && !b.isRequested || b.height > s.entry.head || b.height < s.entry.oldestHeight
 		b.needsOffer = b.needsOffer || isLacking && b.storedCellCount > 0
 	}
 	if isNewEntry || s.offerAt.IsZero() {
@@ -64,38 +62,14 @@ func (s *Sampler) queueOffers(isNewEntry bool) {
 	s.sendDueOffers()
 }
 
-func (c *connection) lacksHeight(height uint64) bool {
-	return height > c.head || height < c.oldestHeight
-}
-
-// isLossConfirmed reports whether a standby has lacked the height of b since the node saw b.
-func (s *Sampler) isLossConfirmed(b *block) bool {
-	age := s.retentionClock.GetTimestamp(s.readClocks()).Sub(b.firstSeen)
-	return slices.ContainsFunc(s.connections, func(c *connection) bool {
-		return c != s.entry.connection && c.isOpen() && s.now.Sub(c.statusAt) <= age && c.lacksHeight(b.height)
-	})
-}
-
-// scheduleUnconfirmedOffers is called for each Status.
-func (s *Sampler) scheduleUnconfirmedOffers() {
-	if s.hasUnconfirmedOffers {
-		s.offerAt = cmp.Or(s.offerAt, s.now)
-	}
-}
-
 // sendDueOffers requires an entry.
 func (s *Sampler) sendDueOffers() {
 	if s.offerAt.IsZero() || !s.hasPassed(s.offerAt) {
 		return
 	}
 	var queued []*block
-	s.hasUnconfirmedOffers = false
 	for _, b := range s.blocks {
-		switch {
-		case !b.needsOffer || b.status == StatusRejected:
-		case b.isRequested && !s.isLossConfirmed(b):
-			s.hasUnconfirmedOffers = true
-		default:
+		if b.needsOffer && b.status != StatusRejected {
 			queued = append(queued, b)
 		}
 	}

@@ -68,7 +68,7 @@ func (i *Inspector) queryPruning(ctx context.Context) (reports pruningReports) {
 
 // mayHavePruned reports whether the storage node with nodeIndex may lack height. Servers that joined after that block keep it
 // up to twice as long, and may be the majority. In the older half of the heights, half of the other servers therefore suffice.
-// A server that may have joined before or after the block is counted only against less than a third of all servers.
+// So does a third of all servers, because restarted and restored ones keep blocks longer too.
 func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height <= r.medianPrunedHeight {
 		return true
@@ -76,19 +76,13 @@ func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height > min(r.servers[nodeIndex].PrunedHeight, r.medianPrunedHeight+(r.head-r.medianPrunedHeight)/2) {
 		return false
 	}
-	prunedCount, retainedCount, uncertainCount := 0, 0, 0
+	prunedCount, retainedCount := 0, 0
 	for index, server := range r.servers {
-		switch joinHeight := r.joinHeights[index]; {
-		case server.PrunedHeight >= height:
+		if server.PrunedHeight >= height {
 			prunedCount++
-		case joinHeight.Max < height:
+		} else if server.IsReachable && r.joinHeights[index].Min < height {
 			retainedCount++
-		case server.IsReachable && joinHeight.Min < height:
-			uncertainCount++
 		}
 	}
-	if 3*prunedCount < len(r.servers) {
-		retainedCount += uncertainCount
-	}
-	return prunedCount >= retainedCount
+	return 3*prunedCount >= len(r.servers) || prunedCount >= retainedCount
 }
