@@ -8,3 +8,8 @@ The fixer of the offers found it: a node offered a requested header to any entry
 
 **Open.** Two colluding relays still learn it: `TestTwoRelaysWithAFalseStatusLearnNoRequestedBlock`. All connections but one may collude,
 so requiring a second standby would let them keep a lost block from being offered.
+
+**Undone.** A tester showed that this lost data: if the standbys connected after other blocks were recovered, none confirmed the loss, and a block that 80 wallets held
+was never offered. That is worse than the leak, whose test is an expected failure again. `TestRequestedBlockIsOfferedAlthoughStandbysConnectAfterOtherRecoveries` failed with the fix.
+A wallet that returns even later still offers no requested block within the entry's range (`TestRequestedBlockBetweenRecoveredOnesIsOffered`, expected to fail).
+Offers through circuits would end both bugs.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -87,7 +88,5 @@ func checkOffersWithFalseStatus(t *testing.T, liarCount int) error {
 }
 
 func TestEntryWithAFalseStatusLearnsNoRequestedBlock(t *testing.T) {
-	if err := checkOffersWithFalseStatus(t, 1); err != nil {
-		t.Error(err)
-	}
+	knownissuetest.ExpectFailure(t, checkOffersWithFalseStatus(t, 1))
 }

@@ -1,9 +1,12 @@
 package sampler
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -100,4 +103,36 @@ func TestRequestedBlockIsOfferedOnlyToAnEntryThatLacksItsHeight(t *testing.T) {
 	if s.restartNode(); s.collectOffers(time.Second)[requested.hash] == 0 {
 		t.Error("the requested block was not offered to an entry without any block")
 	}
+}
+
+// checkOfferOfRequestedBlock restarts a node with a requested block after prepareLoss has removed it from the relays.
+func checkOfferOfRequestedBlock(t *testing.T, prepareLoss func(s *simulation)) error {
+	s := newLateSimulation(t)
+	requested, others := s.published[6], slices.Concat(s.published[:6], s.published[7:])
+	s.RequestHeight(s.clock, requested.Header.Height)
+	s.settleEvents()
+	s.requireStatus(requested, StatusAvailable)
+	s.uplink, s.published = nil, others
+	prepareLoss(s)
+	s.restartNode()
+	s.published = others
+	if s.collectOffers(time.Minute)[requested.hash] == 0 {
+		return errors.New("the lost block was not offered")
+	}
+	return nil
+}
+
+func TestRequestedBlockIsOfferedAlthoughStandbysConnectAfterOtherRecoveries(t *testing.T) {
+	err := checkOfferOfRequestedBlock(t, func(s *simulation) {
+		s.published = nil
+		s.configureRelays(func(relayIndex int) bool { return relayIndex != s.entry.relayIndex },
+			func(relay *testRelay) { relay.greetingDelay = 3 * time.Second })
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRequestedBlockBetweenRecoveredOnesIsOffered(t *testing.T) {
+	knownissuetest.ExpectFailure(t, checkOfferOfRequestedBlock(t, func(*simulation) {}))
 }

@@ -93,6 +93,5 @@ func (s *Sampler) handleStatus(c *connection, status *lightproto.Status) error {
 	}
 	s.confirmRollback()
 	s.updatePrunedHeight()
-	s.scheduleUnconfirmedOffers()
 	return nil
 }
