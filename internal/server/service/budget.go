@@ -37,7 +37,8 @@ var ErrEvicted = fmt.Errorf("the transfer was slower than %d bytes per %s, or th
 var errTooManyWaiters = fmt.Errorf("%d requests of this address already wait for memory", maxWaiterCountPerSource)
 
 // Budget bounds the bytes that HTTP requests hold together. A request that waits for bytes aborts
-// the transfers of stalled clients, and those of slow clients that hold more than half of the budget together.
+// the transfers of stalled clients. After half of its timeout, it also aborts those of slow clients
+// that hold more than half of the budget together.
 type Budget struct {
 	capacity    int
 	freeBytes   *semaphore.Weighted
@@ -70,13 +71,17 @@ func (b *Budget) acquireBytes(ctx context.Context, byteCount int) error {
 		}
 		defer b.removeWaiter(source)
 	}
+	slowEvictionTime := time.Now()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		slowEvictionTime = slowEvictionTime.Add(time.Until(deadline) / 2)
+	}
 	var evictor sync.WaitGroup
 	defer evictor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	evictor.Go(func() {
 		for timing.Sleep(ctx, evictionInterval) {
-			b.evictTransfers(byteCount)
+			b.evictTransfers(byteCount, time.Now().After(slowEvictionTime))
 		}
 	})
 	return b.freeBytes.Acquire(ctx, int64(byteCount))
@@ -100,10 +105,10 @@ func (b *Budget) removeWaiter(source netsource.Source) {
 }
 
 // evictTransfers aborts transfers until their leases total byteCount.
-func (b *Budget) evictTransfers(byteCount int) {
+func (b *Budget) evictTransfers(byteCount int, includesSlow bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, transfer := range b.listEvictableLocked() {
+	for _, transfer := range b.listEvictableLocked(includesSlow) {
 		if byteCount <= 0 {
 			break
 		}
@@ -114,9 +119,9 @@ func (b *Budget) evictTransfers(byteCount int) {
 	b.transfers = slices.DeleteFunc(b.transfers, func(transfer *Transfer) bool { return transfer.isEvicted })
 }
 
-// listEvictableLocked returns the stalled transfers, longest stalled first, and then the slow ones, newest first.
+// listEvictableLocked returns the stalled transfers, longest stalled first, and with includesSlow the slow ones, newest first.
 // The oldest transfers may be slow until they hold half of the budget, or slow clients that retry would never finish.
-func (b *Budget) listEvictableLocked() []*Transfer {
+func (b *Budget) listEvictableLocked(includesSlow bool) []*Transfer {
 	var stalled, slow []*Transfer
 	now, olderBytes := time.Now(), 0
 	for _, transfer := range b.transfers {
@@ -125,7 +130,7 @@ func (b *Budget) listEvictableLocked() []*Transfer {
 			continue
 		}
 		dueFraction := float64(now.Sub(transfer.startedAt)-stallAge) / float64(contendedTransferDuration)
-		if olderBytes >= b.capacity/2 && float64(transfer.totalBytes) < dueFraction*float64(transfer.leaseSize) {
+		if includesSlow && olderBytes >= b.capacity/2 && float64(transfer.totalBytes) < dueFraction*float64(transfer.leaseSize) {
 			slow = append(slow, transfer)
 		}
 		olderBytes += transfer.leaseSize

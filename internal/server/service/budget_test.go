@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/base/timing"
 )
 
@@ -115,6 +116,51 @@ func TestOldestAndFastTransfersAreNotEvicted(t *testing.T) {
 			if err, expected := <-result, map[int]error{4: ErrEvicted}[index]; !errors.Is(err, expected) {
 				t.Errorf("transfer %d returned %v, expected %v", index, err, expected)
 			}
+		}
+	})
+}
+
+// newQueueContext has the timeout of a gateway's wait for memory.
+func newQueueContext(t *testing.T, address string) context.Context {
+	ctx, cancel := context.WithTimeout(newRequestContext(t, address), 30*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// runTwelveTransfers returns the errors of the eight transfers that fit the budget, while four more wait.
+func runTwelveTransfers(t *testing.T, duration time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(8 * testLeaseSize)
+		var results []<-chan error
+		for index := range 12 {
+			results = append(results, startClient(newQueueContext(t, formatPublicAddress(index)), budget, duration/(testLeaseSize/ProgressUnit)))
+		}
+		for _, result := range results[:8] {
+			err = errors.Join(err, <-result)
+		}
+	})
+	return err
+}
+
+func TestTransfersThatEndWithinHalfOfTheQueueTimeoutAreNotEvicted(t *testing.T) {
+	if err := runTwelveTransfers(t, 13*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTransfersThatEndWithinTheQueueTimeoutAreNotEvicted(t *testing.T) {
+	knownissuetest.ExpectFailure(t, runTwelveTransfers(t, 25*time.Second))
+}
+
+func TestRequestGetsMemoryBehindSlowClientsWithTheSameTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(8 * testLeaseSize)
+		for index := range 256 {
+			startClient(newQueueContext(t, formatPublicAddress(index%8)), budget, slowUnitInterval)
+		}
+		start := time.Now() // The slow clients' contexts end after 30 s, so a later success would prove nothing.
+		if err := acquireWithin(t.Context(), budget, 30*time.Second); err != nil || time.Since(start) > 27*time.Second {
+			t.Errorf("the request returned %v after %v, expected nil within 27 s", err, time.Since(start))
 		}
 	})
 }
