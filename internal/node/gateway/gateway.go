@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -173,7 +172,9 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	reference, err := h.verifyCommitment(commitment)
 	switch {
 	case errors.Is(err, altda.ErrInvalid) && !hasValidityHash:
-		err = cmp.Or(h.confirmInvalidity(ctx, commitment), err)
+		if cause := h.confirmInvalidity(ctx, commitment); cause != nil { // Operators check a legacy list by this text.
+			err = fmt.Errorf("the commitment is invalid under this network file but may be valid under another: %w", cause)
+		}
 	case errors.Is(err, altda.ErrEarlierEpoch) && hasValidityHash: // The hash binds the rollup to one epoch.
 		err = fmt.Errorf("%w: %w", altda.ErrInvalid, err)
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // errUnconfirmedRollup selects status 503.
-var errUnconfirmedRollup = errors.New("the commitment is invalid under this network file but may be valid under another, " +
-	"and no valid commitment of version 2 was read yet; correct the file, or put the rollup's validity hash into op-node's URL")
+var errUnconfirmedRollup = errors.New("no valid commitment of version 2 was read yet; " +
+	"correct the file, or put the rollup's validity hash into op-node's URL")
 
 // confirmRollup returns nil if an invalid commitment may be discarded for a client without the validity hash. Servers
 // confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block,
