@@ -26,5 +26,5 @@ An address is the only identity, so an active flood from many looks like many ho
 - 64 addresses fill the queue for memory, and fewer do if they sustain the minimum rate (`TestRequestGetsMemoryBehindTheRequestsOfManyAddresses`).
 - Five addresses fill the 512 connections without a request, which slows accepting (`TestSilentConnectionsOfFiveAddressesDelayNoClient`). No fix was tried.
   A lower quota would only raise that number, and lose wallets behind a NAT in a mass wake-up.
-- One client uses up [an exit's fetch quota](exit-fetch-quota.md) through several middles (`TestFloodThroughSeveralMiddlesLeavesFetchQuotaForOtherClients`). No fix was tried.
+- One client uses up [an exit's fetch quota](exit-fetch-quota.md) through several middles (`TestFloodThroughSeveralMiddlesLeavesFetchQuotaForOtherClients`). Always admitting a middle whose own quota is unused left the test failing, and a client can also use every middle.
   P5 requires that an exit cannot tell clients apart, and the entry sees neither the exit nor the class, so to it the flood looks like a catch-up.

@@ -26,6 +26,8 @@ const (
 	evictionInterval = 100 * time.Millisecond
 	// contendedTransferDuration sets the minimum rate of the transfers beyond the first half of the budget: their lease per this duration.
 	contendedTransferDuration = 8 * time.Second
+	// evictionRoundDuration suffices to detect and evict the slow transfers of half of the budget.
+	evictionRoundDuration = 2 * stallAge
 	// maxWaiterCountPerSource bounds the requests of one public address that wait for bytes.
 	maxWaiterCountPerSource = 4
 )
@@ -37,12 +39,13 @@ var ErrEvicted = fmt.Errorf("the transfer was slower than %d bytes per %s, or th
 var errTooManyWaiters = fmt.Errorf("%d requests of this address already wait for memory", maxWaiterCountPerSource)
 
 // Budget bounds the bytes that HTTP requests hold together. A request that waits for bytes aborts
-// the transfers of stalled clients. After half of its timeout, it also aborts those of slow clients
+// the transfers of stalled clients. Shortly before its deadline, it also aborts those of slow clients
 // that hold more than half of the budget together.
 type Budget struct {
-	capacity    int
-	freeBytes   *semaphore.Weighted
-	leasedBytes atomic.Int64
+	capacity     int
+	freeBytes    *semaphore.Weighted
+	leasedBytes  atomic.Int64
+	waitingBytes atomic.Int64
 
 	mutex     sync.Mutex
 	transfers []*Transfer // neither finished nor evicted, oldest first
@@ -71,9 +74,11 @@ func (b *Budget) acquireBytes(ctx context.Context, byteCount int) error {
 		}
 		defer b.removeWaiter(source)
 	}
+	roundCount := (2*b.waitingBytes.Add(int64(byteCount))-1)/int64(max(b.capacity, 1)) + 1
+	defer b.waitingBytes.Add(-int64(byteCount))
 	slowEvictionTime := time.Now()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		slowEvictionTime = slowEvictionTime.Add(time.Until(deadline) / 2)
+		slowEvictionTime = deadline.Add(-time.Duration(roundCount) * evictionRoundDuration)
 	}
 	var evictor sync.WaitGroup
 	defer evictor.Wait()

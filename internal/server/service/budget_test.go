@@ -142,14 +142,14 @@ func runTwelveTransfers(t *testing.T, duration time.Duration) (err error) {
 	return err
 }
 
-func TestTransfersThatEndWithinHalfOfTheQueueTimeoutAreNotEvicted(t *testing.T) {
-	if err := runTwelveTransfers(t, 13*time.Second); err != nil {
+func TestTransfersThatEndWithinTheQueueTimeoutAreNotEvicted(t *testing.T) {
+	if err := runTwelveTransfers(t, 25*time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestTransfersThatEndWithinTheQueueTimeoutAreNotEvicted(t *testing.T) {
-	knownissuetest.ExpectFailure(t, runTwelveTransfers(t, 25*time.Second))
+func TestTransfersThatEndJustBeforeTheQueueTimeoutAreNotEvicted(t *testing.T) {
+	knownissuetest.ExpectFailure(t, runTwelveTransfers(t, 29*time.Second))
 }
 
 func TestRequestGetsMemoryBehindSlowClientsWithTheSameTimeout(t *testing.T) {
