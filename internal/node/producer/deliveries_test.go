@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/server/reservation"
 )
@@ -166,5 +167,18 @@ func TestKeyOfABlockFileFromAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t 
 		time.Sleep(time.Second)
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}
+
+func TestRetryAfterARestartGetsAReceiptWhoseDeliveryFailedOnAMinority(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithFailingDisks(f.Servers[4:])
+		f.failsConfirmations.Store(false)
+		f.submitData("first", http.StatusServiceUnavailable, 1)
+		for _, node := range f.Servers[4:] {
+			f.requireNoError(os.MkdirAll(f.servers.meshes[node].dataDirectory, 0o700))
+		}
+		f.restartProducer(f.copyDisk())
+		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("first", "", 1))
 	})
 }
