@@ -6,6 +6,3 @@
 - **Cost.** A read of the preamble per sweep for an object whose certificate has another length than the listed one. Damage that keeps the size is still found only by a read,
   as is a joint certificate's object that lacks exactly as many bytes as its relay bitmap has (`TestSweepReplacesADamagedObjectOfAPlausibleSize`).
 - **Test.** `TestTruncatedObjectsOfARestoredArchiveAreReplaced`, seen failing.
-- **Open.** A tester truncated an object with a joint certificate by exactly the length of its relay bitmap, which gives the size with a storage certificate
-  (`TestObjectTruncatedToTheSizeWithAStorageCertificateIsReplaced`, expected to fail). Reading every preamble would find it, but adds a GET and a signature check
-  per object to every sweep, which must outrun pruning. That was not tried or measured on S3.
