@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/light"
 )
@@ -59,5 +60,27 @@ func TestPauseStoresASkipAfterALockConflict(t *testing.T) {
 		if value, err := otherStore.Get("skip"); value == nil {
 			t.Errorf("the key skip is absent, with error %v", err)
 		}
+	})
+}
+
+func TestSkipOfAPausedNodeSurvivesACrashAfterAnotherNodeUsedItsStore(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		path := t.TempDir()
+		node := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlocks(1, 1)...)
+		node.Pause()
+		other := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+		c.WaitForStatus(other, light.StatusAvailable, c.CertifyBlocks(2, 2)...)
+		other.Pause()
+		head := c.CertifyBlocks(3, 4)[1]
+		time.Sleep(time.Second)
+		node.SkipBacklog()
+		next := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+		c.WaitForStatus(next, light.StatusAvailable, head)
+		var violation error
+		if status := next.GetStatus(); status.FirstHeight != 4 {
+			violation = fmt.Errorf("FirstHeight = %d, expected 4", status.FirstHeight)
+		}
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }

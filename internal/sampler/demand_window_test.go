@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -59,4 +60,21 @@ func TestRequestsForAbsentBlocksDoNotFillTheWindow(t *testing.T) {
 	s.RequestHeight(s.clock, 7)
 	s.advanceClock(absentCount * time.Second / demandQueryRate)
 	s.requireStatus(s.published[6], StatusAvailable)
+}
+
+func TestRequestsForAbsentBlocksDoNotFillTheWindowOfASlowEntry(t *testing.T) {
+	const absentCount = 40
+	s := newLateSimulation(t)
+	entry := s.relays[s.entry.relayIndex]
+	for index := range byte(absentCount) {
+		s.RequestHeader(s.clock, header.Hash{1, index})
+	}
+	s.RequestHeight(s.clock, 7)
+	for range absentCount / demandQueryRate { // The entry answers once per second.
+		entry.isSilent = true
+		s.advanceClock(time.Second)
+		entry.isSilent = false
+		s.settleEvents()
+	}
+	knownissuetest.ExpectFailure(t, s.checkStatus(s.published[6], StatusAvailable))
 }

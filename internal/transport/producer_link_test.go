@@ -1,11 +1,13 @@
 package transport_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -161,5 +163,27 @@ func TestProducerStopsYieldingOnceItReachesAWitnessQuorum(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		requireEqual(t, "links of the producer", first.GetStatistics().MemberLinkCount, serverCount)
+	})
+}
+
+// One of the linked servers has not caught up, so the process never gets its start quorum.
+func TestProducerProcessThatCannotStartDespiteItsLinksReleasesItsServers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		blocked, restarted := c.newMember(producerID), c.newMember(producerID)
+		c.listeners.Delete(c.network.Producer.Address)
+		for _, index := range []int{0, 1, 2, 3, 4, 6, 7, 8, 9} {
+			c.startNode(index)
+		}
+		blocked.RequireStartQuorum(true)
+		blocked.Start()
+		time.Sleep(time.Minute)
+		restarted.Start()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var violation error
+		if count := restarted.GetStatistics().MemberLinkCount; count < 9 {
+			violation = fmt.Errorf("the restarted process has %d of 9 links", count)
+		}
+		knownissuetest.ExpectFailure(t, violation)
 	})
 }

@@ -172,13 +172,13 @@ func TestKeyOfABlockFileFromAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t 
 
 func TestRetryAfterARestartGetsAReceiptWhoseDeliveryFailedOnAMinority(t *testing.T) {
 	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitWithFailingDisks(f.Servers[4:])
-		f.failsConfirmations.Store(false)
-		f.submitData("first", http.StatusServiceUnavailable, 1)
-		for _, node := range f.Servers[4:] {
-			f.requireNoError(os.MkdirAll(f.servers.meshes[node].dataDirectory, 0o700))
+		f.submitWithoutReceipt("block", "key")
+		records := f.producer.signRecords(getBlockID(f.headers[1]), receipt{keys: []keyDigest{hashKey("key")}, isDelivered: true, certifiedAt: time.Now()})
+		for _, node := range f.Storage[:4] {
+			_, err := reservation.StoreRecords(t.Context(), f.servers, node, records)
+			f.requireNoError(err)
 		}
 		f.restartProducer(f.copyDisk())
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("first", "", 1))
+		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "new key", 1))
 	})
 }

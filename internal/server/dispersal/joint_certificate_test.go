@@ -2,13 +2,16 @@ package dispersal
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
@@ -66,4 +69,24 @@ func TestJointCertificateOfTheProducerAdvancesAnOldHead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyServerGetsNoPrunedJointCertificateFromTheProducer(t *testing.T) {
+	runConfiguredCluster(t, 6, func(network *roster.Network) { network.Retention = 20 * time.Second }, func(t *testing.T, c *cluster) {
+		record := c.certifyHeader(c.signHeader(8, 0))
+		record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
+		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+		c.sender.SetLatestCertificate(record.Header, record.Certificate)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		requireNoError(t, c.sender.RefreshJointCertificate(ctx))
+		time.Sleep(2 * c.network.Retention)
+		c.commitBlock(9, smallBlockLength)
+		c.restartWithDisks(func(int) string { return t.TempDir() })
+		var violation error
+		if _, found := c.nodes[0].ledger.Get(record.Header.Hash()); found {
+			violation = errors.New("the empty server has the certificate of a pruned block")
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
 }
