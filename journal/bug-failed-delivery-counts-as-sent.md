@@ -1,6 +1,19 @@
-# After a restart, a receipt whose delivery had failed counts as sent (open)
+# After a restart, a receipt whose delivery had failed counted as sent
 
-- **Found by** the tester of 73a6a71, with unwritable reservations on five of twelve servers.
-- **Cause.** The times of the producer's own delivered records are only in memory. The next process takes such a record for a receipt that another process has sent.
-- **Not attempted.** Store those times with the unsent receipt, before the record leaves.
-- **Test.** `TestRetryAfterARestartGetsAReceiptWhoseDeliveryFailedOnAMinority` is expected to fail.
+**Found by** the tester of 73a6a71, with unwritable reservations on five of twelve servers. A retry without a key added the block twice,
+and so did one with a key after a quarter of the retention.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The times of the producer's own delivered records were only in memory, so the next process took them for another's receipt | The unsent receipt stores them, before the 503 | `TestRetryAfterARestartGetsAReceiptWhoseDeliveryFailedOnAMinority` |
+| The receipt was marked as sent on disk during the whole wait for the servers. With a client that retries, nearly every crash fell into that wait | The producer first waits until a witness quorum has written the undelivered records | `TestCrashWhileTooFewServersCanWriteLeavesTheReceiptUnsent` |
+| Servers kept the time of the first delivered record, so after a disk loss a key aged from a failed delivery | A later record replaces it | `TestKeyOfALostDiskAgesFromItsReceiptNotFromAFailedDelivery` |
+
+**Rejected.** Storing the time with an unsent receipt before the record leaves: a backup from that moment would ignore the record of a delivery that
+succeeded, and reuse a sent receipt. Only times of deliveries that have failed reach the disk, and every sent receipt has a record with another time
+(`TestBackupWithAFailedDeliveryDoesNotReuseASentReceipt`).
+
+**Cost.** One more round trip to the storage nodes per receipt, with an fsync of an unchanged file. A receipt with a failed delivery has version 2, which earlier releases delete.
+
+**Limits.** A crash between marking a receipt and its reply still counts as a lost reply. That interval is long only if servers fail within it.
+Servers of earlier releases keep the first time. If all of them hold a failed record, a backup with that time does not see the later receipt.

@@ -10,6 +10,9 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
+// foreignDeliveryOffset is added to the time of another process's delivered record before it is stored again.
+const foreignDeliveryOffset = time.Millisecond
+
 // refreshDeliveries learns which receipts another process has sent, before a submission joins an undelivered
 // block with commitment. It has no effect unless a quorum of storage nodes is connected.
 func (p *producer) refreshDeliveries(ctx context.Context, commitment square.Commitment) {
@@ -66,6 +69,8 @@ func groupRecordsByHash(records []reservation.Record) map[header.Hash][]reservat
 // mergeRecordsLocked takes the group of b from groupRecordsByHash. If another process has
 // sent the receipt, only the keys of group remain. The caller holds pendingSet.mutex.
 func (b *pendingBlock) mergeRecordsLocked(group []reservation.Record) {
+	// An earlier record may be that of a failed delivery.
+	slices.SortFunc(group, func(left, right reservation.Record) int { return right.Time.Compare(left.Time) })
 	index := slices.IndexFunc(group, func(record reservation.Record) bool {
 		return record.IsDelivered && !slices.Contains(b.ownDeliveryTimes, record.Time.UnixMilli())
 	})
@@ -113,8 +118,21 @@ func (s *pendingSet) ownsReceipt(block *pendingBlock, key keyDigest) bool {
 	return slices.Contains(block.keys, key) || key.isZero() && !block.isDeliveredElsewhere
 }
 
-func (s *pendingSet) addOwnDeliveryTime(block *pendingBlock, deliveredAt time.Time) {
+// getNextDeliveryTime returns a time whose record replaces those of the failed deliveries, even if the clock was set back.
+func (r *receipt) getNextDeliveryTime() time.Time {
+	now := time.Now()
+	if count := len(r.ownDeliveryTimes); count > 0 {
+		if earliest := time.UnixMilli(r.ownDeliveryTimes[count-1]).Add(2 * foreignDeliveryOffset); earliest.After(now) {
+			return earliest
+		}
+	}
+	return now
+}
+
+// addOwnDeliveryTime returns the new ownDeliveryTimes of block.
+func (s *pendingSet) addOwnDeliveryTime(block *pendingBlock, deliveredAt time.Time) []int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	block.ownDeliveryTimes = append(block.ownDeliveryTimes, deliveredAt.UnixMilli())
+	return block.ownDeliveryTimes
 }

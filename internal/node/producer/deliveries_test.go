@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/server/reservation"
 )
@@ -167,18 +166,5 @@ func TestKeyOfABlockFileFromAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t 
 		time.Sleep(time.Second)
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "key", http.StatusOK, 1)
-	})
-}
-
-func TestRetryAfterARestartGetsAReceiptWhoseDeliveryFailedOnAMinority(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitWithoutReceipt("block", "key")
-		records := f.producer.signRecords(getBlockID(f.headers[1]), receipt{keys: []keyDigest{hashKey("key")}, isDelivered: true, certifiedAt: time.Now()})
-		for _, node := range f.Storage[:4] {
-			_, err := reservation.StoreRecords(t.Context(), f.servers, node, records)
-			f.requireNoError(err)
-		}
-		f.restartProducer(f.copyDisk())
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "new key", 1))
 	})
 }

@@ -50,7 +50,7 @@ type pendingBlock struct {
 	submittedAt time.Time
 
 	// fileMutex serializes the updates of the block's files. It is acquired before pendingSet.mutex.
-	fileMutex    sync.Mutex
+	fileMutex    channelMutex
 	savedContent []byte // of its receipt or key list; nil if unknown
 
 	// Guarded by pendingSet.mutex. The header of a restored
@@ -58,8 +58,7 @@ type pendingBlock struct {
 	receipt
 	retriedAt  time.Time // see renewReceiptLocked
 	suspension error     // why the block cannot be dispersed, or nil; see suspendBlock
-	// ownDeliveryTimes holds the Unix milliseconds of the delivered records that this process originated, even if it sent no receipt.
-	ownDeliveryTimes     []int64
+
 	isDeliveredElsewhere bool        // by another process, after the state of this block was read or created
 	supersededKeys       []keyDigest // see removeSupersededKeysLocked
 
@@ -133,7 +132,7 @@ func (s *pendingSet) reserveBytes(ctx context.Context, lease *service.Lease, siz
 
 // addBlock registers block and takes over its lease.
 func (s *pendingSet) addBlock(block *pendingBlock) {
-	block.done = make(chan struct{})
+	block.done, block.fileMutex = make(chan struct{}), newChannelMutex()
 	block.addKey(block.file.key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -145,7 +144,7 @@ func (s *pendingSet) addBlock(block *pendingBlock) {
 func (s *pendingSet) addReceipt(restored receipt) {
 	block := &pendingBlock{file: blockFile{blockID: getBlockID(restored.header)}, receipt: restored, isRestored: true}
 	block.savedContent = restored.encode()
-	block.done = make(chan struct{})
+	block.done, block.fileMutex = make(chan struct{}), newChannelMutex()
 	close(block.done)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -47,12 +47,16 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock, key ke
 	delivered, _ := p.pending.copyReceipt(block)
 	wasDelivered := delivered.isDelivered
 	if !wasDelivered {
-		delivered.isDelivered, delivered.certifiedAt = true, time.Now()
+		// After a crash, a receipt that is marked on disk counts as sent, so a long wait must precede that write.
+		if err := p.waitForWritableQuorum(serverCtx, block, delivered.keys); err != nil {
+			return err
+		}
+		delivered.isDelivered, delivered.certifiedAt = true, delivered.getNextDeliveryTime()
 	}
 	err := p.saveReceiptLocked(block, delivered)
 	if err == nil && ctx.Err() == nil && needsRecord {
 		if !wasDelivered {
-			p.pending.addOwnDeliveryTime(block, delivered.certifiedAt)
+			delivered.ownDeliveryTimes = p.pending.addOwnDeliveryTime(block, delivered.certifiedAt)
 		}
 		err = p.storeDelivery(serverCtx, block, delivered)
 	}
@@ -60,7 +64,10 @@ func (p *producer) saveDelivery(ctx context.Context, block *pendingBlock, key ke
 		err = fmt.Errorf("%w: the request ended before the receipt of height %d was sent", errTimeout, block.file.Height)
 	}
 	if err != nil {
-		p.pending.addFinishedBlocks(block) // The pruner writes the previous state again.
+		if previous, isKept := p.pending.copyReceipt(block); isKept {
+			_ = p.saveReceiptLocked(block, previous) // The pruner repeats a failed write.
+		}
+		p.pending.addFinishedBlocks(block)
 		return err
 	}
 	p.pending.markDelivered(block, delivered)

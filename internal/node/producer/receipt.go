@@ -18,6 +18,8 @@ const (
 	receiptVersion = 1
 	keyListVersion = 1
 	maxKeyLength   = 255
+	// failedDeliveryVersion is the version of an undelivered receipt with ownDeliveryTimes.
+	failedDeliveryVersion = 2
 )
 
 // keyDigest is a truncated SHA-256 hash of an Idempotency-Key. It is zero for a request without one.
@@ -61,6 +63,9 @@ type receipt struct {
 	keys        []keyDigest
 	// isDelivered is set once a connected client was answered with this receipt.
 	isDelivered bool
+	// ownDeliveryTimes holds, in ascending order, the Unix milliseconds of the delivered records that
+	// originate from this disk. Unless isDelivered is set, they are those of failed deliveries.
+	ownDeliveryTimes []int64
 }
 
 func (r *receipt) addKey(key keyDigest) {
@@ -69,23 +74,43 @@ func (r *receipt) addKey(key keyDigest) {
 	}
 }
 
+func (r *receipt) hasFailedDelivery() bool { return !r.isDelivered && len(r.ownDeliveryTimes) > 0 }
+
 func (r *receipt) encode() []byte {
 	content := r.header.Append([]byte{receiptVersion})
 	content = wire.AppendVariable(content, r.certificate)
 	content = binary.BigEndian.AppendUint64(content, uint64(r.certifiedAt.UnixMilli()))
 	content = wire.AppendBool(content, r.isDelivered)
-	return wire.AppendChecksum(appendKeys(content, r.keys))
+	content = appendKeys(content, r.keys)
+	if r.hasFailedDelivery() {
+		content[0] = failedDeliveryVersion
+		content = wire.AppendList(content, r.ownDeliveryTimes, func(milliseconds int64, dst []byte) []byte {
+			return binary.BigEndian.AppendUint64(dst, uint64(milliseconds))
+		})
+	}
+	return wire.AppendChecksum(content)
 }
 
 func decodeReceipt(content []byte) (receipt, error) {
 	reader := wire.NewCheckedReader(content)
-	reader.ExpectVersion(receiptVersion)
+	hasTimes := len(content) > 0 && content[0] == failedDeliveryVersion
+	if hasTimes {
+		reader.ExpectVersion(failedDeliveryVersion)
+	} else {
+		reader.ExpectVersion(receiptVersion)
+	}
 	decoded := receipt{
 		header:      header.Read(reader),
 		certificate: reader.ReadVariable(header.MaxJointCertificateSize),
 		certifiedAt: time.UnixMilli(int64(reader.ReadUint64())),
 		isDelivered: reader.ReadBool(),
 		keys:        readKeys(reader),
+	}
+	if hasTimes {
+		decoded.ownDeliveryTimes = wire.ReadList(reader, 8, func(reader *wire.Reader) int64 { return int64(reader.ReadUint64()) })
+		if !decoded.hasFailedDelivery() {
+			return receipt{}, fmt.Errorf("a receipt of version %d has no failed delivery", failedDeliveryVersion)
+		}
 	}
 	return decoded, reader.Finish()
 }

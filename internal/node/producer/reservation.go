@@ -118,8 +118,25 @@ func (p *producer) isHeightContested(ctx context.Context, id blockID) bool {
 	return slices.ContainsFunc(records, func(record reservation.Record) bool { return record.Height == id.Height && record.Hash != id.Hash })
 }
 
+// waitForWritableQuorum returns nil once a witness quorum has a slot on disk for each delivered record of keys.
+// A refusal counts too, because servers refuse no delivered record.
+func (p *producer) waitForWritableQuorum(ctx context.Context, block *pendingBlock, keys []keyDigest) error {
+	records := p.signRecords(block.file.blockID, receipt{keys: keys})
+	if err := p.requestFromQuorum(ctx, p.runtime.Network.CheckWitnessQuorum, func(ctx context.Context, node roster.NodeID) error {
+		_, err := reservation.StoreRecords(ctx, p.runtime.Mesh, node, records)
+		return err
+	}); err != nil {
+		return newUnconfirmedError(block, err)
+	}
+	return nil
+}
+
 // storeDelivery returns nil once a witness quorum knows that the receipt of block may have been sent.
 func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, delivered receipt) error {
+	if !slices.Contains(delivered.ownDeliveryTimes, delivered.certifiedAt.UnixMilli()) {
+		// Another disk may list certifiedAt as a failed delivery.
+		delivered.certifiedAt = delivered.certifiedAt.Add(foreignDeliveryOffset)
+	}
 	records := p.signRecords(block.file.blockID, delivered)
 	if err := p.storeRecords(ctx, records); err != nil {
 		return newUnconfirmedError(block, err)
@@ -132,12 +149,18 @@ func (p *producer) storeDelivery(ctx context.Context, block *pendingBlock, deliv
 
 // fetchRecords returns the servers' records from firstHeight on, and an error unless checkQuorum accepts those that answered.
 func (p *producer) fetchRecords(ctx context.Context, firstHeight uint64, checkQuorum func(func(roster.NodeID) bool) error) ([]reservation.Record, error) {
+	collector := reservation.NewCollector(p.runtime.Mesh, p.runtime.Network, firstHeight)
+	err := p.requestFromQuorum(ctx, checkQuorum, collector.FetchRecords)
+	return collector.ListRecords(), err
+}
+
+// requestFromQuorum returns nil once checkQuorum accepts the servers for which sendRequest has succeeded.
+func (p *producer) requestFromQuorum(ctx context.Context, checkQuorum func(func(roster.NodeID) bool) error, sendRequest func(context.Context, roster.NodeID) error) error {
 	network := p.runtime.Network
-	collector := reservation.NewCollector(p.runtime.Mesh, network, firstHeight)
 	answered := dispersal.Replication{
 		Nodes: network.ListNodes(roster.RoleStorage, roster.RoleRelay), Preferred: network.ListNodes(roster.RoleStorage),
-		StoreAt:      collector.FetchRecords,
+		StoreAt:      sendRequest,
 		IsSufficient: func(answered roster.NodeSet) bool { return checkQuorum(answered.Has) == nil },
 	}.Run(ctx)
-	return collector.ListRecords(), checkQuorum(answered.Has)
+	return checkQuorum(answered.Has)
 }

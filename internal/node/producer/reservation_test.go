@@ -2,6 +2,7 @@ package producer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -30,6 +31,8 @@ type reservationServers struct {
 	// isOldRelease answers like a release without reservations.
 	isOldRelease atomic.Bool
 	meshes       map[roster.NodeID]handlerMesh
+	// failedDeliveryHolders, if not nil, fails every store request for delivered records, which only these servers execute.
+	failedDeliveryHolders atomic.Pointer[[]roster.NodeID]
 
 	serveProducerCopy transport.RequestHandler
 }
@@ -82,11 +85,21 @@ func (s *reservationServers) Request(ctx context.Context, to roster.NodeID, kind
 	case kind == reservation.KindStore && s.isUnreachable():
 		return nil, transport.ErrNotConnected
 	}
+	if holders := s.failedDeliveryHolders.Load(); holders != nil && kind == reservation.KindStore && isLastRecordDelivered(payload) {
+		if slices.Contains(*holders, to) {
+			_, _ = handler(ctx, roster.NodeID{Role: roster.RoleProducer}, payload)
+		}
+		return nil, transport.ErrNotConnected
+	}
 	reply, err := handler(ctx, roster.NodeID{Role: roster.RoleProducer}, payload)
 	if err != nil {
 		return nil, &transport.RemoteError{Message: err.Error()}
 	}
 	return reply, nil
+}
+
+func isLastRecordDelivered(payload []byte) bool {
+	return payload[len(payload)-ed25519.SignatureSize-1] == 1
 }
 
 func TestOldDiskAtTheNetworkHeightDoesNotReuseReceipt(t *testing.T) {

@@ -30,10 +30,10 @@ func (r Record) getFingerprint() uint64 { return binary.BigEndian.Uint64(r.Signa
 // recordSet has one record for each height, hash and key, as a Table does.
 type recordSet map[Record]Record
 
-// addRecord reports whether record is new, or replaces an undelivered one.
+// addRecord reports whether record is new, or supersedes a stored one.
 func (s recordSet) addRecord(record Record) (isAdded bool) {
 	identity := Record{Height: record.Height, Hash: record.Hash, KeyDigest: record.KeyDigest}
-	if stored, found := s[identity]; found && (stored.IsDelivered || !record.IsDelivered) {
+	if stored, found := s[identity]; found && !record.supersedesRecord(stored) {
 		return false
 	}
 	s[identity] = record

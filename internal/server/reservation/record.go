@@ -39,6 +39,11 @@ func (r Record) Sign(network *roster.Network, key *roster.PrivateKey) Record {
 	return r
 }
 
+// supersedesRecord takes a record with the same height, hash and key. An earlier delivered one may be that of a failed delivery.
+func (r Record) supersedesRecord(stored Record) bool {
+	return r.IsDelivered && (!stored.IsDelivered || r.Time.After(stored.Time))
+}
+
 func (r Record) hasValidSignature(network *roster.Network) bool {
 	return ed25519.Verify(network.Producer.IdentityKey, r.encodePreimage(network), r.Signature[:])
 }

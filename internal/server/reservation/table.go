@@ -117,7 +117,7 @@ func (t *Table) selectSlotLocked(record Record) (index int, isNeeded bool) {
 	for index := range t.slots {
 		stored := &t.slots[index]
 		if stored.Height == record.Height && stored.Hash == record.Hash && stored.KeyDigest == record.KeyDigest {
-			return index, record.IsDelivered && !stored.IsDelivered
+			return index, record.supersedesRecord(*stored)
 		}
 		if stored.Height < t.slots[lowestIndex].Height {
 			lowestIndex = index
