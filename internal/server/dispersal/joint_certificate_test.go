@@ -2,13 +2,11 @@ package dispersal
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -83,10 +81,28 @@ func TestEmptyServerGetsNoPrunedJointCertificateFromTheProducer(t *testing.T) {
 		time.Sleep(2 * c.network.Retention)
 		c.commitBlock(9, smallBlockLength)
 		c.restartWithDisks(func(int) string { return t.TempDir() })
-		var violation error
 		if _, found := c.nodes[0].ledger.Get(record.Header.Hash()); found {
-			violation = errors.New("the empty server has the certificate of a pruned block")
+			t.Error("the empty server has the certificate of a pruned block")
 		}
-		knownissuetest.ExpectFailure(t, violation)
+	})
+}
+
+func TestJointCertificateAdvancesAnOldHeadAfterAnIdleRetentionPeriod(t *testing.T) {
+	const jointHeight = 100_000
+	runConfiguredCluster(t, 6, func(network *roster.Network) { network.Retention = time.Minute }, func(t *testing.T, c *cluster) {
+		c.commitBlock(2, smallBlockLength)
+		original := slices.Clone(c.nodes)
+		c.restartWithDisks(func(int) string { return t.TempDir() })
+		for _, height := range []uint64{jointHeight, jointHeight + 1} {
+			record := c.certifyHeader(c.signHeader(height, 0))
+			record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
+			c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+			c.sender.SetLatestCertificate(record.Header, record.Certificate)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*c.network.Retention)
+			requireNoError(t, c.sender.RefreshJointCertificate(ctx))
+			cancel()
+		}
+		c.restartWithDisks(func(index int) string { return original[index].runtime.DataDirectory })
+		c.commitBlock(jointHeight+2, smallBlockLength)
 	})
 }

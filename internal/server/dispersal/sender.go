@@ -33,10 +33,11 @@ type Sender struct {
 	peers         peerSet
 	onCertificate func(header.Header, header.Certificate)
 
-	mutex       sync.Mutex
-	blocks      []*outgoingBlock // uncertified, oldest first
-	latest      ledger.Record    // highest certified; zero if none
-	jointRecord ledger.Record    // see RefreshJointCertificate; zero if none
+	mutex         sync.Mutex
+	blocks        []*outgoingBlock // uncertified, oldest first
+	latest        ledger.Record    // highest certified; zero if none
+	jointRecord   ledger.Record    // see RefreshJointCertificate; zero if none
+	jointStoredAt time.Time
 	// hasQuorum is whether a quorum of storage nodes was connected at the last link change.
 	hasQuorum bool
 	// certificationDuration is the time from the start of a broadcast to the most recently received certificate.
@@ -77,7 +78,7 @@ type outgoingBlock struct {
 func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
 	s := &Sender{
 		runtime: runtime, peers: newPeerSet(runtime.Mesh, runtime.Network), onCertificate: onCertificate,
-		firstDispersals: make(map[header.Hash]time.Time), jointRecord: loadJointRecord(runtime),
+		firstDispersals: make(map[header.Hash]time.Time), jointRecord: loadJointRecord(runtime), jointStoredAt: loadJointTime(runtime),
 	}
 	reserveFirstBuffers(runtime)
 	runtime.Mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, s.handleRecord)
@@ -128,11 +129,11 @@ func (s *Sender) SetLatestCertificate(blockHeader header.Header, certificate hea
 func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, record := range []ledger.Record{s.jointRecord, s.latest} {
-		// An older joint certificate would itself give an empty server an old head.
-		if connected && record.Certificate != nil && record.Header.Height+header.HeightWindow >= s.latest.Header.Height {
-			s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(record))
-		}
+	if connected && s.canSendJointRecordLocked() {
+		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.jointRecord))
+	}
+	if connected && s.latest.Certificate != nil {
+		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.latest))
 	}
 	if peer.Role == roster.RoleStorage {
 		s.updateQuorumLocked()
