@@ -42,6 +42,7 @@ type Node struct {
 	createdAt   time.Time
 	// needsStartQuorum is the latest argument of RequireStartQuorum.
 	needsStartQuorum atomic.Bool
+	startTimer       startTimer
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}

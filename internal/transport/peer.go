@@ -94,11 +94,13 @@ func (n *Node) maintainLink(p *peer) {
 		p.isRefusing.Store(err == nil || errors.Is(err, errYielding))
 		if l.isOpen() {
 			warned = false
+			n.updateStartTimer()
 			n.reclaimYieldedLinks()
 			if p.waitForDisconnect(l) >= stableLinkAge {
 				p.isRefusing.Store(false)
 				backoff = minBackoff
 			}
+			n.updateStartTimer()
 		} else if err != nil && (isTimeout(err) || backoff == maxBackoff) {
 			if !warned {
 				n.config.Logger.Warn("peer is unreachable", "peer", p.id.String(), "error", err)

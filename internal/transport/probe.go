@@ -53,9 +53,10 @@ func (n *Node) isOutnumbered(prober roster.NodeID) bool {
 	return refusalCount >= linkCount || (isInMinority || isPartitioned) && !isNew
 }
 
+// isPartitioned reports whether this producer process lacks servers. During its start, linked ones may not suffice.
 func (n *Node) isPartitioned() bool {
 	isReached := func(id roster.NodeID) bool { return n.IsConnected(id) || n.peers[id].isRefusing.Load() }
-	return !n.config.Network.HasWitnessQuorum(isReached) ||
+	return !n.config.Network.HasWitnessQuorum(isReached) || n.startTimer.isExpired() ||
 		n.needsStartQuorum.Load() && n.config.Network.CheckStartQuorum(isReached, roster.NodeSet{}.Has) != nil
 }
 

@@ -1,13 +1,11 @@
 package transport_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -175,15 +173,44 @@ func TestProducerProcessThatCannotStartDespiteItsLinksReleasesItsServers(t *test
 			c.startNode(index)
 		}
 		blocked.RequireStartQuorum(true)
+		blocked.SetStarting(true)
 		blocked.Start()
 		time.Sleep(time.Minute)
 		restarted.Start()
 		time.Sleep(time.Minute)
 		synctest.Wait()
-		var violation error
-		if count := restarted.GetStatistics().MemberLinkCount; count < 9 {
-			violation = fmt.Errorf("the restarted process has %d of 9 links", count)
+		requireEqual(t, "links of the restarted process", restarted.GetStatistics().MemberLinkCount, 9)
+	})
+}
+
+func TestBlockedProducerProcessesAlternateUntilOneHasStarted(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const serverCount, startSeconds = 12, 8
+		processes := []*testNode{c.newMember(producerID), c.newMember(producerID)}
+		c.listeners.Delete(c.network.Producer.Address)
+		for index := range serverCount {
+			c.startNode(index)
 		}
-		knownissuetest.ExpectFailure(t, violation)
+		for _, process := range processes {
+			process.SetStarting(true)
+			process.Start()
+			time.Sleep(time.Second)
+		}
+		for turn := range 6 {
+			for linkedSeconds, deadline := 0, time.Now().Add(5*time.Minute); linkedSeconds < startSeconds; linkedSeconds++ {
+				time.Sleep(time.Second)
+				if processes[turn%2].GetStatistics().MemberLinkCount < serverCount {
+					linkedSeconds = -1
+				}
+				if time.Now().After(deadline) {
+					t.Fatalf("turn %d: process %d never had all links for %d s", turn, turn%2, startSeconds)
+				}
+			}
+		}
+		processes[1].SetStarting(false)
+		for range 10 {
+			time.Sleep(20 * time.Second)
+			requireEqual(t, "links of the started process", processes[1].GetStatistics().MemberLinkCount, serverCount)
+		}
 	})
 }

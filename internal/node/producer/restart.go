@@ -101,9 +101,11 @@ func (p *producer) restoreBlock(file blockFile) (submittedAt time.Time, err erro
 // synchronizeHeight learns the highest header from the network and then opens
 // the producer for submissions. It returns false if ctx ends first.
 func (p *producer) synchronizeHeight(ctx context.Context) bool {
-	// A process that checkStartQuorumForDisk holds back must not lock out one that has a disk.
-	if node, isNode := p.runtime.Mesh.(*transport.Node); isNode && p.nextHeight == 1 {
-		node.RequireStartQuorum(true)
+	// A process that checkStartQuorumForDisk or checkReportedHeads holds back must not lock out one that has a newer disk.
+	if node, isNode := p.runtime.Mesh.(*transport.Node); isNode {
+		node.SetStarting(true)
+		defer node.SetStarting(false)
+		node.RequireStartQuorum(p.nextHeight == 1)
 		defer node.RequireStartQuorum(false)
 	}
 	// Restored blocks must be joinable before any new height is assigned.
