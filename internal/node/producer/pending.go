@@ -123,11 +123,15 @@ func (s *pendingSet) reserveBytes(ctx context.Context, lease *service.Lease, siz
 	}
 	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
 	defer cancel()
-	if blockBytes+size > s.maxBytes || lease.Resize(ctx, size) != nil {
-		return fmt.Errorf("%w: %d bytes are pending, and a block of %d would exceed the limit of %d",
-			errOverloaded, s.budget.CountLeasedBytes(), size, s.maxBytes)
+	if blockBytes+size <= s.maxBytes {
+		if err := lease.Resize(ctx, size); err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			return fmt.Errorf("%w: %w", errOverloaded, err)
+		}
 	}
-	return nil
+	return fmt.Errorf("%w: %d bytes are pending, and a block of %d would exceed the limit of %d",
+		errOverloaded, s.budget.CountLeasedBytes(), size, s.maxBytes)
 }
 
 // addBlock registers block and takes over its lease.
