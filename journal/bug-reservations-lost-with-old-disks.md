@@ -11,4 +11,4 @@ A request names the known records by fingerprint, because whole tables from 263 
 The new file has up to 1.3 MB, and earlier releases ignore it. Receipts wait while too few storage nodes are current.
 
 **Tests.** `TestReservationsSurviveTheReplacementOfEveryDiskInTurn` and `TestStorageNodeListsNoReservationsUntilItIsCurrent` failed without the fix.
-The mock servers of `TestKeySurvivesOldDisksOfServersAndProducer` answered without any catch-up, which no real storage node does. They now run the copy.
+In `TestKeySurvivesInTheCopiesOfRestoredServers` the mock servers run the copy. In `TestKeySurvivesOldDisksOfServersAndProducer` they do not, and the producer assigns no height until a server with the key returns.

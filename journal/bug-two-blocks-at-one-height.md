@@ -33,4 +33,4 @@ and left a backup of the previous height exposed anyway.
 ## The loss of every disk
 
 If no light node returns the header in time, no reachable node has the information, and the network looks new.
-This case and the previous one are the subtests of `TestCertifiedHeightIsNotSignedAgain`, which is expected to fail.
+This case and the previous one are subtests of `TestCertifiedHeightIsNotSignedAgain` that are expected to fail. Its original lying case, with an empty producer disk, passes: no height is assigned.

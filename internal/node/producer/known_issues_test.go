@@ -20,6 +20,17 @@ func (f *fixture) checkSubmissionHeight(data, key string, expectedHeight uint64)
 }
 
 func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
+	// Storage nodes and relays 0 to 3 were witnesses, and 2 and 3 have old disks. The storage nodes answer because node 2 lies.
+	t.Run("LyingServerClaimsToBeCurrent", func(t *testing.T) {
+		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+			f.SetLostHeader(f.AddBlock(1, []byte("first")))
+			f.SetFault(retrievaltest.FaultOldDisk, f.Servers...)
+			f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(0, 2)...)
+			f.restartProducer(t.TempDir())
+			f.submitWithKey("second", "key", http.StatusServiceUnavailable, 0)
+			f.requireNotDispersed(1)
+		})
+	})
 	t.Run("LyingServerAndABackupOfThePreviousHeight", func(t *testing.T) {
 		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
 			f.submitData("first", http.StatusOK, 1)

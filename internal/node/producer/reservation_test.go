@@ -230,21 +230,41 @@ func TestProducerWorksWithServersOfAnEarlierRelease(t *testing.T) {
 	})
 }
 
+func (f *fixture) listServersOfEachRole(start, end int) []roster.NodeID {
+	return slices.Concat(f.Storage[start:end], f.Servers[len(f.Storage):][start:end])
+}
+
 // Storage nodes and relays 0 to 3 have stored the key. Of each role, 0 and 1 are down, and 2 and 3 have old disks.
 func TestKeySurvivesOldDisksOfServersAndProducer(t *testing.T) {
 	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		listServers := func(start, end int) []roster.NodeID {
-			return slices.Concat(f.Storage[start:end], f.Servers[len(f.Storage):][start:end])
+		f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(4, 6)...)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.requireNoError(f.stopProducer())
+		for _, node := range f.listServersOfEachRole(2, 4) {
+			f.servers.startServer(t, node)
 		}
-		f.SetFault(retrievaltest.FaultCrashed, listServers(4, 6)...)
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(0, 2)...)
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "key", http.StatusServiceUnavailable, 0) // No running server has the key.
+		f.SetFault(retrievaltest.FaultNone, f.Storage[0])
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.requireNotDispersed(2)
+	})
+}
+
+// As in TestKeySurvivesOldDisksOfServersAndProducer, but the old disks have caught up, and no server with an original record returns.
+func TestKeySurvivesInTheCopiesOfRestoredServers(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(4, 6)...)
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 		f.requireNoError(f.stopProducer())
 		f.SetFault(retrievaltest.FaultNone, f.Servers...)
 		// A storage node answers the producer only after this catch-up, for which it needs server 0 or 1 of a role.
-		for _, node := range listServers(2, 4) {
+		for _, node := range f.listServersOfEachRole(2, 4) {
 			f.requireNoError(f.servers.startServer(t, node).CopyRecords(t.Context(), f.Storage[0], false))
 		}
-		f.SetFault(retrievaltest.FaultCrashed, listServers(0, 2)...)
+		f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(0, 2)...)
 		// An empty producer disk needs one more server. This one has no record.
 		f.servers.startServer(t, f.Servers[len(f.Storage)])
 		f.SetFault(retrievaltest.FaultNone, f.Servers[len(f.Storage)])
