@@ -168,3 +168,15 @@ func TestKeyOfABlockFileFromAnEarlierReleaseSurvivesTheLossOfTheProducersDisk(t 
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }
+
+// Only the records of the first submission remain, so an undelivered record does not show that its receipt is unsent.
+func TestEmptyDiskDoesNotReuseAReceiptThatServersOfAnEarlierReleaseWitnessed(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		f.servers.isOldRelease.Store(true)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.servers.isOldRelease.Store(false)
+		f.restartProducer(t.TempDir())
+		f.submitWithKey("block", "new key", http.StatusOK, 2)
+	})
+}
