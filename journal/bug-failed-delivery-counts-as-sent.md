@@ -16,4 +16,5 @@ succeeded, and reuse a sent receipt. Only times of deliveries that have failed r
 **Cost.** One more round trip to the storage nodes per receipt, with an fsync of an unchanged file, and 250 ms more if a third of them are stalled. A receipt with a failed delivery has version 2, which earlier releases delete.
 
 **Limits.** A crash between marking a receipt and its reply still counts as a lost reply. That interval is long only if servers fail within it.
-Servers of earlier releases keep the first time. If all of them hold a failed record, a backup with that time does not see the later receipt.
+Servers of earlier releases keep the first time. If a witness quorum of them holds a failed record, a backup with that time can miss the later receipt and reuse it.
+This fix introduced that case (`TestBackupWithAFailedDeliveryDoesNotReuseASentReceiptDuringAnUpgrade`, expected to fail).

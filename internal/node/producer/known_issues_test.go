@@ -73,3 +73,16 @@ func TestKeyThatJoinedDuringAnOutageSurvivesTheLossOfTheProducersDisk(t *testing
 		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "joined", 1))
 	})
 }
+
+// Servers of b8b32ba acknowledge a later delivered record, but keep the first. isOldRelease has that effect here.
+func TestBackupWithAFailedDeliveryDoesNotReuseASentReceiptDuringAnUpgrade(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		f.submitWithFailedDelivery(f.Servers)
+		backup := f.copyDisk()
+		f.servers.isOldRelease.Store(true)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.servers.isOldRelease.Store(false)
+		f.restartProducer(backup)
+		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "new key", 2))
+	})
+}
