@@ -2,6 +2,7 @@ package altda_test
 
 import (
 	"crypto/rand"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -11,7 +12,7 @@ import (
 )
 
 // startS3Server runs MinIO on loopback with the bucket "rollup", and exports its credentials.
-func startS3Server(t *testing.T) (endpoint string) {
+func startS3Server(t *testing.T, directory string) (endpoint string) {
 	secret := rand.Text()
 	for name, value := range map[string]string{
 		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": "", "AWS_REGION": "us-east-1",
@@ -19,7 +20,7 @@ func startS3Server(t *testing.T) (endpoint string) {
 	} {
 		t.Setenv(name, value)
 	}
-	directory, address := t.TempDir(), reserveAddress(t)
+	address := reserveAddress(t)
 	requireNoError(t, os.Mkdir(filepath.Join(directory, "rollup"), 0o700))
 	startProcess(t, "minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), directory)
 	waitUntil(t, "the S3 server is initialized and has a write quorum", func() bool {
@@ -30,7 +31,7 @@ func startS3Server(t *testing.T) (endpoint string) {
 }
 
 func TestFreshDerivationFromArchiveAfterRetention(t *testing.T) {
-	s3Flags := []string{"--archive", "s3://rollup/archive", "--archive-endpoint", startS3Server(t)}
+	s3Flags := []string{"--archive", "s3://rollup/archive", "--archive-endpoint", startS3Server(t, t.TempDir())}
 	network := startDevnet(t, "--retention", "8s")
 	archives := map[string][]string{"Directory": {"--archive", filepath.Join(t.TempDir(), "archive")}, "S3": s3Flags}
 	stopByAddress := map[string]func(){}
@@ -70,4 +71,49 @@ func TestFreshDerivationFromArchiveAfterRetention(t *testing.T) {
 			t.Errorf("gateway ended with %v and output %q, expected an error about the signature", err, output)
 		}
 	})
+}
+
+// damageLargeFiles flips a bit in each file of at least minSize bytes below directory, and returns their number.
+func damageLargeFiles(t *testing.T, directory string, minSize int) (fileCount int) {
+	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if content, _ := os.ReadFile(path); len(content) >= minSize {
+			content[len(content)/2] ^= 1
+			fileCount++
+			return os.WriteFile(path, content, 0o600)
+		}
+		return err
+	}))
+	return fileCount
+}
+
+func TestDamagedObjectIsReplacedBeforeRetentionEnds(t *testing.T) {
+	const frameSize = 1_000_000
+	directory, s3Directory := t.TempDir(), t.TempDir()
+	flagsByDirectory := map[string][]string{
+		directory:                            {"--archive", directory},
+		filepath.Join(s3Directory, "rollup"): {"--archive", "s3://rollup", "--archive-endpoint", startS3Server(t, s3Directory)},
+	}
+	network := startDevnet(t, "--retention", "30s")
+	addressByDirectory := map[string]string{}
+	for directory, flags := range flagsByDirectory {
+		addressByDirectory[directory], _ = network.startGateway(t, flags...)
+	}
+	expected := generateData(frameSize)
+	inbox := batchInbox{submitFrame(t, newClient(network.getProducerAddress()), expected)}
+	for directory, address := range addressByDirectory {
+		waitUntil(t, "the gateway has archived the block", func() bool {
+			_, metrics := sendRequest(http.MethodGet, address, "/metrics")
+			return strings.Contains(metrics, "archive_next_height 2\n") && strings.Contains(metrics, "archive_missing_heights 0\n")
+		})
+		if fileCount := damageLargeFiles(t, directory, frameSize); fileCount != 1 {
+			t.Fatalf("damaged %d files in %s, expected 1", fileCount, directory)
+		}
+	}
+	waitUntil(t, "the network has pruned the block", func() bool {
+		_, err := deriveFrames(t.Context(), network.getProducerAddress(), inbox)
+		return err != nil && strings.HasSuffix(err.Error(), "503")
+	})
+	for _, address := range addressByDirectory {
+		requireFrames(t, address, inbox, expected)
+	}
 }

@@ -64,6 +64,7 @@ func (f *follower) run(ctx context.Context) {
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.retryMissingHeights(ctx) }) })
 	group.Go(func() { f.removeInterruptedWrites(ctx) })
 	group.Go(func() { f.runSweeps(ctx) })
+	group.Go(func() { f.runScrubs(ctx) })
 	group.Go(func() { timing.RunPeriodically(ctx, minStallTimeout/2, func() { f.reportStall(ctx) }) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })

@@ -55,6 +55,8 @@ type archiveSource struct {
 	rosterCheck  *rosterCheck
 	logger       *slog.Logger
 	errorCount   prometheus.Counter
+	// scrubDelay follows each read of a scrub.
+	scrubDelay time.Duration
 	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
 	stalledReadCount atomic.Int64
 	// writingBytes has the size maxWritingBytes.
@@ -72,7 +74,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
 		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount, retention: config.Network.Retention,
 		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck, scheduleCopy: func(uint64) {},
-		writingBytes: semaphore.NewWeighted(maxWritingBytes),
+		writingBytes: semaphore.NewWeighted(maxWritingBytes), scrubDelay: max(config.Network.MinBlockInterval/scrubsPerRetention, minScrubDelay),
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -115,7 +114,7 @@ func TestSweepReplacesADamagedObjectOfAPlausibleSize(t *testing.T) {
 		content[len(content)-1] ^= 1
 		requireNoError(t, os.WriteFile(files[0], content, 0o600))
 		f.runFollower(3 * time.Second)
-		_, violation := f.newSource(true).archive.ReadBlock(t.Context(), block)
-		knownissuetest.ExpectFailure(t, violation)
+		_, err = f.newSource(true).archive.ReadBlock(t.Context(), block)
+		requireNoError(t, err)
 	})
 }

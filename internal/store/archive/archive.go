@@ -80,10 +80,23 @@ func (a *Archive) ReadHeader(ctx context.Context, id altda.BlockID) (h header.He
 }
 
 // ReadBlock returns the block of a verified header after recomputing its commitment.
-func (a *Archive) ReadBlock(ctx context.Context, h header.Header) (block []byte, err error) {
+func (a *Archive) ReadBlock(ctx context.Context, h header.Header) ([]byte, error) {
+	return a.readBlock(ctx, h, false)
+}
+
+// VerifyObject makes the checks of both ReadHeader and ReadBlock with one read of the object of h.
+func (a *Archive) VerifyObject(ctx context.Context, h header.Header) error {
+	_, err := a.readBlock(ctx, h, true)
+	return err
+}
+
+func (a *Archive) readBlock(ctx context.Context, h header.Header, verifiesCertificate bool) (block []byte, err error) {
 	id, maxSize := altda.GetBlockID(h), maxPreambleSize+h.Commitment.BlockLength
 	err = a.readObject(ctx, a.formatBlockKey(id), maxSize, func(content []byte) error {
-		_, _, stored, err := decodeBlock(content, id)
+		_, certificate, stored, err := decodeBlock(content, id)
+		if err == nil && verifiesCertificate {
+			err = certificate.Verify(a.network, id.Hash)
+		}
 		if err != nil {
 			return err
 		}
