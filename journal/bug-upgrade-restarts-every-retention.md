@@ -5,3 +5,9 @@
 - **Fix.** It does not restart that of a certified record in an envelope of version 1, whose receipt and verdicts needed no joint certificate.
 - **Cost.** None.
 - **Test.** `TestJointCertificateDoesNotRenewACertifiedRecordOfVersion1`, seen failing.
+
+## A rewrite lost the version
+
+A lead from reading the code, reproduced at the ledger. A record that gained another fact first, such as the node's own verification, was stored as version 3. After a restart its joint
+certificate then restarted the retention. That cost disk space, and lost nothing. Such a record now keeps version 1, which every release reads.
+Test, seen failing: `TestRewrittenRecordOfVersion1IsNotRenewedAfterARestart`.

@@ -162,7 +162,11 @@ func ReadRecord(reader *wire.Reader) Record {
 // encodeStoredRecord returns a database value or, with proof, a log entry.
 func encodeStoredRecord(record Record, proof []byte) []byte {
 	body := binary.BigEndian.AppendUint64(nil, uint64(record.RetentionStart.UnixNano()))
-	return encodeEnvelope(append(record.Append(body), proof...))
+	version := byte(formatVersion)
+	if record.isVersion1 && !record.Flags().Has(FlagJointCertified|FlagRejectionCertified) {
+		version = 1 // Nothing else stores isVersion1.
+	}
+	return encodeVersionedEnvelope(version, append(record.Append(body), proof...))
 }
 
 func decodeStoredRecord(value []byte) (record Record, proof []byte, err error) {
@@ -184,8 +188,10 @@ func decodeStoredRecord(value []byte) (record Record, proof []byte, err error) {
 }
 
 // encodeEnvelope returns the version byte, body, and the CRC-32 of both.
-func encodeEnvelope(body []byte) []byte {
-	value := append(make([]byte, 0, 1+len(body)+checksumSize), formatVersion)
+func encodeEnvelope(body []byte) []byte { return encodeVersionedEnvelope(formatVersion, body) }
+
+func encodeVersionedEnvelope(version byte, body []byte) []byte {
+	value := append(make([]byte, 0, 1+len(body)+checksumSize), version)
 	value = append(value, body...)
 	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
 }

@@ -79,23 +79,42 @@ func TestHeaderThatArrivesWhileItIsPrunedGetsNoNewRetention(t *testing.T) {
 func TestJointCertificateDoesNotRenewACertifiedRecordOfVersion1(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		l := openLedger(t, directory)
-		hash, _ := mergeFacts(t, l, 1, 0, FlagCertified)
-		requireNoError(t, l.Close())
-		file, err := bolt.Open(filepath.Join(directory, "ledger.db"), 0o600, nil)
-		requireNoError(t, err)
-		requireNoError(t, file.Update(func(tx *bolt.Tx) error {
-			value := tx.Bucket(recordBucket).Get(hash[:])
-			return tx.Bucket(recordBucket).Put(hash[:], wire.AppendChecksum(append([]byte{1}, value[1:len(value)-checksumSize]...)))
-		}))
-		requireNoError(t, file.Close())
-		l = openLedger(t, directory)
-		time.Sleep(retention - time.Minute)
-		joint := newRecord(1, 0, FlagCertified)
-		joint.JointCertificate = header.Certificate("joint")
-		_, added, _ := l.Merge(joint, nil)
-		requireEqual(t, "added flags", added, FlagJointCertified)
-		time.Sleep(2 * time.Minute)
-		requireEqual(t, "pruned height", l.PrunedHeight(), 1)
+		storeRecordOfVersion1(t, directory)
+		requireNoRenewalByJointCertificate(t, directory)
 	})
+}
+
+func TestRewrittenRecordOfVersion1IsNotRenewedAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		storeRecordOfVersion1(t, directory)
+		l := openLedger(t, directory)
+		mergeFacts(t, l, 1, 0, FlagVerified)
+		requireNoError(t, l.Close())
+		requireNoRenewalByJointCertificate(t, directory)
+	})
+}
+
+func storeRecordOfVersion1(t *testing.T, directory string) {
+	l := openLedger(t, directory)
+	hash, _ := mergeFacts(t, l, 1, 0, FlagCertified)
+	requireNoError(t, l.Close())
+	file, err := bolt.Open(filepath.Join(directory, "ledger.db"), 0o600, nil)
+	requireNoError(t, err)
+	requireNoError(t, file.Update(func(tx *bolt.Tx) error {
+		value := tx.Bucket(recordBucket).Get(hash[:])
+		return tx.Bucket(recordBucket).Put(hash[:], wire.AppendChecksum(append([]byte{1}, value[1:len(value)-checksumSize]...)))
+	}))
+	requireNoError(t, file.Close())
+}
+
+func requireNoRenewalByJointCertificate(t *testing.T, directory string) {
+	l := openLedger(t, directory)
+	time.Sleep(retention - time.Minute)
+	joint := newRecord(1, 0, FlagCertified)
+	joint.JointCertificate = header.Certificate("joint")
+	_, added, _ := l.Merge(joint, nil)
+	requireEqual(t, "added flags", added, FlagJointCertified)
+	time.Sleep(2 * time.Minute)
+	requireEqual(t, "pruned height", l.PrunedHeight(), 1)
 }
