@@ -177,8 +177,8 @@ func (f *follower) saveProgress(ctx context.Context, saved *archive.Progress) {
 	if current.NextHeight == saved.NextHeight && slices.Equal(current.MissingHeights, saved.MissingHeights) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
+	ctx, finish := f.startOperation(ctx, "the write of the progress")
+	defer finish()
 	err := f.archive.WriteProgress(ctx, current)
 	if f.reportError(err); err == nil {
 		*saved = current

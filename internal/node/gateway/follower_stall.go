@@ -4,10 +4,33 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 // A follower is stalled after a quarter of the retention without activity, within these limits.
 const minStallTimeout, maxStallTimeout = 10 * time.Second, 5 * time.Minute
+
+func (s *archiveSource) getStallTimeout() time.Duration {
+	return min(max(s.retention/4, minStallTimeout), maxStallTimeout)
+}
+
+// startOperation limits ctx to archiveTimeout. A file system ignores that, so after
+// the stall timeout it also reports errors until the caller calls finish.
+func (s *archiveSource) startOperation(ctx context.Context, description string) (_ context.Context, finish func()) {
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	go func() {
+		start := time.Now()
+		for delay := s.getStallTimeout(); timing.Sleep(watchCtx, delay); delay = minStallTimeout {
+			s.reportError(fmt.Errorf("%s has not returned for %v", description, time.Since(start).Round(time.Second)))
+		}
+	}()
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	return ctx, func() {
+		cancel()
+		stopWatching()
+	}
+}
 
 func (f *follower) recordActivity() {
 	f.mutex.Lock()
@@ -20,7 +43,7 @@ func (f *follower) reportStall(ctx context.Context) {
 	f.mutex.Lock()
 	duration := time.Since(f.activeAt)
 	f.mutex.Unlock()
-	switch timeout := min(max(f.retention/4, minStallTimeout), maxStallTimeout); {
+	switch timeout := f.getStallTimeout(); {
 	case duration < timeout/2:
 	case f.hasReachedHead(ctx):
 		f.recordActivity()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -70,14 +71,14 @@ func (f *follower) isObjectDamaged(ctx context.Context, entry retrieval.Entry) b
 
 // verifyObject avoids readWithTimeout, through which one hung object would keep clients from all others.
 func (f *follower) verifyObject(ctx context.Context, entry retrieval.Entry) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
+	ctx, finish := f.startOperation(ctx, fmt.Sprint("the read of height ", entry.Header.Height))
+	defer finish()
 	return f.archive.VerifyObject(ctx, entry.Header)
 }
 
 func (f *follower) isStoreAvailable(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
+	ctx, finish := f.startOperation(ctx, "the read of the progress")
+	defer finish()
 	_, err := f.archive.ReadProgress(ctx)
 	return !errors.Is(err, archive.ErrUnavailable)
 }

@@ -188,7 +188,7 @@ func isAbsentOrCorrupt(err error) bool {
 }
 
 func (s *archiveSource) writeBlock(ctx context.Context, entry retrieval.Entry, block []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
+	ctx, finish := s.startOperation(ctx, fmt.Sprint("the write of height ", entry.Header.Height))
+	defer finish()
 	return s.archive.WriteBlock(ctx, entry.Header, entry.Certificate, block)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 		slices.Reverse(entries)
 	}
 	for _, entry := range entries {
-		isArchived, err := f.archive.HasBlock(ctx, entry.Header, entry.Certificate)
+		isArchived, err := f.hasBlock(ctx, entry)
 		f.reportError(err)
 		if errors.Is(err, archive.ErrUnavailable) { // The block may be archived, so it is not missing.
 			timing.Sleep(ctx, retryInterval)
@@ -64,4 +65,10 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 		return entry.Header.Height + 1, false
 	}
 	return nextHeight, true
+}
+
+func (f *follower) hasBlock(ctx context.Context, entry retrieval.Entry) (bool, error) {
+	ctx, finish := f.startOperation(ctx, fmt.Sprint("the size check of height ", entry.Header.Height))
+	defer finish()
+	return f.archive.HasBlock(ctx, entry.Header, entry.Certificate)
 }
