@@ -44,3 +44,12 @@ In the first, only an empty 200 avoids a halt. In the second, an empty 200 forks
 | An unlisted 43-byte commitment of an existing block, with the hash | The batcher posted it after the upgrade (the same passing test) | Operators omitted it (`TestLegacyCommitmentThatThePublishedHashOmitsIsNotDiscarded`) | Empty, or the batcher can halt every rollup. Step 5 of the upgrade finds the omission |
 | A well-formed commitment of an earlier epoch, no hash | The batcher signed it with its own keys | Those keys were the earlier roster (`TestValidCommitmentIsAnsweredWithItsBlockOr503`) | 503 |
 | A 43-byte commitment of a pruned height, no list | The hash is invented | The block is in another gateway's archive | 503 |
+
+## Attempts at the other choice
+
+Both rows that choose an empty reply were also built with 503, and dropped. Each made its expected failure pass, and lets one L1 transaction halt a correctly configured rollup.
+
+| Attempt | Tests that it broke |
+|---|---|
+| Without the hash, 503 for every well-formed invalid commitment | 12, among them `TestInvalidCommitmentStaysEmptyWhateverServersKnow` and `TestGatewayWithoutAnArchiveSkipsAnInvalidCommitmentAfterARestart`. Each op-node would wait until it is given the hash |
+| With the hash, 503 for an unlisted 43-byte commitment whose block exists | 3, among them `TestCommitmentOfAnotherFileIsSkippedAfterAValidOneOrWithTheHash`. Only a new list and hash would end that halt |
