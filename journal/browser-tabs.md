@@ -35,3 +35,9 @@ upgrade transaction. Otherwise the next start would draw a new secret, and read 
 
 Firefox ESR 153 passes the takeover and database tests. playwright-core 1.66.1 cannot start it, because it always sends
 a WebDriver BiDi command that this Firefox lacks; 1.64.1 can.
+
+## Another network file in a takeover
+
+A suspected wrong answer did not reproduce. The channel and the election's lock are named by the file's hash, so tabs with different files share only a database. A tab with another file can win
+that database while it has no block record. The first file's tabs then get an error, from its lock or its `roster` key, and no verdict
+("gets no verdict from a tab with another network file that wins the database in a takeover").

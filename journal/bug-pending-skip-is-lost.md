@@ -16,3 +16,7 @@ Tests, seen failing: `TestRestartRepeatsOnlyAPendingSkip`, `TestSkipDirectlyBefo
 **A paused node** must not take its lock in the background, so it lost a skip at a kill. `SkipBacklog` and `SetOnDemand` now write it before they return,
 and so wait for the store during a pause. `TestSkipOfAPausedNodeSurvivesACrash` was the expected failure.
 If the store is in use then, every later `Pause` repeats the write: `TestPauseStoresASkipAfterALockConflict`.
+
+**A cleared browser database** got the progress without a pending skip, so the next start caught up. A lead from reading the code, reproduced in Chromium with an offline node.
+Copying `skip` would not help, because its value names a block record that is gone. The new database now gets no progress until the skip ends, and a start without one begins at the head.
+That costs one more put per skip. Test, seen failing: "gives a cleared database no progress to catch up from while a skip is pending".

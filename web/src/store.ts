@@ -5,7 +5,7 @@ const OBJECT_STORE = "entries";
 // The previous worker holds the lock until the browser has terminated it.
 const LOCK_TIMEOUT_MS = 5000;
 /** The keys without which the other records are meaningless (docs/formats/light-store.md). */
-const IDENTITY_KEYS = ["network", "roster", "secret", "secret-copy", "progress"];
+const IDENTITY_KEYS = ["network", "roster", "secret", "secret-copy", "progress", "skip"];
 
 type RequestFactory<Result> = (entries: IDBObjectStore) => IDBRequest<Result>;
 
@@ -36,8 +36,13 @@ export class Store {
     this.#recordIdentity(key, value);
   }
 
-  delete(key: string): Promise<void> {
-    return this.#runRequest("readwrite", (entries) => entries.delete(key));
+  async delete(key: string): Promise<void> {
+    await this.#runRequest("readwrite", (entries) => {
+      const progress = this.#identity.get("progress");
+      if (key === "skip" && progress) entries.put(progress, "progress"); // #getInitialEntries may have omitted it.
+      return entries.delete(key);
+    });
+    this.#identity.delete(key);
   }
 
   /** Returns all keys, and their values in the same order. */
@@ -55,13 +60,20 @@ export class Store {
     if (value && IDENTITY_KEYS.includes(key)) this.#identity.set(key, value);
   }
 
+  /** A pending skip is void without the block records, so it becomes an absent progress, which has its effect. */
+  #getInitialEntries(): Map<string, Uint8Array> {
+    const entries = new Map(this.#identity);
+    if (entries.delete("skip")) entries.delete("progress");
+    return entries;
+  }
+
   /** Retries once on a new connection, because the browser closes this one when it clears the site's data. */
   async #runRequest<Result>(mode: IDBTransactionMode, createRequest: RequestFactory<Result>): Promise<Result> {
     try {
       return await runTransaction(this.#database, mode, createRequest);
     } catch {
       this.#database.close();
-      this.#database = await openDatabase(this.#database.name, this.#identity);
+      this.#database = await openDatabase(this.#database.name, this.#getInitialEntries());
       return runTransaction(this.#database, mode, createRequest);
     }
   }

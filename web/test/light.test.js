@@ -444,6 +444,47 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     await waitUntil("firstHeight is above the old head", async () => (await getStatus(node)).firstHeight > head);
   });
 
+  it("gets no verdict from a tab with another network file that wins the database in a takeover", async (test) => {
+    // No block is valid in that epoch. The store has no block record, so it accepts either file.
+    const network = site.network.replace(/^epoch = .*/m, "epoch = 2");
+    assert.notEqual(network, site.network);
+    const firstPage = await site.openPage(test);
+    const secondPage = await firstPage.context().newPage();
+    await site.startNode(firstPage, { network });
+    const node = await site.startNode(secondPage, { network });
+    const subscription = await collectVerdicts(node);
+    const wait = await node.evaluateHandle((node) => [node.waitForHeight(1).then(JSON.stringify, String)]);
+    await secondPage.evaluate(() => document.dispatchEvent(new Event("freeze"))); // Delays its takeover.
+    await firstPage.close();
+    const winner = await site.startNode(await secondPage.context().newPage());
+    assert.equal((await winner.evaluate((node) => node.waitForHeight(1))).status, "available");
+    await winner.evaluate((node) => node.close());
+    await secondPage.evaluate(() => document.dispatchEvent(new Event("resume")));
+    assert.match((await wait.evaluate(([result]) => result)) ?? "", /^Error: .*keys/);
+    assert.deepEqual(await subscription.jsonValue(), []);
+  });
+
+  it("gives a cleared database no progress to catch up from while a skip is pending", async (test) => {
+    const page = await site.openPage(test);
+    await site.startNode(page, { databaseName: "unused", paused: true });
+    const store = await page.evaluateHandle(async (url) => {
+      const store = await (await import(url)).Store.open("dasnet");
+      for (const key of ["progress", "skip"]) await store.put(key, Uint8Array.of(1));
+      return store;
+    }, `${site.url}/dist/store.js`);
+    const recreateDatabase = () =>
+      store.evaluate(async (store) => {
+        await new Promise((resolve) => (indexedDB.deleteDatabase("dasnet").onsuccess = resolve));
+        await store.put("clock", Uint8Array.of(2));
+      });
+    await recreateDatabase();
+    assert.equal(await readStoredValue(page, "progress"), undefined);
+    await store.evaluate((store) => store.delete("skip"));
+    assert.deepEqual(await readStoredValue(page, "progress"), [1]);
+    await recreateDatabase();
+    assert.deepEqual(await readStoredValue(page, "progress"), [1]);
+  });
+
   it("moves the worker to another tab when its tab is frozen or its node is closed", async (test) => {
     const firstPage = await site.openPage(test);
     const secondPage = await firstPage.context().newPage();
