@@ -43,6 +43,10 @@ type connectionTable struct {
 	replacementCount int // Since an entry last answered.
 	// hasLostAll is set if the last open connection ended, and the node did not end it.
 	hasLostAll bool
+	// A redial is a dial within contactLifetime, by a bootstrapping node that has no other relay left.
+	// redialCount counts those since all connections were open, and redialAt is the earliest time of the next.
+	redialCount int
+	redialAt    time.Time
 	admissionState
 	keepaliveState
 	yieldState
@@ -126,12 +130,13 @@ func (s *Sampler) maintainConnections() {
 
 // chooseDial returns the next relay to dial. It avoids the exits of unscheduled
 // circuits, which could attribute such a circuit to a node that connects soon afterwards.
-func (s *Sampler) chooseDial() (relayIndex int, found bool) {
+func (s *Sampler) chooseDial(isRedial bool) (relayIndex int, found bool) {
 	isOffline := s.countOpenConnections() == 0 || s.waitingConnection != nil
 	maps.DeleteFunc(s.closedAt, func(relayIndex int, _ time.Time) bool { return !s.wasRecentlyClosed(relayIndex) })
 	var candidates []int
 	for relayIndex := range s.relayRanks {
-		if s.findConnection(relayIndex) == nil && (isOffline || s.getCloseTime(relayIndex).IsZero() && !s.isForger(relayIndex)) {
+		isDue := isRedial || s.getCloseTime(relayIndex).IsZero()
+		if s.findConnection(relayIndex) == nil && (isOffline || isDue && !s.isForger(relayIndex)) {
 			candidates = append(candidates, relayIndex)
 		}
 	}
@@ -148,20 +153,29 @@ func (s *Sampler) chooseDial() (relayIndex int, found bool) {
 
 func (s *Sampler) dialNextRelay() {
 	s.dialAt = s.addJitter(repairDelay)
-	reserve := retryReserve
-	if s.isBootstrapping && !s.isRefused() {
+	reserve, isUrgent := retryReserve, s.isBootstrapping && !s.isRefused()
+	if isUrgent {
 		s.dialAt, reserve = s.addJitter(2*answerTimeout), 0
 	}
-	relayIndex, found := s.chooseDial()
-	if found && s.spendBudget(1, reserve) {
-		s.connections = append(s.connections, &connection{relayIndex: relayIndex, dialedAt: s.now})
-		s.output.Dials = append(s.output.Dials, relayIndex)
+	relayIndex, found := s.chooseDial(false)
+	isRedial := !found && isUrgent && s.hasPassed(s.redialAt)
+	if isRedial {
+		relayIndex, found = s.chooseDial(true)
+	}
+	if !found || !s.spendBudget(1, reserve) {
+		return
+	}
+	s.connections = append(s.connections, &connection{relayIndex: relayIndex, dialedAt: s.now})
+	s.output.Dials = append(s.output.Dials, relayIndex)
+	if isRedial {
+		s.redialAt = s.addJitter(computeBackoff(answerTimeout, contactLifetime, s.redialCount/s.targetCount))
+		s.redialCount++
 	}
 }
 
 // replaceStandby exchanges the least preferred standby for a new dial, if the table is full.
 func (s *Sampler) replaceStandby() {
-	if _, found := s.chooseDial(); !found || len(s.connections) < s.targetCount || !s.hasSpareBudget() {
+	if _, found := s.chooseDial(false); !found || len(s.connections) < s.targetCount || !s.hasSpareBudget() {
 		return
 	}
 	standbys := removeElement(slices.Clone(s.connections), s.entry.connection)
@@ -181,7 +195,7 @@ func (s *Sampler) returnToPreferredRelays() {
 	if s.hasEntry() && best != nil && s.relayRanks[best.relayIndex] < s.relayRanks[s.entry.relayIndex] && s.hasSpareBudget() {
 		s.leaveEntry("a preferred relay is usable")
 	}
-	if relayIndex, found := s.chooseDial(); found && s.isPreferred(relayIndex) {
+	if relayIndex, found := s.chooseDial(false); found && s.isPreferred(relayIndex) {
 		s.replaceStandby()
 	}
 }
@@ -203,7 +217,7 @@ func (s *Sampler) handleGreeting(c *connection) {
 	}
 	s.dialFailureCount, s.outdatedCount = 0, 0
 	if s.isBootstrapping && openCount == s.targetCount {
-		s.isBootstrapping = false
+		s.isBootstrapping, s.redialCount, s.redialAt = false, 0, time.Time{}
 		s.addSpareKeys(maxSpareKeyCount)
 		s.backgroundAt = s.now.Add(backgroundDelay) // The first renewals may be due already.
 	}

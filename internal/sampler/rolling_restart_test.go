@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 )
 
 func TestNodeRegainsItsStandbysAfterARollingRestart(t *testing.T) {
@@ -17,9 +15,62 @@ func TestNodeRegainsItsStandbysAfterARollingRestart(t *testing.T) {
 		s.advanceClock(2 * time.Second)
 	}
 	s.advanceClock(10 * time.Second)
-	var violation error
 	if count := s.countOpenConnections(); count < 2 {
-		violation = fmt.Errorf("%d of %d connections 10 s after the last restart", count, s.targetCount)
+		t.Errorf("%d of %d connections 10 s after the last restart", count, s.targetCount)
 	}
-	knownissuetest.ExpectFailure(t, violation)
+}
+
+// setReachability ends the connection of an unreachable relay, and makes its dials fail.
+func (s *simulation) setReachability(relayIndex int, isReachable bool) {
+	if s.relays[relayIndex].isKilled = !isReachable; !isReachable {
+		s.relays[relayIndex].closeConnection()
+		s.HandleDisconnect(s.clock, relayIndex)
+	}
+	s.settleEvents()
+}
+
+func TestNodeKeepsOverAThirdOfItsConnectionsDuringRollingRestarts(t *testing.T) {
+	for _, relayCount := range []int{6, 14, 21, 64} {
+		t.Run(fmt.Sprint(relayCount), func(t *testing.T) {
+			s := newSimulation(t, relayCount)
+			for restartIndex := range 2 * relayCount {
+				s.setReachability(restartIndex%relayCount, false)
+				s.advanceClock(3 * time.Second)
+				s.setReachability(restartIndex%relayCount, true)
+				if count := s.countOpenConnections(); 3*count <= s.targetCount {
+					t.Fatalf("%d of %d connections after restart %d", count, s.targetCount, restartIndex)
+				}
+			}
+		})
+	}
+}
+
+func TestRedialsSubsideWhileOnlyTheEntryIsReachable(t *testing.T) {
+	s := newSimulation(t, 6)
+	for _, relayIndex := range removeElement([]int{0, 1, 2, 3, 4, 5}, s.entry.relayIndex) {
+		s.setReachability(relayIndex, false)
+	}
+	// An offline node dials 28 times per minute. Without redials, this one dials each of 5 relays once.
+	for minuteIndex, limit := range []int{24, 9, 7, 6, 6, 6} {
+		getWork := s.measureWork()
+		s.advanceClock(time.Minute)
+		if dialCount, _ := getWork(); dialCount == 0 || dialCount > limit {
+			t.Errorf("%d dials in minute %d, expected 1 to %d", dialCount, minuteIndex, limit)
+		}
+	}
+}
+
+func TestRedialsExcludeForgers(t *testing.T) {
+	s := newSimulation(t, 6)
+	getWork := s.measureWork()
+	s.forgedAt = map[int]time.Time{}
+	for _, relayIndex := range removeElement([]int{0, 1, 2, 3, 4, 5}, s.entry.relayIndex) {
+		s.forgedAt[relayIndex] = s.clock
+		s.relays[relayIndex].closeConnection()
+		s.HandleDisconnect(s.clock, relayIndex)
+	}
+	s.advanceClock(repairDelay)
+	if dialCount, _ := getWork(); dialCount > 0 {
+		t.Errorf("%d dials of forgers, expected none", dialCount)
+	}
 }

@@ -30,7 +30,7 @@ const (
 	backgroundDelay = time.Second
 	// repairDelay postpones the work that a failure causes but that no verdict awaits.
 	repairDelay = 20 * time.Second
-	// contactLifetime is how long a closed connection counts as a contact, and its relay is not dialed.
+	// contactLifetime is how long a closed connection counts as a contact, and its relay is the last choice for a dial.
 	contactLifetime = time.Minute
 	// rebalanceInterval is how often a node takes one step back to its preferred relays, and how long it suspects others.
 	rebalanceInterval = 5 * time.Minute
