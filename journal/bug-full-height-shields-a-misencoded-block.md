@@ -23,6 +23,6 @@ A greeting adds the relay's last 64 broadcasts, so a wallet that connects during
 A wallet charges such headers to the connection's quota, and they take no slot of a certified one.
 
 **Cost.** A new database after such an attack, which earlier releases ignore. Anti-entropy does not repair it, so a relay repeats those of its last broadcasts on each new link (`TestReturningRelayLearnsTheRejectionsOfAFullHeight`).
-That list is in memory (`TestKnownIssueRestartedRelaysOmitTheRejectionsOfAFullHeightFromGreetings`). Wallets of earlier releases still stop at 16.
+That list was only in memory, so greetings omitted them after a restart of all relays. A starting relay now fills it with the newest 64 records of that database, by its expiry index (`TestRestartedRelaysGreetWithTheRejectionsOfAFullHeight`, which fails without that). Wallets of earlier releases still stop at 16.
 
 **Tests.** `TestRejectedHeadersDoNotFillAHeight` replaces the expected failure. It, `TestRejectedHeaderOfAFullHeightIsListedOnlyOnceItIsCertified` and `TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne` fail without the fix.

@@ -84,6 +84,7 @@ func newEntry(links *peers, monitor *monitor, uploads *uploadRouter, replica *di
 	}
 	e.outboxLimit.isExceeded, e.outboxLimit.onOverflow = newSignal(), func() { links.runtime.CountDrop("client_not_reading") }
 	e.replica, e.linkChangeCounts = replica, make([]atomic.Uint64, links.relayCount())
+	e.recentEvidence = loadRecentEvidence(links.ledger)
 	e.sessionContext, e.endSessions = context.WithCancel(context.Background())
 	e.filter = newReplyFilter(links, relayproto.KindEntryReplies, blockKey.getMiddleReplySize, e.handleReplies)
 	handleFrames(links, relayproto.KindEntryStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, e.handleStatuses)

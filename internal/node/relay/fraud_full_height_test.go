@@ -61,14 +61,14 @@ func TestReturningRelayLearnsTheRejectionsOfAFullHeight(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartedRelaysOmitTheRejectionsOfAFullHeightFromGreetings(t *testing.T) {
+func TestRestartedRelaysGreetWithTheRejectionsOfAFullHeight(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		fillHeightWithRejectedHeaders(c)
 		misencoded := disperseHiddenRoot(c, 1, 2000)
 		time.Sleep(100 * time.Millisecond)
 		c.StopNodes(c.Relays...)
 		c.StartRelays(c.Relays...)
-		knownissuetest.ExpectFailure(t, checkRejection(c.StartLightNode(light.Config{}), misencoded))
+		c.RequireNoError(checkRejection(c.StartLightNode(light.Config{}), misencoded))
 	})
 }
 

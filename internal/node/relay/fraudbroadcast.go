@@ -81,6 +81,14 @@ func (e *entry) queueEvidence(c *client, summary ledger.Summary) bool {
 	return evidence != nil
 }
 
+// loadRecentEvidence returns the latest broadcasts of earlier runs that no list by height contains.
+func loadRecentEvidence(records *ledger.Ledger) (keys []blockKey) {
+	for _, summary := range records.ListNewestUnlisted(maxRecentEvidenceCount) {
+		keys = append(keys, blockKey{height: summary.Height, hash: summary.Hash})
+	}
+	return keys
+}
+
 func (e *entry) listRecentEvidence() []blockKey {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -174,13 +175,36 @@ func (d *database) findNewestTimestamp() (newest time.Time) {
 	return newest
 }
 
+// listNewestSummaries returns the limit records with the latest RetentionStart, oldest first.
+func (d *database) listNewestSummaries(limit int) (summaries []Summary) {
+	_ = d.readBucket(expiryBucket, func(bucket *bolt.Bucket) error {
+		cursor := bucket.Cursor()
+		for key, _ := cursor.Last(); key != nil && len(summaries) < limit; key, _ = cursor.Prev() {
+			summary, err := resolveExpiryKey(bucket.Tx(), key)
+			if err != nil {
+				return err
+			}
+			summaries = append(summaries, summary)
+		}
+		return nil
+	})
+	slices.Reverse(summaries)
+	return summaries
+}
+
+// resolveExpiryKey returns the record of a key in expiryBucket.
+func resolveExpiryKey(tx *bolt.Tx, key []byte) (Summary, error) {
+	const timeSize = 8
+	heightKey := key[min(timeSize, len(key)):]
+	return decodeSummary(heightKey, tx.Bucket(heightBucket).Get(heightKey))
+}
+
 // listExpiredRecords returns at most limit records by their keys in expiryBucket.
 func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int) (map[string]Summary, error) {
 	expired := make(map[string]Summary)
 	cursor, end := tx.Bucket(expiryBucket).Cursor(), encodeTime(cutoff)
 	for key, _ := cursor.First(); key != nil && len(expired) < limit && bytes.Compare(key, end) < 0; key, _ = cursor.Next() {
-		heightKey := key[min(len(end), len(key)):]
-		summary, err := decodeSummary(heightKey, tx.Bucket(heightBucket).Get(heightKey))
+		summary, err := resolveExpiryKey(tx, key)
 		if err != nil {
 			return nil, err
 		}

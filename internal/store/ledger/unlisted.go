@@ -76,6 +76,14 @@ func (l *Ledger) IsUnlisted(hash header.Hash) bool {
 	return !isListed
 }
 
+// ListNewestUnlisted returns the last limit records of MergeUnlisted that are on disk, oldest first.
+func (l *Ledger) ListNewestUnlisted(limit int) []Summary {
+	if unlisted := l.unlisted.ledger.Load(); unlisted != nil {
+		return unlisted.database.listNewestSummaries(limit)
+	}
+	return nil
+}
+
 // MergeUnlisted is Merge for an uncertified record that only Get, GetFraudProof and GetFraudProofSize return.
 // A record of the same header from Merge replaces it. It also fails if it cannot create its database.
 func (l *Ledger) MergeUnlisted(update Record, fraudProof []byte) (Record, Flags, error) {
