@@ -73,8 +73,7 @@ func TestRestartedRelaysGreetWithTheRejectionsOfAFullHeight(t *testing.T) {
 }
 
 // checkMissedRejections requires a relay that was down during a series of rejections at one height to greet with all of them after timeout.
-func checkMissedRejections(t *testing.T, c *relaytest.Cluster, timeout time.Duration) error {
-	const rejectedCount = 12
+func checkMissedRejections(t *testing.T, c *relaytest.Cluster, rejectedCount int, timeout time.Duration) error {
 	c.StopNodes(c.Relays[0])
 	for variant := range rejectedCount {
 		disperseHiddenRoot(c, 1, 1000+variant)
@@ -96,14 +95,27 @@ func useSmallestBurst(c *relaytest.Cluster) {
 	c.Network.BurstBlockCount = 1
 }
 
+// creditedProofCount is the number of missed proofs that a restarted relay takes without tokens.
+const creditedProofCount = 32
+
+func TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce(t *testing.T) {
+	for _, rejectedCount := range []int{12, creditedProofCount} {
+		t.Run(fmt.Sprint(rejectedCount), func(t *testing.T) {
+			relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+				c.RequireNoError(checkMissedRejections(t, c, rejectedCount, 3*time.Second))
+			})
+		})
+	}
+}
+
 func TestReturningRelayLearnsMoreRejectionsThanOneBurst(t *testing.T) {
 	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
-		c.RequireNoError(checkMissedRejections(t, c, 35*time.Second))
+		c.RequireNoError(checkMissedRejections(t, c, creditedProofCount+12, 35*time.Second))
 	})
 }
 
 func TestKnownIssueReturningRelayLearnsRejectionsOnlyAtTheRateLimit(t *testing.T) {
 	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
-		knownissuetest.ExpectFailure(t, checkMissedRejections(t, c, rejectionDeadline))
+		knownissuetest.ExpectFailure(t, checkMissedRejections(t, c, creditedProofCount+12, rejectionDeadline))
 	})
 }

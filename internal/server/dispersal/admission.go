@@ -81,6 +81,7 @@ type admission struct {
 	decidedTokens     *rate.Limiter // headers with a certificate or fraud proof
 	otherTokens       *rate.Limiter
 	offers            offerLimits
+	downtimeCredit    downtimeCredit
 
 	certifiedOffers certifiedOfferTable
 	offerVerifier   offerVerifier
@@ -167,7 +168,7 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 	tokens, reason := a.checkLimits(c, hash, missing)
 	// Every light node downloads a fraud proof, so it counts like its block.
 	needsBlockTokens := missing.Has(ledger.FlagRejected) && c.origin == originGossip
-	if reason == "" && needsBlockTokens && !a.blocks.admitBlock(c.record.Header, len(c.fraudProof)) {
+	if reason == "" && needsBlockTokens && !a.admitFraudProof(c) {
 		reason = "block_rate_limit"
 	}
 	if reason != "" {

@@ -112,6 +112,9 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
 	}
 	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
+	if runtime.Self.Role == roster.RoleRelay {
+		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))
+	}
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}

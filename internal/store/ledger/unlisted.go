@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
@@ -82,6 +84,15 @@ func (l *Ledger) ListNewestUnlisted(limit int) []Summary {
 		return unlisted.database.listNewestSummaries(limit)
 	}
 	return nil
+}
+
+// FindNewestTimestamp returns the latest RetentionStart on disk, of listed and unlisted records, or zero.
+func (l *Ledger) FindNewestTimestamp() time.Time {
+	timestamps := []time.Time{l.database.findNewestTimestamp()}
+	if unlisted := l.unlisted.ledger.Load(); unlisted != nil {
+		timestamps = append(timestamps, unlisted.database.findNewestTimestamp())
+	}
+	return slices.MaxFunc(timestamps, time.Time.Compare)
 }
 
 // MergeUnlisted is Merge for an uncertified record that only Get, GetFraudProof and GetFraudProofSize return.

@@ -1,0 +1,41 @@
+package dispersal
+
+import (
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+const (
+	// maxMissedProofCount leaves half of admission.decidedTokens to other headers.
+	maxMissedProofCount = headerBurst / 2
+	// downtimeCreditLifetime after a start covers the first four repetitions of the peers' notices.
+	downtimeCreditLifetime = 30 * time.Second
+)
+
+// downtimeCredit lets a restarted relay take at once the fraud proofs that the rate limits
+// would have admitted while it was down. Its zero value admits none. Callers serialize its use.
+type downtimeCredit struct {
+	remaining time.Duration
+	expiry    time.Time
+}
+
+func newDowntimeCredit(network *roster.Network, downtime time.Duration) downtimeCredit {
+	return downtimeCredit{remaining: min(downtime, maxMissedProofCount*network.MinBlockInterval), expiry: time.Now().Add(downtimeCreditLifetime)}
+}
+
+// admitProof charges the time in which the rate limits admit proofSize bytes, if that much remains.
+func (c *downtimeCredit) admitProof(network *roster.Network, proofSize int) bool {
+	cost := max(network.MinBlockInterval, time.Duration(float64(proofSize)/float64(network.MaxBytesPerSecond)*float64(time.Second)))
+	if cost > c.remaining || !time.Now().Before(c.expiry) {
+		return false
+	}
+	c.remaining -= cost
+	return true
+}
+
+// admitFraudProof applies the rate limits to a received proof. It requires a.mutex.
+// The credit comes first, so that missed proofs leave the decoding tokens to new blocks.
+func (a *admission) admitFraudProof(c candidate) bool {
+	return !c.fromProducer && a.downtimeCredit.admitProof(a.network, len(c.fraudProof)) || a.blocks.admitBlock(c.record.Header, len(c.fraudProof))
+}
