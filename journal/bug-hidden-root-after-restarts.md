@@ -7,5 +7,13 @@
   A server with such a block and no record keeps sending a relay one row, for relays that lost their disks or were down.
 - **Cost.** A small file and its fsync per such block, in a new directory that earlier releases ignore. One row per server and pull round until a certificate exists.
 - **Test.** Three of the five cases of `TestHiddenRootIsRejectedAfterRestartsBeforeItsCertificate` fail without the fix.
-- **Open.** The fix's tester restarted all decoders while half of the storage nodes were down. Those can then never decode or vote, because no rows are stored:
-  `TestKnownIssueHiddenRootIsNotRejectedIfItsDecodersRestartBeforeAQuorumReturns`. Storing the rows, with a limit on their disk space, has not been attempted.
+
+## The rows were lost too
+
+- **Found by** the fix's tester, who restarted all decoders while half of the storage nodes were down. Those could then never decode or vote.
+- **Fix.** A server also stores K rows, and loads them into a download at its start. It does not decode them again, so they take no tokens from new blocks.
+  With links to a rejection quorum it first waits 10 s, so the usual rejection writes nothing.
+- **Cost.** Only after such an attack: about 32 MiB in a new directory that earlier releases ignore, and up to half of the decoder memory after a restart, which other blocks may take.
+- **Tests.** All cases of `TestHiddenRootIsRejectedIfItsDecodersRestartBeforeAQuorumReturns` fail without the fix.
+  `TestOnlyTheNewestPendingRowFilesAreRetained` and `TestDamagedRowFileYieldsOnlyVerifiedRows` guard the files.
+- **Open.** Rows are still lost if all decoders restart within those 10 s, or if newer such blocks displace them: `TestKnownIssueHiddenRootIsNotRejectedIfItsRowsWereNotStored`.

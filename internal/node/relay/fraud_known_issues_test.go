@@ -40,19 +40,6 @@ func TestKnownIssueHiddenRootIsNotRejectedWithoutAStorageQuorum(t *testing.T) {
 	})
 }
 
-func TestKnownIssueHiddenRootIsNotRejectedIfItsDecodersRestartBeforeAQuorumReturns(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		c.StopNodes(c.Storage[:3]...)
-		hidden := disperseHiddenRoot(c, 1, unprovableBlockLength)
-		time.Sleep(time.Second)
-		c.StopNodes(c.Relays...)
-		c.StopNodes(c.Storage[3:]...)
-		c.StartNodes(c.Storage...)
-		c.StartRelays(c.Relays...)
-		knownissuetest.ExpectFailure(t, checkRejection(c.StartLightNode(light.Config{}), hidden))
-	})
-}
-
 // subscriberBitsPerSecond is one light node's share of a relay's 1 Gbit/s, with 50,000 nodes and 64 relays.
 const subscriberBitsPerSecond = 1e9 * 64 / 50_000
 

@@ -92,6 +92,8 @@ type progress struct {
 	isProvisional bool
 	// isMisencoded means that decoding has shown an incorrect encoding without a compact proof.
 	isMisencoded bool
+	// isRestored means that the first K rows are from a row file. They were decoded before, and take no tokens.
+	isRestored bool
 }
 
 func (p progress) hasData() bool { return p.rowCount+p.cellCount > 0 }

@@ -15,18 +15,30 @@ func (t *downloadTable) evictDecoder(d *download) {
 	d.decoderMutex.Lock()
 	defer d.decoderMutex.Unlock()
 	size := d.geometry.K * d.geometry.EncodedHalfRowSize()
-	isDecodable := d.decoder != nil && d.decoder.HalfRowCount() >= d.geometry.K
-	if isDecodable && d.getProgress().isQueued && d.savedRows.Load() == nil && t.savedRowBytes.TryAcquire(int64(size)) {
-		encoded := make([]byte, 0, size)
-		for rowIndex := 0; len(encoded) < size; rowIndex++ {
-			if row, found := d.decoder.GetHalfRow(rowIndex); found {
-				encoded = row.Append(encoded)
-			}
-		}
-		d.savedRows.Store(&encoded)
+	if d.isDecodableLocked() && d.getProgress().isQueued && d.savedRows.Load() == nil && t.savedRowBytes.TryAcquire(int64(size)) {
+		d.savedRows.Store(new(d.encodeRowsLocked()))
 	}
 	t.releaseDecoderLocked(d)
 	t.countDrop("decoder_evicted")
+}
+
+func (d *download) isDecodableLocked() bool {
+	return d.decoder != nil && d.decoder.HalfRowCount() >= d.geometry.K
+}
+
+// encodeRowsLocked returns K half-rows, or nil if the decoder has fewer. It requires d.decoderMutex.
+func (d *download) encodeRowsLocked() []byte {
+	if !d.isDecodableLocked() {
+		return nil
+	}
+	size := d.geometry.K * d.geometry.EncodedHalfRowSize()
+	encoded := make([]byte, 0, size)
+	for rowIndex := 0; len(encoded) < size && rowIndex < d.geometry.Width(); rowIndex++ {
+		if row, found := d.decoder.GetHalfRow(rowIndex); found {
+			encoded = row.Append(encoded)
+		}
+	}
+	return encoded
 }
 
 func (t *downloadTable) releaseSavedRows(d *download) {
@@ -50,7 +62,12 @@ func (d *download) getMissingSavedRows() []byte {
 
 // copySavedRows returns false if no decoder is available for d's saved rows.
 func (r *Replica) copySavedRows(d *download) bool {
-	for encodedRow := range slices.Chunk(d.getMissingSavedRows(), d.geometry.EncodedHalfRowSize()) {
+	return r.addEncodedRows(d, d.getMissingSavedRows())
+}
+
+// addEncodedRows returns false at the first row that is invalid or finds no decoder.
+func (r *Replica) addEncodedRows(d *download, encodedRows []byte) bool {
+	for encodedRow := range slices.Chunk(encodedRows, d.geometry.EncodedHalfRowSize()) {
 		row, err := square.DecodeHalfRow(d.geometry, encodedRow)
 		if err != nil || r.addRow(d, row, deliveryPull) != nil {
 			return false

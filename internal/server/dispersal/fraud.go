@@ -85,7 +85,10 @@ func (s *scheduler) reportFraud(decodeError error) {
 	if errors.Is(decodeError, square.ErrUnprovable) || hasProof && !square.IsCompactProofSize(len(fraud.Proof)) {
 		s.replica.reportMisencoded(s.download.header)
 		if !s.download.getProgress().isMisencoded {
-			s.replica.startTask(func() { s.replica.saveMisencoded(s.download.header) })
+			s.replica.startTask(func() {
+				s.replica.saveMisencoded(s.download.header)
+				s.replica.saveRowFile(s.download)
+			})
 		}
 		s.download.updateState(func() { s.download.isMisencoded = true })
 	}

@@ -81,6 +81,7 @@ type Replica struct {
 	joinHeight    atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
 
 	reservations *reservation.Copier
+	rowFileMutex sync.Mutex // taken before download.decoderMutex
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -170,6 +171,7 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 
 // Run synchronizes with peers until ctx ends, and then closes the Replica.
 func (r *Replica) Run(ctx context.Context) error {
+	r.startTask(r.loadRowFiles)
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runOfferWriter)

@@ -142,7 +142,7 @@ func selectLaterTime(left, right time.Time) time.Time {
 func (s *scheduler) getDecodeTime(state progress) (decodeTime time.Time, canDecode bool) {
 	geometry := s.download.geometry
 	if state.version == s.decodedVersion || state.rowCount*geometry.Width()+state.cellCount < geometry.K*geometry.K ||
-		state.rowCount < geometry.K && state.cellCount == 0 {
+		state.rowCount < geometry.K && state.cellCount == 0 || state.isRestored && state.version == geometry.K {
 		return time.Time{}, false
 	}
 	if state.rowCount >= geometry.K && state.systematicCount < geometry.K && !state.isStalled && !state.hasInvalidRow {
