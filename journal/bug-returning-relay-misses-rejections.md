@@ -6,7 +6,7 @@
 **Cost.** Only after such an attack: up to 64 hashes or rejection certificates per minute on each newer link, and repeated downloads of refused proofs. No format changes.
 **Test.** `TestReturningRelayLearnsMoreRejectionsThanOneBurst` fails without the fix.
 **Second fix.** The buckets of a restarted relay held one burst, however long it had been down. For 30 s it now also has the tokens of the time since its newest record,
-for up to 32 proofs, so the sustained rate stays the network file's. An empty ledger gets all 32. A lying server can use them up, which restores the earlier delay.
+for up to 32 proofs, so the sustained rate stays the network file's. An empty ledger gets all 32, but a new disk none: that raised the burst of a whole new network. A lying server can use them up, which restores the earlier delay.
 `TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce` fails without it. The two other tests now miss 32 more proofs.
 **Open.** Further proofs, and those that a relay missed without a restart, still pass the rate limit for blocks (`TestKnownIssueReturningRelayLearnsRejectionsOnlyAtTheRateLimit`).
 An exemption on a peer's word would let one relay and the producer make every wallet download proofs without limit.

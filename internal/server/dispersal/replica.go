@@ -11,6 +11,7 @@ package dispersal
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -93,7 +94,10 @@ type Replica struct {
 // NewReplica opens the ledger and registers the handlers of dispersal and of
 // public reads on runtime.Mesh. The caller must call Run or Close.
 func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Events) (*Replica, error) {
-	records, err := ledger.Open(filepath.Join(runtime.DataDirectory, "ledger"), ledger.Options{
+	ledgerDirectory := filepath.Join(runtime.DataDirectory, "ledger")
+	_, err := os.Stat(ledgerDirectory)
+	isRestart := err == nil
+	records, err := ledger.Open(ledgerDirectory, ledger.Options{
 		Retention: runtime.Network.Retention + getReceiptMargin(runtime.Network), Now: runtime.Now, Logger: runtime.Logger,
 	})
 	if err != nil {
@@ -113,7 +117,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
 	}
 	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
-	if runtime.Self.Role == roster.RoleRelay {
+	if isRestart && runtime.Self.Role == roster.RoleRelay {
 		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))
 	}
 	if err := r.checkRoster(); err != nil {
