@@ -137,6 +137,9 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	}
 	request, cancel := s.applyIdleTimeout(request)
 	defer cancel()
+	if request.Body != nil && request.Body != http.NoBody && request.GetBody == nil {
+		request.Body = cancelableBody{request.Body, request}
+	}
 	response, err := s.options.HTTPClient.Do(request)
 	if err != nil {
 		return Receipt{}, err

@@ -33,7 +33,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newProducerCommand(), newStorageCommand(), newRelayCommand(), newLightCommand())
 
 	// Clients.
-	root.AddCommand(newSubmitCommand(), newGetCommand(), newVerifyCommand(), newGatewayCommand())
+	root.AddCommand(makeInterruptible(newSubmitCommand()), makeInterruptible(newGetCommand()), makeInterruptible(newVerifyCommand()))
+	root.AddCommand(newGatewayCommand())
 
 	// Operator tools.
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newStatusCommand(), newAuditCommand(), newVersionCommand())

@@ -1,0 +1,40 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestClientCommandsEndAtASignalWhileAPipeBlocks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeProofFiles(t, []byte("block"))
+	if err := syscall.Mkfifo("pipe", 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, commandLine := range []string{
+		"submit --producer 127.0.0.1:1 pipe",
+		"verify --network network.toml pipe",
+		"get --network pipe --height 1 --output -",
+	} {
+		root := newRootCommand()
+		root.SetArgs(strings.Fields(commandLine))
+		ctx, cancel := context.WithCancel(t.Context())
+		results := make(chan error, 1)
+		go func() { results <- root.ExecuteContext(ctx) }()
+		cancel()
+		select {
+		case err := <-results:
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("%s: error is %v, expected context.Canceled", commandLine, err)
+			}
+		case <-time.After(20 * time.Second):
+			t.Errorf("%s has not returned 20 s after the signal", commandLine)
+		}
+	}
+}
