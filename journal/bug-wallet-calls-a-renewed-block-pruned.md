@@ -11,6 +11,11 @@ The evidence for "available" is unchanged: no status counts as a report of reten
 **Cost.** No format changed. While relays keep such a record, `ErrPruned` above it takes two more round trips, standbys learn that requested height,
 and `IsPruned` is false there until a request.
 
-**Limit.** A relay with a new disk has not verified the block, and cannot tell it from a pruned head that colluders completed (`TestRenewedBlockCanBeSampledThroughRelaysWithNewDisks`, expected to fail).
+**Relays with new disks** have not verified the block. They now forward it if two thirds of the storage nodes list it below their pruned height, which none does for a pruned head.
+A relay's own record also turned out to be [no evidence of retention](bug-block-renewed-only-on-relays.md).
 
-**Test.** `TestRenewedBlockBelowAPrunedOneCanBeSampled`, seen failing.
+**Wallets of earlier releases** still call the block pruned, and servers cannot fix that. Such a wallet samples height h only if most of its relays report a pruned height below h.
+It counts each such report as evidence of retention for every higher block too, and those are pruned, so the lower report would help colluders to a wrong "available".
+`TestStatusShowsARenewedBlockToWalletsOfEarlierReleases` is expected to fail.
+
+**Tests,** seen failing: `TestRenewedBlockBelowAPrunedOneCanBeSampled` and `TestRenewedBlockCanBeSampledThroughRelaysWithNewDisks`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/light"
 )
@@ -57,7 +56,8 @@ func TestRenewedBlockCanBeSampledThroughRelaysWithNewDisks(t *testing.T) {
 		if verdict, err := node.WaitForHeight(ctx, 3); err != nil {
 			t.Fatalf("height 3 has verdict %+v and error %v", verdict, err)
 		}
-		_, err := node.WaitForHeight(ctx, 1)
-		knownissuetest.ExpectFailure(t, err)
+		if verdict, err := node.WaitForHeight(ctx, 1); err != nil || verdict.Status != light.StatusAvailable {
+			t.Errorf("the renewed height 1 has verdict %+v and error %v", verdict, err)
+		}
 	})
 }

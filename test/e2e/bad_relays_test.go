@@ -50,3 +50,10 @@ func TestPrunedBlockIsNotAvailableFromColluders(t *testing.T) {
 		t.Errorf("no node was offered %v", offered)
 	}
 }
+
+func TestBlockThatIsRenewedOnlyOnRelaysIsNotAvailable(t *testing.T) {
+	t.Parallel()
+	if offered := runScenario(t, "pruned-block-renewed", withSmallNetwork("--light", "60")...).Blocks[1]; offered.Reporting == 0 {
+		t.Errorf("no node was offered %v", offered)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	// equivocationStepDelay lets one step of an equivocation reach every server before the next.
 	equivocationStepDelay = 400 * time.Millisecond
 
+	witnessReplySize = 8
+
 	floodHeaderCount = 2000
 	// floodSiblingCount headers of a flood share its height, and have a row and a certificate.
 	floodSiblingCount = 32
@@ -63,12 +65,26 @@ func (p *publication) disperseBlock(ctx context.Context) error {
 			return err
 		}
 	}
+	if p.RenewOnRelays {
+		go p.renewOnRelays(ctx, block.Record)
+	}
 	for attempt, isPending := 0, true; isPending && ctx.Err() == nil; attempt++ {
 		p.sender.Disperse(block.Header, block.Square, attempt)
 		timing.Sleep(ctx, dispersalRetryInterval)
 		_, isPending = p.uncertified.Load(block.Header.Hash())
 	}
 	return nil
+}
+
+// renewOnRelays repeats a witness request for record at each honest relay until Duration ends.
+func (p *publication) renewOnRelays(ctx context.Context, record ledger.Record) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(p.Duration))
+	defer cancel()
+	for timing.Sleep(ctx, p.runtime.Network.Retention/4) {
+		for _, relay := range p.relays.honest {
+			_, _ = p.runtime.Mesh.Request(ctx, relay, dispersal.KindWitnessHeader, dispersal.EncodeRecord(record), witnessReplySize)
+		}
+	}
 }
 
 func (p *publication) withholdBlock(ctx context.Context) error {

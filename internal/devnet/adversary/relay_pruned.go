@@ -9,7 +9,9 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // extendRetention keeps the honest code of a relay from pruning if the timeline has a block of attack.OfferPruned.
@@ -19,8 +21,20 @@ func extendRetention(runtime *service.Runtime, timeline *scenario.Timeline) {
 	if slices.ContainsFunc(timeline.Blocks, isOffered) {
 		network := *runtime.Network
 		network.Retention += roster.DefaultRetention
-		runtime.Network = &network
+		runtime.Network, runtime.Mesh = &network, unprunedMesh{runtime.Mesh}
 	}
+}
+
+// unprunedMesh zeroes the pruned height in each inventory that a relay receives.
+type unprunedMesh struct{ transport.Mesh }
+
+func (m unprunedMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	const prunedHeightStart, prunedHeightEnd = 8, 16
+	reply, err := m.Mesh.Request(ctx, to, kind, payload, maxReplySize)
+	if kind == dispersal.KindGetInventory && len(reply) >= prunedHeightEnd {
+		clear(reply[prunedHeightStart:prunedHeightEnd])
+	}
+	return reply, err
 }
 
 // offerPrunedBlock waits until honest servers prune block. Until ctx ends, it then

@@ -109,7 +109,7 @@ func (a *archive) serveBatch(middleIndex int, batchID uint64, circuits []*exitCi
 // selectQueue returns nil for a block that is not served.
 func (a *archive) selectQueue(record ledger.Record, head uint64) *jobQueue {
 	switch {
-	case record.Rejected || (!record.Verified && record.JointCertificate == nil):
+	case record.Rejected || (!record.Verified && record.JointCertificate == nil) || !a.isRetained(record):
 		return nil
 	case !isRecent(record.Header.Height, head), record.Verified && record.Header.Height+urgentHeightCount <= head:
 		return a.old

@@ -17,7 +17,7 @@ type pollTable struct {
 
 func (e *entry) getStatus() *lightproto.Status {
 	return &lightproto.Status{
-		Head: e.getHead(), Oldest: e.oldestHeight.Load(), Pruned: e.ledger.PrunedHeight(),
+		Head: e.getHead(), Oldest: e.oldestHeight.Load(), Pruned: e.replica.GetNetworkPrunedHeight(),
 		Delivered: e.deliveredHeight, DownRelays: e.monitor.liveness.Load().downRelays,
 	}
 }

@@ -21,14 +21,15 @@ import (
 type peers struct {
 	runtime      *service.Runtime
 	ledger       *ledger.Ledger
+	isRetained   func(ledger.Record) bool
 	preparations *preparationRouter
 	rounds       *rounds
 	// isHeard is set, by relay index, by each frame. The monitor clears it.
 	isHeard []atomic.Bool
 }
 
-func newPeers(runtime *service.Runtime, records *ledger.Ledger) *peers {
-	p := &peers{runtime: runtime, ledger: records, rounds: newRounds(runtime), isHeard: make([]atomic.Bool, len(runtime.Network.Relays))}
+func newPeers(runtime *service.Runtime, records *ledger.Ledger, isRetained func(ledger.Record) bool) *peers {
+	p := &peers{runtime: runtime, ledger: records, isRetained: isRetained, rounds: newRounds(runtime), isHeard: make([]atomic.Bool, len(runtime.Network.Relays))}
 	p.preparations = newPreparationRouter(p)
 	p.onLinkChange(false, p.rounds.discardFrames)
 	return p

@@ -90,7 +90,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
 	r.rejections = voting.NewRejectionCollector(runtime, r.replica)
-	links := newPeers(runtime, r.replica.Ledger())
+	links := newPeers(runtime, r.replica.Ledger(), r.replica.IsRetainedByNetwork)
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
 	r.entry = newEntry(links, r.monitor, r.uploads, r.replica)

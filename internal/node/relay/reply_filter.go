@@ -123,7 +123,7 @@ func (f *replyFilter) passFrame(relayIndex int, record ledger.Record, replies *r
 	switch key := newBlockKey(record.Header); {
 	case record.Rejected || replies.Height != key.height || replies.ReplySize != f.getReplySize(key):
 		f.runtime.CountDrop("reply_invalid")
-	case key.height <= f.ledger.PrunedHeight() && !f.ledger.IsRenewed(record):
+	case !f.isRetained(record):
 		f.runtime.CountDrop("reply_for_pruned_height")
 	default:
 		f.handler(relayIndex, record, replies)

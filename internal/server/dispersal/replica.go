@@ -81,6 +81,8 @@ type Replica struct {
 	renewalTokens *rate.Limiter                         // see renewRetention
 	joinHeight    atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
 
+	storageRetention storageRetention
+
 	reservations *reservation.Copier
 	rowFileMutex sync.Mutex // taken before download.decoderMutex
 
@@ -116,6 +118,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 
 		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
 	}
+	r.storageRetention = storageRetention{confirmationCount: r.getConfirmationCount(roster.RoleStorage), reports: map[roster.NodeID]pruningReport{}}
 	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
 	if isRestart && runtime.Self.Role == roster.RoleRelay {
 		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))
@@ -192,6 +195,7 @@ func (r *Replica) runMaintenance() {
 		for _, peer := range r.peers.sampleEachRole(1) {
 			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}, true) })
 		}
+		r.refreshStorageRetention()
 		r.maintainCertifiedOffers()
 		r.cache.expireBlocks(time.Now())
 		r.downloads.expireDecoders(time.Now(), r.hasRejectionCertificate)

@@ -28,12 +28,6 @@ func (l *Ledger) IsRetained(record Record, retention time.Duration) bool {
 		record.Summarize().mayBeCertified(l.getBounds())
 }
 
-// IsRenewed reports whether a record at or below PrunedHeight is that of a retained block. It requires
-// this node's own verification, because an empty disk also receives the certificate of a pruned head.
-func (l *Ledger) IsRenewed(record Record) bool {
-	return record.Certificate != nil && record.Flags().Has(FlagVerified) && !l.IsExpired(record)
-}
-
 func (l *Ledger) getCutoff() time.Time { return l.clock.GetCutoff(l.readClocks()) }
 
 // GetAge returns the time since record's retention window started.

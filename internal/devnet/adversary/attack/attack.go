@@ -85,6 +85,8 @@ type Options struct {
 	Delivery string `toml:"delivery"`
 	// Split is the share of honest servers that complete the first of two blocks first.
 	Split scenario.Fraction `toml:"split"`
+	// RenewOnRelays makes the producer restart the block's retention on the honest relays, but on no storage node.
+	RenewOnRelays bool `toml:"renew_on_relays"`
 	// Height defaults to the block's position in the timeline, starting at 1.
 	Height uint64 `toml:"height"`
 }
@@ -111,7 +113,7 @@ var behaviors = map[string]behavior{
 	PartialDisclosure: {history.ExpectUnknown, optionValues{
 		"circuits": {CircuitsFirst, CircuitsRandom, CircuitsOnePath}, "disclosure": nil,
 	}},
-	OfferPruned: {history.ExpectUnknown, nil},
+	OfferPruned: {history.ExpectUnknown, optionValues{"renew_on_relays": nil}},
 	Steer:       {history.ExpectRebuildable, optionValues{"method": {MethodDrop, MethodDelay}}},
 	BadEncoding: {history.ExpectRejected, optionValues{
 		"defect":   {defectCell, defectRow, defectRowRoot, defectColumnRoot, defectPadding, defectSubtree},

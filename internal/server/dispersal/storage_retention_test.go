@@ -1,0 +1,87 @@
+package dispersal
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+func setShortRetention(network *roster.Network) { network.Retention = 20 * time.Second }
+
+// checkRelaysRefuse returns an error if one of relays would forward samples of block.
+func checkRelaysRefuse(relays []*testNode, block testBlock) error {
+	for _, n := range relays {
+		if record, found := n.ledger.Get(block.hash); found && n.IsRetainedByNetwork(record) || n.GetNetworkPrunedHeight() < block.header.Height {
+			return fmt.Errorf("%v takes height %d as retained", n.runtime.Self, block.header.Height)
+		}
+	}
+	return nil
+}
+
+func TestRelaysSeePruningBehindTooManyExceptions(t *testing.T) {
+	runConfiguredCluster(t, 6, setShortRetention, func(t *testing.T, c *cluster) {
+		var older []ledger.Record
+		certificate := c.certifyHeader(c.signHeader(1, 0)).Certificate // Merge verifies nothing.
+		for height := range uint64(maxExceptionCount) {
+			older = append(older, ledger.Record{Header: c.signHeader(1+height/4, int(height)), Certificate: certificate})
+			for _, n := range c.nodes {
+				_, _, err := n.ledger.Merge(older[height], nil)
+				requireNoError(t, err)
+			}
+		}
+		block := c.commitBlock(maxExceptionCount/4+tipHeightCount+1, smallBlockLength)
+		time.Sleep(c.network.Retention / 2)
+		for _, n := range c.nodes {
+			for _, record := range older {
+				n.ledger.RenewRetention(record.Header.Hash())
+			}
+			if n.runtime.Self.Role == roster.RoleRelay {
+				n.ledger.RenewRetention(block.hash)
+			}
+		}
+		time.Sleep(c.network.Retention/2 + 5*tipInterval)
+		requireNoError(t, checkRelaysRefuse(c.nodes[6:], block))
+	})
+}
+
+func TestFalsePrunedHeightsHideNoRecentBlockAndNeedOverAThird(t *testing.T) {
+	for liarCount, delay := range map[int]time.Duration{2: 15 * time.Second, 6: 4 * time.Second} {
+		runConfiguredCluster(t, 6, setShortRetention, func(t *testing.T, c *cluster) {
+			time.Sleep(2 * tipInterval)
+			block := c.commitBlock(1, smallBlockLength)
+			for _, n := range c.nodes[:liarCount] {
+				n.ledger.AdoptPrunedHeight(9, []uint64{1})
+			}
+			hidden := ledger.Record{Header: c.signHeader(2, 0), Certificate: c.certifyHeader(block.header).Certificate}
+			for _, n := range c.nodes[liarCount:] {
+				_, _, err := n.ledger.Merge(hidden, nil)
+				requireNoError(t, err)
+			}
+			time.Sleep(delay)
+			for _, n := range c.nodes[6:] {
+				if !n.IsRetainedByNetwork(hidden) || n.GetNetworkPrunedHeight() != 0 {
+					t.Errorf("%d storage nodes made %v take height 2 as pruned after %v", liarCount, n.runtime.Self, delay)
+				}
+			}
+		})
+	}
+}
+
+func TestPartitionedRelayRefusesABlockThatOnlyItRenewed(t *testing.T) {
+	runConfiguredCluster(t, 6, setShortRetention, func(t *testing.T, c *cluster) {
+		block, relay := c.commitBlock(1, smallBlockLength), c.nodes[6]
+		time.Sleep(c.network.Retention / 2)
+		relay.ledger.RenewRetention(block.hash)
+		c.hub.Partition(c.network.ListNodes(roster.RoleStorage))
+		time.Sleep(c.network.Retention/2 + 5*tipInterval)
+		knownissuetest.ExpectFailure(t, checkRelaysRefuse(c.nodes[6:], block))
+		relay.ledger.RenewRetention(block.hash)
+		c.hub.Heal()
+		time.Sleep(3 * tipInterval)
+		requireNoError(t, checkRelaysRefuse(c.nodes[6:], block))
+	})
+}
