@@ -3,6 +3,7 @@ package dispersal
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -34,7 +35,7 @@ func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []ret
 	if lastHeight == math.MaxUint64 {
 		records = s.listReported(firstHeight, limit)
 	} else {
-		records = s.ledger.List(firstHeight, lastHeight, limit)
+		records = slices.DeleteFunc(s.ledger.List(firstHeight, lastHeight, limit), s.isPrunedHead)
 	}
 	var entries []retrieval.Entry
 	for _, record := range records {
@@ -45,7 +46,12 @@ func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []ret
 
 func (s readSource) GetEntry(hash header.Hash) (retrieval.Entry, bool) {
 	record, found := s.ledger.Get(hash)
-	return retrieval.Entry{Header: record.Header, Certificate: record.Certificate}, found
+	return retrieval.Entry{Header: record.Header, Certificate: record.Certificate}, found && !s.isPrunedHead(record)
+}
+
+// isPrunedHead reports whether record is only the certificate that the producer sends to an empty disk, and peers have pruned its height.
+func (s readSource) isPrunedHead(record ledger.Record) bool {
+	return record.Certificate != nil && record.Header.Height <= s.ledger.PrunedHeight() && !record.Summarize().IsCertifiedBlock()
 }
 
 func (s readSource) GetJointCertificate(hash header.Hash) header.Certificate {
