@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 
@@ -18,7 +19,10 @@ func (r *Replica) trackJoinHeight() {
 	if isLedgerNew {
 		_ = os.Remove(path) // It describes an earlier ledger.
 	} else if stored, err := inspection.DecodeJoinHeight(data); err == nil {
-		r.joinHeight.Store(&stored)
+		r.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: math.MaxUint64})
+		if timing.WaitForSignal(r.ctx, r.Ready()) {
+			r.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: max(stored.Max, r.ledger.Head())})
+		}
 		return
 	}
 	if !timing.WaitForSignal(r.ctx, r.Ready()) {

@@ -14,6 +14,7 @@ import (
 const joinHeightSize, joinHeightVersion = 17, 2
 
 // JoinHeight bounds the height up to which a server's retention windows started at a catch-up with an empty ledger.
+// Max also covers the windows that its latest restart has extended.
 type JoinHeight struct{ Min, Max uint64 }
 
 var unknownJoinHeight = JoinHeight{Max: math.MaxUint64}
@@ -67,22 +68,26 @@ func (i *Inspector) queryPruning(ctx context.Context) (reports pruningReports) {
 }
 
 // mayHavePruned reports whether the storage node with nodeIndex may lack height. Servers that joined after that block keep it
-// up to twice as long, and may be the majority. In the older half of the heights, half of the other servers therefore suffice.
-// So does a third of all servers, because restarted and restored ones keep blocks longer too.
+// up to twice as long, and may be the majority, so half of the other servers suffice. Restarted and restored ones keep it longer too.
+// A third of all servers therefore suffices in the older half of the heights, or if no more have run since before that block.
 func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height <= r.medianPrunedHeight {
 		return true
 	}
-	if height > min(r.servers[nodeIndex].PrunedHeight, r.medianPrunedHeight+(r.head-r.medianPrunedHeight)/2) {
+	if height > r.servers[nodeIndex].PrunedHeight {
 		return false
 	}
-	prunedCount, retainedCount := 0, 0
+	prunedCount, retainedCount, uninterruptedCount := 0, 0, 0
 	for index, server := range r.servers {
 		if server.PrunedHeight >= height {
 			prunedCount++
 		} else if server.IsReachable && r.joinHeights[index].Min < height {
 			retainedCount++
+			if r.joinHeights[index].Max < height {
+				uninterruptedCount++
+			}
 		}
 	}
-	return 3*prunedCount >= len(r.servers) || prunedCount >= retainedCount
+	isInOlderHalf := height <= r.medianPrunedHeight+(r.head-r.medianPrunedHeight)/2
+	return prunedCount >= retainedCount || 3*prunedCount >= len(r.servers) && (isInOlderHalf || prunedCount >= uninterruptedCount)
 }

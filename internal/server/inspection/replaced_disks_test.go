@@ -174,3 +174,46 @@ func TestAuditPassesNodesThatPruneBeforeARestartedMajority(t *testing.T) {
 		}
 	})
 }
+
+// auditAfterBurst restarts serverCount servers of each role without removedName, and audits once the others have pruned every block.
+func auditAfterBurst(t *testing.T, serverCount int, removedName string) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := storagetest.NewCluster(t, 6)
+		c.Network.Retention = 40 * time.Second
+		c.StartNodes(c.ListNodes()...)
+		c.WaitUntilReady(c.Storage...)
+		for height := range uint64(4) {
+			storeBlock(c, height+1, c.Storage)
+		}
+		time.Sleep(20 * time.Second)
+		for index := range serverCount {
+			c.RestartWithout(removedName, c.Storage[index], c.Relays[index])
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(18 * time.Second)
+		var report inspection.AuditReport
+		if report, err = newInspector(t, c, nil).AuditStorage(t.Context(), 4); len(report.Heights) == 0 {
+			t.Fatalf("no height was audited: %v", err)
+		}
+	})
+	return err
+}
+
+func TestAuditPassesNodesThatPrunedABurstBeforeTheMajority(t *testing.T) {
+	if err := auditAfterBurst(t, 5, ""); err != nil {
+		t.Errorf("after disk replacements: %v", err)
+	}
+	if err := auditAfterBurst(t, 4, "absent"); err != nil {
+		t.Errorf("after restarts: %v", err)
+	}
+}
+
+func TestAuditPassesTheLastNodeThatWasNotRestarted(t *testing.T) {
+	knownissuetest.ExpectFailure(t, auditAfterBurst(t, 5, "absent"))
+}
+
+func TestAuditFailsAColludingThirdForNewBlocksAfterARestart(t *testing.T) {
+	if err := checkColludersFailAfterUpgrade(t, 3); err != nil {
+		t.Error(err)
+	}
+}
