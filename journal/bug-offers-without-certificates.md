@@ -25,7 +25,7 @@ An offer grows from 182 to 312 bytes with 264 servers, and a connection's first 
 A relay [bounds its verifications of forged certificates](bug-forged-offers-exclude-valid-ones.md).
 
 **What remains.** A block that is certified at a lost height before any light node returns keeps that height, and the lost block is readable only by hash: no server knew better, and a receipt cannot be revoked.
-Blocks that only nodes of earlier releases hold have the old limits. `TestLostBlockIsCertifiedAgainAfterItsHeightWasReused` and the three tests with `OfferWithoutACertificate` in their names are expected to fail.
+Blocks that only nodes of earlier releases hold have two of the old limits. [The attempts](bug-offers-of-earlier-releases.md) explain why.
 
 **Tests.** `TestBlockIsRecoveredAfterTheProducerHasOfferedOtherHeadersOfItsHeight`, `TestProducerContinuesAboveHeadersOfferedAfterItHasRestartedFromHeightOne` and
 `TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted`, whose honest offers now carry the certificate. `TestLightNodeIsCalledForALostBlockWhoseHeightTheProducerHasFilled` uses a real light node.

@@ -5,6 +5,6 @@ package dispersal
 // Storage nodes keep such a block, but do not vote for it.
 func (a *admission) exceedsSizeLimit(c candidate) bool {
 	head := a.ledger.Head()
-	mayBeLost := !c.fromProducer && (c.record.Header.Height <= head || head == 0)
+	mayBeLost := c.isOffer() || !c.fromProducer && (c.record.Header.Height <= head || head == 0)
 	return c.record.Header.Commitment.BlockLength > a.network.MaxBlockSize && getDecision(c.record.Flags()) == 0 && !mayBeLost
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -16,8 +15,8 @@ func TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted(t *testing.T) {
 		c.commitBlock(1, smallBlockLength)
 		relay, lost := c.nodes[6], c.newBlock(3, smallBlockLength+1)
 		requireNoError(t, relay.OfferHeader(c.newBlock(2, smallBlockLength).header))
-		if err := relay.OfferLostHeader(lost.header); !errors.As(err, new(*RefusalError)) {
-			t.Errorf("the offer without a certificate returned %v, expected a refusal", err)
+		if err := relay.OfferHeader(lost.header); !errors.As(err, new(*RefusalError)) {
+			t.Errorf("the header that no light node offered returned %v, expected a refusal", err)
 		}
 		requireNoError(t, c.offerWithCertificate(relay, lost.header))
 		c.waitForCertifiedOffer(lost.hash)
@@ -31,6 +30,6 @@ func TestOfferWithoutACertificateIsAdmittedAboveALoweredMaxBlockSize(t *testing.
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		c.commitBlock(1, smallBlockLength)
 		requireNoError(t, c.nodes[6].OfferLostHeader(c.newBlock(2, smallBlockLength).header))
-		knownissuetest.ExpectFailure(t, c.nodes[6].OfferLostHeader(c.newBlock(3, smallBlockLength+1).header))
+		requireNoError(t, c.nodes[6].OfferLostHeader(c.newBlock(3, smallBlockLength+1).header))
 	})
 }

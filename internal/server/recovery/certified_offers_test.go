@@ -57,7 +57,9 @@ func TestBlockAboveMaxBlockSizeAtASkippedHeightIsCertifiedOnlyIfItWasBefore(t *t
 		cluster.OfferCertifiedHeader(blocks[0])
 		cluster.WaitForCertificate(blocks[0])
 		cluster.WaitForCustody(blocks[1], cluster.Storage...)
-		if time.Sleep(10 * time.Second); cluster.IsCertified(blocks[1]) {
+		aboveHead := offerLostBlocks(cluster, 4, 4)[0]
+		cluster.WaitForCustody(aboveHead, cluster.Storage...)
+		if time.Sleep(10 * time.Second); cluster.IsCertified(blocks[1]) || cluster.IsCertified(aboveHead) {
 			t.Error("a new block above max_block_size was certified")
 		}
 	})
