@@ -11,5 +11,5 @@ so requiring a second standby would let them keep a lost block from being offere
 
 **Undone.** A tester showed that this lost data: if the standbys connected after other blocks were recovered, none confirmed the loss, and a block that 80 wallets held
 was never offered. That is worse than the leak, whose test is an expected failure again. `TestRequestedBlockIsOfferedAlthoughStandbysConnectAfterOtherRecoveries` failed with the fix.
-A wallet that returns even later still offers no requested block within the entry's range (`TestRequestedBlockBetweenRecoveredOnesIsOffered`, expected to fail).
+A wallet that returned even later offered [no requested block within the entry's range](bug-requested-block-in-a-gap.md).
 Offers through circuits would end both bugs.

@@ -60,6 +60,18 @@ func (s *Sampler) queueOffers(isNewEntry bool) {
 		s.offerAt = s.now
 	}
 	s.sendDueOffers()
+	// Every node asks, so the query does not show whether it holds a requested block.
+	s.sendMessage(s.entry.connection, &lightproto.GetRecord{HeaderHash: lightproto.MissingHeightsQueryHash})
+}
+
+// handleMissingHeights queues the requested blocks that the entry lacks between its oldest record and its head.
+func (s *Sampler) handleMissingHeights(ranges []onion.HeightRange) {
+	for _, b := range s.blocks {
+		isCandidate := b.isRequested && b.status == StatusAvailable && b.storedCellCount > 0
+		if isCandidate && slices.ContainsFunc(ranges, func(heights onion.HeightRange) bool { return heights.Contains(b.height) }) {
+			b.needsOffer, s.offerAt = true, cmp.Or(s.offerAt, s.now)
+		}
+	}
 }
 
 // sendDueOffers requires an entry.

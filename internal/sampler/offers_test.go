@@ -134,5 +134,43 @@ func TestRequestedBlockIsOfferedAlthoughStandbysConnectAfterOtherRecoveries(t *t
 }
 
 func TestRequestedBlockBetweenRecoveredOnesIsOffered(t *testing.T) {
-	knownissuetest.ExpectFailure(t, checkOfferOfRequestedBlock(t, func(*simulation) {}))
+	if err := checkOfferOfRequestedBlock(t, func(*simulation) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMissingHeightRevealsNoOtherRequestedBlock(t *testing.T) {
+	s := newLateSimulation(t)
+	requested := slices.Clone(s.published[5:8])
+	for _, b := range requested {
+		s.RequestHeight(s.clock, b.Header.Height)
+		s.settleEvents()
+		s.requireStatus(b, StatusAvailable)
+	}
+	s.uplink, s.published = nil, slices.Delete(s.published, 6, 7)
+	s.restartNode()
+	offerCounts := s.collectOffers(time.Minute)
+	for index, expected := range []int{0, 1, 0} {
+		if b := requested[index]; offerCounts[b.hash] != expected {
+			t.Errorf("height %d was offered %d times, expected %d", b.Header.Height, offerCounts[b.hash], expected)
+		}
+	}
+}
+
+func TestRequestedBlockAtAReusedHeightIsOffered(t *testing.T) {
+	s := newLateSimulation(t)
+	requested := s.published[6]
+	s.RequestHeight(s.clock, 7)
+	s.settleEvents()
+	s.requireStatus(requested, StatusAvailable)
+	s.uplink, s.published[6] = nil, s.newBlock(7)
+	if s.published[6].hash == requested.hash {
+		t.Fatal("the second block at height 7 equals the first")
+	}
+	s.restartNode()
+	var violation error
+	if s.collectOffers(time.Minute)[requested.hash] == 0 {
+		violation = errors.New("the lost block was not offered")
+	}
+	knownissuetest.ExpectFailure(t, violation)
 }

@@ -281,6 +281,8 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		return s.handleHints(typed)
 	case *lightproto.CertificateAges:
 		s.handleCertificateAges(typed.Ages)
+	case *lightproto.MissingHeights:
+		s.handleMissingHeights(typed.Ranges)
 	case *lightproto.WaitPermit:
 		c.hasWaitPermit = true
 	case *lightproto.Refusal:

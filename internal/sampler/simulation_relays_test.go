@@ -313,7 +313,29 @@ func (s *simulation) reportCertificateAges(relayIndex int) {
 	}
 }
 
+func (s *simulation) reportMissingHeights(relayIndex int) {
+	var heights []uint64
+	for _, b := range s.published {
+		if b.Certificate != nil {
+			heights = append(heights, b.Header.Height)
+		}
+	}
+	slices.Sort(heights)
+	var message lightproto.MissingHeights
+	for index := 1; index < len(heights); index++ {
+		if heights[index] > heights[index-1]+1 {
+			message.Ranges = append(message.Ranges, onion.HeightRange{First: heights[index-1] + 1, Last: heights[index] - 1})
+		}
+	}
+	if len(message.Ranges) > 0 && !s.relays[relayIndex].hasNoRevision {
+		s.deliverMessage(relayIndex, &message)
+	}
+}
+
 func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
+	if hash == lightproto.MissingHeightsQueryHash {
+		s.reportMissingHeights(relayIndex)
+	}
 	if hash == lightproto.AgesQueryHash {
 		s.reportCertificateAges(relayIndex)
 	}

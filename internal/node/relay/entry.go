@@ -45,6 +45,7 @@ type entry struct {
 	outboxLimit  outboxLimit
 	oldestHeight atomic.Uint64
 	filter       *replyFilter
+	gapQueries   missingHeightsQueries
 
 	mutex                sync.Mutex
 	clients              map[*client]struct{}

@@ -228,6 +228,8 @@ func (e *entry) sendRecord(c *client, hash header.Hash) {
 	} else if hash == lightproto.AgesQueryHash {
 		c.outbox.enqueue(e.encodeCertificateAges(e.getHead()))
 		c.outbox.flush()
+	} else if hash == lightproto.MissingHeightsQueryHash {
+		e.queueMissingHeightsQuery(c)
 	} else if hash == lightproto.WaitQueryHash {
 		c.hasAskedToWait.Store(true)
 	} else if record, found := e.ledger.Get(hash); found {

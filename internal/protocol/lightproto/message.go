@@ -65,6 +65,7 @@ var constructors = map[messageType]func() Message{
 	typeRevision:        func() Message { return new(Revision) },
 	typeCertificateAges: func() Message { return new(CertificateAges) },
 	typeWaitPermit:      func() Message { return new(WaitPermit) },
+	typeMissingHeights:  func() Message { return new(MissingHeights) },
 	typeUpload:          func() Message { return new(Upload) },
 	typeSubscribe:       func() Message { return new(Subscribe) },
 	typeGetRecord:       func() Message { return new(GetRecord) },

@@ -42,6 +42,7 @@ func listTestMessages() []Message {
 		&CertificateAges{Ages: []CertificateAge{{Height: 9, Age: time.Second}}},
 		&Revision{Number: 1},
 		&WaitPermit{},
+		&MissingHeights{Ranges: []onion.HeightRange{{First: 3, Last: 900}}},
 		&Upload{MiddleIndex: 7, Upload: onion.Upload{Blocks: onion.CalledBlocks{{HeaderHash: header.Hash{1}}}, Layer: []byte{1}}},
 	}
 }
