@@ -34,6 +34,9 @@ type congestionState struct {
 	probes  []bandwidthProbe
 	// demandRetryAt is when requested blocks that found no slot in their window are queried again.
 	demandRetryAt time.Time
+	// extraQueryCount and minQueryDelay are set by recordIgnoredQuery.
+	extraQueryCount int
+	minQueryDelay   time.Duration
 }
 
 // getWindowSize returns the number of old heights that may be active, from 1 to maxActiveHeightCount.
@@ -42,7 +45,9 @@ func (c *congestionState) getWindowSize() int {
 }
 
 // discardGrowth limits the window to initialWindowSize, because the link may be slower than when it grew.
-func (c *congestionState) discardGrowth() { c.windowGrowth = min(c.windowGrowth, 0) }
+func (c *congestionState) discardGrowth() {
+	c.windowGrowth, c.extraQueryCount = min(c.windowGrowth, 0), 0
+}
 
 // canOpenHeights reports whether count more heights fit in the window. One that is reported unused takes no bandwidth.
 func (s *Sampler) canOpenHeights(count int) bool {

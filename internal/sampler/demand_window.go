@@ -1,6 +1,12 @@
 package sampler
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+// maxExtraQueryCount sustains demandQueryRate at a round trip of 1 s. Each extra query may find a block, which a slow link must carry.
+const maxExtraQueryCount = 4
 
 // demandSlot describes the last query for a requested block that took a slot in the window.
 type demandSlot struct {
@@ -31,7 +37,10 @@ func (s *Sampler) countFreeDemandSlots() int {
 			windowSize = min(windowSize, initialWindowSize) // The window may have grown while the link was faster.
 		}
 	}
-	return min((windowSize+1)/2-samplingCount, initialWindowSize) - countElements(s.demands, s.isQueryInFlight)
+	if samplingCount > 0 {
+		state.extraQueryCount = 0
+	}
+	return min((windowSize+1)/2-samplingCount, initialWindowSize) + state.extraQueryCount - countElements(s.demands, s.isQueryInFlight)
 }
 
 // waitForDemandSlot polls the entry for the queries that hold a slot without an answer, at most once per answerTimeout.
@@ -54,6 +63,21 @@ func (s *Sampler) waitForDemandSlot() {
 // confirmDemandQueries follows a status of the entry.
 func (s *Sampler) confirmDemandQueries() {
 	for _, d := range s.demands {
+		if d.hasLaterPoll && !d.hasLaterStatus && !s.isSamplingDemand(d) {
+			s.entry.congestion.recordIgnoredQuery(s.now.Sub(d.queriedAt))
+		}
 		d.hasLaterStatus = d.hasLaterPoll
+	}
+}
+
+// recordIgnoredQuery follows a query for an absent block that held its slot for delay. It allows one more query
+// beyond the window if even the shortest such delay, which includes no queue, keeps the node below demandQueryRate.
+func (c *congestionState) recordIgnoredQuery(delay time.Duration) {
+	delay = max(delay, answerTimeout)
+	c.minQueryDelay = min(cmp.Or(c.minQueryDelay, delay), delay)
+	if c.minQueryDelay > answerTimeout {
+		c.extraQueryCount = min(c.extraQueryCount+1, int(c.minQueryDelay*demandQueryRate/time.Second), maxExtraQueryCount)
+	} else {
+		c.extraQueryCount = 0
 	}
 }

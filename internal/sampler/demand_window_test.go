@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,5 +77,47 @@ func TestRequestsForAbsentBlocksDoNotFillTheWindowOfASlowEntry(t *testing.T) {
 		entry.isSilent = false
 		s.settleEvents()
 	}
-	knownissuetest.ExpectFailure(t, s.checkStatus(s.published[6], StatusAvailable))
+	s.requireStatus(s.published[6], StatusAvailable)
+}
+
+// measureLag publishes blockCount blocks while the heights up to lastRequested are requested.
+// It returns the largest number of new blocks that lacked a verdict at once.
+func (l *slowLink) measureLag(blockCount int, lastRequested uint64) (maxLag int) {
+	var blocks []*testBlock
+	for range blockCount {
+		for height := range lastRequested {
+			l.RequestHeight(l.clock, height+1)
+		}
+		blocks = append(blocks, l.publishBlock(l.newBlock(l.getNextHeight())))
+		l.transferData(blockInterval)
+		maxLag = max(maxLag, countElements(blocks, func(b *testBlock) bool { return l.checkStatus(b, StatusAvailable) != nil }))
+	}
+	return maxLag
+}
+
+func TestRequestsForAbsentBlocksDoNotWidenTheWindowOfASlowLink(t *testing.T) {
+	s := newSlowLink(newLateSimulation(t), 2)
+	s.transferData(10 * time.Second)
+	for index := range byte(6) {
+		s.RequestHeader(s.clock, header.Hash{1, index})
+	}
+	if lag := s.measureLag(10, 42); lag > 3 {
+		t.Errorf("%d new blocks lacked a verdict at once, expected at most 3", lag)
+	}
+}
+
+func TestSlowdownDuringManyRequestsDoesNotDelayNewBlocks(t *testing.T) {
+	const speedFactor, requestCount = 100, 42
+	s := newSlowLink(newLateSimulation(t), 2)
+	s.bytesPerSecond *= speedFactor
+	s.transferData(10 * time.Second)
+	if lag := s.measureLag(1, requestCount); lag > 0 || len(s.demands) == 0 {
+		t.Fatalf("lag = %d with %d open requests on the fast link, expected no lag and some requests", lag, len(s.demands))
+	}
+	s.bytesPerSecond /= speedFactor
+	var violation error
+	if lag := s.measureLag(10, requestCount); lag > 3 {
+		violation = fmt.Errorf("%d new blocks lacked a verdict at once, expected at most 3", lag)
+	}
+	knownissuetest.ExpectFailure(t, violation)
 }
