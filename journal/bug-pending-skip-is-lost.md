@@ -20,3 +20,8 @@ If the store is in use then, every later `Pause` repeats the write: `TestPauseSt
 **A cleared browser database** got the progress without a pending skip, so the next start caught up. A lead from reading the code, reproduced in Chromium with an offline node.
 Copying `skip` would not help, because its value names a block record that is gone. The new database now gets no progress until the skip ends, and a start without one begins at the head.
 That costs one more put per skip. Test, seen failing: "gives a cleared database no progress to catch up from while a skip is pending".
+
+**After another node had used the store**, a tester found that write void: its value named the paused node's memory, and the next start compares it with the store.
+The node now reloads first, and accounts for a raised first height, pruned records and a consumed key. That costs two more reads per resume.
+Test, seen failing in all three cases: `TestSkipOfAPausedNodeSurvivesACrashAfterAnotherNodeUsedItsStore`.
+While another process holds the lock, no write is safe, so a kill loses the skip. The status reports that when the call returns, which the test of the conflict now checks.

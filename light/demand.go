@@ -37,7 +37,8 @@ func (n *Node) SetOnDemand(isOnDemand bool) {
 
 // SkipBacklog makes the node continue at the newest block, and raises NodeStatus.FirstHeight to it. The blocks
 // that it missed stay unknown until they are requested. Call it before Resume, so that it does not begin to download them.
-// The skip survives a restart. A paused node stores it before the call returns, unless its store is in use.
+// The skip survives a restart. A paused node stores it before the call returns, unless its store is in use or fails.
+// NodeStatus.Error then says so, and a kill loses the skip until a later Pause, Resume or Close has stored it.
 func (n *Node) SkipBacklog() { n.updateSkip(n.sampler.SkipBacklog) }
 
 // updateSkip is updateSampler for an update that changes the pending skip. A paused node has no next step, and

@@ -114,7 +114,7 @@ type Node struct {
 	failures  failureLog
 	// unwrittenVerdicts are hidden from readers until their writes have returned, so that a crash revokes none.
 	unwrittenVerdicts []Verdict
-	// isPauseComplete is set from the end of Pause until Resume. hasSkipSinceSuspend reveals a skip that is concurrent with Pause.
+	// isPauseComplete is set from the end of Pause until Resume. hasSkipSinceSuspend is set until a paused node has stored that skip.
 	isPauseComplete, hasSkipSinceSuspend bool
 }
 
@@ -179,11 +179,8 @@ func (n *Node) Pause() {
 	}
 	n.stateMutex.Lock()
 	n.isPauseComplete = true
-	hasSkip := n.hasSkipSinceSuspend
 	n.stateMutex.Unlock()
-	if hasSkip {
-		n.storeSkipOfPausedNode()
-	}
+	n.storeSkipOfPausedNode()
 }
 
 // Resume reverts Pause. The node samples the newest block first, and then those that it missed, unless
@@ -204,6 +201,7 @@ func (n *Node) Resume() {
 func (n *Node) Close() {
 	n.stepMutex.Lock()
 	if !n.isClosed {
+		n.storeSkipOfPausedNode()
 		n.queueSkipWrites()
 		n.suspendSampler()
 		n.flushFailedWrites()

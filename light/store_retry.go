@@ -63,11 +63,23 @@ func (n *Node) discardObsoleteWrites() {
 	}
 }
 
-// storeSkipOfPausedNode requires stepMutex.
+// storeSkipOfPausedNode reloads the store first, because the skip's value names its contents. It requires stepMutex.
 func (n *Node) storeSkipOfPausedNode() {
-	if n.isPaused && !n.isClosed {
+	n.stateMutex.Lock()
+	isDue := n.isPaused && !n.isClosed && n.hasSkipSinceSuspend && (n.sampler.HasSkip() || len(n.failedWrites.writes) > 0)
+	n.hasSkipSinceSuspend = false
+	n.stateMutex.Unlock()
+	if !isDue {
+		return
+	}
+	isLocked := n.runWithStoreLock(func() {
 		n.queueSkipWrites()
 		n.flushFailedWrites()
+	})
+	if !isLocked || len(n.failedWrites.writes) > 0 {
+		n.stateMutex.Lock()
+		defer n.stateMutex.Unlock()
+		n.hasSkipSinceSuspend = true
 	}
 }
 
@@ -83,13 +95,23 @@ func (n *Node) queueSkipWrites() {
 
 // flushFailedWrites repeats the failed writes of a suspended node, unless its store is in use. It requires stepMutex.
 func (n *Node) flushFailedWrites() {
-	wasUnlocked := n.unlockedStore != nil
-	if len(n.failedWrites.writes) == 0 || !n.relockStore() {
-		return
+	if len(n.failedWrites.writes) > 0 {
+		n.runWithStoreLock(func() {
+			n.failedWrites.retryAt = time.Time{}
+			n.applyWrites(nil)
+		})
 	}
-	n.failedWrites.retryAt = time.Time{}
-	n.applyWrites(nil)
+}
+
+// runWithStoreLock calls useStore unless relockStore fails, and leaves the lock as it was. It requires stepMutex.
+func (n *Node) runWithStoreLock(useStore func()) bool {
+	wasUnlocked := n.unlockedStore != nil
+	if !n.relockStore() {
+		return false
+	}
+	useStore()
 	if wasUnlocked {
 		n.unlockStore()
 	}
+	return true
 }

@@ -2,10 +2,10 @@ package light_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/light"
 )
@@ -55,32 +55,60 @@ func TestPauseStoresASkipAfterALockConflict(t *testing.T) {
 		otherStore, err := light.OpenDirectoryStore(path)
 		c.RequireNoError(err)
 		node.SkipBacklog()
+		if message := node.GetStatus().Error; !strings.Contains(message, "in use") {
+			t.Errorf("Error = %q after a skip that was not stored, expected that the store is in use", message)
+		}
 		c.RequireNoError(otherStore.Close())
 		node.Pause()
 		if value, err := otherStore.Get("skip"); value == nil {
 			t.Errorf("the key skip is absent, with error %v", err)
 		}
+		if message := node.GetStatus().Error; message != "" {
+			t.Errorf("Error = %q after the skip was stored", message)
+		}
 	})
 }
 
 func TestSkipOfAPausedNodeSurvivesACrashAfterAnotherNodeUsedItsStore(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		path := t.TempDir()
-		node := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
-		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlocks(1, 1)...)
-		node.Pause()
-		other := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
-		c.WaitForStatus(other, light.StatusAvailable, c.CertifyBlocks(2, 2)...)
-		other.Pause()
-		head := c.CertifyBlocks(3, 4)[1]
-		time.Sleep(time.Second)
-		node.SkipBacklog()
-		next := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
-		c.WaitForStatus(next, light.StatusAvailable, head)
-		var violation error
-		if status := next.GetStatus(); status.FirstHeight != 4 {
-			violation = fmt.Errorf("FirstHeight = %d, expected 4", status.FirstHeight)
-		}
-		knownissuetest.ExpectFailure(t, violation)
-	})
+	for name, test := range map[string]struct {
+		isSkippedBefore, isPruned bool
+		endSession                func(*light.Node)
+		expectedFirstHeight       uint64
+	}{
+		"new record":                     {false, false, (*light.Node).SkipBacklog, 4},
+		"pruned record":                  {false, true, (*light.Node).SkipBacklog, 4},
+		"second skip":                    {true, false, (*light.Node).SkipBacklog, 4},
+		"Pause repeats no finished skip": {true, false, (*light.Node).Pause, 2},
+		"Close repeats no finished skip": {true, false, (*light.Node).Close, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				path := t.TempDir()
+				node := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+				c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlocks(1, 1)...)
+				if node.Pause(); test.isSkippedBefore {
+					node.SkipBacklog()
+				}
+				second := c.CertifyBlocks(2, 2)
+				time.Sleep(time.Second)
+				var other *light.Node
+				if test.isPruned {
+					other = startNode(t, c, light.Config{Store: openSharedStore(t, path), OnDemand: true, Retention: time.Second})
+					c.WaitUntil("height 1 is pruned", func() bool { return other.GetVerdict(1).Status == light.StatusUnknown })
+				} else {
+					other = c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+					c.WaitForStatus(other, light.StatusAvailable, second...)
+				}
+				other.Pause()
+				head := c.CertifyBlocks(3, 4)[1]
+				time.Sleep(time.Second)
+				test.endSession(node)
+				next := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+				c.WaitForStatus(next, light.StatusAvailable, head)
+				if status := next.GetStatus(); status.FirstHeight != test.expectedFirstHeight {
+					t.Errorf("FirstHeight = %d, expected %d", status.FirstHeight, test.expectedFirstHeight)
+				}
+			})
+		})
+	}
 }

@@ -95,6 +95,7 @@ type Sampler struct {
 	readErrors map[string]error
 	unreadable unreadableAge
 	storedSkip []byte // The value of skipKey.
+	external   externalChanges
 }
 
 // New returns a Sampler that continues from the contents of config.Store.

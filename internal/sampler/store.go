@@ -92,16 +92,17 @@ func (b *block) selectStoredShards(certificateSize int) (mask uint32) {
 
 // storeProgress omits what the records show. After a rollback, commit ae93e62 would believe it without them.
 func (s *Sampler) storeProgress() {
+	s.external.firstHeight = 0
 	availableThrough := min(s.availableThrough, max(s.firstHeight, 1)-1)
 	value := binary.BigEndian.AppendUint64([]byte{progressVersion}, s.firstHeight)
 	s.output.Writes = append(s.output.Writes, Write{progressKey, wire.AppendChecksum(binary.BigEndian.AppendUint64(value, availableThrough))})
 }
 
-// loadBlocks loads the record of every block on which the node has no final verdict.
-func (s *Sampler) loadBlocks() error {
+// loadBlocks loads the record of every block on which the node has no final verdict. It returns all stored keys.
+func (s *Sampler) loadBlocks() ([]string, error) {
 	keys, err := s.Store.List()
 	if err != nil {
-		return fmt.Errorf("list stored keys: %w", err)
+		return nil, fmt.Errorf("list stored keys: %w", err)
 	}
 	isDecided := map[string]bool{}
 	for hash, b := range s.blocks {
@@ -113,11 +114,11 @@ func (s *Sampler) loadBlocks() error {
 			s.loadBlock(key)
 		}
 	}
-	return nil
+	return keys, nil
 }
 
 func (s *Sampler) loadStore() error {
-	if err := s.loadBlocks(); err != nil {
+	if _, err := s.loadBlocks(); err != nil {
 		return err
 	}
 	s.loadClock()
@@ -133,6 +134,13 @@ func (s *Sampler) loadStore() error {
 	return s.loadFallbackContacts()
 }
 
+func decodeProgress(value []byte) (firstHeight, availableThrough uint64, err error) {
+	reader := wire.NewCheckedReader(value)
+	reader.ExpectVersion(progressVersion)
+	firstHeight, availableThrough = reader.ReadUint64(), reader.ReadUint64()
+	return firstHeight, availableThrough, reader.Finish()
+}
+
 // loadProgress continues from the lowest stored block if the stored progress is damaged.
 func (s *Sampler) loadProgress() error {
 	value, err := s.Store.Get(progressKey)
@@ -142,10 +150,8 @@ func (s *Sampler) loadProgress() error {
 	if value == nil {
 		return nil
 	}
-	reader := wire.NewCheckedReader(value)
-	reader.ExpectVersion(progressVersion)
-	firstHeight, availableThrough := reader.ReadUint64(), reader.ReadUint64()
-	if err := reader.Finish(); err != nil {
+	firstHeight, availableThrough, err := decodeProgress(value)
+	if err != nil {
 		s.Logger.Warn("replacing a damaged progress record", "error", err)
 		if len(s.blocks) > 0 {
 			s.raiseFirstHeight(slices.Min(slices.Collect(maps.Keys(s.blocksByHeight))))

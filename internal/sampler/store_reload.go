@@ -6,7 +6,11 @@ import "github.com/baltra/dasnet/internal/protocol/header"
 // The next Advance reports them.
 func (s *Sampler) ReloadStore() error {
 	defer s.reportLoadedVerdicts(s.collectStatuses())
-	return s.loadBlocks()
+	keys, err := s.loadBlocks()
+	if err == nil {
+		s.loadExternalChanges(keys)
+	}
+	return err
 }
 
 // IsObsoleteWrite reports whether write, which has failed, would now remove a record that may hold a final verdict
