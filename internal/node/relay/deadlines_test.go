@@ -49,6 +49,9 @@ func TestEveryReplyEndsInOneWriteAndNamesTheFailedHop(t *testing.T) {
 		if count := client.writeCount.Load(); count != 1 {
 			t.Errorf("%d writes, expected 1", count)
 		}
+		if count := len(listReceived[*lightproto.Replies](client)); count != 1 {
+			t.Errorf("%d messages with replies, expected 1", count)
+		}
 	})
 }
 

@@ -121,9 +121,7 @@ func (e *entry) checkDeadlines(now roundTime) (hasDeadline bool) {
 	defer e.mutex.Unlock()
 	check := e.middles.checkDeadlines(now)
 	for key, circuits := range check.expired {
-		for _, c := range circuits {
-			e.addReply(c, key, true, nil)
-		}
+		e.addDummies(circuits, key)
 	}
 	if e.notices.isDue(now) {
 		e.sendNotices()

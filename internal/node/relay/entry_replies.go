@@ -55,6 +55,32 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 
 // addReply adds a dummy if reply is nil.
 func (e *entry) addReply(c *entryCircuit, key blockKey, isCertified bool, reply []byte) {
+	s, bundle := c.owner.subscriber, e.extendBundle(c, key, isCertified, reply)
+	if e.isComplete(s, bundle) {
+		e.sendBundle(s, bundle)
+	}
+}
+
+// addDummies completes the bundles only after the last dummy, because none of circuits expects a reply any more.
+func (e *entry) addDummies(circuits []*entryCircuit, key blockKey) {
+	bundles := make([]*replyBundle, len(circuits))
+	for index, c := range circuits {
+		bundles[index] = e.extendBundle(c, key, true, nil)
+	}
+	for index, c := range circuits {
+		if s := c.owner.subscriber; e.isComplete(s, bundles[index]) {
+			e.sendBundle(s, bundles[index])
+		}
+	}
+}
+
+// sendBundle does nothing if bundle was already sent.
+func (e *entry) sendBundle(s *subscriber, bundle *replyBundle) {
+	e.sendBundles(s, func(_ *subscriber, other *replyBundle) bool { return other == bundle })
+}
+
+// extendBundle sends the bundle at once if all bundles exceed maxBundledSize.
+func (e *entry) extendBundle(c *entryCircuit, key blockKey, isCertified bool, reply []byte) *replyBundle {
 	if reply == nil {
 		reply = dummyReply[:key.getMiddleReplySize()]
 	}
@@ -64,9 +90,10 @@ func (e *entry) addReply(c *entryCircuit, key blockKey, isCertified bool, reply 
 	e.bundleSize -= cap(bundle.message)
 	bundle.message, bundle.isCertified = lightproto.ExtendReplies(bundle.message, c.owner.clientID, reply), isCertified
 	e.bundleSize += cap(bundle.message)
-	if e.isComplete(s, bundle) || e.bundleSize > maxBundledSize {
-		e.sendBundles(s, func(_ *subscriber, other *replyBundle) bool { return other == bundle })
+	if e.bundleSize > maxBundledSize {
+		e.sendBundle(s, bundle)
 	}
+	return bundle
 }
 
 // getBundle starts a bundle if s has none for key.
