@@ -14,6 +14,9 @@ const (
 	maxGrowth = 0.15
 	// minWindowSamples is the least number of samples in each of those thirds.
 	minWindowSamples = 3
+	// restartedPercentile replaces the median for a node that restarts in those thirds. Its clients
+	// return over minutes, so its median depends on when the restarts fall.
+	restartedPercentile = 90
 )
 
 // gauges lists the resources that must stay flat, with the absolute growth
@@ -73,18 +76,23 @@ func checkFlatResources(in *input, found *finding) {
 	}
 	third := (end - start) / 3
 	nodes, samples := groupResources(in.history)
+	faults := history.Select[history.Fault](in.history)
 	seriesCount, allMeasured := 0, true
 	for _, gauge := range gauges {
 		measured := false
 		for _, node := range nodes {
-			middle := computeMedian(samples[node], start+third, end-third, gauge.getValue)
-			last := computeMedian(samples[node], end-third, end, gauge.getValue)
+			percentile := 50
+			if wasRestarted(faults, node, start+third, end) {
+				percentile = restartedPercentile
+			}
+			middle := computePercentile(samples[node], start+third, end-third, percentile, gauge.getValue)
+			last := computePercentile(samples[node], end-third, end, percentile, gauge.getValue)
 			if middle == 0 || last == 0 {
 				continue
 			}
 			measured, seriesCount = true, seriesCount+1
 			if float64(last-middle-gauge.tolerance) > maxGrowth*float64(middle) {
-				found.addViolation("%s of %s grew from a median of %d in the middle third of the load to %d in the last", gauge.name, node, middle, last)
+				found.addViolation("%s of %s grew from a p%d of %d in the middle third of the load to %d in the last", gauge.name, node, percentile, middle, last)
 			}
 		}
 		allMeasured = allMeasured && measured
@@ -93,9 +101,15 @@ func checkFlatResources(in *input, found *finding) {
 		"%d series of %d nodes over %s", seriesCount, len(nodes), end.Sub(start))
 }
 
-// computeMedian returns the median of the values measured in [start, end), or
+func wasRestarted(faults []history.Fault, node history.Node, start, end history.Time) bool {
+	return slices.ContainsFunc(faults, func(fault history.Fault) bool {
+		return fault.Action == "restart" && start <= fault.Time && fault.Time < end && slices.Contains(fault.Nodes, node)
+	})
+}
+
+// computePercentile returns that percentile of the values measured in [start, end), or
 // 0 if there are fewer than minWindowSamples.
-func computeMedian(samples []history.ResourceSample, start, end history.Time, getValue func(history.ResourceSample) int64) int64 {
+func computePercentile(samples []history.ResourceSample, start, end history.Time, percentile int, getValue func(history.ResourceSample) int64) int64 {
 	var values []int64
 	for _, sample := range samples {
 		if value := getValue(sample); value > 0 && start <= sample.Time && sample.Time < end {
@@ -106,5 +120,5 @@ func computeMedian(samples []history.ResourceSample, start, end history.Time, ge
 		return 0
 	}
 	slices.Sort(values)
-	return values[len(values)/2]
+	return values[len(values)*percentile/100]
 }
