@@ -7,3 +7,6 @@
   A constant 20 s failed: Chromium keeps the stalled request, and its cache delays each later one by 20 s.
 - **Cost.** Bundlers hide the scripts' URL, so three failures of them in a row while the probe succeeds still end the node.
 - **Test.** The four "takes over after … in the download of …" in `web/test/light.test.js`, seen failing.
+
+A later tester ended a node with three replies of 429 or 503 for `light.wasm` while the separate HEAD request succeeded. The download's own status now counts too, at no cost.
+Test, seen failing: "takes over after status 503 in the download of light.wasm".

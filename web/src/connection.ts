@@ -1,7 +1,8 @@
 import { LoadError, WorkerHost } from "./host.js";
 import { acquireLock } from "./locks.js";
-import type { Call, ChannelMessage, Methods, StartParameters } from "./messages.js";
+import { type Call, type ChannelMessage, isTransientStatus, type Methods, type StartParameters } from "./messages.js";
 import type { Verdict } from "./types.js";
+import { VerdictTracker } from "./verdicts.js";
 
 const LOAD_RETRY_DELAY_MS = 2000;
 /** Consecutive failed loads from a reachable site, after which its files count as removed. */
@@ -10,8 +11,6 @@ const MAX_LOAD_FAILURE_COUNT = 3;
 const MAX_SERVED_SCRIPT_FAILURE_COUNT = 30;
 /** Matches the static imports of the package's unbundled modules. */
 const RELATIVE_IMPORT_PATTERN = /^import [^"]*"(\.\/\w+\.js)";/gm;
-/** Request Timeout, Too Early and Too Many Requests. */
-const TRANSIENT_STATUSES = [408, 425, 429];
 /**
  * The timeout for the worker's script, and what each stall adds to it. Chromium does not cancel the
  * request of a terminated worker, and its cache delays another request for that URL by 20 s.
@@ -28,6 +27,10 @@ interface PendingCall {
 /** Sends calls to the shared worker, in whichever tab it runs, and repeats them when another tab takes over. */
 export class WorkerConnection {
   readonly verdictEvents = new EventTarget();
+  readonly #verdicts = new VerdictTracker(
+    () => this.callMethod("listVerdicts", null),
+    (verdict) => this.verdictEvents.dispatchEvent(new CustomEvent<Verdict>("verdict", { detail: verdict })),
+  );
   readonly #pendingCalls = new Map<string, PendingCall>();
   readonly #termination = new AbortController();
   readonly #clientId: string;
@@ -46,6 +49,7 @@ export class WorkerConnection {
     const connection = new WorkerConnection(clientId, parameters);
     connection.#termination.signal.addEventListener("abort", releaseClientLock);
     await connection.setPaused(true);
+    await connection.#verdicts.loadBaseline();
     connection.#isOpen = true;
     return connection;
   }
@@ -150,13 +154,15 @@ export class WorkerConnection {
         this.#loadFailureCount = 0;
         this.#host.cancelScriptTimeout(); // The worker of an earlier deployment does not acknowledge its start.
         this.#sendMessage(this.#createCall("setPaused", this.#isPaused));
-        return this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
+        this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));
+        if (this.#isOpen) void this.#verdicts.reconcileVerdicts();
+        return;
       case "mode":
         this.#parameters.isOnDemand = message.isOnDemand;
         this.#parameters.isSkipPending = message.isSkipPending;
         return;
       case "verdict":
-        this.verdictEvents.dispatchEvent(new CustomEvent<Verdict>("verdict", { detail: message.verdict }));
+        this.#verdicts.handleVerdict(message.verdict);
     }
   }
 }
@@ -181,10 +187,6 @@ async function probeScript(
   } catch {
     return "interrupted";
   }
-}
-
-function isTransientStatus(status: number): boolean {
-  return status >= 500 || TRANSIENT_STATUSES.includes(status);
 }
 
 async function isServerReachable(url: string): Promise<boolean> {

@@ -7,6 +7,13 @@ export const PROTOCOL_VERSION = 2;
 /** Why a file did not load. Only "unusable" suggests that the site has removed or replaced it. */
 export type LoadFailure = "stalled" | "interrupted" | "unusable";
 
+/** Request Timeout, Too Early and Too Many Requests. */
+const TRANSIENT_STATUSES = [408, 425, 429];
+
+export function isTransientStatus(status: number): boolean {
+  return status >= 500 || TRANSIENT_STATUSES.includes(status);
+}
+
 export interface StartParameters {
   /** Names the BroadcastChannel, and the Web Lock whose holder runs the worker. */
   channelName: string;

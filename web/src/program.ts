@@ -1,5 +1,5 @@
 // Loads the Go program of ../wasm.
-import type { LoadFailure } from "./messages.js";
+import { isTransientStatus, type LoadFailure } from "./messages.js";
 import "./wasm_exec.js";
 
 /** The longest wait for the next bytes of the WebAssembly module. */
@@ -30,7 +30,10 @@ export async function runProgram(wasmUrl: string, handleExit: () => void): Promi
   if (download.status === "rejected") {
     throw new ProgramLoadError(wasmUrl, download.reason, stall.signal.aborted ? "stalled" : "interrupted");
   }
-  if (compilation.status === "rejected") throw new ProgramLoadError(wasmUrl, compilation.reason, "unusable");
+  if (compilation.status === "rejected") {
+    const failure = isTransientStatus((await response).status) ? "interrupted" : "unusable";
+    throw new ProgramLoadError(wasmUrl, compilation.reason, failure);
+  }
   void go.run(compilation.value.instance).finally(handleExit);
 }
 

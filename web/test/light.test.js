@@ -299,6 +299,7 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
   /** @type {[string, string, number, (route: Route) => unknown][]} */
   const downloadFaults = [
     ["status 429", "light.wasm", 3, (route) => route.fulfill({ status: 429 })],
+    ["status 503", "light.wasm", 3, (route) => (isDownload(route) ? route.fulfill({ status: 503 }) : route.continue())],
     ["interruptions", "light.wasm", 3, (route) => (isDownload(route) ? route.abort() : route.continue())],
     ["a stall", "light.wasm", 1, (route) => isDownload(route) || route.continue()],
     ["a stall", "worker.js", 1, () => {}],
@@ -483,6 +484,27 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     assert.deepEqual(await readStoredValue(page, "progress"), [1]);
     await recreateDatabase();
     assert.deepEqual(await readStoredValue(page, "progress"), [1]);
+  });
+
+  it("reports each final verdict once if the previous worker stored it without publishing it", async (test) => {
+    const firstPage = await site.openPage(test);
+    const first = await site.startNode(firstPage, { onDemand: true });
+    await first.evaluate((node) => node.waitForHeight(1));
+    const node = await site.startNode(await firstPage.context().newPage());
+    const subscription = await collectVerdicts(node);
+    await node.evaluate((node) => node.waitForHeight(3));
+    await firstPage.workers()[0]?.evaluate(() => {
+      const { postMessage } = BroadcastChannel.prototype;
+      BroadcastChannel.prototype.postMessage = function (message) {
+        if (message.type !== "verdict") postMessage.call(this, message);
+      };
+    });
+    await node.evaluate((node) => node.waitForHeight(5));
+    await firstPage.close();
+    const listHeights = async () =>
+      (await subscription.jsonValue()).filter(({ status }) => status === "available").map(({ height }) => height);
+    await waitUntil("height 5 is reported", async () => (await listHeights()).includes(5));
+    assert.deepEqual(await listHeights(), [3, 5]);
   });
 
   it("moves the worker to another tab when its tab is frozen or its node is closed", async (test) => {
