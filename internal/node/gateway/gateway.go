@@ -193,6 +193,7 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(block)))
+	service.LimitUnsentBytes(ctx)
 	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
 	for chunk := range slices.Chunk(block, service.ProgressUnit) {
 		if _, err := writer.Write(chunk); err != nil {

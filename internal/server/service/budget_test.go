@@ -164,3 +164,23 @@ func TestRequestGetsMemoryBehindSlowClientsWithTheSameTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestSteadyReaderWhoseWindowOpensInLargeStepsIsNotEvicted(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(testLeaseSize)
+		lease := budget.NewLease()
+		defer lease.Release()
+		if err := lease.Resize(t.Context(), testLeaseSize); err != nil {
+			t.Fatal(err)
+		}
+		transfer := lease.StartTransfer(func(time.Time) error { return nil })
+		go func() { _ = acquireWithin(t.Context(), budget, 30*time.Second) }()
+		for range 3 {
+			time.Sleep(2 * stallAge)
+			transfer.RecordProgress(3 * ProgressUnit)
+		}
+		violation = transfer.Finish()
+	})
+	knownissuetest.ExpectFailure(t, violation)
+}

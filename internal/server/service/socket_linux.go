@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,4 +14,18 @@ func limitRetransmissions(_, _ string, socket syscall.RawConn) error {
 		// Without the option, the kernel's own limit of about 15 minutes applies.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(idleTimeout.Milliseconds()))
 	})
+}
+
+// LimitUnsentBytes makes the writes to the connection of a request's ctx return at the rate of its client.
+// By default a blocked write waits until a third of a buffer of megabytes has drained, which a Budget takes for a stall.
+func LimitUnsentBytes(ctx context.Context) {
+	conn, isSocket := ctx.Value(connKey{}).(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*ProgressUnit)
+		})
+	}
 }

@@ -2,7 +2,13 @@
 
 package service
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+)
 
 // limitRetransmissions leaves the limit to the operating system.
 func limitRetransmissions(_, _ string, _ syscall.RawConn) error { return nil }
+
+// LimitUnsentBytes leaves the limit to the operating system.
+func LimitUnsentBytes(context.Context) {}
