@@ -7,5 +7,6 @@
 - **Cost.** No encoding changed. Liars that could hide the older half of the blocks from before those replacements or restarts can now hide all of those.
   Later blocks are as protected as before (`TestAuditFailsAColludingThirdForNewBlocksAfterARestart`).
 - **Limit.** After restarts of over two thirds of the servers, the rest still fail (`TestAuditPassesTheLastNodeThatWasNotRestarted`, expected to fail).
-  Their reports equal those of one liar after a rolling restart, because headers have no time.
+  Their reports equal those of one liar after a rolling restart, because headers have no time. A tester showed the same after an outage of 9 of 12 servers.
+  Dropping the requirement of a third would pass them, but also any single node that has discarded every block from before a rolling upgrade.
 - **Test.** `TestAuditPassesNodesThatPrunedABurstBeforeTheMajority`, seen failing.

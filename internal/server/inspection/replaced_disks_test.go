@@ -71,16 +71,17 @@ func TestAuditPassesTheLastOriginalDiskBesideDisksWithoutAJoinHeight(t *testing.
 	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 5, "join-height"))
 }
 
-// collusionProxy makes the last two servers of each role report hidden as pruned, and lack its shards.
+// collusionProxy makes the servers of each role after the first honestCount report hidden as pruned, and lack its shards.
 type collusionProxy struct {
 	transport.Requester
-	hidden storagetest.Block
+	hidden      storagetest.Block
+	honestCount int
 }
 
 func (p collusionProxy) Request(ctx context.Context, node roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
 	reply, err := p.Requester.Request(ctx, node, kind, payload, maxReplySize)
 	switch {
-	case err != nil || node.Index < 4:
+	case err != nil || node.Index < p.honestCount:
 	case kind == inspection.KindGetStatus:
 		binary.BigEndian.PutUint64(reply[9:], p.hidden.Header.Height)
 	case kind == inspection.KindProveCell && bytes.Contains(payload, p.hidden.Header.Append(nil)):
@@ -90,8 +91,8 @@ func (p collusionProxy) Request(ctx context.Context, node roster.NodeID, kind tr
 }
 
 // checkColludersFail replaces diskCount honest disks of each role, and returns an error if the audit passes a colluder.
-func checkColludersFail(t *testing.T, diskCount int) error {
-	return auditColluders(t, 3, func(c *storagetest.Cluster) storagetest.Block {
+func checkColludersFail(t *testing.T, colluderCount, diskCount int) error {
+	return auditColluders(t, colluderCount, 3, func(c *storagetest.Cluster) storagetest.Block {
 		hidden := storeBlock(c, 1, c.Storage)
 		for index := range diskCount {
 			c.RestartWithout("", c.Storage[index], c.Relays[index])
@@ -105,7 +106,7 @@ func checkColludersFail(t *testing.T, diskCount int) error {
 
 // checkColludersFailAfterUpgrade restarts all servers at height 1 without a join height, as an earlier release leaves them.
 func checkColludersFailAfterUpgrade(t *testing.T, hiddenHeight int) error {
-	return auditColluders(t, 4, func(c *storagetest.Cluster) storagetest.Block {
+	return auditColluders(t, 2, 4, func(c *storagetest.Cluster) storagetest.Block {
 		blocks := []storagetest.Block{storeBlock(c, 1, c.Storage)}
 		time.Sleep(3 * time.Second)
 		c.RestartWithout("join-height", slices.Concat(c.Storage, c.Relays)...)
@@ -118,19 +119,19 @@ func checkColludersFailAfterUpgrade(t *testing.T, hiddenHeight int) error {
 }
 
 // auditColluders returns an error if the audit passes a colluder. storeBlocks stores blockCount blocks and returns the hidden one.
-func auditColluders(t *testing.T, blockCount int, storeBlocks func(*storagetest.Cluster) storagetest.Block) (violation error) {
+func auditColluders(t *testing.T, colluderCount, blockCount int, storeBlocks func(*storagetest.Cluster) storagetest.Block) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := storagetest.NewCluster(t, 6)
 		c.StartNodes(c.ListNodes()...)
 		c.WaitUntilReady(c.Storage...)
-		hidden := storeBlocks(c)
+		hidden, honestCount := storeBlocks(c), len(c.Storage)-colluderCount
 		reader := c.Hub.NewReader()
 		defer reader.Close()
-		report, _ := inspection.NewInspector(collusionProxy{reader, hidden}, c.Network).AuditStorage(t.Context(), blockCount)
+		report, _ := inspection.NewInspector(collusionProxy{reader, hidden, honestCount}, c.Network).AuditStorage(t.Context(), blockCount)
 		for index, node := range report.Nodes {
-			if index < 4 && !node.HasPassed {
+			if index < honestCount && !node.HasPassed {
 				t.Errorf("an honest node failed: %+v", node)
-			} else if index >= 4 && node.HasPassed {
+			} else if index >= honestCount && node.HasPassed {
 				violation = fmt.Errorf("%s passed without the shards of height %d", node.Name, hidden.Header.Height)
 			}
 		}
@@ -139,11 +140,21 @@ func auditColluders(t *testing.T, blockCount int, storeBlocks func(*storagetest.
 }
 
 func TestAuditFailsAColludingThirdThatReportsBlocksAsPruned(t *testing.T) {
-	knownissuetest.ExpectFailure(t, checkColludersFail(t, 0))
+	for diskCount := range 2 {
+		knownissuetest.ExpectFailure(t, checkColludersFail(t, 2, diskCount))
+	}
+}
+
+func TestAuditFailsFewerLiarsThanAThird(t *testing.T) {
+	for _, diskCount := range []int{0, 3} {
+		if err := checkColludersFail(t, 1, diskCount); err != nil {
+			t.Errorf("diskCount %d: %v", diskCount, err)
+		}
+	}
 }
 
 func TestAuditFailsAColludingThirdBesideAThirdWithNewDisks(t *testing.T) {
-	knownissuetest.ExpectFailure(t, checkColludersFail(t, 2))
+	knownissuetest.ExpectFailure(t, checkColludersFail(t, 2, 2))
 }
 
 func TestAuditFailsAColludingThirdForBlocksAfterAnUpgrade(t *testing.T) {
