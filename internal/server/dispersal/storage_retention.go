@@ -122,7 +122,7 @@ func (r *Replica) IsRetainedByNetwork(record ledger.Record) bool {
 	switch height := record.Header.Height; {
 	case r.getStoragePrunedSet().containsHeight(height):
 		return false
-	case height > r.ledger.PrunedHeight():
+	case height > r.ledger.GetAdmissionFloor(): // It is below the pruned height after the retention has grown.
 		return true
 	default: // A certificate does not suffice, because an empty disk also receives that of a pruned head.
 		return record.Certificate != nil && !r.ledger.IsExpired(record) && (record.Verified || r.isStorageException(height))
