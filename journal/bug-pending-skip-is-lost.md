@@ -25,3 +25,6 @@ That costs one more put per skip. Test, seen failing: "gives a cleared database 
 The node now reloads first, and accounts for a raised first height, pruned records and a consumed key. That costs two more reads per resume.
 Test, seen failing in all three cases: `TestSkipOfAPausedNodeSurvivesACrashAfterAnotherNodeUsedItsStore`.
 While another process holds the lock, no write is safe, so a kill loses the skip. The status reports that when the call returns, which the test of the conflict now checks.
+
+**A `Pause` while a resumed node waited for its lock** wrote into the other node's store, or forgot a queued skip, as a tester showed. Its writes now wait for the lock.
+Test, seen failing: `TestPauseOfANodeThatWaitsForItsStorePostponesItsWrites`.

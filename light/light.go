@@ -201,9 +201,8 @@ func (n *Node) Resume() {
 func (n *Node) Close() {
 	n.stepMutex.Lock()
 	if !n.isClosed {
-		n.storeSkipOfPausedNode()
-		n.queueSkipWrites()
 		n.suspendSampler()
+		n.storeSkipOfPausedNode()
 		n.flushFailedWrites()
 		n.isClosed = true
 		close(n.closed)
@@ -220,7 +219,7 @@ func (n *Node) suspendSampler() {
 	n.timer.Stop()
 	n.stateMutex.Lock()
 	output := n.sampler.Suspend()
-	n.hasSkipSinceSuspend = false
+	n.hasSkipSinceSuspend = n.hasSkipSinceSuspend && n.unlockedStore != nil
 	n.stateMutex.Unlock()
 	n.failedWrites.retryAt = time.Time{}
 	n.performActions(output)

@@ -50,7 +50,7 @@ type lockedStore interface {
 
 // unlockStore requires stepMutex.
 func (n *Node) unlockStore() {
-	if store, hasLock := n.config.Store.(lockedStore); hasLock {
+	if store, hasLock := n.config.Store.(lockedStore); hasLock && n.unlockedStore == nil {
 		n.unlockedStore = store
 		n.recordStoreResult(cmp.Or(store.releaseLock(), n.failedWrites.lastError))
 	}

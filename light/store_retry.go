@@ -21,11 +21,22 @@ func (f *failedWrites) removeKey(key string) {
 	f.writes = slices.DeleteFunc(f.writes, func(write sampler.Write) bool { return write.Key == key })
 }
 
+func (f *failedWrites) queueWrites(writes []sampler.Write) {
+	for _, write := range writes {
+		f.removeKey(write.Key)
+		f.writes = append(f.writes, write)
+	}
+}
+
 // applyWrites applies writes, and then repeats earlier ones until one fails again. It requires stepMutex.
 func (n *Node) applyWrites(writes []sampler.Write) {
 	failed := &n.failedWrites
+	if n.unlockedStore != nil { // Another node may be using the store.
+		failed.queueWrites(writes)
+		return
+	}
 	isRetryDue := func() bool {
-		return n.unlockedStore == nil && len(failed.writes) > 0 && !time.Now().Before(failed.retryAt)
+		return len(failed.writes) > 0 && !time.Now().Before(failed.retryAt)
 	}
 	if len(writes) == 0 && !isRetryDue() {
 		return
@@ -87,10 +98,7 @@ func (n *Node) storeSkipOfPausedNode() {
 func (n *Node) queueSkipWrites() {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	for _, write := range n.sampler.TakeSkipWrites() {
-		n.failedWrites.removeKey(write.Key)
-		n.failedWrites.writes = append(n.failedWrites.writes, write)
-	}
+	n.failedWrites.queueWrites(n.sampler.TakeSkipWrites())
 }
 
 // flushFailedWrites repeats the failed writes of a suspended node, unless its store is in use. It requires stepMutex.

@@ -112,3 +112,31 @@ func TestSkipOfAPausedNodeSurvivesACrashAfterAnotherNodeUsedItsStore(t *testing.
 		})
 	}
 }
+
+func TestPauseOfANodeThatWaitsForItsStorePostponesItsWrites(t *testing.T) {
+	for name, skipAndResume := range map[string]func(*light.Node){
+		"skip before Resume": func(node *light.Node) { node.SkipBacklog(); node.Resume() },
+		"skip after Resume":  func(node *light.Node) { node.Resume(); node.SkipBacklog() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+				path := t.TempDir()
+				node := c.StartLightNode(light.Config{Store: openSharedStore(t, path)})
+				c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlocks(1, 1)...)
+				node.Pause()
+				otherStore, err := light.OpenDirectoryStore(path)
+				c.RequireNoError(err)
+				skipAndResume(node)
+				node.Pause()
+				if value, err := otherStore.Get("skip"); value != nil || err != nil {
+					t.Errorf("skip = %x with error %v, expected no write without the lock", value, err)
+				}
+				c.RequireNoError(otherStore.Close())
+				node.Pause()
+				if value, err := otherStore.Get("skip"); value == nil {
+					t.Errorf("the key skip is absent, with error %v", err)
+				}
+			})
+		})
+	}
+}
