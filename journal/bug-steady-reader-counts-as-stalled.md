@@ -7,3 +7,6 @@
 - **Limit.** At 48 KiB/s one reader was still cut off, presumably because its receive window opens in steps (`TestSteadyReaderWhoseWindowOpensInLargeStepsIsNotEvicted`, expected to fail).
   A longer `stallAge` would lengthen every round of eviction, and with it the wait behind stalled clients.
 - **Test.** `TestProgressOfAReplyFollowsTheClientInsteadOfTheSendBuffer`, seen failing.
+
+The tester also suspected that a read which evicts another has only 2 s left to get decoding memory, so that both fail. That wait now has its own 30 s, so an overloaded
+gateway's 503 can take 60 s. Test, seen failing: `TestReadThatGetsItsBufferLateStillWaitsForDecodingMemory`.

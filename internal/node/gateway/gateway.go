@@ -40,7 +40,7 @@ const (
 	maxDecodingBytes = square.MaxBlockLength
 	// maxBufferedBytes also covers rebuilt blocks that are being sent.
 	maxBufferedBytes = 8 * square.MaxBlockLength
-	// queueTimeout bounds the wait for memory. The read itself continues while it makes progress.
+	// queueTimeout bounds each wait for memory. The read itself continues while it makes progress.
 	queueTimeout = 30 * time.Second
 )
 
@@ -225,7 +225,10 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 	if err := lease.Resize(queueCtx, length); err != nil {
 		return nil, fmt.Errorf("overloaded: wait for buffer memory: %w", err)
 	}
-	if err := h.decodingBytes.Acquire(queueCtx, int64(length)); err != nil {
+	// The lease may have been granted just before its timeout, at the cost of another transfer.
+	decodingCtx, cancelDecoding := context.WithTimeout(ctx, queueTimeout)
+	defer cancelDecoding()
+	if err := h.decodingBytes.Acquire(decodingCtx, int64(length)); err != nil {
 		return nil, fmt.Errorf("overloaded: wait for decoding memory: %w", err)
 	}
 	defer h.decodingBytes.Release(int64(length))

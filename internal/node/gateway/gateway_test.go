@@ -241,3 +241,18 @@ func TestReadOverSlowLinksSucceeds(t *testing.T) {
 		}
 	})
 }
+
+func TestReadThatGetsItsBufferLateStillWaitsForDecodingMemory(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		path, h := formatPath(t, f.Cluster, f.addBlock(1)), newTestHandler(t, f.Cluster, HandlerConfig{})
+		lease := h.bufferedBytes.NewLease()
+		requireNoError(t, lease.Resize(t.Context(), maxBufferedBytes))
+		requireNoError(t, h.decodingBytes.Acquire(t.Context(), maxDecodingBytes))
+		time.AfterFunc(queueTimeout-2*time.Second, lease.Release)
+		time.AfterFunc(queueTimeout+time.Second, func() { h.decodingBytes.Release(maxDecodingBytes) })
+		reply := httptest.NewRecorder()
+		if newMux(h).ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil)); reply.Body.String() != formatBlock(1) {
+			t.Errorf("status is %d with reason %q, expected the block", reply.Code, reply.Header().Get("Dasnet-Error"))
+		}
+	})
+}
