@@ -66,6 +66,7 @@ func (f *follower) run(ctx context.Context) {
 	group.Go(func() { f.runSweeps(ctx) })
 	group.Go(func() { f.runScrubs(ctx) })
 	group.Go(func() { timing.RunPeriodically(ctx, minStallTimeout/2, func() { f.reportStall(ctx) }) })
+	group.Go(func() { f.monitorLag(ctx) })
 	saved := f.getProgress()
 	group.Go(func() { timing.RunPeriodically(ctx, retryInterval, func() { f.saveProgress(ctx, &saved) }) })
 	for isAfterPruned := false; ctx.Err() == nil; isAfterPruned = true {

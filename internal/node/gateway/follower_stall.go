@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/retrieval"
 )
 
 // A follower is stalled after a quarter of the retention without activity, within these limits.
@@ -54,8 +55,12 @@ func (f *follower) reportStall(ctx context.Context) {
 
 // hasReachedHead asks a storage quorum, because a server that is cut off with the gateway answers polls too.
 func (f *follower) hasReachedHead(ctx context.Context) bool {
+	latest, err := f.findLatest(ctx)
+	return err == nil && latest.Certified.Header.Height < max(f.getProgress().NextHeight, 1)
+}
+
+func (f *follower) findLatest(ctx context.Context) (retrieval.Latest, error) {
 	ctx, cancel := context.WithTimeout(ctx, minStallTimeout/2)
 	defer cancel()
-	latest, err := f.fetcher.FindLatest(ctx)
-	return err == nil && latest.Certified.Header.Height < max(f.getProgress().NextHeight, 1)
+	return f.fetcher.FindLatest(ctx)
 }
