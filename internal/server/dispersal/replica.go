@@ -105,6 +105,10 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	if err != nil {
 		return nil, err
 	}
+	if err := runtime.RequirePath(ledgerDirectory); err != nil {
+		_ = records.Close()
+		return nil, err
+	}
 	r := &Replica{
 		runtime:    runtime,
 		events:     events,

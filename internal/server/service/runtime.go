@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,8 @@ type Runtime struct {
 	managedMesh ManagedMesh
 	stages      *prometheus.HistogramVec
 	trace       trace
+
+	requiredFiles []*os.File // see RequirePath
 }
 
 // Open checks that config.Key belongs to a member with the given role, locks
@@ -102,6 +105,9 @@ func OpenWithMesh(config Config, role roster.Role, mesh ManagedMesh) (*Runtime, 
 
 func (r *Runtime) acquireResources() (err error) {
 	if r.lock, err = LockDirectory(r.DataDirectory); err != nil {
+		return err
+	}
+	if err := r.RequirePath(r.lock.file.Path()); err != nil {
 		return err
 	}
 	if err := r.lock.Claim(r.Network, r.Self.String()); err != nil {
@@ -185,6 +191,7 @@ func (r *Runtime) Run(ctx context.Context, tasks ...func(context.Context) error)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.httpServer.Run(groupContext) })
 	group.Go(func() error { return r.sampleRelayWrites(groupContext) })
+	group.Go(func() error { return r.watchRequiredPaths(groupContext) })
 	for _, task := range tasks {
 		group.Go(func() error {
 			if err := task(groupContext); err != nil && !errors.Is(err, groupContext.Err()) {
@@ -203,6 +210,9 @@ func (r *Runtime) Close() {
 	}
 	if r.httpServer != nil {
 		r.httpServer.Close()
+	}
+	for _, file := range r.requiredFiles {
+		_ = file.Close()
 	}
 	if r.lock != nil {
 		_ = r.lock.Close()
