@@ -104,7 +104,7 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	if err := p.restoreState(); err != nil {
 		return err
 	}
-	return runtime.Run(ctx, append(p.listTasks(), sender.RefreshJointCertificate)...)
+	return runtime.Run(ctx, append(p.listTasks(), sender.RefreshJointCertificate, sender.RepeatMissedRenewals)...)
 }
 
 func newProducer(runtime *service.Runtime, options Options) (*producer, error) {

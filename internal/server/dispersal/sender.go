@@ -33,6 +33,8 @@ type Sender struct {
 	peers         peerSet
 	onCertificate func(header.Header, header.Certificate)
 
+	missedRenewals renewalQueues
+
 	mutex         sync.Mutex
 	blocks        []*outgoingBlock // uncertified, oldest first
 	latest        ledger.Record    // highest certified; zero if none
@@ -79,6 +81,7 @@ func NewSender(runtime *service.Runtime, onCertificate func(header.Header, heade
 	s := &Sender{
 		runtime: runtime, peers: newPeerSet(runtime.Mesh, runtime.Network), onCertificate: onCertificate,
 		firstDispersals: make(map[header.Hash]time.Time), jointRecord: loadJointRecord(runtime), jointStoredAt: loadJointTime(runtime),
+		missedRenewals: newRenewalQueues(runtime.Network),
 	}
 	reserveFirstBuffers(runtime)
 	runtime.Mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, s.handleRecord)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -92,7 +93,12 @@ func (c *confirmation) renewRetention(ctx context.Context, servers []roster.Node
 	remaining := slices.DeleteFunc(c.sender.peers.listConnected(), holders.Has)
 	ctx, cancel := context.WithTimeout(ctx, replicationHedgeDelay)
 	defer cancel()
-	c.runRound(ctx, remaining, remaining, func(holders roster.NodeSet) bool { return len(holders) == len(remaining) })
+	laterHolders := c.runRound(ctx, remaining, remaining, func(holders roster.NodeSet) bool { return len(holders) == len(remaining) })
+	for _, relay := range c.sender.peers.relays {
+		if !holders[relay] && !laterHolders[relay] {
+			c.sender.missedRenewals.addRenewal(relay, missedRenewal{payload: c.payload, expiry: time.Now().Add(network.Retention)})
+		}
+	}
 	return nil
 }
 
