@@ -224,6 +224,9 @@ func (s *Sampler) markCertified(b *block) {
 	b.isCertified = true
 	s.renewRetention(b)
 	b.isOld = s.isOldHeight(b.height)
+	if !b.isOld {
+		s.addRenewalCredit()
+	}
 	b.startedAt = s.now
 	s.restartTimeout(b)
 	s.openHeight(b.height, s.now)

@@ -189,8 +189,11 @@ func (s *Sampler) executePlan(plan circuitPlan) {
 	}
 	blocks, shardMask := s.listPending(plan.HeightRange), plan.class.ShardMask()
 	isCatchUp := slices.ContainsFunc(blocks, func(b *block) bool { return b.isOld && b.requestedShards&shardMask == 0 })
-	if !isCatchUp && !s.spendBudget(s.computeCost(plan, blocks)) {
+	if !isCatchUp && !s.spendRenewalCredit(plan) && !s.spendBudget(s.computeCost(plan, blocks)) {
 		return
+	}
+	if s.reachesNewSpan(plan) {
+		s.lastSpanEnds[plan.class] = findSpanEnd(plan.class, plan.Last)
 	}
 	for _, b := range blocks {
 		b.requestedShards |= shardMask

@@ -86,6 +86,7 @@ type Sampler struct {
 	fraudState
 	retentionEvidence
 	offerSchedule
+	renewalCredit
 	uploads            uploadHistory
 	retentionClock     timing.RetentionClock
 	startedAt, pruneAt time.Time
