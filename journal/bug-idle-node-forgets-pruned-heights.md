@@ -1,5 +1,10 @@
-# An idle on-demand node forgets pruned heights (open)
+# An idle on-demand node forgets pruned heights
 
 A tester repeated a `POST` for a pruned height every 30 s, and always got "not connected". The node clears its evidence of retention with its last connection,
-20 s after a request, and the next reply precedes the reconnection. No fix was attempted: a remembered answer could call a renewed block pruned.
-The handler could instead wait briefly for the connections. Test, expected to fail: `TestOnDemandNodeReportsAPrunedHeightToInfrequentRequests`.
+20 s after a request, and the next reply precedes the reconnection.
+
+Fix: the node remembers the latest 256 requests that ended as pruned for 5 minutes, and gives that reason while at most half of its connections are open.
+Only the reason uses this: a repeated request and a wait still ask the relays. Cost: a block that is renewed within those 5 minutes reads "unknown, pruned"
+until the node has reconnected. A client that polls less often than every 5 minutes still reads "not connected".
+
+Tests: `TestOnDemandNodeReportsAPrunedHeightToInfrequentRequests`, `TestPrunedDemandDoesNotPreventSampling`, `TestPrunedDemandExpires`.

@@ -28,6 +28,7 @@ type demandTable struct {
 	// connectedUntil lets requests that follow each other share their connections.
 	connectedUntil time.Time
 	demandQuota    *rate.Limiter // nil before the first request.
+	prunedDemands  []prunedDemand
 }
 
 // demand names a height, or a header if height is 0.
@@ -104,6 +105,7 @@ func (s *Sampler) isHeightDemanded(height uint64) bool {
 // expireDemands reports whether the node needs its connections.
 func (s *Sampler) expireDemands() (shouldConnect bool) {
 	s.demands = slices.DeleteFunc(s.demands, func(d *demand) bool {
+		s.updatePrunedDemand(d.height)
 		isDecided := s.GetVerdict(d.height).Status != StatusUnknown ||
 			s.GetHeaderVerdict(d.hash).Status != StatusUnknown
 		return isDecided || s.hasPassed(d.expiresAt) || s.IsPruned(d.height)

@@ -70,7 +70,7 @@ func (s *Sampler) GetVerdict(height uint64) Verdict {
 	blocks := s.blocksByHeight[height]
 	if len(blocks) == 0 {
 		verdict := Verdict{Height: height, Reason: s.explainUnknown(reasonNoHeader)}
-		if s.IsPruned(height) {
+		if s.isReportedPruned(height) {
 			verdict.Reason = reasonPruned
 		} else if height < s.firstHeight && !s.isHeightDemanded(height) {
 			verdict.Reason = reasonTooOld
@@ -131,7 +131,7 @@ func (s *Sampler) newVerdict(b *block) Verdict {
 		verdict.Reason = reasonAvailable
 	case b.status == StatusRejected:
 		verdict.Evidence, verdict.Reason = b.explainRejection()
-	case s.IsPruned(b.height):
+	case s.isReportedPruned(b.height):
 		verdict.Reason = reasonPruned
 	case b.isAwaitingSamples() && b.verifiedShards == allShards:
 		verdict.Reason = reasonUnconfirmed
