@@ -95,7 +95,7 @@ func (r *Replica) listTip(heights HeightRange) (prunedHeight uint64, summaries [
 
 func (r *Replica) recordTip(peer roster.NodeID, tip Inventory) {
 	if r.runtime.Self.Role == roster.RoleRelay && peer.Role == roster.RoleStorage {
-		r.storageRetention.updateReport(peer, func(report *pruningReport) { report.tip = newPrunedSet(tip) })
+		r.storageRetention.updateReport(peer, r.getPruningThreshold(), func(report *pruningReport) { report.tip = newPrunedSet(tip) })
 	}
 	reports := &r.syncState.reports
 	reports.mutex.Lock()

@@ -122,7 +122,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 
 		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
 	}
-	r.storageRetention = storageRetention{confirmationCount: r.getConfirmationCount(roster.RoleStorage), reports: map[roster.NodeID]pruningReport{}}
+	r.storageRetention = storageRetention{reports: map[roster.NodeID]pruningReport{}}
 	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
 	if isRestart && runtime.Self.Role == roster.RoleRelay {
 		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))

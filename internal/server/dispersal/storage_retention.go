@@ -19,11 +19,9 @@ const (
 // storageRetention holds what the storage nodes' latest inventories tell a relay about their pruning. The relay's own ledger
 // is no evidence of their retention: the producer can renew a record on relays only, and a new disk restarts its window.
 type storageRetention struct {
-	confirmationCount int
-
 	mutex   sync.Mutex
 	reports map[roster.NodeID]pruningReport
-	// confirmed is reported by more than a third. For any other height, the honest ones among the rest hold 16 shards.
+	// confirmed is reported by getPruningThreshold nodes. For any other height, the honest ones among the rest hold 16 shards.
 	confirmed prunedSet
 	// highestHeight is the highest pruned height of any report.
 	highestHeight uint64
@@ -39,7 +37,17 @@ type pruningReport struct {
 	floor uint64
 }
 
-func (s *storageRetention) updateReport(peer roster.NodeID, update func(*pruningReport)) {
+// getPruningThreshold returns how many storage nodes must report a height as pruned. A third suffices if at most
+// another third is connected, because all of those may lie, or have fetched the record after the last shard was pruned.
+func (r *Replica) getPruningThreshold() int {
+	thirdCount := r.getConfirmationCount(roster.RoleStorage) - 1
+	if len(r.peers.sampleConnected(r.peers.storage, len(r.peers.storage))) <= 2*thirdCount {
+		return thirdCount
+	}
+	return thirdCount + 1
+}
+
+func (s *storageRetention) updateReport(peer roster.NodeID, threshold int, update func(*pruningReport)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	updated := s.reports[peer]
@@ -50,7 +58,7 @@ func (s *storageRetention) updateReport(peer roster.NodeID, update func(*pruning
 		height := max(report.tip.height, report.floor)
 		sets, s.highestHeight = append(sets, prunedSet{height, report.tip.exceptions}), max(s.highestHeight, height)
 	}
-	s.confirmed = combinePrunedSets(sets, s.confirmationCount)
+	s.confirmed = combinePrunedSets(sets, threshold)
 }
 
 // refreshStorageRetention is called once per tipInterval.
@@ -85,7 +93,7 @@ func (r *Replica) refreshStorageRetention() {
 func (r *Replica) fetchAdmissionFloor(peer roster.NodeID) {
 	reply, err := r.requestInventory(r.ctx, peer, HeightRange{First: 1}, true)
 	if inventory, decodeErr := decodeInventory(reply); err == nil && decodeErr == nil {
-		r.storageRetention.updateReport(peer, func(report *pruningReport) { report.floor = inventory.PrunedHeight })
+		r.storageRetention.updateReport(peer, r.getPruningThreshold(), func(report *pruningReport) { report.floor = inventory.PrunedHeight })
 	}
 }
 
@@ -112,7 +120,7 @@ func (r *Replica) isStorageException(height uint64) bool {
 	return holderCount >= r.runtime.Network.Quorum()
 }
 
-// GetNetworkPrunedHeight returns the highest height that this relay, or more than a third of the storage nodes, have pruned.
+// GetNetworkPrunedHeight returns the highest height that this relay, or getPruningThreshold storage nodes, have pruned.
 func (r *Replica) GetNetworkPrunedHeight() uint64 {
 	return max(r.ledger.PrunedHeight(), r.getStoragePrunedSet().height)
 }

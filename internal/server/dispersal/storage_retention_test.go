@@ -85,3 +85,26 @@ func TestPartitionedRelayRefusesABlockThatOnlyItRenewed(t *testing.T) {
 		requireNoError(t, checkRelaysRefuse(c.nodes[6:], block))
 	})
 }
+
+// The other running storage nodes stand for those that lie, or that have fetched the record without any shard.
+func TestRelaysSeePruningByAThirdWhileAThirdIsDown(t *testing.T) {
+	for _, storageCount := range []int{6, 7} {
+		runConfiguredCluster(t, storageCount, setShortRetention, func(t *testing.T, c *cluster) {
+			block := c.commitBlock(1, smallBlockLength)
+			time.Sleep(c.network.Retention / 2)
+			for _, n := range c.nodes[:2] {
+				n.stop()
+			}
+			for _, n := range c.nodes[storageCount-2:] {
+				n.ledger.RenewRetention(block.hash)
+			}
+			requireNoError(t, checkRelaysRetain(c.nodes[storageCount:], block))
+			time.Sleep(c.network.Retention/2 + 3*tipInterval)
+			for _, relay := range c.nodes[storageCount:] {
+				relay.fetchAdmissionFloor(c.nodes[2].runtime.Self) // The first report otherwise comes from a random peer.
+			}
+			time.Sleep(2 * tipInterval)
+			requireNoError(t, checkRelaysRefuse(c.nodes[storageCount:], block))
+		})
+	}
+}
