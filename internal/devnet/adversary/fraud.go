@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -19,8 +17,6 @@ const (
 	// A connection's false notices stay below a light node's quota, because the node would close it and so end the
 	// concealment. The burst exceeds the notices that a node remembers, and leaves room for true ones.
 	falseNoticeBurst, falseNoticesPerBlockInterval = 80, 2
-	// maxFalseNoticeWriterCount keeps a saturated relay from queuing rounds that it would write after the attack's duration.
-	maxFalseNoticeWriterCount = 8
 	// falseProofSize is the size of the line proof of an 8 MiB block.
 	falseProofSize = 107_623
 	// slowPartInterval separates the parts of a slow proof, so that its last part misses the deadline of P3.
@@ -117,8 +113,6 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		injectMessages(e.listConns(), withheld)
 		return
 	}
-	var writers errgroup.Group
-	writers.SetLimit(maxFalseNoticeWriterCount)
 	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, falseNoticeInterval) {
 		var notices []lightproto.Message
 		for range falseNoticeCount {
@@ -131,8 +125,8 @@ func (e *colludingEntry) sendFalseNotices(ctx context.Context, concealed header.
 		for _, conn := range e.listConns() {
 			byClass[conn.class] = append(byClass[conn.class], conn)
 		}
-		injectMessagesWith(&writers, byClass[classLagging], limitNotices(nil, notices, options.FloodNotices))
-		injectMessagesWith(&writers, byClass[classSampling], limitNotices(encodeMessages(withheld), notices, options.FloodNotices))
+		injectMessagesWith(byClass[classLagging], limitNotices(nil, notices, options.FloodNotices))
+		injectMessagesWith(byClass[classSampling], limitNotices(encodeMessages(withheld), notices, options.FloodNotices))
 	}
 }
 

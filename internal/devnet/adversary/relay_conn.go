@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
@@ -134,21 +133,20 @@ func (c *filteredConn) writeUnfiltered(data []byte) error {
 // injectMessages does not block. A failed write closes its connection.
 func injectMessages(conns []*filteredConn, messages ...lightproto.Message) {
 	data := encodeMessages(messages...)
-	injectMessagesWith(new(errgroup.Group), conns, func(*filteredConn) []byte { return data })
+	injectMessagesWith(conns, func(*filteredConn) []byte { return data })
 }
 
-// injectMessagesWith blocks while writers is at its limit.
-func injectMessagesWith(writers *errgroup.Group, conns []*filteredConn, selectData func(*filteredConn) []byte) {
+// injectMessagesWith writes the result of selectData to each connection. It does not block.
+func injectMessagesWith(conns []*filteredConn, selectData func(*filteredConn) []byte) {
 	const connsPerWriter = 128 // Each concurrent write holds two copies of data.
 	for group := range slices.Chunk(conns, connsPerWriter) {
-		writers.Go(func() error {
+		go func() {
 			for _, conn := range group {
 				if data := selectData(conn); len(data) > 0 {
 					_ = conn.writeUnfiltered(data)
 				}
 			}
-			return nil
-		})
+		}()
 	}
 }
 
