@@ -120,6 +120,8 @@ func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
 
 // SubmitStream is like Submit for a block of length bytes read from body. A
 // length of -1 means unknown. To repeat a call's key, use [WithIdempotencyKey].
+// A body that is an [io.Closer] is closed, at the latest when ctx ends.
+// The call waits for a Read that is in progress.
 func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int64) (Receipt, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, body)
 	if err != nil {
@@ -137,9 +139,8 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 	}
 	request, cancel := s.applyIdleTimeout(request)
 	defer cancel()
-	if request.Body != nil && request.Body != http.NoBody && request.GetBody == nil {
-		request.Body = cancelableBody{request.Body, request}
-	}
+	stopClosing := closeBodyOnCancel(request)
+	defer stopClosing()
 	response, err := s.options.HTTPClient.Do(request)
 	if err != nil {
 		return Receipt{}, err

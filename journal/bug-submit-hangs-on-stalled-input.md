@@ -3,7 +3,9 @@
 - **Found by** the tester of the clients, with a pipe whose writer sleeps. ae93e62 has it too.
 - **Cause.** net/http waits for a blocked `Read` of the body even after a cancellation, and `main` catches every signal.
   `verify` and `get` ignored signals in the same way while a pipe blocked.
-- **Fix.** `SubmitStream` abandons the `Read` when its context ends. A copy through `io.Pipe` was rejected: it reads ahead, so a retry
-  with the same reader after a refused connection would submit a truncated block. The three commands end 2 s after a signal at the latest.
-- **Cost.** One more copy of a streamed block.
-- **Tests.** `TestSubmitStreamEndsWithItsContextWhileTheBodyStalls`, `TestClientCommandsEndAtASignalWhileAPipeBlocks`.
+- **A first fix was worse.** b9d6a3c abandoned the `Read`. Its tester showed that this `Read` consumed 32 KiB of an immediate retry, which certified a truncated block.
+- **Fix.** `SubmitStream` closes the body when its context ends, and `submit` reads through a pipe. The three commands end 2 s after a signal at the latest.
+- **Open.** The call still waits for a `Read` that `Close` does not end. `--timeout` starts after a FIFO is open, and ends before the output is written.
+- **Cost.** One more copy of the block in `submit`.
+- **Tests.** `TestSubmitStreamEndsWithItsContextWhileTheBodyStalls`, `TestSubmitEndsAtItsTimeoutWhileItsInputStalls`, `TestClientCommandsEndAtASignalWhileAPipeBlocks`.
+  `TestSubmitStreamEndsWhileABodyWithoutCloseStalls` asserts that no `Read` outlives the call, and expects the timeout to be missed.

@@ -5,6 +5,10 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,5 +40,26 @@ func TestClientCommandsEndAtASignalWhileAPipeBlocks(t *testing.T) {
 		case <-time.After(20 * time.Second):
 			t.Errorf("%s has not returned 20 s after the signal", commandLine)
 		}
+	}
+}
+
+func TestSubmitEndsAtItsTimeoutWhileItsInputStalls(t *testing.T) {
+	t.Chdir(t.TempDir())
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}))
+	defer server.Close()
+	if err := syscall.Mkfifo("pipe", 0o600); err != nil {
+		t.Fatal(err)
+	}
+	writer, err := os.OpenFile("pipe", os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	timer := time.AfterFunc(20*time.Second, func() { _ = writer.Close() })
+	_, err = runOperatorCommand("submit pipe --timeout 500ms --producer " + server.URL)
+	if isInputOpen := timer.Stop(); err == nil || !isInputOpen {
+		t.Errorf("error is %v and the input is open: %t, expected an error before the input ends", err, isInputOpen)
 	}
 }

@@ -48,7 +48,7 @@ func newSubmitCommand() *cobra.Command {
 			ctx, cancel := applyTimeoutFlag(client.WithIdempotencyKey(command.Context(), key), timeout)
 			defer cancel()
 			line := progress.NewLine(command.ErrOrStderr())
-			receipt, err := submitter.SubmitStream(ctx, line.TrackUpload(file, "waiting for the certificate"), length)
+			receipt, err := submitter.SubmitStream(ctx, copyToPipe(line.TrackUpload(file, "waiting for the certificate")), length)
 			line.Clear()
 			if err == nil {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(receipt)
@@ -68,6 +68,16 @@ func newSubmitCommand() *cobra.Command {
 	registerTokenFileFlag(command, &tokenFile)
 	cobra.CheckErr(command.MarkFlagRequired("producer"))
 	return command
+}
+
+// copyToPipe returns a reader of source whose Close ends a blocked Read, which closing standard input does not.
+func copyToPipe(source io.Reader) *io.PipeReader {
+	reader, writer := io.Pipe()
+	go func() {
+		_, err := io.Copy(writer, source)
+		_ = writer.CloseWithError(err)
+	}()
+	return reader
 }
 
 // isOutcomeUnknown reports whether the producer may have accepted the block despite err.
