@@ -10,4 +10,8 @@ restarts with each new quorum. If it ran from the start of the process, two bloc
 
 **Cost.** Two blocked processes alternate, so either may become the producer when the servers return. A single process is unaffected.
 
-**Tests.** `TestProducerProcessThatCannotStartDespiteItsLinksReleasesItsServers`, `TestBlockedProducerProcessesAlternateUntilOneHasStarted`.
+**Regression**, found by its tester. Only a new witness quorum renewed an expired timer, so after an outage every process yielded for good, and the links stayed split.
+The expiry now ends 20 s after the loss of the quorum, and a timer that had not expired by that loss never does. In 52 simulated outages of 9+9 and 18+18, one of two or three processes had
+all links within 20 s, against up to 436 s before. A given one of three waited up to 381 s for its turn, because the order is random.
+
+**Tests.** `TestBlockedProducerProcessesConvergeWhenServersReturn`, `TestProducerProcessThatCannotStartDespiteItsLinksReleasesItsServers`, `TestBlockedProducerProcessesAlternateUntilOneHasStarted`.

@@ -14,6 +14,7 @@ type startTimer struct {
 	mutex                 sync.Mutex
 	isStarting, hasQuorum bool
 	deadline              time.Time // zero before the first quorum
+	quorumLostAt          time.Time
 }
 
 // SetStarting sets whether this producer process yields its links to another after startTimeout.
@@ -35,11 +36,18 @@ func (n *Node) updateStartTimer() {
 	t.hasQuorum = t.isStarting && n.config.Network.HasWitnessQuorum(n.IsConnected)
 	if t.hasQuorum && !hadQuorum {
 		t.deadline = time.Now().Add(startTimeout)
+	} else if hadQuorum && !t.hasQuorum {
+		t.quorumLostAt = time.Now()
 	}
 }
 
+// isExpired reports whether the process had its quorum beyond deadline. That ends yieldDuration after the loss of
+// the quorum, because processes that all yield take each other's links without any of them reaching a quorum.
 func (t *startTimer) isExpired() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !t.deadline.IsZero() && time.Now().After(t.deadline)
+	if t.hasQuorum {
+		return time.Now().After(t.deadline)
+	}
+	return !t.deadline.IsZero() && t.quorumLostAt.After(t.deadline) && time.Since(t.quorumLostAt) < yieldDuration
 }
