@@ -140,7 +140,7 @@ func (s *server) writeUnlessConflicting(records []Record) (isStored bool, err er
 	if slices.ContainsFunc(records, s.hasConflict) {
 		return false, nil
 	}
-	return true, s.table.WriteRecords(records)
+	return true, s.table.writeSlots(records, true)
 }
 
 // hasConflict reports whether the height of record is reserved only for other headers. Without

@@ -85,7 +85,11 @@ func (t *Table) ListRecords(firstHeight uint64) (records []Record) {
 }
 
 // WriteRecords adds records, which are durable after SyncFile.
-func (t *Table) WriteRecords(records []Record) (err error) {
+func (t *Table) WriteRecords(records []Record) error { return t.writeSlots(records, false) }
+
+// writeSlots implements WriteRecords. With rewritesUndelivered, it writes a known undelivered
+// record again unchanged, so that success shows that its slot can take the delivered one.
+func (t *Table) writeSlots(records []Record, rewritesUndelivered bool) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	file, err := os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
@@ -95,7 +99,10 @@ func (t *Table) WriteRecords(records []Record) (err error) {
 	for _, record := range records {
 		index, isNeeded := t.selectSlotLocked(record)
 		if !isNeeded {
-			continue
+			if !rewritesUndelivered || t.slots[index].IsDelivered || t.slots[index].Hash != record.Hash {
+				continue
+			}
+			record = t.slots[index]
 		}
 		if err == nil {
 			_, err = file.WriteAt(wire.AppendChecksum(record.appendTo(nil)), int64(index*slotSize))
