@@ -127,8 +127,8 @@ func (p *producer) handleStatus(writer http.ResponseWriter, request *http.Reques
 	blocks := p.pending.listBlocks()
 	index := slices.IndexFunc(blocks, func(block *pendingBlock) bool { return block.file.Height == height })
 	var entry retrieval.Entry
-	// The height of a restored block may have been certified while this disk was not in use.
-	if err = retrieval.ErrNotCertified; index < 0 || blocks[index].isRestored {
+	// Another process may have certified the height of a restored or unreserved block.
+	if err = retrieval.ErrNotCertified; index < 0 || blocks[index].isRestored || !blocks[index].isReserved.Load() {
 		entry, err = p.fetcher.FindByHeight(request.Context(), height)
 	}
 	if index >= 0 && (errors.Is(err, retrieval.ErrNotCertified) || errors.Is(err, retrieval.ErrNotFound)) {

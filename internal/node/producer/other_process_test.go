@@ -117,3 +117,16 @@ func TestRetryThatWaitsForItsHeightDuringAReconnectionDoesNotDuplicateItsKey(t *
 		retry.Wait()
 	})
 }
+
+func TestStatusOfAnUnreservedBlockDoesNotContradictAnotherProcess(t *testing.T) {
+	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+		expected := getBlockID(f.AddBlock(1, []byte("block of another process")))
+		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
+		f.submitData("block", http.StatusServiceUnavailable, 1)
+		f.sendRequest(newRequest(http.MethodGet, "/v1/blocks/1", nil), http.StatusServiceUnavailable)
+		f.SetFault(retrievaltest.FaultNone, f.Servers...)
+		if status := f.sendRequest(newRequest(http.MethodGet, "/v1/blocks/1", nil), http.StatusOK); !status.Certified || status.blockID != expected {
+			t.Errorf("status is %s, expected certified block %v", status.recorder.Body, expected)
+		}
+	})
+}
