@@ -19,6 +19,14 @@ func (f *fixture) checkSubmissionHeight(data, key string, expectedHeight uint64)
 	return nil
 }
 
+func TestReceiptWithAFailedDeliveryIsReadableAfterARollback(t *testing.T) {
+	var violation error
+	if version := (&receipt{ownDeliveryTimes: []int64{1}}).encode()[0]; version != receiptVersion {
+		violation = fmt.Errorf("the receipt has version %d, and earlier releases read only version %d", version, receiptVersion)
+	}
+	knownissuetest.ExpectFailure(t, violation)
+}
+
 func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
 	// Storage nodes and relays 0 to 3 were witnesses, and 2 and 3 have old disks. The storage nodes answer because node 2 lies.
 	t.Run("LyingServerClaimsToBeCurrent", func(t *testing.T) {
