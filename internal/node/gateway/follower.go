@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,8 @@ const retryInterval = time.Second
 // next one. It is retried until it is pruned, because the producer may have it certified late.
 type follower struct {
 	*archiveSource
+	// scrubPauseCount counts the goroutines whose copies have priority over the scrub.
+	scrubPauseCount atomic.Int64
 
 	mutex    sync.Mutex
 	progress archive.Progress // MissingHeights is a queue, and its elements are never overwritten
@@ -104,7 +107,7 @@ func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
 			return
 		case err != nil:
 			f.advanceProgress(height+1, height)
-		case f.copyBlock(ctx, entry):
+		case f.copyNewBlock(ctx, entry):
 			f.advanceProgress(height + 1)
 		default:
 			f.advanceProgress(height+1, height)
@@ -113,6 +116,13 @@ func (f *follower) followUntilPruned(ctx context.Context, isAfterPruned bool) {
 			return // The next blocks may have been pruned since they were listed.
 		}
 	}
+}
+
+func (f *follower) copyNewBlock(ctx context.Context, entry retrieval.Entry) (isArchived bool) {
+	pause := scrubPause{count: &f.scrubPauseCount}
+	pause.acquire()
+	defer pause.release()
+	return f.copyBlock(ctx, entry)
 }
 
 // copyNextPageDescending overtakes pruning, which can remove the lowest retained block during every attempt to copy it.
@@ -126,7 +136,7 @@ func (f *follower) copyNextPageDescending(ctx context.Context) {
 		if entry.Header.Height-firstHeight >= maxHeightCount {
 			continue
 		}
-		if !f.copyBlock(ctx, entry) {
+		if !f.copyNewBlock(ctx, entry) {
 			break
 		}
 		copiedHeights = append(copiedHeights, entry.Header.Height)
@@ -154,6 +164,8 @@ func (f *follower) advanceProgress(nextHeight uint64, missingHeights ...uint64) 
 
 // retryMissingHeights stops at the first height that still fails, and moves it to the end of the queue.
 func (f *follower) retryMissingHeights(ctx context.Context) {
+	pause := scrubPause{count: &f.scrubPauseCount}
+	defer pause.release()
 	for _, height := range f.getProgress().MissingHeights {
 		entry, err := f.fetcher.FindByHeight(ctx, height)
 		isPruned := errors.Is(err, retrieval.ErrPruned)
@@ -169,6 +181,7 @@ func (f *follower) retryMissingHeights(ctx context.Context) {
 		if !isResolved {
 			return
 		}
+		pause.acquire() // Only after a success, or a height that always times out would stop the scrub.
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -17,6 +18,33 @@ const (
 	scrubsPerRetention = 4
 	minScrubDelay      = 10 * time.Millisecond
 )
+
+// scrubPause is one goroutine's share of follower.scrubPauseCount. Its methods are idempotent.
+type scrubPause struct {
+	count  *atomic.Int64
+	isHeld bool
+}
+
+func (p *scrubPause) acquire() {
+	if !p.isHeld {
+		p.isHeld = true
+		p.count.Add(1)
+	}
+}
+
+func (p *scrubPause) release() {
+	if p.isHeld {
+		p.isHeld = false
+		p.count.Add(-1)
+	}
+}
+
+// waitForCopies polls, because a notification would start a read between any two copies of a backlog.
+func (f *follower) waitForCopies(ctx context.Context) {
+	for f.scrubPauseCount.Load() > 0 && ctx.Err() == nil {
+		timing.Sleep(ctx, minScrubDelay)
+	}
+}
 
 // runScrubs verifies the objects of all retained blocks, and replaces the damaged ones. Each scrub
 // starts at the blocks that are pruned next, so a restart needs no stored position.
@@ -55,6 +83,7 @@ func (f *follower) scrubBlocks(ctx context.Context, endHeight uint64) {
 // isObjectDamaged waits for the end of an outage of the store. It leaves an absent object to the sweeps.
 func (f *follower) isObjectDamaged(ctx context.Context, entry retrieval.Entry) bool {
 	for wasStoreAvailable := false; ; {
+		f.waitForCopies(ctx)
 		err := f.verifyObject(ctx, entry)
 		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrAbsentOrForbidden) {
 			return false

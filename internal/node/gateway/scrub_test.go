@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -97,4 +98,59 @@ func TestScrubIsPacedAndRewritesNoIntactObjectInAnOutage(t *testing.T) {
 			t.Errorf("read count is %d and write count %d, expected %d and 0", readCount, writeCount, blockCount-prunedHeight)
 		}
 	})
+}
+
+// serialStore transfers one block at a time, so reads and writes share its throughput.
+type serialStore struct {
+	archive.Store
+	transferDuration      time.Duration
+	semaphore             chan struct{}
+	readCount, writeCount atomic.Int64
+}
+
+func (s *serialStore) waitForTransfer(ctx context.Context, key string, count *atomic.Int64) {
+	if strings.Contains(key, "-") {
+		s.semaphore <- struct{}{}
+		timing.Sleep(ctx, s.transferDuration)
+		<-s.semaphore
+		count.Add(1)
+	}
+}
+
+func (s *serialStore) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	reader, err := s.Store.OpenObject(ctx, key)
+	if err == nil {
+		s.waitForTransfer(ctx, key, &s.readCount)
+	}
+	return reader, err
+}
+
+func (s *serialStore) WriteObject(ctx context.Context, key string, content []byte) error {
+	err := s.Store.WriteObject(ctx, key, content)
+	if err == nil {
+		s.waitForTransfer(ctx, key, &s.writeCount)
+	}
+	return err
+}
+
+func TestScrubUsesOnlyTheThroughputThatCopiesLeave(t *testing.T) {
+	for _, hasWriteOutage := range []bool{false, true} {
+		runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+			const blockCount, maxLag, minReadCount = 70, 3, 10
+			f.Network.Retention, f.Network.MinBlockInterval = 40*time.Second, 250*time.Millisecond
+			store := &serialStore{Store: f, transferDuration: 700 * time.Millisecond, semaphore: make(chan struct{}, 1)}
+			f.startOnStore(store)
+			for height := uint64(1); height <= blockCount; height++ {
+				f.failsWrites.Store(hasWriteOutage && height > 15 && height <= 25)
+				f.addBlock(height)
+				time.Sleep(time.Second)
+			}
+			if count := store.writeCount.Load(); count < blockCount-maxLag {
+				t.Errorf("write count is %d with hasWriteOutage = %t, expected at least %d", count, hasWriteOutage, blockCount-maxLag)
+			}
+			if count := store.readCount.Load(); !hasWriteOutage && count < minReadCount {
+				t.Errorf("read count is %d, expected at least %d", count, minReadCount)
+			}
+		})
+	}
 }

@@ -47,6 +47,8 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 	if isDescending {
 		slices.Reverse(entries)
 	}
+	pause := scrubPause{count: &f.scrubPauseCount}
+	defer pause.release()
 	for _, entry := range entries {
 		isArchived, err := f.hasBlock(ctx, entry)
 		f.reportError(err)
@@ -54,7 +56,11 @@ func (f *follower) sweepPage(ctx context.Context, firstHeight, endHeight uint64,
 			timing.Sleep(ctx, retryInterval)
 			return firstHeight, false
 		}
-		if isArchived || f.copyBlock(ctx, entry) {
+		if isArchived {
+			continue
+		}
+		if f.copyBlock(ctx, entry) {
+			pause.acquire()
 			continue
 		}
 		f.addMissingHeight(entry.Header.Height)
