@@ -120,7 +120,7 @@ func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
 
 // SubmitStream is like Submit for a block of length bytes read from body. A
 // length of -1 means unknown. To repeat a call's key, use [WithIdempotencyKey].
-// A body that is an [io.Closer] is closed, at the latest when ctx ends.
+// A body that is an [io.Closer] is closed, at the latest when ctx ends, even during a Read.
 // The call waits for a Read that is in progress.
 func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int64) (Receipt, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, body)

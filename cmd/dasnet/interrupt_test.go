@@ -59,7 +59,33 @@ func TestSubmitEndsAtItsTimeoutWhileItsInputStalls(t *testing.T) {
 	defer writer.Close()
 	timer := time.AfterFunc(20*time.Second, func() { _ = writer.Close() })
 	_, err = runOperatorCommand("submit pipe --timeout 500ms --producer " + server.URL)
-	if isInputOpen := timer.Stop(); err == nil || !isInputOpen {
-		t.Errorf("error is %v and the input is open: %t, expected an error before the input ends", err, isInputOpen)
+	if isInputOpen := timer.Stop(); err == nil || !strings.Contains(err.Error(), "no reply within --timeout") || !isInputOpen {
+		t.Errorf("error is %v and the input is open: %t, expected a timeout before the input ends", err, isInputOpen)
+	}
+}
+
+func TestSubmitReadsNoInputBeforeItIsConnected(t *testing.T) {
+	t.Chdir(t.TempDir())
+	server := httptest.NewServer(http.NotFoundHandler())
+	server.Close()
+	if err := syscall.Mkfifo("pipe", 0o600); err != nil {
+		t.Fatal(err)
+	}
+	pipe, err := os.OpenFile("pipe", os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	if _, err := pipe.WriteString("block"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := runOperatorCommand("submit pipe --producer " + server.URL); err == nil {
+		t.Fatal("submit succeeded without a producer")
+	}
+	_, writeErr := pipe.WriteString(".")
+	content := make([]byte, 16)
+	count, readErr := pipe.Read(content)
+	if err := errors.Join(writeErr, readErr); err != nil || string(content[:count]) != "block." {
+		t.Errorf("the remaining input is %q with error %v, expected all of it", content[:count], err)
 	}
 }

@@ -74,7 +74,11 @@ func newSubmitCommand() *cobra.Command {
 func copyToPipe(source io.Reader) *io.PipeReader {
 	reader, writer := io.Pipe()
 	go func() {
-		_, err := io.Copy(writer, source)
+		// The empty write waits for the first Read, so a refused connection leaves source whole for a retry.
+		_, err := writer.Write(nil)
+		if err == nil {
+			_, err = io.Copy(writer, source)
+		}
 		_ = writer.CloseWithError(err)
 	}()
 	return reader
