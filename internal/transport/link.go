@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -49,8 +50,7 @@ type endpoint struct {
 	countDrop     func(reason string)
 	isOutnumbered func(prober roster.NodeID) bool // nil unless the role is the producer
 	budget        *sendBudget
-	sentBytes     atomic.Uint64
-	receivedBytes atomic.Uint64
+	traffic       traffic.Counter
 	goroutines    sync.WaitGroup
 	// Writers have their own pool, so that a control frame waits for no handler.
 	writers, bulkHandlers workerPool
@@ -157,6 +157,8 @@ func (l *link) enqueueFrame(header frameHeader, parts ...[]byte) bool {
 	}
 	if err != nil {
 		frame.buffer.Release()
+		return false
 	}
-	return err == nil
+	header.countMessage(&l.endpoint.traffic.Sent)
+	return true
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -196,6 +197,8 @@ func (n *Node) getLink(id roster.NodeID) *link {
 // Statistics describes a Node's links. Byte totals exclude handshakes.
 type Statistics struct {
 	SentBytes, ReceivedBytes uint64
+	// Traffic keeps counting. Its kinds are those of messages and requests, and 0 for all other frames.
+	Traffic *traffic.Counter
 	// QueuedBytes is the backlog toward roster members.
 	QueuedBytes                         int
 	MemberLinkCount, AnonymousLinkCount int
@@ -206,9 +209,17 @@ type Statistics struct {
 	RosterError error
 }
 
+// countMessage counts replies, errors, cancellations and credits as kind 0.
+func (h frameHeader) countMessage(flow *traffic.Flow) {
+	if h.frameType != frameMessage && h.frameType != frameRequest && h.frameType != frameDeferredRequest {
+		h.kind = 0
+	}
+	flow.AddMessage(uint8(h.kind))
+}
+
 // countWrite adds a socket write of size bytes to the statistics.
 func (l *link) countWrite(size int) {
-	l.endpoint.sentBytes.Add(uint64(size))
+	l.endpoint.traffic.Sent.AddTransfer(size)
 	if l.peer.Role == roster.RoleRelay {
 		l.endpoint.relayWriteCount.Add(1)
 	}
@@ -217,8 +228,9 @@ func (l *link) countWrite(size int) {
 // GetStatistics returns the current values.
 func (n *Node) GetStatistics() Statistics {
 	statistics := Statistics{
-		SentBytes:          n.endpoint.sentBytes.Load(),
-		ReceivedBytes:      n.endpoint.receivedBytes.Load(),
+		SentBytes:          n.endpoint.traffic.Sent.GetByteCount(),
+		ReceivedBytes:      n.endpoint.traffic.Received.GetByteCount(),
+		Traffic:            &n.endpoint.traffic,
 		RelayWriteCount:    n.endpoint.relayWriteCount.Load(),
 		AnonymousLinkCount: n.anonymous.countLinks(),
 	}

@@ -57,7 +57,7 @@ func (l *link) readFrames() error {
 		if err != nil {
 			return err
 		}
-		l.endpoint.receivedBytes.Add(uint64(len(plaintext) + recordOverhead))
+		l.endpoint.traffic.Received.AddTransfer(len(plaintext) + recordOverhead)
 		if err := l.processRecord(plaintext); err != nil {
 			return fmt.Errorf("%w: %w", errProtocol, err)
 		}
@@ -82,6 +82,7 @@ func (l *link) processRecord(plaintext []byte) error {
 			if err != nil {
 				return err
 			}
+			header.countMessage(&l.endpoint.traffic.Received)
 			*frame = incomingFrame{header: header, remainingSize: header.size, skipped: !admitted}
 		}
 		fragment := reader.ReadBytes(min(frame.remainingSize, reader.Len()))

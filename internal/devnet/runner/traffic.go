@@ -29,7 +29,7 @@ func (n *node) recordTrace(ctx context.Context, sampled *process.Process) {
 		n.traceCursor.sequence = event.Sequence
 		if at := history.FromTime(event.Time); event.Stage != "" {
 			n.runner.recorder.Record(history.Hop{Time: at, Node: n.Node, Stage: event.Stage, Height: event.Height})
-		} else {
+		} else if n.Role == history.RoleRelay {
 			n.runner.recorder.Record(history.PeerWriteSample{
 				Time: at, Node: n.Node, PID: sampled.PID(), WriteCount: int64(event.RelayWriteCount), LinkCount: event.RelayLinkCount,
 			})

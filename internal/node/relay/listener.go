@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -110,8 +111,26 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, isFull func() bool, serveClient func(lightlink.Conn)) error {
 	limiter := newHandshakeLimiter(listener, goruntime.GOMAXPROCS(0), isFull, runtime.CountDrop)
-	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveClient, lightlink.HandlerOptions{
+	serveCounted := func(conn lightlink.Conn) { serveClient(countingConn{conn, &runtime.LightTraffic}) }
+	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveCounted, lightlink.HandlerOptions{
 		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop,
 	})
 	return service.RunHTTPServer(ctx, runtime.NewServer(limiter.wrapHandler(handler)), limiter)
+}
+
+// countingConn adds a light node's messages to counter.
+type countingConn struct {
+	lightlink.Conn
+	counter *traffic.Counter
+}
+
+func (c countingConn) Read() ([]byte, error) {
+	data, err := c.Conn.Read()
+	lightproto.CountTransfer(&c.counter.Received, data)
+	return data, err
+}
+
+func (c countingConn) Write(data []byte) error {
+	lightproto.CountTransfer(&c.counter.Sent, data)
+	return c.Conn.Write(data)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -63,6 +64,8 @@ type Runtime struct {
 	Mesh    transport.Mesh
 	Mux     *http.ServeMux
 	Metrics *prometheus.Registry
+	// LightTraffic counts a relay's links to light nodes, for the trace.
+	LightTraffic traffic.Counter
 
 	lock        *DirectoryLock
 	httpServer  *HTTPServer
@@ -190,7 +193,7 @@ func (r *Runtime) Run(ctx context.Context, tasks ...func(context.Context) error)
 	r.Logger.Info("server started", "network", r.Network.Name, "listen", r.ListenAddress, "http", r.HTTPAddress)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.httpServer.Run(groupContext) })
-	group.Go(func() error { return r.sampleRelayWrites(groupContext) })
+	group.Go(func() error { return r.sampleTraffic(groupContext) })
 	group.Go(func() error { return r.watchRequiredPaths(groupContext) })
 	for _, task := range tasks {
 		group.Go(func() error {

@@ -19,16 +19,22 @@ const (
 
 	// maxTraceLength holds about 7 minutes of a relay's events at one block per 4 s.
 	maxTraceLength = 1024
-	// writeSampleInterval is the resolution of a relay's count of writes.
-	writeSampleInterval = time.Second
+	// trafficSampleInterval is the resolution of TraceEvent.Traffic.
+	trafficSampleInterval = time.Second
+
+	// LinkServers and LinkLight begin the names in TraceEvent.Traffic.
+	LinkServers = "servers"
+	LinkLight   = "light"
 )
 
-// TraceEvent says that a block reached Stage, or, if Stage is empty, samples a relay's links to other relays.
+// TraceEvent says that a block reached Stage, or, if Stage is empty, samples the server's links.
 type TraceEvent struct {
 	Sequence uint64    `json:"sequence"` // Starts at 1 in each process.
 	Time     time.Time `json:"time"`
 	Stage    string    `json:"stage,omitzero"`
 	Height   uint64    `json:"height,omitzero"`
+	// Traffic holds the totals of traffic.Counter.AddTotals since the process started.
+	Traffic map[string]uint64 `json:"traffic,omitempty"`
 	// RelayWriteCount and RelayLinkCount are the fields of transport.Statistics.
 	RelayWriteCount uint64 `json:"relay_write_count,omitzero"`
 	RelayLinkCount  int    `json:"relay_link_count,omitzero"`
@@ -47,14 +53,18 @@ func (r *Runtime) RecordStage(stage string, height uint64) {
 	r.trace.addEvent(TraceEvent{Stage: stage, Height: height})
 }
 
-// sampleRelayWrites runs until ctx ends if the server is a relay.
-func (r *Runtime) sampleRelayWrites(ctx context.Context) error {
-	if r.Self.Role == roster.RoleRelay {
-		timing.RunPeriodically(ctx, writeSampleInterval, func() {
-			statistics := r.managedMesh.GetStatistics()
-			r.trace.addEvent(TraceEvent{RelayWriteCount: statistics.RelayWriteCount, RelayLinkCount: statistics.RelayLinkCount})
-		})
-	}
+// sampleTraffic runs until ctx ends.
+func (r *Runtime) sampleTraffic(ctx context.Context) error {
+	timing.RunPeriodically(ctx, trafficSampleInterval, func() {
+		statistics := r.managedMesh.GetStatistics()
+		event := TraceEvent{Traffic: map[string]uint64{}}
+		statistics.Traffic.AddTotals(event.Traffic, LinkServers)
+		r.LightTraffic.AddTotals(event.Traffic, LinkLight)
+		if r.Self.Role == roster.RoleRelay {
+			event.RelayWriteCount, event.RelayLinkCount = statistics.RelayWriteCount, statistics.RelayLinkCount
+		}
+		r.trace.addEvent(event)
+	})
 	return nil
 }
 
