@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -65,19 +66,22 @@ nodes and 6 to 1000 relays. Each MEMBER is a file written by "dasnet keygen", or
 a directory whose *.pub files are read in name order. Nodes are numbered in the
 order given; the same inputs always give the same file. If --force replaces a
 file of the same name or ID, the keys must stay the same, and omitted flags keep
-that file's values.`,
+that file's values. Its addresses stay too, unless a member file was printed by
+"dasnet network member" and the parameters do not change.`,
 		Example: "  dasnet network create --name testnet --output network.toml members/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			network, err := options.assembleNetwork(command, paths)
+			network, addressReport, err := options.assembleNetwork(command, paths)
 			if err != nil {
 				return err
 			}
-			if err := options.checkReprintedMembers(network, paths); err != nil {
+			if err := options.writeNetwork(command.OutOrStdout(), network); err != nil {
 				return err
 			}
-			network.KeepLegacyCommitments(options.outputPath)
-			return options.writeNetwork(command.OutOrStdout(), network)
+			for _, line := range addressReport {
+				fmt.Fprintln(command.OutOrStdout(), line)
+			}
+			return nil
 		},
 	}
 	flags := command.Flags()
@@ -97,28 +101,58 @@ that file's values.`,
 	return command
 }
 
-func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths []string) (*roster.Network, error) {
+// assembleNetwork also returns a line for each member whose file disagrees with the replaced network file.
+func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths []string) (*roster.Network, []string, error) {
 	members, err := roster.LoadMembers(memberPaths)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var networkID [32]byte
-	if f.id != "" {
-		id, err := hex.DecodeString(f.id)
-		if err != nil || len(id) != len(networkID) {
-			return nil, fmt.Errorf("invalid --id %q: expected 64 hexadecimal digits", f.id)
-		}
-		networkID = [32]byte(id)
-	} else if replaced, err := roster.LoadNetwork(f.outputPath); err == nil && replaced.Name == f.name {
-		networkID = replaced.ID
+	networkID, err := f.selectNetworkID()
+	if err != nil {
+		return nil, nil, err
 	}
 	withDefaults, err := roster.NewNetwork(roster.Parameters{Name: f.name, ID: networkID}, members)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if replaced := f.findReplacedNetwork(withDefaults); replaced != nil {
-		f.inheritParameters(command, replaced)
+	reprintedPaths := roster.ListReprintedMemberFiles(memberPaths)
+	replaced := f.findReplacedNetwork(withDefaults)
+	if replaced == nil {
+		network, err := f.createNetwork(networkID, members)
+		return network, nil, cmp.Or(err, f.checkReprintedMembers(reprintedPaths))
 	}
+	f.inheritParameters(command, replaced)
+	addressReport, err := inheritAddresses(replaced, members, reprintedPaths)
+	if err != nil {
+		return nil, nil, err
+	}
+	network, err := f.createNetwork(networkID, members)
+	if err != nil {
+		return nil, nil, err
+	}
+	if moves := listMoves(replaced, network); len(moves) > 0 && !haveSameParameters(replaced, network) {
+		return nil, nil, fmt.Errorf("the member files would also move %s, and may be older than %s; print them again with "+
+			"\"dasnet network member\", or move the server first, in a run that changes no parameter", strings.Join(moves, ", "), f.outputPath)
+	}
+	return network, addressReport, nil
+}
+
+// selectNetworkID returns zero if the ID is to be derived.
+func (f *networkCreateFlags) selectNetworkID() (networkID [32]byte, err error) {
+	if f.id != "" {
+		id, err := hex.DecodeString(f.id)
+		if err != nil || len(id) != len(networkID) {
+			return networkID, fmt.Errorf("invalid --id %q: expected 64 hexadecimal digits", f.id)
+		}
+		return [32]byte(id), nil
+	}
+	if replaced, err := roster.LoadNetwork(f.outputPath); err == nil && replaced.Name == f.name {
+		return replaced.ID, nil
+	}
+	return networkID, nil
+}
+
+func (f *networkCreateFlags) createNetwork(networkID [32]byte, members []roster.Member) (*roster.Network, error) {
 	// roster.NewNetwork would replace a zero by the default.
 	if f.epoch == 0 || f.maxBlockSize == 0 || f.retention == 0 || f.minBlockInterval == 0 {
 		return nil, errors.New("--epoch, --max-block-size, --retention and --min-block-interval must be positive")
@@ -137,7 +171,11 @@ func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths
 		BurstBlockCount:   f.burstBlockCount,
 		BurstSize:         int64(f.burstSize),
 	}
-	return roster.NewNetwork(parameters, members)
+	network, err := roster.NewNetwork(parameters, members)
+	if err == nil {
+		network.KeepLegacyCommitments(f.outputPath)
+	}
+	return network, err
 }
 
 func newNetworkUpgradeCommand() *cobra.Command {
@@ -172,7 +210,7 @@ relay's operator first regenerates its member file from the existing key with
 			if err != nil {
 				return err
 			}
-			if err := options.checkSameParameters(upgraded); err != nil {
+			if err := options.checkUneditedOutput(upgraded); err != nil {
 				return err
 			}
 			return options.writeNetwork(command.OutOrStdout(), upgraded)

@@ -17,10 +17,7 @@ func requireCommandError(t *testing.T, commandLine, expectedText string) {
 func TestMovedMemberNeedsTheCurrentNetworkFile(t *testing.T) {
 	generateMemberFiles(t)
 	expectOperatorOutput(t, "network create --name demo --retention 30d keys", "wrote")
-	memberFile := expectOperatorOutput(t, "network member --key keys/s0 --address moved.test:7400", "moved.test")
-	if err := os.WriteFile("keys/s0.pub", []byte(memberFile), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	reprintMemberFile(t, "s0", "--address moved.test:7400")
 	requireCommandError(t, "network create --name demo -o moved.toml keys", "s0.pub")
 	requireCommandError(t, "network create --name demo -o moved.toml --force keys", "s0.pub")
 	expectOperatorOutput(t, "network create --name demo --force keys", "30d")
@@ -49,5 +46,55 @@ func TestMisnamedMemberFileIsNotSkipped(t *testing.T) {
 		}
 		previous = "keys/" + name
 		requireCommandError(t, "network create --name demo --force keys", name)
+	}
+}
+
+func reprintMemberFile(t *testing.T, name, addressFlags string) {
+	t.Helper()
+	memberFile := expectOperatorOutput(t, "network member --key keys/"+name+" "+addressFlags, "identity_key")
+	if err := os.WriteFile("keys/"+name+".pub", []byte(memberFile), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReplacingANetworkFileKeepsEditedAddresses(t *testing.T) {
+	generateMemberFiles(t)
+	expectOperatorOutput(t, "network create --name demo keys", "wrote")
+	edits := [][2]string{
+		{"producer.test:7400", "moved-producer.test:7400"}, {"s1.test:7400", "moved-s1.test:7401"},
+		{"r2.test:7400", "moved-r2.test:7400"}, {"wss://r3.test", "wss://moved-r3.test"},
+	}
+	for _, edit := range edits {
+		editNetworkFile(t, "network.toml", edit[0], edit[1])
+	}
+	expectOperatorOutput(t, "network create --name demo --force --max-block-size 1MiB keys", "kept relay-2 at moved-r2.test:7400")
+	reprintMemberFile(t, "s0", "--address moved-s0.test:7400")
+	expectOperatorOutput(t, "network create --name demo --force --max-block-size 1MiB keys", "moved storage-0 from s0.test:7400 to moved-s0.test:7400")
+	for _, edit := range append(edits, [2]string{1: "moved-s0.test:7400"}) {
+		expectOperatorOutput(t, "network show network.toml", edit[1])
+	}
+}
+
+func TestParameterChangeDoesNotApplyAnOutdatedMemberFile(t *testing.T) {
+	generateMemberFiles(t)
+	expectOperatorOutput(t, "network create --name demo keys", "wrote")
+	reprintMemberFile(t, "s0", "--address second.test:7400")
+	expectOperatorOutput(t, "network create --name demo --force keys", "wrote")
+	expectOperatorOutput(t, "network create --name demo --force --retention 30d keys", "30d")
+	expected := editNetworkFile(t, "network.toml", "second.test", "third.test")
+	requireCommandError(t, "network create --name demo --force --max-block-size 1MiB keys", "from third.test:7400 to second.test:7400")
+	if actual, _ := os.ReadFile("network.toml"); !bytes.Equal(actual, expected) {
+		t.Error("the network file was replaced")
+	}
+}
+
+func TestRepeatedUpgradeKeepsTheAddressesOfTheNewerFile(t *testing.T) {
+	generateVersion3MemberFiles(t)
+	const upgrade = "network upgrade --force -o new.toml network.toml keys"
+	expectOperatorOutput(t, upgrade, "wrote")
+	expected := editNetworkFile(t, "new.toml", "\naddress = ", "\naddress = 'moved.test:7400' # ")
+	requireCommandError(t, upgrade, "moved.test:7400")
+	if actual, _ := os.ReadFile("new.toml"); !bytes.Equal(actual, expected) {
+		t.Error("the network file was replaced")
 	}
 }

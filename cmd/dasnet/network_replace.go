@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,16 +42,71 @@ func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
 	return nil
 }
 
-// checkSameParameters fails if the output file describes the network of upgraded with other parameters.
-func (f *networkOutputFlags) checkSameParameters(upgraded *roster.Network) error {
-	listParameters := func(n *roster.Network) [7]any {
-		return [...]any{n.LegacyCommitments, n.MaxBlockSize, n.Retention, n.MinBlockInterval, n.MaxBytesPerSecond, n.BurstBlockCount, n.BurstSize}
+// checkUneditedOutput fails if the output file describes the network of upgraded with other parameters or addresses.
+func (f *networkOutputFlags) checkUneditedOutput(upgraded *roster.Network) error {
+	replaced := f.findReplacedNetwork(upgraded)
+	if replaced == nil {
+		return nil
 	}
-	if replaced := f.findReplacedNetwork(upgraded); replaced != nil && listParameters(replaced) != listParameters(upgraded) {
-		return fmt.Errorf("%s has other parameters (limits, retention or legacy_commitments) than the old file, "+
+	if !haveSameParameters(replaced, upgraded) {
+		return fmt.Errorf("%s has other parameters (name, limits, retention or legacy_commitments) than the old file, "+
 			"and replacing it would lose them; choose another output file", f.outputPath)
 	}
+	if moves := listMoves(replaced, upgraded); len(moves) > 0 {
+		return fmt.Errorf("replacing %s would move %s; choose another output file", f.outputPath, strings.Join(moves, ", "))
+	}
 	return nil
+}
+
+func haveSameParameters(first, second *roster.Network) bool {
+	listParameters := func(n *roster.Network) [8]any {
+		return [...]any{n.Name, n.LegacyCommitments, n.MaxBlockSize, n.Retention, n.MinBlockInterval, n.MaxBytesPerSecond, n.BurstBlockCount, n.BurstSize}
+	}
+	return listParameters(first) == listParameters(second)
+}
+
+// listMoves describes each node of network that has other addresses in replaced.
+func listMoves(replaced, network *roster.Network) (moves []string) {
+	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
+		member, _ := network.GetMember(id)
+		if listed, found := replaced.GetMember(id); found && listed.IdentityKey.Equal(member.IdentityKey) && formatAddresses(listed) != formatAddresses(member) {
+			moves = append(moves, formatMove(id, listed, member))
+		}
+	}
+	return moves
+}
+
+func formatMove(id roster.NodeID, before, after roster.Member) string {
+	return fmt.Sprintf("%s from %s to %s", id, formatAddresses(before), formatAddresses(after))
+}
+
+func formatAddresses(member roster.Member) string {
+	if member.LightURL == "" {
+		return member.Address
+	}
+	return fmt.Sprintf("%s (%s)", member.Address, member.LightURL)
+}
+
+// inheritAddresses gives each of members its addresses in replaced, unless its file is one of reprintedPaths.
+// The file that keygen wrote is never newer than the network file. It returns a line for each difference.
+func inheritAddresses(replaced *roster.Network, members []roster.Member, reprintedPaths []string) (report []string, err error) {
+	reprinted, err := roster.LoadMembers(reprintedPaths)
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range members {
+		id, found := replaced.FindNode(member.IdentityKey)
+		listed, _ := replaced.GetMember(id)
+		switch {
+		case !found || formatAddresses(listed) == formatAddresses(member):
+		case slices.ContainsFunc(reprinted, func(other roster.Member) bool { return other.IdentityKey.Equal(member.IdentityKey) }):
+			report = append(report, "moved "+formatMove(id, listed, member))
+		default:
+			report = append(report, fmt.Sprintf("kept %s at %s; its member file has %s", id, formatAddresses(listed), formatAddresses(member)))
+			members[index].Address, members[index].LightURL = listed.Address, listed.LightURL
+		}
+	}
+	return report, nil
 }
 
 // checkNotKeyFile fails if writing to path would destroy a private key.
@@ -60,17 +117,14 @@ func checkNotKeyFile(path string) error {
 	return nil
 }
 
-// checkReprintedMembers fails if network may be running although its current file is not the output file.
-// The defaults would then replace its limits and its legacy_commitments, which decides a rollup's history.
-func (f *networkCreateFlags) checkReprintedMembers(network *roster.Network, memberPaths []string) error {
-	if f.isNew || f.findReplacedNetwork(network) != nil {
+// checkReprintedMembers fails if a network that replaces no file may be running. The defaults would
+// then replace its limits and its legacy_commitments, which decides a rollup's history.
+func (f *networkCreateFlags) checkReprintedMembers(reprintedPaths []string) error {
+	if f.isNew || len(reprintedPaths) == 0 {
 		return nil
 	}
-	if path, found := roster.FindReprintedMember(memberPaths); found {
-		return fmt.Errorf("%s was printed by \"dasnet network member\", and %s is not a file of this network; to move a server, "+
-			"edit its address in the current network file, or pass --new if this network has never run", path, f.outputPath)
-	}
-	return nil
+	return fmt.Errorf("%s was printed by \"dasnet network member\", and %s is not a file of this network; to move a server, "+
+		"edit its address in the current network file, or pass --new if this network has never run", reprintedPaths[0], f.outputPath)
 }
 
 // inheritParameters replaces the default of each omitted flag with its value in replaced.

@@ -38,15 +38,15 @@ func MarkReprinted(memberFile []byte) []byte {
 	return slices.Concat(memberFile, []byte(reprintedComment+"\n"))
 }
 
-// FindReprintedMember returns the first file of LoadMembers(paths) that has the comment of MarkReprinted.
-func FindReprintedMember(paths []string) (filePath string, found bool) {
+// ListReprintedMemberFiles returns the files of LoadMembers(paths) that have the comment of MarkReprinted.
+func ListReprintedMemberFiles(paths []string) (reprintedPaths []string) {
 	for _, path := range paths {
 		filePaths, _ := listMemberFiles(path)
 		for _, filePath := range filePaths {
 			if bytes.Contains(readTextPrefix(filePath), []byte(reprintedComment)) {
-				return filePath, true
+				reprintedPaths = append(reprintedPaths, filePath)
 			}
 		}
 	}
-	return "", false
+	return reprintedPaths
 }
