@@ -56,8 +56,6 @@ type connection struct {
 	relayIndex int
 	dialedAt   time.Time
 	isGreeted  bool // Set by the Status that ends the greeting.
-	// revision is 0 unless the relay has answered the query that precedes a Subscribe.
-	revision uint8
 	requestState
 	// head is the highest certified height that the relay has reported or announced.
 	head, oldestHeight, prunedHeight uint64

@@ -9,7 +9,7 @@ import (
 
 func TestRelayThatRepeatsAMessageWithoutLimitIsClosed(t *testing.T) {
 	notice := lightproto.Append(nil, &lightproto.FraudNotice{Height: 1, HeaderHash: header.Hash{1}, ProofSize: 1})
-	for name, data := range map[string][]byte{"notice": notice, "revision": lightproto.Append(nil, &lightproto.Revision{Number: 1}), "empty": nil} {
+	for name, data := range map[string][]byte{"notice": notice, "ages": lightproto.Append(nil, &lightproto.CertificateAges{}), "empty": nil} {
 		s := newSimulation(t, 6)
 		for c, maxCount := range map[*connection]int{s.connections[1]: 10_000, s.entry.connection: 100_000} {
 			count := 0

@@ -144,10 +144,7 @@ func (s *Sampler) subscribe(c *connection) {
 	}
 	s.entry = entry{connection: c, state: entrySubscribing, overdueAt: s.addJitter(s.getEntryTimeout())}
 	s.entry.congestion.subscribedAt = s.now
-	if c.revision == 0 {
-		s.queueMessage(c, &lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash})
-	}
-	s.requestWaitPermit(c)
+	c.hasWaitPermit = false
 	s.sendRequest(c, &lightproto.Subscribe{Head: s.findAnnouncedHeight()})
 }
 
@@ -206,7 +203,8 @@ func (s *Sampler) contradictsHints(c *connection) bool {
 
 func (s *Sampler) handleRefusal(refusal *lightproto.Refusal) {
 	s.entry.refusedUntil = s.addJitter(max(refusal.RetryDelay, time.Second))
-	s.entry.failedAt, s.entry.isFull = s.now, refusal.IsFull
+	s.entry.failedAt, s.entry.isFull = s.now, refusal.Reason == lightproto.RefusalFull
+	s.entry.hasWaitPermit = refusal.MayWait && s.refusalCount > 0
 	s.clearEntry()
 	s.leaveFullRelays()
 	if s.chooseEntry() == nil && s.replacementCount == 0 {

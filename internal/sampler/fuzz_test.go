@@ -56,7 +56,7 @@ func (s *simulation) playEvent(kind byte, relayIndex int, argument byte, blocks 
 		&lightproto.FraudNotice{Height: b.Header.Height, HeaderHash: b.hash, ProofSize: len(fraud.Proof)},
 		&lightproto.Status{Head: uint64(argument), Pruned: uint64(argument / 8), DownRelays: wire.Bitmap{argument}},
 		&lightproto.CircuitStatus{CircuitID: s.lastCircuitID - uint16(argument%8), State: lightproto.CircuitState(argument % 3)},
-		&lightproto.Refusal{RetryDelay: time.Duration(argument) * time.Second, IsFull: argument%2 == 0},
+		&lightproto.Refusal{RetryDelay: time.Duration(argument%61) * time.Second, Reason: lightproto.RefusalReason(argument % 4)},
 		newRecoveryCall(b),
 		&lightproto.Replies{HeaderHash: b.hash, ReplySize: 1, Entries: []byte{0, argument, 0}},
 		hints,

@@ -99,7 +99,7 @@ func TestNodeSamplesTheBlocksCertifiedBeforeItHasAnEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newLateSimulation(t)
 			s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
-			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent, relay.hasNoRevision = true, true })
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent, relay.omitsAges = true, true })
 			start(s)
 			for range 3 {
 				s.publishBlock(s.newBlock(s.getNextHeight()))

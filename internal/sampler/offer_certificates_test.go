@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-func TestOfferHasTheCertificateUnlessTheRecordOrTheRelayPredatesThat(t *testing.T) {
+func TestOfferHasTheCertificateUnlessTheRecordPredatesThat(t *testing.T) {
 	s := newSimulation(t, 6)
 	b := s.publishBlock(s.newBlock(1))
 	requireOffer := func(expected lightproto.Message) {
@@ -24,12 +24,8 @@ func TestOfferHasTheCertificateUnlessTheRecordOrTheRelayPredatesThat(t *testing.
 			t.Fatalf("uplink = %v, expected %v", s.uplink, expected)
 		}
 	}
-	requireOffer(&lightproto.CertifiedOffer{Header: b.Header, Certificate: b.Certificate})
+	requireOffer(&lightproto.Offer{Header: b.Header, Certificate: b.Certificate})
 
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.hasNoRevision = true })
-	requireOffer(&lightproto.Offer{Header: b.Header})
-
-	s.configureRelays(selectAll, func(relay *testRelay) { relay.hasNoRevision = false })
 	version3, _, _ := bytes.Cut(s.store[getBlockKey(b.hash)], b.Certificate)
 	version3[0] = 3
 	s.store[getBlockKey(b.hash)] = wire.AppendChecksum(version3)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/protocol/retained"
 )
 
 const (
@@ -61,7 +60,7 @@ func (s *Sampler) queueOffers(isNewEntry bool) {
 	}
 	s.sendDueOffers()
 	// Every node asks, so the query does not show whether it holds a requested block.
-	s.sendMessage(s.entry.connection, &lightproto.GetRecord{HeaderHash: lightproto.MissingHeightsQueryHash})
+	s.sendMessage(s.entry.connection, &lightproto.GetMissingHeights{})
 }
 
 // handleMissingHeights queues the requested blocks that the entry lacks between its oldest record and its head.
@@ -97,14 +96,7 @@ func (s *Sampler) sendDueOffers() {
 	for _, b := range queued[:min(len(queued), maxOfferCount)] {
 		b.needsOffer = false
 		if record, err := s.readRecord(getBlockKey(b.hash)); err == nil {
-			s.sendMessage(s.entry.connection, s.newHeaderOffer(record))
+			s.sendMessage(s.entry.connection, &lightproto.Offer{Header: record.Header, Certificate: record.Certificate})
 		}
 	}
-}
-
-func (s *Sampler) newHeaderOffer(record *retained.Record) lightproto.Message {
-	if len(record.Certificate) == 0 || s.entry.revision < lightproto.CertifiedOfferRevision {
-		return &lightproto.Offer{Header: record.Header}
-	}
-	return &lightproto.CertifiedOffer{Header: record.Header, Certificate: record.Certificate}
 }

@@ -17,7 +17,7 @@ func (s *simulation) collectOffers(duration time.Duration) map[header.Hash]int {
 	s.advanceClock(duration)
 	offerCounts := map[header.Hash]int{}
 	for _, message := range s.uplink {
-		if offer, isOffer := message.(*lightproto.CertifiedOffer); isOffer {
+		if offer, isOffer := message.(*lightproto.Offer); isOffer {
 			offerCounts[offer.Header.Hash()]++
 		}
 	}

@@ -101,7 +101,7 @@ func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
 	s.advanceClock(2 * reportDelay)
 	s.published = nil
 	s.restartNode()
-	if offer, isOffer := s.uplink[0].(*lightproto.CertifiedOffer); !isOffer || offer.Header != b.Header {
+	if offer, isOffer := s.uplink[0].(*lightproto.Offer); !isOffer || offer.Header != b.Header {
 		t.Fatalf("uplink = %v, expected an offer", s.uplink)
 	}
 	exitIndices := s.callForCells(b)

@@ -260,9 +260,6 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 	case *lightproto.Announcement:
 		s.recordProbeHeader(c)
 		return s.handleAnnouncement(c, typed)
-	case *lightproto.Revision:
-		c.revision = typed.Number
-		return nil
 	case *lightproto.UnusedHeights:
 		s.handleUnusedHeights(c, typed.Heights)
 		return nil
@@ -285,8 +282,6 @@ func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error
 		s.handleCertificateAges(typed.Ages)
 	case *lightproto.MissingHeights:
 		s.handleMissingHeights(typed.Ranges)
-	case *lightproto.WaitPermit:
-		c.hasWaitPermit = true
 	case *lightproto.Refusal:
 		s.handleRefusal(typed)
 	case *lightproto.Replies:

@@ -25,8 +25,8 @@ type testRelay struct {
 	// isReportedDown is what the other relays say about this one.
 	isReportedDown bool
 	isFull         bool
-	// hasNoRevision makes the relay ignore the query for its revision.
-	hasNoRevision bool
+	// omitsAges makes the relay send no CertificateAges.
+	omitsAges bool
 	// isLate makes the relay deliver no block and end no reply. endsNoReply only omits the dummies.
 	isLate, endsNoReply bool
 	prunedHeight        uint64
@@ -253,6 +253,10 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 	case *lightproto.GetHeaders:
 		s.announceHeights(relayIndex, typed.Heights.First, typed.Heights.Last)
 		s.reportUnusedHeights(relayIndex, typed.Heights)
+	case *lightproto.GetAges:
+		s.reportCertificateAges(relayIndex)
+	case *lightproto.GetMissingHeights:
+		s.reportMissingHeights(relayIndex)
 	case *lightproto.GetRecord:
 		s.answerGetRecord(relayIndex, typed.HeaderHash)
 	case *lightproto.GetFraudParts:
@@ -288,7 +292,7 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 	case s.clock.Before(relay.readyAt):
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: time.Second})
 	case relay.isFull:
-		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second, IsFull: true})
+		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second, Reason: lightproto.RefusalFull})
 	default:
 		relay.isSubscribed = true
 		firstHeight := max(request.Head, head-min(head, recentHeightCount)) + 1
@@ -308,7 +312,7 @@ func (s *simulation) reportCertificateAges(relayIndex int) {
 			message.Ages = append(message.Ages, lightproto.CertificateAge{Height: b.Header.Height, Age: age})
 		}
 	}
-	if !s.relays[relayIndex].hasNoRevision {
+	if !s.relays[relayIndex].omitsAges {
 		s.deliverMessage(relayIndex, &message)
 	}
 }
@@ -327,21 +331,12 @@ func (s *simulation) reportMissingHeights(relayIndex int) {
 			message.Ranges = append(message.Ranges, onion.HeightRange{First: heights[index-1] + 1, Last: heights[index] - 1})
 		}
 	}
-	if len(message.Ranges) > 0 && !s.relays[relayIndex].hasNoRevision {
+	if len(message.Ranges) > 0 {
 		s.deliverMessage(relayIndex, &message)
 	}
 }
 
 func (s *simulation) answerGetRecord(relayIndex int, hash header.Hash) {
-	if hash == lightproto.MissingHeightsQueryHash {
-		s.reportMissingHeights(relayIndex)
-	}
-	if hash == lightproto.AgesQueryHash {
-		s.reportCertificateAges(relayIndex)
-	}
-	if hash == lightproto.RevisionQueryHash && !s.relays[relayIndex].hasNoRevision {
-		s.deliverMessage(relayIndex, &lightproto.Revision{Number: lightproto.CurrentRevision})
-	}
 	for _, fraud := range s.frauds {
 		if fraud.Header.Hash() == hash {
 			s.deliverMessage(relayIndex, fraud.NewNotice())

@@ -39,7 +39,7 @@ func (s *Sampler) queryStandbyAges() {
 	for _, c := range s.connections {
 		if c.isOpen() && c != s.entry.connection && !slices.Contains(check.queriedRelays, c.relayIndex) {
 			check.queriedRelays = append(check.queriedRelays, c.relayIndex)
-			s.sendMessage(c, &lightproto.GetRecord{HeaderHash: lightproto.AgesQueryHash})
+			s.sendMessage(c, &lightproto.GetAges{})
 		}
 	}
 }

@@ -10,10 +10,10 @@ import (
 func TestWaitPermitsNeitherAddDialsNorEndTheSearch(t *testing.T) {
 	s := newSimulation(t, 24)
 	s.fillRelays()
-	for relayIndex, relay := range s.relays {
+	for _, relay := range s.relays {
 		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 			if refusal, isRefusal := message.(*lightproto.Refusal); isRefusal {
-				s.deliverMessage(relayIndex, &lightproto.WaitPermit{})
+				refusal.MayWait = true
 				refusal.RetryDelay = time.Second // Repeated refusals of one relay must not postpone the next dial.
 			}
 			return message

@@ -10,8 +10,11 @@ import (
 type Source struct{ prefix netip.Prefix }
 
 // FromAddress returns the Source that contains address.
-func FromAddress(address net.Addr) Source {
-	addressPort, _ := netip.ParseAddrPort(address.String())
+func FromAddress(address net.Addr) Source { return Parse(address.String()) }
+
+// Parse returns the Source that contains an address of the form host:port.
+func Parse(address string) Source {
+	addressPort, _ := netip.ParseAddrPort(address)
 	ip := addressPort.Addr().Unmap()
 	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
 	return Source{prefix}

@@ -2,11 +2,11 @@ package relay
 
 import (
 	"maps"
-	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -16,7 +16,7 @@ const (
 	uncertifiedRate, uncertifiedBurst = 2, 8
 	// uncertifiedLifetime bounds the remembered announcements while the head does not advance.
 	uncertifiedLifetime = 10 * time.Minute
-	// maxListedRecordCount bounds the headers in a greeting or in an answer to GetHeaders.
+	// maxListedRecordCount bounds the records that one lookup by height reads.
 	maxListedRecordCount = 512
 )
 
@@ -26,28 +26,10 @@ type announcedHeader struct {
 	isCertified bool
 }
 
-func newAnnouncement(record ledger.Record) *lightproto.Announcement {
-	return &lightproto.Announcement{
-		Header: record.Header, ShardRoots: *record.ShardRoots, Certificate: record.JointCertificate,
-	}
-}
+func isSampled(record ledger.Record) bool { return catalog.IsSampled(record) }
 
-// isSampled reports whether light nodes need samples of record's block.
-func isSampled(record ledger.Record) bool {
-	return record.JointCertificate != nil && record.ShardRoots != nil && !record.Rejected
-}
-
-// isAnnounceable reports whether light nodes may learn of record's header. An undecided block
-// over the rate limits does not reach them, because the servers may be unable to reject it in time.
-func (e *entry) isAnnounceable(record ledger.Record) bool {
-	return record.ShardRoots != nil && !record.Rejected &&
-		(record.JointCertificate != nil || record.Verified || !e.isOverRateLimit(record.Header.Hash()))
-}
-
-// listCertified returns the records with a joint certificate and a height from firstHeight to lastHeight.
 func (p *peers) listCertified(firstHeight, lastHeight uint64) []ledger.Record {
-	records := p.ledger.List(firstHeight, lastHeight, maxListedRecordCount)
-	return slices.DeleteFunc(records, func(record ledger.Record) bool { return record.JointCertificate == nil })
+	return catalog.ListCertified(p.ledger, firstHeight, lastHeight)
 }
 
 // isAnnouncedOnRequest reports whether light nodes learn of height only by asking.
@@ -73,7 +55,7 @@ func (e *entry) announceRecord(record ledger.Record) {
 	key, isCertified := newBlockKey(record.Header), record.JointCertificate != nil
 	previous := e.announced[key.hash]
 	isNew := previous == nil || (isCertified && !previous.isCertified)
-	if !isNew || !e.isAnnounceable(record) || e.isAnnouncedOnRequest(key.height) {
+	if !isNew || !e.catalog.IsAnnounceable(record) || e.isAnnouncedOnRequest(key.height) {
 		return
 	}
 	e.announced[key.hash] = &announcedHeader{height: key.height, announcedAt: time.Now(), isCertified: isCertified}
@@ -81,15 +63,15 @@ func (e *entry) announceRecord(record ledger.Record) {
 		e.middles.expectBlock(key)
 		e.certifiedHeight = max(e.certifiedHeight, key.height)
 	}
-	message := encodeSharedMessage(newAnnouncement(record))
+	message := outbox.EncodeShared(catalog.NewAnnouncement(record))
 	for s := range e.subscribers {
-		s.outbox.enqueue(message)
+		s.outbox.Enqueue(message)
 		for _, bundle := range s.bundles {
 			bundle.isCertified = bundle.isCertified || (isCertified && bundle.blockKey == key)
 		}
 		if !s.expectsReply(key) {
 			e.queueBundles(s, e.isComplete)
-			s.outbox.startFlush()
+			s.outbox.StartFlush()
 		}
 	}
 }
@@ -97,11 +79,11 @@ func (e *entry) announceRecord(record ledger.Record) {
 // announceTo queues the header with hash for s, unless s has it. It returns false if the header is not announceable.
 func (e *entry) announceTo(s *subscriber, hash header.Hash) bool {
 	record, _ := e.ledger.Get(hash)
-	if !e.isAnnounceable(record) {
+	if !e.catalog.IsAnnounceable(record) {
 		return false
 	}
 	if announced := e.announced[hash]; announced == nil || s.subscribedAt.After(announced.announcedAt) {
-		s.outbox.enqueue(encodeMessage(newAnnouncement(record)))
+		s.outbox.Enqueue(outbox.Encode(catalog.NewAnnouncement(record)))
 	}
 	return true
 }

@@ -42,7 +42,7 @@ func TestRelayReportsCertificateAgesWithoutASubscription(t *testing.T) {
 		c.CertifyBlock(1)
 		time.Sleep(3 * time.Second)
 		standby := connectStandby(t, c, 0)
-		standby.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.AgesQueryHash})
+		standby.sendMessages(&lightproto.GetAges{})
 		if ages := waitForMessage[*lightproto.CertificateAges](standby).Ages; len(ages) != 1 || ages[0].Height != 1 || ages[0].Age < time.Second {
 			t.Errorf("ages = %+v, expected about 3 s for height 1", ages)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
@@ -29,16 +30,17 @@ func (s *subscriber) findCircuit(circuitID uint16) *entryCircuit {
 	return nil
 }
 
-// openCircuit ignores a request without a subscription, which this relay may have ended meanwhile.
-func (e *entry) openCircuit(owner *client, open *lightproto.Open) error {
+// OpenCircuit ignores a request unless the subscription is accepted and has not ended.
+func (s *subscriber) OpenCircuit(open *lightproto.Open) error {
+	e := s.entry
 	if open.MiddleIndex >= e.relayCount() || open.MiddleIndex == e.runtime.Self.Index {
 		return fmt.Errorf("middleIndex %d is the entry or out of range [0, %d)", open.MiddleIndex, e.relayCount())
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	s, head := owner.subscriber, e.getHead()
+	head := e.getHead()
 	switch {
-	case s == nil:
+	case s.subscribedAt.IsZero():
 		e.runtime.CountDrop("client_not_subscribed")
 	case s.findCircuit(open.CircuitID) != nil:
 		return fmt.Errorf("circuitID %d is in use", open.CircuitID)
@@ -84,11 +86,11 @@ func (e *entry) handleStatuses(middleIndex int, statuses []relayproto.Status) {
 func confirmCircuit(c *entryCircuit) {
 	s, wasUnconfirmed := c.owner.subscriber, c.owner.isUnconfirmed
 	c.owner.isEstablished, c.owner.isUnconfirmed = true, false
-	s.outbox.enqueue(encodeMessage(&lightproto.CircuitStatus{CircuitID: c.owner.clientID, State: lightproto.CircuitEstablished}))
+	s.outbox.Enqueue(outbox.Encode(&lightproto.CircuitStatus{CircuitID: c.owner.clientID, State: lightproto.CircuitEstablished}))
 	if wasUnconfirmed && !slices.ContainsFunc(s.circuits, func(other *entryCircuit) bool {
 		return other.owner.isUnconfirmed || len(other.recentTags) > 0
 	}) {
-		s.outbox.startFlush()
+		s.outbox.StartFlush()
 	}
 }
 
@@ -122,15 +124,14 @@ func (e *entry) removeCircuit(c *entryCircuit) {
 	e.middles.removeCircuit(c)
 }
 
-func (e *entry) closeCircuit(owner *client, circuitID uint16) {
+// CloseCircuit ignores an unknown circuitID.
+func (s *subscriber) CloseCircuit(circuitID uint16) {
+	e := s.entry
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if owner.subscriber == nil {
-		return
-	}
-	if c := owner.subscriber.findCircuit(circuitID); c != nil {
+	if c := s.findCircuit(circuitID); c != nil {
 		e.removeCircuit(c)
 		e.middles.queueClose(c)
-		e.sendBundles(owner.subscriber, e.isComplete)
+		e.sendBundles(s, e.isComplete)
 	}
 }

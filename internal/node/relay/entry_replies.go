@@ -5,6 +5,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -32,7 +34,7 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 	key := newBlockKey(record.Header)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	isCertified := isSampled(record)
+	isCertified := catalog.IsSampled(record)
 	if isCertified {
 		e.announceRecord(record)
 	} else if announced := e.announced[key.hash]; announced != nil {
@@ -130,7 +132,7 @@ func (e *entry) lacksCertificate(_ *subscriber, bundle *replyBundle) bool {
 // sendBundles writes the selected bundles of s, and whatever else its outbox holds, in one write.
 func (e *entry) sendBundles(s *subscriber, isSelected func(*subscriber, *replyBundle) bool) {
 	if e.queueBundles(s, isSelected) {
-		s.outbox.startFlush()
+		s.outbox.StartFlush()
 	}
 }
 
@@ -149,7 +151,7 @@ func (e *entry) queueBundles(s *subscriber, isSelected func(*subscriber, *replyB
 			e.bundledHeight = bundle.height
 			e.runtime.RecordStage("entry", bundle.height)
 		}
-		s.outbox.enqueue(queuedMessage{data: bundle.message, sampleHeight: bundle.height, buffer: bundle.buffer})
+		s.outbox.Enqueue(outbox.Message{Data: bundle.message, SampleHeight: bundle.height, Buffer: bundle.buffer})
 		hasQueued = true
 		return true
 	})

@@ -41,16 +41,11 @@ func TestLightNodeIsCalledForALostBlockWhoseHeightTheProducerHasFilled(t *testin
 	})
 }
 
-func TestRevisionIsSentOnlyOnRequestAndAForgedOfferClosesTheConnection(t *testing.T) {
+func TestForgedOfferClosesTheConnection(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		client := connectRawClient(t, c, 0)
-		if len(listReceived[*lightproto.Revision](client)) > 0 {
-			t.Error("a node of revision 0 received a Revision")
-		}
-		client.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.RevisionQueryHash}, &lightproto.Subscribe{})
-		waitForMessage[*lightproto.Revision](client)
 		forged := headertest.CertifyJoint(t, c.Network, c.Keys, header.Hash{})
-		client.sendMessages(&lightproto.CertifiedOffer{Header: c.NewBlock(1, 0).Header, Certificate: forged})
+		client.sendMessages(&lightproto.Offer{Header: c.NewBlock(1, 0).Header, Certificate: forged})
 		c.WaitUntil("the connection is closed", client.isClosed.Load)
 	})
 }
@@ -73,10 +68,10 @@ func TestCertificateIsVerifiedDuringAFloodOfForgedOnes(t *testing.T) {
 			forgers = append(forgers, connectStandby(t, c, 0))
 		}
 		for _, forger := range forgers {
-			forger.sendMessages(&lightproto.CertifiedOffer{Header: lost.Header, Certificate: header.Certificate{1}})
+			forger.sendMessages(&lightproto.Offer{Header: lost.Header, Certificate: header.Certificate{1}})
 		}
 		synctest.Wait()
-		honest.sendMessages(&lightproto.CertifiedOffer{Header: lost.Header, Certificate: headertest.CertifyJoint(t, c.Network, c.Keys, lost.Hash)})
+		honest.sendMessages(&lightproto.Offer{Header: lost.Header, Certificate: headertest.CertifyJoint(t, c.Network, c.Keys, lost.Hash)})
 		time.Sleep(2 * time.Second)
 		if !relays[c.Relays[0]].WasCertified(lost.Hash) || honest.isClosed.Load() {
 			t.Error("the valid certificate was ignored, or its connection was closed")

@@ -96,8 +96,8 @@ func TestFullRelayReservesACancelledSubscription(t *testing.T) {
 		admitted.sendMessages(&lightproto.Subscribe{IsCancelled: true})
 		time.Sleep(5 * time.Second)
 		refused := connectRawClient(t, c, 0)
-		if !waitForMessage[*lightproto.Refusal](refused).IsFull {
-			t.Error("IsFull is false, expected true")
+		if reason := waitForMessage[*lightproto.Refusal](refused).Reason; reason != lightproto.RefusalFull {
+			t.Errorf("reason %d, expected RefusalFull", reason)
 		}
 		admitted.sendMessages(&lightproto.Subscribe{})
 		c.WaitUntil("the node has returned", func() bool { return c.SumMetric("dasnet_relay_clients", c.Relays[0]) == 1 })

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/node/relay/frontend"
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
@@ -27,50 +30,38 @@ const (
 	callLapseTimeout = 15 * time.Second
 )
 
-// newCallTask passes the open recovery calls to the subscribers. It is idle while there are none.
-func (e *entry) newCallTask() task {
+// newCallTask passes the open recovery calls to the light nodes. It is idle while there are none.
+func (u *uploadRouter) newCallTask(clients *frontend.Frontend) task {
 	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
-	return batchTask(e.uploads.hasOpenCalls, callTickInterval, func() {
-		if open := e.uploads.pool.GetOpenCalls(); len(open) > 0 {
-			e.callForCells(&schedule, open, e.uploads.pool.GetActivity())
-			e.uploads.hasOpenCalls.notify()
+	return batchTask(u.hasOpenCalls, callTickInterval, func() {
+		if open := u.pool.GetOpenCalls(); len(open) > 0 {
+			callForCells(clients, schedule.advance(time.Now(), open, u.pool.GetActivity()))
+			u.hasOpenCalls.notify()
 		}
 	})
 }
 
-func (e *entry) callForCells(schedule *callSchedule, open recovery.OpenCalls, activity recovery.Activity) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	round := schedule.advance(time.Now(), open, activity)
-	dueMessages, allMessages := encodeCalls(round.due), encodeCalls(round.all)
-	for s := range e.subscribers {
-		messages := allMessages
-		if s.subscribedAt.Before(round.calledBefore) {
-			messages = dueMessages
+func callForCells(clients *frontend.Frontend, round callRound) {
+	down := clients.GetDownRelays()
+	dueMessages, allMessages, repeatedMessages := encodeCalls(round.due, down), encodeCalls(round.all, down), encodeCalls(round.repeated, down)
+	clients.SendSelected(func(subscribedAt time.Time) []outbox.Message {
+		switch {
+		case subscribedAt.IsZero(): // A node's own entry may have withheld the first call or its answer.
+			return repeatedMessages
+		case subscribedAt.Before(round.calledBefore):
+			return dueMessages
 		}
-		for _, message := range messages {
-			s.outbox.enqueue(message)
-			s.outbox.startFlush()
-		}
-	}
-	// A node's own entry may have withheld the first call or its answer.
-	for _, message := range encodeCalls(round.repeated) {
-		for c := range e.clients {
-			if c.subscriber == nil {
-				c.outbox.enqueue(message)
-				c.outbox.startFlush()
-			}
-		}
-	}
+		return allMessages
+	})
 }
 
 // encodeCalls sorts blocks newest first, so that entries with the same calls send the same lists.
-func encodeCalls(blocks onion.CalledBlocks) (messages []queuedMessage) {
+func encodeCalls(blocks onion.CalledBlocks, downRelays wire.Bitmap) (messages []outbox.Message) {
 	slices.SortFunc(blocks, func(a, b onion.CalledBlock) int {
 		return cmp.Or(cmp.Compare(b.Height, a.Height), bytes.Compare(a.HeaderHash[:], b.HeaderHash[:]))
 	})
 	for batch := range slices.Chunk(blocks, onion.MaxCalledBlockCount) {
-		messages = append(messages, encodeSharedMessage(&lightproto.RecoveryCall{Blocks: batch}))
+		messages = append(messages, outbox.EncodeShared(&lightproto.RecoveryCall{Blocks: batch, DownRelays: downRelays}))
 	}
 	return messages
 }

@@ -11,7 +11,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/evidence"
+	"github.com/baltra/dasnet/internal/node/relay/frontend"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -28,15 +34,10 @@ const (
 )
 
 // Options holds the settings particular to a relay.
-type Options struct {
-	// LightListenAddress is where light nodes connect. The default is the host and port of the roster's light URL.
-	LightListenAddress string
-	// TLSCertificateFile and TLSKeyFile, both PEM, make the relay serve wss://.
-	TLSCertificateFile, TLSKeyFile string
-	// MaxClientCount bounds the light nodes whose entry this relay is; 15 times as many may connect.
-	// The default is DefaultClientsPerCore for each core.
-	MaxClientCount int
-}
+type Options = frontend.Options
+
+// DefaultClientsPerCore times the number of cores is the default of Options.MaxClientCount.
+const DefaultClientsPerCore = frontend.DefaultClientsPerCore
 
 // Relay is one relay node.
 type Relay struct {
@@ -51,6 +52,8 @@ type Relay struct {
 	exit    *exit
 	uploads *uploadRouter
 
+	frontend    *frontend.Frontend
+	evidence    *evidence.Broadcaster
 	rejections  *voting.RejectionCollector
 	becameReady signal
 }
@@ -82,7 +85,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 		OnFraud:            r.handleFraudProof,
 		OnMisencoded:       func(rejected header.Header) { r.rejections.HandleMisencoded(rejected) },
 
-		OnRejectionCertificate: func(record ledger.Record) { r.entry.handleRejectionCertificate(record) },
+		OnRejectionCertificate: func(record ledger.Record) { r.evidence.HandleRejectionCertificate(record) },
 	})
 	if err != nil {
 		return nil, err
@@ -93,7 +96,21 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	links := newPeers(runtime, r.replica.Ledger(), r.replica.IsRetainedByNetwork)
 	r.monitor = newMonitor(links)
 	r.uploads = newUploadRouter(links, r.pool)
-	r.entry = newEntry(links, r.monitor, r.uploads, r.replica)
+	records := catalog.New(r.replica.Ledger(), r.replica.IsOverRateLimit)
+	r.entry = newEntry(links, r.monitor, records)
+	r.frontend = frontend.New(runtime, r.replica, records, frontend.Handlers{
+		Subscribe: r.entry.subscribe, Upload: r.uploads.queueClientUpload,
+		Prepare: func(prepare *lightproto.Prepare) {
+			links.preparations.toMiddles.addElements(prepare.MiddleIndex, []onion.Preparation{prepare.Preparation})
+		},
+	})
+	r.entry.frontend = r.frontend
+	reportDownRelays := func(int, bool) {
+		r.frontend.UpdateDownRelays(func() wire.Bitmap { return r.monitor.liveness.Load().downRelays })
+	}
+	reportDownRelays(0, false)
+	r.monitor.subscribers = append(r.monitor.subscribers, reportDownRelays)
+	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
 	r.middle = newMiddle(links, r.monitor)
 	pushes := &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress}
 	r.exit = newExit(links, r.monitor, newArchive(links, r.replica, shards), pushes)
@@ -109,11 +126,11 @@ func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lig
 }
 
 func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, serveClient func(lightlink.Conn)) error {
-	listen, err := prepareListener(r.runtime, options)
+	listen, err := frontend.PrepareListener(r.runtime, options)
 	if err != nil {
 		return err
 	}
-	r.entry.maxSubscriberCount = options.getMaxClientCount()
+	r.frontend.SetMaxClientCount(options.MaxClientCount)
 	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
 		if !start.wait(ctx) {
 			return nil
@@ -122,32 +139,25 @@ func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, s
 		if err != nil {
 			return err
 		}
-		return r.acceptClients(ctx, listener, serveClient)
+		return r.frontend.Serve(ctx, listener, serveClient)
 	})...)
-}
-
-func (r *Relay) acceptClients(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	defer listener.Close()
-	defer r.entry.shutDown()
-	return serveClients(ctx, r.runtime, listener, r.entry.isFull, serveClient)
 }
 
 // ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.
 func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
-	return r.listTasks(func(ctx context.Context) error { return r.acceptClients(ctx, listener, r.ServeClient) })
+	return r.listTasks(func(ctx context.Context) error { return r.frontend.Serve(ctx, listener, r.ServeClient) })
 }
 
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
 		[]task{r.entry.rounds.run, repeatTask(healthInterval, r.updateHealth), acceptClients},
-		[]task{batchTask(r.entry.outboxLimit.isExceeded, 0, r.entry.evictSlowClients)},
-		[]task{r.entry.newCallTask(), r.middle.queue.run, repeatTask(healthInterval, r.entry.preparations.decapsulateKeys)},
+		[]task{r.evidence.Run, r.uploads.newCallTask(r.frontend), r.middle.queue.run, repeatTask(healthInterval, r.entry.preparations.decapsulateKeys)},
 		r.exit.listTasks(), r.uploads.listTasks())
 }
 
 // ServeClient serves one light node until its connection ends.
-func (r *Relay) ServeClient(conn lightlink.Conn) { r.entry.serveClient(conn) }
+func (r *Relay) ServeClient(conn lightlink.Conn) { r.frontend.ServeClient(conn) }
 
 func (r *Relay) handleRecord(record ledger.Record) {
 	if record.JointCertificate != nil {
@@ -158,7 +168,7 @@ func (r *Relay) handleRecord(record ledger.Record) {
 }
 
 func (r *Relay) handleFraudProof(record ledger.Record, _ []byte) {
-	if r.entry.handleFraudProof(record) {
+	if r.evidence.HandleFraudProof(record) {
 		r.rejections.RequireCertificate(record.Header)
 	}
 }
@@ -172,8 +182,7 @@ func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 // updateHealth admits light nodes only while this relay can serve them.
 func (r *Relay) updateHealth() {
 	isReady := r.replica.IsCaughtUp() && r.monitor.canServe()
-	r.entry.oldestHeight.Store(r.replica.Ledger().Oldest())
-	r.entry.isReady.Store(isReady)
+	r.frontend.SetReady(isReady)
 	r.runtime.SetReady(isReady)
 	if isReady {
 		r.becameReady.notify()

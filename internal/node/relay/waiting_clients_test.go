@@ -48,12 +48,11 @@ func TestWaitingClientsAreLimitedAndYieldToOtherConnections(t *testing.T) {
 	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
 		const maxConnectionCount = 14
 		waitForMessage[*lightproto.Hints](connectRawClient(t, c, 0))
-		for _, expected := range []int{1, 0} {
+		for _, expected := range []bool{true, false} {
 			refused := connectStandby(t, c, 0)
-			refused.sendMessages(&lightproto.GetRecord{HeaderHash: lightproto.WaitQueryHash}, &lightproto.Subscribe{})
-			waitForMessage[*lightproto.Refusal](refused)
-			if actual := len(listReceived[*lightproto.WaitPermit](refused)); actual != expected {
-				t.Errorf("%d permits, expected %d", actual, expected)
+			refused.sendMessages(&lightproto.Subscribe{})
+			if actual := waitForMessage[*lightproto.Refusal](refused).MayWait; actual != expected {
+				t.Errorf("MayWait is %t, expected %t", actual, expected)
 			}
 		}
 		for count := 4; count <= maxConnectionCount+1; count++ {

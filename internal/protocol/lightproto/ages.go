@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-const typeCertificateAges messageType = 11
+const typeCertificateAges, typeGetAges messageType = 11, 42
 
 // MaxCertificateAge exceeds every age in CertificateAges.
 const MaxCertificateAge = time.Minute
@@ -19,10 +18,12 @@ type CertificateAge struct {
 	Age    time.Duration
 }
 
-// AgesQueryHash, in a GetRecord, asks for CertificateAges. A relay of an earlier release finds no such header and does not answer.
-var AgesQueryHash = header.Hash([]byte("dasnet light messages: the ages?"))
+// GetAges asks for CertificateAges.
+type GetAges struct{ emptyBody }
 
-// CertificateAges precedes the Hints that accept a node which has asked for the Revision.
+func (*GetAges) getType() messageType { return typeGetAges }
+
+// CertificateAges answers GetAges, and precedes the Hints that accept a Subscribe.
 // It shows a new node which blocks were certified while it connected.
 type CertificateAges struct{ Ages []CertificateAge }
 

@@ -37,7 +37,7 @@ func (m *Status) appendBody(dst []byte) []byte {
 func (m *Status) readBody(reader *wire.Reader) {
 	*m = Status{
 		Head: readHeight(reader), Oldest: readHeight(reader), Pruned: readHeight(reader),
-		Delivered: readHeight(reader), DownRelays: reader.ReadVariable(wire.GetBitmapSize(roster.MaxRelayCount)),
+		Delivered: readHeight(reader), DownRelays: readDownRelays(reader),
 	}
 }
 
@@ -150,42 +150,33 @@ func (m *CircuitStatus) readBody(reader *wire.Reader) {
 	*m = CircuitStatus{CircuitID: reader.ReadUint16(), State: ReadCircuitState(reader)}
 }
 
+// FullWeight is the weight of a relay that keeps up with its share of the circuits.
+const FullWeight = 16
+
 // Hints is what the entry believes about every relay. The first one accepts a Subscribe, and later ones replace it.
 type Hints struct {
 	// Incarnations is indexed by relay, and is 0 for a relay that is down or slow.
 	Incarnations []onion.Incarnation
+	// Weights is indexed by relay, and says how large a share of new circuits each one asks for.
+	// It is empty if every relay has FullWeight.
+	Weights []uint8
 }
 
 func (*Hints) getType() messageType { return typeHints }
 
 func (m *Hints) appendBody(dst []byte) []byte {
-	return wire.AppendList(dst, m.Incarnations, func(incarnation onion.Incarnation, dst []byte) []byte {
+	return append(wire.AppendList(dst, m.Incarnations, func(incarnation onion.Incarnation, dst []byte) []byte {
 		return binary.BigEndian.AppendUint32(dst, uint32(incarnation))
-	})
+	}), m.Weights...)
 }
 
 func (m *Hints) readBody(reader *wire.Reader) {
 	m.Incarnations = wire.ReadList(reader, 4, func(reader *wire.Reader) onion.Incarnation {
 		return onion.Incarnation(reader.ReadUint32())
 	})
-}
-
-// Refusal declines a Subscribe. The connection stays open.
-type Refusal struct {
-	// RetryDelay is a whole number of seconds below 256.
-	RetryDelay time.Duration
-	// IsFull is set if the cause is the relay's limit of subscribers.
-	IsFull bool
-}
-
-func (*Refusal) getType() messageType { return typeRefusal }
-
-func (m *Refusal) appendBody(dst []byte) []byte {
-	return wire.AppendBool(append(dst, byte(m.RetryDelay/time.Second)), m.IsFull)
-}
-
-func (m *Refusal) readBody(reader *wire.Reader) {
-	*m = Refusal{RetryDelay: time.Duration(reader.ReadUint8()) * time.Second, IsFull: reader.ReadBool()}
+	if m.Weights = reader.ReadRemaining(); len(m.Weights) > 0 && (len(m.Weights) != len(m.Incarnations) || slices.Max(m.Weights) > FullWeight) {
+		reader.Fail(fmt.Errorf("%d weights up to %d, expected %d up to %d", len(m.Weights), slices.Max(m.Weights), len(m.Incarnations), FullWeight))
+	}
 }
 
 // readHeight admits the height after header.MaxHeight, and leaves room for arithmetic without overflow.
@@ -202,3 +193,7 @@ func appendRelayIndex(relayIndex int, dst []byte) []byte {
 }
 
 func readRelayIndex(reader *wire.Reader) int { return int(reader.ReadUint16()) }
+
+func readDownRelays(reader *wire.Reader) wire.Bitmap {
+	return reader.ReadVariable(wire.GetBitmapSize(roster.MaxRelayCount))
+}

@@ -40,10 +40,15 @@ func (m *FraudNotice) appendBody(dst []byte) []byte {
 }
 
 func (m *FraudNotice) readBody(reader *wire.Reader) {
-	*m = FraudNotice{Height: readHeight(reader), HeaderHash: reader.ReadHash(), ProofSize: int(reader.ReadUint32())}
-	if m.ProofSize < 1 || m.ProofSize > square.MaxFraudProofSize {
-		reader.Fail(fmt.Errorf("proof size %d out of range [1, %d]", m.ProofSize, square.MaxFraudProofSize))
+	*m = FraudNotice{Height: readHeight(reader), HeaderHash: reader.ReadHash(), ProofSize: readProofSize(reader, 1)}
+}
+
+func readProofSize(reader *wire.Reader, minSize int) int {
+	size := int(reader.ReadUint32())
+	if size < minSize || size > square.MaxFraudProofSize {
+		reader.Fail(fmt.Errorf("proof size %d out of range [%d, %d]", size, minSize, square.MaxFraudProofSize))
 	}
+	return size
 }
 
 // GetFraudParts asks for PartCount consecutive parts of an announced proof, from FirstIndex on.
@@ -76,16 +81,19 @@ func (m *FraudPart) readBody(reader *wire.Reader) { m.Data = reader.ReadRemainin
 type Rejection struct {
 	Header      header.Header
 	Certificate header.RejectionCertificate
+	// ProofSize is as in a FraudNotice, or 0 if the sender has no proof. A node that
+	// holds a joint certificate of the same header believes neither, and asks for the proof.
+	ProofSize int
 }
 
 func (*Rejection) getType() messageType { return typeRejection }
 
 func (m *Rejection) appendBody(dst []byte) []byte {
-	return append(m.Header.Append(dst), m.Certificate...)
+	return append(binary.BigEndian.AppendUint32(m.Header.Append(dst), uint32(m.ProofSize)), m.Certificate...)
 }
 
 func (m *Rejection) readBody(reader *wire.Reader) {
-	*m = Rejection{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
+	*m = Rejection{Header: header.Read(reader), ProofSize: readProofSize(reader, 0), Certificate: reader.ReadRemaining()}
 }
 
 // CountFraudParts returns the number of parts of a proof of proofSize bytes.

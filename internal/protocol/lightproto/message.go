@@ -43,33 +43,40 @@ type Message interface {
 	readBody(reader *wire.Reader)
 }
 
+// emptyBody is embedded by the messages without fields.
+type emptyBody struct{}
+
+func (emptyBody) appendBody(dst []byte) []byte { return dst }
+func (emptyBody) readBody(*wire.Reader)        {}
+
 var constructors = map[messageType]func() Message{
-	typeStatus:          func() Message { return new(Status) },
-	typeAnnouncement:    func() Message { return new(Announcement) },
-	typeFraudNotice:     func() Message { return new(FraudNotice) },
-	typeFraudPart:       func() Message { return new(FraudPart) },
-	typeRejection:       func() Message { return new(Rejection) },
-	typeGetFraudParts:   func() Message { return new(GetFraudParts) },
-	typeReplies:         func() Message { return new(Replies) },
-	typeCircuitStatus:   func() Message { return new(CircuitStatus) },
-	typeHints:           func() Message { return new(Hints) },
-	typeRefusal:         func() Message { return new(Refusal) },
-	typeRecoveryCall:    func() Message { return new(RecoveryCall) },
-	typeUnusedHeights:   func() Message { return new(UnusedHeights) },
-	typeOpen:            func() Message { return new(Open) },
-	typeClose:           func() Message { return new(Close) },
-	typeGetHeaders:      func() Message { return new(GetHeaders) },
-	typePoll:            func() Message { return new(Poll) },
-	typeOffer:           func() Message { return new(Offer) },
-	typeCertifiedOffer:  func() Message { return new(CertifiedOffer) },
-	typeRevision:        func() Message { return new(Revision) },
-	typeCertificateAges: func() Message { return new(CertificateAges) },
-	typeWaitPermit:      func() Message { return new(WaitPermit) },
-	typeMissingHeights:  func() Message { return new(MissingHeights) },
-	typeUpload:          func() Message { return new(Upload) },
-	typeSubscribe:       func() Message { return new(Subscribe) },
-	typeGetRecord:       func() Message { return new(GetRecord) },
-	typePrepare:         func() Message { return new(Prepare) },
+	typeStatus:            func() Message { return new(Status) },
+	typeAnnouncement:      func() Message { return new(Announcement) },
+	typeFraudNotice:       func() Message { return new(FraudNotice) },
+	typeFraudPart:         func() Message { return new(FraudPart) },
+	typeRejection:         func() Message { return new(Rejection) },
+	typeGetFraudParts:     func() Message { return new(GetFraudParts) },
+	typeReplies:           func() Message { return new(Replies) },
+	typeCircuitStatus:     func() Message { return new(CircuitStatus) },
+	typeHints:             func() Message { return new(Hints) },
+	typeRefusal:           func() Message { return new(Refusal) },
+	typeRecoveryCall:      func() Message { return new(RecoveryCall) },
+	typeUnusedHeights:     func() Message { return new(UnusedHeights) },
+	typeOpen:              func() Message { return new(Open) },
+	typeClose:             func() Message { return new(Close) },
+	typeGetHeaders:        func() Message { return new(GetHeaders) },
+	typePoll:              func() Message { return new(Poll) },
+	typeOffer:             func() Message { return new(Offer) },
+	typeMonitor:           func() Message { return new(Monitor) },
+	typeEntryDown:         func() Message { return new(EntryDown) },
+	typeGetAges:           func() Message { return new(GetAges) },
+	typeCertificateAges:   func() Message { return new(CertificateAges) },
+	typeGetMissingHeights: func() Message { return new(GetMissingHeights) },
+	typeMissingHeights:    func() Message { return new(MissingHeights) },
+	typeUpload:            func() Message { return new(Upload) },
+	typeSubscribe:         func() Message { return new(Subscribe) },
+	typeGetRecord:         func() Message { return new(GetRecord) },
+	typePrepare:           func() Message { return new(Prepare) },
 }
 
 // Append appends the type, body length and body of message to dst.

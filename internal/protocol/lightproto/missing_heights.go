@@ -5,17 +5,18 @@ import (
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
-const typeMissingHeights messageType = 21
+const typeMissingHeights, typeGetMissingHeights messageType = 21, 43
 
 // MaxMissingRangeCount bounds the length of MissingHeights.Ranges.
 const MaxMissingRangeCount = 256
 
-// MissingHeightsQueryHash, in a GetRecord, asks for MissingHeights. A relay of an earlier release finds no such header and does not answer.
-var MissingHeightsQueryHash = header.Hash([]byte("dasnet light messages: any gaps?"))
+// GetMissingHeights asks for MissingHeights.
+type GetMissingHeights struct{ emptyBody }
+
+func (*GetMissingHeights) getType() messageType { return typeGetMissingHeights }
 
 // MissingHeights covers the heights between a relay's oldest record and its head at which it has no certified block.
 // Only a node that asks receives it, and only if there are any.

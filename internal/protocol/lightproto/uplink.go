@@ -2,6 +2,7 @@ package lightproto
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -124,9 +125,20 @@ func (m *Subscribe) readBody(reader *wire.Reader) {
 	*m = Subscribe{Head: readHeight(reader), IsCancelled: reader.ReadBool()}
 }
 
-// Offer gives the entry a header that it may lack and whose cells the light node retains.
-type Offer struct{ Header header.Header }
+// Offer gives a relay a header that it may lack and whose cells the light node retains.
+type Offer struct {
+	Header header.Header
+	// Certificate is the header's joint certificate, or empty if the node did not retain it.
+	Certificate header.Certificate
+}
 
-func (*Offer) getType() messageType           { return typeOffer }
-func (m *Offer) appendBody(dst []byte) []byte { return m.Header.Append(dst) }
-func (m *Offer) readBody(reader *wire.Reader) { m.Header = header.Read(reader) }
+func (*Offer) getType() messageType { return typeOffer }
+
+func (m *Offer) appendBody(dst []byte) []byte { return append(m.Header.Append(dst), m.Certificate...) }
+
+func (m *Offer) readBody(reader *wire.Reader) {
+	*m = Offer{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
+	if len(m.Certificate) > header.MaxJointCertificateSize {
+		reader.Fail(fmt.Errorf("certificate size %d exceeds %d", len(m.Certificate), header.MaxJointCertificateSize))
+	}
+}

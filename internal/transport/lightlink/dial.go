@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"time"
 
 	"github.com/flynn/noise"
 
@@ -51,11 +52,21 @@ func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial Dia
 
 // Dial connects to relay relayIndex and authenticates it, within 10 s. ctx does not affect the
 // returned connection. If the relay refuses, the error wraps a *MismatchError, and possibly ErrUpdateRequired.
+// If it has no time for the handshake, the error wraps a *BusyError.
 func (d *Dialer) Dial(ctx context.Context, relayIndex int) (Conn, error) {
+	return d.dial(ctx, relayIndex, false)
+}
+
+// DialStandby is Dial for a node that has another connection. A busy relay serves the others first.
+func (d *Dialer) DialStandby(ctx context.Context, relayIndex int) (Conn, error) {
+	return d.dial(ctx, relayIndex, true)
+}
+
+func (d *Dialer) dial(ctx context.Context, relayIndex int, isStandby bool) (Conn, error) {
 	if relayIndex < 0 || relayIndex >= len(d.network.Relays) {
 		return nil, fmt.Errorf("relayIndex %d out of range [0, %d)", relayIndex, len(d.network.Relays))
 	}
-	conn, err := d.dialRelay(ctx, &d.network.Relays[relayIndex])
+	conn, err := d.dialRelay(ctx, &d.network.Relays[relayIndex], isStandby)
 	if err != nil {
 		err = fmt.Errorf("connect to relay %d: %w", relayIndex, err)
 	}
@@ -65,7 +76,7 @@ func (d *Dialer) Dial(ctx context.Context, relayIndex int) (Conn, error) {
 	return conn, nil
 }
 
-func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member) (*encryptedConn, error) {
+func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member, isStandby bool) (*encryptedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	state, hello, err := d.beginHandshake(relay.LinkKey)
@@ -78,6 +89,9 @@ func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member) (*encrypte
 	}
 	query := target.Query()
 	query.Set(helloParameter, hex.EncodeToString(hello))
+	if isStandby {
+		query.Set(standbyParameter, "1")
+	}
 	target.RawQuery = query.Encode()
 	socket, err := d.sockets.dialSocket(ctx, target)
 	if err != nil {
@@ -125,7 +139,7 @@ func (d *Dialer) readAnswer(conn *encryptedConn, state *noise.HandshakeState) (e
 	}
 	answer := conn.received.data
 	if len(answer) == 0 {
-		return newVersionError(maxEmptyRefusalVersion)
+		return errors.New("the answer is empty")
 	}
 	if answer[0] != statusAccepted {
 		return d.decodeRefusal(answer)
@@ -144,6 +158,8 @@ func (d *Dialer) decodeRefusal(answer []byte) error {
 		}
 	case statusInvalidHello:
 		refusal = &MismatchError{errors.New("the relay has another link key than the network file")}
+	case statusBusy:
+		refusal = &BusyError{min(time.Duration(reader.ReadUint8())*time.Second, maxRetryDelay)}
 	case statusVersionMismatch:
 		refusal = newVersionError(reader.ReadUint8())
 	}

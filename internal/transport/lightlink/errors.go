@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 // ErrUpdateRequired is wrapped by a Dial that a relay with a newer link version refuses, once more
@@ -12,6 +13,14 @@ import (
 var ErrUpdateRequired = errors.New("update required")
 
 var errNewerVersion = errors.New("the relay has a newer light link version")
+
+// maxRetryDelay bounds BusyError.RetryDelay.
+const maxRetryDelay = time.Minute
+
+// BusyError reports that more light nodes are dialing a relay than it has time for. The report is not authenticated.
+type BusyError struct{ RetryDelay time.Duration }
+
+func (e *BusyError) Error() string { return fmt.Sprintf("the relay is busy for %v", e.RetryDelay) }
 
 // MismatchError reports that a relay has another link version, network file or link key. The
 // report is not authenticated, so it says nothing about any other relay.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -20,6 +21,8 @@ type HandlerOptions struct {
 	IdleTimeout time.Duration
 	// CountDrop, if set, receives a constant for each connection that the link itself refuses or ends.
 	CountDrop func(reason string)
+	// WaitForTurn, if set, precedes the public-key operations of each handshake. A result above 0 refuses the light node for that long.
+	WaitForTurn func(source netsource.Source, isStandby bool) (retryDelay time.Duration)
 }
 
 type handler struct {
@@ -54,11 +57,19 @@ func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	hello, refusal := h.parseHello(request.URL.Query().Get(helloParameter))
+	query := request.URL.Query()
+	hello, refusal := h.parseHello(query.Get(helloParameter))
 	if hello == nil {
 		h.CountDrop("client_mismatch")
 		sendRefusal(writer, request, refusal)
 		return
+	}
+	if h.WaitForTurn != nil {
+		if retryDelay := h.WaitForTurn(netsource.Parse(request.RemoteAddr), query.Has(standbyParameter)); retryDelay > 0 {
+			h.CountDrop("handshake_rate")
+			sendRefusal(writer, request, []byte{statusBusy, byte(min(retryDelay, maxRetryDelay) / time.Second)})
+			return
+		}
 	}
 	socket, response, err := acceptSocket(writer, request)
 	if err != nil {
@@ -92,8 +103,8 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // either the hello, or nil and the answer that refuses it.
 func (h *handler) parseHello(encoded string) (parsed *hello, refusal []byte) {
 	data, err := hex.DecodeString(encoded)
-	if err != nil || len(data) == 0 || data[0] <= maxEmptyRefusalVersion {
-		return nil, []byte{}
+	if err != nil || len(data) == 0 {
+		return nil, []byte{statusInvalidHello}
 	}
 	if data[0] != protocolVersion {
 		return nil, []byte{statusVersionMismatch, protocolVersion}

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	protocolVersion = 5
+	protocolVersion = 6
 	protocolLabel   = "dasnet light link"
-	// maxEmptyRefusalVersion is the last version in which an empty answer replaces statusVersionMismatch.
-	maxEmptyRefusalVersion = 4
 
 	cipherAESGCM     = 1
 	cipherChaChaPoly = 2
@@ -24,6 +22,8 @@ const (
 	maxAnswerSize    = 1 + max(noiseMessageSize, roster.DigestSize)
 	// helloParameter carries the first message in the upgrade request, which saves a round trip.
 	helloParameter = "hello"
+	// standbyParameter is present if the light node already has a connection, so that this one can wait.
+	standbyParameter = "standby"
 )
 
 // The first byte of the relay's answer is a status.
@@ -32,6 +32,7 @@ const (
 	statusNetworkMismatch = 1 // The relay's roster.Digest follows.
 	statusInvalidHello    = 2
 	statusVersionMismatch = 3 // The relay's version byte follows. Every later version must keep this answer.
+	statusBusy            = 4 // The retry delay in seconds (1 byte) follows.
 )
 
 // preamble is the cleartext start of a hello. The Noise prologue authenticates it.

@@ -12,10 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -57,16 +59,34 @@ func TestDialRefusesWrongKeyOrIndex(t *testing.T) {
 	}
 }
 
+func TestBusyRelayTellsStandbysWhenToReturn(t *testing.T) {
+	relay := startTCPRelay(t, func(h *handler) {
+		h.WaitForTurn = func(_ netsource.Source, isStandby bool) time.Duration {
+			if isStandby {
+				return 7 * time.Second
+			}
+			return 0
+		}
+	})
+	_, err := relay.dialer.DialStandby(t.Context(), 0)
+	if busy, isBusy := errors.AsType[*BusyError](err); !isBusy || busy.RetryDelay != 7*time.Second {
+		t.Errorf("error is %v, expected a BusyError of 7s", err)
+	}
+	conn, err := relay.dialer.Dial(t.Context(), 0)
+	requireError(t, err, nil)
+	requireError(t, conn.Close(), nil)
+}
+
 func TestDialDecodesRefusals(t *testing.T) {
 	readAnswer := func(answer ...byte) error {
 		_, err := runVectorClient(t, cipherAESGCM, &scriptedSocket{unread: [][]byte{answer}})
 		return err
 	}
-	requireMismatch(t, readAnswer(), "an older light link version")
+	requireMismatch(t, readAnswer(statusVersionMismatch, protocolVersion-1), "an older light link version")
 	requireMismatch(t, readAnswer(statusVersionMismatch, protocolVersion+1), "a newer light link version")
 	equalDigest := append([]byte{statusNetworkMismatch}, vectorDigest...)
 	for _, answer := range [][]byte{
-		equalDigest, equalDigest[:9], {statusVersionMismatch}, {statusVersionMismatch, protocolVersion}, {statusInvalidHello, 0}, {4},
+		equalDigest, equalDigest[:9], {statusVersionMismatch}, {statusVersionMismatch, protocolVersion}, {statusInvalidHello, 0}, {statusBusy}, {5},
 	} {
 		requireErrorText(t, readAnswer(answer...), "invalid answer")
 	}
@@ -75,8 +95,8 @@ func TestDialDecodesRefusals(t *testing.T) {
 func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
 	runWithPipeRelay(t, 0, func(t *testing.T, relay *testRelay) {
 		for query, expected := range map[string][]byte{
-			"": nil, "?hello=xyz": nil, "?hello=0401": nil, "?hello=0501": {statusInvalidHello},
-			"?hello=06": {statusVersionMismatch, 5},
+			"": {statusInvalidHello}, "?hello=xyz": {statusInvalidHello}, "?hello=0601": {statusInvalidHello},
+			"?hello=0501": {statusVersionMismatch, 6}, "?hello=07": {statusVersionMismatch, 6},
 		} {
 			target, err := url.Parse(relay.network.Relays[0].LightURL + query)
 			requireError(t, err, nil)

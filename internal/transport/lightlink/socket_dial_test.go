@@ -132,7 +132,7 @@ func TestDialRefusesUnexpectedHTTPResponses(t *testing.T) {
 		listener := listenOnLoopback(t)
 		relay.network.Relays[0].LightURL = "ws://" + listener.Addr().String()
 		discardInput := func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
-		go runScript(t, listener, []exchange{{"GET /?hello=05", response}}, discardInput)
+		go runScript(t, listener, []exchange{{"GET /?hello=06", response}}, discardInput)
 		_, err := relay.dialer.Dial(t.Context(), 0)
 		requireErrorText(t, err, expected)
 	}

@@ -23,17 +23,17 @@ var vectors = []struct {
 }{
 	{
 		cipherID: cipherAESGCM, cipher: noise.CipherAESGCM,
-		hello: "0501" + hex.EncodeToString(vectorDigest) +
-			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef220574aa7d9c43d04e04ef9e092b0b4e4a",
-		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10ba7574d6fdd7cb2ec002938291f7be860",
+		hello: "0601" + hex.EncodeToString(vectorDigest) +
+			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef223f77198d0c6a93e6e2ad3981b4fc57af",
+		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b73e5700a6d227cbb8d5095da3f89fa7b",
 		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
 		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
 	},
 	{
 		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
-		hello: "0502" + hex.EncodeToString(vectorDigest) +
-			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef226382a9880f215d01ed720e145d120054",
-		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b877fb7158f1dc598aec3965ae77a29b3",
+		hello: "0602" + hex.EncodeToString(vectorDigest) +
+			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22157bcb9e749edd9f880b3c42e2c45055",
+		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b9d8a045a39225498464759d22a7ae78f",
 		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
 		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
 	},
@@ -109,7 +109,7 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 		requireError(t, err, io.EOF)
 		compareHex("hello", socket.written[0], vector.hello)
 
-		prologue := slices.Concat([]byte("dasnet light link"), []byte{5, vector.cipherID}, vectorDigest, repeatByte(1))
+		prologue := slices.Concat([]byte("dasnet light link"), []byte{6, vector.cipherID}, vectorDigest, repeatByte(1))
 		relay, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite:   noise.NewCipherSuite(noise.DH25519, vector.cipher, noise.HashSHA256),
 			Pattern:       noise.HandshakeNK,

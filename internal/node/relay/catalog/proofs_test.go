@@ -1,4 +1,4 @@
-package relay
+package catalog
 
 import (
 	"testing"
@@ -23,7 +23,7 @@ func TestRequestsShareOneCopyOfAProofWithinTheCacheLimit(t *testing.T) {
 		}
 		first, _ := cache.getParts(records, rejected.Hash())
 		second, readSize := cache.getParts(records, rejected.Hash())
-		if &first[1].data[0] != &second[1].data[0] || readSize > 0 {
+		if &first[1].Data[0] != &second[1].Data[0] || readSize > 0 {
 			t.Fatalf("the second request read %d bytes or got another copy, expected the first one's parts", readSize)
 		}
 	}

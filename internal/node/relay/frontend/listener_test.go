@@ -1,4 +1,4 @@
-package relay
+package frontend
 
 import (
 	"bufio"
@@ -32,7 +32,7 @@ func startLightListener(t *testing.T, options Options) (runtime *service.Runtime
 	key := keys[roster.NodeID{Role: roster.RoleRelay}]
 	runtime = servicetest.NewRuntime(t, transporttest.NewHub(network), network, key, t.TempDir())
 	options.LightListenAddress = "127.0.0.1:0"
-	listen, err := prepareListener(runtime, options)
+	listen, err := PrepareListener(runtime, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +41,7 @@ func startLightListener(t *testing.T, options Options) (runtime *service.Runtime
 		t.Fatal(err)
 	}
 	result := make(chan error)
-	go func() { result <- serveClients(t.Context(), runtime, listener, func() bool { return false }, nil) }()
+	go func() { result <- serveClients(t.Context(), runtime, listener, nil) }()
 	t.Cleanup(func() {
 		if err := <-result; err != nil {
 			t.Error(err)

@@ -1,4 +1,4 @@
-package relay
+package outbox
 
 import (
 	"fmt"
@@ -8,8 +8,6 @@ import (
 	"testing/synctest"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
-	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -30,17 +28,17 @@ func (c *blockingConn) Close() error {
 	return nil
 }
 
-func newTestLimit() *outboxLimit { return &outboxLimit{isExceeded: newSignal(), onOverflow: func() {}} }
+func newTestLimit() *Limit { return NewLimit(func() {}) }
 
-func newTestOutbox(limit *outboxLimit) (*outbox, *blockingConn) {
+func newTestOutbox(limit *Limit) (*Outbox, *blockingConn) {
 	conn := &blockingConn{writes: make(chan string)}
-	return &outbox{conn: conn, limit: limit}, conn
+	return &Outbox{conn: conn, limit: limit}, conn
 }
 
 // newBlockedOutbox returns an outbox whose first write has not finished.
-func newBlockedOutbox(limit *outboxLimit) (*outbox, *blockingConn) {
+func newBlockedOutbox(limit *Limit) (*Outbox, *blockingConn) {
 	o, conn := newTestOutbox(limit)
-	o.enqueue(queuedMessage{data: []byte{0}})
+	o.Enqueue(Message{Data: []byte{0}})
 	o.takeBatch()
 	return o, conn
 }
@@ -52,13 +50,13 @@ func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 		// Two messages fill one write.
 		enqueueMessage := func(label string, sampleHeight uint64) {
 			data := fmt.Appendf(nil, "%-*s", maxWriteSize/2, label)
-			o.enqueue(queuedMessage{data: data, sampleHeight: sampleHeight})
+			o.Enqueue(Message{Data: data, SampleHeight: sampleHeight})
 		}
 		for _, label := range []string{"5a", "5b", "5c", "5d"} {
 			enqueueMessage(label, 5)
 		}
 		go func() {
-			o.flush()
+			o.Flush()
 			close(conn.writes)
 		}()
 		synctest.Wait()
@@ -80,36 +78,18 @@ func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 	})
 }
 
-func TestBundleIsQueuedAsSamplesOfItsHeight(t *testing.T) {
-	o, conn := newTestOutbox(newTestLimit())
-	e, s := &entry{middles: &hop[entryState]{}}, &subscriber{outbox: o}
-	var expected []byte
-	for height := range byte(3) {
-		key := blockKey{hash: header.Hash{height}, height: 1 + uint64(height)}
-		e.getBundle(s, key).isCertified, e.bundledHeight = true, key.height
-		e.queueBundles(s, e.isComplete)
-		expected = append(lightproto.Append(nil, &lightproto.Replies{HeaderHash: key.hash, ReplySize: key.getMiddleReplySize()}), expected...)
-	}
-	notice := encodeSharedMessage(&lightproto.FraudNotice{})
-	o.enqueue(notice)
-	o.startFlush()
-	if actual := <-conn.writes; actual != string(notice.data)+string(expected) {
-		t.Errorf("write %x, expected the notice and then %x", actual, expected)
-	}
-}
-
 func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
 	limit := newTestLimit()
 	o, conn := newBlockedOutbox(limit)
-	message := queuedMessage{data: make([]byte, maxOutboxSize/4)}
+	message := Message{Data: make([]byte, maxOutboxSize/4)}
 	for range 4 {
-		o.enqueue(message)
+		o.Enqueue(message)
 	}
 	if conn.isClosed {
 		t.Error("closed within the limit")
 	}
-	o.enqueue(message)
-	o.enqueue(message)
+	o.Enqueue(message)
+	o.Enqueue(message)
 	if !conn.isClosed || limit.totalSize.Load() != 0 {
 		t.Errorf("isClosed %t and totalSize %d, expected true and 0", conn.isClosed, limit.totalSize.Load())
 	}
@@ -117,15 +97,15 @@ func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
 
 func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
 	const connectionCount, bundleSize = 30_000, 18 << 10
-	limit, bundle := newTestLimit(), queuedMessage{data: make([]byte, bundleSize)}
+	limit, bundle := newTestLimit(), Message{Data: make([]byte, bundleSize)}
 	reader, readerConn := newBlockedOutbox(limit)
-	reader.enqueue(bundle)
-	outboxes := []*outbox{reader}
+	reader.Enqueue(bundle)
+	outboxes := []*Outbox{reader}
 	for index := range connectionCount {
 		stalled, _ := newBlockedOutbox(limit)
 		outboxes = append(outboxes, stalled)
 		for range 6 {
-			stalled.enqueue(bundle)
+			stalled.Enqueue(bundle)
 		}
 		if totalSize := limit.totalSize.Load(); totalSize > memorylimit.Outboxes {
 			t.Fatalf("%d stalled connections own %d bytes, expected at most %d", index+1, totalSize, memorylimit.Outboxes)
@@ -133,11 +113,11 @@ func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
 		select {
 		case <-limit.isExceeded:
 			limit.evictLargest(outboxes)
-			outboxes = slices.DeleteFunc(outboxes, func(o *outbox) bool { return o.isClosed })
+			outboxes = slices.DeleteFunc(outboxes, func(o *Outbox) bool { return o.isClosed })
 		default:
 		}
 	}
-	if reader.enqueue(bundle); readerConn.isClosed {
+	if reader.Enqueue(bundle); readerConn.isClosed {
 		t.Error("the connection with the smallest queue was closed")
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package frontend
 
 import (
 	"context"
@@ -16,52 +16,58 @@ const maxDeferredOfferCount = 32
 
 // deferredOffers holds the certificates of one connection that a flood of forgeries kept from being verified at once.
 type deferredOffers struct {
-	queue  chan *lightproto.CertifiedOffer
+	queue  chan *lightproto.Offer
 	cancel context.CancelFunc
 	worker sync.WaitGroup
 }
 
-// handleCertifiedOffer returns an error, which closes the connection, if the header or the certificate is invalid.
-func (e *entry) handleCertifiedOffer(c *client, offer *lightproto.CertifiedOffer) error {
-	err := e.replica.OfferCertifiedHeader(offer.Header, offer.Certificate)
+// handleOffer returns an error, which closes the connection, if a certificate or its header is invalid.
+func (f *Frontend) handleOffer(c *client, offer *lightproto.Offer) error {
+	if len(offer.Certificate) == 0 {
+		if f.replica.OfferLostHeader(offer.Header) != nil {
+			f.runtime.CountDrop("offer_refused")
+		}
+		return nil
+	}
+	err := f.replica.OfferCertifiedHeader(offer.Header, offer.Certificate)
 	if errors.As(err, new(*dispersal.RefusalError)) {
-		e.runtime.CountDrop("offer_refused")
+		f.runtime.CountDrop("offer_refused")
 	} else if err != nil {
 		return err
 	}
-	if e.replica.NeedsCertifiedOffer(offer.Header) {
-		e.deferOffer(c, &lightproto.CertifiedOffer{Header: offer.Header, Certificate: slices.Clone(offer.Certificate)})
+	if f.replica.NeedsCertifiedOffer(offer.Header) {
+		f.deferOffer(c, &lightproto.Offer{Header: offer.Header, Certificate: slices.Clone(offer.Certificate)})
 	}
 	return nil
 }
 
 // deferOffer does not block, so the connection's polls and uploads do not wait for the verification.
-func (e *entry) deferOffer(c *client, offer *lightproto.CertifiedOffer) {
+func (f *Frontend) deferOffer(c *client, offer *lightproto.Offer) {
 	if c.deferredOffers == nil {
-		ctx, cancel := context.WithCancel(e.sessionContext)
-		c.deferredOffers = &deferredOffers{queue: make(chan *lightproto.CertifiedOffer, maxDeferredOfferCount), cancel: cancel}
+		ctx, cancel := context.WithCancel(f.sessionContext)
+		c.deferredOffers = &deferredOffers{queue: make(chan *lightproto.Offer, maxDeferredOfferCount), cancel: cancel}
 		c.deferredOffers.worker.Go(func() {
-			if e.verifyDeferredOffers(ctx, c.deferredOffers.queue); ctx.Err() == nil {
-				e.runtime.CountDrop("client_protocol_error")
-				c.outbox.close()
+			if f.verifyDeferredOffers(ctx, c.deferredOffers.queue); ctx.Err() == nil {
+				f.runtime.CountDrop("client_protocol_error")
+				c.outbox.Close()
 			}
 		})
 	}
 	select {
 	case c.deferredOffers.queue <- offer:
 	default:
-		e.runtime.CountDrop("offer_certificate_ignored")
+		f.runtime.CountDrop("offer_certificate_ignored")
 	}
 }
 
 // verifyDeferredOffers returns when ctx ends, or at the first invalid offer.
-func (e *entry) verifyDeferredOffers(ctx context.Context, queue <-chan *lightproto.CertifiedOffer) {
+func (f *Frontend) verifyDeferredOffers(ctx context.Context, queue <-chan *lightproto.Offer) {
 	for err := error(nil); err == nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case offer := <-queue:
-			err = e.replica.AdmitDeferredOffers(ctx, func(yield func(header.Header, header.Certificate) bool) {
+			err = f.replica.AdmitDeferredOffers(ctx, func(yield func(header.Header, header.Certificate) bool) {
 				for remainingCount := len(queue); yield(offer.Header, offer.Certificate) && remainingCount > 0; remainingCount-- {
 					offer = <-queue
 				}

@@ -1,9 +1,9 @@
-package relay
+// Package outbox queues the messages for light nodes, within one memory limit.
+package outbox
 
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/memorylimit"
@@ -18,16 +18,14 @@ const (
 	maxWriteSize = 60 << 10
 )
 
-// outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
+// Outbox queues the messages for one light node, so that a node that stops reading blocks nobody else.
 // It has a goroutine only while it writes, because most connections are idle.
-type outbox struct {
+type Outbox struct {
 	conn  lightlink.Conn
-	limit *outboxLimit
-	// isFlushScheduled is set while a broadcast of evidence has yet to flush a standby's outbox.
-	isFlushScheduled atomic.Bool
+	limit *Limit
 
 	mutex           sync.Mutex
-	queue           []queuedMessage // In the order of writing.
+	queue           []Message // In the order of writing.
 	size, ownedSize int
 	// backlogSize is ownedSize once a write has begun, and otherwise 0, because the queue then waits only for the relay.
 	backlogSize         int
@@ -35,32 +33,37 @@ type outbox struct {
 	isWriting, isClosed bool
 }
 
-// queuedMessage is an encoded lightproto.Message.
-type queuedMessage struct {
-	data []byte
-	// sampleHeight is the height of a lightproto.Replies, and 0 for a control message.
-	sampleHeight uint64
-	// isShared is set if other outboxes hold data too.
-	isShared bool
-	// buffer, if set, backs data.
-	buffer *bufferpool.Buffer
+// New returns an empty outbox, which closes conn once it exceeds its own size or is evicted by limit.
+func New(conn lightlink.Conn, limit *Limit) *Outbox { return &Outbox{conn: conn, limit: limit} }
+
+// Message is an encoded lightproto.Message.
+type Message struct {
+	Data []byte
+	// SampleHeight is the height of a lightproto.Replies, and 0 for a control message.
+	SampleHeight uint64
+	// IsShared is set if other outboxes hold Data too.
+	IsShared bool
+	// Buffer, if set, backs Data. The outbox releases it.
+	Buffer *bufferpool.Buffer
 }
 
-func encodeMessage(message lightproto.Message) queuedMessage {
-	return queuedMessage{data: lightproto.Append(nil, message)}
+// Encode returns message for one outbox.
+func Encode(message lightproto.Message) Message {
+	return Message{Data: lightproto.Append(nil, message)}
 }
 
-func encodeSharedMessage(message lightproto.Message) queuedMessage {
-	return queuedMessage{data: lightproto.Append(nil, message), isShared: true}
+// EncodeShared returns message for any number of outboxes.
+func EncodeShared(message lightproto.Message) Message {
+	return Message{Data: lightproto.Append(nil, message), IsShared: true}
 }
 
 // precedes puts control messages first, in their own order, and then samples from the newest block down.
-func (m queuedMessage) precedes(queued queuedMessage) bool {
-	return queued.sampleHeight != 0 && (m.sampleHeight == 0 || m.sampleHeight > queued.sampleHeight)
+func (m Message) precedes(queued Message) bool {
+	return queued.SampleHeight != 0 && (m.SampleHeight == 0 || m.SampleHeight > queued.SampleHeight)
 }
 
-// enqueue adds message to the next write.
-func (o *outbox) enqueue(message queuedMessage) {
+// Enqueue adds message to the next write.
+func (o *Outbox) Enqueue(message Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.size > maxOutboxSize || (o.backlogSize > 0 && o.limit.totalSize.Load() > memorylimit.Outboxes) {
@@ -75,18 +78,18 @@ func (o *outbox) enqueue(message queuedMessage) {
 		index = len(o.queue)
 	}
 	o.queue = slices.Insert(o.queue, index, message)
-	o.countSize(message, len(message.data))
+	o.countSize(message, len(message.Data))
 	o.updateBacklog()
 }
 
-func (o *outbox) countSize(message queuedMessage, delta int) {
+func (o *Outbox) countSize(message Message, delta int) {
 	o.size += delta
-	if !message.isShared {
+	if !message.IsShared {
 		o.ownedSize += delta
 	}
 }
 
-func (o *outbox) updateBacklog() {
+func (o *Outbox) updateBacklog() {
 	previousSize := o.backlogSize
 	if o.backlogSize = 0; o.hasBegunWrite {
 		o.backlogSize = o.ownedSize
@@ -94,27 +97,27 @@ func (o *outbox) updateBacklog() {
 	o.limit.addSize(o.backlogSize - previousSize)
 }
 
-func (o *outbox) getBacklogSize() int {
+func (o *Outbox) getBacklogSize() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.backlogSize
 }
 
-// startFlush writes the queue in the background.
-func (o *outbox) startFlush() {
+// StartFlush writes the queue in the background.
+func (o *Outbox) StartFlush() {
 	if o.claimWriter() {
 		go o.writeQueue()
 	}
 }
 
-// flush is startFlush on the calling goroutine, so that a node's requests are read no faster than it reads the answers.
-func (o *outbox) flush() {
+// Flush is StartFlush on the calling goroutine, so that a node's requests are read no faster than it reads the answers.
+func (o *Outbox) Flush() {
 	if o.claimWriter() {
 		o.writeQueue()
 	}
 }
 
-func (o *outbox) claimWriter() bool {
+func (o *Outbox) claimWriter() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isWriting || len(o.queue) == 0 {
@@ -124,31 +127,31 @@ func (o *outbox) claimWriter() bool {
 	return true
 }
 
-func (o *outbox) writeQueue() {
+func (o *Outbox) writeQueue() {
 	for {
 		batch := o.takeBatch()
-		if batch.data == nil {
+		if batch.Data == nil {
 			return
 		}
-		err := o.conn.Write(batch.data)
-		batch.buffer.Release()
+		err := o.conn.Write(batch.Data)
+		batch.Buffer.Release()
 		if err != nil {
-			o.close()
+			o.Close()
 		}
 	}
 }
 
 // takeBatch removes and joins the messages of one write. If there are none, the caller stops being the writer.
-func (o *outbox) takeBatch() (batch queuedMessage) {
+func (o *Outbox) takeBatch() (batch Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	count, size := 0, 0
 	for _, message := range o.queue {
-		if count > 0 && size+len(message.data) > maxWriteSize {
+		if count > 0 && size+len(message.Data) > maxWriteSize {
 			break
 		}
-		o.countSize(message, -len(message.data))
-		size += len(message.data)
+		o.countSize(message, -len(message.Data))
+		size += len(message.Data)
 		count++
 	}
 	switch count {
@@ -157,11 +160,11 @@ func (o *outbox) takeBatch() (batch queuedMessage) {
 	case 1:
 		batch = o.queue[0]
 	default:
-		batch.buffer = bufferpool.Get(size)
-		batch.data = batch.buffer.Bytes[:0]
+		batch.Buffer = bufferpool.Get(size)
+		batch.Data = batch.Buffer.Bytes[:0]
 		for _, message := range o.queue[:count] {
-			batch.data = append(batch.data, message.data...)
-			message.buffer.Release()
+			batch.Data = append(batch.Data, message.Data...)
+			message.Buffer.Release()
 		}
 	}
 	o.queue, o.hasBegunWrite = slices.Delete(o.queue, 0, count), count > 0
@@ -169,14 +172,14 @@ func (o *outbox) takeBatch() (batch queuedMessage) {
 	return batch
 }
 
-// close discards the queue and ends the connection.
-func (o *outbox) close() {
+// Close discards the queue and ends the connection.
+func (o *Outbox) Close() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.closeLocked()
 }
 
-func (o *outbox) closeLocked() {
+func (o *Outbox) closeLocked() {
 	o.queue, o.size, o.ownedSize = nil, 0, 0
 	o.updateBacklog()
 	o.isClosed = true

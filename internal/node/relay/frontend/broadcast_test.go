@@ -1,10 +1,11 @@
-package relay
+package frontend
 
 import (
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -32,10 +33,10 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 		maxDelay                        time.Duration
 	}{{1000, fraudCount, time.Second}, {8600, 7, 4 * time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
-			e, limit := &entry{clients: map[*client]struct{}{}, sessionContext: t.Context()}, newTestLimit()
+			f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context()}, outbox.NewLimit(nil)
 			conns := make([]noticeConn, test.standbyCount)
 			for index := range conns {
-				e.clients[&client{outbox: outbox{conn: &conns[index], limit: limit}}] = struct{}{}
+				f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
 			}
 			var broadcastTimes []time.Time
 			for height := range uint64(fraudCount) {
@@ -43,7 +44,7 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 					time.Sleep(roster.DefaultMinBlockInterval)
 				}
 				broadcastTimes = append(broadcastTimes, time.Now())
-				e.broadcastEvidence(blockKey{}, &lightproto.FraudNotice{Height: height + 1, ProofSize: 1})
+				f.Broadcast(&lightproto.FraudNotice{Height: height + 1, ProofSize: 1})
 			}
 			time.Sleep(time.Minute)
 			synctest.Wait()

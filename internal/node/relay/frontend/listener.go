@@ -1,4 +1,4 @@
-package relay
+package frontend
 
 import (
 	"cmp"
@@ -27,12 +27,23 @@ const (
 	connectionsPerClient = 15
 )
 
+// Options holds the settings of a relay's port for light nodes.
+type Options struct {
+	// LightListenAddress is where light nodes connect. The default is the host and port of the roster's light URL.
+	LightListenAddress string
+	// TLSCertificateFile and TLSKeyFile, both PEM, make the relay serve wss://.
+	TLSCertificateFile, TLSKeyFile string
+	// MaxClientCount bounds the light nodes whose entry this relay is; 15 times as many may connect.
+	// The default is DefaultClientsPerCore for each core.
+	MaxClientCount int
+}
+
 func (o Options) getMaxClientCount() int {
 	return cmp.Or(o.MaxClientCount, DefaultClientsPerCore*goruntime.GOMAXPROCS(0))
 }
 
-// prepareListener checks options and that their address is free, and returns the function that listens on it.
-func prepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
+// PrepareListener checks options and that their address is free, and returns the function that listens on it.
+func PrepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
 	address, err := getListenAddress(runtime.Network.Relays[runtime.Self.Index].LightURL, options)
 	if err != nil {
 		return nil, err
@@ -109,13 +120,13 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort)), nil
 }
 
-func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, isFull func() bool, serveClient func(lightlink.Conn)) error {
-	limiter := newHandshakeLimiter(listener, goruntime.GOMAXPROCS(0), isFull, runtime.CountDrop)
+func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	handshakes := newHandshakeQueue(goruntime.GOMAXPROCS(0))
 	serveCounted := func(conn lightlink.Conn) { serveClient(countingConn{conn, &runtime.LightTraffic}) }
 	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveCounted, lightlink.HandlerOptions{
-		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop,
+		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop, WaitForTurn: handshakes.waitForTurn,
 	})
-	return service.RunHTTPServer(ctx, runtime.NewServer(limiter.wrapHandler(handler)), limiter)
+	return service.RunHTTPServer(ctx, runtime.NewServer(handler), listener)
 }
 
 // countingConn adds a light node's messages to counter.

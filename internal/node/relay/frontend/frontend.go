@@ -1,0 +1,147 @@
+// Package frontend serves a relay's connections from light nodes: it admits them within their
+// shares, answers their polls and queries, and passes circuits and uploads to the rest of the relay.
+package frontend
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/outbox"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+// Handlers is what the rest of the relay does for light nodes. Sessions call it concurrently.
+type Handlers struct {
+	// Subscribe starts the subscription of an admitted node with the given head, and writes the acceptance to destination.
+	Subscribe func(destination *outbox.Outbox, head uint64) Subscription
+	Prepare   func(*lightproto.Prepare)
+	Upload    func(*lightproto.Upload)
+}
+
+// Subscription holds the circuits of one light node. Its methods have no effect after End.
+type Subscription interface {
+	// OpenCircuit returns an error, which closes the connection, if the request is malformed.
+	OpenCircuit(*lightproto.Open) error
+	CloseCircuit(circuitID uint16)
+	// End removes all circuits. isDeparture is set if the cause is the end of the connection.
+	End(isDeparture bool)
+}
+
+// Frontend is safe for concurrent use.
+type Frontend struct {
+	runtime  *service.Runtime
+	replica  *dispersal.Replica
+	catalog  *catalog.Catalog
+	handlers Handlers
+
+	clients     *clientTable
+	monitors    *monitorTable
+	watches     watchTable
+	gapQueries  missingHeightsQueries
+	outboxLimit *outbox.Limit
+
+	isReady                       atomic.Bool
+	oldestHeight, deliveredHeight atomic.Uint64
+
+	sessionContext context.Context
+	endSessions    context.CancelFunc
+}
+
+// New returns a Frontend that is not ready, and registers its metrics.
+func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.Catalog, handlers Handlers) *Frontend {
+	f := &Frontend{
+		runtime: runtime, replica: replica, catalog: records, handlers: handlers,
+		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
+		outboxLimit: outbox.NewLimit(func() { runtime.CountDrop("client_not_reading") }),
+	}
+	f.sessionContext, f.endSessions = context.WithCancel(context.Background())
+	f.clients.registerMetrics(runtime.Metrics)
+	return f
+}
+
+// Serve calls serveClient, which ends in ServeClient, for each connection of listener.
+// Once ctx has ended, it closes all connections and waits for their sessions.
+func (f *Frontend) Serve(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { f.outboxLimit.Run(f.sessionContext, f.clients.listOutboxes) })
+	tasks.Go(func() { f.monitors.run(f.sessionContext) })
+	defer tasks.Wait()
+	defer listener.Close()
+	defer f.clients.closeAll()
+	defer f.endSessions()
+	return serveClients(ctx, f.runtime, listener, serveClient)
+}
+
+// SetMaxClientCount applies Options.MaxClientCount.
+func (f *Frontend) SetMaxClientCount(count int) {
+	f.clients.setMaxSubscriberCount(Options{MaxClientCount: count}.getMaxClientCount())
+}
+
+// SetReady says whether the relay can serve new subscribers. The relay calls it periodically, which refreshes the oldest height.
+func (f *Frontend) SetReady(isReady bool) {
+	f.oldestHeight.Store(f.replica.Ledger().Oldest())
+	f.isReady.Store(isReady)
+}
+
+// SetDelivered sets lightproto.Status.Delivered. It calls no handler.
+func (f *Frontend) SetDelivered(height uint64) {
+	if f.deliveredHeight.Swap(height) < height {
+		for c, poll := range f.watches.advance(height) {
+			f.queueStatus(c, poll.Head)
+			c.outbox.StartFlush()
+		}
+	}
+}
+
+// UpdateDownRelays reads the relays that are down, and soon reports them to the nodes that named one as their entry.
+// It calls getDownRelays under a lock, so concurrent updates cannot leave an older value.
+func (f *Frontend) UpdateDownRelays(getDownRelays func() wire.Bitmap) {
+	f.monitors.update(getDownRelays)
+}
+
+// GetDownRelays returns the value that UpdateDownRelays read last.
+func (f *Frontend) GetDownRelays() wire.Bitmap { return f.monitors.getDownRelays() }
+
+// Dismiss sends up to count random subscribers to other entries. It calls Subscription.End.
+func (f *Frontend) Dismiss(count int) { f.clients.dismiss(count) }
+
+// CountConnections returns the number of connected light nodes.
+func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }
+
+// getHead returns the highest height with a joint certificate.
+func (f *Frontend) getHead() uint64 { return f.replica.Ledger().JointHead() }
+
+// getKnownHeights returns the heights whose records are complete. A relay that is
+// catching up may lack any record, and one that fills a gap lacks the oldest ones.
+func (f *Frontend) getKnownHeights() onion.HeightRange {
+	if !f.isReady.Load() {
+		return onion.HeightRange{}
+	}
+	return onion.HeightRange{First: f.oldestHeight.Load(), Last: f.getHead()}
+}
+
+func (f *Frontend) answerPoll(c *client, clientHead uint64) {
+	f.queueStatus(c, clientHead)
+	c.outbox.Flush()
+}
+
+func (f *Frontend) queueStatus(c *client, clientHead uint64) {
+	status := &lightproto.Status{
+		Delivered: f.deliveredHeight.Load(), Head: f.getHead(), Oldest: f.oldestHeight.Load(),
+		Pruned: f.replica.GetNetworkPrunedHeight(), DownRelays: f.monitors.getDownRelays(),
+	}
+	if status.Head > clientHead {
+		for _, announcement := range f.catalog.AnnounceHead(status.Head) {
+			c.outbox.Enqueue(announcement)
+		}
+	}
+	c.queueMessages(status)
+}
