@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ func newGatewayCommand() *cobra.Command {
 	var flags nodeFlags
 	var options gateway.Options
 	var archiveLocation, archiveEndpoint string
+	var forwardedLayers []string
 	command := &cobra.Command{
 		Use:   "gateway --network FILE",
 		Short: "Serve verified OP Stack Alt-DA reads without the producer",
@@ -23,6 +25,11 @@ func newGatewayCommand() *cobra.Command {
 			config, err := flags.loadConfig()
 			if err != nil {
 				return err
+			}
+			for _, text := range forwardedLayers {
+				if err := options.OtherLayers.AddServer(text); err != nil {
+					return fmt.Errorf("--forward-layer: %w", err)
+				}
 			}
 			switch {
 			case strings.HasPrefix(archiveLocation, s3store.Scheme):
@@ -50,6 +57,10 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringVar(&archiveEndpoint, "archive-endpoint", "",
 		"`URL` of the S3-compatible server (default: $AWS_ENDPOINT_URL, or Amazon S3)")
 	command.Flags().BoolVar(&options.IsArchiveReadOnly, "archive-read-only", false, "never write to the archive")
+	command.Flags().StringArrayVar(&forwardedLayers, "forward-layer", nil,
+		"`LAYER=URL` of the Alt-DA server of another layer that the rollup has used, such as 0x0c=http://127.0.0.1:3101; repeatable")
+	command.Flags().BoolVar(&options.OtherLayers.IsDiscarded, "discard-other-layers", false,
+		"treat commitments of layers without --forward-layer as invalid, instead of answering 503")
 	return command
 }
 

@@ -4,6 +4,7 @@ package altda_test
 
 import (
 	"bytes"
+	"errors"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -42,6 +43,17 @@ func TestOPStackClient(t *testing.T) {
 	for name, address := range map[string]string{"Gateway": gatewayAddress, "Producer": network.getProducerAddress()} {
 		t.Run("DerivationPassesInvalidCommitmentsAt"+name, func(t *testing.T) { checkInvalidCommitments(t, producer, address) })
 	}
+	t.Run("CommitmentOfAnotherLayerIsDiscardedOnlyOnRequest", func(t *testing.T) {
+		expected := []byte("frame")
+		valid := submitFrame(t, producer, expected)
+		other := bytes.Clone(valid)
+		other[layerOffset] ^= 1
+		if _, err := deriveFrames(t.Context(), gatewayAddress, batchInbox{valid, other}); !errors.Is(err, derive.ErrTemporary) {
+			t.Errorf("derivation ended with %v, expected a temporary error", err)
+		}
+		address, _ := network.startGateway(t, "--discard-other-layers")
+		requireFrames(t, address, batchInbox{valid, other, valid}, expected, expected)
+	})
 	t.Run("OnlyFramesThatDerivationDropsAreRefused", func(t *testing.T) {
 		largest, oversized := generateData(maxFrameLength), encodeFrame(t, generateData(maxFrameLength+1))
 		if _, err := derive.ParseFrames(oversized); err == nil {

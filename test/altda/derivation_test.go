@@ -115,7 +115,7 @@ func listInvalidCalldata(valid, other []byte) map[string][]byte {
 		"OnlyTypeByte":             valid[:layerOffset],
 		"OnlyLayerByte":            valid[:versionOffset],
 		"KeccakType":               replaceBytes(typeOffset, 0)[:layerOffset+32],
-		"OtherLayer":               flipBit(layerOffset),
+		"LayerByteOfNoLayer":       replaceBytes(layerOffset, 0xab),
 		"OtherVersion":             flipBit(versionOffset),
 		"OtherHeaderVersion":       flipBit(headerOffset),
 		"OtherNetwork":             flipBit(networkIDOffset),

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -58,6 +59,9 @@ type HandlerConfig struct {
 	LegacyCommitmentsFile string
 	// RollupRecordFile, if not empty, is the path of this process's archive.RollupRecord.
 	RollupRecordFile string
+	OtherLayers      OtherLayers
+	// IsPasswordToken means that the Basic password authenticates the client, and is no validity hash.
+	IsPasswordToken bool
 
 	source      blockSource  // nil selects Fetcher alone
 	rosterCheck *rosterCheck // likewise
@@ -70,6 +74,8 @@ type handler struct {
 	validityHash            string // empty for a network file of version 3
 	invalidCount            prometheus.Counter
 	requests, decodingBytes *semaphore.Weighted
+	forwardedRequests       *semaphore.Weighted
+	proxyErrorLog           *log.Logger
 	bufferedBytes           *service.Budget
 }
 
@@ -80,7 +86,7 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 		return nil, err
 	}
 	// A batcher can post megabytes as a commitment, and op-node would retry a 431 forever.
-	server.TruncateRequestTargets(routePrefix, len("0x")+2*(altda.MaxSize+1))
+	server.TruncateRequestTargets(routePrefix, len("0x")+2*(max(altda.MaxSize, maxForwardedSize)+1))
 	server.AddTask(func(ctx context.Context) {
 		timing.RunPeriodically(ctx, retryInterval, func() {
 			h.rosterCheck.confirmServedBlock(ctx)
@@ -118,9 +124,11 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 		invalidCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_gateway_invalid_commitments_total", Help: "Alt-DA reads answered with an empty payload.",
 		}),
-		requests:      semaphore.NewWeighted(maxRequestCount),
-		decodingBytes: semaphore.NewWeighted(maxDecodingBytes),
-		bufferedBytes: service.NewBudget(maxBufferedBytes),
+		requests:          semaphore.NewWeighted(maxRequestCount),
+		forwardedRequests: semaphore.NewWeighted(maxRequestCount),
+		proxyErrorLog:     service.NewHTTPErrorLog(config.Logger),
+		decodingBytes:     semaphore.NewWeighted(maxDecodingBytes),
+		bufferedBytes:     service.NewBudget(maxBufferedBytes),
 	}, nil
 }
 
@@ -161,7 +169,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // sendBlock writes nothing if it returns an error.
 func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) error {
 	ctx := request.Context()
-	hasValidityHash, err := h.checkValidityHash(request)
+	claim, err := h.readClaim(request)
 	if err != nil {
 		return err
 	}
@@ -169,13 +177,16 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotHexadecimal, err)
 	}
+	if layer, isOther := findOtherLayer(commitment); isOther && (h.OtherLayers.Servers[layer] != nil || !h.OtherLayers.IsDiscarded) {
+		return h.forwardRequest(writer, request, layer, len(commitment))
+	}
 	reference, err := h.verifyCommitment(commitment)
 	switch {
-	case errors.Is(err, altda.ErrInvalid) && !hasValidityHash:
-		if cause := h.confirmInvalidity(ctx, commitment); cause != nil { // Operators check a legacy list by this text.
+	case errors.Is(err, altda.ErrInvalid) && claim != claimValidityHash:
+		if cause := h.confirmInvalidity(ctx, commitment, claim); cause != nil { // Operators check a legacy list by this text.
 			err = fmt.Errorf("the commitment is invalid under this network file but may be valid under another: %w", cause)
 		}
-	case errors.Is(err, altda.ErrEarlierEpoch) && hasValidityHash: // The hash binds the rollup to one epoch.
+	case errors.Is(err, altda.ErrEarlierEpoch) && claim == claimValidityHash: // The hash binds the rollup to one epoch.
 		err = fmt.Errorf("%w: %w", altda.ErrInvalid, err)
 	}
 	if err != nil {
@@ -190,8 +201,7 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	if reference.entry.IsCertified() {
 		h.recordServedBlock(ctx, altda.GetBlockID(reference.entry.Header))
 	}
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	setBlockHeaders(writer.Header())
 	writer.Header().Set("Content-Length", strconv.Itoa(len(block)))
 	service.LimitUnsentBytes(ctx)
 	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
@@ -204,6 +214,11 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	}
 	_ = transfer.Finish() // The client detects a failed write from Content-Length.
 	return nil
+}
+
+func setBlockHeaders(fields http.Header) {
+	fields.Set("Content-Type", "application/octet-stream")
+	fields.Set("X-Content-Type-Options", "nosniff")
 }
 
 // readBlock grows lease to the length of the block.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -21,14 +20,7 @@ func newGatewayWithHash(t *testing.T, cluster *retrievaltest.Cluster) getFunc {
 	return newClientWithHash(newTestHandler(t, cluster, HandlerConfig{}))
 }
 
-func newClientWithHash(h *handler) getFunc {
-	return func(path string) *httptest.ResponseRecorder {
-		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
-		request.SetBasicAuth(h.validityHash, "")
-		newMux(h).ServeHTTP(recorder, request)
-		return recorder
-	}
-}
+func newClientWithHash(h *handler) getFunc { return newClientWithCredentials(h, h.validityHash, "") }
 
 // formatForeignPath returns the path of a valid commitment of a new network.
 func formatForeignPath(t *testing.T) string {

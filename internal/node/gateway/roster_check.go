@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"regexp"
-	"strings"
 	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -15,8 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
-
-var validityHashPattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
 
 // rosterCheck records whether a server or the archive has confirmed the keys of the network file. Under
 // other keys a valid commitment fails verification, and op-node would derive another chain without it.
@@ -43,22 +38,11 @@ func (c *rosterCheck) confirmRoster(ctx context.Context) error {
 	return nil
 }
 
-// checkValidityHash compares the network file with the validity hash that a client may send as its
-// Basic user name, because the OP Stack's client can add nothing else to a request.
-func (h *handler) checkValidityHash(request *http.Request) (isPresent bool, err error) {
-	expected, _, _ := request.BasicAuth()
-	if !validityHashPattern.MatchString(expected) {
-		return false, nil
-	}
-	if !strings.EqualFold(expected, h.validityHash) {
-		return true, fmt.Errorf("%w: the client expects the validity hash %s, and the local file has %q",
-			roster.ErrMismatch, expected, h.validityHash)
-	}
-	return true, nil
-}
-
 // confirmInvalidity returns an error that selects status 503 if commitment may be invalid only because the network file is wrong.
-func (h *handler) confirmInvalidity(ctx context.Context, commitment []byte) error {
+func (h *handler) confirmInvalidity(ctx context.Context, commitment []byte, claim clientClaim) error {
+	if claim == claimUnrecognized {
+		return errUnrecognizedCredentials
+	}
 	if h.rosterCheck.isConfirmed.Load() && h.rosterCheck.confirmedHeight.Load() != 0 {
 		return nil
 	}

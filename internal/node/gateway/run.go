@@ -24,6 +24,7 @@ type Options struct {
 	LegacyCommitmentsFile string
 	// RollupRecordFile is as in HandlerConfig. See GetRollupRecordPath.
 	RollupRecordFile string
+	OtherLayers      OtherLayers
 	// Archive, if not nil, supplies blocks after retention. The gateway copies every
 	// certified block into it unless IsArchiveReadOnly is set.
 	Archive           archive.Store
@@ -45,7 +46,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-		RollupRecordFile: options.RollupRecordFile, rosterCheck: &rosterCheck{fetcher: fetcher},
+		RollupRecordFile: options.RollupRecordFile, OtherLayers: options.OtherLayers, rosterCheck: &rosterCheck{fetcher: fetcher},
 	}
 	// The list is checked first, so that a wrong legacy_commitments is not recorded in the archive.
 	if _, err := altda.LoadLegacyList(network, options.LegacyCommitmentsFile); err != nil {

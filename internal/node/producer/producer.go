@@ -141,7 +141,7 @@ func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
 	inspection.ServeStatus(runtime, func() (uint64, uint64) { return p.pending.getStatus().certifiedHeight, 0 })
 	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
 		Network: runtime.Network, Fetcher: p.fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"),
+		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: options.Token != "",
 	})
 	if err != nil {
 		return nil, err

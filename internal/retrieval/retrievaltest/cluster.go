@@ -144,6 +144,14 @@ func (c *Cluster) PruneThrough(height uint64) {
 	c.bounds.PrunedHeight = height
 }
 
+// RestoreBackup returns every server to the time at which head was the highest height.
+func (c *Cluster) RestoreBackup(head uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry retrieval.Entry) bool { return entry.Header.Height > head })
+	c.bounds = retrieval.Bounds{PrunedHeight: min(c.bounds.PrunedHeight, head), Head: head}
+}
+
 // SetLostHeader selects the header that servers with FaultOldDisk do not know.
 func (c *Cluster) SetLostHeader(lost header.Header) {
 	c.mutex.Lock()

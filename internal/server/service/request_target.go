@@ -7,7 +7,8 @@ import (
 
 // TruncateRequestTargets shortens the target of each connection's first request to at most
 // maxLength bytes after prefix, if its request line starts with prefix. The handler then answers
-// a target of any length in bounded memory, where net/http would answer 431. Call it before Run.
+// a target of any length in bounded memory, where net/http would answer 431. Repeated slashes within
+// prefix count as one, because the client of a base URL with a trailing slash sends them. Call it before Run.
 func (s *HTTPServer) TruncateRequestTargets(prefix string, maxLength int) {
 	s.listener = truncatingListener{s.listener, prefix, maxLength}
 }
@@ -36,6 +37,7 @@ type truncatingConn struct {
 	unmatchedPrefix string
 	remainingLength int
 	isPastTarget    bool
+	isAfterSlash    bool
 }
 
 func (c *truncatingConn) Read(buffer []byte) (int, error) {
@@ -53,7 +55,10 @@ func (c *truncatingConn) Read(buffer []byte) (int, error) {
 func (c *truncatingConn) consumeByte(next byte) (isDropped bool) {
 	switch {
 	case c.isPastTarget:
+	case c.unmatchedPrefix != "" && c.isAfterSlash && next == '/':
+		return true
 	case c.unmatchedPrefix != "":
+		c.isAfterSlash = next == '/'
 		c.isPastTarget, c.unmatchedPrefix = next != c.unmatchedPrefix[0], c.unmatchedPrefix[1:]
 	case next <= ' ' || next == '?':
 		c.isPastTarget = true
