@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -88,14 +89,11 @@ func (c CertifiedHeader) Encode() []byte { return append(c.Header.Append(nil), c
 // ParseCertifiedHeader decodes the output of [CertifiedHeader.Encode] and
 // verifies it offline.
 func ParseCertifiedHeader(network *Network, encoded []byte) (CertifiedHeader, error) {
-	if len(encoded) <= header.Size {
-		return CertifiedHeader{}, fmt.Errorf("certified header has %d bytes, expected more than %d", len(encoded), header.Size)
+	reader := wire.NewReader(encoded)
+	certified := CertifiedHeader{Header: header.Read(reader), Certificate: slices.Clone(reader.ReadRemaining())}
+	if err := reader.Finish(); err != nil {
+		return CertifiedHeader{}, fmt.Errorf("decode certified header of %d bytes: %w", len(encoded), err)
 	}
-	decoded, err := header.Decode(encoded[:header.Size])
-	if err != nil {
-		return CertifiedHeader{}, err
-	}
-	certified := CertifiedHeader{Header: decoded, Certificate: slices.Clone(encoded[header.Size:])}
 	if err := certified.Verify(network); err != nil {
 		return CertifiedHeader{}, err
 	}

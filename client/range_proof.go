@@ -57,7 +57,7 @@ func verifyRangeProof(network *Network, proof []byte) (proven ProvenRange, err e
 	}
 	reader := wire.NewCheckedReader(proof)
 	reader.ExpectVersion(rangeProofVersion)
-	encodedHeader := reader.ReadVariable(header.Size + header.MaxCertificateSize)
+	encodedHeader := reader.ReadVariable(header.MaxSize + header.MaxCertificateSize)
 	offset, length, cells := int(reader.ReadUint32()), int(reader.ReadUint32()), reader.ReadRemaining()
 	if err := reader.Finish(); err != nil {
 		return proven, err

@@ -11,6 +11,8 @@ struct CertifiedHeader {
     uint32 blockLength;
     bytes32 rowRoot;
     bytes32 columnRoot;
+    /// 0 for a raw block and in a header of version 1, and 1 for blobs.
+    uint8 payloadFormat;
 }
 
 /// Verifies dasnet's Alt-DA commitments against the roster of one epoch. It has no owner and no mutable state.
@@ -20,17 +22,21 @@ contract CommitmentVerifier {
     error MalformedCommitment();
     error WrongNetwork(bytes32 networkId);
     error WrongEpoch(uint32 epoch);
+    error WrongLink(bytes32 linkHash);
     error TooFewSigners(uint256 signerCount, uint256 quorum);
     error InvalidSignature();
 
     /// The number of keys in each KeyTable except the last: as many as the code size limit admits.
     uint256 private constant KEYS_PER_TABLE = 95;
-    /// The type, layer and version bytes of the commitment, and the version of its header.
-    bytes4 private constant PREFIX = 0x01640201;
+    /// The type, layer and version bytes of the commitment.
+    bytes3 private constant PREFIX = 0x016402;
     bytes1 private constant CERTIFICATE_VERSION = 0x04;
     uint256 private constant HEADER_OFFSET = 3;
-    uint256 private constant CERTIFICATE_OFFSET = 116;
-    uint256 private constant SIGNERS_OFFSET = 213;
+    /// The sizes of a header of version 1 and of version 2, without the producer's signature.
+    uint256 private constant HEADER_V1_SIZE = 113;
+    uint256 private constant HEADER_V2_SIZE = 172;
+    /// The offset of the signers in a certificate.
+    uint256 private constant SIGNERS_OFFSET = 97;
     uint256 private constant MAX_BLOCK_LENGTH = 32 << 20;
     /// Maps 2^i mod 11 to i, for i below 8.
     bytes11 private constant BIT_INDEX_BY_RESIDUE = hex"ff_00_01_ff_02_04_ff_07_03_06_05";
@@ -78,21 +84,29 @@ contract CommitmentVerifier {
     /// Returns the header in `commitment` if two thirds of the storage nodes and half of the relays voted for it,
     /// and reverts otherwise. A revert does not prove the commitment invalid, since a lack of gas causes one too.
     function verifyCommitment(bytes calldata commitment) external view returns (CertifiedHeader memory header) {
-        uint256 relayOffset = SIGNERS_OFFSET + (storageCount + 7) / 8;
-        require(commitment.length == relayOffset + (relayCount + 7) / 8, MalformedCommitment());
-        require(bytes4(commitment) == PREFIX, MalformedCommitment());
-        require(commitment[CERTIFICATE_OFFSET] == CERTIFICATE_VERSION, MalformedCommitment());
-        header = decodeHeader(commitment[HEADER_OFFSET:CERTIFICATE_OFFSET]);
+        require(commitment.length > HEADER_OFFSET && bytes3(commitment) == PREFIX, MalformedCommitment());
+        bytes1 version = commitment[HEADER_OFFSET];
+        require(version == 0x01 || version == 0x02, MalformedCommitment());
+        uint256 certificateOffset = HEADER_OFFSET + (version == 0x01 ? HEADER_V1_SIZE : HEADER_V2_SIZE);
+        uint256 certificateSize = SIGNERS_OFFSET + (storageCount + 7) / 8 + (relayCount + 7) / 8;
+        require(commitment.length == certificateOffset + certificateSize, MalformedCommitment());
+        require(commitment[certificateOffset] == CERTIFICATE_VERSION, MalformedCommitment());
+        header = decodeHeader(commitment[HEADER_OFFSET:certificateOffset]);
+        verifyCertificate(commitment[certificateOffset:], header.headerHash);
+    }
 
+    /// `certificate` has the size and the version of a joint certificate.
+    function verifyCertificate(bytes calldata certificate, bytes32 headerHash) private view {
+        uint256 relayOffset = SIGNERS_OFFSET + (storageCount + 7) / 8;
         // Most nodes sign, so the sum starts from the total and cancels the keys of the others.
         bytes memory negatedKey = new bytes(Bls12381.G2_SIZE);
         Bls12381.addG2FromCode(negatedKey, negatedTotalTable, 1);
         uint256 storageQuorum = storageCount - (storageCount + 2) / 3;
-        addAbsentKeys(negatedKey, commitment[SIGNERS_OFFSET:relayOffset], 0, storageCount, storageQuorum);
-        addAbsentKeys(negatedKey, commitment[relayOffset:], storageCount, relayCount, (relayCount + 1) / 2);
+        addAbsentKeys(negatedKey, certificate[SIGNERS_OFFSET:relayOffset], 0, storageCount, storageQuorum);
+        addAbsentKeys(negatedKey, certificate[relayOffset:], storageCount, relayCount, (relayCount + 1) / 2);
 
-        bytes memory message = abi.encodePacked("dasnet/vote/v1", header.headerHash);
-        bytes calldata signature = commitment[CERTIFICATE_OFFSET + 1:SIGNERS_OFFSET];
+        bytes memory message = abi.encodePacked("dasnet/vote/v1", headerHash);
+        bytes calldata signature = certificate[1:SIGNERS_OFFSET];
         require(Bls12381.verifySignature(message, signature, negatedKey), InvalidSignature());
     }
 
@@ -103,11 +117,17 @@ contract CommitmentVerifier {
             height: uint64(bytes8(body[37:45])),
             blockLength: uint32(bytes4(body[45:49])),
             rowRoot: bytes32(body[49:81]),
-            columnRoot: bytes32(body[81:113])
+            columnRoot: bytes32(body[81:113]),
+            payloadFormat: 0
         });
         require(bytes32(body[1:33]) == networkId, WrongNetwork(bytes32(body[1:33])));
         require(header.epoch == epoch, WrongEpoch(header.epoch));
         require(header.blockLength >= 1 && header.blockLength <= MAX_BLOCK_LENGTH, MalformedCommitment());
+        if (body.length == HEADER_V2_SIZE) {
+            // This contract's roster is that of a root epoch, which has no link.
+            require(bytes32(body[113:145]) == 0, WrongLink(bytes32(body[113:145])));
+            header.payloadFormat = uint8(body[155]);
+        }
     }
 
     /// Adds to `sum` the key of each of a role's nodes that the bitmap `signers` omits, and checks the role's quorum.

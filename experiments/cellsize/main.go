@@ -20,7 +20,7 @@ const (
 	blockLength = 8 << 20
 	// A light node retains 4 KiB: the header, 3 hashes, and samples from one
 	// aligned group of shards.
-	retainedSampleBytes = 4096 - header.Size - 3*32
+	retainedSampleBytes = 4096 - header.MaxSize - 3*32
 	groupShardCount     = 8
 	// nodeBatchSize is the resolution of the light node count.
 	nodeBatchSize = 100

@@ -34,7 +34,7 @@ const (
 	protocolVersion  = 1
 	maxRequestSize   = 64
 	maxEntryCount    = 64
-	maxEntryListSize = 20 + maxEntryCount*(header.Size+2+header.MaxCertificateSize)
+	maxEntryListSize = 20 + maxEntryCount*(header.MaxSize+2+header.MaxCertificateSize)
 )
 
 // Errors returned by a Source.
@@ -137,7 +137,7 @@ func (l entryList) encode() []byte {
 func decodeEntryList(reply []byte) (entryList, error) {
 	reader := wire.NewReader(reply)
 	list := entryList{bounds: Bounds{PrunedHeight: reader.ReadUint64(), Head: reader.ReadUint64()}}
-	list.entries = make([]Entry, reader.ReadCount(header.Size+2))
+	list.entries = make([]Entry, reader.ReadCount(header.MinSize+2))
 	for i := range list.entries {
 		list.entries[i].Header = header.Read(reader)
 		if size := int(reader.ReadUint16()); size > 0 {

@@ -43,7 +43,7 @@ func (p *proofSimulation) addSource(c *connection, noticeDelay, roundTrip time.D
 		switch {
 		case !isPart:
 			return message
-		case len(part.Data) == header.Size:
+		case len(part.Data) == header.MaxSize:
 			p.scheduleMessage(c, roundTrip, part)
 		case !isColluding:
 			p.copyCount++

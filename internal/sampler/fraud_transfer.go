@@ -128,7 +128,7 @@ func (t *proofTransfer) requestParts(now time.Time, maxPartCount int) *lightprot
 
 func (t *proofTransfer) storePart(data []byte) {
 	if t.receivedCount == 1 {
-		t.buffer = bufferpool.Get(header.Size + t.proofSize)
+		t.buffer = bufferpool.Get(len(t.data) + t.proofSize)
 		t.data = append(t.buffer.Bytes[:0], t.data...)
 	}
 	t.data = append(t.data, data...)
@@ -211,8 +211,8 @@ func (p *proofSource) addPart(now time.Time, data []byte, handleFraud func(light
 	if t == nil || t.receivedCount == t.requestedCount {
 		return errors.New("part of a fraud proof was not requested")
 	}
-	if expectedSize := lightproto.GetFraudPartSize(t.proofSize, t.receivedCount); len(data) != expectedSize {
-		return fmt.Errorf("part %d of a fraud proof has %d bytes, expected %d", t.receivedCount, len(data), expectedSize)
+	if err := lightproto.CheckFraudPartSize(t.proofSize, t.receivedCount, data); err != nil {
+		return err
 	}
 	if !t.isCancelled {
 		t.storePart(data)
@@ -225,14 +225,15 @@ func (p *proofSource) addPart(now time.Time, data []byte, handleFraud func(light
 	}
 	p.transfer = nil
 	defer t.releaseData()
-	rejected, err := header.Decode(t.data[:header.Size])
+	headerSize := len(t.data) - t.proofSize
+	rejected, err := header.Decode(t.data[:headerSize])
 	if err != nil {
 		return err
 	}
 	if hash := rejected.Hash(); hash != t.hash {
 		return fmt.Errorf("fraud proof is for header %s, expected %s", hash, t.hash)
 	}
-	return handleFraud(lightproto.Fraud{Header: rejected, Proof: t.data[header.Size:]})
+	return handleFraud(lightproto.Fraud{Header: rejected, Proof: t.data[headerSize:]})
 }
 
 // cancelProof ends the requests for the proof of hash.

@@ -42,7 +42,7 @@ func TestFewFullRecordsGiveUpACellForTheCertificate(t *testing.T) {
 	for height := range uint64(recordCount) {
 		signed := header.Header{NetworkID: s.Network.ID, Height: height + 1, Commitment: square.Commitment{BlockLength: 8 << 20}}
 		b := s.addBlock(signed.Hash(), signed.Height)
-		b.sampling = &sampling{header: signed, shardRoots: new(square.ShardRoots), certificate: make([]byte, 130)}
+		b.sampling = &sampling{header: signed, shardRoots: new(square.ShardRoots), certificate: make([]byte, header.MaxJointCertificateSize)}
 		b.retentionOrder = s.Secret.deriveRetentionOrder(b.hash)
 		for _, shardIndex := range b.retentionOrder[:retained.MaxCellCount] {
 			b.samples[shardIndex] = make([]byte, signed.Commitment.Geometry().SampleSize())

@@ -2,6 +2,7 @@ package square
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,13 +14,31 @@ type Commitment struct {
 	BlockLength int
 	// RowRoot is the root over the row roots, ColumnRoot over the column roots.
 	RowRoot, ColumnRoot Hash
+	// IsVersion1 marks the commitment in a header of version 1, whose geometry differs above 12 MiB.
+	IsVersion1 bool
 }
 
 // Geometry returns the geometry of the block, or the zero Geometry if
 // BlockLength is out of range. No proof verifies under the zero Geometry.
 func (c Commitment) Geometry() Geometry {
-	g, _ := NewGeometry(c.BlockLength)
+	g, _ := selectGeometry(c.BlockLength, c.IsVersion1)
 	return g
+}
+
+// ErrBlockMismatch means that a block is not the one that a commitment binds.
+var ErrBlockMismatch = errors.New("block does not match the header's commitment")
+
+// Extend returns the square of block in the geometry of c, or ErrBlockMismatch if it has another commitment.
+func (c Commitment) Extend(block []byte) (*Square, error) {
+	if len(block) != c.BlockLength {
+		return nil, ErrBlockMismatch
+	}
+	extended, err := ExtendWithGeometry(c.Geometry(), block)
+	if err == nil && extended.Commitment() != c {
+		extended.Release()
+		return nil, ErrBlockMismatch
+	}
+	return extended, err
 }
 
 // ShardRoots holds, for each shard, the root over the roots of its rows.
@@ -103,5 +122,7 @@ func (l *RootList) checkShape(g Geometry) error {
 
 // ComputeCommitment returns the commitment to l, which has the shape of g.
 func (l *RootList) ComputeCommitment(g Geometry) Commitment {
-	return Commitment{BlockLength: g.BlockLength, RowRoot: buildTree(l.Rows).root(), ColumnRoot: buildTree(l.Columns).root()}
+	return Commitment{
+		BlockLength: g.BlockLength, RowRoot: buildTree(l.Rows).root(), ColumnRoot: buildTree(l.Columns).root(), IsVersion1: g.IsVersion1,
+	}
 }

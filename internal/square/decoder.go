@@ -70,7 +70,7 @@ type decoderRow struct {
 // NewDecoder returns a Decoder for commitment. It allocates the square's memory
 // on the first half-row.
 func NewDecoder(commitment Commitment) (*Decoder, error) {
-	g, err := NewGeometry(commitment.BlockLength)
+	g, err := selectGeometry(commitment.BlockLength, commitment.IsVersion1)
 	if err != nil {
 		return nil, err
 	}

@@ -79,13 +79,23 @@ func describeCommitment(c Commitment) map[string]any {
 func TestEncodingsMatchCommittedVectors(t *testing.T) {
 	const shardIndex, cellIndex = 21, 19
 	vectors := map[string][]any{}
+	version1, err := ExtendVersion1(newVectorBlock(17 << 20))
+	requireSuccess(t, err)
+	squares := map[string][]*Square{"samples_of_version_1": {version1}}
 	for _, length := range []int{1, 100_000, referenceBlockLength, 17 << 20} {
-		s := extendBlock(t, newVectorBlock(length))
+		squares["samples"] = append(squares["samples"], extendBlock(t, newVectorBlock(length)))
+	}
+	describeSample := func(s *Square) map[string]any {
 		vector, shardRoot := describeCommitment(s.Commitment()), s.RootList().ShardRoots()[shardIndex]
 		vector["k"], vector["cell_size"] = s.Geometry().K, s.Geometry().CellSize
 		vector["shard_index"], vector["shard_root"] = shardIndex, hex.EncodeToString(shardRoot[:])
 		vector["cell_index"], vector["sample"] = cellIndex, hex.EncodeToString(s.AppendSample(nil, shardIndex, cellIndex))
-		vectors["samples"] = append(vectors["samples"], vector)
+		return vector
+	}
+	for name := range squares {
+		for _, s := range squares[name] {
+			vectors[name] = append(vectors[name], describeSample(s))
+		}
 	}
 	for _, fraud := range buildProofOfEachKind(t) {
 		vector := describeCommitment(fraud.commitment)

@@ -48,7 +48,7 @@ func (e *FraudError) IsFallback() bool { return e.Proof[1] == kindSubtree || e.P
 // VerifyFraudProof returns nil if proof shows that commitment is not the
 // commitment of any correctly encoded block.
 func VerifyFraudProof(commitment Commitment, proof []byte) error {
-	g, err := NewGeometry(commitment.BlockLength)
+	g, err := selectGeometry(commitment.BlockLength, commitment.IsVersion1)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 	// MaxBlockLength is the length of the largest block in bytes.
 	MaxBlockLength = 32 << 20
 	// MaxSampleSize bounds Geometry.SampleSize for every block length.
-	MaxSampleSize = 608
+	MaxSampleSize = 928
 	// MaxProvenCellSize bounds Geometry.ProvenCellSize for every block length.
 	MaxProvenCellSize = 2*indexSize + MaxSampleSize + shardTreeDepth*hashSize
 
@@ -28,6 +28,8 @@ const (
 	// referenceSampleSize bytes.
 	referenceBlockLength = 8 << 20
 	referenceSampleSize  = 544
+	// version1MaxSampleSize is the limit for larger blocks in version 1.
+	version1MaxSampleSize = 608
 
 	shardTreeDepth = 5
 	minK           = ShardCount / 2
@@ -40,21 +42,29 @@ const (
 // CellSize bytes in row-major order, followed by zero padding.
 type Geometry struct {
 	BlockLength, K, CellSize int
+	// IsVersion1 is that of the square's Commitment.
+	IsVersion1 bool
 }
 
-// NewGeometry returns the geometry of a block of blockLength bytes: the
-// smallest K whose samples fit the size limit, with the smallest cells.
-func NewGeometry(blockLength int) (Geometry, error) {
+// NewGeometry returns the geometry of a new block of blockLength bytes.
+// For the block of a header, use Commitment.Geometry.
+func NewGeometry(blockLength int) (Geometry, error) { return selectGeometry(blockLength, false) }
+
+// selectGeometry returns the smallest K whose samples fit the size limit, with the smallest cells.
+// The versions have the same K and CellSize for blocks of up to 12 MiB.
+func selectGeometry(blockLength int, isVersion1 bool) (Geometry, error) {
 	if blockLength < 1 || blockLength > MaxBlockLength {
 		return Geometry{}, fmt.Errorf("block length %d out of range [1, %d]", blockLength, MaxBlockLength)
 	}
-	sampleSizeLimit := referenceSampleSize
-	if blockLength > referenceBlockLength {
-		sampleSizeLimit = MaxSampleSize
+	sampleSizeLimit := MaxSampleSize
+	if blockLength <= referenceBlockLength {
+		sampleSizeLimit = referenceSampleSize
+	} else if isVersion1 {
+		sampleSizeLimit = version1MaxSampleSize
 	}
 	for k := minK; ; k *= 2 {
 		step := k * k * cellAlignment
-		g := Geometry{BlockLength: blockLength, K: k, CellSize: (blockLength + step - 1) / step * cellAlignment}
+		g := Geometry{BlockLength: blockLength, K: k, CellSize: (blockLength + step - 1) / step * cellAlignment, IsVersion1: isVersion1}
 		if g.SampleSize() <= sampleSizeLimit {
 			return g, nil
 		}
@@ -63,6 +73,14 @@ func NewGeometry(blockLength int) (Geometry, error) {
 
 // Width returns the number of rows, and of columns, of the extended square.
 func (g Geometry) Width() int { return 2 * g.K }
+
+// DataRowCount returns the number of rows that hold bytes of the block.
+func (g Geometry) DataRowCount() int { return (g.BlockLength + g.HalfRowSize() - 1) / g.HalfRowSize() }
+
+// IsPaddingRow reports whether every cell of a row is zero in a correct encoding.
+func (g Geometry) IsPaddingRow(rowIndex int) bool {
+	return rowIndex >= g.DataRowCount() && rowIndex < g.K
+}
 
 // RowsPerShard returns the number of rows in a shard.
 func (g Geometry) RowsPerShard() int { return g.Width() / ShardCount }

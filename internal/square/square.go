@@ -32,7 +32,8 @@ func newSquare(cells *grid, roots *RootList) *Square {
 	return s
 }
 
-// Extend copies block, extends it, and computes the proofs of all cells.
+// Extend copies a new block, extends it, and computes the proofs of all cells.
+// For the block of a header, use Commitment.Extend.
 func Extend(block []byte) (*Square, error) {
 	g, err := NewGeometry(len(block))
 	if err != nil {
@@ -41,8 +42,17 @@ func Extend(block []byte) (*Square, error) {
 	return ExtendWithGeometry(g, block)
 }
 
+// ExtendVersion1 is Extend for a block that has the hash of a header of version 1.
+func ExtendVersion1(block []byte) (*Square, error) {
+	g, err := selectGeometry(len(block), true)
+	if err != nil {
+		return nil, err
+	}
+	return ExtendWithGeometry(g, block)
+}
+
 // ExtendWithGeometry is Extend with a chosen geometry, for comparing
-// geometries. The network accepts only the geometry of NewGeometry.
+// geometries. The network accepts only that of Commitment.Geometry.
 func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
 	if err := cmp.Or(g.validate(), checkLength("block", len(block), g.BlockLength)); err != nil {
 		return nil, err
@@ -55,9 +65,8 @@ func ExtendWithGeometry(g Geometry, block []byte) (*Square, error) {
 
 // Restore returns the square of a block that was verified against roots. It
 // costs a fraction of Extend, because it extends and hashes a row on first use.
-func Restore(block []byte, roots *RootList) (*Square, error) {
-	g, err := NewGeometry(len(block))
-	if err := cmp.Or(err, roots.checkShape(g)); err != nil {
+func Restore(g Geometry, block []byte, roots *RootList) (*Square, error) {
+	if err := cmp.Or(roots.checkShape(g), checkLength("block", len(block), g.BlockLength)); err != nil {
 		return nil, err
 	}
 	cells := extendColumns(g, block)

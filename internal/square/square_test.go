@@ -75,7 +75,9 @@ func computeReferenceCommitment(t *testing.T, g Geometry, block []byte) Commitme
 	for index, cell := range cells {
 		cells[index] = hashWithReference(leafHasher, cell)
 	}
-	return Commitment{len(block), Hash(computeReferenceRoot(cells)), Hash(computeReferenceRoot(transposeMatrix(cells, width)))}
+	return Commitment{
+		BlockLength: len(block), RowRoot: Hash(computeReferenceRoot(cells)), ColumnRoot: Hash(computeReferenceRoot(transposeMatrix(cells, width))),
+	}
 }
 
 func TestCommitmentEqualsReferenceImplementation(t *testing.T) {
@@ -83,7 +85,7 @@ func TestCommitmentEqualsReferenceImplementation(t *testing.T) {
 		block := newBlock(length)
 		s := extendBlock(t, block)
 		if expected := computeReferenceCommitment(t, s.Geometry(), block); s.Commitment() != expected {
-			t.Errorf("commitment is %x, expected %x", s.Commitment(), expected)
+			t.Errorf("commitment is %+v, expected %+v", s.Commitment(), expected)
 		}
 	}
 }
@@ -114,7 +116,8 @@ func TestProofsVerifyForRandomLengthOfEachMagnitude(t *testing.T) {
 func TestRestoredSquareServesValidProofs(t *testing.T) {
 	for _, length := range []int{1, 100_000, 3<<20 + 1} {
 		block := newBlock(length)
-		restored, err := Restore(block, extendBlock(t, block).RootList())
+		extended := extendBlock(t, block)
+		restored, err := Restore(extended.Geometry(), block, extended.RootList())
 		requireSuccess(t, err)
 		for shardIndex, cellIndex := range newRandom(length).Perm(restored.Geometry().CellsPerShard())[:ShardCount] {
 			checkCellProofs(t, restored, shardIndex, cellIndex)

@@ -74,7 +74,8 @@ func (f contractFixture) requireAgreement(commitment []byte, isValid bool) {
 		f.t.Fatalf("commitment %x: Go error is %v and contract error is %v, expected validity %t", commitment, goErr, contractErr, isValid)
 	}
 	block := h.Commitment
-	expected := fmt.Sprintf("%s%064x%064x%064x%x%x", h.Hash(), h.Epoch, h.Height, block.BlockLength, block.RowRoot[:], block.ColumnRoot[:])
+	expected := fmt.Sprintf("%s%064x%064x%064x%x%x%064x",
+		h.Hash(), h.Epoch, h.Height, block.BlockLength, block.RowRoot[:], block.ColumnRoot[:], h.PayloadFormat)
 	if isValid && hex.EncodeToString(actual) != expected {
 		f.t.Errorf("contract returned %x, expected %s", actual, expected)
 	}

@@ -36,7 +36,7 @@ func (n notice) encode() []byte {
 func decodeNotice(payload []byte) (notice, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion(noticeVersion)
-	decoded := notice{blockIndex: int(reader.ReadUint32()), records: wire.ReadList(reader, header.Size, ledger.ReadRecord)}
+	decoded := notice{blockIndex: int(reader.ReadUint32()), records: wire.ReadList(reader, header.MinSize, ledger.ReadRecord)}
 	decoded.forgedProofs = wire.ReadList(reader, 1, func(reader *wire.Reader) []byte { return reader.ReadVariable(transport.MaxFrameSize) })
 	if len(decoded.records) == 0 {
 		reader.Fail(fmt.Errorf("notice for blockIndex %d has no header", decoded.blockIndex))

@@ -193,7 +193,7 @@ func TestChangedObjectIsNeverServedAndIsRepaired(t *testing.T) {
 			content []byte
 		}{
 			{path, nil}, {path, readObject(1)}, {path, readObject(0)[:size-1]}, {path, append(readObject(0), 0)},
-			{path, flipBit(size - 1)}, {legacyPath, flipBit(size - 1)}, {legacyPath, flipBit(header.Size + 50)},
+			{path, flipBit(size - 1)}, {legacyPath, flipBit(size - 1)}, {legacyPath, flipBit(header.MaxSize + 50)},
 		} {
 			requireNoError(t, os.WriteFile(files[0], test.content, 0o600))
 			f.SetFault(retrievaltest.FaultCrashed, f.Servers...)

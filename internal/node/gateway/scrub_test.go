@@ -17,7 +17,7 @@ import (
 )
 
 // certificateOffset is an offset within the certificate of an object.
-const certificateOffset = header.Size + 50
+const certificateOffset = header.MaxSize + 50
 
 func (f *archiveFixture) damageCertificate(index int) {
 	files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))

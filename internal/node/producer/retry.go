@@ -171,7 +171,7 @@ func (p *producer) extendBlockFile(file blockFile) (*square.Square, error) {
 	if maxLength := p.runtime.Network.MaxBlockSize; len(data) > maxLength {
 		return nil, fmt.Errorf("its %d bytes exceed the network's maximum of %d", len(data), maxLength)
 	}
-	extended, err := square.Extend(data)
+	extended, err := square.ExtendVersion1(data)
 	if err == nil && p.computeBlockID(file.Height, extended.Commitment()) != file.blockID {
 		extended.Release()
 		return nil, errors.New("its file does not match its header hash")

@@ -166,7 +166,7 @@ func (p *producer) extendUpload(ctx context.Context, received *upload) (err erro
 		return errQueued
 	}
 	start := time.Now()
-	if received.extended, err = square.Extend(received.data); err != nil {
+	if received.extended, err = square.ExtendVersion1(received.data); err != nil {
 		p.extendingBytes.Release(weight)
 		return err
 	}

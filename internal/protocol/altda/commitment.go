@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -17,12 +16,10 @@ import (
 const (
 	// prefix is Alt-DA's generic commitment type, dasnet's layer byte and the version.
 	prefix = "\x01\x64\x02"
-	// headerBodySize omits the producer's signature, which every voter has verified.
-	headerBodySize    = header.Size - ed25519.SignatureSize
-	certificateOffset = len(prefix) + headerBodySize
 
 	// MaxSize is the length in bytes of a commitment of the largest roster.
-	MaxSize = certificateOffset + header.MaxJointCertificateSize
+	// A commitment omits the producer's signature, which every voter has verified.
+	MaxSize = len(prefix) + header.MaxSize - ed25519.SignatureSize + header.MaxJointCertificateSize
 )
 
 // ErrInvalid marks a commitment that refers to no data, for every verifier and at any time.
@@ -34,7 +31,7 @@ var ErrEarlierEpoch = errors.New("commitment of an earlier epoch")
 
 // Encode returns the commitment to the block of h, which has the given joint certificate.
 func Encode(h header.Header, joint header.Certificate) []byte {
-	return slices.Concat([]byte(prefix), h.Append(nil)[:headerBodySize], []byte(joint))
+	return append(h.AppendBody([]byte(prefix)), joint...)
 }
 
 // Verify returns the header in commitment, with a zero Signature. Its result depends only on the
@@ -43,14 +40,14 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 	if err := network.RequireRelayKeys(); err != nil {
 		return header.Header{}, err
 	}
-	h, err := decodeHeader(commitment)
-	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch && IsWellFormed(commitment) {
+	h, joint, err := decodeCommitment(commitment)
+	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch && joint.IsWellFormedJoint() {
 		// Calling it invalid would change an answer that the earlier roster may have given.
 		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and only the roster of epoch %d is known",
 			ErrEarlierEpoch, h.Epoch, network.Epoch)
 	}
 	if err == nil {
-		err = verifyCertificate(network, h, GetCertificate(commitment))
+		err = verifyCertificate(network, h, joint)
 	}
 	if err != nil {
 		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -60,33 +57,37 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 
 // IsWellFormed reports whether some network file could make commitment valid.
 func IsWellFormed(commitment []byte) bool {
-	_, err := decodeHeader(commitment)
-	return err == nil && GetCertificate(commitment).IsWellFormedJoint()
+	_, joint, err := decodeCommitment(commitment)
+	return err == nil && joint.IsWellFormedJoint()
 }
 
 // GetCertificate returns the joint certificate in a commitment whose header is well-formed.
-func GetCertificate(commitment []byte) header.Certificate { return commitment[certificateOffset:] }
+func GetCertificate(commitment []byte) header.Certificate {
+	_, joint, _ := decodeCommitment(commitment)
+	return joint
+}
 
-func decodeHeader(commitment []byte) (header.Header, error) {
+func decodeCommitment(commitment []byte) (header.Header, header.Certificate, error) {
 	if !bytes.HasPrefix(commitment, []byte(prefix)) {
-		return header.Header{}, fmt.Errorf("type, layer and version bytes are 0x%.3x, expected %#x", commitment, prefix)
+		return header.Header{}, nil, fmt.Errorf("type, layer and version bytes are 0x%.3x, expected %#x", commitment, prefix)
 	}
-	if len(commitment) < certificateOffset || len(commitment) > MaxSize {
-		return header.Header{}, fmt.Errorf("length out of range [%d, %d]", certificateOffset, MaxSize)
+	if len(commitment) > MaxSize {
+		return header.Header{}, nil, fmt.Errorf("length exceeds %d bytes", MaxSize)
 	}
-	var unsigned [header.Size]byte
-	copy(unsigned[:], commitment[len(prefix):certificateOffset])
-	return header.Decode(unsigned[:])
+	reader := wire.NewReader(commitment[len(prefix):])
+	h, joint := header.ReadBody(reader), reader.ReadRemaining()
+	if err := reader.Finish(); err != nil {
+		return header.Header{}, nil, fmt.Errorf("decode header: %w", err)
+	}
+	return h, joint, nil
 }
 
 func verifyCertificate(network *roster.Network, h header.Header, joint header.Certificate) error {
 	expectedSize := 1 + header.VoteSize + wire.GetBitmapSize(len(network.Storage)) + wire.GetBitmapSize(len(network.Relays))
-	switch {
-	case h.NetworkID != network.ID:
-		return fmt.Errorf("network ID is %x, expected %x", h.NetworkID, network.ID)
-	case h.Epoch != network.Epoch:
-		return fmt.Errorf("epoch is %d, expected %d", h.Epoch, network.Epoch)
-	case len(joint) != expectedSize:
+	if err := h.CheckEpoch(network); err != nil {
+		return err
+	}
+	if len(joint) != expectedSize {
 		return fmt.Errorf("certificate has %d bytes, expected a joint certificate of %d", len(joint), expectedSize)
 	}
 	return joint.VerifyJoint(network, h.Hash())

@@ -14,84 +14,172 @@ import (
 )
 
 const (
-	// Size is the length of an encoded Header in bytes.
-	Size = bodySize + ed25519.SignatureSize
+	// MinSize is the length in bytes of an encoded Header of version 1.
+	MinSize = version1BodySize + ed25519.SignatureSize
+	// MaxSize is the length in bytes of an encoded Header of version 2.
+	MaxSize = version2BodySize + ed25519.SignatureSize
 
-	bodySize      = 1 + 32 + 4 + 8 + 4 + 32 + 32
-	headerVersion = 1
-	headerDomain  = "dasnet/header/v1"
-	preimageSize  = len(headerDomain) + bodySize
+	version1BodySize = 1 + 32 + 4 + 8 + 4 + 32 + 32
+	version2BodySize = version1BodySize + 32 + 8 + 2 + 1 + len(KeyDigest{})
+
+	// headerDomain is followed by the header's version byte, which separates the versions.
+	headerDomain    = "dasnet/header/v1"
+	maxPreimageSize = len(headerDomain) + version2BodySize
 )
 
+// PayloadFormat tells readers how to interpret a block. No value makes a header invalid,
+// so the validity of a commitment does not depend on the formats that a verifier knows.
+type PayloadFormat uint8
+
+// The defined payload formats.
+const (
+	// PayloadRaw marks a block that is one submission.
+	PayloadRaw PayloadFormat = 0
+	// PayloadBlobs marks a block that starts with an index of its blobs.
+	PayloadBlobs PayloadFormat = 1
+)
+
+// KeyDigest identifies an idempotency key. It is zero for a submission without one.
+type KeyDigest [16]byte
+
+// HashKey returns the KeyDigest of an idempotency key.
+func HashKey(key string) KeyDigest {
+	hash := sha256.Sum256([]byte(key))
+	return KeyDigest(hash[:])
+}
+
 // Header commits to one block. Headers are comparable with ==.
+// A header has version 1 if Commitment.IsVersion1 is set, and version 2 otherwise.
 type Header struct {
 	NetworkID  [32]byte
 	Epoch      uint32
 	Height     uint64
 	Commitment square.Commitment
-	Signature  [ed25519.SignatureSize]byte
+
+	// The fields from LinkHash to KeyDigest are zero in a header of version 1.
+
+	// LinkHash is the hash of the link that leads to Epoch. It is zero in the root epoch, which has no link.
+	LinkHash [32]byte
+	// Term is the term that the producer held when it assigned Height.
+	Term uint64
+	// ProducerIndex is the index of the signer among the epoch's producers.
+	ProducerIndex uint16
+	PayloadFormat PayloadFormat
+	KeyDigest     KeyDigest
+
+	Signature [ed25519.SignatureSize]byte
 }
 
-// Sign returns the header of a block, signed with the producer's key.
+// Sign returns the signed header of a raw block with term 0 and no idempotency key.
+// The header has the version of commitment.
 func Sign(network *roster.Network, key *roster.PrivateKey, height uint64, commitment square.Commitment) Header {
-	header := Header{NetworkID: network.ID, Epoch: network.Epoch, Height: height, Commitment: commitment}
-	preimage := header.encodePreimage()
-	copy(header.Signature[:], ed25519.Sign(key.Identity, preimage[:]))
-	return header
+	return Header{Height: height, Commitment: commitment}.Sign(network, key)
+}
+
+// Sign returns h with the NetworkID and Epoch of network, and signed with the producer's key.
+func (h Header) Sign(network *roster.Network, key *roster.PrivateKey) Header {
+	h.NetworkID, h.Epoch = network.ID, network.Epoch
+	copy(h.Signature[:], ed25519.Sign(key.Identity, h.appendPreimage(nil)))
+	return h
+}
+
+// Version returns 1 or 2.
+func (h Header) Version() uint8 {
+	if h.Commitment.IsVersion1 {
+		return 1
+	}
+	return 2
+}
+
+// Size returns the length in bytes of the encoded header.
+func (h Header) Size() int { return GetSize(h.Version()) }
+
+// GetSize returns the length in bytes of an encoded header that starts with version, or 0 for an unknown version.
+func GetSize(version uint8) int {
+	switch version {
+	case 1:
+		return MinSize
+	case 2:
+		return MaxSize
+	}
+	return 0
 }
 
 // Hash covers every field except Signature, so signing again creates no new header.
 func (h Header) Hash() Hash {
-	preimage := h.encodePreimage()
-	return sha256.Sum256(preimage[:])
+	var buffer [maxPreimageSize]byte
+	return sha256.Sum256(h.appendPreimage(buffer[:0]))
 }
 
 // Verify checks that h belongs to network, is well-formed and is signed by its producer. It ignores
 // network.MaxBlockSize, which operators may lower after h was certified: servers apply that to new blocks.
 func (h Header) Verify(network *roster.Network) error {
+	if err := h.CheckEpoch(network); err != nil {
+		return err
+	}
 	switch {
-	case h.NetworkID != network.ID:
-		return fmt.Errorf("header has network ID %x, expected %x", h.NetworkID, network.ID)
-	case h.Epoch != network.Epoch:
-		return fmt.Errorf("header has epoch %d, expected %d", h.Epoch, network.Epoch)
 	case h.Height < 1 || h.Height > MaxHeight:
 		return fmt.Errorf("header height %d out of range [1, %d]", h.Height, MaxHeight)
 	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > square.MaxBlockLength:
 		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, square.MaxBlockLength)
+	case h.Commitment.IsVersion1 && (h.Term != 0 || h.PayloadFormat != PayloadRaw || h.KeyDigest != KeyDigest{}):
+		return fmt.Errorf("header of version 1 at height %d has a term, payload format or key digest, which its signature does not cover", h.Height)
+	case h.ProducerIndex != 0:
+		return fmt.Errorf("header producer index %d out of range [0, 1)", h.ProducerIndex)
 	case !h.hasValidSignature(network):
 		return fmt.Errorf("header at height %d has an invalid producer signature", h.Height)
 	}
 	return nil
 }
 
+// CheckEpoch returns an error unless the NetworkID, Epoch and LinkHash of h name the roster of network.
+// A network file describes a root epoch.
+func (h Header) CheckEpoch(network *roster.Network) error {
+	switch {
+	case h.NetworkID != network.ID:
+		return fmt.Errorf("header has network ID %x, expected %x", h.NetworkID, network.ID)
+	case h.Epoch != network.Epoch:
+		return fmt.Errorf("header has epoch %d, expected %d", h.Epoch, network.Epoch)
+	case h.LinkHash != [32]byte{}:
+		return fmt.Errorf("header has link hash %x, expected zero in the root epoch %d", h.LinkHash, network.Epoch)
+	}
+	return nil
+}
+
 func (h Header) hasValidSignature(network *roster.Network) bool {
-	preimage := h.encodePreimage()
-	return network.CheckSignature(preimage[:], h.Signature[:], func() bool {
-		return ed25519.Verify(network.Producer.IdentityKey, preimage[:], h.Signature[:])
+	preimage := h.appendPreimage(make([]byte, 0, maxPreimageSize))
+	return network.CheckSignature(preimage, h.Signature[:], func() bool {
+		return ed25519.Verify(network.Producer.IdentityKey, preimage, h.Signature[:])
 	})
 }
 
-// Append appends the Size bytes of h to dst.
-func (h Header) Append(dst []byte) []byte { return append(h.appendBody(dst), h.Signature[:]...) }
+// Append appends the encoding of h, which has h.Size() bytes, to dst.
+func (h Header) Append(dst []byte) []byte { return append(h.AppendBody(dst), h.Signature[:]...) }
 
-func (h Header) appendBody(dst []byte) []byte {
-	dst = append(dst, headerVersion)
+// AppendBody appends the encoding of h without its Signature to dst.
+func (h Header) AppendBody(dst []byte) []byte {
+	dst = append(dst, h.Version())
 	dst = append(dst, h.NetworkID[:]...)
 	dst = binary.BigEndian.AppendUint32(dst, h.Epoch)
 	dst = binary.BigEndian.AppendUint64(dst, h.Height)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(h.Commitment.BlockLength))
 	dst = append(dst, h.Commitment.RowRoot[:]...)
-	return append(dst, h.Commitment.ColumnRoot[:]...)
+	dst = append(dst, h.Commitment.ColumnRoot[:]...)
+	if h.Commitment.IsVersion1 {
+		return dst
+	}
+	dst = append(dst, h.LinkHash[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, h.Term)
+	dst = binary.BigEndian.AppendUint16(dst, h.ProducerIndex)
+	dst = append(dst, byte(h.PayloadFormat))
+	return append(dst, h.KeyDigest[:]...)
 }
 
-// encodePreimage returns the message that is both hashed and signed.
-func (h Header) encodePreimage() (preimage [preimageSize]byte) {
-	h.appendBody(append(preimage[:0], headerDomain...))
-	return preimage
-}
+// appendPreimage appends the message that is both hashed and signed.
+func (h Header) appendPreimage(dst []byte) []byte { return h.AppendBody(append(dst, headerDomain...)) }
 
-// Decode parses exactly Size bytes. The result has a valid Commitment.Geometry,
-// but is not authenticated until Verify succeeds.
+// Decode parses exactly one header of either version. The result has a valid
+// Commitment.Geometry, but is not authenticated until Verify succeeds.
 func Decode(data []byte) (Header, error) {
 	reader := wire.NewReader(data)
 	header := Read(reader)
@@ -103,14 +191,29 @@ func Decode(data []byte) (Header, error) {
 
 // Read is Decode for a header inside a larger message. It records failure in reader.
 func Read(reader *wire.Reader) Header {
-	reader.ExpectVersion(headerVersion)
+	header := ReadBody(reader)
+	reader.ReadInto(header.Signature[:])
+	return header
+}
+
+// ReadBody is Read for the output of AppendBody.
+func ReadBody(reader *wire.Reader) Header {
+	version := reader.ReadUint8()
+	if GetSize(version) == 0 {
+		reader.Fail(fmt.Errorf("header version %d, expected 1 or 2", version))
+	}
 	header := Header{NetworkID: reader.ReadHash(), Epoch: reader.ReadUint32(), Height: reader.ReadUint64()}
 	header.Commitment = square.Commitment{
 		BlockLength: int(reader.ReadUint32()),
 		RowRoot:     reader.ReadHash(),
 		ColumnRoot:  reader.ReadHash(),
+		IsVersion1:  version == 1,
 	}
-	reader.ReadInto(header.Signature[:])
+	if !header.Commitment.IsVersion1 {
+		header.LinkHash, header.Term, header.ProducerIndex = reader.ReadHash(), reader.ReadUint64(), reader.ReadUint16()
+		header.PayloadFormat = PayloadFormat(reader.ReadUint8())
+		reader.ReadInto(header.KeyDigest[:])
+	}
 	_, err := square.NewGeometry(header.Commitment.BlockLength)
 	reader.Fail(err)
 	return header

@@ -39,7 +39,7 @@ func (f *fixture) signHeader(network *roster.Network, height uint64, blockLength
 func TestChangedHeaderByteInvalidatesSignatureAndCertificate(t *testing.T) {
 	f := newFixture(t)
 	encoded := f.header.Append(nil)
-	if decoded, err := header.Decode(encoded); err != nil || decoded != f.header || decoded.Verify(f.network) != nil || len(encoded) != header.Size {
+	if decoded, err := header.Decode(encoded); err != nil || decoded != f.header || decoded.Verify(f.network) != nil || len(encoded) != header.MaxSize {
 		t.Fatalf("valid header decoded to %+v (error %v)", decoded, err)
 	}
 	for offset := range encoded {

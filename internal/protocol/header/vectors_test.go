@@ -24,7 +24,7 @@ func requireSuccess(t testing.TB, err error) {
 func newVectorFixture(t *testing.T) *fixture {
 	f := new(fixture)
 	f.network, f.keys = rostertest.NewVectorNetwork(t)
-	extended, err := square.Extend([]byte{0})
+	extended, err := square.ExtendVersion1([]byte{0})
 	requireSuccess(t, err)
 	f.header = header.Sign(f.network, f.keys[roster.NodeID{Role: roster.RoleProducer}], 7, extended.Commitment())
 	f.certificate = headertest.Certify(t, f.network, f.keys, f.header.Hash())
@@ -42,16 +42,24 @@ func TestEncodingsMatchCommittedVectors(t *testing.T) {
 	f := newVectorFixture(t)
 	hash := f.header.Hash()
 	vote := f.signVote(0, hash)
+	version2 := header.Header{
+		Height: 7, Commitment: f.header.Commitment, Term: 3, PayloadFormat: header.PayloadBlobs, KeyDigest: header.HashKey("key"),
+	}
+	version2.Commitment.IsVersion1 = false
+	version2 = version2.Sign(f.network, f.keys[roster.NodeID{Role: roster.RoleProducer}])
 	wiretest.CheckVectors(t, map[string]any{
-		"producer_key":          hex.EncodeToString(f.network.Producer.IdentityKey),
-		"storage_keys":          encodeBLSKeys(f.network.Storage),
-		"relay_keys":            encodeBLSKeys(f.network.Relays),
-		"header":                hex.EncodeToString(f.header.Append(nil)),
-		"header_hash":           hash,
-		"vote_of_node_0":        hex.EncodeToString(vote[:]),
-		"certificate":           hex.EncodeToString(f.certificate),
-		"rejection_certificate": hex.EncodeToString(headertest.Reject(t, f.network, f.keys, hash)),
-		"joint_certificate":     hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, hash)),
+		"header_v2":                   hex.EncodeToString(version2.Append(nil)),
+		"header_v2_hash":              version2.Hash(),
+		"header_v2_joint_certificate": hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, version2.Hash())),
+		"producer_key":                hex.EncodeToString(f.network.Producer.IdentityKey),
+		"storage_keys":                encodeBLSKeys(f.network.Storage),
+		"relay_keys":                  encodeBLSKeys(f.network.Relays),
+		"header":                      hex.EncodeToString(f.header.Append(nil)),
+		"header_hash":                 hash,
+		"vote_of_node_0":              hex.EncodeToString(vote[:]),
+		"certificate":                 hex.EncodeToString(f.certificate),
+		"rejection_certificate":       hex.EncodeToString(headertest.Reject(t, f.network, f.keys, hash)),
+		"joint_certificate":           hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, hash)),
 	})
 }
 

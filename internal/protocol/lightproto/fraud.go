@@ -99,12 +99,18 @@ func (m *Rejection) readBody(reader *wire.Reader) {
 // CountFraudParts returns the number of parts of a proof of proofSize bytes.
 func CountFraudParts(proofSize int) int { return 1 + (proofSize+fraudPartSize-1)/fraudPartSize }
 
-// GetFraudPartSize returns the length in bytes of the part at partIndex, which is below CountFraudParts.
-func GetFraudPartSize(proofSize, partIndex int) int {
-	if partIndex == 0 {
-		return header.Size
+// CheckFraudPartSize returns an error unless data has the length of the part at partIndex, which is below CountFraudParts.
+func CheckFraudPartSize(proofSize, partIndex int, data []byte) error {
+	expectedSize := header.MaxSize
+	if partIndex > 0 {
+		expectedSize = min(fraudPartSize, proofSize-(partIndex-1)*fraudPartSize)
+	} else if len(data) > 0 && data[0] == 1 {
+		expectedSize = header.MinSize
 	}
-	return min(fraudPartSize, proofSize-(partIndex-1)*fraudPartSize)
+	if len(data) != expectedSize {
+		return fmt.Errorf("part %d of a fraud proof has %d bytes, expected %d", partIndex, len(data), expectedSize)
+	}
+	return nil
 }
 
 // Fraud is a header and the proof that its block is encoded incorrectly. It travels in parts.

@@ -1,5 +1,5 @@
 // Package retained defines the record that a light node stores for each block:
-// the header and a few verified cells with their proofs, in under 4 KiB.
+// the header and a few verified cells with their proofs.
 // docs/formats/light-store.md specifies the format.
 package retained
 
@@ -18,8 +18,12 @@ import (
 const (
 	// MaxCellCount is the number of cells that a record holds if they fit.
 	MaxCellCount = 7
-	// MaxSize bounds an encoded record. It leaves 32 bytes of 4 KiB for the record's key.
-	MaxSize = 4096 - 32
+	// MaxSize bounds the encoded record of a block of up to 8 MiB. It leaves 32 bytes of 4.25 KiB for the record's key.
+	MaxSize = 4352 - 32
+	// MaxLargeSize bounds the encoded record of a larger block. It leaves 32 bytes of 8 KiB.
+	MaxLargeSize = 8192 - 32
+
+	largeBlockThreshold = 8 << 20
 
 	// Only formatVersion may hold a certificate. In shardSeedVersion, the node derived the cell indices differently.
 	formatVersion, shardSeedVersion = 4, 2
@@ -27,7 +31,7 @@ const (
 	hashSize = len(square.Hash{})
 	// The header's version is followed by the network ID, which a record omits.
 	networkIDOffset = 1
-	fixedSize       = 1 + 1 + 4 + 4 + header.Size - hashSize + wire.ChecksumSize
+	fixedSize       = 1 + 1 + 4 + 4 + header.MaxSize - hashSize + wire.ChecksumSize
 )
 
 // shardTree holds the Merkle tree over the shard roots. The root has index 1, and node i has children 2i and 2i+1.
@@ -54,7 +58,11 @@ type Record struct {
 func Fits(geometry square.Geometry, shardMask uint32, certificateSize int) bool {
 	cellCount := bits.OnesCount32(shardMask)
 	size := fixedSize + cellCount*geometry.SampleSize() + bits.OnesCount64(findSiblings(shardMask))*hashSize + certificateSize
-	return cellCount <= MaxCellCount && size <= MaxSize
+	sizeLimit := MaxSize
+	if geometry.BlockLength > largeBlockThreshold {
+		sizeLimit = MaxLargeSize
+	}
+	return cellCount <= MaxCellCount && size <= sizeLimit
 }
 
 // findSiblings returns the mask of the tree nodes that are beside a path from a shard in shardMask, but on none.
@@ -122,7 +130,9 @@ func Decode(networkID [32]byte, data []byte) (*Record, error) {
 	record := &Record{Status: reader.ReadUint8(), FirstSeen: time.Unix(int64(reader.ReadUint32()), 0)}
 	record.HasShardSeeds = version == shardSeedVersion
 	mask := reader.ReadUint32()
-	encodedHeader := slices.Concat(reader.ReadBytes(networkIDOffset), networkID[:], reader.ReadBytes(header.Size-networkIDOffset-hashSize))
+	headerVersion := reader.ReadUint8()
+	headerFields := reader.ReadBytes(max(header.GetSize(headerVersion)-networkIDOffset-hashSize, 0))
+	encodedHeader := slices.Concat([]byte{headerVersion}, networkID[:], headerFields)
 	var err error
 	record.Header, err = header.Decode(encodedHeader)
 	if reader.Fail(err); reader.Err() == nil {

@@ -1,8 +1,6 @@
 package dispersal
 
 import (
-	"errors"
-
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
@@ -65,13 +63,9 @@ func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
 	if _, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: blockHeader}, origin: originData}); err != nil {
 		return err
 	}
-	extended, err := square.Extend(block)
+	extended, err := blockHeader.Commitment.Extend(block)
 	if err != nil {
 		return err
-	}
-	if extended.Commitment() != blockHeader.Commitment {
-		extended.Release()
-		return errors.New("block does not match the header's commitment")
 	}
 	if hash := blockHeader.Hash(); r.cache.getBlock(hash) == nil {
 		assignRows(r.runtime, selectForwarders(r.peers, nil), blockHeader, encodePushedRows(extended), RowsRepair)

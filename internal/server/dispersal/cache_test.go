@@ -121,7 +121,7 @@ func TestServerKeepsEveryBlockForAMinuteAtTheDefaultRateLimit(t *testing.T) {
 }
 
 func TestCacheStaysWithinItsMemoryBoundAboveTheRateLimit(t *testing.T) {
-	const maxBytes, paddedLength = 640 << 20, 32 << 20
+	const maxBytes, paddedLength = 640 << 20, 20 << 20
 	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
 		runCacheTest(t, role, 16<<20+1, func(t *testing.T, cache *blockCache, addBlock func()) {
 			for range 100 {

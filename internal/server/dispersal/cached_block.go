@@ -82,7 +82,7 @@ func (b *cachedBlock) acquireSquare(extensionSlots chan struct{}) (*square.Squar
 			return nil, newNotHeldError(b.header)
 		}
 		extensionSlots <- struct{}{}
-		extended, err := square.Restore(b.data, b.roots)
+		extended, err := square.Restore(b.header.Commitment.Geometry(), b.data, b.roots)
 		<-extensionSlots
 		if err != nil {
 			return nil, err

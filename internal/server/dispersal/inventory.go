@@ -93,7 +93,7 @@ func decodeHashList(payload []byte) ([]header.Hash, error) {
 
 func decodeRecordList(reply []byte) ([]ledger.Record, error) {
 	reader := wire.NewReader(reply)
-	records := wire.ReadList(reader, header.Size+1, readPeerRecord)
+	records := wire.ReadList(reader, header.MinSize+1, readPeerRecord)
 	return records, reader.Finish()
 }
 

@@ -42,7 +42,7 @@ const (
 	protocolVersion = 2
 
 	hashMessageSize = 1 + len(header.Hash{})
-	blockPrefixSize = 1 + header.Size + 1
+	blockPrefixSize = 1 + header.MaxSize + 1
 
 	// MaxBodySize limits the rows, cells or root list of one message, in bytes.
 	MaxBodySize = 1 << 20

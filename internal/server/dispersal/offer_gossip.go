@@ -20,7 +20,7 @@ import (
 
 const (
 	maxOffersPerMessage    = 64
-	maxCertifiedOffersSize = 1 + 4 + maxOffersPerMessage*(header.Size+4+header.MaxJointCertificateSize)
+	maxCertifiedOffersSize = 1 + 4 + maxOffersPerMessage*(header.MaxSize+4+header.MaxJointCertificateSize)
 	// A relay verifies this many invalid certificates of all light nodes, per second and at once.
 	forgedOfferRate, forgedOfferBurst = 32, 64
 	// offerRepeatDuration is the longest time for which a light node holds cells by default.
@@ -45,7 +45,7 @@ func encodeCertifiedOffers(offers ...certifiedOffer) []byte {
 
 func decodeCertifiedOffers(payload []byte) ([]certifiedOffer, error) {
 	reader := newMessageReader(payload)
-	offers := wire.ReadList(reader, header.Size, func(reader *wire.Reader) certifiedOffer {
+	offers := wire.ReadList(reader, header.MinSize, func(reader *wire.Reader) certifiedOffer {
 		return certifiedOffer{header: header.Read(reader), certificate: reader.ReadVariable(header.MaxJointCertificateSize)}
 	})
 	return offers, reader.Finish()

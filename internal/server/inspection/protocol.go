@@ -26,7 +26,7 @@ const (
 
 const (
 	protocolVersion = 1
-	challengeSize   = 1 + header.Size + 1 + 4
+	challengeSize   = 1 + header.MaxSize + 1 + 4
 	maxStatusSize   = 256
 )
 

@@ -26,7 +26,7 @@ const (
 
 const (
 	protocolVersion = 2
-	callRequestSize = 1 + header.Size + cursorSize
+	callRequestSize = 1 + header.MaxSize + cursorSize
 	reportSize      = 1 + len(header.Hash{}) + 1 + 4
 	cursorSize      = 8 + 4
 	maxBatchSize    = 1 << 20

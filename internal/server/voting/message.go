@@ -20,7 +20,7 @@ const (
 
 const (
 	messageVersion       = 3
-	voteMessageSize      = 1 + header.Size + header.VoteSize
+	voteMessageSize      = 1 + header.MaxSize + header.VoteSize
 	relayVoteMessageSize = 1 + len(header.Hash{}) + header.VoteSize
 )
 

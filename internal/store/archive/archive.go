@@ -14,14 +14,13 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
 	formatVersion       = 1
 	heightsPerDirectory = 10_000
 	// maxPreambleSize bounds the bytes that precede the block in its object.
-	maxPreambleSize = 1 + header.Size + 4 + header.MaxCertificateSize
+	maxPreambleSize = 1 + header.MaxSize + 4 + header.MaxCertificateSize
 	maxProgressSize = 32 << 20
 )
 
@@ -100,14 +99,11 @@ func (a *Archive) readBlock(ctx context.Context, h header.Header, verifiesCertif
 		if err != nil {
 			return err
 		}
-		extended, err := square.Extend(stored)
+		extended, err := h.Commitment.Extend(stored)
 		if err != nil {
 			return err
 		}
-		defer extended.Release()
-		if extended.Commitment() != h.Commitment {
-			return errors.New("its block does not match the header's commitment")
-		}
+		extended.Release()
 		block = stored
 		return nil
 	})

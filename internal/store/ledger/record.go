@@ -19,7 +19,7 @@ const (
 	checksumSize  = 4
 
 	// MaxRecordSize is the largest number of bytes that Record.Append adds.
-	MaxRecordSize = header.Size + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize +
+	MaxRecordSize = header.MaxSize + 1 + square.ShardCount*32 + 2 + header.MaxCertificateSize +
 		2*(2+header.MaxJointCertificateSize)
 )
 
