@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds NAME.toml for each built-in scenario.
 //
-//go:embed *.toml
+//go:embed *.toml benchmarks/*.toml multi-machine/*.toml
 var Files embed.FS

@@ -7,10 +7,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/report"
 )
 
 func newCheckCommand() *cobra.Command {
-	var reportPath string
+	var paths report.Paths
 	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Validate a recorded history against the promises P1 to P5",
@@ -27,13 +28,14 @@ all hosts of one run. The exit status is non-zero if a check is violated.`,
 				return err
 			}
 			result := checker.Check(recorded)
-			err = errors.Join(result.WriteBlocks(command.OutOrStdout()), result.WriteSummary(command.OutOrStdout()), result.Err())
-			if reportPath != "" {
-				err = errors.Join(err, result.WriteFile(reportPath))
-			}
-			return err
+			return errors.Join(result.WriteBlocks(command.OutOrStdout()), result.WriteSummary(command.OutOrStdout()), result.Err(), result.WriteFiles(paths))
 		},
 	}
-	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	registerReportFlags(command, &paths)
 	return command
+}
+
+func registerReportFlags(command *cobra.Command, paths *report.Paths) {
+	command.Flags().StringVar(&paths.JSON, "report", "", "write the JSON report to `FILE`")
+	command.Flags().StringVar(&paths.Phases, "phases", "", "write Markdown tables of where the blocks' time went to `FILE`")
 }

@@ -28,7 +28,7 @@ lists the built-in scenarios.`,
 	}
 	flags.register(command)
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "keep keys, data, logs and the history in `DIR`, and resume a network that it holds (default: a temporary directory)")
-	command.Flags().StringVar(&config.ReportPath, "report", "", "write the JSON report to `FILE`")
+	registerReportFlags(command, &config.ReportPaths)
 	command.AddCommand(newScenariosCommand(), newSuiteCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand())
 	return command
 }
@@ -38,8 +38,8 @@ func newScenariosCommand() *cobra.Command {
 		Use:       "scenarios [NAME]",
 		Short:     "List the built-in scenarios, or print the file of one",
 		Example:   "  dasnet devnet scenarios\n  dasnet devnet scenarios relay-crash > mine.toml",
-		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: scenario.ListBuiltInNames(),
+		Args:      cobra.MaximumNArgs(1),
+		ValidArgs: scenario.ListAllNames(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				return scenario.WriteBuiltInList(command.OutOrStdout())
@@ -74,7 +74,7 @@ func (f *requestFlags) register(command *cobra.Command) {
 		"verify identical signatures once per process of light nodes, which understates their CPU time")
 	flags.StringArrayVar(&f.request.Environment, "env", nil, "set `ROLE:NAME=value` in the environment of a role's processes, such as swarm:GOGC=200 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("blocks", "no-load")
-	completions := cobra.FixedCompletions(scenario.ListBuiltInNames(), cobra.ShellCompDirectiveDefault)
+	completions := cobra.FixedCompletions(scenario.ListAllNames(), cobra.ShellCompDirectiveDefault)
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario", completions))
 }
 

@@ -40,6 +40,8 @@ var definitions = []definition{
 	{history.CheckAdmission, checkAdmission, hasRefusals},
 	{history.CheckLatency, checkLatency, hasLatencyLimit},
 	{history.CheckMaxLatency, checkMaxLatency, hasMaxLatencyLimit},
+	{history.CheckReceipts, checkReceipts, hasReceiptLimit},
+	{history.CheckCounts, checkCounts, hasCountLimit},
 	{history.CheckCatchUp, checkCatchUp, hasCatchUpLimit},
 	{history.CheckMemory, checkMemory, hasMemoryLimit},
 	{history.CheckFlatResources, checkFlatResources, hasNoLimit},

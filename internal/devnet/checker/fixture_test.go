@@ -39,6 +39,8 @@ func newFixture() *fixture {
 		ResidentBytes: map[string]int64{history.RoleStorage: 300 << 20},
 	}
 	f.honest = f.SubmitHonest(f.Lights...)
+	f.honest.ReceiptLimit, f.honest.CountLimits = 100*time.Millisecond, history.CountLimits{history.CountLightWrites: 1}
+	f.Add(history.LightBytes{Time: f.honest.Scheduled}, history.LightBytes{Time: f.honest.Scheduled.Add(second), WriteCount: 20})
 	f.addAttacks()
 	f.addDestructions()
 	f.addBacklog()

@@ -192,6 +192,14 @@ var mutations = map[history.Check][]mutation{
 		{"descriptor leak", "file descriptors", editEvents(func(e *history.ResourceSample) { e.FileDescriptors += getElapsedSeconds(e) })},
 		{"gauge not sampled", "not exercised", editEvents(func(e *history.ResourceSample) { e.Goroutines = 0 })},
 	},
+	history.CheckReceipts: {
+		{"late", "took 101 ms", func(f *fixture) { f.honest.Certified = f.honest.Certified.Add(time.Millisecond) }},
+		{"missing", "took infinite", func(f *fixture) { f.honest.Certified = 0 }},
+	},
+	history.CheckCounts: {
+		{"exceeded", "light_writes of blocks 1 to 1 is 2", editEvents(func(e *history.LightBytes) { e.WriteCount *= 2 })},
+		{"not measured", "was not measured", editEvents(func(e *history.LightBytes) { e.WriteCount = 0 })},
+	},
 	history.CheckEvidence: {
 		{"no end", "no end event", func(f *fixture) { f.End.Time = 0 }},
 		{"failure", "relay-2 crashed", func(f *fixture) { f.Add(history.Failure{Message: "relay-2 crashed"}) }},

@@ -52,6 +52,10 @@ type Submission struct {
 	Delayed bool `json:"delayed,omitzero"`
 	// VerdictP99Limit, if set, replaces Limits.VerdictP99, also for a Delayed block.
 	VerdictP99Limit time.Duration `json:"verdict_p99_limit_ns,omitzero"`
+	// ReceiptLimit, if set, bounds the time until Certified.
+	ReceiptLimit time.Duration `json:"receipt_limit_ns,omitzero"`
+	// CountLimits applies to the mean over the consecutive blocks that have the same limits.
+	CountLimits CountLimits `json:"count_limits,omitempty"`
 	// RequireRebuild demands a Rebuild of an honest block that was reported
 	// available. Other blocks always need one.
 	RequireRebuild bool `json:"require_rebuild,omitzero"`

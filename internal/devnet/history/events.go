@@ -7,7 +7,7 @@ import "time"
 type Event interface{ getTime() Time }
 
 // Run describes the network. A history has exactly one, recorded when start-up
-// begins. The host that records it provides the reference clock.
+// begins.
 type Run struct {
 	Time         Time          `json:"time"`
 	Scenario     string        `json:"scenario,omitzero"`
@@ -21,6 +21,8 @@ type Run struct {
 	Colluding    ServerSet     `json:"colluding,omitzero"`
 	// Hosts lists the hosts that must each contribute a file.
 	Hosts []string `json:"hosts,omitempty"`
+	// ClockHost provides the reference clock. The default is the host that records the Run.
+	ClockHost string `json:"clock_host,omitzero"`
 	// ExternalBlocks permits available headers that have no Submission, because
 	// users may submit their own blocks.
 	ExternalBlocks bool `json:"external_blocks,omitzero"`
@@ -59,6 +61,8 @@ const (
 	CheckMaxLatency    Check = "max-latency"
 	CheckCatchUp       Check = "catch-up"
 	CheckMemory        Check = "memory"
+	CheckCounts        Check = "counts"
+	CheckReceipts      Check = "receipts"
 )
 
 // Limits holds the bounds that a scenario declares. Zero declares none.
@@ -75,7 +79,24 @@ type Limits struct {
 	MinPooledVerdicts int `json:"min_pooled_verdicts,omitzero"`
 	// ResidentBytes bounds each process's resident memory, by role.
 	ResidentBytes map[string]int64 `json:"resident_bytes,omitempty"`
+	// Counts bounds the means over all blocks.
+	Counts CountLimits `json:"counts,omitempty"`
 }
+
+// CountLimits bounds costs per block. Its keys are among CountNames.
+type CountLimits map[string]float64
+
+// The costs that CountLimits can bound. docs/scenarios.md defines them.
+const (
+	CountLightWrites     = "light_writes"
+	CountRelayPackets    = "relay_packets"
+	CountProducerPackets = "producer_packets"
+	CountReceivedRatio   = "received_ratio"
+	CountRelayCPURatio   = "relay_cpu_ratio"
+)
+
+// CountNames lists the keys of CountLimits.
+var CountNames = []string{CountLightWrites, CountRelayPackets, CountProducerPackets, CountReceivedRatio, CountRelayCPURatio}
 
 // Ready marks the end of start-up.
 type Ready struct {
@@ -179,6 +200,7 @@ type LightBytes struct {
 	DownloadBytes int64 `json:"download_bytes"` // at the socket, since the process started
 	UploadBytes   int64 `json:"upload_bytes"`   // at the socket, since the process started
 	DialCount     int64 `json:"dial_count"`     // connection attempts since the process started
+	WriteCount    int64 `json:"write_count"`    // socket writes since the process started
 	StoredBytes   int64 `json:"stored_bytes"`   // size of the block records now held
 	StoredRecords int64 `json:"stored_records"` // number of block records now held
 }

@@ -129,7 +129,7 @@ func TestLoadCorrectsClocksAndBoundsTheirError(t *testing.T) {
 	if !reflect.DeepEqual(recorded.Clocks, expected) {
 		t.Errorf("clocks = %+v, expected %+v", recorded.Clocks, expected)
 	}
-	if submission := history.Select[history.Submission](recorded)[0]; submission != (history.Submission{Time: start.Add(2 * time.Second), Scheduled: start.Add(time.Second)}) {
+	if submission := history.Select[history.Submission](recorded)[0]; !reflect.DeepEqual(submission, history.Submission{Time: start.Add(2 * time.Second), Scheduled: start.Add(time.Second)}) {
 		t.Errorf("submission = %+v, expected corrected times and no certificate", submission)
 	}
 	if elapsed := history.Select[history.VerdictBatch](recorded)[0].Times[0].Sub(start); elapsed != 3*time.Second {

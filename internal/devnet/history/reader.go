@@ -157,21 +157,23 @@ func mergeFiles(files []File, events [][]Event) (*History, error) {
 
 func findReferenceHost(files []File, events [][]Event) (string, error) {
 	var found *File
+	var reference string
 	for index := range files {
 		for _, event := range events[index] {
-			if _, ok := event.(Run); !ok {
+			run, ok := event.(Run)
+			if !ok {
 				continue
 			}
 			if found != nil {
 				return "", fmt.Errorf("both %s and %s describe a run; name the directory of a single run", found.Path, files[index].Path)
 			}
-			found = &files[index]
+			found, reference = &files[index], cmp.Or(run.ClockHost, files[index].Host)
 		}
 	}
 	if found == nil {
 		return "", fmt.Errorf("none of the %d history files describes the run", len(files))
 	}
-	return found.Host, nil
+	return reference, nil
 }
 
 // Follower reads the files below a directory while they are written. It does

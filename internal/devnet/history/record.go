@@ -56,6 +56,8 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[PeerWriteSample](),
 	reflect.TypeFor[MachineSample](),
 	reflect.TypeFor[Refusal](),
+	reflect.TypeFor[TrafficSeries](),
+	reflect.TypeFor[UsageSeries](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

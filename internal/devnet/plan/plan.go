@@ -38,9 +38,9 @@ type Plan struct {
 	// LightSeed determines the light nodes' secrets. Malicious nodes receive only the Timeline.
 	LightSeed string `json:"light_seed"`
 	Hosts     []Host `json:"hosts"`
-	// ProducerHost submits the blocks and provides the reference clock.
+	// ProducerHost submits the blocks.
 	ProducerHost string `json:"producer_host"`
-	// ReaderHost runs the readers and the rebuilds.
+	// ReaderHost runs the readers and the rebuilds, and provides the reference clock.
 	ReaderHost string `json:"reader_host"`
 }
 

@@ -40,6 +40,16 @@ type MachineUsage struct {
 	OwnSeconds float64
 }
 
+// CPUTime is the time of one core that was spent in user code and in the kernel.
+type CPUTime struct{ User, Kernel time.Duration }
+
+// MachineCounters divides the time of all cores since the machine started, and counts the traffic of one interface.
+type MachineCounters struct {
+	CPUTime
+	Steal, Disk, Idle                                      time.Duration
+	ReceivedBytes, SentBytes, ReceivedPackets, SentPackets int64
+}
+
 // SocketPackets maps the inode of a TCP socket to the segments that it has sent, acknowledgements included.
 type SocketPackets map[uint32]uint32
 

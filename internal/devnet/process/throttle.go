@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -33,6 +34,17 @@ func (process *Process) SetRunShare(share float64) error {
 			go process.runThrottle()
 		}
 	})
+}
+
+// GetRunShare returns the share of the time for which the process may run: 0 while it is paused, and 1 without a limit.
+func (process *Process) GetRunShare() float64 {
+	state := &process.suspension
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.isPaused {
+		return 0
+	}
+	return cmp.Or(state.runShare, 1)
 }
 
 // runThrottle returns once the limit is removed or a signal fails, as it does after the process has exited.

@@ -17,3 +17,11 @@ func ReadSocketPackets() (SocketPackets, error) { return nil, errors.ErrUnsuppor
 func (process *Process) CountSentPackets(SocketPackets) (int64, error) {
 	return 0, errors.ErrUnsupported
 }
+
+// ReadCPUTime needs the /proc file system of Linux.
+func (process *Process) ReadCPUTime() (CPUTime, error) { return CPUTime{}, errors.ErrUnsupported }
+
+// ReadMachineCounters needs the /proc file system of Linux.
+func ReadMachineCounters(string) (MachineCounters, error) {
+	return MachineCounters{}, errors.ErrUnsupported
+}

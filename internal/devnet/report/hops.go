@@ -17,10 +17,7 @@ type Hop struct {
 
 // addHops sets the hops of the run and of each honest block. It requires the verdict figures.
 func (r *Report) addHops(events []history.Hop, observations []*Observation) {
-	eventsByHeight := map[uint64][]history.Hop{}
-	for _, event := range events {
-		eventsByHeight[event.Height] = append(eventsByHeight[event.Height], event)
-	}
+	eventsByHeight := groupHops(events)
 	pooled := hopLatencies{}
 	r.HopsByHeight = map[uint64][]Hop{}
 	for _, observation := range observations {
@@ -33,7 +30,7 @@ func (r *Report) addHops(events []history.Hop, observations []*Observation) {
 	}
 	r.Hops = pooled.listHops()
 	if r.VerdictCount > 0 {
-		r.Hops = append(r.Hops, Hop{roleLight, "verdict", Distribution{r.VerdictCount, r.VerdictP50, r.VerdictP99, r.VerdictMax}})
+		r.Hops = append(r.Hops, Hop{roleLight, stageVerdict, Distribution{r.VerdictCount, r.VerdictP50, r.VerdictP99, r.VerdictMax}})
 	}
 }
 
@@ -41,21 +38,23 @@ type hopKey struct{ role, stage string }
 
 type hopLatencies map[hopKey][]Milliseconds
 
-// addBlock requires events in time order. It omits a node's repetition of a stage after a restart.
-func (latencies hopLatencies) addBlock(observation *Observation, events []history.Hop) {
+// addBlock requires events in time order, and returns the last server of each stage. It omits a node's repetition of a stage after a restart.
+func (latencies hopLatencies) addBlock(observation *Observation, events []history.Hop) map[hopKey]history.Node {
 	addLatency := func(key hopKey, reached history.Time) {
 		latencies[key] = append(latencies[key], ToMilliseconds(reached.Sub(observation.Scheduled)))
 	}
 	if observation.Certified != 0 {
-		addLatency(hopKey{history.RoleProducer, "receipt"}, observation.Certified)
+		addLatency(hopKey{history.RoleProducer, stageReceipt}, observation.Certified)
 	}
-	isCounted := map[seriesKey]bool{}
+	isCounted, lastNodes := map[seriesKey]bool{}, map[hopKey]history.Node{}
 	for _, event := range events {
 		if key := (seriesKey{node: event.Node, stage: event.Stage}); !isCounted[key] {
-			isCounted[key] = true
-			addLatency(hopKey{event.Node.Role, event.Stage}, event.Time)
+			stage := hopKey{event.Node.Role, event.Stage}
+			isCounted[key], lastNodes[stage] = true, event.Node
+			addLatency(stage, event.Time)
 		}
 	}
+	return lastNodes
 }
 
 // listHops returns the hops in the order of their medians.

@@ -68,6 +68,10 @@ func computeDistribution(latencies []Milliseconds) Distribution {
 		return Distribution{P50: notMeasured, P99: notMeasured, Max: notMeasured}
 	}
 	slices.Sort(latencies)
-	getPercentile := func(percent int) Milliseconds { return latencies[(count*percent+99)/100-1] }
-	return Distribution{Count: count, P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Distribution{Count: count, P50: getPercentile(latencies, 50), P99: getPercentile(latencies, 99), Max: getPercentile(latencies, 100)}
+}
+
+// getPercentile requires at least one latency, in ascending order.
+func getPercentile(latencies []Milliseconds, percent int) Milliseconds {
+	return latencies[(len(latencies)*percent+99)/100-1]
 }

@@ -3,9 +3,7 @@
 package report
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 )
@@ -39,6 +37,12 @@ type Report struct {
 	// HopsByHeight holds the servers' hops of each honest block.
 	HopsByHeight map[uint64][]Hop `json:"hops_by_height"`
 
+	// PhaseTables divide the blocks among themselves, in scheduled order.
+	PhaseTables []PhaseTable `json:"phase_tables"`
+	// TrafficPerBlock covers all blocks, by role.
+	TrafficPerBlock map[string]Traffic `json:"traffic_per_block"`
+	ServerTraffic   []ServerTraffic    `json:"server_traffic"`
+
 	// DeliveredBlockCount is the denominator of the servers' per-block costs.
 	DeliveredBlockCount int                 `json:"delivered_block_count"`
 	LightNodePerBlock   LightCost           `json:"light_node_per_block"`
@@ -48,6 +52,8 @@ type Report struct {
 	RelayCPU            RelayCPU            `json:"relay_cpu,omitzero"`
 	RelayPeerWrites     PeerWrites          `json:"relay_peer_writes,omitzero"`
 	Machine             Machine             `json:"machine,omitzero"`
+	// LightWritesPerBlock counts a light node's socket writes per block that was submitted while it ran, whatever its verdict.
+	LightWritesPerBlock float64 `json:"light_node_writes_per_block"`
 	// LightDialCount counts the connection attempts of all light nodes after start-up.
 	LightDialCount int64 `json:"light_dial_count"`
 
@@ -132,6 +138,7 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	faults := history.Select[history.Fault](recorded)
 	result.RelayCPU = measureRelayCPU(resources, faults, load, result.Run.Interval)
 	result.addHops(history.Select[history.Hop](recorded), observations)
+	result.addPhases(recorded, observations, lights)
 	result.Machine = measureMachine(history.Select[history.MachineSample](recorded))
 	measurementStart := result.Run.Time
 	for _, ready := range history.Select[history.Ready](recorded) {
@@ -221,16 +228,4 @@ func (r *Report) Err() error {
 		return nil
 	}
 	return fmt.Errorf("violated checks: %v", violated)
-}
-
-// WriteFile writes the report as indented JSON.
-func (r *Report) WriteFile(path string) error {
-	data, err := json.MarshalIndent(r, "", "  ")
-	if err == nil {
-		err = os.WriteFile(path, append(data, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("write report: %w", err)
-	}
-	return nil
 }

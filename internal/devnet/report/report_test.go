@@ -55,7 +55,7 @@ func TestReportFileHasTheDocumentedFields(t *testing.T) {
 	builder := historytest.NewBuilder(2)
 	builder.SubmitHonest(0)
 	path := filepath.Join(t.TempDir(), "report.json")
-	if err := buildReport(t, builder).WriteFile(path); err != nil {
+	if err := buildReport(t, builder).WriteFiles(Paths{JSON: path}); err != nil {
 		t.Fatal(err)
 	}
 	data, _ := os.ReadFile(path)

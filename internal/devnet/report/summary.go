@@ -92,8 +92,13 @@ func (r *Report) writeMeasurements(table io.Writer) {
 	fmt.Fprintf(table, "\nnetwork\t%d storage nodes, %d relays, %d light nodes; start-up %s\n",
 		r.Run.StorageCount, r.Run.RelayCount, r.Run.LightCount, r.Startup.Duration)
 	if cost := r.LightNodePerBlock; cost != (LightCost{}) {
-		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes)
+		fmt.Fprintf(table, "light node\t%d B down, %d B up, %d B held, %.2f writes per block\n", cost.DownloadBytes, cost.UploadBytes, cost.StoredBytes, r.LightWritesPerBlock)
 		fmt.Fprintf(table, "light node dials\t%d in all after start-up\n", r.LightDialCount)
+	}
+	for _, role := range reportedRoles {
+		if traffic, found := r.TrafficPerBlock[role]; found {
+			fmt.Fprintf(table, "%s data packets\t%.0f in, %.0f out per server and block\n", role, traffic.ReceivedPackets, traffic.SentPackets)
+		}
 	}
 	for _, row := range []struct {
 		name string

@@ -20,7 +20,7 @@ func (r *runner) chooseMaxClientCount(coreCount int) int {
 		return r.timeline.MaxClientCount
 	}
 	requiredCount := estimateFailoverClientCount(r.timeline.Network)
-	defaultCount := relay.DefaultClientsPerCore * r.getRelayProcessorCount(coreCount)
+	defaultCount := relay.DefaultClientsPerCore * r.getProcessorCount(history.RoleRelay, coreCount)
 	if requiredCount <= defaultCount {
 		return 0
 	}
@@ -36,12 +36,12 @@ func estimateFailoverClientCount(network scenario.Network) int {
 	return int(math.Ceil(mean + 4*math.Sqrt(mean)))
 }
 
-// getRelayProcessorCount returns the GOMAXPROCS of this host's relays, which the user may have set.
-func (r *runner) getRelayProcessorCount(coreCount int) int {
-	for _, entry := range slices.Backward(r.Plan.Environment[history.RoleRelay]) {
+// getProcessorCount returns the GOMAXPROCS of this host's processes of role, which the user may have set.
+func (r *runner) getProcessorCount(role string, coreCount int) int {
+	for _, entry := range slices.Backward(r.Plan.Environment[role]) {
 		if count, err := strconv.Atoi(strings.TrimPrefix(entry, "GOMAXPROCS=")); err == nil && count > 0 {
 			return count
 		}
 	}
-	return computeProcessorCount(r.host, history.RoleRelay, coreCount)
+	return computeProcessorCount(r.host, role, coreCount)
 }

@@ -38,7 +38,7 @@ func (r *runner) createNodes() error {
 	for _, server := range r.host.Servers {
 		n := r.newNode(string(server.Role), server.Index, server.HTTPPort)
 		n.Command = append([]string{executable}, r.listServerArguments(server, n)...)
-		n.state, n.pendingEvents = r.timeline.GetInitialState(server.Node), r.timeline.ListEvents(server.Node)
+		n.state, n.pendingEvents = r.timeline.GetInitialState(server.Node), r.listEvents(server.Node)
 		for len(n.pendingEvents) > 0 && n.pendingEvents[0].At < r.launchOffset {
 			n.state, n.pendingEvents = n.state.Apply(n.pendingEvents[0]), n.pendingEvents[1:]
 		}
@@ -66,9 +66,10 @@ func (r *runner) newNode(role string, index, httpPort int) *node {
 		NodeEntry: NodeEntry{
 			Node: name, HTTP: plan.JoinAddress(plan.LoopbackAddress, httpPort), DataDirectory: filepath.Join(r.DataDirectory, "data", name.String()),
 		},
-		runner:      r,
-		logPath:     filepath.Join(r.DataDirectory, "logs", name.String()+".log"),
-		environment: append(environment, r.Plan.Environment[role]...),
+		runner:         r,
+		processorCount: r.getProcessorCount(role, runtime.GOMAXPROCS(0)),
+		logPath:        filepath.Join(r.DataDirectory, "logs", name.String()+".log"),
+		environment:    append(environment, r.Plan.Environment[role]...),
 	}
 }
 

@@ -145,7 +145,8 @@ func (families metricFamilies) listSamples(name history.Node, pid int, diskBytes
 	samples := []history.Event{resources}
 	if name.Role == history.RoleSwarm {
 		samples = append(samples, history.LightBytes{
-			Node: name, PID: pid, DownloadBytes: resources.ReceivedBytes, UploadBytes: resources.SentBytes, DialCount: int64(families.sumValues(swarm.MetricDials)),
+			Node: name, PID: pid, DownloadBytes: resources.ReceivedBytes, UploadBytes: resources.SentBytes,
+			WriteCount: int64(families.sumValues(swarm.MetricWrites)), DialCount: int64(families.sumValues(swarm.MetricDials)),
 			StoredBytes: int64(families.sumValues(swarm.MetricStoredBytes)), StoredRecords: int64(families.sumValues(swarm.MetricStoredRecords)),
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/report"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -21,10 +22,9 @@ type LocalConfig struct {
 	Request
 	// Directory holds the plan, the data and the history. If it is empty, a
 	// temporary directory is used, and deleted unless the run fails or is profiled.
-	Directory string
-	// ReportPath, if set, receives the JSON report.
-	ReportPath string
-	Output     io.Writer
+	Directory   string
+	ReportPaths report.Paths
+	Output      io.Writer
 }
 
 // RunLocal runs a whole devnet on loopback, checks its history and prints the
@@ -34,8 +34,8 @@ func RunLocal(ctx context.Context, config LocalConfig) (err error) {
 	if _, _, err := config.compileTimeline(nil); err != nil {
 		return err
 	}
-	if info, err := os.Stat(filepath.Dir(config.ReportPath)); err != nil || !info.IsDir() {
-		return fmt.Errorf("the directory of report file %s does not exist", config.ReportPath)
+	if err := config.ReportPaths.CheckDirectories(); err != nil {
+		return err
 	}
 	if config.Directory == "" {
 		if config.Directory, err = os.MkdirTemp("", "dasnet-devnet-"); err != nil {
@@ -119,8 +119,5 @@ func (config LocalConfig) checkHistory() error {
 		return err
 	}
 	result := checker.Check(recorded)
-	if config.ReportPath != "" {
-		err = result.WriteFile(config.ReportPath)
-	}
-	return errors.Join(err, result.WriteSummary(config.Output), result.Err())
+	return errors.Join(result.WriteFiles(config.ReportPaths), result.WriteSummary(config.Output), result.Err())
 }

@@ -24,6 +24,8 @@ type node struct {
 	swarm       *plan.Swarm // nil for a server
 	logPath     string
 	environment []string
+	// processorCount is the GOMAXPROCS in environment.
+	processorCount int
 
 	// current is nil while no process runs. Whoever clears it accounts for the exit.
 	current   atomic.Pointer[process.Process]
@@ -34,7 +36,8 @@ type node struct {
 	// One goroutine at a time uses these fields.
 	state         scenario.NodeState
 	pendingEvents []scenario.Event
-	traceCursor   traceCursor
+
+	trace traceCursor
 }
 
 func (n *node) isResponsive() bool { return n.current.Load() != nil && !n.isPaused.Load() }

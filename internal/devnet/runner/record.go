@@ -56,7 +56,7 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 	timeline := runPlan.Timeline
 	network, limits := timeline.Network, timeline.Limits
 	run := history.Run{
-		Scenario: timeline.Name, Seed: timeline.Seed, Required: timeline.Require, Labels: labels,
+		Scenario: timeline.Name, Seed: timeline.Seed, Required: timeline.Require, Labels: labels, ClockHost: runPlan.ReaderHost,
 		StorageCount: network.StorageCount, RelayCount: network.RelayCount, BlockSize: int(network.BlockSize),
 		Interval: time.Duration(network.Interval), Retention: time.Duration(network.Retention),
 		Colluding:      selectServers(timeline, true),
@@ -64,7 +64,7 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 		Limits: history.Limits{
 			VerdictP99: time.Duration(limits.GetVerdictP99()), MinPooledVerdicts: limits.MinPooledVerdicts,
 			CatchUpNewest: time.Duration(limits.CatchUpNewest), CatchUpAll: time.Duration(limits.CatchUpAll),
-			VerdictMax: time.Duration(limits.VerdictMax), ResidentBytes: map[string]int64{},
+			VerdictMax: time.Duration(limits.VerdictMax), ResidentBytes: map[string]int64{}, Counts: limits.Counts,
 		},
 	}
 	if runPlan.ShareSignatureChecks {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary"
 	"github.com/baltra/dasnet/internal/devnet/checker"
@@ -54,11 +55,11 @@ func (request Request) CreatePlan(directory, hostsPath string) (*plan.Plan, erro
 
 // compileTimeline validates the request. previous is the plan of a network to resume, or nil.
 func (request Request) compileTimeline(previous *plan.Plan) (*scenario.Timeline, plan.Settings, error) {
-	settings, err := request.parseSettings()
-	if err != nil {
-		return nil, settings, err
-	}
 	source, err := request.loadScenario(previous)
+	if err != nil {
+		return nil, plan.Settings{}, err
+	}
+	settings, err := request.parseSettings(source)
 	if err != nil {
 		return nil, settings, err
 	}
@@ -81,14 +82,14 @@ func (request Request) compileTimeline(previous *plan.Plan) (*scenario.Timeline,
 	return timeline, settings, cmp.Or(err, adversary.Validate(timeline), checkResumable(timeline, previous))
 }
 
-func (request Request) parseSettings() (plan.Settings, error) {
+func (request Request) parseSettings(source *scenario.Scenario) (plan.Settings, error) {
 	isOpenEnded := request.Scenario == "" && request.BlockCount == nil
 	settings := plan.Settings{
 		UntilSignal: isOpenEnded, SteadyLoad: isOpenEnded && !request.NoLoad,
 		LogLevel: cmp.Or(request.LogLevel, "info"), Profiling: request.Profiling, Environment: map[string][]string{},
-		ShareSignatureChecks: request.ShareSignatureChecks,
+		ShareSignatureChecks: request.ShareSignatureChecks || source.ShareSignatureChecks,
 	}
-	for _, entry := range request.Environment {
+	for _, entry := range slices.Concat(source.Environment, request.Environment) {
 		match := environmentPattern.FindStringSubmatch(entry)
 		if match == nil {
 			return settings, fmt.Errorf("invalid environment entry %q, expected ROLE:NAME=value with the role producer, storage, relay or swarm", entry)

@@ -2,7 +2,6 @@ package runner
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -71,14 +70,26 @@ func TestRunExcludesMaliciousAndOfflineNodes(t *testing.T) {
 	}
 }
 
-func TestMultiMachineScenariosCompile(t *testing.T) {
-	paths, err := filepath.Glob("../../../scenarios/multi-machine/*.toml")
-	if len(paths) == 0 {
-		t.Fatalf("found no scenario file, error %v", err)
-	}
-	for _, path := range paths {
-		if _, _, err := (Request{Scenario: path}).compileTimeline(nil); err != nil {
-			t.Errorf("%s: %v", path, err)
+func TestEveryEmbeddedScenarioCompiles(t *testing.T) {
+	for _, name := range scenario.ListAllNames() {
+		if _, _, err := (Request{Scenario: name}).compileTimeline(nil); err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestScenarioSetsFlagsAndScalesThrottles(t *testing.T) {
+	timeline, settings, err := Request{Scenario: "scarce-relays", Environment: []string{"relay:GOMAXPROCS=2"}}.compileTimeline(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &runner{Config: Config{Plan: &plan.Plan{Settings: settings}}, timeline: timeline, slowdown: 2}
+	r.host.Servers = make([]plan.Server, 1)
+	if count := r.getProcessorCount("relay", 8); count != 2 || len(settings.Environment["relay"]) != 2 || !settings.ShareSignatureChecks {
+		t.Errorf("relays have %d processors with settings %+v, expected the flag's 2 and shared checks", count, settings)
+	}
+	throttle := timeline.Events[0]
+	if share := r.listEvents(throttle.Nodes.ListNodes()[0])[0].RunShare; share != 2*throttle.RunShare || share == 0 {
+		t.Errorf("the share %v became %v on a machine of half the speed", throttle.RunShare, share)
 	}
 }

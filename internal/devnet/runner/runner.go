@@ -50,6 +50,8 @@ type runner struct {
 	swarms   []*node
 	// maxClientCount is the --max-clients of this host's relays, or 0 for their default.
 	maxClientCount int
+	// slowdown is the factor of scaled throttles on this machine.
+	slowdown float64
 	// launchOffset is the part of the timeline that had passed when this runner started.
 	launchOffset scenario.Duration
 	// reader asks every server, and honestReader only those in honestServers.
@@ -118,6 +120,9 @@ func runShare(ctx context.Context, config Config) (err error) {
 	r.openReaders(network)
 	defer r.reader.Close()
 	defer r.honestReader.Close()
+	if err := r.measureSlowdown(ctx); err != nil {
+		return err
+	}
 	if err := r.createNodes(); err != nil {
 		return err
 	}

@@ -109,10 +109,10 @@ func (r *runner) getPollInterval() time.Duration {
 	return max(minPollInterval, time.Duration(len(r.Plan.Hosts))*pollIntervalPerHost)
 }
 
-// probeClock records round trips to the producer's host, from which dasnet check
+// probeClock records round trips to the reader host, from which dasnet check
 // bounds the clock error. Most precede the load, when round trips are shortest.
 func (r *runner) probeClock(ctx context.Context) {
-	for interval := r.getPollInterval(); !r.isProducerHost() && timing.Sleep(ctx, interval/2+rand.N(interval)); {
+	for interval := r.getPollInterval(); !r.isReaderHost() && timing.Sleep(ctx, interval/2+rand.N(interval)); {
 		// The second round trip excludes the connection set-up of the first.
 		if r.recordClockProbe(ctx) {
 			r.recordClockProbe(ctx)
@@ -123,9 +123,9 @@ func (r *runner) probeClock(ctx context.Context) {
 
 func (r *runner) recordClockProbe(ctx context.Context) (isAnswered bool) {
 	sent := history.Now()
-	peerTime, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ProducerHost, routeClock)
+	peerTime, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ReaderHost, routeClock)
 	if err == nil {
-		r.recorder.Record(history.ClockProbe{Sent: sent, PeerHost: r.Plan.ProducerHost, PeerUnixMicro: peerTime})
+		r.recorder.Record(history.ClockProbe{Sent: sent, PeerHost: r.Plan.ReaderHost, PeerUnixMicro: peerTime})
 	}
 	return err == nil
 }

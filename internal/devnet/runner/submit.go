@@ -19,6 +19,8 @@ import (
 
 const (
 	submitRetryInterval = 250 * time.Millisecond
+	// generationLead is how long before its time a block is generated, so that this does not delay the previous one on a small host.
+	generationLead = scenario.Duration(time.Second)
 	// maxPendingBytes bounds the memory of the blocks that await a certificate.
 	maxPendingBytes = 512 << 20
 )
@@ -67,6 +69,10 @@ func (r *runner) submitBlocks(ctx context.Context) {
 			Sequence: blockIndex, Scheduled: history.FromTime(r.Start.GetTime(block.At)),
 			Behavior: block.Label, Expected: block.Expect, Size: block.Size, Delayed: block.Delayed,
 			Honest: block.Behavior == scenario.BehaviorHonest, VerdictP99Limit: time.Duration(block.VerdictP99),
+			ReceiptLimit: time.Duration(block.ReceiptMax), CountLimits: block.Counts,
+		}
+		if !r.Start.WaitUntil(ctx, block.At-generationLead) {
+			return
 		}
 		var data []byte
 		if !isMalicious {

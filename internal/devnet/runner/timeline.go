@@ -25,7 +25,7 @@ func (r *runner) runTimeline(ctx context.Context) {
 	printer, rebuilds := newBlockPrinter(r), newRebuilder(r)
 	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries,
 		func(ctx context.Context) { r.monitorHistory(ctx, printer, rebuilds) })
-	stopSampling := startTasks(ctx, r.sampleCostsPeriodically, r.sampleRelaysAroundFaults)
+	stopSampling := startTasks(ctx, r.sampleCostsPeriodically, r.sampleUsage, r.sampleRelaysAroundFaults)
 	stopSubmissions := startTasks(ctx, r.submitBlocks)
 
 	var measurements sync.WaitGroup

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/process"
@@ -12,28 +13,45 @@ import (
 
 // traceCursor identifies the last recorded event of a server's trace.
 type traceCursor struct {
+	mutex    sync.Mutex
 	pid      int
 	sequence uint64
+	traffic  history.SeriesBuilder
 }
 
 // recordTrace copies the new events of a server's trace to the history. After a failure, the next call copies them.
 func (n *node) recordTrace(ctx context.Context, sampled *process.Process) {
-	if n.traceCursor.pid != sampled.PID() {
-		n.traceCursor = traceCursor{pid: sampled.PID()}
+	cursor := &n.trace
+	cursor.mutex.Lock()
+	defer cursor.mutex.Unlock()
+	if cursor.pid != sampled.PID() {
+		cursor.pid, cursor.sequence, cursor.traffic = sampled.PID(), 0, history.SeriesBuilder{}
 	}
-	events, err := fetchJSON[[]service.TraceEvent](ctx, n.HTTP, fmt.Sprintf("%s?after=%d", service.TraceRoute, n.traceCursor.sequence))
+	events, err := fetchJSON[[]service.TraceEvent](ctx, n.HTTP, fmt.Sprintf("%s?after=%d", service.TraceRoute, cursor.sequence))
 	if err != nil || n.current.Load() != sampled {
 		return
 	}
 	for _, event := range events {
-		n.traceCursor.sequence = event.Sequence
-		if at := history.FromTime(event.Time); event.Stage != "" {
+		cursor.sequence = event.Sequence
+		at := history.FromTime(event.Time)
+		if event.Stage != "" {
 			n.runner.recorder.Record(history.Hop{Time: at, Node: n.Node, Stage: event.Stage, Height: event.Height})
-		} else if n.Role == history.RoleRelay {
+			continue
+		}
+		totals := make(map[string]int64, len(event.Traffic))
+		for name, total := range event.Traffic {
+			totals[name] = int64(total)
+		}
+		cursor.traffic.AddReading(at, totals)
+		if n.Role == history.RoleRelay {
 			n.runner.recorder.Record(history.PeerWriteSample{
 				Time: at, Node: n.Node, PID: sampled.PID(), WriteCount: int64(event.RelayWriteCount), LinkCount: event.RelayLinkCount,
 			})
 		}
+	}
+	if cursor.traffic.Len() > 0 {
+		start, samples := cursor.traffic.TakeSamples()
+		n.runner.recorder.Record(history.TrafficSeries{Time: start, Node: n.Node, Samples: samples})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,19 +18,41 @@ import (
 
 const extension = ".toml"
 
-// ListBuiltInNames returns the names of the built-in scenarios in file name order.
-func ListBuiltInNames() []string {
-	names, _ := fs.Glob(scenarios.Files, "*"+extension) // Glob fails only on a malformed pattern.
+// The directories of built-in scenarios whose limits need a particular machine, or several.
+const (
+	directoryBenchmarks   = "benchmarks"
+	directoryMultiMachine = "multi-machine"
+)
+
+// ListBuiltInNames returns the names of the built-in scenarios that pass on any idle machine, in file name order.
+func ListBuiltInNames() []string { return listNames(".") }
+
+// ListAllNames returns ListBuiltInNames, and then the benchmarks and the scenarios for several machines with their directories.
+func ListAllNames() []string {
+	return slices.Concat(ListBuiltInNames(), listNames(directoryBenchmarks), listNames(directoryMultiMachine))
+}
+
+func listNames(directory string) []string {
+	names, _ := fs.Glob(scenarios.Files, path.Join(directory, "*"+extension)) // Glob fails only on a malformed pattern.
 	for index, name := range names {
 		names[index] = strings.TrimSuffix(name, extension)
 	}
 	return names
 }
 
+// readBuiltIn accepts an element of ListAllNames, and a benchmark's name without its directory.
+func readBuiltIn(name string) ([]byte, error) {
+	content, err := scenarios.Files.ReadFile(name + extension)
+	if err != nil {
+		return scenarios.Files.ReadFile(directoryBenchmarks + "/" + name + extension)
+	}
+	return content, nil
+}
+
 // WriteBuiltInList prints the name and the description of each built-in scenario.
 func WriteBuiltInList(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, name := range ListBuiltInNames() {
+	for _, name := range ListAllNames() {
 		loaded, err := Load(name)
 		if err != nil {
 			return err
@@ -41,22 +64,23 @@ func WriteBuiltInList(output io.Writer) error {
 
 // WriteBuiltInSource prints the file of the built-in scenario called name.
 func WriteBuiltInSource(output io.Writer, name string) error {
-	content, err := scenarios.Files.ReadFile(name + extension)
-	if err == nil {
-		_, err = output.Write(content)
+	content, err := readBuiltIn(name)
+	if err != nil {
+		return fmt.Errorf("scenario %q is not one of: %s", name, strings.Join(ListAllNames(), ", "))
 	}
+	_, err = output.Write(content)
 	return err
 }
 
 // Load parses the built-in scenario named nameOrPath or, if there is none, the file at that path.
 func Load(nameOrPath string) (*Scenario, error) {
-	content, err := scenarios.Files.ReadFile(nameOrPath + extension)
+	content, err := readBuiltIn(nameOrPath)
 	if err != nil {
 		content, err = os.ReadFile(nameOrPath)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("scenario %q is neither a file nor one of: %s",
-			nameOrPath, strings.Join(ListBuiltInNames(), ", "))
+			nameOrPath, strings.Join(ListAllNames(), ", "))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
@@ -80,9 +104,9 @@ func ParseWithBase(content []byte) (*Scenario, error) {
 	if err != nil || parsed.Extends == "" {
 		return parsed, err
 	}
-	if !slices.Contains(ListBuiltInNames(), parsed.Extends) {
+	if _, err := readBuiltIn(parsed.Extends); err != nil {
 		return nil, fmt.Errorf("extends %q, expected one of: %s",
-			parsed.Extends, strings.Join(ListBuiltInNames(), ", "))
+			parsed.Extends, strings.Join(ListAllNames(), ", "))
 	}
 	base, err := Load(parsed.Extends)
 	if err != nil {

@@ -84,7 +84,20 @@ func (scenario *Scenario) validateSettings() error {
 		checkDuration("settle", scenario.Settle),
 		checkDuration("limits.verdict_p99", scenario.Limits.GetVerdictP99()),
 		checkDuration("limits.verdict_max", scenario.Limits.VerdictMax),
+		checkCountLimits(scenario.Limits.Counts),
 	)
+}
+
+func checkCountLimits(limits history.CountLimits) error {
+	for name, limit := range limits {
+		if !slices.Contains(history.CountNames, name) {
+			return fmt.Errorf("unknown count %q, expected one of %v", name, history.CountNames)
+		}
+		if err := checkRange(name, limit, 0.001, 1e9); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkRange[Value cmp.Ordered](name string, value, minimum, maximum Value) error {

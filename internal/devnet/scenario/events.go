@@ -37,7 +37,7 @@ var actionRules = map[Action]actionRule{
 	ActionPause:          {keys: []string{"duration"}, undo: ActionResume},
 	ActionRestart:        {keys: []string{"disk", "disk_age"}},
 	ActionResume:         {},
-	ActionThrottle:       {keys: []string{"duration", "fraction"}, undo: ActionUnthrottle, roles: predefinedGroups["servers"]},
+	ActionThrottle:       {keys: []string{"duration", "fraction", "scaled"}, undo: ActionUnthrottle, roles: predefinedGroups["servers"]},
 	ActionUnthrottle:     {roles: predefinedGroups["servers"]},
 	ActionJoin:           {},
 	ActionChurn:          {keys: []string{"duration", "fraction", "downtime", "disk"}},
@@ -59,7 +59,7 @@ func (spec EventSpec) validateKeys(rule actionRule) error {
 		"duration": spec.Duration != 0, "peers": len(spec.Peers) > 0, "one_way": spec.OneWay,
 		"disk": spec.Disk != "", "disk_age": spec.DiskAge != 0, "fraction": spec.Fraction != 0,
 		"downtime": spec.Downtime != 0, "offset": spec.Offset != 0, "unrecoverable": spec.Unrecoverable,
-		"delay": spec.Delay != 0, "jitter": spec.Jitter != 0, "bandwidth": spec.Bandwidth != 0,
+		"delay": spec.Delay != 0, "jitter": spec.Jitter != 0, "bandwidth": spec.Bandwidth != 0, "scaled": spec.IsScaled,
 	}
 	for _, key := range slices.Sorted(maps.Keys(present)) {
 		if present[key] && !slices.Contains(rule.keys, key) {
@@ -115,7 +115,7 @@ func (timeline *Timeline) addEvents(spec EventSpec) error {
 		if err := checkRange("fraction", spec.Fraction, 0.01, 0.99); err != nil {
 			return err
 		}
-		event.RunShare = float64(spec.Fraction)
+		event.RunShare, event.IsScaled = float64(spec.Fraction), spec.IsScaled
 	case ActionDestroyCopies:
 		timeline.labelBlocks(0, event.At, cmp.Or(spec.Label, LabelDestroyed))
 		rule.undo, spec.Disk, spec.Duration = ActionRestart, DiskEmpty, cmp.Or(spec.Downtime, defaultDestroyDowntime)

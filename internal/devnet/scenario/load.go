@@ -29,14 +29,17 @@ func (timeline *Timeline) addBlocks(spec BlockSpec) error {
 		Label:    cmp.Or(spec.Label, spec.Behavior, BehaviorHonest),
 		Expect:   spec.Expect,
 		Delayed:  spec.Delayed,
+		Counts:   spec.Counts,
 	}
 	if block.Behavior == BehaviorHonest {
 		block.Expect = cmp.Or(spec.Expect, history.ExpectAvailable)
 	} else if spec.VerdictP99 != 0 {
 		return fmt.Errorf("verdict_p99 applies only to honest blocks, but the behavior is %q", block.Behavior)
+	} else if spec.ReceiptMax != 0 {
+		return fmt.Errorf("receipt_max applies only to honest blocks, but the behavior is %q", block.Behavior)
 	}
 	if limit := timeline.Limits.VerdictP99; limit == nil || *limit != 0 {
-		block.VerdictP99 = spec.VerdictP99
+		block.VerdictP99, block.ReceiptMax = spec.VerdictP99, spec.ReceiptMax
 	}
 	if block.Expect != "" && !slices.Contains(expectations, block.Expect) {
 		return fmt.Errorf("unknown expect %q, expected one of %v", block.Expect, expectations)
@@ -60,6 +63,8 @@ func (timeline *Timeline) addBlocks(spec BlockSpec) error {
 		checkDuration("every", every),
 		checkDuration("gap", spec.Gap),
 		checkDuration("verdict_p99", spec.VerdictP99),
+		checkDuration("receipt_max", spec.ReceiptMax),
+		checkCountLimits(spec.Counts),
 		checkDuration("at", block.At),
 	); err != nil {
 		return err

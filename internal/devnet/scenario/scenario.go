@@ -32,6 +32,9 @@ type Scenario struct {
 	Settle Duration `toml:"settle"`
 	// MaxClientCount, if not 0, is the --max-clients of every relay.
 	MaxClientCount int `toml:"max_clients"`
+	// ShareSignatureChecks and Environment act like the devnet's flags, which take precedence.
+	ShareSignatureChecks bool     `toml:"share_signature_checks"`
+	Environment          []string `toml:"env"`
 	// Require lists the checks for which a lack of evidence is a violation.
 	Require    []history.Check `toml:"require"`
 	Limits     Limits          `toml:"limits"`
@@ -70,7 +73,8 @@ type Limits struct {
 	CatchUpAll        Duration  `toml:"catch_up_all" json:"catch_up_all,omitempty"`
 	MinPooledVerdicts int       `toml:"min_pooled_verdicts" json:"min_pooled_verdicts,omitempty"`
 	// Resident bounds the resident memory of each process, by role.
-	Resident map[string]Size `toml:"resident" json:"resident,omitempty"`
+	Resident map[string]Size     `toml:"resident" json:"resident,omitempty"`
+	Counts   history.CountLimits `toml:"counts" json:"counts,omitempty"`
 }
 
 // GetVerdictP99 returns the latency limit of the blocks that have none of their own, or 0.
@@ -122,6 +126,10 @@ type BlockSpec struct {
 	Delayed bool `toml:"delayed"`
 	// VerdictP99, if set, replaces Limits.VerdictP99 for these blocks, also if they are Delayed.
 	VerdictP99 Duration `toml:"verdict_p99"`
+	// ReceiptMax, if set, bounds the time until the receipt of each of these blocks.
+	ReceiptMax Duration `toml:"receipt_max"`
+	// Counts bounds the mean costs of these blocks.
+	Counts history.CountLimits `toml:"counts"`
 	// VerdictCount, if set, lowers Count to the fewest blocks that yield that many verdicts.
 	VerdictCount int `toml:"verdicts"`
 }
@@ -151,6 +159,8 @@ type EventSpec struct {
 	// Count and Every repeat the event.
 	Count int      `toml:"count"`
 	Every Duration `toml:"every"`
+	// IsScaled multiplies the Fraction of a throttle by the slowdown of the machine against a reference.
+	IsScaled bool `toml:"scaled"`
 	// External declares a fault that something other than the devnet injects.
 	External bool `toml:"external"`
 	// Unrecoverable declares that too few light nodes remain after ActionDestroyCopies.

@@ -137,7 +137,9 @@ type Block struct {
 	Expect  history.Expectation `json:"expect,omitempty"`
 	Delayed bool                `json:"delayed,omitempty"`
 	// VerdictP99 is the block's own latency limit, or 0.
-	VerdictP99 Duration `json:"verdict_p99,omitempty"`
+	VerdictP99 Duration            `json:"verdict_p99,omitempty"`
+	ReceiptMax Duration            `json:"receipt_max,omitempty"`
+	Counts     history.CountLimits `json:"counts,omitempty"`
 }
 
 // Event is one action on a set of nodes.
@@ -158,6 +160,8 @@ type Event struct {
 	Unrecoverable bool     `json:"unrecoverable,omitempty"`
 	// RunShare is the share of the time for which ActionThrottle lets a process run.
 	RunShare float64 `json:"run_share,omitempty"`
+	// IsScaled means that each host multiplies RunShare by its slowdown against a reference machine.
+	IsScaled bool `json:"scaled,omitempty"`
 	// Churn marks one of the many events into which Compile expands ActionChurn.
 	Churn bool `json:"churn,omitempty"`
 	// External events are recorded in the history and not executed.

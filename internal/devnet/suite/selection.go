@@ -64,7 +64,7 @@ func expandPatterns(patterns []string) (namesOrPaths []string) {
 		return scenario.ListBuiltInNames()
 	}
 	for _, pattern := range patterns {
-		matches := slices.DeleteFunc(scenario.ListBuiltInNames(), func(name string) bool { return !matchesPattern(pattern, name) })
+		matches := slices.DeleteFunc(scenario.ListAllNames(), func(name string) bool { return !matchesPattern(pattern, name) })
 		if len(matches) == 0 {
 			matches = []string{pattern}
 		}

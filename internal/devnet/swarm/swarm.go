@@ -30,6 +30,7 @@ import (
 const (
 	MetricReceivedBytes = "dasnet_swarm_received_bytes_total"
 	MetricSentBytes     = "dasnet_swarm_sent_bytes_total"
+	MetricWrites        = "dasnet_swarm_writes_total"
 	MetricDials         = "dasnet_swarm_dials_total"
 	MetricStoredBytes   = "dasnet_swarm_stored_bytes"
 	MetricStoredRecords = "dasnet_swarm_stored_records"
@@ -150,6 +151,8 @@ func (s *swarm) registerMetrics(registry *prometheus.Registry) {
 		func() float64 { return float64(s.traffic.ReceivedBytes()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricSentBytes, Help: "Bytes written to light nodes' sockets."},
 		func() float64 { return float64(s.traffic.SentBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricWrites, Help: "Writes to light nodes' sockets."},
+		func() float64 { return float64(s.traffic.WriteCount()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricDials, Help: "Connection attempts of light nodes."},
 		func() float64 { return float64(s.dialCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricStoredBytes, Help: "Size of the block records that light nodes hold."},

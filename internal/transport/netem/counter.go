@@ -8,7 +8,7 @@ import (
 // Counter totals the bytes that connections write and read. The zero value is
 // ready to use.
 type Counter struct {
-	sent, received atomic.Uint64
+	sent, received, writeCount atomic.Uint64
 }
 
 // SentBytes returns the total written.
@@ -16,6 +16,9 @@ func (c *Counter) SentBytes() uint64 { return c.sent.Load() }
 
 // ReceivedBytes returns the total read.
 func (c *Counter) ReceivedBytes() uint64 { return c.received.Load() }
+
+// WriteCount returns the number of calls of Write.
+func (c *Counter) WriteCount() uint64 { return c.writeCount.Load() }
 
 // WrapDial returns a DialFunc whose connections add to c. A nil dial selects TCP.
 func (c *Counter) WrapDial(dial DialFunc) DialFunc {
@@ -39,5 +42,6 @@ func (c *countingConn) Read(data []byte) (int, error) {
 func (c *countingConn) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data)
 	c.counter.sent.Add(uint64(count))
+	c.counter.writeCount.Add(1)
 	return count, err
 }
