@@ -9,6 +9,11 @@ library Bls12381 {
     uint256 internal constant G1_SIZE = 128;
     uint256 internal constant G2_SIZE = 256;
 
+    /// The pairing check costs 102,900 gas, but consumes all that it is given if the signature is not in G1.
+    /// Its limit is the larger of a constant and a share of the remaining gas, so a higher price cannot disable it.
+    uint256 private constant MIN_PAIRING_GAS = 250_000;
+    uint256 private constant PAIRING_GAS_DIVISOR = 16;
+
     address private constant MODEXP = address(0x05);
     address private constant G1_ADD = address(0x0b);
     address private constant G2_ADD = address(0x0d);
@@ -40,11 +45,13 @@ library Bls12381 {
         bytes memory point = bytes.concat(bytes16(0), signature[:48], bytes16(0), signature[48:]);
         if (keccak256(point) == keccak256(new bytes(G1_SIZE))) return false;
         bytes memory pairs = bytes.concat(hashToG1(message), negatedKey, point, G2_GENERATOR);
-        return abi.decode(callPrecompile(PAIRING_CHECK, pairs, 32), (bool));
+        uint256 gasLimit = gasleft() / PAIRING_GAS_DIVISOR;
+        if (gasLimit < MIN_PAIRING_GAS) gasLimit = MIN_PAIRING_GAS;
+        return abi.decode(callPrecompile(PAIRING_CHECK, pairs, 32, gasLimit), (bool));
     }
 
     function negateG2(bytes memory point) internal view returns (bytes memory) {
-        return callPrecompile(G2_MSM, abi.encodePacked(point, GROUP_ORDER - 1), G2_SIZE);
+        return callPrecompile(G2_MSM, abi.encodePacked(point, GROUP_ORDER - 1), G2_SIZE, gasleft());
     }
 
     /// Adds the point at `codeOffset` in the code of `source` to `sum`, which has G2_SIZE bytes, without allocating.
@@ -70,22 +77,22 @@ library Bls12381 {
             blocks[index] = sha256(abi.encodePacked(seed ^ blocks[index - 1], index, DST_PRIME));
         }
         bytes memory points = bytes.concat(mapToG1(blocks[1], blocks[2]), mapToG1(blocks[3], blocks[4]));
-        return callPrecompile(G1_ADD, points, G1_SIZE);
+        return callPrecompile(G1_ADD, points, G1_SIZE, gasleft());
     }
 
     /// Reduces a 64-byte integer to a field element and maps that to G1.
     function mapToG1(bytes32 high, bytes32 low) private view returns (bytes memory) {
         bytes memory lengths = abi.encode(64, 1, 64);
         bytes memory input = abi.encodePacked(lengths, high, low, uint8(1), bytes16(0), FIELD_MODULUS);
-        return callPrecompile(MAP_FP_TO_G1, callPrecompile(MODEXP, input, 64), G1_SIZE);
+        return callPrecompile(MAP_FP_TO_G1, callPrecompile(MODEXP, input, 64, gasleft()), G1_SIZE, gasleft());
     }
 
-    function callPrecompile(address precompile, bytes memory input, uint256 outputSize)
+    function callPrecompile(address precompile, bytes memory input, uint256 outputSize, uint256 gasLimit)
         private
         view
         returns (bytes memory)
     {
-        (bool succeeded, bytes memory output) = precompile.staticcall(input);
+        (bool succeeded, bytes memory output) = precompile.staticcall{gas: gasLimit}(input);
         if (!succeeded || output.length != outputSize) revert PrecompileFailed(precompile);
         return output;
     }

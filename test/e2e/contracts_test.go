@@ -25,7 +25,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-const maxTransactionGas = 350_000
+const maxTransactionGas, maxRefusalGas = 350_000, 1_000_000
 
 func exportRoster(t *testing.T, networkPath string) string {
 	return startDasnet(t, "network", "export-roster", networkPath).requireExitCode(0)
@@ -100,6 +100,12 @@ func (f contractFixture) checkSignedVectors(h header.Header) {
 	checkChangedHeader(false, func(h *header.Header) { h.Commitment.BlockLength = square.MaxBlockLength + 1 })
 	checkChangedHeader(true, func(h *header.Header) { h.Commitment.BlockLength = square.MaxBlockLength })
 	checkChangedHeader(true, func(h *header.Header) { h.Height = header.MaxHeight })
+	checkChangedHeader(true, func(h *header.Header) { h.Commitment.IsVersion1 = true })
+	checkChangedHeader(false, func(h *header.Header) { h.LinkHash[0]++ })
+	checkChangedHeader(false, func(h *header.Header) { h.LinkHash[31]++ })
+	checkChangedHeader(true, func(h *header.Header) {
+		h.Term, h.ProducerIndex, h.PayloadFormat, h.KeyDigest = 1<<64-1, 1<<16-1, 0xab, header.HashKey("key")
+	})
 }
 
 // checkChangedBytes flips a bit of every byte, and every bit of the bitmaps.
@@ -131,6 +137,9 @@ func TestContractAgreesWithGoVerifierWithinGasLimit(t *testing.T) {
 			// The smallest quorums cost the most gas.
 			valid := f.signCommitment(h, network.Quorum(), network.RelayQuorum())
 			f.checkChangedBytes(valid)
+			version1 := h
+			version1.Commitment.IsVersion1 = true
+			f.checkChangedBytes(f.signCommitment(version1, network.Quorum(), network.RelayQuorum()))
 			gasUsed := f.submitCommitment(batcherAddress, valid, "")
 			t.Logf("deployment used %d gas, and a transaction with a commitment of %d bytes used %d", f.GasUsed, len(valid), gasUsed)
 			if gasUsed > maxTransactionGas {
@@ -161,6 +170,31 @@ func TestContractAgreesOnPublishedVectors(t *testing.T) {
 	f.requireAgreement(altda.Encode(h, decodeVector("joint_certificate")), true)
 	f.requireAgreement(altda.Encode(h, decodeVector("certificate")), false)
 	f.requireAgreement(altda.Encode(h, readVectorFile("certificate-v2.bin")), false)
+	version2, err := header.Decode(decodeVector("header_v2"))
+	requireNoError(t, err)
+	f.requireAgreement(altda.Encode(version2, decodeVector("header_v2_joint_certificate")), true)
+	f.requireAgreement(altda.Encode(version2, decodeVector("joint_certificate")), false)
+}
+
+// A precompile that refuses its input consumes all gas that it was given.
+func TestContractRefusesAPointOutsideTheGroupWithBoundedGas(t *testing.T) {
+	t.Parallel()
+	network, keys := rostertest.NewNetwork(t, 7, 9)
+	f := newContractFixture(t, network, keys)
+	h := header.Header{NetworkID: network.ID, Epoch: network.Epoch, Height: 7, Commitment: square.Commitment{BlockLength: 1}}
+	valid := f.signCommitment(h, network.Quorum(), network.RelayQuorum())
+	signatureOffset := len(valid) - len(altda.GetCertificate(valid)) + 1
+	for name, point := range map[string][header.VoteSize]byte{
+		"off the curve":        {47: 1, 95: 1},
+		"of order 3":           {95: 2},
+		"outside of the field": {0: 0xff},
+	} {
+		changed := bytes.Clone(valid)
+		copy(changed[signatureOffset:], point[:])
+		if gasUsed := f.submitCommitment(batcherAddress, changed, "PrecompileFailed(address)"); gasUsed > maxRefusalGas {
+			t.Errorf("a point %s used %d gas, expected at most %d", name, gasUsed, maxRefusalGas)
+		}
+	}
 }
 
 func TestContractInboxAcceptsOnlyCommitmentsThatTheDevnetCertified(t *testing.T) {
