@@ -16,9 +16,6 @@ const (
 // SetMaxClientCount replaces Options.MaxClientCount for a relay that runs through ListTasks.
 func (r *Relay) SetMaxClientCount(count int) { r.frontend.SetMaxClientCount(count) }
 
-// SetMaxSeriesProofBytes lets a few connections stand for thousands.
-func (r *Relay) SetMaxSeriesProofBytes(byteCount int) { r.evidence.MaxSeriesProofBytes = byteCount }
-
 // SetFetchQuota replaces the exit's quota of fetched bytes.
 func (r *Relay) SetFetchQuota(bytesPerSecond, burstSize int) {
 	r.exit.archive.fetchQuota = newFetchQuota(r.exit.relayCount(), bytesPerSecond, burstSize)

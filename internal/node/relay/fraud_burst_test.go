@@ -32,7 +32,7 @@ func TestQueuedMisencodedBlockIsRejectedBeforeItsTokensAreDue(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 				node := c.StartLightNode(light.Config{})
-				requireRejection(t, node, discloseBurst(c, 16, validCount)[15], light.EvidenceFraudProof, time.Second)
+				requireRejection(t, node, discloseBurst(c, 16, validCount)[15], anyEvidence, time.Second)
 			})
 		})
 	}
@@ -59,7 +59,7 @@ func TestAnnouncedBlocksAreRejectedInTimeIfTheirRowsArriveLaterInABurst(t *testi
 		}
 		time.Sleep(time.Second)
 		for _, announcement := range announcements {
-			requireRejection(t, node, blocks[announcement.Header.Height-1], light.EvidenceFraudProof, 0)
+			requireRejection(t, node, blocks[announcement.Header.Height-1], anyEvidence, 0)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/light"
 )
@@ -19,9 +20,9 @@ func TestRejectedHeadersDoNotFillAHeight(t *testing.T) {
 		var last storagetest.Block
 		for variant := range rejectedCount {
 			last = disperseHiddenRoot(c, 1, 1000+variant)
-			requireRejection(t, node, last, light.EvidenceFraudProof, time.Second)
+			requireRejection(t, node, last, anyEvidence, time.Second)
 		}
-		requireRejection(t, c.StartLightNode(light.Config{}), last, light.EvidenceFraudProof, time.Second)
+		requireRejection(t, c.StartLightNode(light.Config{}), last, anyEvidence, time.Second)
 		requireRejection(t, node, disperseHiddenRoot(c, 1, unprovableBlockLength), light.EvidenceCertificate, time.Second)
 		valid := c.CertifyBlock(2)
 		c.WaitForStatus(node, light.StatusAvailable, valid)
@@ -30,7 +31,7 @@ func TestRejectedHeadersDoNotFillAHeight(t *testing.T) {
 		c.StartRelays(c.Relays[0])
 		standby := connectStandby(t, c, 0)
 		standby.exchangeMessages(&lightproto.GetRecord{HeaderHash: last.Hash})
-		if notices := listReceived[*lightproto.FraudNotice](standby); len(notices) == 0 || notices[len(notices)-1].HeaderHash != last.Hash {
+		if notices := listOfferedProofs(standby); len(notices) == 0 || notices[len(notices)-1].HeaderHash != last.Hash {
 			t.Errorf("a restarted relay sent the notices %v, expected the last for header %s", notices, last.Hash)
 		}
 	})
@@ -41,6 +42,17 @@ func fillHeightWithRejectedHeaders(c *relaytest.Cluster) {
 		disperseHiddenRoot(c, 1, 1000+variant)
 	}
 	time.Sleep(time.Second)
+}
+
+func countRejectedHeaders(client *rawClient) int {
+	hashes := map[header.Hash]bool{}
+	for _, notice := range listReceived[*lightproto.FraudNotice](client) {
+		hashes[notice.HeaderHash] = true
+	}
+	for _, rejection := range listReceived[*lightproto.Rejection](client) {
+		hashes[rejection.Header.Hash()] = true
+	}
+	return len(hashes)
 }
 
 func TestReturningRelayLearnsTheRejectionsOfAFullHeight(t *testing.T) {
@@ -54,9 +66,8 @@ func TestReturningRelayLearnsTheRejectionsOfAFullHeight(t *testing.T) {
 		time.Sleep(time.Second)
 		standby := connectStandby(t, c, 0)
 		time.Sleep(time.Second)
-		noticeCount, rejectionCount := len(listReceived[*lightproto.FraudNotice](standby)), len(listReceived[*lightproto.Rejection](standby))
-		if noticeCount != 7 || rejectionCount != 1 {
-			t.Errorf("%d notices and %d rejections, expected 7 and 1", noticeCount, rejectionCount)
+		if count := countRejectedHeaders(standby); count != 8 {
+			t.Errorf("evidence against %d headers, expected 8", count)
 		}
 	})
 }
@@ -84,8 +95,8 @@ func checkMissedRejections(t *testing.T, c *relaytest.Cluster, rejectedCount int
 	time.Sleep(timeout)
 	standby := connectStandby(t, c, 0)
 	time.Sleep(time.Second)
-	if count := len(listReceived[*lightproto.FraudNotice](standby)); count != rejectedCount {
-		return fmt.Errorf("%d notices after %v, expected %d", count, timeout, rejectedCount)
+	if count := countRejectedHeaders(standby); count != rejectedCount {
+		return fmt.Errorf("evidence against %d headers after %v, expected %d", count, timeout, rejectedCount)
 	}
 	return nil
 }
@@ -98,10 +109,22 @@ func useSmallestBurst(c *relaytest.Cluster) {
 // creditedProofCount is the number of missed proofs that a restarted relay takes without tokens.
 const creditedProofCount = 32
 
+// runWithEachEvidence runs test with a rejection quorum, and with only fraud proofs.
+func runWithEachEvidence(t *testing.T, test func(*testing.T, *relaytest.Cluster)) {
+	for name, stoppedCount := range map[string]int{"certificates": 0, "proofs": 3} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+				c.StopNodes(c.Storage[:stoppedCount]...)
+				test(t, c)
+			})
+		})
+	}
+}
+
 func TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce(t *testing.T) {
 	for _, rejectedCount := range []int{12, creditedProofCount} {
 		t.Run(fmt.Sprint(rejectedCount), func(t *testing.T) {
-			relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+			runWithEachEvidence(t, func(t *testing.T, c *relaytest.Cluster) {
 				c.RequireNoError(checkMissedRejections(t, c, rejectedCount, 3*time.Second))
 			})
 		})
@@ -109,13 +132,14 @@ func TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce(t *testing.T) {
 }
 
 func TestReturningRelayLearnsMoreRejectionsThanOneBurst(t *testing.T) {
-	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, func(t *testing.T, c *relaytest.Cluster) {
 		c.RequireNoError(checkMissedRejections(t, c, creditedProofCount+12, 35*time.Second))
 	})
 }
 
 func TestKnownIssueReturningRelayLearnsRejectionsOnlyAtTheRateLimit(t *testing.T) {
 	relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
+		c.StopNodes(c.Storage[:3]...)
 		knownissuetest.ExpectFailure(t, checkMissedRejections(t, c, creditedProofCount+12, rejectionDeadline))
 	})
 }

@@ -64,7 +64,7 @@ func startThrottledLightNode(c *relaytest.Cluster) *light.Node {
 }
 
 func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) {
-	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := startThrottledLightNode(c)
 		blocks := disperseBurst(c)
 		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
@@ -90,7 +90,7 @@ func TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown(t *testi
 	const maxRunCount = 32
 	var violation error
 	runBurst := func(t *testing.T) {
-		relaytest.RunCustomTest(t, emulateManyConnections, func(_ *testing.T, c *relaytest.Cluster) {
+		relaytest.RunCustomTest(t, useDefaultRateLimits, func(_ *testing.T, c *relaytest.Cluster) {
 			node := startThrottledLightNode(c)
 			c.StopNodes(c.Storage[:3]...)
 			violation = checkBurstRejection(c, node, disperseBurst(c))
@@ -102,10 +102,10 @@ func TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown(t *testi
 	knownissuetest.ExpectFailure(t, violation)
 }
 
-// checkBurstRejection returns an error unless node has verified the proofs of blocks after rejectionDeadline. It requires their later rejection.
+// checkBurstRejection returns an error unless node has rejected blocks after rejectionDeadline. It requires their later rejection.
 func checkBurstRejection(c *relaytest.Cluster, node *light.Node, blocks []storagetest.Block) (violation error) {
 	time.Sleep(rejectionDeadline)
-	if count := countEvidence(node, blocks)[light.EvidenceFraudProof]; count < len(blocks) {
+	if count := len(blocks) - countEvidence(node, blocks)[""]; count < len(blocks) {
 		violation = fmt.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
 	}
 	c.WaitForStatus(node, light.StatusRejected, blocks...)

@@ -50,7 +50,7 @@ func TestMisencodedBlockIsRejectedAfterAWindowOfUncertifiedHeights(t *testing.T)
 		time.Sleep((height - 2) * c.Network.MinBlockInterval) // The heights in between are withheld or rejected.
 		misencoded := c.NewMisencodedBlock(height)
 		discloseBlock(c, misencoded)
-		requireRejection(t, node, misencoded, light.EvidenceFraudProof, time.Second)
+		requireRejection(t, node, misencoded, anyEvidence, time.Second)
 		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlock(height+1))
 	})
 }
@@ -85,7 +85,7 @@ func TestWithheldBlocksDoNotShieldAMisencodedBlock(t *testing.T) {
 		}
 		misencoded := c.NewMisencodedBlock(25)
 		discloseBlock(c, misencoded)
-		requireRejection(t, node, misencoded, light.EvidenceFraudProof, time.Second)
+		requireRejection(t, node, misencoded, anyEvidence, time.Second)
 	})
 }
 
@@ -100,7 +100,7 @@ func TestLaterBlocksDoNotDelayTheRejectionOfAnAnnouncedHeader(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 		discloseBlock(c, announced)
-		requireRejection(t, node, announced, light.EvidenceFraudProof, 2*time.Second)
+		requireRejection(t, node, announced, anyEvidence, 2*time.Second)
 	})
 }
 
@@ -174,7 +174,7 @@ func TestMisencodedBlocksAreRejectedAtAHeightFullOfUndecidedHeaders(t *testing.T
 		time.Sleep(time.Second)
 		misencoded := c.NewMisencodedBlock(1)
 		discloseBlock(c, misencoded)
-		requireRejection(t, node, misencoded, light.EvidenceFraudProof, time.Second)
+		requireRejection(t, node, misencoded, anyEvidence, time.Second)
 
 		for variant := range byte(6) { // Valid blocks take no slot of the rejected ones.
 			discloseBlock(c, c.NewBlock(1, 6+variant))

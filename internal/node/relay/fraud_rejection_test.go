@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
 
@@ -41,11 +42,14 @@ func sendToServers(c *relaytest.Cluster, kind transport.Kind, payload []byte) {
 	}
 }
 
+// anyEvidence suits a node that may be dialing, because a greeting offers a proof without waiting for a certificate.
+const anyEvidence light.Evidence = ""
+
 // requireRejection fails unless node rejects block on the expected evidence within timeout.
 func requireRejection(t *testing.T, node *light.Node, block storagetest.Block, expected light.Evidence, timeout time.Duration) {
 	t.Helper()
 	time.Sleep(timeout)
-	if verdict := node.GetHeaderVerdict(block.Hash); verdict.Status != light.StatusRejected || verdict.Evidence != expected {
+	if verdict := node.GetHeaderVerdict(block.Hash); verdict.Status != light.StatusRejected || (expected != anyEvidence && verdict.Evidence != expected) {
 		t.Fatalf("verdict %+v after %v, expected a rejection with evidence %q", verdict, timeout, expected)
 	}
 }
@@ -53,9 +57,10 @@ func requireRejection(t *testing.T, node *light.Node, block storagetest.Block, e
 func TestVerdictRestsOnTheCheapestEvidenceThatExists(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
+		time.Sleep(10 * time.Second) // The node finishes its dials.
 		compact := c.NewMisencodedBlock(1)
 		c.DisperseBlock(compact)
-		requireRejection(t, node, compact, light.EvidenceFraudProof, time.Second)
+		requireRejection(t, node, compact, light.EvidenceCertificate, time.Second)
 
 		c.StopNodes(c.Storage[:2]...)
 		requireRejection(t, node, disperseHiddenRoot(c, 2, unprovableBlockLength), light.EvidenceCertificate, time.Second)
@@ -69,6 +74,26 @@ func TestVerdictRestsOnTheCheapestEvidenceThatExists(t *testing.T) {
 		if downloadBytes := node.GetStatus().DownloadBytes; downloadBytes > largeProofBlockLength*6/5 {
 			t.Errorf("downloaded %d bytes, expected one copy of the large proof", downloadBytes)
 		}
+	})
+}
+
+func TestProofFollowsAfterOneSecondIfTheStorageNodesDoNotVote(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]})
+		requireRejection(t, node, disperseHiddenRoot(c, 1, 1000), light.EvidenceFraudProof, 1200*time.Millisecond)
+	})
+}
+
+func TestProofFollowsAtOnceIfTheBlockHasAStorageCertificate(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		misencoded := c.NewMisencodedBlock(1)
+		for relayIndex := range c.Relays {
+			publishRecord(c, relayIndex, misencoded, headertest.Certify(t, c.Network, c.Keys, misencoded.Hash))
+		}
+		discloseBlock(c, misencoded)
+		requireRejection(t, node, misencoded, light.EvidenceFraudProof, 100*time.Millisecond)
 	})
 }
 

@@ -11,10 +11,26 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
+// listOfferedProofs returns a notice for each FraudNotice that client has received, and then for each Rejection that names a proof.
+func listOfferedProofs(client *rawClient) []*lightproto.FraudNotice {
+	notices := listReceived[*lightproto.FraudNotice](client)
+	for _, rejection := range listReceived[*lightproto.Rejection](client) {
+		if rejection.ProofSize > 0 {
+			notices = append(notices, &lightproto.FraudNotice{Height: rejection.Header.Height, HeaderHash: rejection.Header.Hash(), ProofSize: rejection.ProofSize})
+		}
+	}
+	return notices
+}
+
+func waitForOfferedProof(client *rawClient) *lightproto.FraudNotice {
+	client.cluster.WaitUntil("the client is offered a proof", func() bool { return len(listOfferedProofs(client)) > 0 })
+	return listOfferedProofs(client)[0]
+}
+
 // requireNoticeAndProof waits for the notice of rejected, then requests and verifies the proof.
 func requireNoticeAndProof(t *testing.T, client *rawClient, rejected storagetest.Block) {
 	t.Helper()
-	notice := waitForMessage[*lightproto.FraudNotice](client)
+	notice := waitForOfferedProof(client)
 	if notice.Height != rejected.Header.Height || notice.HeaderHash != rejected.Hash {
 		t.Fatalf("notice %+v, expected height %d and hash %v", notice, rejected.Header.Height, rejected.Hash)
 	}
@@ -33,25 +49,31 @@ func requireNoticeAndProof(t *testing.T, client *rawClient, rejected storagetest
 }
 
 func TestEveryConnectionGetsANoticeAndTheProofOnlyOnRequest(t *testing.T) {
-	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
-		clients := []*rawClient{connectRawClient(t, c, 0), connectStandby(t, c, 0)}
-		rejected := c.NewMisencodedBlock(1)
-		c.DisperseBlock(rejected)
-		waitForMessage[*lightproto.FraudNotice](clients[0])
-		time.Sleep(2 * time.Second)
-		for _, client := range clients {
-			noticeCount := len(listReceived[*lightproto.FraudNotice](client))
-			partCount := len(listReceived[*lightproto.FraudPart](client))
-			if noticeCount != 1 || partCount != 0 {
-				t.Fatalf("%d notices and %d parts without a request, expected 1 and 0", noticeCount, partCount)
-			}
-			requireNoticeAndProof(t, client, rejected)
-			client.exchangeMessages(&lightproto.GetFraudParts{HeaderHash: rejected.Hash, FirstIndex: 200, PartCount: 1})
-			if !client.isClosed.Load() {
-				t.Error("the connection is open after a request for a missing part, expected it closed")
-			}
+	for name, stoppedCount := range map[string]int{"in a certificate": 0, "without a quorum": 3} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) { checkNoticesAndProofs(t, c, stoppedCount) })
+		})
+	}
+}
+
+func checkNoticesAndProofs(t *testing.T, c *relaytest.Cluster, stoppedCount int) {
+	clients := []*rawClient{connectRawClient(t, c, 0), connectStandby(t, c, 0)}
+	c.StopNodes(c.Storage[:stoppedCount]...)
+	rejected := disperseHiddenRoot(c, 1, 1000)
+	waitForOfferedProof(clients[0])
+	time.Sleep(2 * time.Second)
+	for _, client := range clients {
+		noticeCount := len(listOfferedProofs(client))
+		partCount := len(listReceived[*lightproto.FraudPart](client))
+		if noticeCount != 1 || partCount != 0 {
+			t.Fatalf("%d notices and %d parts without a request, expected 1 and 0", noticeCount, partCount)
 		}
-	})
+		requireNoticeAndProof(t, client, rejected)
+		client.exchangeMessages(&lightproto.GetFraudParts{HeaderHash: rejected.Hash, FirstIndex: 200, PartCount: 1})
+		if !client.isClosed.Load() {
+			t.Error("the connection is open after a request for a missing part, expected it closed")
+		}
+	}
 }
 
 // runRestartTests runs test twice. Its restartRelay leaves relay 0 either only its disk or only its peers.
@@ -78,7 +100,7 @@ func TestRestartedRelaySendsTheNoticeAndTheProof(t *testing.T) {
 		rejected := c.NewMisencodedBlock(1)
 		c.DisperseBlock(rejected)
 		c.CertifyBlock(2)
-		waitForMessage[*lightproto.FraudNotice](subscriber)
+		waitForOfferedProof(subscriber)
 		restartRelay()
 		requireNoticeAndProof(t, connectStandby(t, c, 0), rejected)
 	})
@@ -91,7 +113,7 @@ func TestRejectedBlockHasNoAnnouncementAndNoSamples(t *testing.T) {
 		rejected := c.NewMisencodedBlock(1)
 		links.forgeReply(rejected) // The entry holds it until it knows the header.
 		c.DisperseBlock(rejected)
-		waitForMessage[*lightproto.FraudNotice](client)
+		waitForOfferedProof(client)
 		links.forgeReply(rejected)
 		client.exchangeMessages(&lightproto.GetHeaders{Heights: firstSpan})
 		client.exchangeMessages(&lightproto.GetRecord{HeaderHash: rejected.Hash})

@@ -4,29 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 	"github.com/baltra/dasnet/light"
 )
 
 // The proof of a hidden root is as long as its block, and compact at this length.
 const compactProofBlockLength = 192 << 10
-
-// emulateManyConnections makes every relay count one connection as too many for the proofs of a series.
-func emulateManyConnections(c *relaytest.Cluster) {
-	useDefaultRateLimits(c)
-	c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
-		created, err := relay.New(runtime)
-		if err == nil {
-			created.SetMaxSeriesProofBytes(0)
-		}
-		return created, err
-	}
-}
 
 // disperseBurst first lets light nodes finish their dials, because a greeting offers every proof.
 func disperseBurst(c *relaytest.Cluster) (blocks []storagetest.Block) {
@@ -45,23 +31,22 @@ func countEvidence(node *light.Node, blocks []storagetest.Block) map[light.Evide
 	return counts
 }
 
-func TestSeriesOfMisencodedBlocksCostsOneProof(t *testing.T) {
-	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+func TestSeriesOfMisencodedBlocksCostsNoProof(t *testing.T) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		// The unthrottled node would verify any proof that a relay offered, before a certificate could form.
 		nodes := []*light.Node{startThrottledLightNode(c), c.StartLightNode(light.Config{})}
 		blocks := disperseBurst(c)
 		time.Sleep(rejectionDeadline)
 		for _, node := range nodes {
-			requireRejection(t, node, blocks[0], light.EvidenceFraudProof, 0)
-			if counts := countEvidence(node, blocks[1:]); counts[light.EvidenceCertificate] != len(blocks)-1 {
-				t.Errorf("evidence %v for the later blocks, expected only certificates", counts)
+			if counts := countEvidence(node, blocks); counts[light.EvidenceCertificate] != len(blocks) {
+				t.Errorf("evidence %v, expected only certificates", counts)
 			}
 		}
 	})
 }
 
 func TestSeriesFallsBackToProofsWithoutAStorageQuorum(t *testing.T) {
-	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
 		c.StopNodes(c.Storage[:3]...)
 		blocks := disperseBurst(c)
@@ -73,7 +58,7 @@ func TestSeriesFallsBackToProofsWithoutAStorageQuorum(t *testing.T) {
 }
 
 func TestSeriesWaitsForNoCertificateWhileAStorageQuorumIsDown(t *testing.T) {
-	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
 		c.StopNodes(c.Storage[:3]...)
 		blocks := disperseBurst(c)
@@ -85,9 +70,9 @@ func TestSeriesWaitsForNoCertificateWhileAStorageQuorumIsDown(t *testing.T) {
 }
 
 func TestLateVotesCauseNoDownloadOfTheLargeProofsOfASeries(t *testing.T) {
-	relaytest.RunCustomTest(t, emulateManyConnections, func(t *testing.T, c *relaytest.Cluster) {
+	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
-		requireRejection(t, node, disperseHiddenRoot(c, 1, 1000), light.EvidenceFraudProof, rejectionDeadline)
+		requireRejection(t, node, disperseHiddenRoot(c, 1, 1000), anyEvidence, rejectionDeadline)
 		block := disperseHiddenRoot(c, 2, largeProofBlockLength)
 		time.Sleep(100 * time.Millisecond)
 		c.Hub.SetConditions(transporttest.Conditions{Slow: c.Storage, SlowDelay: 2 * time.Second})

@@ -167,10 +167,9 @@ func (r *Relay) handleRecord(record ledger.Record) {
 	r.entry.handleRecord(record)
 }
 
-func (r *Relay) handleFraudProof(record ledger.Record, _ []byte) {
-	if r.evidence.HandleFraudProof(record) {
-		r.rejections.RequireCertificate(record.Header)
-	}
+func (r *Relay) handleFraudProof(record ledger.Record, proof []byte) {
+	r.evidence.HandleFraudProof(record.Header, len(proof))
+	r.rejections.HandleMisencoded(record.Header)
 }
 
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {

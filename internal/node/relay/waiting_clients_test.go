@@ -39,7 +39,7 @@ func checkRejectionsOfRefusedNode(t *testing.T, outageDuration time.Duration) {
 		for height := range uint64(4) {
 			misencoded := c.NewMisencodedBlock(height + 1)
 			discloseBlock(c, misencoded)
-			requireRejection(t, node, misencoded, light.EvidenceFraudProof, 2*time.Second)
+			requireRejection(t, node, misencoded, anyEvidence, 2*time.Second)
 		}
 	})
 }

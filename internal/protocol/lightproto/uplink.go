@@ -137,7 +137,10 @@ func (*Offer) getType() messageType { return typeOffer }
 func (m *Offer) appendBody(dst []byte) []byte { return append(m.Header.Append(dst), m.Certificate...) }
 
 func (m *Offer) readBody(reader *wire.Reader) {
-	*m = Offer{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
+	*m = Offer{Header: header.Read(reader)}
+	if reader.Len() > 0 {
+		m.Certificate = reader.ReadRemaining()
+	}
 	if len(m.Certificate) > header.MaxJointCertificateSize {
 		reader.Fail(fmt.Errorf("certificate size %d exceeds %d", len(m.Certificate), header.MaxJointCertificateSize))
 	}

@@ -3,6 +3,7 @@ package voting
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,16 +11,18 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
-	// firstRoundDelay lets a compact proof arrive, which makes a certificate unnecessary. The delay doubles with each
-	// round, and is stretched at random by up to itself, so most relays get the certificate by gossip without asking.
-	firstRoundDelay = 250 * time.Millisecond
+	// firstRoundDelay lets the other servers finish the block. The delay doubles with each round, and is stretched at random by up to itself.
+	firstRoundDelay = 125 * time.Millisecond
+	// The relays begin in the header's ranking, collectorsPerTurn of them in each turnDelay and the rest after
+	// maxTurnCount turns. So most get the certificate by gossip without asking, even if half of them are faulty.
+	collectorsPerTurn, turnDelay, maxTurnCount = 2, 200 * time.Millisecond, 8
 	// The delay is at most maxUrgentRoundDelay for urgentDuration, the deadline of a rejection, and then maxRoundDelay.
 	maxUrgentRoundDelay, urgentDuration, maxRoundDelay = time.Second, 10 * time.Second, 16 * time.Second
 	// rejectionVoteTimeout outlasts an overload. Without a certificate every light node downloads the large proof, which prolongs it.
@@ -30,7 +33,7 @@ const (
 )
 
 // RejectionCollector creates rejection certificates on a relay. It requests the votes of all servers for each
-// mis-encoded block of which the relay has no compact proof, and publishes their sum through the Replica.
+// mis-encoded block, and publishes their sum through the Replica.
 type RejectionCollector struct {
 	runtime *service.Runtime
 	replica *dispersal.Replica
@@ -38,8 +41,6 @@ type RejectionCollector struct {
 	queued  chan header.Header
 	// collecting holds the header.Hash of each running collection.
 	collecting sync.Map
-	// required holds the header.Hash of each collection that a compact proof does not end.
-	required sync.Map
 	// prolongedSlots is held by the collections that have exceeded rejectionRoundCount.
 	prolongedSlots *semaphore.Weighted
 }
@@ -60,15 +61,8 @@ func (c *RejectionCollector) HandleMisencoded(rejected header.Header) {
 	select {
 	case c.queued <- rejected:
 	default:
-		c.required.Delete(rejected.Hash())
 		c.runtime.CountDrop("rejection_queue_full")
 	}
-}
-
-// RequireCertificate is HandleMisencoded for a header that needs a certificate although it has a compact proof.
-func (c *RejectionCollector) RequireCertificate(rejected header.Header) {
-	c.required.Store(rejected.Hash(), nil)
-	c.HandleMisencoded(rejected)
 }
 
 // Run collects votes until ctx is cancelled, and then returns nil. The network's rate limit on blocks bounds its work.
@@ -94,13 +88,13 @@ func (c *RejectionCollector) Run(ctx context.Context) error {
 func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.Header) {
 	hash := rejected.Hash()
 	defer c.collecting.Delete(hash)
-	defer c.required.Delete(hash)
 	tally := &rejectionTally{aggregator: header.NewRejectionAggregator(c.runtime.Network, hash), requested: roster.NodeSet{}}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start, delay := time.Now(), firstRoundDelay
+	timing.Sleep(ctx, c.getTurnDelay(hash))
 	runRound := func() (needsCertificate bool) {
 		if !timing.Sleep(ctx, delay+rand.N(delay)) || !c.needsCertificate(hash) {
 			return false
@@ -129,12 +123,20 @@ func (c *RejectionCollector) collectVotes(ctx context.Context, rejected header.H
 	}
 }
 
+// getTurnDelay skips the relays that this one has no link to.
+func (c *RejectionCollector) getTurnDelay(hash header.Hash) time.Duration {
+	ranked := slices.DeleteFunc(ranking.RankRelays(len(c.runtime.Network.Relays), hash), func(relay roster.NodeID) bool {
+		return relay != c.runtime.Self && !c.runtime.Mesh.IsConnected(relay)
+	})
+	return turnDelay * time.Duration(min(slices.Index(ranked, c.runtime.Self)/collectorsPerTurn, maxTurnCount))
+}
+
 func (c *RejectionCollector) needsCertificate(hash header.Hash) bool {
 	records := c.replica.Ledger()
 	record, found := records.Get(hash)
 	found = found || c.replica.HasProvisionalDownload(hash) || c.replica.IsMisencoded(hash)
-	_, isRequired := c.required.Load(hash)
-	return found && record.RejectionCertificate == nil && (isRequired || !square.IsCompactProofSize(records.GetFraudProofSize(hash)))
+	// If a quorum of the storage nodes has voted for the block, only colluders could complete one against it.
+	return found && record.RejectionCertificate == nil && (record.Certificate == nil || !record.Rejected)
 }
 
 func (c *RejectionCollector) collectVote(ctx context.Context, rejected header.Header, voter roster.NodeID, tally *rejectionTally) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/flynn/noise"
 
-	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -22,7 +21,7 @@ type HandlerOptions struct {
 	// CountDrop, if set, receives a constant for each connection that the link itself refuses or ends.
 	CountDrop func(reason string)
 	// WaitForTurn, if set, precedes the public-key operations of each handshake. A result above 0 refuses the light node for that long.
-	WaitForTurn func(source netsource.Source, isStandby bool) (retryDelay time.Duration)
+	WaitForTurn func(remoteAddress string, isStandby bool) (retryDelay time.Duration)
 }
 
 type handler struct {
@@ -65,7 +64,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if h.WaitForTurn != nil {
-		if retryDelay := h.WaitForTurn(netsource.Parse(request.RemoteAddr), query.Has(standbyParameter)); retryDelay > 0 {
+		if retryDelay := h.WaitForTurn(request.RemoteAddr, query.Has(standbyParameter)); retryDelay > 0 {
 			h.CountDrop("handshake_rate")
 			sendRefusal(writer, request, []byte{statusBusy, byte(min(retryDelay, maxRetryDelay) / time.Second)})
 			return

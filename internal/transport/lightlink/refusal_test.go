@@ -17,7 +17,6 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
-	"github.com/baltra/dasnet/internal/base/netsource"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -61,7 +60,7 @@ func TestDialRefusesWrongKeyOrIndex(t *testing.T) {
 
 func TestBusyRelayTellsStandbysWhenToReturn(t *testing.T) {
 	relay := startTCPRelay(t, func(h *handler) {
-		h.WaitForTurn = func(_ netsource.Source, isStandby bool) time.Duration {
+		h.WaitForTurn = func(_ string, isStandby bool) time.Duration {
 			if isStandby {
 				return 7 * time.Second
 			}

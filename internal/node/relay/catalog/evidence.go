@@ -6,7 +6,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -20,13 +19,13 @@ type broadcastLog struct {
 }
 
 // FindEvidence returns the message that tells a light node of the rejection of a header, or nil if there is none.
-// It prefers a compact proof to a certificate, and that to a large proof.
+// It prefers a certificate, which is smaller than any proof.
 func (c *Catalog) FindEvidence(summary ledger.Summary) lightproto.Message {
 	proofSize := 0
 	if summary.Flags.Has(ledger.FlagRejected) {
 		proofSize = c.ledger.GetFraudProofSize(summary.Hash)
 	}
-	if HasCredibleRejection(summary.Flags) && !square.IsCompactProofSize(proofSize) {
+	if HasCredibleRejection(summary.Flags) {
 		if record, _ := c.ledger.Get(summary.Hash); record.RejectionCertificate != nil {
 			return &lightproto.Rejection{Header: record.Header, Certificate: record.RejectionCertificate, ProofSize: proofSize}
 		}

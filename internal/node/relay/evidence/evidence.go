@@ -3,7 +3,6 @@ package evidence
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,17 +21,14 @@ import (
 )
 
 const (
-	// A block belongs to a series if another header without a joint certificate is at most seriesHeightCount heights below it.
-	seriesHeightCount = 4
-	// certificateTimeout is how long the notice of a costly proof waits for a rejection certificate.
-	certificateTimeout, largeProofCertificateTimeout = 4 * time.Second, 3 * time.Second
+	// A proof's notice waits this long for a rejection certificate, which spares every light node the download.
+	compactProofDelay, largeProofDelay = time.Second, 4 * time.Second
+	// checkInterval is the period at which a waiting notice checks whether a certificate can still replace it.
+	checkInterval = 100 * time.Millisecond
 )
 
 // Broadcaster is safe for concurrent use, and none of its methods blocks but Run.
 type Broadcaster struct {
-	// MaxSeriesProofBytes bounds the size of a series' proof times the relay's connections.
-	MaxSeriesProofBytes int
-
 	runtime          *service.Runtime
 	replica          *dispersal.Replica
 	catalog          *catalog.Catalog
@@ -48,7 +44,7 @@ type Broadcaster struct {
 // NewBroadcaster returns a Broadcaster that writes to clients.
 func NewBroadcaster(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.Catalog, clients *frontend.Frontend) *Broadcaster {
 	b := &Broadcaster{
-		runtime: runtime, replica: replica, catalog: records, clients: clients, MaxSeriesProofBytes: 256 << 20,
+		runtime: runtime, replica: replica, catalog: records, clients: clients,
 		noticeQuota:      rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval/lightproto.NoticesPerInterval), lightproto.NoticeBurst),
 		linkChangeCounts: make([]atomic.Uint64, len(runtime.Network.Relays)),
 	}
@@ -64,38 +60,36 @@ func (b *Broadcaster) Run(ctx context.Context) error {
 	return nil
 }
 
-// HandleFraudProof reports whether the relay needs a certificate in place of a compact proof.
-func (b *Broadcaster) HandleFraudProof(record ledger.Record) (needsCertificate bool) {
-	notice, isNotice := b.catalog.FindEvidence(record.Summarize()).(*lightproto.FraudNotice)
-	switch {
-	case !isNotice:
-	case !b.isProofCostly(record.Summarize(), min(notice.ProofSize, square.MaxCompactProofSize)):
-		b.BroadcastNotice(notice)
-	case square.IsCompactProofSize(notice.ProofSize):
-		go b.broadcastUnlessCertified(notice, certificateTimeout)
-		return true
-	default:
-		go b.broadcastUnlessCertified(notice, largeProofCertificateTimeout)
+// HandleFraudProof broadcasts the notice of a proof of proofSize bytes, unless a rejection certificate replaces it in time.
+func (b *Broadcaster) HandleFraudProof(rejected header.Header, proofSize int) {
+	notice := &lightproto.FraudNotice{Height: rejected.Height, HeaderHash: rejected.Hash(), ProofSize: proofSize}
+	deadline := time.Now().Add(largeProofDelay)
+	if square.IsCompactProofSize(proofSize) {
+		deadline = time.Now().Add(compactProofDelay)
 	}
-	return false
-}
-
-func (b *Broadcaster) isProofCostly(summary ledger.Summary, proofSize int) bool {
-	isOtherUncertified := func(other ledger.Summary) bool {
-		return other.Hash != summary.Hash && !other.Flags.Has(ledger.FlagJointCertified)
-	}
-	return b.clients.CountConnections() > b.MaxSeriesProofBytes/proofSize && slices.ContainsFunc(
-		b.replica.Ledger().ListSummaries(max(summary.Height, seriesHeightCount+1)-seriesHeightCount, summary.Height, 512), isOtherUncertified)
-}
-
-// broadcastUnlessCertified sends notice if no rejection certificate arrives within timeout,
-// or at once if the relay has no links to a storage quorum.
-func (b *Broadcaster) broadcastUnlessCertified(notice *lightproto.FraudNotice, timeout time.Duration) {
-	network := b.runtime.Network
-	hasQuorum := network.CountNodes(roster.RoleStorage, b.runtime.Mesh.IsConnected) >= network.Quorum()
-	if !hasQuorum || timing.Sleep(b.lifetime, timeout) {
-		if record, _ := b.replica.Ledger().Get(notice.HeaderHash); !catalog.HasCredibleRejection(record.Flags()) {
+	go func() {
+		if !b.waitForCertificate(notice.HeaderHash, deadline) && b.lifetime.Err() == nil {
 			b.BroadcastNotice(notice)
+		}
+	}()
+}
+
+// waitForCertificate returns false at deadline, or as soon as no rejection certificate can be expected: a quorum of
+// the storage nodes has voted for the block, or the relay lacks links to a quorum of either role.
+func (b *Broadcaster) waitForCertificate(hash header.Hash, deadline time.Time) (isCertified bool) {
+	network := b.runtime.Network
+	isReachable := func(node roster.NodeID) bool { return node == b.runtime.Self || b.runtime.Mesh.IsConnected(node) }
+	for {
+		record, _ := b.replica.Ledger().Get(hash)
+		switch {
+		case record.Certificate != nil || record.JointCertificate != nil:
+			return false
+		case catalog.HasCredibleRejection(record.Flags()):
+			return true
+		case network.CountNodes(roster.RoleStorage, isReachable) < network.Quorum(),
+			network.CountNodes(roster.RoleRelay, isReachable) < network.RelayQuorum(),
+			!time.Now().Before(deadline), !timing.Sleep(b.lifetime, checkInterval):
+			return false
 		}
 	}
 }

@@ -54,8 +54,8 @@ func newHandshakeQueue(coreCount int) *handshakeQueue {
 }
 
 // waitForTurn implements lightlink.HandlerOptions.WaitForTurn.
-func (q *handshakeQueue) waitForTurn(source netsource.Source, isStandby bool) (retryDelay time.Duration) {
-	if <-q.enqueue(source, isStandby) {
+func (q *handshakeQueue) waitForTurn(remoteAddress string, isStandby bool) (retryDelay time.Duration) {
+	if <-q.enqueue(netsource.Parse(remoteAddress), isStandby) {
 		return 0
 	}
 	return maxHandshakeWait + rand.N(2*maxHandshakeWait)

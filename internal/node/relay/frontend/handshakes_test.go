@@ -58,7 +58,7 @@ func TestHandshakeFloodOfOneAddressDelaysNoOther(t *testing.T) {
 			t.Errorf("%d handshakes were refused at once, expected all beyond the queue's length", refusedCount)
 		}
 		start := time.Now()
-		if retryDelay := queue.waitForTurn(netsource.Parse("192.0.2.2:1"), false); retryDelay != 0 || time.Since(start) > 2*handshakeInterval {
+		if retryDelay := queue.waitForTurn("192.0.2.2:1", false); retryDelay != 0 || time.Since(start) > 2*handshakeInterval {
 			t.Errorf("retry delay %v after %v, expected a turn within two intervals", retryDelay, time.Since(start))
 		}
 		time.Sleep(2 * maxHandshakeWait)
