@@ -100,13 +100,14 @@ func (b block) String() string {
 
 // input is a history, indexed for the checks.
 type input struct {
-	history      *history.History
-	report       *report.Report
-	run          history.Run
-	end          history.Time // zero if the run did not finish
-	blocks       []block
-	lights       []*report.Light
-	destructions map[history.Hash]history.Destruction
+	history       *history.History
+	report        *report.Report
+	run           history.Run
+	end           history.Time // zero if the run did not finish
+	isInterrupted bool
+	blocks        []block
+	lights        []*report.Light
+	destructions  map[history.Hash]history.Destruction
 	// verdictBatches holds every verdict change by header, for the checks that need more than the tally keeps.
 	verdictBatches map[history.Hash][]history.VerdictBatch
 }
@@ -127,7 +128,7 @@ func newInput(recorded *history.History) *input {
 		in.destructions[destruction.Header] = destruction
 	}
 	if ends := history.Select[history.End](recorded); len(ends) > 0 {
-		in.end = ends[0].Time
+		in.end, in.isInterrupted = ends[0].Time, ends[0].Interrupted
 	}
 	return in
 }

@@ -24,7 +24,16 @@ func checkEvidence(in *input, found *finding) {
 	checkHosts(in, found)
 	checkPresence(in, found)
 	checkSwarmExits(in, found)
+	// A submission whose receipt was pending at the end may be any one header that appeared after it.
+	pendingCount := 0
 	for _, block := range in.blocks {
+		if block.External && pendingCount > 0 && block.FirstRejected == 0 {
+			pendingCount--
+			continue
+		}
+		if block.IsHonest() && block.Header.IsZero() {
+			pendingCount++
+		}
 		checkSubmission(in, block, found)
 	}
 	found.setEvidence(len(in.blocks) > 0, "no block", "%d headers, %d light nodes and %d faults in %d files",

@@ -6,12 +6,17 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
+// getCertifiedTime returns the time from which the block is known to be obtainable, or zero.
+func (b block) getCertifiedTime() history.Time {
+	if b.Certified != 0 && b.Released == 0 {
+		return b.Certified
+	}
+	return b.FirstAvailable
+}
+
 // isReadable reports whether servers owe a read of block that starts at started.
 func (in *input) isReadable(block block, started history.Time) bool {
-	certified := block.FirstAvailable
-	if block.Certified != 0 && block.Released == 0 {
-		certified = block.Certified
-	}
+	certified := block.getCertifiedTime()
 	if destruction, destroyed := in.destructions[block.Header]; destroyed && (destruction.Unrecoverable || started < destruction.Time.Add(rebuildDeadline)) {
 		return false
 	}
@@ -51,19 +56,36 @@ func selectCertified(blocks []block) []block {
 	return slices.DeleteFunc(slices.Clone(blocks), func(b block) bool { return !b.IsCertified() })
 }
 
-// checkNoBlockLost validates that the final scan read every certified block
-// that was still within retention.
+// checkNoBlockLost validates that the final scan read every block that was
+// certified before the scan and still within retention after it.
 func checkNoBlockLost(in *input, found *finding) {
 	reads := groupEvents(in.history, func(read history.Read) uint64 { return read.Height })
-	blockCount := 0
+	scanStart := in.end
+	for _, read := range history.Select[history.Read](in.history) {
+		if read.Final {
+			scanStart = min(scanStart, read.Started)
+		}
+	}
+	blockCount, unscannedCount := 0, 0
 	for _, block := range in.blocks {
 		if !in.isReadable(block, in.end) {
 			continue
 		}
-		blockCount++
-		if !slices.ContainsFunc(reads[block.Height], func(r history.Read) bool { return r.Final && r.Error == "" && r.Digest == block.Digest }) {
+		finalReads := slices.DeleteFunc(slices.Clone(reads[block.Height]), func(r history.Read) bool { return !r.Final })
+		switch {
+		case len(finalReads) == 0 && in.isInterrupted:
+			unscannedCount++
+		case len(finalReads) == 0 && block.getCertifiedTime() > scanStart:
+		case slices.ContainsFunc(finalReads, func(r history.Read) bool { return r.Error == "" && r.Digest == block.Digest }):
+			blockCount++
+		case len(finalReads) == 0 || block.getCertifiedTime() <= finalReads[0].Started:
+			blockCount++
 			found.addViolation("certified %s was not read back after the last fault", block)
 		}
 	}
-	found.setEvidence(blockCount > 0, "no certified block within retention", "%d certified blocks due in the final scan", blockCount)
+	absence := "no certified block within retention"
+	if unscannedCount > 0 {
+		absence = "a signal ended the run before its final scan"
+	}
+	found.setEvidence(blockCount > 0 && unscannedCount == 0, absence, "%d certified blocks due in the final scan", blockCount)
 }

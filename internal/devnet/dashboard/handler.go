@@ -1,5 +1,5 @@
 // Package dashboard serves the devnet's live page: the square of a block with
-// its sampled, withheld and recovered cells, verdicts and latency per block,
+// its sampled, withheld and recovered cells, verdicts, latency and phases per block,
 // and node health. Except for its health probes, it does work only while a page is open.
 package dashboard
 
@@ -54,6 +54,9 @@ type Handler struct {
 	snapshot atomic.Pointer[snapshot] // nil until Freeze
 	square   squareCache
 	outages  outageLog
+	isViewed atomic.Bool
+	// isStarting is true while nodes that do not answer may not have started yet.
+	isStarting atomic.Bool
 }
 
 // NewHandler returns a Handler that reads from sources.
@@ -61,12 +64,16 @@ func NewHandler(sources Sources) *Handler {
 	h := &Handler{sources: sources, mux: http.NewServeMux()}
 	h.mux.HandleFunc("GET /", serveStaticFile)
 	h.mux.HandleFunc("GET /api/squares/{header_hash}", h.serveSquare)
+	h.mux.HandleFunc("GET /api/phases/{header_hash}", h.servePhases)
 	h.mux.HandleFunc("GET /api/blocks", h.serveBlocks)
 	h.mux.HandleFunc("GET /api/nodes", func(writer http.ResponseWriter, request *http.Request) {
 		service.WriteJSON(writer, http.StatusOK, h.listNodeHealth(request.Context()))
 	})
 	return h
 }
+
+// SetStarting sets whether the network is starting. A node that does not answer is then not reported as down.
+func (h *Handler) SetStarting(isStarting bool) { h.isStarting.Store(isStarting) }
 
 // ServeHTTP refuses requests for hosts other than loopback, which prevents DNS rebinding.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/history/historytest"
@@ -133,5 +134,36 @@ func TestRoutesServeThePageAndRefuseBadRequests(t *testing.T) {
 		if contentType := recorder.Header().Get("Content-Type"); recorder.Code != test.statusCode || !strings.Contains(contentType, test.contentType) {
 			t.Errorf("%s: status %d with %s, expected %d with %s", test.url, recorder.Code, contentType, test.statusCode, test.contentType)
 		}
+	}
+}
+
+func TestStartingNodeIsNotDown(t *testing.T) {
+	failing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer failing.Close()
+	handler := newTestHandler(report.NewTally(), Node{Role: history.RoleRelay, HTTP: failing.Listener.Addr().String()})
+	handler.SetStarting(true)
+	if nodes := getJSON[[]nodeHealth](t, handler, "/api/nodes"); nodes[0].Health != healthCatchingUp {
+		t.Errorf("a node that has not started is %q, expected %q", nodes[0].Health, healthCatchingUp)
+	}
+}
+
+func TestFiguresShowBlocksThatHaveNoHeader(t *testing.T) {
+	now, tally := history.Now(), report.NewTally()
+	tally.Add(history.Presence{Time: now.Add(-time.Hour), Online: true, Lights: []history.LightID{0}})
+	for sequence, age := range []time.Duration{3 * time.Minute, 2 * time.Minute, time.Minute, -time.Minute} {
+		tally.Add(history.Submission{Sequence: sequence, Scheduled: now.Add(-age), Behavior: history.BehaviorHonest, Expected: history.ExpectAvailable})
+	}
+	hash, verdictTime := history.Hash{1}, now.Add(-179*time.Second)
+	tally.Add(history.Submission{Height: 1, Header: hash},
+		history.Hop{Time: verdictTime, Node: history.Node{Role: history.RoleRelay}, Stage: "exit", Height: 1},
+		history.VerdictBatch{Height: 1, Header: hash, Status: history.StatusAvailable, Lights: []history.LightID{0}, Times: []history.Time{verdictTime.Add(time.Second)}})
+	handler := newTestHandler(tally)
+	reply := getJSON[blocksReply](t, handler, "/api/blocks")
+	if latest := reply.Latest; latest.Sequence != 2 || latest.Unknown != 1 || reply.OverdueCount != 2 || reply.OverdueAge < 120_000 || reply.OverdueAge >= 180_000 {
+		t.Errorf("the figures describe %v, with %d blocks overdue for %v; expected the third block, and 2 for 2 minutes", latest.Block, reply.OverdueCount, reply.OverdueAge)
+	}
+	phases := getJSON[[]report.Phase](t, handler, "/api/phases/"+hash.String())
+	if len(phases) != 2 || phases[0].Stage != "exit" || phases[0].Half != 1000 || phases[1].Last != 2000 || !handler.TakeViewed() {
+		t.Errorf("the phases are %+v, expected an exit after 1 s and a verdict after 2 s", phases)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 
+	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 // snapshot holds the nodes' last replies, which replace queries after the nodes have stopped.
 type snapshot struct {
+	time   history.Time
 	health []nodeHealth
 	blocks map[header.Hash]blockSnapshot
 }
@@ -20,7 +22,7 @@ type blockSnapshot struct {
 
 // Freeze records what the nodes report now, and serves that from then on. Call it before they stop.
 func (h *Handler) Freeze(ctx context.Context) {
-	frozen := &snapshot{health: h.listNodeHealth(ctx), blocks: make(map[header.Hash]blockSnapshot)}
+	frozen := &snapshot{time: history.Now(), health: h.listNodeHealth(ctx), blocks: make(map[header.Hash]blockSnapshot)}
 	// A paused node would cost one timeout per block.
 	var runningNodes []Node
 	for _, node := range frozen.health {
@@ -41,7 +43,14 @@ func (h *Handler) listNodeHealth(ctx context.Context) []nodeHealth {
 	if frozen := h.snapshot.Load(); frozen != nil {
 		return frozen.health
 	}
-	return queryNodes(ctx, h.sources.ListNodes(), probeHealth)
+	isStarting := h.isStarting.Load()
+	nodes := queryNodes(ctx, h.sources.ListNodes(), probeHealth)
+	for index, node := range nodes {
+		if isStarting && node.Health == healthDown {
+			nodes[index].Health = healthCatchingUp
+		}
+	}
+	return nodes
 }
 
 func (h *Handler) listRecoveries(ctx context.Context, hash header.Hash) []recoveryReply {

@@ -43,6 +43,8 @@ type Block struct {
 	Reporting     int `json:"reporting"`
 	// UnknownReasons counts the changes to "unknown", transient ones included.
 	UnknownReasons map[string]int `json:"unknown_reasons,omitempty"`
+	// RejectionReasons counts the rejections by their evidence.
+	RejectionReasons map[string]int `json:"rejection_reasons,omitempty"`
 
 	Certified    Milliseconds `json:"certified_ms"`
 	VerdictFirst Milliseconds `json:"verdict_first_ms"`
@@ -66,13 +68,14 @@ func (t *Tally) summarize(observation *Observation) Block {
 	block := Block{
 		Height: observation.Height, HeaderHash: observation.Header, Sequence: observation.Sequence, Variant: observation.Variant,
 		SizeBytes: observation.Size, Behavior: observation.Behavior, Expected: observation.Expected, Error: observation.Error,
-		Scheduled:      observation.Scheduled,
-		Honest:         observation.IsHonest(),
-		Released:       observation.Released != 0,
-		UnknownReasons: maps.Clone(observation.verdicts.reasons),
-		Certified:      observation.measureSinceSchedule(observation.Certified),
-		VerdictFirst:   observation.measureSinceSchedule(observation.FirstAvailable),
-		RejectionP50:   notMeasured, RejectionMax: notMeasured,
+		Scheduled:        observation.Scheduled,
+		Honest:           observation.IsHonest(),
+		Released:         observation.Released != 0,
+		UnknownReasons:   maps.Clone(observation.verdicts.reasons),
+		RejectionReasons: maps.Clone(observation.verdicts.rejectionReasons),
+		Certified:        observation.measureSinceSchedule(observation.Certified),
+		VerdictFirst:     observation.measureSinceSchedule(observation.FirstAvailable),
+		RejectionP50:     notMeasured, RejectionMax: notMeasured,
 		Rebuild: t.measureRebuild(observation),
 	}
 	for _, light := range t.lights {

@@ -61,12 +61,13 @@ func getEarliest(a, b history.Time) history.Time {
 
 // headerVerdicts holds what light nodes said about one header.
 type headerVerdicts struct {
-	height      uint64
-	firstSeen   history.Time
-	changeCount int
-	anyNode     NodeVerdict    // the changes of all nodes together
-	nodes       []NodeVerdict  // by Light.index; may be shorter than Tally.lights
-	reasons     map[string]int // changes to "unknown", by reason
+	height           uint64
+	firstSeen        history.Time
+	changeCount      int
+	anyNode          NodeVerdict    // the changes of all nodes together
+	nodes            []NodeVerdict  // by Light.index; may be shorter than Tally.lights
+	reasons          map[string]int // changes to "unknown", by reason
+	rejectionReasons map[string]int
 }
 
 func (h *headerVerdicts) addChange(light *Light, status history.Status, time history.Time) {
@@ -79,11 +80,11 @@ func (h *headerVerdicts) addChange(light *Light, status history.Status, time his
 	h.changeCount++
 }
 
-func (h *headerVerdicts) countReason(reason string, count int) {
-	if _, found := h.reasons[reason]; !found && reason != "" && len(h.reasons) >= maxReasonCount {
+func countReason(counts map[string]int, reason string, count int) {
+	if _, found := counts[reason]; !found && reason != "" && len(counts) >= maxReasonCount {
 		reason = "other"
 	}
-	h.reasons[reason] += count
+	counts[reason] += count
 }
 
 // Observation joins one header's submission with the verdicts on it. For an

@@ -36,19 +36,20 @@ func (b Block) GetKey() BlockKey { return newBlockKey(b.Sequence, b.Variant, b.H
 // output, the dashboard, the report and the checker all read from it. It holds
 // 24 bytes per light node and header, and is safe for concurrent use.
 type Tally struct {
-	mutex       sync.Mutex
-	run         history.Run
-	ready       history.Ready
-	end         history.End
-	lights      []*Light
-	lightsByID  map[history.LightID]*Light
-	submissions map[BlockKey]history.Submission
-	verdicts    map[history.Hash]*headerVerdicts
-	externals   map[history.Hash]history.ExternalHeader
-	releases    map[history.Hash]history.Time
-	destroyed   map[history.Hash]history.Time
-	rebuilds    map[history.Hash][]history.Rebuild
-	summaries   map[BlockKey]cachedBlock
+	mutex        sync.Mutex
+	run          history.Run
+	ready        history.Ready
+	end          history.End
+	lights       []*Light
+	lightsByID   map[history.LightID]*Light
+	submissions  map[BlockKey]history.Submission
+	verdicts     map[history.Hash]*headerVerdicts
+	externals    map[history.Hash]history.ExternalHeader
+	releases     map[history.Hash]history.Time
+	destroyed    map[history.Hash]history.Time
+	rebuilds     map[history.Hash][]history.Rebuild
+	hopsByHeight map[uint64][]history.Hop
+	summaries    map[BlockKey]cachedBlock
 }
 
 // cachedBlock is valid while its header has changeCount verdict changes.
@@ -61,14 +62,15 @@ type cachedBlock struct {
 // NewTally returns an empty Tally.
 func NewTally() *Tally {
 	return &Tally{
-		lightsByID:  make(map[history.LightID]*Light),
-		submissions: make(map[BlockKey]history.Submission),
-		verdicts:    make(map[history.Hash]*headerVerdicts),
-		externals:   make(map[history.Hash]history.ExternalHeader),
-		releases:    make(map[history.Hash]history.Time),
-		destroyed:   make(map[history.Hash]history.Time),
-		rebuilds:    make(map[history.Hash][]history.Rebuild),
-		summaries:   make(map[BlockKey]cachedBlock),
+		lightsByID:   make(map[history.LightID]*Light),
+		submissions:  make(map[BlockKey]history.Submission),
+		verdicts:     make(map[history.Hash]*headerVerdicts),
+		externals:    make(map[history.Hash]history.ExternalHeader),
+		releases:     make(map[history.Hash]history.Time),
+		destroyed:    make(map[history.Hash]history.Time),
+		rebuilds:     make(map[history.Hash][]history.Rebuild),
+		hopsByHeight: make(map[uint64][]history.Hop),
+		summaries:    make(map[BlockKey]cachedBlock),
 	}
 }
 
@@ -92,6 +94,8 @@ func (t *Tally) Add(events ...history.Event) {
 			event.Submitted = getEarliest(event.Submitted, t.externals[event.Header].Submitted)
 			t.externals[event.Header] = event
 			delete(t.summaries, newBlockKey(externalSequence, 0, event.Header))
+		case history.Hop:
+			t.hopsByHeight[event.Height] = append(t.hopsByHeight[event.Height], event)
 		case history.Run:
 			t.run = event
 		case history.Ready:
@@ -126,14 +130,19 @@ func (t *Tally) addVerdicts(batch history.VerdictBatch) {
 	}
 	verdicts := t.verdicts[batch.Header]
 	if verdicts == nil {
-		verdicts = &headerVerdicts{height: batch.Height, nodes: make([]NodeVerdict, len(t.lights)), reasons: make(map[string]int)}
+		verdicts = &headerVerdicts{
+			height: batch.Height, nodes: make([]NodeVerdict, len(t.lights)), reasons: make(map[string]int),
+			rejectionReasons: make(map[string]int),
+		}
 		t.verdicts[batch.Header] = verdicts
 	}
 	for index, id := range batch.Lights {
 		verdicts.addChange(t.getLight(id), batch.Status, batch.Times[index])
 	}
 	if batch.Status == history.StatusUnknown {
-		verdicts.countReason(batch.Reason, len(batch.Lights))
+		countReason(verdicts.reasons, batch.Reason, len(batch.Lights))
+	} else if batch.Status == history.StatusRejected {
+		countReason(verdicts.rejectionReasons, batch.Reason, len(batch.Lights))
 	}
 }
 
@@ -247,6 +256,19 @@ func (t *Tally) ListReporters(header history.Hash) []history.LightID {
 		}
 	}
 	return reporters
+}
+
+// ListPhases returns the stages that the block with header has reached so far.
+func (t *Tally) ListPhases(header history.Hash) []Phase {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, observation := range t.listObservations() {
+		if observation.Header == header && !observation.lacksSubmissionTime {
+			hops := slices.SortedFunc(slices.Values(t.hopsByHeight[observation.Height]), func(a, b history.Hop) int { return cmp.Compare(a.Time, b.Time) })
+			return summarizePhases([]blockPhases{measureBlockPhases(observation, hops, t.lights)})
+		}
+	}
+	return []Phase{}
 }
 
 // ListObservations returns every header, in the order of ListBlocks, and every

@@ -6,9 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"time"
 
 	"golang.org/x/term"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/dashboard"
 	"github.com/baltra/dasnet/internal/devnet/history"
@@ -18,6 +20,9 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
+
+// traceIntervalPerServer bounds the load of an open page on a large network.
+const traceIntervalPerServer = 10 * time.Millisecond
 
 // finalPage is the live page of a run whose nodes have stopped.
 type finalPage struct {
@@ -50,6 +55,19 @@ func (r *runner) saveFinalPage(ctx context.Context) {
 	}
 	r.page.Freeze(ctx)
 	*r.finalPage = finalPage{address: r.host.GetListenAddress(r.host.StatusPort), handler: r.page}
+}
+
+// refreshTraces reads the servers' traces while a page is open, until ctx ends.
+func (r *runner) refreshTraces(ctx context.Context) {
+	for timing.Sleep(ctx, max(time.Second, time.Duration(len(r.servers))*traceIntervalPerServer)) {
+		if r.page.TakeViewed() {
+			forEach(r.servers, len(r.servers), func(n *node) {
+				if running := n.current.Load(); running != nil && !n.isPaused.Load() {
+					n.recordTrace(ctx, running)
+				}
+			})
+		}
+	}
 }
 
 func (r *runner) newDashboard() *dashboard.Handler {

@@ -68,22 +68,24 @@ func (r *runner) runReads(ctx context.Context) {
 	})
 }
 
-// scanBlocks reads back every block within retention that should be readable, oldest first.
+// scanBlocks reads back every block within retention that should be readable, oldest first. It also tries
+// an honest block that has a header and no receipt, because other hosts' light nodes may report it available.
 func (r *runner) scanBlocks(ctx context.Context) {
+	r.updateBlocks(ctx)
 	blocks := slices.DeleteFunc(slices.Clone(r.listBlocks()), func(block report.Block) bool {
 		retention := r.timeline.Network.Retention
 		isExpiring := r.isOlderThan(block, retention-min(scenario.Duration(report.CatchUpWindow), retention/2))
-		return !r.isOwed(block) || isExpiring
+		return !r.isOwed(block) && (!block.Honest || block.Height == 0) || isExpiring
 	})
 	if ctx.Err() == nil {
 		r.console.Printf("reading back %d blocks", len(blocks))
 	}
 	forEach(blocks, maxConcurrentScans, func(block report.Block) {
-		r.readBlock(ctx, history.Read{Started: history.Now(), Height: block.Height, Final: true})
+		r.readBlock(ctx, history.Read{Started: history.Now(), Height: block.Height, Final: true, MayFail: !r.isOwed(block)})
 	})
 }
 
-// readBlock completes and records read. Only a read of the final scan is retried.
+// readBlock completes and records read. Only a read of the final scan that must succeed is retried.
 func (r *runner) readBlock(ctx context.Context, read history.Read) {
 	fetch := func(ctx context.Context) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -91,7 +93,7 @@ func (r *runner) readBlock(ctx context.Context, read history.Read) {
 		block, err := r.reader.GetByHeight(ctx, read.Height)
 		return block.Data, err
 	}
-	if read.Final {
+	if read.Final && !read.MayFail {
 		read.Digest, read.Error = describeResult(retryFetch(ctx, fetchRetryInterval, fetch))
 	} else {
 		read.Digest, read.Error = describeResult(fetch(ctx))

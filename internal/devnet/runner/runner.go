@@ -145,7 +145,8 @@ func runShare(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	if r.page != nil {
-		defer startTasks(ctx, r.page.RecordOutages)()
+		r.page.SetStarting(false)
+		defer startTasks(ctx, r.page.RecordOutages, r.refreshTraces)()
 	}
 	r.runTimeline(ctx)
 	r.saveFinalPage(ctx)

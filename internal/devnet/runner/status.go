@@ -98,6 +98,7 @@ func (r *runner) startStatusServer() (stop func(), err error) {
 	mux.Handle("GET "+routeConnections, newJSONHandler(func() (any, error) { return scenario.LoadConnections(r.HistoryDirectory) }))
 	if !r.Plan.IsDistributed() && r.host.IsLoopback() {
 		r.page = r.newDashboard()
+		r.page.SetStarting(true)
 		mux.Handle("GET /", r.page)
 		r.console.Printf("live page: http://%s/", listener.Addr())
 	}

@@ -89,7 +89,7 @@ func (r *runner) submitBlocks(ctx context.Context) {
 		if !isMalicious && submission.Error == "" {
 			submissions.Go(func() {
 				defer pendingBytes.Release(int64(len(data)))
-				if result, attemptCount := r.submitBlock(ctx, submitter, submission, data); attemptCount > 1 || block.At < r.launchOffset {
+				if result, attemptCount := r.submitBlock(ctx, submitter, submission, data); attemptCount > 1 || result.Header.IsZero() || block.At < r.launchOffset {
 					uncertainMutex.Lock()
 					defer uncertainMutex.Unlock()
 					uncertain[result.Digest] = result
@@ -130,7 +130,7 @@ func (r *runner) submitBlock(ctx context.Context, submitter *client.Submitter, s
 }
 
 // claimExternalBlocks attributes to submissions, by digest, the headers whose
-// receipts a crash lost. A retry may have put the same block at a second height,
+// receipts a crash lost, or that have none yet. A retry may have put the same block at a second height,
 // which becomes a variant.
 func (r *runner) claimExternalBlocks(ctx context.Context, submissions map[history.Hash]history.Submission) {
 	if len(submissions) == 0 {

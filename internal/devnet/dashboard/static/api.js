@@ -20,6 +20,7 @@
  * @property {number} rejected
  * @property {number} reporting
  * @property {Record<string, number>} [unknown_reasons]
+ * @property {Record<string, number>} [rejection_reasons]
  * @property {number | null} verdict_p50_ms
  * @property {number | null} verdict_p99_ms
  * @property {number | null} rejection_max_ms
@@ -78,6 +79,20 @@
  * @property {boolean} has_ended
  * @property {Block[]} blocks the recent blocks, oldest first
  * @property {Outage[]} outages oldest first
+ * @property {Block | null} latest the newest block that is past sampling
+ * @property {number} overdue_count
+ * @property {number} overdue_age_ms
+ */
+
+/**
+ * @typedef {object} Phase
+ * @property {string} role
+ * @property {string} stage
+ * @property {number} node_count
+ * @property {number | null} half_ms
+ * @property {number | null} p90_ms
+ * @property {number | null} last_ms
+ * @property {string[]} [last_nodes]
  */
 
 const requestTimeoutMs = 15000;
@@ -92,6 +107,14 @@ async function fetchJson(route) {
 /** @returns {Promise<BlockList>} */
 export function fetchBlocks() {
   return fetchJson("api/blocks");
+}
+
+/**
+ * @param {string} headerHash
+ * @returns {Promise<Phase[]>}
+ */
+export function fetchPhases(headerHash) {
+  return fetchJson(`api/phases/${headerHash}`);
 }
 
 /** @returns {Promise<NodeHealth[]>} */

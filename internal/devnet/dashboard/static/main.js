@@ -1,11 +1,12 @@
 // Polls the devnet and tracks the selected block.
 
 /** @import { Block, BlockList, Square } from "./api.js" */
-import { fetchBlocks, fetchNodes, fetchSquare } from "./api.js";
+import { fetchBlocks, fetchNodes, fetchPhases, fetchSquare } from "./api.js";
 import { renderBlocks } from "./blocks.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatHeight, formatLatency, formatNumber, formatSize, noValue } from "./format.js";
 import { renderNodes, renderOutageHistory } from "./nodes.js";
+import { renderPhases } from "./phases.js";
 import { initializeSquare, renderSquare, scrollToSquare } from "./square.js";
 
 /** @type {Block[]} */
@@ -45,7 +46,7 @@ async function selectBlock(headerHash) {
   pinnedBlock = headerHash ? blocks.find((block) => block.header_hash === headerHash) : undefined;
   isFollowingNewest = !headerHash;
   renderSelection();
-  await refreshSquare();
+  await Promise.all([refreshSquare(), refreshPhases()]);
   scrollToSquare();
 }
 
@@ -70,15 +71,25 @@ function renderNetwork({ run, has_load }) {
   updateChildren("network", parts.filter(Boolean).join(" · "));
 }
 
+/** @param {BlockList} blockList */
+function renderStall({ overdue_count, overdue_age_ms }) {
+  const subject = overdue_count === 1 ? "1 honest block is" : `${formatNumber(overdue_count)} honest blocks are`;
+  updateChildren("stall", `${subject} overdue. The oldest was submitted ${Math.floor(overdue_age_ms / 1000)} s ago.`);
+  getElement("stall").hidden = overdue_count === 0;
+}
+
 /** @param {Block | undefined} block */
 function renderFigures(block) {
   const figures = {
-    "Last sampled block": block && formatHeight(block),
+    "Latest block": block && formatHeight(block),
     "Light nodes online": block && formatNumber(block.light_nodes),
     Available: block && formatNumber(block.available),
     Unknown: block && formatNumber(block.unknown),
     Rejected: block && formatNumber(block.rejected),
-    "p99 to available": formatLatency(block?.verdict_p99_ms),
+    "p99 to available":
+      block?.honest && block.unknown > 0 && block.verdict_p99_ms === null
+        ? "not reached"
+        : formatLatency(block?.verdict_p99_ms),
   };
   const cards = Object.entries(figures).map(([label, value]) =>
     createElement("div", "", createElement("dt", "", label), createElement("dd", "", value ?? noValue)),
@@ -105,7 +116,8 @@ async function refreshBlocks() {
     if (![pinnedBlock, ...blocks].some((block) => block?.header_hash === headerHash)) squares.delete(headerHash);
   }
   renderNetwork(reply);
-  renderFigures(blocks.findLast((block) => !block.is_sampling && (block.height > 0 || block.error)));
+  renderFigures(reply.latest ?? undefined);
+  renderStall(reply);
   renderOutageHistory(reply.outages);
   renderSelection();
 }
@@ -117,6 +129,13 @@ async function refreshSquare() {
   if (square) squares.set(headerHash, square);
   const block = getSelectedBlock();
   if (block?.header_hash === headerHash) renderSquare(block, squares.get(headerHash));
+}
+
+async function refreshPhases() {
+  const headerHash = getSelectedBlock()?.header_hash;
+  const phases = headerHash && (await fetchPhases(headerHash).catch(() => undefined));
+  const block = getSelectedBlock();
+  if (phases && block?.header_hash === headerHash) renderPhases(block, phases);
 }
 
 async function refreshNodes() {
@@ -145,4 +164,5 @@ document.addEventListener("click", ({ target }) => {
 });
 startPolling(refreshBlocks, 500);
 startPolling(refreshSquare, 1000);
+startPolling(refreshPhases, 500);
 startPolling(refreshNodes, 2000);

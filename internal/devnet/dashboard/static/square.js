@@ -101,7 +101,9 @@ export function renderSquare(block, square) {
  */
 function renderRejection(block, defect) {
   const sentences = [
-    block.rejected > 0 && "Rejected: a fraud proof shows that the block is encoded incorrectly.",
+    ...Object.entries(block.rejection_reasons ?? {}).map(
+      ([reason, count]) => `Rejected by ${formatNumber(count)} of the light nodes: ${reason}.`,
+    ),
     defect && describeDefect(defect),
   ].filter(Boolean);
   updateChildren("rejection", sentences.join(" "));
