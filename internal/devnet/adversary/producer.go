@@ -102,9 +102,10 @@ func (p *producer) observeCertificates(next transport.MessageHandler) transport.
 
 func (p *producer) recordCertificate(record ledger.Record) {
 	hash := record.Header.Hash()
-	pending, found := p.uncertified.Load(hash)
-	if found && record.Certificate.Verify(p.runtime.Network, hash) == nil &&
-		p.uncertified.CompareAndDelete(hash, pending) {
+	if _, found := p.uncertified.Load(hash); !found || record.Certificate.Verify(p.runtime.Network, hash) != nil {
+		return
+	}
+	if pending, found := p.uncertified.LoadAndDelete(hash); found {
 		submission := pending.(history.Submission)
 		submission.Certified = history.Now()
 		p.History.Record(submission)
