@@ -64,11 +64,9 @@ func startThrottledLightNode(c *relaytest.Cluster) *light.Node {
 }
 
 func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) {
-	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
-		node := startThrottledLightNode(c)
-		blocks := disperseBurst(c)
-		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
-		knownissuetest.ExpectFailure(t, checkBurstRejection(c, node, blocks))
+	expectLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
+		defer c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
+		return disperseBurst(c)
 	})
 }
 
@@ -83,17 +81,23 @@ func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *tes
 	})
 }
 
-// The node's random choice of relays decides how many proofs it downloads twice, and about one run in five meets the deadline.
-// P3 must hold in every run, so the test ends with the first late one.
 func TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown(t *testing.T) {
+	expectLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
+		c.StopNodes(c.Storage[:3]...)
+		return disperseBurst(c)
+	})
+}
+
+// The node's random choice of relays decides how many proofs it downloads twice, and some runs meet the deadline.
+// P3 must hold in every run, so the test ends with the first late one.
+func expectLateBurst(t *testing.T, disperse func(*relaytest.Cluster) []storagetest.Block) {
 	t.Parallel()
 	const maxRunCount = 32
 	var violation error
 	runBurst := func(t *testing.T) {
 		relaytest.RunCustomTest(t, useDefaultRateLimits, func(_ *testing.T, c *relaytest.Cluster) {
 			node := startThrottledLightNode(c)
-			c.StopNodes(c.Storage[:3]...)
-			violation = checkBurstRejection(c, node, disperseBurst(c))
+			violation = checkBurstRejection(c, node, disperse(c))
 		})
 	}
 	for runIndex := 0; runIndex < maxRunCount && violation == nil; runIndex++ {
