@@ -42,6 +42,14 @@ func WithDeferral(ctx context.Context) context.Context {
 	return context.WithValue(ctx, deferralKey{}, true)
 }
 
+type silentCancelKey struct{}
+
+// WithSilentCancel returns a context whose requests end without a cancel frame, so their handlers run to completion.
+// It saves a packet per abandoned request, and suits handlers that bound their own time and have small replies.
+func WithSilentCancel(ctx context.Context) context.Context {
+	return context.WithValue(ctx, silentCancelKey{}, true)
+}
+
 // callTable holds the local requests that await a reply on one link.
 type callTable struct {
 	mutex  sync.Mutex
@@ -118,7 +126,9 @@ func (l *link) sendRequest(ctx context.Context, kind Kind, payload []byte, maxRe
 		// The cause is not wrapped: it must not match the errors of the caller's ctx.
 		return nil, fmt.Errorf("%w: link to %v closed: %s", ErrNotConnected, l.peer, context.Cause(l.ctx).Error())
 	case <-ctx.Done():
-		l.enqueueFrame(frameHeader{frameType: frameCancel, priority: header.priority, kind: kind, requestID: requestID})
+		if ctx.Value(silentCancelKey{}) == nil {
+			l.enqueueFrame(frameHeader{frameType: frameCancel, priority: header.priority, kind: kind, requestID: requestID})
+		}
 		return nil, ctx.Err()
 	}
 }

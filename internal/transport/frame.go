@@ -24,10 +24,7 @@ const (
 	frameDeferredRequest
 )
 
-const (
-	frameHeaderSize  = 10
-	maxErrorTextSize = 1024
-)
+const frameHeaderSize = 10
 
 // frameHeader precedes each fragment of a frame. The fragment extends to the
 // end of the frame or of the record, whichever is first. A continuation has

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocolVersion = 5
+	protocolVersion = 6
 	protocolLabel   = "dasnet server link"
 	dialerLabel     = "dasnet link dialer"
 	listenerLabel   = "dasnet link listener"

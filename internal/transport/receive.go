@@ -123,7 +123,7 @@ func (l *link) admitFrame(header frameHeader) (bool, error) {
 	case frameReply:
 		return l.calls.admitReply(header), nil
 	default:
-		return true, header.checkSize(maxErrorTextSize)
+		return true, header.checkSize(maxErrorSize)
 	}
 }
 
@@ -148,7 +148,7 @@ func (l *link) dispatchFrame(frame *incomingFrame) error {
 	case frameReply:
 		l.calls.complete(header.requestID, callResult{reply: frame.payload})
 	case frameError:
-		l.calls.complete(header.requestID, callResult{err: &RemoteError{Message: string(frame.payload)}})
+		l.calls.complete(header.requestID, callResult{err: decodeError(frame.payload)})
 	case frameBusy:
 		l.calls.complete(header.requestID, callResult{err: ErrBusy})
 	}

@@ -153,3 +153,32 @@ func TestReaderReconnectsAfterItsIdleLinkIsEvicted(t *testing.T) {
 		requireError(t, err, transport.ErrNotConnected)
 	})
 }
+
+func TestErrorCodeReachesTheCaller(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		server, member := c.startNode(0), c.startNode(1)
+		server.HandleRequest(kindCustom, transport.RequestOptions{}, func(context.Context, roster.NodeID, []byte) ([]byte, error) {
+			return nil, fmt.Errorf("height 1: %w", transport.WithCode(7, errors.New("pruned")))
+		})
+		_, err := member.Request(t.Context(), server.Self(), kindCustom, nil, 0)
+		if !transport.HasCode(err, 7) || transport.HasCode(err, 8) || err.Error() != "height 1: pruned" {
+			t.Errorf("error is %#v, expected code 7 and the handler's text", err)
+		}
+	})
+}
+
+func TestSilentCancelLetsTheHandlerFinish(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		server, member, results := c.startNode(0), c.startNode(1), make(chan error, 1)
+		server.HandleRequest(kindCustom, transport.RequestOptions{}, func(ctx context.Context, _ roster.NodeID, _ []byte) ([]byte, error) {
+			time.Sleep(2 * time.Second)
+			results <- ctx.Err()
+			return nil, nil
+		})
+		ctx, cancel := context.WithTimeout(transport.WithSilentCancel(t.Context()), time.Second)
+		defer cancel()
+		_, err := member.Request(ctx, server.Self(), kindCustom, nil, 0)
+		requireEqual(t, "caller's error", err, context.DeadlineExceeded)
+		requireEqual(t, "handler's error", <-results, nil)
+	})
+}

@@ -209,15 +209,15 @@ const maxAnonymousFailureBytes = 1 << 20
 // reader that keeps requesting without reading loses its link. A member whose
 // queue is full loses only the response.
 func (l *link) sendFailure(request frameHeader, err error) {
-	header, text := newResponseHeader(frameError, request), err.Error()
+	header, payload := newResponseHeader(frameError, request), encodeError(err)
 	header.priority = PriorityHigh
 	if errors.Is(err, ErrBusy) {
 		l.endpoint.countDrop("request_busy")
-		header.frameType, text = frameBusy, ""
+		header.frameType, payload = frameBusy, nil
 	}
 	if backlogSize := l.queues.getHighPriorityBytes(); l.isAnonymous() && backlogSize > maxAnonymousFailureBytes {
 		l.cancel(fmt.Errorf("%w: request with %d bytes of responses unread", errProtocol, backlogSize))
-	} else if !l.enqueueFrame(header, []byte(text[:min(len(text), maxErrorTextSize)])) {
+	} else if !l.enqueueFrame(header, payload) {
 		l.endpoint.countDrop("queue_full")
 	}
 }

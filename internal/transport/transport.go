@@ -74,14 +74,6 @@ var (
 	ErrNotConnected = errors.New("peer is not connected")
 )
 
-// RemoteError is the failure of a peer's request handler.
-type RemoteError struct {
-	// Message is the text of the handler's error. The peer controls it.
-	Message string
-}
-
-func (e *RemoteError) Error() string { return e.Message }
-
 // MessageHandler processes a one-way message.
 // Calls are sequential per peer and priority, and the two priorities run concurrently.
 // payload is valid only during the call, and may be modified in place. An error
