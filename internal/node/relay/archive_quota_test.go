@@ -8,11 +8,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/server/service"
 )
 
 const quotaHeightCount, shardsPerCircuit = 4, 4 * onion.ShardsPerClass
@@ -21,13 +21,10 @@ const quotaHeightCount, shardsPerCircuit = 4, 4 * onion.ShardsPerClass
 func limitFetchQuota(links *interceptor) func(*relaytest.Cluster) {
 	return func(c *relaytest.Cluster) {
 		links.wrapRelays(c)
-		newRelay, geometry := c.NewRelay, c.NewBlock(1, 0).Square.Geometry()
-		circuitSize := shardsPerCircuit * (geometry.ShardSize() + geometry.RootListSize() + relay.ShardFetchOverhead)
-		c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
-			limited, err := newRelay(runtime)
-			c.RequireNoError(err)
-			limited.SetFetchQuota(circuitSize/4, 2*circuitSize)
-			return limited, nil
+		geometry := c.NewBlock(1, 0).Square.Geometry()
+		circuitSize := shardsPerCircuit * (geometry.ShardSize() + geometry.RootListSize() + history.ShardFetchOverhead)
+		links.modifyLimits = func(_ int, limits *relay.Limits) {
+			limits.Fetch = history.FetchLimit{BytesPerSecond: circuitSize / 4, BurstSize: 2 * circuitSize}
 		}
 	}
 }

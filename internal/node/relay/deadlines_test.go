@@ -109,7 +109,7 @@ func TestLatenessOfMostRelaysEndsNoReplyAndAnswersNoWatch(t *testing.T) {
 			client.requireOneReply(t, circuit, block, nil)
 		}
 		requireDownRelays(t, client)
-		time.Sleep(30 * time.Second) // The grace period.
+		time.Sleep(30 * time.Second) // The slack returns.
 		announced := waitForMessage[*lightproto.Announcement](standby).Header
 		if status := waitForMessage[*lightproto.Status](standby); status.Delivered != 1 || announced != block.Header {
 			t.Errorf("status %+v after the announcement of %+v, expected the delivered block", status, announced)

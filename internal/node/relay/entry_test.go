@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay"
+	hops "github.com/baltra/dasnet/internal/node/relay/circuit"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -93,7 +93,7 @@ func TestRepliesWaitForTheirHeaderUpToAQuota(t *testing.T) {
 		circuit := client.openCircuits(firstHeight, validPath)[0]
 		held, filler, dropped := c.NewBlock(1, 0), c.NewBlock(1, 1), c.NewBlock(1, 2)
 		links.forgeReply(held)
-		for range relay.MaxHeldFrameCount / len(c.Relays) {
+		for range hops.MaxHeldFrameCount / len(c.Relays) {
 			links.forgeReply(filler)
 		}
 		links.forgeReply(dropped)

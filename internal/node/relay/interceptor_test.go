@@ -33,10 +33,12 @@ type requestHook func(ctx context.Context, kind transport.Kind, payload []byte) 
 
 // interceptor lets a test record, drop and inject the frames between a cluster's relays.
 type interceptor struct {
-	cluster   *relaytest.Cluster
-	meshes    [storagetest.RelayCount]transport.Mesh
-	relays    [storagetest.RelayCount]*relay.Relay
-	onRequest atomic.Pointer[requestHook]
+	cluster *relaytest.Cluster
+	meshes  [storagetest.RelayCount]transport.Mesh
+	relays  [storagetest.RelayCount]*relay.Relay
+	// modifyLimits is optional.
+	modifyLimits func(relayIndex int, limits *relay.Limits)
+	onRequest    atomic.Pointer[requestHook]
 
 	mutex         sync.Mutex
 	shouldDrop    func(frame) bool
@@ -50,7 +52,12 @@ type interceptedMesh struct {
 
 // runInterceptedTest is relaytest.RunTest with an interceptor on every relay's mesh.
 func runInterceptedTest(t *testing.T, test func(*testing.T, *relaytest.Cluster, *interceptor)) {
-	links := &interceptor{}
+	runLimitedTest(t, nil, test)
+}
+
+// runLimitedTest is runInterceptedTest with modified limits.
+func runLimitedTest(t *testing.T, modifyLimits func(relayIndex int, limits *relay.Limits), test func(*testing.T, *relaytest.Cluster, *interceptor)) {
+	links := &interceptor{modifyLimits: modifyLimits}
 	relaytest.RunCustomTest(t, links.wrapRelays, func(t *testing.T, c *relaytest.Cluster) { test(t, c, links) })
 }
 
@@ -59,7 +66,11 @@ func (i *interceptor) wrapRelays(c *relaytest.Cluster) {
 	c.NewRelay = func(runtime *service.Runtime) (*relay.Relay, error) {
 		i.meshes[runtime.Self.Index] = runtime.Mesh
 		runtime.Mesh = interceptedMesh{runtime.Mesh, i}
-		started, err := relay.New(runtime)
+		started, err := relay.NewWithLimits(runtime, func(limits *relay.Limits) {
+			if i.modifyLimits != nil {
+				i.modifyLimits(runtime.Self.Index, limits)
+			}
+		})
 		i.relays[runtime.Self.Index] = started
 		return started, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay"
+	hops "github.com/baltra/dasnet/internal/node/relay/circuit"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -31,93 +32,8 @@ func runTestWithRelays(t *testing.T, test func(*testing.T, *relaytest.Cluster, [
 	}, func(t *testing.T, c *relaytest.Cluster) { test(t, c, relays) })
 }
 
-func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
-	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
-		const blockCount = 5
-		openAllPaths(t, c)
-		client := connectRawClient(t, c, 0)
-		client.openCircuits(firstSpan, validPath)
-		for _, started := range relays {
-			started.FillWindow(0)
-		}
-		for height := uint64(1); height <= blockCount; height++ {
-			c.DisperseBlock(c.NewBlock(height, 0))
-		}
-		c.DisperseBlock(c.NewMisencodedBlock(blockCount + 1))
-		time.Sleep(time.Second)
-		head := c.SumMetric("dasnet_ledger_joint_head", c.Relays[0])
-		noticeCount, replyCount := len(listReceived[*lightproto.FraudNotice](client)), len(listReceived[*lightproto.Replies](client))
-		if head != blockCount || noticeCount != 1 || replyCount != 0 {
-			t.Errorf("head %d with %d fraud notices and %d replies, expected %d with 1 and 0", head, noticeCount, replyCount, blockCount)
-		}
-	})
-}
-
-// The pushes of the higher block wait in the window until the lower one is delivered.
-func TestBlockIsDeliveredWhileAHigherOneThatWasCertifiedEarlierWaits(t *testing.T) {
-	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
-		openAllPaths(t, c)
-		for _, started := range relays {
-			started.FillWindow(2)
-		}
-		higher := c.CertifyBlock(2)
-		time.Sleep(200 * time.Millisecond)
-		lower := c.CertifyBlock(1)
-		time.Sleep(time.Second)
-		if !relays[0].IsDelivered(lower.Header) || relays[0].IsDelivered(higher.Header) {
-			t.Error("expected height 1 to be delivered, and height 2 to wait")
-		}
-	})
-}
-
-// Otherwise its push would wait for those of higher blocks, which other relays withhold until they have this push.
-func TestBlockThatIsCertifiedFarBelowTheHeadOccupiesNoSlot(t *testing.T) {
-	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
-		c.CertifyBlock(10)
-		old := c.CertifyBlock(1)
-		time.Sleep(time.Second)
-		if !relays[0].IsDelivered(old.Header) {
-			t.Error("height 1 is not delivered at head 10")
-		}
-	})
-}
-
-func TestGracePeriodKeepsAStragglerButNoDeadRelay(t *testing.T) {
-	for name, isDead := range map[string]bool{"straggler": false, "dead relay": true} {
-		t.Run(name, func(t *testing.T) {
-			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-				const backlogDuration = 3 * time.Second
-				client, observer := connectRawClient(t, c, 0), connectRawClient(t, c, validPath.Middle)
-				openAllPaths(t, c)
-				circuit := client.openCircuits(firstSpan, validPath)[0]
-				dropPushes(links, 0, 1, 2, 3, 4, 5)
-				block := c.CertifyBlock(1)
-				time.Sleep(backlogDuration)
-				isFromExit := func(f frame) bool { return f.senderIndex == validPath.Exit }
-				pushes := links.stopDropping()
-				links.dropFrames(isFromExit)
-				links.injectFrames(slices.DeleteFunc(slices.Clone(pushes), isFromExit)...)
-				if isDead {
-					time.Sleep(8 * time.Second) // Less than the grace period.
-					requireDownRelays(t, observer, validPath.Exit)
-					client.requireState(t, lightproto.CircuitLost, circuit)
-					return
-				}
-				links.stopDropping()
-				time.Sleep(3 * backlogDuration)
-				requireDownRelays(t, observer)
-				links.injectFrames(slices.DeleteFunc(pushes, func(f frame) bool { return !isFromExit(f) })...)
-				time.Sleep(answerDelay)
-				requireDownRelays(t, observer)
-				client.requireOneReply(t, circuit, block, nil)
-				client.requireState(t, lightproto.CircuitEstablished, circuit)
-			})
-		})
-	}
-}
-
-// During a grace period, no reply would end and no watch would be answered.
-func TestMinorityCannotStartAGracePeriod(t *testing.T) {
+// Without slack, deadlines and the reports of deliveries would be stretched.
+func TestMinorityCannotRemoveTheSlack(t *testing.T) {
 	isFromThird := func(kinds ...transport.Kind) func(frame) bool {
 		return func(f frame) bool {
 			return slices.Contains(kinds, f.kind) && slices.Contains(faultyThird, f.senderIndex)
@@ -195,7 +111,7 @@ func TestExitCannotMakeAnEntryExcludeTheMiddle(t *testing.T) {
 		client := connectRawClient(t, c, 0)
 		circuit := client.openCircuits(firstSpan, validPath)[0]
 		push := interceptPush(c, links, c.NewBlock(1, 0))
-		for range relay.MaxCircuitReplyCount {
+		for range hops.MaxCircuitReplyCount {
 			links.injectFrames(push)
 			time.Sleep(200 * time.Millisecond) // Each leaves in a step of its own.
 		}

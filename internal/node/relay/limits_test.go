@@ -20,21 +20,19 @@ func requireOneDrop(t *testing.T, c *relaytest.Cluster, relayIndex int, reason s
 
 // The head is 0, so no circuit expires and only the quota bounds their memory.
 func TestEntryAndMiddleRefuseCircuitsBeyondTheQuotaOfTheirLink(t *testing.T) {
-	for role, test := range map[string]struct {
-		fillLink              func(*relay.Relay, int)
-		relayIndex, peerIndex int
-	}{
-		"entry":  {(*relay.Relay).FillEntryLink, validPath.Entry, validPath.Middle},
-		"middle": {(*relay.Relay).FillMiddleLink, validPath.Middle, validPath.Entry},
-	} {
+	for role, relayIndex := range map[string]int{"entry": validPath.Entry, "middle": validPath.Middle} {
 		t.Run(role, func(t *testing.T) {
-			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+			allowOneCircuit := func(index int, limits *relay.Limits) {
+				if index == relayIndex {
+					limits.LinkCircuitCount = 1
+				}
+			}
+			runLimitedTest(t, allowOneCircuit, func(t *testing.T, c *relaytest.Cluster, _ *interceptor) {
 				client := connectRawClient(t, c, validPath.Entry)
-				test.fillLink(links.relays[test.relayIndex], test.peerIndex)
 				client.requireState(t, lightproto.CircuitEstablished, client.openCircuits(firstSpan, validPath)...)
 				client.requireState(t, lightproto.CircuitOverloaded, client.openCircuits(firstSpan, validPath)...)
 				client.requireState(t, lightproto.CircuitEstablished, client.openCircuits(firstSpan, onion.Path{Middle: 3, Exit: 2})...)
-				requireOneDrop(t, c, test.relayIndex, "peer_circuit_quota")
+				requireOneDrop(t, c, relayIndex, "peer_circuit_quota")
 			})
 		})
 	}
@@ -50,9 +48,8 @@ func TestEntryCountsARefusedCircuitWhoseMiddleIsDown(t *testing.T) {
 }
 
 func TestMiddleHoldsNoRepliesBeyondItsByteLimit(t *testing.T) {
-	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+	runLimitedTest(t, func(_ int, limits *relay.Limits) { limits.PendingSize = 0 }, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		connectRawClient(t, c, 0).openCircuits(firstHeight, onion.Path{Middle: validPath.Middle, Exit: 3})
-		links.relays[validPath.Middle].FillPools()
 		interceptPush(c, links, c.NewBlock(1, 0))
 		if count := len(links.listSent(relayproto.KindEntryReplies)); count != 1 {
 			t.Errorf("the middle sent %d frames while a push was missing, expected 1", count)
@@ -61,10 +58,9 @@ func TestMiddleHoldsNoRepliesBeyondItsByteLimit(t *testing.T) {
 }
 
 func TestEntryBundlesNoRepliesBeyondItsByteLimit(t *testing.T) {
-	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+	runLimitedTest(t, func(_ int, limits *relay.Limits) { limits.BundledSize = 0 }, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client, block := connectRawClient(t, c, 0), c.NewBlock(1, 0)
 		circuits := client.openCircuits(firstHeight, onion.Path{Middle: 3, Exit: 4}, validPath)
-		links.relays[0].FillBundles()
 		interceptPush(c, links, block)
 		time.Sleep(500 * time.Millisecond) // Less than the deadline of the missing reply.
 		if !client.hasSamples(circuits[0], block) {

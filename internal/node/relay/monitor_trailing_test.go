@@ -11,19 +11,16 @@ import (
 func TestRelayThatTrailsOnConsecutiveBlocksDismissesItsSubscribers(t *testing.T) {
 	const slowIndex, lateDelay = 5, time.Second // That delay misses no deadline.
 	for name, test := range map[string]struct {
-		// hasChurn restarts another relay first, and startDelay precedes the first block.
+		// hasChurn restarts another relay first.
 		hasChurn     bool
-		startDelay   time.Duration
 		pushDelays   []time.Duration
 		expectedDown []int
 	}{
-		"consecutive blocks":     {pushDelays: []time.Duration{0, lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
-		"every second block":     {pushDelays: []time.Duration{0, lateDelay, 0, lateDelay, 0, lateDelay}},
-		"distant relay":          {pushDelays: []time.Duration{lateDelay / 2, lateDelay / 2, lateDelay / 2}},
-		"new relay":              {pushDelays: []time.Duration{lateDelay, lateDelay}},
-		"slow from the start":    {startDelay: time.Minute, pushDelays: []time.Duration{lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
-		"during churn":           {hasChurn: true, pushDelays: []time.Duration{0, lateDelay, lateDelay}},
-		"one minute after churn": {true, time.Minute, []time.Duration{0, lateDelay, lateDelay}, []int{slowIndex}},
+		"consecutive blocks":  {pushDelays: []time.Duration{0, lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
+		"every second block":  {pushDelays: []time.Duration{0, lateDelay, 0, lateDelay, 0, lateDelay}},
+		"distant relay":       {pushDelays: []time.Duration{lateDelay / 2, lateDelay / 2, lateDelay / 2}},
+		"slow from the start": {pushDelays: []time.Duration{lateDelay, lateDelay}, expectedDown: []int{slowIndex}},
+		"after churn":         {true, []time.Duration{0, lateDelay, lateDelay}, []int{slowIndex}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
@@ -32,7 +29,7 @@ func TestRelayThatTrailsOnConsecutiveBlocksDismissesItsSubscribers(t *testing.T)
 					c.StopNodes(c.Relays[1])
 					c.StartRelays(c.Relays[1])
 				}
-				time.Sleep(2*blockInterval + test.startDelay)
+				time.Sleep(2 * blockInterval)
 				for index, pushDelay := range test.pushDelays {
 					dropPushes(links, slowIndex)
 					c.CertifyBlock(uint64(index) + 1)

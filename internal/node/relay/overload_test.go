@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay"
+	hops "github.com/baltra/dasnet/internal/node/relay/circuit"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -148,7 +149,7 @@ func TestFullRequestQueueAnswersOverloadedToThatPeerOnly(t *testing.T) {
 				client := connectRawClient(t, c, 0)
 				restartWithoutWorkers(c, hop.receiverIndex)
 				request := relayproto.Request{Heights: firstHeight, Layer: make([]byte, hop.layerSize)}
-				quota := slices.Repeat([]relayproto.Request{request}, relay.MaxQueuedRequestCount/len(c.Relays))
+				quota := slices.Repeat([]relayproto.Request{request}, hops.MaxQueuedRequestCount/len(c.Relays))
 				for batch := range slices.Chunk(quota, relayproto.MaxBatchLength) {
 					payload := relayproto.EncodeRequests(batch)
 					for _, senderIndex := range []int{hop.senderIndex, faultyThird[0]} {

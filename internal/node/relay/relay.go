@@ -1,23 +1,28 @@
 // Package relay implements the relay role. Every relay is the entry of the light
 // nodes that connect to it, and a middle and an exit of other nodes' circuits.
-// The three parts share no circuit state.
+// This package wires the parts, each of which owns its state.
 package relay
 
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/circuit"
 	"github.com/baltra/dasnet/internal/node/relay/evidence"
 	"github.com/baltra/dasnet/internal/node/relay/frontend"
+	"github.com/baltra/dasnet/internal/node/relay/history"
+	"github.com/baltra/dasnet/internal/node/relay/liveness"
+	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/lightproto"
-	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -39,6 +44,22 @@ type Options = frontend.Options
 // DefaultClientsPerCore times the number of cores is the default of Options.MaxClientCount.
 const DefaultClientsPerCore = frontend.DefaultClientsPerCore
 
+// The shares of each core's time that work other than live blocks may take. Without slack, those
+// of catch-up and of spare keys shrink by up to maxShareDivisor. That of new circuits does not, because a failover needs it.
+const newCircuitShare, catchUpShare, spareKeyShare, maxShareDivisor = 1.0 / 2, 1.0 / 2, 1.0 / 4, 4
+
+// limits holds the bounds that depend on no option.
+type limits struct {
+	circuit.Limits
+	Fetch history.FetchLimit
+	// PendingSize is the number of bytes of replies that may await a step.
+	PendingSize int
+}
+
+func getDefaultLimits(relayCount int) limits {
+	return limits{circuit.GetDefaultLimits(relayCount), history.GetDefaultFetchLimit(relayCount), memorylimit.PendingReplies}
+}
+
 // Relay is one relay node.
 type Relay struct {
 	runtime *service.Runtime
@@ -46,10 +67,10 @@ type Relay struct {
 	replica *dispersal.Replica
 	voter   *voting.RelayCertifier
 	pool    *recovery.Pool
-	monitor *monitor
-	entry   *entry
-	middle  *middle
-	exit    *exit
+	rounds  *rounds.Scheduler
+	monitor *liveness.Monitor
+	history *history.Server
+	hops    *circuit.Hops
 	uploads *uploadRouter
 
 	frontend    *frontend.Frontend
@@ -70,6 +91,10 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 
 // New opens the relay's data and registers its handlers on runtime.Mesh.
 func New(runtime *service.Runtime) (*Relay, error) {
+	return newRelay(runtime, getDefaultLimits(len(runtime.Network.Relays)))
+}
+
+func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	shards, err := shardstore.Open(filepath.Join(runtime.DataDirectory, "shards"), shardstore.Options{
 		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now,
 	})
@@ -93,29 +118,40 @@ func New(runtime *service.Runtime) (*Relay, error) {
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
 	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
 	r.rejections = voting.NewRejectionCollector(runtime, r.replica)
-	links := newPeers(runtime, r.replica.Ledger(), r.replica.IsRetainedByNetwork)
-	r.monitor = newMonitor(links)
+	r.rounds = rounds.NewScheduler(runtime, limits.PendingSize)
+	links, records := peers.NewLinks(runtime, r.replica.Ledger(), r.rounds), catalog.New(r.replica.Ledger(), r.replica.IsOverRateLimit)
+	r.createCircuitParts(links, records, limits)
 	r.uploads = newUploadRouter(links, r.pool)
-	records := catalog.New(r.replica.Ledger(), r.replica.IsOverRateLimit)
-	r.entry = newEntry(links, r.monitor, records)
 	r.frontend = frontend.New(runtime, r.replica, records, frontend.Handlers{
-		Subscribe: r.entry.subscribe, Upload: r.uploads.queueClientUpload,
-		Prepare: func(prepare *lightproto.Prepare) {
-			links.preparations.toMiddles.addElements(prepare.MiddleIndex, []onion.Preparation{prepare.Preparation})
-		},
+		Subscribe: r.hops.Subscribe, Prepare: r.hops.Prepare, Upload: r.uploads.queueClientUpload,
 	})
-	r.entry.frontend = r.frontend
-	reportDownRelays := func(int, bool) {
-		r.frontend.UpdateDownRelays(func() wire.Bitmap { return r.monitor.liveness.Load().downRelays })
-	}
-	reportDownRelays(0, false)
-	r.monitor.subscribers = append(r.monitor.subscribers, reportDownRelays)
 	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
-	r.middle = newMiddle(links, r.monitor)
-	pushes := &window{wakeUp: links.rounds.wakeUp, getProgress: r.entry.getProgress}
-	r.exit = newExit(links, r.monitor, newArchive(links, r.replica, shards), pushes)
-	links.rounds.participants = []participant{r.monitor, r.middle, r.entry, r.exit.window, links.preparations}
+	r.reportDownRelays()
+	r.monitor.OnChange(func(int, bool) { r.reportDownRelays() })
+	r.monitor.OnDismissal(func(share float64) { r.frontend.Dismiss(int(math.Ceil(share * float64(r.hops.CountSubscribers())))) })
 	return r, nil
+}
+
+func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog, limits limits) {
+	r.monitor = liveness.NewMonitor(links)
+	newShrinkingShare := func(fraction float64) *rounds.Share {
+		return rounds.NewShare(func() float64 { return fraction / min(r.monitor.GetStretch(), maxShareDivisor) })
+	}
+	newCircuits := rounds.NewShare(func() float64 { return newCircuitShare })
+	r.history = history.NewServer(r.runtime, r.replica, r.shards, history.Config{
+		RecentShare: newCircuits, OldShare: newShrinkingShare(catchUpShare), FetchLimit: limits.Fetch,
+	})
+	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)
+	r.hops = circuit.NewHops(&circuit.Config{
+		Links: links, Limits: limits.Limits, Monitor: r.monitor, History: r.history, Catalog: records,
+		IsRetained: r.replica.IsRetainedByNetwork, SetDelivered: func(height uint64) { r.frontend.SetDelivered(height) },
+		RequestShare: newCircuits, SpareKeyShare: newShrinkingShare(spareKeyShare),
+	})
+	r.rounds.SetParticipants(r.monitor, r.hops.ListParticipants()...)
+}
+
+func (r *Relay) reportDownRelays() {
+	r.frontend.UpdateDownRelays(func() wire.Bitmap { return r.monitor.GetTable().DownRelays })
 }
 
 // Serve runs the relay until ctx ends, and calls serveClient for each light node's connection, also before the relay is ready.
@@ -151,9 +187,9 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 func (r *Relay) listTasks(acceptClients task) []task {
 	return slices.Concat(
 		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
-		[]task{r.entry.rounds.run, repeatTask(healthInterval, r.updateHealth), acceptClients},
-		[]task{r.evidence.Run, r.uploads.newCallTask(r.frontend), r.middle.queue.run, repeatTask(healthInterval, r.entry.preparations.decapsulateKeys)},
-		r.exit.listTasks(), r.uploads.listTasks())
+		[]task{newTask(r.rounds.Run), newTask(r.monitor.Run), newTask(r.history.Run), newTask(r.hops.Run)},
+		[]task{repeatTask(healthInterval, r.updateHealth), acceptClients, r.evidence.Run, r.uploads.newCallTask(r.frontend)},
+		r.uploads.listTasks())
 }
 
 // ServeClient serves one light node until its connection ends.
@@ -163,8 +199,7 @@ func (r *Relay) handleRecord(record ledger.Record) {
 	if record.JointCertificate != nil {
 		r.runtime.RecordStage("certified", record.Header.Height)
 	}
-	r.middle.handleRecord(record)
-	r.entry.handleRecord(record)
+	r.hops.HandleRecord(record)
 }
 
 func (r *Relay) handleFraudProof(record ledger.Record, proof []byte) {
@@ -175,12 +210,13 @@ func (r *Relay) handleFraudProof(record ledger.Record, proof []byte) {
 func (r *Relay) handleBlock(record ledger.Record, verified *square.Square) {
 	r.runtime.RecordStage("verified", record.Header.Height)
 	r.voter.HandleBlock(record)
-	r.exit.pushBlock(record.Header, verified)
+	r.hops.PushBlock(record.Header, verified)
+	r.history.StoreBlock(record.Header, verified)
 }
 
 // updateHealth admits light nodes only while this relay can serve them.
 func (r *Relay) updateHealth() {
-	isReady := r.replica.IsCaughtUp() && r.monitor.canServe()
+	isReady := r.replica.IsCaughtUp() && r.monitor.CanServe()
 	r.frontend.SetReady(isReady)
 	r.runtime.SetReady(isReady)
 	if isReady {

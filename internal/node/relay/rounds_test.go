@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,30 +11,92 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
 
-// countFrames counts the frames of the sampling protocol from one relay to another.
-func (i *interceptor) countFrames(senderIndex, receiverIndex int) (count int) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	for _, f := range i.sent {
-		if f.kind >= relayproto.KindMiddleRequests && f.senderIndex == senderIndex && f.receiverIndex == receiverIndex {
-			count++
-		}
-	}
-	return count
+// countWrites counts the writes of the sampling protocol from one relay to another, each of which has one heartbeat.
+func (i *interceptor) countWrites(senderIndex, receiverIndex int) int {
+	return len(slices.DeleteFunc(i.listSent(relayproto.KindHeartbeat), func(f frame) bool {
+		return f.senderIndex != senderIndex || f.receiverIndex != receiverIndex
+	}))
 }
 
-func TestBlockCostsTwoFramesPerPeerBesideTwoHeartbeats(t *testing.T) {
+func TestBlockCostsTwoWritesPerPeerWithItsRenewalsAndHeartbeats(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		openAllPaths(t, c)
-		for height, expected := range []int{2, 4, 4} {
-			initialCount := links.countFrames(validPath.Middle, validPath.Entry)
+		client := connectRawClient(t, c, 0)
+		time.Sleep(blockInterval)
+		countWrites := func() int {
+			return links.countWrites(validPath.Middle, validPath.Entry) + links.countWrites(validPath.Entry, validPath.Middle)
+		}
+		// The entry of validPath is no middle, and so only pushes.
+		var renewal *clientCircuit
+		for height, expected := range []int{2, 3, 3, 3, 3} {
+			initialCount := countWrites()
 			if height > 0 {
 				c.DisperseBlock(c.NewBlock(uint64(height), 0))
 			}
-			time.Sleep(blockInterval)
-			if count := links.countFrames(validPath.Middle, validPath.Entry) - initialCount; count != expected {
-				t.Errorf("%d frames in interval %d, expected %d", count, height, expected)
+			if height == 1 {
+				renewal = client.newCircuit(validPath, 0, onion.HeightRange{First: 16, Last: 47})
+				client.sendMessages(renewal.open)
 			}
+			time.Sleep(blockInterval)
+			if count := countWrites() - initialCount; count != expected {
+				t.Errorf("%d writes in both directions in interval %d, expected %d", count, height, expected)
+			}
+		}
+		time.Sleep(2 * blockInterval)
+		client.pollStatus()
+		client.requireState(t, lightproto.CircuitEstablished, renewal)
+	})
+}
+
+func TestLatePushesShareOneWrite(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		circuits := client.openCircuits(firstSpan, listAllPaths()[:4]...)
+		links.dropFrames(func(f frame) bool {
+			return f.kind == relayproto.KindMiddleReplies && f.receiverIndex == validPath.Middle && slices.Contains(faultyThird, f.senderIndex)
+		})
+		block := c.CertifyBlock(1)
+		time.Sleep(200 * time.Millisecond)
+		for _, push := range links.stopDropping() {
+			time.Sleep(300 * time.Millisecond)
+			links.injectFrames(push)
+		}
+		client.waitForSamples(block, circuits...)
+		if count := len(links.listSent(relayproto.KindEntryReplies)); count != 2 {
+			t.Errorf("the middle sent %d frames, expected one for the timely pushes and one for the late ones", count)
+		}
+	})
+}
+
+func TestCircuitsOfDepartedNodesCloseInBatchesOf64(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		const batchSize = 64
+		var clients []*rawClient
+		for range batchSize {
+			clients = append(clients, connectStandby(t, c, 0))
+			clients[len(clients)-1].sendMessages(&lightproto.Subscribe{})
+		}
+		for _, client := range clients {
+			client.sendMessages(client.newCircuit(validPath, 0, firstSpan).open)
+		}
+		time.Sleep(answerDelay)
+		height := uint64(0)
+		departAndCount := func(departing []*rawClient) int {
+			for _, client := range departing {
+				c.RequireNoError(client.conn.Close())
+			}
+			for range onion.GroupLength + 1 {
+				height++
+				c.CertifyBlock(height)
+				time.Sleep(blockInterval)
+			}
+			return c.SumMetric("dasnet_relay_middle_circuits", c.Relays...) + c.SumMetric("dasnet_relay_exit_circuits", c.Relays...)
+		}
+		if count := departAndCount(clients[1:]); count != 2*batchSize {
+			t.Errorf("the middle and the exit hold %d circuits after %d departures, expected all %d", count, batchSize-1, 2*batchSize)
+		}
+		if count := departAndCount(clients[:1]); count != 0 {
+			t.Errorf("the middle and the exit hold %d circuits after %d departures, expected 0", count, batchSize)
 		}
 	})
 }

@@ -22,6 +22,14 @@ func (s signal) notify() {
 // wait returns false if ctx ends first.
 func (s signal) wait(ctx context.Context) bool { return timing.WaitForSignal(ctx, s) }
 
+// newTask adapts a function that cannot fail.
+func newTask(run func(context.Context)) task {
+	return func(ctx context.Context) error {
+		run(ctx)
+		return nil
+	}
+}
+
 // repeatTask calls action after every interval.
 func repeatTask(interval time.Duration, action func()) task {
 	return func(ctx context.Context) error {

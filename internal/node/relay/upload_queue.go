@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
 )
@@ -21,7 +22,7 @@ const (
 
 // uploadQueue holds the uploads from, or for, other relays.
 type uploadQueue struct {
-	*peers
+	*peers.Links
 	pending signal
 
 	mutex   sync.Mutex
@@ -36,8 +37,8 @@ type queuedUpload struct {
 	queuedAt   time.Time
 }
 
-func newUploadQueue(links *peers, pending signal) *uploadQueue {
-	return &uploadQueue{peers: links, pending: pending, sizes: make([]int, links.relayCount())}
+func newUploadQueue(links *peers.Links, pending signal) *uploadQueue {
+	return &uploadQueue{Links: links, pending: pending, sizes: make([]int, links.CountRelays())}
 }
 
 // addCopies is addUploads for uploads that alias a read buffer.
@@ -57,7 +58,7 @@ func (q *uploadQueue) addUploads(uploads []queuedUpload) {
 	defer q.mutex.Unlock()
 	for _, upload := range uploads {
 		if q.sizes[upload.relayIndex]+upload.Size() > maxQueuedUploadSize/len(q.sizes) {
-			q.runtime.CountDrop("upload_queue_full")
+			q.Runtime.CountDrop("upload_queue_full")
 			continue
 		}
 		upload.queuedAt = now
@@ -88,7 +89,7 @@ func (q *uploadQueue) takeCalled(open recovery.OpenCalls) (called []queuedUpload
 			q.pending.notify()
 			return false
 		default:
-			q.runtime.CountDrop("upload_without_call")
+			q.Runtime.CountDrop("upload_without_call")
 		}
 		q.sizes[upload.relayIndex] -= upload.Size()
 		return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -25,7 +26,7 @@ const (
 // uploadRouter is all three hops of recovery uploads. It has its own queues and goroutines, so that a backlog
 // of samples does not delay a recovery, and it uses half of one core at most, so that a recovery does not delay samples.
 type uploadRouter struct {
-	*peers
+	*peers.Links
 	pool *recovery.Pool
 	keys *onion.KeyCache
 	// The queues are in the order in which an upload passes them on its three relays.
@@ -33,15 +34,15 @@ type uploadRouter struct {
 	hasOpenCalls, hasIncoming, hasOutgoing       signal
 }
 
-func newUploadRouter(links *peers, pool *recovery.Pool) *uploadRouter {
+func newUploadRouter(links *peers.Links, pool *recovery.Pool) *uploadRouter {
 	u := &uploadRouter{
-		peers: links, pool: pool, keys: onion.NewKeyCache(links.runtime.Network, links.runtime.Key.Onion, 0),
+		Links: links, pool: pool, keys: onion.NewKeyCache(links.Runtime.Network, links.Runtime.Key.Onion, 0),
 		hasOpenCalls: newSignal(), hasIncoming: newSignal(), hasOutgoing: newSignal(),
 	}
 	u.toMiddles, u.toExits = newUploadQueue(links, u.hasOutgoing), newUploadQueue(links, u.hasOutgoing)
 	u.fromEntries, u.fromMiddles = newUploadQueue(links, u.hasIncoming), newUploadQueue(links, u.hasIncoming)
-	handleFrames(links, relayproto.KindMiddleUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromEntries.addCopies)
-	handleFrames(links, relayproto.KindExitUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromMiddles.addCopies)
+	peers.HandleFrames(links, relayproto.KindMiddleUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromEntries.addCopies)
+	peers.HandleFrames(links, relayproto.KindExitUploads, relayproto.MaxUploadsFrameSize, relayproto.DecodeUploads, u.fromMiddles.addCopies)
 	return u
 }
 
@@ -51,9 +52,9 @@ func (u *uploadRouter) listTasks() []task {
 
 // queueClientUpload accepts only the one size that the called blocks determine, which thus identifies no light node.
 func (u *uploadRouter) queueClientUpload(upload *lightproto.Upload) {
-	if len(upload.Layer) != upload.Blocks.MiddleLayerSize() || upload.MiddleIndex >= u.relayCount() || !u.isConnected(upload.MiddleIndex) ||
+	if len(upload.Layer) != upload.Blocks.MiddleLayerSize() || upload.MiddleIndex >= u.CountRelays() || !u.IsConnected(upload.MiddleIndex) ||
 		!slices.ContainsFunc(upload.Blocks, u.pool.IsOpen) {
-		u.runtime.CountDrop("upload_refused")
+		u.Runtime.CountDrop("upload_refused")
 		return
 	}
 	u.toMiddles.addCopies(upload.MiddleIndex, []onion.Upload{upload.Upload})
@@ -66,14 +67,14 @@ func (u *uploadRouter) flushUploads() {
 
 // sendUploads shuffles and sends each relay's uploads. Samples take priority on the link.
 func (u *uploadRouter) sendUploads(kind transport.Kind, queue *uploadQueue) {
-	queued, batches := queue.takeAll(), make([][]onion.Upload, u.relayCount())
-	shuffle(queued)
+	queued, batches := queue.takeAll(), make([][]onion.Upload, u.CountRelays())
+	peers.Shuffle(queued)
 	for _, upload := range queued {
 		batches[upload.relayIndex] = append(batches[upload.relayIndex], upload.Upload)
 	}
 	for relayIndex, uploads := range batches {
 		for frame := range slices.Chunk(uploads, relayproto.MaxUploadCount) {
-			u.queueBulk(relayIndex, kind, relayproto.EncodeUploads(frame))
+			u.QueueBulk(relayIndex, kind, relayproto.EncodeUploads(frame))
 		}
 	}
 }
@@ -99,8 +100,8 @@ func (u *uploadRouter) decryptUploads(ctx context.Context) error {
 // otherwise call a single light node for an available block, and a colluding exit would see its cells.
 func (u *uploadRouter) openAsMiddle(upload queuedUpload, open recovery.OpenCalls) (forwarded queuedUpload, isValid bool) {
 	exitIndex, inner, err := u.keys.OpenMiddleUpload(upload.Upload, upload.relayIndex)
-	if err != nil || exitIndex == upload.relayIndex || !u.isConnected(exitIndex) {
-		u.runtime.CountDrop("upload_refused")
+	if err != nil || exitIndex == upload.relayIndex || !u.IsConnected(exitIndex) {
+		u.Runtime.CountDrop("upload_refused")
 		return queuedUpload{}, false
 	}
 	inner.EraseSlots(func(block onion.CalledBlock) bool { return !open[block] })
@@ -110,7 +111,7 @@ func (u *uploadRouter) openAsMiddle(upload queuedUpload, open recovery.OpenCalls
 func (u *uploadRouter) openAsExit(upload queuedUpload) {
 	cells, err := u.keys.OpenExitUpload(upload.Upload, upload.relayIndex)
 	if err != nil || u.pool.AddUpload(upload.Blocks, cells) != nil {
-		u.runtime.CountDrop("upload_refused")
+		u.Runtime.CountDrop("upload_refused")
 	}
 }
 

@@ -37,6 +37,7 @@ type KeyCache struct {
 	peerCapacity int
 
 	mutex        sync.Mutex
+	missCount int
 	decapsulated map[EncapsulatedKey]layerKeys
 	keysByPeer   [][]EncapsulatedKey // Oldest first.
 }
@@ -54,6 +55,13 @@ func (c *KeyCache) Len() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.decapsulated)
+}
+
+// CountMisses returns the number of layers whose key was not cached.
+func (c *KeyCache) CountMisses() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.missCount
 }
 
 // AddPreparation caches the first key of preparation, and returns the second and its relay.
@@ -104,6 +112,9 @@ func (c *KeyCache) takeKeys(key EncapsulatedKey) (layerKeys, error) {
 	c.mutex.Lock()
 	keys, found := c.decapsulated[key]
 	delete(c.decapsulated, key)
+	if !found {
+		c.missCount++
+	}
 	c.mutex.Unlock()
 	if found {
 		return keys, nil

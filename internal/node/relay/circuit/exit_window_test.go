@@ -1,0 +1,128 @@
+package circuit
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
+)
+
+const maxWindowSize = 16
+
+// testWindow holds a window and the progress of its blocks, by height.
+type testWindow struct {
+	*window
+	t                        *testing.T
+	now                      rounds.Time
+	isCertified, isDelivered map[uint64]bool
+	admittedHeights          chan uint64
+	roundCount               int
+}
+
+// runWindowTest also checks the shutdown, because synctest fails if a block still waits at the end.
+func runWindowTest(t *testing.T, test func(w *testWindow)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &testWindow{t: t, now: 1, isCertified: map[uint64]bool{}, isDelivered: map[uint64]bool{}, admittedHeights: make(chan uint64, 16)}
+		getProgress := func(key blockKey) (bool, bool) { return w.isCertified[key.height], w.isDelivered[key.height] }
+		w.window = newWindow(Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize}, getProgress, func([]*slot) { w.roundCount++ })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go w.run(ctx)
+		test(w)
+	})
+}
+
+func (w *testWindow) requestSlots(size int, isCertified bool, heights ...uint64) {
+	for _, height := range heights {
+		w.isCertified[height] = isCertified
+		go func() {
+			w.pushBlock(blockKey{height: height}, nil, size)
+			w.admittedHeights <- height
+		}()
+		synctest.Wait()
+	}
+}
+
+// requireAdmitted advances the clock by duration, and checks the heights admitted since its last call.
+func (w *testWindow) requireAdmitted(duration time.Duration, expected ...uint64) {
+	w.t.Helper()
+	for end := w.now + duration; w.now < end; w.now += rounds.CheckInterval {
+		w.CheckDeadlines(w.now)
+		synctest.Wait()
+	}
+	synctest.Wait()
+	var heights []uint64
+	for len(w.admittedHeights) > 0 {
+		heights = append(heights, <-w.admittedHeights)
+	}
+	if slices.Sort(heights); !slices.Equal(heights, expected) {
+		w.t.Fatalf("admitted the heights %v, expected %v", heights, expected)
+	}
+}
+
+func TestWindowAdmitsTheLowestHeightsWithinItsSize(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize/2, true, 1, 2, 5, 3, 4)
+		w.requireAdmitted(time.Second, 1, 2)
+		for height := uint64(1); height <= 3; height++ {
+			w.isDelivered[height] = true
+			w.requireAdmitted(rounds.CheckInterval, height+2)
+		}
+		w.isDelivered[4], w.isDelivered[5] = true, true
+		if w.CheckDeadlines(w.now) {
+			w.t.Error("the empty window has a deadline, expected none")
+		}
+	})
+}
+
+func TestWindowAdmitsAnOversizedBlockAloneUntilItsSlotExpires(t *testing.T) {
+	for isCertified, timeout := range map[bool]time.Duration{true: certifiedSlotTimeout, false: uncertifiedSlotTimeout} {
+		runWindowTest(t, func(w *testWindow) {
+			w.requestSlots(2*maxWindowSize, isCertified, 1)
+			w.requestSlots(1, false, 2)
+			w.requireAdmitted(timeout, 1)
+			w.requireAdmitted(2*rounds.CheckInterval, 2)
+		})
+	}
+}
+
+func TestCertifiedBlockPassesUncertifiedOnesInTheWindow(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize, false, 1, 2, 3, 4)
+		w.requireAdmitted(rounds.CheckInterval, 1)
+		w.isCertified[3], w.isCertified[4] = true, true
+		w.requireAdmitted(rounds.CheckInterval, 3)
+	})
+}
+
+func TestWindowMakesNoBlockWaitForAHigherOne(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize, true, 2, 3, 1)
+		w.requireAdmitted(rounds.CheckInterval, 1, 2)
+	})
+}
+
+func TestWindowBoundsTheWaitingBlocks(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		w.requireAdmitted(time.Second, 1)
+		w.requestSlots(maxWindowSize, true, 10, 11)
+		w.requireAdmitted(time.Second, 2, 3)
+	})
+}
+
+func TestWaitingBlocksLeaveInOneRound(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.limits.RoundSize = 3 * maxWindowSize
+		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4, 5)
+		w.requireAdmitted(time.Second, 1)
+		w.isDelivered[1] = true
+		w.requireAdmitted(time.Second, 2, 3, 4)
+		if w.roundCount != 2 {
+			w.t.Errorf("%d rounds, expected 2", w.roundCount)
+		}
+	})
+}

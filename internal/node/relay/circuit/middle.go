@@ -1,0 +1,222 @@
+package circuit
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/catalog"
+	"github.com/baltra/dasnet/internal/node/relay/history"
+	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/store/ledger"
+)
+
+// mixHeightCount is how far above the head a request may start that leaves with the next tick. One that starts
+// later is held, so all nodes' renewals leave together, but early enough for a burst of blocks.
+// Uncertified headers do not move this limit, because the producer could split the batches with them.
+const mixHeightCount = 6
+
+// normalLatency is the most time from a block's certificate to the pushes of half of the exits in a network with slack.
+const normalLatency = 400 * time.Millisecond
+
+// middleHop ends replies before entryHop does, so that a light node learns which hop has failed.
+var middleHop = hopConfig{
+	requestKind: relayproto.KindExitRequests, closeKind: relayproto.KindExitCloses, closePhase: 1,
+	minTimeout: 1250 * time.Millisecond, maxLag: 20 * time.Second, archiveTimeout: history.FetchTimeout + 2*time.Second,
+}
+
+// middle knows a circuit's entry and exit, but not its owner or its cells.
+type middle struct {
+	*Config
+	keys   *onion.KeyCache
+	queue  *requestQueue
+	filter *replyFilter
+
+	mutex   sync.Mutex
+	entries []entryLink // By entry index.
+	exits   *hop[middleState]
+	pools   []*replyPool // In ascending order of height.
+	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
+	headerHeight uint64
+}
+
+type entryLink struct {
+	circuits map[uint64]*middleCircuit
+	// lastID is that of the last request that has been decrypted.
+	lastID        uint64
+	replays       replayFilter
+	statuses      []relayproto.Status
+	statusUrgency rounds.Urgency
+}
+
+type middleState struct {
+	key        onion.MiddleKey
+	entryIndex int
+	entryID    uint64
+}
+
+type middleCircuit = circuit[middleState]
+
+func newMiddle(config *Config, keys *onion.KeyCache) *middle {
+	m := &middle{Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()), exits: newHop[middleState](config, middleHop)}
+	for index := range m.entries {
+		m.entries[index] = entryLink{circuits: map[uint64]*middleCircuit{}, replays: replayFilter{capacity: maxReplayTagCount / len(m.entries)}}
+	}
+	m.queue = newRequestQueue(config, relayproto.KindMiddleRequests, relayproto.KindEntryStatuses, onion.MiddleLayerSize, m.acceptRequests)
+	m.filter = newReplyFilter(config, relayproto.KindMiddleReplies, func(key blockKey) int { return key.exitReplySize }, m.handleReplies)
+	peers.HandleFrames(m.Links, relayproto.KindMiddleStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, m.handleStatuses)
+	peers.HandleFrames(m.Links, relayproto.KindMiddleCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, m.handleCloses)
+	m.OnLinkEnd(m.closeEntryCircuits)
+	m.Monitor.OnChange(m.handleRelayChange)
+	m.RegisterGauge("dasnet_relay_middle_circuits", "Circuits whose middle is this relay.", m.countCircuits)
+	return m
+}
+
+// handleRecord releases the requests that a new header makes urgent, and expects the replies of a certified one.
+func (m *middle) handleRecord(record ledger.Record) {
+	m.filter.releaseFrames(record)
+	height := min(record.Header.Height, m.GetHead()+mixHeightCount)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if height > m.headerHeight {
+		m.headerHeight = height
+		m.Rounds.RequestStep()
+	}
+	if catalog.IsSampled(record) {
+		m.exits.expectBlock(newBlockKey(record.Header))
+	}
+}
+
+// CheckDeadlines implements rounds.Participant.
+func (m *middle) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	check := m.exits.checkDeadlines(now)
+	m.Monitor.SetBacklogged(check.quorumLatency > normalLatency)
+	for key, circuits := range check.expired {
+		m.replaceReplies(key, circuits)
+	}
+	for _, pool := range m.pools {
+		if pool.isHeld {
+			m.checkHold(pool, now)
+		}
+		check.hasDeadline = m.checkPushes(pool, now) || pool.isHeld || check.hasDeadline
+	}
+	return check.hasDeadline
+}
+
+// QueueFrames implements rounds.Participant.
+func (m *middle) QueueFrames(s *rounds.Step) {
+	head := m.GetHead()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maxFirstHeight := max(m.headerHeight, head)
+	if s.IsTick {
+		m.exits.handleTick(m.removeCircuit)
+		maxFirstHeight = head + mixHeightCount
+	}
+	m.exits.queueRequests(maxFirstHeight)
+	for index := range m.entries {
+		link := &m.entries[index]
+		// Sorted, so that the order does not group circuits by exit.
+		slices.SortStableFunc(link.statuses, func(a, b relayproto.Status) int { return cmp.Compare(a.CircuitID, b.CircuitID) })
+		m.queueStatuses(index, relayproto.KindEntryStatuses, link.statusUrgency, link.statuses)
+		link.statuses, link.statusUrgency = nil, rounds.WithNextWrite
+	}
+	m.queuePools(s, head)
+}
+
+// listBatches returns the circuits of one exit's request batches firstBatchID to lastBatchID.
+func (m *middle) listBatches(exitIndex int, firstBatchID, lastBatchID uint64) []*middleCircuit {
+	sent := m.exits.links[exitIndex].sent
+	later := sent[sort.Search(len(sent), func(index int) bool { return sent[index].batchID >= firstBatchID }):]
+	return later[:sort.Search(len(later), func(index int) bool { return later[index].batchID > lastBatchID })]
+}
+
+// handleStatuses applies the refusal of a batch's first circuit to the whole batch and ignores any
+// other status, so that an exit cannot mark one circuit for a colluding entry.
+func (m *middle) handleStatuses(exitIndex int, statuses []relayproto.Status) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, status := range statuses {
+		for _, c := range m.listBatches(exitIndex, status.CircuitID, status.CircuitID) {
+			if !c.isRemoved {
+				m.endCircuit(c, lightproto.CircuitOverloaded)
+			}
+		}
+	}
+}
+
+// endCircuit closes c and tells its entry.
+func (m *middle) endCircuit(c *middleCircuit, state lightproto.CircuitState) {
+	m.closeCircuit(c)
+	m.addStatus(c.owner.entryIndex, relayproto.Status{CircuitID: c.owner.entryID, State: state}, rounds.WithNextStep)
+}
+
+func (m *middle) addStatus(entryIndex int, status relayproto.Status, urgency rounds.Urgency) {
+	link := &m.entries[entryIndex]
+	link.statuses, link.statusUrgency = append(link.statuses, status), max(link.statusUrgency, urgency)
+	if urgency == rounds.WithNextStep {
+		m.Rounds.RequestStep()
+	}
+}
+
+func (m *middle) closeCircuit(c *middleCircuit) {
+	m.removeCircuit(c)
+	m.exits.queueClose(c)
+}
+
+func (m *middle) removeCircuit(c *middleCircuit) {
+	m.exits.removeCircuit(c)
+	delete(m.entries[c.owner.entryIndex].circuits, c.owner.entryID)
+}
+
+func (m *middle) handleCloses(entryIndex int, circuitIDs []uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, circuitID := range circuitIDs {
+		if c := m.entries[entryIndex].circuits[circuitID]; c != nil {
+			m.closeCircuit(c)
+		}
+	}
+}
+
+func (m *middle) closeEntryCircuits(entryIndex int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, c := range m.entries[entryIndex].circuits {
+		m.closeCircuit(c)
+	}
+}
+
+// handleRelayChange ends the circuits whose exit is down, or whose entry is silent.
+func (m *middle) handleRelayChange(relayIndex int, isUp bool) {
+	if isUp {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for c := range m.exits.listCircuits(relayIndex) {
+		m.endCircuit(c, lightproto.CircuitLost)
+	}
+	if m.Monitor.IsSilent(relayIndex) {
+		for _, c := range m.entries[relayIndex].circuits {
+			m.endCircuit(c, lightproto.CircuitLost)
+		}
+	}
+}
+
+func (m *middle) countCircuits() (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index := range m.entries {
+		count += len(m.entries[index].circuits)
+	}
+	return count
+}

@@ -1,0 +1,209 @@
+package circuit
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay/history"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
+)
+
+const (
+	// A hold lasts for stragglerTimeout once half of the exits have pushed, and for holdTimeout in all.
+	// For a certified block, a lack of slack stretches both by up to maxHoldStretch.
+	stragglerTimeout, holdTimeout, maxHoldStretch = 400 * time.Millisecond, 1500 * time.Millisecond, 5
+	// trailingTimeout, stretched up to maxTrailingTimeout, after the pushes of half of the exits, a missing push trails.
+	trailingTimeout, maxTrailingTimeout = 600 * time.Millisecond, 1800 * time.Millisecond
+)
+
+// replyPool holds one block's re-encrypted replies until a step. A push starts a hold, which lasts until the other pushes have
+// arrived. Their timing then does not tell an entry which exit a circuit uses, and late pushes share their writes too.
+type replyPool struct {
+	blockKey
+	held, released []*replyBatch
+	hasPushed      []bool // By exit index.
+	// heldAt and mostlyPushedAt date the current hold.
+	isHeld, wasReleased    bool
+	heldAt, mostlyPushedAt rounds.Time
+
+	// pushes dates the pushes of a certified block. lateExits holds the exits that may yet miss that deadline.
+	pushes     deadline
+	lateExits  []int
+	hasTrailed bool
+}
+
+func (m *middle) getPool(key blockKey) *replyPool {
+	index, _ := slices.BinarySearchFunc(m.pools, key.height, func(pool *replyPool, height uint64) int { return cmp.Compare(pool.height, height) })
+	for ; index < len(m.pools) && m.pools[index].height == key.height; index++ {
+		if m.pools[index].blockKey == key {
+			return m.pools[index]
+		}
+	}
+	m.pools = slices.Insert(m.pools, index, &replyPool{blockKey: key, hasPushed: make([]bool, m.CountRelays())})
+	return m.pools[index]
+}
+
+// addPush notes an exit's first push of a block. batch is nil if it has no replies.
+func (m *middle) addPush(pool *replyPool, exitIndex int, batch *replyBatch) {
+	pool.hasPushed[exitIndex] = true
+	if batch != nil && !pool.isHeld {
+		pool.isHeld, pool.heldAt, pool.mostlyPushedAt = true, 0, 0
+		m.Rounds.WakeUp()
+	}
+	m.addBatch(pool, batch)
+	if pool.isHeld && m.countAwaitedPushes(pool) == 0 {
+		m.releasePool(pool)
+	}
+	if pool.pushes.quorumAt == 0 && m.hasMostPushes(pool) {
+		m.Rounds.WakeUp()
+	}
+}
+
+func (m *middle) addBatch(pool *replyPool, batch *replyBatch) {
+	if batch == nil {
+		return
+	}
+	if pool.isHeld {
+		pool.held = append(pool.held, batch)
+	} else {
+		pool.released = append(pool.released, batch)
+		m.Rounds.RequestStep()
+	}
+	m.Rounds.AddPendingSize(len(batch.buffer.Bytes))
+}
+
+func (m *middle) countAwaitedPushes(pool *replyPool) (count int) {
+	for exitIndex, hasPushed := range pool.hasPushed {
+		if !hasPushed && m.Monitor.IsPeerUp(exitIndex) {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *middle) hasMostPushes(pool *replyPool) bool {
+	return 2*m.countAwaitedPushes(pool) <= m.CountRelays()-m.Monitor.GetTable().DownRelays.Count()
+}
+
+// releasePool starts a step for a block's first release, unless another block of the same round is about to follow.
+func (m *middle) releasePool(pool *replyPool) {
+	isFirst := !pool.wasReleased
+	pool.released, pool.held, pool.isHeld, pool.wasReleased = append(pool.released, pool.held...), nil, false, true
+	if isFirst {
+		m.Runtime.RecordStage("middle", pool.height)
+	}
+	if isFirst && !slices.ContainsFunc(m.pools, func(other *replyPool) bool {
+		return other.isHeld && other.height > pool.height && m.hasMostPushes(other)
+	}) {
+		m.Rounds.StartStep()
+	} else {
+		m.Rounds.RequestStep()
+	}
+}
+
+func (m *middle) checkHold(pool *replyPool, now rounds.Time) {
+	pool.heldAt = cmp.Or(pool.heldAt, now)
+	if m.hasMostPushes(pool) {
+		pool.mostlyPushedAt = cmp.Or(pool.mostlyPushedAt, now)
+	}
+	hasPassed := func(since rounds.Time, timeout time.Duration) bool {
+		if m.exits.blocks.findActive(pool.blockKey) != nil {
+			timeout = m.Monitor.StretchTimeout(timeout, maxHoldStretch*timeout)
+		}
+		return since != 0 && now-since >= timeout
+	}
+	if hasPassed(pool.heldAt, holdTimeout) || hasPassed(pool.mostlyPushedAt, stragglerTimeout) || m.countAwaitedPushes(pool) == 0 {
+		m.releasePool(pool)
+	}
+}
+
+// checkPushes also times the exits that carry no circuit, so that a slow one is excluded before it gets any.
+// A relay that catches up on the certificate has missed the pushes, and expects none.
+func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool) {
+	if pool.pushes.quorumAt == 0 {
+		block := m.exits.blocks.findActive(pool.blockKey)
+		if block == nil || !m.hasMostPushes(pool) {
+			return false
+		}
+		pool.pushes = deadline{dueAt: block.certifiedAt, quorumAt: now}
+		for exitIndex, hasPushed := range pool.hasPushed {
+			if !hasPushed && m.Monitor.IsSettled(exitIndex) {
+				pool.lateExits = append(pool.lateExits, exitIndex)
+			}
+		}
+	}
+	hasDeadline = len(pool.lateExits) > 0 || !pool.hasTrailed // The monitor applies an exclusion at the next check.
+	pool.lateExits = slices.DeleteFunc(pool.lateExits, func(exitIndex int) bool {
+		return pool.hasPushed[exitIndex] || m.exits.checkMiss(exitIndex, pool.pushes, true, now)
+	})
+	isComplete := len(pool.lateExits) == 0 && m.countAwaitedPushes(pool)+m.Monitor.GetTable().DownRelays.Count() == 0
+	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= m.Monitor.StretchTimeout(trailingTimeout, maxTrailingTimeout)) {
+		pool.hasTrailed = true
+		m.Monitor.RecordTrailing(pool.height, pool.hasPushed)
+	}
+	return hasDeadline
+}
+
+// queuePools sends the released replies, from the lowest height up. A pool outlives them while further pushes may come.
+func (m *middle) queuePools(s *rounds.Step, head uint64) {
+	m.pools = slices.DeleteFunc(m.pools, func(pool *replyPool) bool {
+		if s.IsOverfull {
+			pool.released, pool.held = append(pool.released, pool.held...), nil
+		}
+		if len(pool.released) > 0 {
+			m.queuePool(s, pool, history.IsRecent(pool.height, head))
+		}
+		isInUse := history.IsRecent(pool.height, head) || (pool.height+onion.SpanLength > head && m.exits.blocks.findActive(pool.blockKey) != nil)
+		return !pool.isHeld && !isInUse
+	})
+}
+
+// queuePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
+func (m *middle) queuePool(s *rounds.Step, pool *replyPool, isRecent bool) {
+	byEntry := make([][][]byte, len(m.entries))
+	for _, batch := range pool.released {
+		for _, reply := range batch.replies {
+			c := reply.circuit
+			c.repliedMask |= c.getHeightBit(pool.height)
+			byEntry[c.owner.entryIndex] = append(byEntry[c.owner.entryIndex], reply.data)
+		}
+		s.Buffers = append(s.Buffers, batch.buffer)
+		m.Rounds.AddPendingSize(-len(batch.buffer.Bytes))
+	}
+	pool.released = nil
+	answeredIDs := make([]uint64, len(m.entries))
+	if isRecent {
+		m.findAnsweredIDs(pool.height, answeredIDs)
+	}
+	for entryIndex, entries := range byEntry {
+		slices.SortStableFunc(entries, func(a, b []byte) int { return cmp.Compare(binary.BigEndian.Uint64(a), binary.BigEndian.Uint64(b)) })
+		for len(entries) > 0 {
+			count := min(len(entries), relayproto.MaxLinkCircuitCount)
+			prefix := relayproto.Replies{HeaderHash: pool.hash, Height: pool.height, ReplySize: pool.getMiddleReplySize()}
+			if count == len(entries) {
+				prefix.LastBatchID = answeredIDs[entryIndex]
+			}
+			parts := append(prefix.Encode(), entries[:count]...)
+			m.Rounds.QueueFrame(entryIndex, rounds.Frame{Kind: relayproto.KindEntryReplies, Parts: parts, Urgency: rounds.WithNextStep, IsBulk: true})
+			entries = entries[count:]
+		}
+	}
+}
+
+// findAnsweredIDs sets, for each entry, the ID up to which all of its circuits have a reply at height.
+func (m *middle) findAnsweredIDs(height uint64, answeredIDs []uint64) {
+	for entryIndex := range answeredIDs {
+		answeredIDs[entryIndex] = m.entries[entryIndex].lastID
+	}
+	for exitIndex := range m.exits.links {
+		for c := range m.exits.listCircuits(exitIndex) {
+			if c.heights.Contains(height) && c.repliedMask&c.getHeightBit(height) == 0 {
+				answeredIDs[c.owner.entryIndex] = min(answeredIDs[c.owner.entryIndex], c.owner.entryID-1)
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package history computes the samples of blocks for circuits that arrive after them. It serves a block only if
+// this relay verified all of it or it has a joint certificate, and never fetches less than a whole shard.
+package history
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/store/shardstore"
+)
+
+const (
+	// RecentHeightCount is the number of heights, from the head down, that take priority over older ones.
+	RecentHeightCount = 8
+	// UrgentHeightCount is the number of heights, from the head down, that no other height delays.
+	UrgentHeightCount = 2
+
+	// maxQueuedReplyCount bounds each of the queues over all middles.
+	maxQueuedReplyCount = 128 << 10
+	expiryInterval      = 8 * time.Second
+)
+
+// IsRecent reports whether height is less than RecentHeightCount below head.
+func IsRecent(height, head uint64) bool { return height+RecentHeightCount > head }
+
+// Job asks for the samples of one block, for one batch of a middle's circuits.
+type Job struct {
+	MiddleIndex   int
+	Subscriptions []*onion.Subscription
+	// Reply receives the samples of all subscriptions in order, and must not retain them. One that cannot be loaded is zero.
+	Reply func(samples []byte)
+	// Refuse is called instead if a fetch would exceed the middle's quota.
+	Refuse func()
+}
+
+// Config holds the limits of a Server.
+type Config struct {
+	// RecentShare bounds the work on recent heights, and OldShare that on all others.
+	RecentShare, OldShare *rounds.Share
+	FetchLimit            FetchLimit
+}
+
+// Server is safe for concurrent use. Separate queues keep old heights and slow fetches from delaying new blocks.
+type Server struct {
+	config         Config
+	runtime        *service.Runtime
+	replica        *dispersal.Replica
+	shards         *shardstore.Store
+	writer         *cacheWriter
+	assignedShards []int
+	fetchQuota     fetchQuota
+
+	urgent, old, shardFetches, blockFetches *jobQueue
+}
+
+// NewServer returns a Server that caches this relay's assigned shards in shards.
+func NewServer(runtime *service.Runtime, replica *dispersal.Replica, shards *shardstore.Store, config Config) *Server {
+	relayCount := len(runtime.Network.Relays)
+	newQueue := func() *jobQueue { return newJobQueue(relayCount, maxQueuedReplyCount) }
+	s := &Server{
+		config: config, runtime: runtime, replica: replica, shards: shards,
+		assignedShards: custody.GetRelayShards(relayCount, runtime.Self.Index), fetchQuota: newFetchQuota(relayCount, config.FetchLimit),
+		urgent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
+	}
+	s.writer = newCacheWriter(shards.SyncBlock, s.reportWriteFailure)
+	s.shardFetches.admitJob, s.blockFetches.admitJob = s.admitFetch, admitBlockFetch
+	return s
+}
+
+// Run serves jobs until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { s.writer.syncBlocks(ctx) })
+	startWorkers := func(count int, queue *jobQueue, process jobProcessor) {
+		for range count {
+			workers.Go(func() { queue.runWorker(ctx, process) })
+		}
+	}
+	startWorkers(1, s.urgent, s.serveWithinShare)
+	startWorkers(1, s.old, s.serveWithinShare)
+	startWorkers(shardFetcherCount, s.shardFetches, s.serveFromFetchedShards)
+	startWorkers(blockFetcherCount, s.blockFetches, s.fetchBlock)
+	timing.RunPeriodically(ctx, expiryInterval, func() {
+		for _, queue := range []*jobQueue{s.urgent, s.old, s.shardFetches, s.blockFetches} {
+			queue.expireJobs(s.runtime.CountDrop)
+		}
+	})
+}
+
+// CountQueuedBlocks counts the blocks with queued jobs, apart from the newest ones.
+func (s *Server) CountQueuedBlocks() int {
+	return s.old.countBlocks() + s.shardFetches.countBlocks() + s.blockFetches.countBlocks()
+}
+
+// StoreBlock caches the assigned shards of a verified block.
+func (s *Server) StoreBlock(verified header.Header, cells *square.Square) {
+	s.writer.runWrite(shardstore.NewKey(verified), cells.Geometry().BlockLength, func() error {
+		return s.shards.PutSquare(verified, cells, s.assignedShards)
+	})
+}
+
+func (s *Server) reportWriteFailure(key shardstore.Key, err error) {
+	s.runtime.CountDrop("shard_cache_write_failed")
+	s.runtime.Logger.Warn("cannot cache shards", "height", key.Height, "error", err)
+}
+
+func (s *Server) getHead() uint64 { return s.replica.Ledger().JointHead() }
+
+// AddJob returns false if the job's middle is over its quota. It ignores a block that is not served.
+// A recent block that this relay lacks is fetched and verified instead, and the push that follows answers the job.
+func (s *Server) AddJob(record ledger.Record, job Job) (isWithinQuota bool) {
+	queue, height, head := s.old, record.Header.Height, s.getHead()
+	switch {
+	case record.Rejected || (!record.Verified && record.JointCertificate == nil) || !s.replica.IsRetainedByNetwork(record):
+		return true
+	case !record.Verified && IsRecent(height, head):
+		queue = s.blockFetches
+	case height+UrgentHeightCount > head:
+		queue = s.urgent
+	}
+	return s.queueJob(queue, record.Header, job)
+}
+
+func (s *Server) queueJob(queue *jobQueue, sampled header.Header, job Job) (isWithinQuota bool) {
+	if isWithinQuota = queue.addJob(sampled, job); !isWithinQuota {
+		s.runtime.CountDrop("old_height_quota")
+	}
+	return isWithinQuota
+}
+
+func (s *Server) serveWithinShare(ctx context.Context, queue *jobQueue, block *blockJobs) {
+	queue.removeBlock(block)
+	share := s.config.OldShare
+	if IsRecent(block.header.Height, s.getHead()) {
+		share = s.config.RecentShare
+	}
+	share.RunWork(ctx, func() { s.serveLocally(block) })
+}
+
+// serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.
+func (s *Server) serveLocally(block *blockJobs) {
+	assignedMask, loadCachedRow := buildShardMask(s.assignedShards), s.newCacheLoader(block.header)
+	if recent, found := s.replica.GetRecentBlock(block.header.Hash(), block.countSamples()); found {
+		geometry := block.header.Commitment.Geometry()
+		s.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
+			// From memory, one parity row costs all of them.
+			if rowIndex >= geometry.K && assignedMask>>(rowIndex/geometry.RowsPerShard())&1 == 1 && loadCachedRow(sampler, rowIndex) == nil {
+				return nil
+			}
+			return recent.LoadRow(sampler, rowIndex)
+		}})
+		return
+	}
+	cachedMask := s.getCachedShards(block.header)
+	block.jobs = slices.DeleteFunc(block.jobs, func(job Job) bool {
+		needsFetch := job.getShardMask()&^cachedMask != 0
+		if needsFetch && !s.queueJob(s.shardFetches, block.header, job) {
+			job.Refuse()
+		}
+		return needsFetch
+	})
+	s.serveJobs(block, sampleSource{loadRow: loadCachedRow})
+}
+
+func (s *Server) getCachedShards(sampled header.Header) (mask uint32) {
+	return buildShardMask(s.assignedShards) &^ buildShardMask(s.shards.FindMissingShards(shardstore.NewKey(sampled), s.assignedShards))
+}
+
+func buildShardMask(shardIndices []int) (mask uint32) {
+	for _, shardIndex := range shardIndices {
+		mask |= 1 << shardIndex
+	}
+	return mask
+}
+
+func (j Job) getShardMask() (mask uint32) {
+	for _, subscription := range j.Subscriptions {
+		mask |= subscription.Class.ShardMask()
+	}
+	return mask
+}
+
+func (s *Server) newCacheLoader(sampled header.Header) rowLoader {
+	return func(sampler *square.RowSampler, rowIndex int) error {
+		return s.shards.LoadRow(sampler, sampled, rowIndex)
+	}
+}

@@ -1,0 +1,97 @@
+package liveness
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
+)
+
+const (
+	// sampleInterval is the mean time between two samples of the load. Each is random, so that no periodic work aligns with them.
+	sampleInterval = 100 * time.Millisecond
+	// A sample finds the relay busy if its timer fires maxTimerDelay late, or if other goroutines then run for maxYieldDelay.
+	maxTimerDelay, maxYieldDelay = 3 * time.Millisecond, 100 * time.Microsecond
+	// The load is the higher of two moving averages, so it rises within a burst and outlasts a backlog.
+	fastTimeConstant, slowTimeConstant = 4 * time.Second, 16 * time.Second
+
+	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
+	slackLoad, saturatedLoad = 25, 75
+	maxStretch               = 100
+)
+
+// loadMeter measures the share of time in which the relay has no slack. CPU time
+// would not show a slow link, a CPU quota or another process on the same core.
+type loadMeter struct {
+	// isBacklogged is set while most relays are late.
+	isBacklogged atomic.Bool
+	percentage   atomic.Uint32
+}
+
+func (l *loadMeter) run(ctx context.Context) {
+	var fastAverage, slowAverage float64
+	timer := time.NewTimer(sampleInterval)
+	defer timer.Stop()
+	for {
+		startedAt, interval := time.Now(), sampleInterval/2+rand.N(sampleInterval)
+		timer.Reset(interval)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		wokenAt := time.Now()
+		runtime.Gosched()
+		sample := 0.0
+		if time.Since(wokenAt) > maxYieldDelay || wokenAt.Sub(startedAt) > interval+maxTimerDelay || l.isBacklogged.Load() {
+			sample = relayproto.FullLoad
+		}
+		elapsed := time.Since(startedAt)
+		fastAverage = updateAverage(fastAverage, sample, elapsed, fastTimeConstant)
+		slowAverage = updateAverage(slowAverage, sample, elapsed, slowTimeConstant)
+		l.percentage.Store(uint32(max(fastAverage, slowAverage)))
+	}
+}
+
+func (l *loadMeter) getLoad() int { return int(l.percentage.Load()) }
+
+func updateAverage(average, sample float64, elapsed, timeConstant time.Duration) float64 {
+	return sample + (average-sample)*math.Exp(-float64(elapsed)/float64(timeConstant))
+}
+
+// computeStretch grows with the load like the waiting time of a queue.
+func computeStretch(load int) float64 {
+	if load >= saturatedLoad {
+		return maxStretch
+	}
+	return max(1, float64(saturatedLoad-slackLoad)/float64(saturatedLoad-load))
+}
+
+// findNetworkLoad returns the median load of the relays that are up, or this relay's own if that is
+// higher, because a peer's frames may then wait in its queues.
+func (m *Monitor) findNetworkLoad() int {
+	loads := make([]int, 0, len(m.relays))
+	for index := range m.relays {
+		if state := &m.relays[index]; state.isUp() {
+			loads = append(loads, state.load)
+		}
+	}
+	slices.Sort(loads)
+	return max(loads[len(loads)/2], m.meter.getLoad())
+}
+
+// GetStretch returns the factor, at least 1, by which a lack of slack lengthens timeouts.
+func (m *Monitor) GetStretch() float64 { return computeStretch(int(m.networkLoad.Load())) }
+
+// StretchTimeout returns timeout times the stretch, up to limit. A timeout above limit is returned unchanged.
+func (m *Monitor) StretchTimeout(timeout, limit time.Duration) time.Duration {
+	return max(timeout, min(time.Duration(float64(timeout)*m.GetStretch()), limit))
+}
+
+// SetBacklogged says whether most relays are late. That time counts as load, whatever its cause.
+func (m *Monitor) SetBacklogged(isBacklogged bool) { m.meter.isBacklogged.Store(isBacklogged) }

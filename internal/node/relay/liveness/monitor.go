@@ -1,0 +1,292 @@
+// Package liveness decides which relays carry circuits, and moves load only into measured slack.
+//
+// A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
+// for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the median relay's
+// load, so without slack a slow relay keeps its circuits, and lowers its weight instead.
+package liveness
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
+)
+
+const (
+	// probeTimeout, stretched up to maxProbeTimeout, is the time in which a peer must answer a probe.
+	probeTimeout, maxProbeTimeout = 1500 * time.Millisecond, 6 * time.Second
+	// A peer is probed once it has been silent for idleSilence longer than half of the relays, or for lateSilence, stretched, while it is late.
+	idleSilence, lateSilence = rounds.HeartbeatInterval + time.Second, time.Second
+	// settlingTime after its first frame, a peer receives new blocks as early as the others.
+	settlingTime = 2 * rounds.TickInterval
+	// startUpTimeout is how long a new relay waits for all other relays before it settles for a quorum. Hints
+	// about relays that are merely still starting would push circuits onto exits that saw the light node's address.
+	startUpTimeout = 2 * time.Second
+)
+
+// Monitor is the failure detector, and implements rounds.Monitor. It is safe for concurrent use.
+type Monitor struct {
+	links       *peers.Links
+	incarnation onion.Incarnation
+	startedAt   time.Time
+	meter       loadMeter
+	table       atomic.Pointer[Table]
+	networkLoad atomic.Int32
+
+	changeHandlers []func(relayIndex int, isUp bool)
+	dismissShare   func(share float64)
+
+	mutex  sync.Mutex
+	now    rounds.Time
+	relays []peerState // By relay index, including this relay.
+	weight float64
+}
+
+// Table is an immutable view of the relays. Its slices are indexed by relay.
+type Table struct {
+	// Incarnations holds 0 for a relay that is down or excluded, as DownRelays does.
+	Incarnations []onion.Incarnation
+	DownRelays   wire.Bitmap
+	Weights      []uint8
+
+	// silentRelays have ignored a probe, and so read no replies either.
+	silentRelays   wire.Bitmap
+	ratings        []relayproto.Rating
+	isSelfExcluded bool
+}
+
+type peerState struct {
+	// These are from the peer's heartbeats. incarnation is 0 until the link's first one.
+	incarnation  onion.Incarnation
+	ratingOfSelf relayproto.Rating
+	load         int
+	weight       uint8
+
+	// firstHeardAt and heardAt are the times of the first and the last frame on the link. probedAt is 0 unless an answer is due.
+	firstHeardAt, heardAt, probedAt rounds.Time
+	isSilent                        bool
+	pushedHeight                    uint64
+	trailing                        trailingState
+	faultHistory
+}
+
+func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
+
+// NewMonitor registers the handlers and metrics of a Monitor.
+func NewMonitor(links *peers.Links) *Monitor {
+	m := &Monitor{
+		links: links, incarnation: onion.Incarnation(rand.Uint32() | 1), startedAt: time.Now(),
+		relays: make([]peerState, links.CountRelays()), weight: lightproto.FullWeight,
+	}
+	selfIndex := links.Runtime.Self.Index
+	m.relays[selfIndex] = peerState{incarnation: m.incarnation, weight: lightproto.FullWeight}
+	m.table.Store(m.buildTable())
+	peers.HandleFrames(links, relayproto.KindHeartbeat, relayproto.HeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
+	links.OnLinkStart(links.Rounds.WriteFrames)
+	links.OnLinkEnd(func(relayIndex int) {
+		m.update(func() { m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory} })
+	})
+	links.RegisterGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return m.GetTable().DownRelays.Count() })
+	links.RegisterGauge("dasnet_relay_load_percent", "Share of recent time in which this relay had no slack.", m.meter.getLoad)
+	links.RegisterGauge("dasnet_relay_weight", "Share of new circuits that this relay asks for; 16 unless it trails.", func() int {
+		return int(m.GetTable().Weights[selfIndex])
+	})
+	return m
+}
+
+// OnChange adds a handler that is called, without locks, after a relay has gone up or down. Call it before the mesh starts.
+func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
+	m.changeHandlers = append(m.changeHandlers, handler)
+}
+
+// OnDismissal sets the handler that sends a share of the subscribers to other entries. Call it before the mesh starts.
+func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismissShare = handler }
+
+// Run measures the relay's load until ctx ends.
+func (m *Monitor) Run(ctx context.Context) { m.meter.run(ctx) }
+
+// Incarnation returns that of this relay.
+func (m *Monitor) Incarnation() onion.Incarnation { return m.incarnation }
+
+// GetTable returns the current view.
+func (m *Monitor) GetTable() *Table { return m.table.Load() }
+
+// IsPeerUp is false for this relay itself.
+func (m *Monitor) IsPeerUp(relayIndex int) bool {
+	return relayIndex != m.links.Runtime.Self.Index && m.GetTable().Incarnations[relayIndex] != 0
+}
+
+// IsSilent reports whether a peer is down although its link is open.
+func (m *Monitor) IsSilent(relayIndex int) bool { return m.GetTable().silentRelays.Has(relayIndex) }
+
+// IsSettled reports whether a peer is up, and has been connected for long enough to have received the newest block.
+func (m *Monitor) IsSettled(relayIndex int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &m.relays[relayIndex]
+	return state.isUp() && state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settlingTime
+}
+
+// CanServe reports whether enough relays work with this one for a light node to reach a verdict.
+func (m *Monitor) CanServe() bool {
+	table := m.GetTable()
+	if time.Since(m.startedAt) < startUpTimeout {
+		return table.DownRelays.Count() == 0
+	}
+	return !table.isSelfExcluded && len(m.relays)-table.DownRelays.Count() >= m.links.Runtime.Network.RelayQuorum()
+}
+
+// FindQuorumValue returns the highest value that half of the relays reach. This relay reaches
+// any, and one that is down none. It returns 0 if fewer than half are up.
+func (m *Monitor) FindQuorumValue(getValue func(relayIndex int) rounds.Time) rounds.Time {
+	values := make([]rounds.Time, len(m.relays))
+	for relayIndex := range values {
+		if m.IsPeerUp(relayIndex) {
+			values[relayIndex] = getValue(relayIndex)
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)-(m.links.Runtime.Network.RelayQuorum()-1)]
+}
+
+// update calls modify under the mutex, and then reports the changes to the handlers.
+func (m *Monitor) update(modify func()) {
+	m.mutex.Lock()
+	modify()
+	m.limitExclusions()
+	table := m.buildTable()
+	previous := m.table.Swap(table)
+	m.mutex.Unlock()
+	for relayIndex, incarnation := range table.Incarnations {
+		wasExcluded, isExcluded := previous.ratings[relayIndex] == relayproto.RatingExcluded, table.ratings[relayIndex] == relayproto.RatingExcluded
+		if isExcluded != wasExcluded && m.links.IsConnected(relayIndex) {
+			m.links.Rounds.RequestWrite(relayIndex)
+		}
+		if incarnation != previous.Incarnations[relayIndex] || table.silentRelays.Has(relayIndex) != previous.silentRelays.Has(relayIndex) {
+			for _, handler := range m.changeHandlers {
+				handler(relayIndex, incarnation != 0)
+			}
+		}
+	}
+}
+
+func (m *Monitor) buildTable() *Table {
+	relayCount := len(m.relays)
+	table := &Table{
+		Incarnations: make([]onion.Incarnation, relayCount), Weights: make([]uint8, relayCount),
+		ratings: make([]relayproto.Rating, relayCount), isSelfExcluded: m.isRatedByQuorum(relayproto.RatingExcluded),
+	}
+	var down, silent []int
+	for index := range m.relays {
+		state := &m.relays[index]
+		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating(m.now)
+		if state.isUp() {
+			table.Incarnations[index], table.Weights[index] = state.incarnation, state.weight
+		} else {
+			down = append(down, index)
+		}
+		if state.isSilent {
+			silent = append(silent, index)
+		}
+	}
+	table.DownRelays, table.silentRelays = wire.NewBitmap(relayCount, down), wire.NewBitmap(relayCount, silent)
+	return table
+}
+
+// EncodeHeartbeat returns the heartbeat for the next write to a relay.
+func (m *Monitor) EncodeHeartbeat(relayIndex int) []byte { return m.encodeHeartbeat(relayIndex, false) }
+
+func (m *Monitor) encodeHeartbeat(relayIndex int, isProbe bool) []byte {
+	table := m.GetTable()
+	return relayproto.EncodeHeartbeat(relayproto.Heartbeat{
+		Incarnation: m.incarnation, IsProbe: isProbe, Rating: table.ratings[relayIndex],
+		Load: uint8(m.meter.getLoad()), Weight: table.Weights[m.links.Runtime.Self.Index],
+	})
+}
+
+// handleHeartbeat rebuilds the table only if the sender comes up. Other changes wait for the next check.
+func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat) {
+	m.mutex.Lock()
+	state := &m.relays[relayIndex]
+	wasDown := state.incarnation == 0 || state.isSilent
+	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
+	if state.incarnation == 0 {
+		state.incarnation = heartbeat.Incarnation
+		state.startLink(m.now, heartbeat.Incarnation)
+	}
+	state.ratingOfSelf, state.load, state.weight, state.isSilent = heartbeat.Rating, int(heartbeat.Load), heartbeat.Weight, false
+	m.mutex.Unlock()
+	if heartbeat.IsProbe {
+		m.links.Rounds.WriteFrames(relayIndex) // The delay of a step would count toward the probe's timeout.
+	}
+	if wasDown {
+		m.update(func() {})
+	}
+}
+
+// ProbeLatePeer finds out whether a peer whose replies are late is dead, unless it was heard just now.
+func (m *Monitor) ProbeLatePeer(relayIndex int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.now-m.relays[relayIndex].heardAt >= m.StretchTimeout(lateSilence, idleSilence) {
+		m.startProbe(relayIndex)
+	}
+}
+
+func (m *Monitor) startProbe(relayIndex int) {
+	if state := &m.relays[relayIndex]; state.probedAt == 0 && state.incarnation != 0 && !state.isSilent {
+		state.probedAt = m.now
+		m.links.QueueControl(relayIndex, relayproto.KindHeartbeat, rounds.WithNextStep, m.encodeHeartbeat(relayIndex, true))
+		m.links.Rounds.WriteFrames(relayIndex)
+	}
+}
+
+// CheckDeadlines implements rounds.Participant.
+func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
+	selfIndex := m.links.Runtime.Self.Index
+	m.update(func() {
+		m.now, m.relays[selfIndex].load = now, m.meter.getLoad()
+		m.networkLoad.Store(int32(m.findNetworkLoad()))
+		for index := range m.relays {
+			if state := &m.relays[index]; m.links.ConsumeActivity(index) {
+				state.firstHeardAt, state.heardAt, state.probedAt = cmp.Or(state.firstHeardAt, now), now, 0
+			}
+		}
+		quorumHeardAt := m.FindQuorumValue(func(relayIndex int) rounds.Time { return m.relays[relayIndex].heardAt })
+		timeout := m.StretchTimeout(probeTimeout, maxProbeTimeout)
+		for index := range m.relays {
+			state := &m.relays[index]
+			if index != selfIndex && quorumHeardAt-state.heardAt > idleSilence {
+				m.startProbe(index)
+			}
+			state.expireFaults(now)
+			if state.probedAt != 0 && now-state.probedAt >= timeout {
+				state.recordFault(now, 0)
+				state.probedAt, state.isSilent = 0, true
+			}
+			hasDeadline = hasDeadline || state.probedAt != 0
+		}
+	})
+	return hasDeadline
+}
+
+// QueueFrames implements rounds.Participant. It adjusts the weight in each tick.
+func (m *Monitor) QueueFrames(s *rounds.Step) {
+	if !s.IsTick {
+		return
+	}
+	var dismissedShare float64
+	if m.update(func() { dismissedShare = m.adjustWeight() }); dismissedShare > 0 {
+		m.dismissShare(dismissedShare)
+	}
+}

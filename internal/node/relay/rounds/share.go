@@ -1,0 +1,55 @@
+package rounds
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+)
+
+const (
+	// shareBurst is the working time that a Share can save up. It covers a failover.
+	shareBurst = 2 * time.Second
+	// maxCharge bounds the cost of one piece of work, in the middle of which the process may have been paused.
+	maxCharge = 250 * time.Millisecond
+	// minPause lets an exhausted Share work in bursts, which need fewer wake-ups.
+	minPause = 20 * time.Millisecond
+)
+
+// Share bounds the time that one kind of work takes from live blocks. It is safe for concurrent use.
+type Share struct {
+	getFraction func() float64
+
+	mutex sync.Mutex
+	// balance is the working time that remained at updatedAt. It is negative while workers pause.
+	balance   time.Duration
+	updatedAt time.Time
+}
+
+// NewShare returns a Share of getFraction of each core's time.
+func NewShare(getFraction func() float64) *Share {
+	return &Share{getFraction: getFraction, balance: shareBurst, updatedAt: time.Now()}
+}
+
+// RunWork calls work, and then pauses for as long as the share requires, or until ctx ends.
+func (s *Share) RunWork(ctx context.Context, work func()) {
+	startedAt := time.Now()
+	work()
+	if pause := s.chargeTime(min(time.Since(startedAt), maxCharge)); pause >= minPause {
+		timing.Sleep(ctx, pause)
+	} else {
+		runtime.Gosched()
+	}
+}
+
+func (s *Share) chargeTime(cost time.Duration) (pause time.Duration) {
+	rate := s.getFraction() * float64(runtime.GOMAXPROCS(0))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.balance = time.Duration(min(float64(s.balance)+float64(now.Sub(s.updatedAt))*rate-float64(cost), float64(shareBurst)))
+	s.updatedAt = now
+	return time.Duration(float64(-s.balance) / rate)
+}
