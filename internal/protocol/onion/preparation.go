@@ -37,7 +37,7 @@ type KeyCache struct {
 	peerCapacity int
 
 	mutex        sync.Mutex
-	missCount int
+	missCount    int
 	decapsulated map[EncapsulatedKey]layerKeys
 	keysByPeer   [][]EncapsulatedKey // Oldest first.
 }
