@@ -44,7 +44,7 @@ stage_document() {
 stage_files() {
 	mkdir -p "$3"
 	CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -C "$repository" -trimpath \
-		-ldflags "-s -w -X main.releaseVersion=$version" -o "$3/" ./cmd/dasnet
+		-ldflags "-s -w -X github.com/baltra/dasnet/internal/base/buildinfo.releaseVersion=$version" -o "$3/" ./cmd/dasnet
 	cp -R "$documents_directory/." "$3/"
 }
 

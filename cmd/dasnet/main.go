@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/baltra/dasnet/internal/base/buildinfo"
 )
 
 func main() {
@@ -25,7 +27,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "dasnet",
 		Short:         "A data availability network with anonymous sampling",
-		Version:       getVersion(),
+		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

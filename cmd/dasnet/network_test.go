@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/base/buildinfo"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 )
@@ -118,12 +119,10 @@ func TestOperatorCommandsRefuseInvalidInput(t *testing.T) {
 	expectOperatorOutput(t, "network verify network.toml --key keys/s0", "storage-0")
 }
 
-func TestVersionPrefersReleaseVersion(t *testing.T) {
+func TestVersionNamesTheProgramAndTheToolchain(t *testing.T) {
 	expectOperatorOutput(t, "version", runtime.Version())
-	releaseVersion = "v1.2.3"
-	t.Cleanup(func() { releaseVersion = "" })
-	expectOperatorOutput(t, "version", "dasnet v1.2.3 ")
-	expectOperatorOutput(t, "--version", "v1.2.3")
+	expectOperatorOutput(t, "version", "dasnet "+buildinfo.GetVersion()+" ")
+	expectOperatorOutput(t, "--version", buildinfo.GetVersion())
 }
 
 func TestReassembledNetworkKeepsItsLegacyCommitments(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/base/buildinfo"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -103,7 +104,7 @@ func (f *serverFlags) loadConfig() (config service.Config, err error) {
 	if config, err = f.nodeFlags.loadConfig(); err != nil {
 		return config, err
 	}
-	config.ListenAddress, config.Profiling, config.Version = f.listenAddress, f.profiling, getVersion()
+	config.ListenAddress, config.Profiling, config.Version = f.listenAddress, f.profiling, buildinfo.GetVersion()
 	config.Key, err = roster.LoadKey(f.keyFile)
 	return config, err
 }

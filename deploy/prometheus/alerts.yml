@@ -1,4 +1,21 @@
+# The rules hold for scrape intervals of up to a minute, which is Prometheus's default:
+# - A range is at least 4m, so that it has two samples even if a scrape fails.
+# - Nodes are scraped at different times, so a node is compared with the others' values of 90s earlier.
+# - An alert on a single event uses dasnet:events:recent.
 groups:
+  - name: dasnet-events
+    rules:
+      # The counters that rose in the last 5 minutes. Unlike increase(), this includes events before a
+      # counter's first scrape, during failed scrapes, and after a restart that ends at the same count.
+      - record: dasnet:events:recent
+        expr: |
+          label_replace({__name__=~"dasnet_.+_total"}, "counter", "$1", "__name__", "(.+)") > 0
+          unless (
+            label_replace({__name__=~"dasnet_.+_total"}, "counter", "$1", "__name__", "(.+)")
+            == label_replace(last_over_time({__name__=~"dasnet_.+_total"}[30m] offset 5m), "counter", "$1", "__name__", "(.+)")
+            unless on (job, instance) time() - process_start_time_seconds < 300
+          )
+
   - name: dasnet-servers
     rules:
       - alert: DasnetNodeDown
@@ -20,11 +37,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no link to another server"
       - alert: DasnetHeadBehind
-        expr: max by (job) (dasnet_ledger_head or dasnet_light_head) - on (job) group_right dasnet_ledger_head > 10
+        expr: |
+          max by (job) (dasnet_ledger_head offset 90s or dasnet_light_head offset 90s)
+          - on (job) group_right dasnet_ledger_head > 10
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is {{ $value }} heights behind"
+          summary: "{{ $labels.instance }} is at least {{ $value }} heights behind"
       - alert: DasnetQuorumMarginExhausted
         expr: dasnet_quorum_margin <= 0
         for: 2m
@@ -32,7 +51,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no more {{ $labels.quorum }} nodes than a certificate needs"
       - alert: DasnetJointCertificatesStalled
-        expr: dasnet_ledger_joint_head < dasnet_ledger_head offset 1m
+        expr: dasnet_ledger_joint_head < dasnet_ledger_head offset 90s
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -44,16 +63,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} recent blocks without a joint certificate"
       - alert: DasnetVerificationSlow
-        expr: >
+        expr: |
           sum without (stage) (
-            rate(dasnet_stage_seconds_sum{stage=~"disperse|verify"}[2m]) / rate(dasnet_stage_seconds_count[2m])
+            rate(dasnet_stage_seconds_sum{stage=~"disperse|verify"}[4m]) / rate(dasnet_stage_seconds_count[4m])
           ) > 2
-        for: 3m
+        for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} needs more than 2 s to receive and verify a block; check its CPU and link"
       - alert: DasnetRateLimitExceeded
-        expr: increase(dasnet_dropped_total{reason=~"(api|block|header)_rate_limit"}[5m]) > 0
+        expr: |
+          max without (counter) (
+            dasnet:events:recent{counter="dasnet_dropped_total", reason=~"api_rate_limit|block_rate_limit|header_rate_limit"}
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses blocks because they exceed the network's rate limits"
@@ -63,22 +85,32 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of its file descriptor limit"
+      - alert: DasnetDiskSpaceLow
+        expr: dasnet_disk_available_bytes / dasnet_disk_size_bytes < 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
 
   - name: dasnet-producer
     rules:
       - alert: DasnetCertificationStalled
-        expr: dasnet_producer_pending_blocks > 0 and increase(dasnet_producer_certified_blocks_total[1m]) == 0
-        for: 1m
+        expr: |
+          dasnet_producer_pending_blocks > 0 and dasnet_producer_pending_blocks offset 90s > 0
+          and dasnet_producer_certified_blocks_total == dasnet_producer_certified_blocks_total offset 90s
         labels: { severity: critical }
         annotations:
           summary: "Blocks get no certificate; more than a third of the storage nodes may be down"
       - alert: DasnetSubmissionsFailing
-        expr: increase(dasnet_dropped_total{reason=~"api_(timeout|relay_timeout|unconfirmed|overloaded)"}[5m]) > 0
+        expr: |
+          max without (counter) (
+            dasnet:events:recent{counter="dasnet_dropped_total", reason=~"api_timeout|api_relay_timeout|api_unconfirmed|api_overloaded"}
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} answers submissions with 503"
       - alert: DasnetProducerDiskFailing
-        expr: increase(dasnet_dropped_total{reason="api_disk"}[5m]) > 0
+        expr: max without (counter) (dasnet:events:recent{counter="dasnet_dropped_total", reason="api_disk"})
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses blocks because it cannot write to its disk"
@@ -86,22 +118,20 @@ groups:
   - name: dasnet-gateway
     rules:
       - alert: DasnetGatewayBlockMissing
-        expr: increase(dasnet_gateway_request_duration_seconds_count{code="503"}[2m]) > 0
+        expr: |
+          dasnet_gateway_request_duration_seconds_count{code="503"}
+          != dasnet_gateway_request_duration_seconds_count offset 2m
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} answers 503, so an OP node cannot derive the chain"
       - alert: DasnetGatewayArchiveFailing
-        expr: |
-          increase(dasnet_gateway_archive_errors_total[5m]) > 0
-          or (dasnet_gateway_archive_errors_total > 0 unless dasnet_gateway_archive_errors_total offset 5m)
+        expr: max without (counter) (dasnet:events:recent{counter="dasnet_gateway_archive_errors_total"})
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot read or fill its archive"
       - alert: DasnetGatewayInvalidCommitment
-        expr: |
-          increase(dasnet_gateway_invalid_commitments_total[5m]) > 0
-          or (dasnet_gateway_invalid_commitments_total > 0 unless dasnet_gateway_invalid_commitments_total offset 5m)
+        expr: max without (counter) (dasnet:events:recent{counter="dasnet_gateway_invalid_commitments_total"})
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} discarded a commitment: check the batcher and this node's network file"
@@ -110,12 +140,15 @@ groups:
     rules:
       - alert: DasnetDiskFailing
         expr: dasnet_storage_disk_healthy == 0
-        for: 1m
+        for: 2m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk and does not sign"
       - alert: DasnetShardsCorrupt
-        expr: increase(dasnet_storage_corrupt_files_total[1h]) > 0
+        expr: |
+          max without (counter) (
+            max_over_time(dasnet:events:recent{counter="dasnet_storage_corrupt_files_total"}[1h])
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found corrupt shard files; check its disk"
@@ -126,7 +159,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair the shards of {{ $value }} blocks"
       - alert: DasnetBlockUnrecoverable
-        expr: increase(dasnet_recovery_insufficient_total[10m]) > 0
+        expr: |
+          max without (counter) (
+            max_over_time(dasnet:events:recent{counter="dasnet_recovery_insufficient_total"}[5m])
+          )
         labels: { severity: critical }
         annotations:
           summary: "Neither servers nor light nodes hold enough cells of a block"
@@ -152,20 +188,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} light nodes, and would refuse some if a third of the relays failed"
       - alert: DasnetCertificateExpiring
-        expr: dasnet_relay_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        # ACME clients renew with a third of the lifetime left, so this fires at a quarter, or at 7 days if that is later.
+        expr: |
+          dasnet_relay_tls_certificate_expiry_timestamp_seconds - time()
+          < (
+            clamp_max(dasnet_relay_tls_certificate_lifetime_seconds / 4, 7 * 86400)
+            or 0 * dasnet_relay_tls_certificate_expiry_timestamp_seconds + 86400
+          )
         labels: { severity: warning }
         annotations:
-          summary: "The TLS certificate of {{ $labels.instance }} expires within 7 days; renew it and reload"
+          summary: "The TLS certificate of {{ $labels.instance }} expires soon; renew it and reload"
 
   - name: dasnet-light
     rules:
       - alert: DasnetLightHeadFrozen
-        # An idle network does not fire it: another node must have had a higher head a minute ago.
-        expr: >
+        # An idle network does not fire it: another node must have had a higher head.
+        expr: |
           max by (job) (
-            dasnet_ledger_head offset 1m or dasnet_producer_certified_height offset 1m or dasnet_light_head offset 1m
+            dasnet_ledger_head offset 90s or dasnet_producer_certified_height offset 90s or dasnet_light_head offset 90s
           ) > on (job) group_right dasnet_light_head
-          and changes(dasnet_light_head[2m]) == 0
+          and dasnet_light_head == dasnet_light_head offset 90s
           and dasnet_ready == 1
           unless dasnet_light_on_demand == 1
         for: 1m
@@ -173,16 +215,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is ready, but its head does not follow the network"
       - alert: DasnetVerdictsStalled
-        expr: >
-          delta(dasnet_light_head[2m]) > 0
-          unless ignoring (status) increase(dasnet_light_verdicts_total{status="available"}[2m]) > 0
+        expr: |
+          dasnet_light_head offset 90s > dasnet_light_head offset 3m
+          and ignoring (status) dasnet_light_verdicts_total{status="available"} == dasnet_light_verdicts_total offset 3m
           unless dasnet_light_on_demand == 1
-        for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Blocks are certified, but {{ $labels.instance }} finds none available"
       - alert: DasnetBlockRejected
-        expr: increase(dasnet_light_verdicts_total{status="rejected"}[1h]) > 0
+        expr: |
+          max without (counter) (
+            max_over_time(dasnet:events:recent{counter="dasnet_light_verdicts_total", status="rejected"}[1h])
+          )
         labels: { severity: critical }
         annotations:
           summary: "The producer signed an incorrectly encoded block"

@@ -1,4 +1,4 @@
-# promtool test rules deploy/prometheus/alerts_test.yml
+# promtool test rules deploy/prometheus/*_test.yml
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 
@@ -108,13 +108,15 @@ tests:
       # 7 days and 10 minutes, then 90 days.
       - series: dasnet_relay_tls_certificate_expiry_timestamp_seconds{job="dasnet", instance="relay"}
         values: 605400x20 7776000x10
+      - series: dasnet_relay_tls_certificate_lifetime_seconds{job="dasnet", instance="relay"}
+        values: 7776000x30
     alert_rule_test:
       - { alertname: DasnetCertificateExpiring, eval_time: 5m }
       - alertname: DasnetCertificateExpiring
         eval_time: 15m
         exp_alerts:
           - exp_labels: { job: dasnet, instance: relay, severity: warning }
-            exp_annotations: { summary: The TLS certificate of relay expires within 7 days; renew it and reload }
+            exp_annotations: { summary: The TLS certificate of relay expires soon; renew it and reload }
       - { alertname: DasnetCertificateExpiring, eval_time: 25m }
 
   - name: blocks get no joint certificate, while another server only has one in progress at every scrape
@@ -182,7 +184,7 @@ tests:
     alert_rule_test:
       - { alertname: DasnetVerificationSlow, eval_time: 6m }
       - alertname: DasnetVerificationSlow
-        eval_time: 11m
+        eval_time: 13m
         exp_alerts:
           - exp_labels: { job: dasnet, instance: relay, severity: warning }
             exp_annotations:

@@ -47,10 +47,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	server.SetLogger(config.Logger)
+	server.WatchDisk(config.DataDirectory)
 	verdictCount := promauto.With(server.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "dasnet_light_verdicts_total", Help: "Verdicts reported, by status."},
 		[]string{"status"})
-	// Prometheus's increase() misses the first event of a series that does not start at 0.
+	// An alert on a counter that does not rise needs its series before the first event.
+	verdictCount.WithLabelValues(light.StatusAvailable.String())
 	verdictCount.WithLabelValues(light.StatusRejected.String())
 	node, err := light.Start(light.Config{
 		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger,

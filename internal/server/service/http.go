@@ -54,6 +54,7 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 	}
 	address = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
 	s := &HTTPServer{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry()}
+	registerBuildInfo(s.Metrics)
 	s.drops = registerDropCounter(s.Metrics)
 	s.listener, err = Listen(address, maxAPIConnectionCount, s.CountDrop)
 	if err != nil {

@@ -1,11 +1,21 @@
 package service
 
 import (
+	"runtime"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/baltra/dasnet/internal/base/buildinfo"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
+
+func registerBuildInfo(registry *prometheus.Registry) {
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "dasnet_build_info", Help: "Always 1. The labels identify the program.",
+		ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion(), "go_version": runtime.Version()},
+	}).Set(1)
+}
 
 func registerDropCounter(registry *prometheus.Registry) *prometheus.CounterVec {
 	return promauto.With(registry).NewCounterVec(prometheus.CounterOpts{

@@ -81,10 +81,14 @@ type Runtime struct {
 // collection target unless GOGC is set. The caller must call Close.
 func Open(config Config, role roster.Role) (*Runtime, error) {
 	configureCollector(role)
-	return OpenWithMesh(config, role, nil)
+	r, err := OpenWithMesh(config, role, nil)
+	if err == nil {
+		r.httpServer.WatchDisk(r.DataDirectory)
+	}
+	return r, err
 }
 
-// OpenWithMesh is Open with a mesh that the caller built. A nil mesh selects TCP.
+// OpenWithMesh is Open with a mesh that the caller built, and without disk metrics. A nil mesh selects TCP.
 func OpenWithMesh(config Config, role roster.Role, mesh ManagedMesh) (*Runtime, error) {
 	if config.Key.Role != role {
 		return nil, fmt.Errorf("the key has role %v, expected role %v", config.Key.Role, role)

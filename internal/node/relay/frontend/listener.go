@@ -82,6 +82,10 @@ func loadTLSConfig(runtime *service.Runtime, certificateFile, keyFile string) (*
 		Name: "dasnet_relay_tls_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which the TLS certificate in use expires.",
 	})
+	lifetime := promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "dasnet_relay_tls_certificate_lifetime_seconds",
+		Help: "Length of the validity period of the TLS certificate in use.",
+	})
 	var current atomic.Pointer[tls.Certificate]
 	loadCertificate := func() error {
 		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
@@ -90,6 +94,7 @@ func loadTLSConfig(runtime *service.Runtime, certificateFile, keyFile string) (*
 		}
 		current.Store(&certificate)
 		expiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
+		lifetime.Set(certificate.Leaf.NotAfter.Sub(certificate.Leaf.NotBefore).Seconds())
 		return nil
 	}
 	if err := loadCertificate(); err != nil {
