@@ -94,7 +94,7 @@ global: { scrape_interval: 2s, evaluation_interval: 1s }
 rule_files: [%q]
 scrape_configs: [{ job_name: dasnet, static_configs: [{ targets: ["%s"] }] }]
 `, rulePath, strings.Join(targets, `", "`)))
-	startProcess(t, "prometheus", "--config.file", configPath, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address)
+	startProcess(t, "prometheus", "--config.file", configPath, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address, "--log.level", "warn")
 	server := prometheusServer{t, address}
 	waitUntil(t, "Prometheus answers", func() bool { return server.callAPI("query?query=1", nil) == nil })
 	return server
@@ -148,10 +148,13 @@ func TestPrometheusFindsEverySeriesOfTheAlertsAndTheDashboard(t *testing.T) {
 		return server.countSeries("dasnet_data_size_bytes > 0 and dasnet_disk_available_bytes > 0") >= len(targets)-1
 	})
 	waitUntil(t, "the recording rule has a result", func() bool { return server.countSeries(`dasnet:events:recent{status="available"}`) == 1 })
-	// A commitment that the gateway cannot judge creates the series of status 503.
-	response, err := http.Get("http://" + gatewayAddress + "/get/0x00")
+	// A wrong validity hash creates the series of status 503.
+	response, err := http.Get("http://" + strings.Repeat("0", 64) + "@" + gatewayAddress + "/get/0x00")
 	requireNoError(t, err)
 	requireNoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("the gateway answered %s, expected 503", response.Status)
+	}
 
 	for _, rule := range server.listRules() {
 		server.requireSelectorsMatch(rule.Query)
