@@ -41,18 +41,23 @@ type releasedNetwork struct {
 	t                    *testing.T
 	directory            string
 	oldPath, currentPath string // the network file before and after the upgrade
+	formatBlock          func(height int) string
 }
 
-// extractReleasedNetwork gives free ports to the members of the network file called networkName.
 func extractReleasedNetwork(t *testing.T, archivePath, networkName string) *releasedNetwork {
-	n := &releasedNetwork{t: t, directory: rostertest.CopyVersion3Files(t)}
-	n.oldPath = filepath.Join(n.directory, "network.toml")
-	n.currentPath = filepath.Join(n.directory, "upgraded.toml")
+	directory := rostertest.CopyVersion3Files(t)
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close()
-	requireNoError(t, os.CopyFS(n.directory, archive))
+	requireNoError(t, os.CopyFS(directory, archive))
+	return openReleasedNetwork(t, directory, networkName)
+}
 
+// openReleasedNetwork gives free ports to the members of the network file called networkName.
+func openReleasedNetwork(t *testing.T, directory, networkName string) *releasedNetwork {
+	n := &releasedNetwork{t: t, directory: directory, formatBlock: formatReleasedBlock}
+	n.oldPath = filepath.Join(n.directory, "network.toml")
+	n.currentPath = filepath.Join(n.directory, "upgraded.toml")
 	ports := plan.NewPortReservation(0)
 	t.Cleanup(ports.Close)
 	networkPath := filepath.Join(n.directory, networkName)
@@ -135,13 +140,13 @@ func (n *releasedNetwork) requireBlocks(networkPath string, lastHeight int) {
 	for height := 1; height <= lastHeight; height++ {
 		path := filepath.Join(n.t.TempDir(), "block")
 		runDasnet(n.t, "get", "--network", networkPath, "--height", fmt.Sprint(height), "--output", path)
-		requireOnlyFile(n.t, path, formatReleasedBlock(height))
+		requireOnlyFile(n.t, path, n.formatBlock(height))
 	}
 }
 
-// submitBlock requires that formatReleasedBlock(height) gets a receipt for height.
+// submitBlock requires that formatBlock(height) gets a receipt for height.
 func (n *releasedNetwork) submitBlock(producerURL string, height int, idempotencyKey string) {
-	path := writeTestFile(n.t, "block", formatReleasedBlock(height))
+	path := writeTestFile(n.t, "block", n.formatBlock(height))
 	receipt := runDasnet(n.t, "submit", "--producer", producerURL, "--idempotency-key", idempotencyKey, path)
 	if !strings.Contains(receipt, fmt.Sprintf(`"height":%d,`, height)) {
 		n.t.Errorf("the receipt for key %s is %s, expected height %d", idempotencyKey, receipt, height)
@@ -213,9 +218,14 @@ func requireReleasedDataOpensWhole(t *testing.T, archivePath string) {
 		waitUntil(t, "the light node has sampled the block with key "+key, func() bool { return isAvailable(3 + offset) })
 	}
 	network.requireBlocks(network.currentPath, 6)
-	for _, url := range serverURLs[:len(network.Storage)] {
-		if !strings.Contains(fetchResponseBody(t, http.MethodGet, url+"/metrics", ""), "dasnet_storage_corrupt_files_total 0\n") {
-			t.Errorf("%s discarded a shard file", url)
+	network.requireIntactShardFiles(serverURLs)
+}
+
+// requireIntactShardFiles takes the result of startServers.
+func (n *releasedNetwork) requireIntactShardFiles(serverURLs []string) {
+	for _, url := range serverURLs[:len(n.Storage)] {
+		if !strings.Contains(fetchResponseBody(n.t, http.MethodGet, url+"/metrics", ""), "dasnet_storage_corrupt_files_total 0\n") {
+			n.t.Errorf("%s discarded a shard file", url)
 		}
 	}
 }
