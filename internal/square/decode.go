@@ -27,10 +27,6 @@ func (d *Decoder) Decode() (*Square, error) {
 // rebuildSquare completes the grid and returns its roots if they match the
 // commitment. A fraud proof that it reports overrides its result.
 func (d *Decoder) rebuildSquare() (*RootList, error) {
-	d.verifyOpenedPaddingRows()
-	if roots := d.rebuildWithZeroPadding(); roots != nil {
-		return roots, nil
-	}
 	if err := d.repairPartialRows(); err != nil {
 		return nil, err
 	}
@@ -45,25 +41,19 @@ func (d *Decoder) rebuildSquare() (*RootList, error) {
 		d.searchColumns(func(column int) bool { return column < d.geometry.K })
 		return nil, ErrUnprovable
 	}
-	roots, isMatching := d.checkRoots()
-	if !isMatching {
-		d.proveRootMismatch(roots)
-		return nil, ErrUnprovable
-	}
-	return roots, nil
-}
-
-// checkRoots returns the roots of the completed grid, and whether they match the commitment.
-func (d *Decoder) checkRoots() (roots *RootList, isMatching bool) {
-	roots = d.grid.computeRoots(func(rowIndex int) Hash {
-		if d.HasHalfRow(rowIndex) {
+	roots := d.grid.computeRoots(func(rowIndex int) Hash {
+		if verified[rowIndex] {
 			return d.rowRoots.leaves[rowIndex]
 		}
 		return d.grid.hashRow(rowIndex)
 	})
 	computed := roots.ComputeCommitment(d.geometry)
 	d.acceptMatchingRoots(roots, computed)
-	return roots, computed == d.commitment
+	if computed != d.commitment {
+		d.proveRootMismatch(roots)
+		return nil, ErrUnprovable
+	}
+	return roots, nil
 }
 
 // acceptMatchingRoots records the computed roots that the commitment confirms,

@@ -31,8 +31,6 @@ type Decoder struct {
 	verifiedRowCount atomic.Int32
 	// hasNewInput is set when input was stored after the last Decode.
 	hasNewInput atomic.Bool
-	// skipsPadding is set by SkipPaddingRows, and so is assumesZeroPadding until a Decode disproves it.
-	skipsPadding, assumesZeroPadding atomic.Bool
 	// fraud holds the first fraud proof found.
 	fraud atomic.Pointer[FraudError]
 	// refusedRow is the first half-row that did not match its root, without its proof.
@@ -127,7 +125,6 @@ func (d *Decoder) SetRootList(roots *RootList) error {
 	d.rowRoots.setLeaves(roots.Rows)
 	d.columnRoots.setLeaves(roots.Columns)
 	clear(d.repairedColumns)
-	d.verifyOpenedPaddingRows()
 	if fraud := d.fraud.Load(); fraud != nil && fraud.IsFallback() {
 		d.fraud.Store(nil)
 	}
