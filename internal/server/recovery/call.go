@@ -32,7 +32,7 @@ const (
 	// evictionAge is how long a call without a new cell keeps its slot against a new call.
 	evictionAge = emptyTimeout
 
-	// A storage node's new calls are rate limited. A call for a certified block that servers
+	// A storage node's new calls are rate limited. A call for a certified block that few servers
 	// hold costs the relay a download, and the caller falseCallPenalty more calls.
 	callsPerSecond   = 4
 	callBurst        = 64
@@ -41,7 +41,7 @@ const (
 
 // maxCallCounts is the number of calls that a relay holds, by header class. It exceeds the slots of a storage
 // node, because nodes that learn headers in different orders select different ones.
-var maxCallCounts = [classCount]int{classCertified: maxSlotCount * 5 / 4, classOffered: maxSlotCount * 5 / 4, classUncertified: 4}
+var maxCallCounts = [recoveredClassCount]int{classCertified: maxSlotCount * 5 / 4, classOffered: maxSlotCount * 5 / 4}
 
 // call is a relay's state for one header. Pool.lock guards the fields from status on.
 type call struct {
@@ -132,6 +132,9 @@ func (c *call) readReply(cursor Cursor) CallReply {
 // admitCall creates a call, or returns nil if a limit forbids it. It requires p.lock.
 func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
 	class := classifyHeader(p.replica, record)
+	if class == classUncertified {
+		return nil
+	}
 	evicted, hasSlot := p.findSlot(class)
 	if !hasSlot || len(p.newCalls) == cap(p.newCalls) || !p.callerLimits[callerIndex].Allow() {
 		return nil
@@ -201,11 +204,14 @@ func (p *Pool) runCall(ctx context.Context, entry *call) {
 	}
 }
 
-// checkCall opens the call only if this relay cannot get the block, so that a
+// checkCall opens the call only if the block is lost and this relay cannot get it, so that a
 // malicious storage node cannot make light nodes reveal cells of available blocks.
 func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	earliestOpenTime := time.Now().Add(minCheckDuration)
-	err := p.fetchBlock(ctx, entry)
+	err := errNotLost
+	if isBlockLost(ctx, p.runtime, p.replica, entry.block.HeaderHash) {
+		err = p.fetchBlock(ctx, entry)
+	}
 	if err == nil && entry.class == classCertified {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
 	}

@@ -14,9 +14,11 @@ const (
 	classCertified headerClass = iota
 	// classOffered headers are known only from light nodes, as after the loss of every ledger.
 	classOffered
-	// classUncertified headers came from the producer and were never certified.
+	// classUncertified headers came from the producer and have no certificate. No light node has
+	// reported their blocks available, and they may only be late, so they are not recovered.
 	classUncertified
-	classCount
+
+	recoveredClassCount = classUncertified
 )
 
 func classifyHeader(replica *dispersal.Replica, record ledger.Record) headerClass {

@@ -77,7 +77,7 @@ func (j *job) scheduleRetry(state State) {
 	for range j.failureCount {
 		delay = min(3*delay, maxRetryDelay)
 	}
-	if j.class != classUncertified && time.Since(j.startTime) < dispersal.LightRetention {
+	if time.Since(j.startTime) < dispersal.LightRetention {
 		delay = min(delay, maxRetainedRetryDelay)
 	}
 	j.failureCount++

@@ -73,13 +73,16 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 }
 
 // StartRecovery queues a block that no server could supply. It does not block,
-// and has no effect on a block that is already queued.
+// and has no effect on a block that is already queued, or that came from the producer and is not certified.
 func (r *Recoverer) StartRecovery(record ledger.Record) {
-	hash := record.Header.Hash()
+	hash, class := record.Header.Hash(), classifyHeader(r.replica, record)
+	if class == classUncertified {
+		return
+	}
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	if existing := r.jobs[hash]; existing != nil {
-		existing.class = min(existing.class, classifyHeader(r.replica, record))
+		existing.class = min(existing.class, class)
 		return
 	}
 	if slices.ContainsFunc(r.finished, func(status Status) bool {
@@ -94,7 +97,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		}
 	}
 	r.jobs[hash] = &job{
-		header: record.Header, hash: hash, class: classifyHeader(r.replica, record),
+		header: record.Header, hash: hash, class: class,
 		state: StateQueued, startTime: now, dueTime: now.Add(startDelay),
 	}
 	if len(r.jobs) > r.getJobLimit() {
@@ -131,6 +134,13 @@ func (r *Recoverer) removeJob(entry *job) {
 
 // runAttempt collects and decodes one block and publishes the result.
 func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collector) {
+	if !isBlockLost(ctx, r.runtime, r.replica, entry.hash) {
+		r.lock.Lock()
+		defer r.lock.Unlock()
+		entry.scheduleRetry(StateQueued)
+		return
+	}
+	r.runtime.Logger.Info("asking light nodes for block", "height", entry.header.Height, "header_hash", entry.hash)
 	extended, err := attempt.collectSquare(ctx)
 	cellCount := attempt.countCells()
 	r.lock.Lock()

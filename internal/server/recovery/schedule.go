@@ -30,7 +30,7 @@ const (
 
 // slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
 // the same jobs select the same ones, so the bound holds for the whole network.
-var slotCounts = [classCount]int{classCertified: maxSlotCount, classOffered: maxSlotCount, classUncertified: 2}
+var slotCounts = [recoveredClassCount]int{classCertified: maxSlotCount, classOffered: maxSlotCount}
 
 // Run schedules recoveries until ctx is cancelled, and then returns nil.
 func (r *Recoverer) Run(ctx context.Context) error {
@@ -115,8 +115,8 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 
 // findRunningWaves reports, by class, whether rounds that are older than waveJoinDuration occupy over half of the slots.
 // Further jobs then wait, so that they start together and share their uploads, and not one for each slot that is freed.
-func findRunningWaves(due []*job, now time.Time) (isRunning [classCount]bool) {
-	var usedCounts [classCount]int
+func findRunningWaves(due []*job, now time.Time) (isRunning [recoveredClassCount]bool) {
+	var usedCounts [recoveredClassCount]int
 	for _, entry := range due {
 		if entry.isInRound() && now.Sub(entry.roundStartTime) > waveJoinDuration {
 			usedCounts[entry.class] += entry.countSlots()
@@ -173,7 +173,6 @@ func (r *Recoverer) startAttempt(ctx context.Context, entry *job, attempts *sync
 	r.recentCollectors = appendBounded(r.recentCollectors, attempt, maxBitmapCount)
 	ctx, cancel := context.WithCancel(ctx)
 	entry.state, entry.cancelAttempt = StateCollecting, cancel
-	r.runtime.Logger.Info("asking light nodes for block", "height", entry.header.Height, "header_hash", entry.hash)
 	attempts.Go(func() {
 		defer cancel()
 		r.runAttempt(ctx, entry, attempt)

@@ -15,7 +15,7 @@ func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 	for height := uint64(1); height <= 500; height++ {
 		entry := &job{header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 8 << 20}}}
 		if height > 10 {
-			entry.class = classUncertified
+			entry.class = classOffered
 		} else if height > 8 {
 			entry.failureCount = 1
 		}
@@ -26,7 +26,7 @@ func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 	for _, entry := range selected {
 		heights = append(heights, entry.header.Height)
 	}
-	if expected := []uint64{8, 7, 6, 5, 4, 3, 2, 1, 500}; !slices.Equal(heights, expected) {
+	if expected := []uint64{8, 7, 6, 5, 4, 3, 2, 1, 500, 499, 498, 497, 496, 495, 494, 493}; !slices.Equal(heights, expected) {
 		t.Errorf("selected heights %v, expected %v", heights, expected)
 	}
 }
