@@ -16,6 +16,29 @@ func WaitForSignal[Value any](ctx context.Context, signal <-chan Value) bool {
 	return ctx.Err() == nil
 }
 
+// WaitForSignalOrTimeout waits for signal or timeout, and returns false if ctx was cancelled.
+func WaitForSignalOrTimeout(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	if timeout <= 0 { // Expired timers crash the race detector under testing/synctest.
+		return ctx.Err() == nil
+	}
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
+}
+
+// IsClosed reports whether channel, on which nothing is sent, is closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
 // SendSignal sends on signal without blocking. A buffered signal stays pending until it is received.
 func SendSignal(signal chan<- struct{}) {
 	select {

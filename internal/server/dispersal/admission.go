@@ -13,6 +13,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -24,9 +26,6 @@ const (
 	// reservedHeadersPerHeight further undecided headers are admitted if they
 	// arrive with block data.
 	reservedHeadersPerHeight = 2
-	// headerBurst is the capacity of each token bucket. It exceeds the height
-	// window, so headers for all future heights cannot empty a bucket.
-	headerBurst = 2 * header.HeightWindow
 )
 
 // origin is the way in which a record reached this node.
@@ -66,7 +65,7 @@ func (e *RefusalError) Error() string {
 type admission struct {
 	network *roster.Network
 	ledger  *ledger.Ledger
-	blocks  *blockLimiter
+	blocks  *blocklimit.Limiter
 
 	getReservedHeight func() uint64 // set by serveReservations
 
@@ -88,16 +87,18 @@ type admission struct {
 }
 
 func newAdmission(network *roster.Network, role roster.Role, records *ledger.Ledger) *admission {
-	newBucket := func() *rate.Limiter { return rate.NewLimiter(rate.Every(network.MinBlockInterval), headerBurst) }
+	newBucket := func() *rate.Limiter {
+		return rate.NewLimiter(rate.Every(network.MinBlockInterval), blocklimit.HeaderBurst)
+	}
 	a := &admission{
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
-		blocks: newBlockLimiter(network, role, records), verifications: make(map[header.Hash]chan struct{}),
+		verifications:     make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
 		offers: newOfferLimits(network, records), offerVerifier: offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst)},
 	}
 	a.offerVerifier.deferredSlot = semaphore.NewWeighted(1)
 	a.certifiedOffers.highestChanged = make(chan struct{}, 1)
-	a.blocks.allowance.certifiedOffers = &a.certifiedOffers
+	a.blocks = blocklimit.New(network, role, records, a.certifiedOffers.hasOffer)
 	return a
 }
 
@@ -183,7 +184,7 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
 	}
 	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && !c.isOffer() {
-		a.blocks.chargeHeader(stored.Header)
+		a.blocks.ChargeHeader(stored.Header)
 	}
 	return stored, added, err
 }
@@ -234,7 +235,7 @@ func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Fl
 		return nil, ""
 	}
 	height := c.record.Header.Height
-	siblings := a.ledger.ListSummaries(height, height, maxInventoryCount)
+	siblings := a.ledger.ListSummaries(height, height, dispersalproto.MaxInventoryCount)
 	switch {
 	case a.ledger.IsPruned(height, hash):
 		return nil, "header_pruned"

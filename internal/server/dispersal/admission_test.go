@@ -8,6 +8,10 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -22,7 +26,7 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		c.waitForNodes("bounded state", 0, func(n *testNode) bool {
-			return n.countRecords() <= 1+header.HeightWindow*maxHeadersPerHeight && len(n.downloads.reserved) == 0 && first.isCertifiedAt(n)
+			return n.countRecords() <= 1+header.HeightWindow*maxHeadersPerHeight && c.readMetric(n, "decoder_bytes") == 0 && first.isCertifiedAt(n)
 		})
 		block := c.newBlock(2, smallBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
@@ -31,7 +35,7 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 }
 
 func TestConcurrentHeadersDoNotExceedTheLimitOfAHeight(t *testing.T) {
-	const heightCount = headerBurst / maxHeadersPerHeight
+	const heightCount = blocklimit.HeaderBurst / maxHeadersPerHeight
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		for height := uint64(1); height <= heightCount; height++ {
 			start := make(chan struct{})
@@ -85,12 +89,12 @@ func TestInvalidFactsAreNotStored(t *testing.T) {
 			"certificate": {Header: valid, Certificate: c.certifyHeader(altered).Certificate},
 			"form":        {Header: valid, Certificate: headertest.CertifyJoint(t, c.network, c.keys, valid.Hash())},
 		} {
-			if err := n.handleRecord(producerID, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
+			if err := n.handleRecord(peerset.Producer, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
 				t.Errorf("record with invalid %s: error %v, %d records stored", name, err, n.countRecords())
 			}
 		}
 		claimed := ledger.Record{Header: valid, Rejected: true, Verified: true}
-		requireNoError(t, n.handleRecord(producerID, claimed.Append([]byte{protocolVersion})))
+		requireNoError(t, n.handleRecord(peerset.Producer, claimed.Append([]byte{dispersalproto.Version})))
 		if record, _ := n.ledger.Get(valid.Hash()); record.Flags() != ledger.FlagHeader {
 			t.Errorf("unproven flags were stored: %#x", record.Flags())
 		}
@@ -103,9 +107,12 @@ func TestInvalidRowsAreNeitherForwardedNorCounted(t *testing.T) {
 		forged.header = block.header
 		c.sendFromProducer(c.nodes[0], KindRows, forged.encodeRows(RowsAssigned, 0, 16))
 		synctest.Wait()
-		if d := c.nodes[0].downloads.getDownload(block.hash); d.rowCount != 0 || d.forwardCount != 0 {
-			t.Fatalf("%d invalid rows counted, %d forwarded", d.rowCount, d.forwardCount)
+		if c.nodes[0].downloads.Get(block.hash).EncodeRows(1) != nil {
+			t.Fatal("an invalid row was stored")
 		}
+		c.waitForNodes("has received no forwarded row", 0, func(n *testNode) bool {
+			return (servicetest.CountDrops(t, n.runtime, "invalid_block_data") > 0) == (n == c.nodes[0])
+		})
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)
 	})
@@ -119,7 +126,7 @@ func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
 			invalidCell := make([]byte, largest.Commitment.Geometry().ProvenCellSize())
 			c.sendFromProducer(target, KindCells, append(EncodeCells(largest), invalidCell...))
 		}
-		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool { return len(n.downloads.reserved) <= 2 })
+		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool { return c.readMetric(n, "decoder_bytes") <= dispersalproto.WindowSize })
 		block := c.newBlock(1, smallBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)

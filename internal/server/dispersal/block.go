@@ -3,46 +3,45 @@ package dispersal
 import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/blockcache"
+	"github.com/baltra/dasnet/internal/server/broadcast"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// UseSquare calls use with the square of a recently verified block, and
-// reports whether there was one. The square is valid during the call. Unless it
-// is already in use, or a relay's newest, it is extended again first.
+// UseSquare is blockcache.Cache.UseSquare.
 func (r *Replica) UseSquare(hash header.Hash, use func(*square.Square)) bool {
-	return r.cache.useSquare(hash, use)
+	return r.cache.UseSquare(hash, use)
+}
+
+// GetRecentBlock is blockcache.Cache.GetRecentBlock.
+func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (blockcache.RecentBlock, bool) {
+	return r.cache.GetRecentBlock(hash, sampleCount)
 }
 
 // acceptBlock takes ownership of the verified square of blockHeader, caches it
 // and calls OnBlock.
 func (r *Replica) acceptBlock(blockHeader header.Header, extended *square.Square, isHistorical bool) error {
-	block := newCachedBlock(blockHeader, extended, isHistorical)
-	r.cache.addBlock(block)
-	r.downloads.cancelDownload(block.hash)
+	block := r.cache.AddBlock(blockHeader, extended, isHistorical)
+	r.downloads.Cancel(block.Hash)
 	return r.announceBlock(block)
 }
 
 // announceBlock records a newly cached block, calls OnBlock, and ends the first
 // use of its square.
-func (r *Replica) announceBlock(block *cachedBlock) error {
-	defer r.cache.retainSquare(block)
-	shardRoots := block.roots.ShardRoots()
-	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: block.header, ShardRoots: &shardRoots, Verified: true}, origin: originData})
+func (r *Replica) announceBlock(block *blockcache.Block) error {
+	defer r.cache.RetainSquare(block)
+	shardRoots := block.Roots.ShardRoots()
+	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: block.Header, ShardRoots: &shardRoots, Verified: true}, origin: originData})
 	if err != nil {
 		return err
 	}
-	r.reportBlock(record, block.extended)
-	if !block.isHistorical {
-		r.peers.sendGossip(block.hash, KindBlockNotice, EncodeHash(block.hash))
+	r.reportBlock(record, block.Square())
+	if !block.IsHistorical {
+		r.peers.SendGossip(block.Hash, dispersalproto.KindBlockNotice, EncodeHash(block.Hash))
 	}
 	return nil
-}
-
-func (r *Replica) handleBlockNotice(from roster.NodeID, hash header.Hash) {
-	if d := r.downloads.getDownload(hash); d != nil && from != producerID {
-		d.addHolder(from)
-	}
 }
 
 func (r *Replica) reportBlock(record ledger.Record, extended *square.Square) {
@@ -67,8 +66,13 @@ func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
 	if err != nil {
 		return err
 	}
-	if hash := blockHeader.Hash(); r.cache.getBlock(hash) == nil {
-		assignRows(r.runtime, selectForwarders(r.peers, nil), blockHeader, encodePushedRows(extended), RowsRepair)
+	if hash := blockHeader.Hash(); r.cache.GetBlock(hash) == nil {
+		broadcast.Republish(r.runtime, r.peers, blockHeader, extended)
 	}
 	return r.acceptBlock(blockHeader, extended, false)
+}
+
+// PushBlock is broadcast.PushBlock.
+func (r *Replica) PushBlock(blockHeader header.Header, extended *square.Square, nodes []roster.NodeID) {
+	broadcast.PushBlock(r.runtime, nodes, blockHeader, extended)
 }

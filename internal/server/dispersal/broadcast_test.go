@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -37,7 +36,7 @@ func TestBroadcastTakesTwoHopsAndNoPulls(t *testing.T) {
 		}
 		c.requireTrafficWithinBudget(largeBlockLength)
 		c.waitForNodes("no pull rounds or downloads", 0, func(n *testNode) bool {
-			return testutil.ToFloat64(n.metrics.pullRounds) == 0 && n.downloads.countDownloads() == 0
+			return c.readMetric(n, "pull_rounds_total") == 0 && n.downloads.Count() == 0
 		})
 	})
 }
@@ -82,7 +81,7 @@ func TestCrashedForwardersAreReplacedWithoutAStall(t *testing.T) {
 		c.hub.Partition(ids) // It returns once the producer has noticed.
 		c.waitForNodes("verified", 2*linkDelay, block.isVerifiedBy)
 		c.requireTrafficWithinBudget(largeBlockLength)
-		c.waitForNodes("no pull rounds", 0, func(n *testNode) bool { return testutil.ToFloat64(n.metrics.pullRounds) == 0 })
+		c.waitForNodes("no pull rounds", 0, func(n *testNode) bool { return c.readMetric(n, "pull_rounds_total") == 0 })
 	})
 }
 
@@ -125,7 +124,7 @@ func TestWithheldBlockIsUnavailableUntilOneMoreCellIsReleased(t *testing.T) {
 
 func TestRepeatedAttemptReachesNodesThatMissedTheBroadcast(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		c.hub.Partition([]roster.NodeID{producerID})
+		c.hub.Partition([]roster.NodeID{peerset.Producer})
 		block := c.newBlock(1, largeBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.hub.Heal()
@@ -135,28 +134,13 @@ func TestRepeatedAttemptReachesNodesThatMissedTheBroadcast(t *testing.T) {
 		c.sender.Disperse(block.header, block.extended, 2)
 		c.requireTrafficWithinBudget(largeBlockLength)
 
-		c.hub.Partition([]roster.NodeID{producerID})
+		c.hub.Partition([]roster.NodeID{peerset.Producer})
 		c.nodes[0].PublishCertificate(block.hash, c.certifyHeader(block.header).Certificate)
 		c.hub.Heal()
 		c.sender.Disperse(block.header, block.extended, 3)
 		time.Sleep(time.Second)
 		if len(c.certified) != 1 {
 			t.Errorf("Sender reported %d certificates, expected 1", len(c.certified))
-		}
-	})
-}
-
-func TestRepeatedStallReportsOfOneNodeDoNotTakeEveryRepair(t *testing.T) {
-	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		c.hub.Partition([]roster.NodeID{producerID})
-		block := c.newBlock(1, smallBlockLength)
-		for attempt, nodeIndex := range []int{0, 0, 1} {
-			time.Sleep(maxRenewalDelay)
-			c.sender.Disperse(block.header, block.extended, attempt)
-			requireNoError(t, c.sender.handleStallReport(c.nodes[nodeIndex].runtime.Self, EncodeRowSelection(block.hash, new(RowSet))))
-			if rowCount := c.sender.blocks[0].reassignedCount; (rowCount == 0) != (attempt == 1) {
-				t.Errorf("attempt %d assigned %d rows to storage node %d", attempt, rowCount, nodeIndex)
-			}
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 // catchUpLogInterval separates the log lines that name the members which catch-up waits for.
@@ -66,7 +67,7 @@ func (r *Replica) isCurrent() bool {
 
 // getFinishedCatchUp returns nil unless IsCaughtUp holds.
 func (r *Replica) getFinishedCatchUp() *catchUp {
-	if !isClosed(r.syncState.ready) {
+	if !timing.IsClosed(r.syncState.ready) {
 		return nil
 	}
 	c := r.syncState.catchUp.Load()
@@ -120,7 +121,7 @@ func (c *catchUp) waitForTips(checkTips func() error) {
 	defer r.runtime.SetUnreadyCause(nil)
 	start, logLimit := time.Now(), rate.Sometimes{Interval: catchUpLogInterval}
 	for err := checkTips(); err != nil; err = checkTips() {
-		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), c.asked.Has) {
+		for _, peer := range slices.DeleteFunc(r.peers.ListConnected(), c.asked.Has) {
 			c.asked[peer] = true
 			r.startTask(func() { c.collectTip(peer) })
 		}
@@ -130,7 +131,7 @@ func (c *catchUp) waitForTips(checkTips func() error) {
 				logLimit.Do(func() { r.runtime.Logger.Info("not caught up", "error", err) })
 			}
 		}
-		if !waitForSignal(c.ctx, r.syncState.linkUp, tipInterval) {
+		if !timing.WaitForSignalOrTimeout(c.ctx, r.syncState.linkUp, tipInterval) {
 			return
 		}
 	}
@@ -142,7 +143,7 @@ func (c *catchUp) collectTip(peer roster.NodeID) {
 	for !c.isCurrent.Load() {
 		delay := syncRetryInterval
 		// A tip whose head exceeds this node's height limit does not count yet.
-		tip, isMerged := r.syncWithPeer(c.ctx, peer, HeightRange{}, false)
+		tip, isMerged := r.syncWithPeer(c.ctx, peer, dispersalproto.HeightRange{}, false)
 		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) && c.copyReservations(peer, tip.IsCurrent) {
 			c.tips.Store(peer, tip.IsCurrent)
 			timing.SendSignal(r.syncState.linkUp)

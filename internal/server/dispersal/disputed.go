@@ -1,10 +1,10 @@
 package dispersal
 
 import (
-	"slices"
-
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -14,16 +14,16 @@ import (
 func (r *Replica) CheckDisputedBlock(peer roster.NodeID, hash header.Hash) {
 	r.startTask(func() {
 		if d := r.startDisputedDownload(peer, hash); d != nil {
-			d.addDisputingPeer(peer)
+			d.AddDisputingPeer(peer)
 		}
 	})
 }
 
 // startDisputedDownload admits an unknown header like one with block data, so that a flood of headers does not exclude it.
-func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *download {
+func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *download.Download {
 	record, found := r.ledger.Get(hash)
 	if !found {
-		if d := r.downloads.getDownload(hash); d != nil {
+		if d := r.downloads.Get(hash); d != nil {
 			return d
 		}
 		fetched, found := r.fetchDisputedRecord(peer, hash)
@@ -39,26 +39,16 @@ func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *d
 	if record.Verified {
 		return nil
 	}
-	return r.startDownload(record)
-}
-
-// addDisputingPeer has peer probed once the broadcast has stalled, regardless of the backoff.
-func (d *download) addDisputingPeer(peer roster.NodeID) {
-	d.updateState(func() {
-		d.isDisputed = true
-		if !slices.Contains(d.newHolders, peer) {
-			d.newHolders = append(d.newHolders, peer)
-		}
-	})
+	return r.downloads.Start(record)
 }
 
 // fetchDisputedRecord verifies only the hash of the record.
 func (r *Replica) fetchDisputedRecord(peer roster.NodeID, hash header.Hash) (_ ledger.Record, found bool) {
-	reply, err := r.sendRequest(r.ctx, syncTimeout, peer, KindGetRecords, encodeHashList([]header.Hash{hash}), maxRecordListSize)
+	reply, err := r.peers.SendRequest(r.ctx, syncTimeout, peer, dispersalproto.KindGetRecords, dispersalproto.EncodeHashList([]header.Hash{hash}), dispersalproto.MaxRecordListSize)
 	if err != nil {
 		return ledger.Record{}, false
 	}
-	records, err := decodeRecordList(reply)
+	records, err := dispersalproto.DecodeRecordList(reply)
 	if err != nil || len(records) != 1 || records[0].Header.Hash() != hash {
 		return ledger.Record{}, false
 	}

@@ -16,7 +16,7 @@ func TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified(t *testing.T) {
 		rows := block.encodeRows(0, 0, block.extended.Geometry().K)
 		c.sendFromProducer(target, KindRows, rows)
 		time.Sleep(time.Second)
-		if target.countRecords() != slotCount || target.cache.getBlock(block.hash) != nil || target.HasProvisionalDownload(block.hash) {
+		if target.countRecords() != slotCount || target.cache.GetBlock(block.hash) != nil || target.HasProvisionalDownload(block.hash) {
 			t.Fatalf("%d records, expected %d and neither a cached block nor a download", target.countRecords(), slotCount)
 		}
 		c.sendFromProducer(target, KindRecord, EncodeRecord(c.certifyHeader(block.header)))

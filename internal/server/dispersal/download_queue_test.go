@@ -2,9 +2,14 @@ package dispersal
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -27,18 +32,19 @@ func limitBurstToOneBlock(network *roster.Network) {
 func TestQueuedBlocksAreRejectedAfterTheirDecodersWereEvicted(t *testing.T) {
 	runConfiguredCluster(t, 6, limitBurstToOneBlock, func(t *testing.T, c *cluster) {
 		target := c.nodes[0]
-		c.hub.Partition([]roster.NodeID{producerID, target.runtime.Self})
+		c.hub.Partition([]roster.NodeID{peerset.Producer, target.runtime.Self})
 		c.nodes = c.nodes[:1]
 		blocks := c.queueCorruptBlocks(target)
-		for variant := range 2 { // Their decoders take the whole budget.
+		for variant := range dispersalproto.WindowSize / square.MaxBlockLength { // Their decoders take the whole budget.
 			withheld := c.signHeader(6, variant)
-			c.sendFromProducer(target, KindCells, append(encodeBlockPrefix(withheld, 0), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
+			c.sendFromProducer(target, KindCells, append(dispersalproto.BlockPrefix{Header: withheld}.Encode(), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
+		}
+		synctest.Wait()
+		if servicetest.CountDrops(t, target.runtime, "decoder_evicted") == 0 {
+			t.Fatal("no decoder was evicted")
 		}
 		for _, block := range blocks {
 			c.waitForNodes("rejected", 3*time.Second, block.isRejectedBy)
-		}
-		if !target.downloads.savedRowBytes.TryAcquire(maxSavedRowBytes) {
-			t.Error("savedRowBytes is in use after all queued blocks were rejected")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,18 +70,10 @@ func newFetchTable(runtime *service.Runtime) *fetchTable {
 // fetches are pending, a *RefusalError, or the error of ctx.
 func (r *Replica) FetchBlock(ctx context.Context, blockHeader header.Header) error {
 	hash := blockHeader.Hash()
-	if d := r.downloads.getDownload(hash); d != nil {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-r.ctx.Done():
-			return r.ctx.Err()
-		case <-d.unavailable:
-		case <-d.done:
-			if d.isAccepted {
-				return nil
-			}
-		}
+	if d := r.downloads.Get(hash); d != nil && d.Wait(ctx) {
+		return nil
+	} else if err := cmp.Or(ctx.Err(), r.ctx.Err()); err != nil {
+		return err
 	}
 	record, err := r.admitFetchedHeader(blockHeader)
 	if err != nil || r.UseSquare(hash, func(extended *square.Square) { r.reportBlock(record, extended) }) {
@@ -106,9 +99,9 @@ func (r *Replica) FetchShard(ctx context.Context, blockHeader header.Header, sha
 	}
 	hash := blockHeader.Hash()
 	call := r.startFetch(record.Header, shardIndex, r.fetches.shardSlots, func(ctx context.Context, call *fetchCall) (err error) {
-		block := r.cache.getBlock(hash)
+		block := r.cache.GetBlock(hash)
 		if block != nil && r.UseSquare(hash, func(extended *square.Square) { call.shard = extended.AppendShard(nil, shardIndex) }) {
-			call.roots = block.roots
+			call.roots = block.Roots
 			return nil
 		}
 		call.roots, call.shard, err = r.fetches.fetcher.FetchShard(ctx, record.Header, shardIndex)
@@ -165,8 +158,8 @@ func (r *Replica) startFetch(blockHeader header.Header, shardIndex int, slots *s
 			call.err = r.fetchWithBackoff(ctx, key.hash, func() error { return fetch(ctx, call) })
 			slots.Release(1)
 		}
-		if fraud, isFraud := errors.AsType[*square.FraudError](call.err); isFraud {
-			r.PublishFraud(blockHeader, fraud.Proof)
+		if found, isFraud := errors.AsType[*square.FraudError](call.err); isFraud {
+			r.PublishFraud(blockHeader, found.Proof)
 		}
 		table.mutex.Lock()
 		defer table.mutex.Unlock()

@@ -15,8 +15,8 @@ import (
 
 const (
 	// firstProbesPerRole storage nodes, and as many relays, must lack a block
-	// before its first fetch fails. A retry asks probesPerRole of each.
-	firstProbesPerRole = 16
+	// before its first fetch fails. A retry asks retryProbesPerRole of each.
+	firstProbesPerRole, retryProbesPerRole = 16, 3
 
 	// The delay after a failed fetch of a block doubles within these limits.
 	minFetchDelay = 250 * time.Millisecond
@@ -54,7 +54,7 @@ func (b *fetchBackoff) getProbeCount(hash header.Hash) int {
 	case time.Since(failure.time) < failure.delay || b.failedRetries.Tokens() < 1:
 		return 0
 	}
-	return probesPerRole
+	return retryProbesPerRole
 }
 
 func (b *fetchBackoff) recordFailure(hash header.Hash) {
@@ -80,14 +80,14 @@ func (r *Replica) ResetFetchBackoff(hash header.Hash) {
 // fetchWithBackoff calls fetch, which may ask every server. A block that this
 // node never verified may be withheld, so one of a sample of peers must claim it first.
 func (r *Replica) fetchWithBackoff(ctx context.Context, hash header.Hash, fetch func() error) error {
-	if record, _ := r.ledger.Get(hash); record.Verified || r.cache.getBlock(hash) != nil {
+	if record, _ := r.ledger.Get(hash); record.Verified || r.cache.GetBlock(hash) != nil {
 		return fetch()
 	}
 	probeCount := r.fetches.backoff.getProbeCount(hash)
 	if probeCount == 0 {
 		return fmt.Errorf("%w: the retry for header %s is not due", retrieval.ErrUnavailable, hash)
 	}
-	err := r.fetches.fetcher.ProbeNodes(ctx, hash, r.peers.sampleEachRole(probeCount))
+	err := r.fetches.fetcher.ProbeNodes(ctx, hash, r.peers.SampleEachRole(probeCount))
 	if err == nil {
 		err = fetch()
 	}

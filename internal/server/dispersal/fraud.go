@@ -8,54 +8,39 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/download"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 // fallbackDelayPerMiB is how long a fallback proof waits, by its size, for a node with the
 // root list to find a smaller one. Every light node downloads whichever spreads first.
 const fallbackDelayPerMiB = time.Second
 
-func (r *Replica) isRejected(hash header.Hash) bool {
-	record, _ := r.ledger.Get(hash)
-	return record.Rejected
-}
-
-func (r *Replica) hasRejectionCertificate(hash header.Hash) bool {
-	record, _ := r.ledger.Get(hash)
-	return record.RejectionCertificate != nil
-}
-
 // announceFraud notifies every relay, because light nodes wait for them. Storage
 // nodes learn of the proof from its finder or by gossip.
 func (r *Replica) announceFraud(hash header.Hash, source origin) {
-	storageCount := gossipFanout
+	storageCount := peerset.GossipFanout
 	if source == originLocal {
-		storageCount = len(r.peers.storage)
+		storageCount = len(r.peers.Storage)
 	}
-	recipients := append(r.peers.sampleConnected(r.peers.relays, len(r.peers.relays)), r.peers.sampleConnected(r.peers.storage, storageCount)...)
-	r.peers.sendControl(recipients, KindFraudNotice, EncodeHash(hash))
-}
-
-func (r *Replica) handleFraudRequest(from roster.NodeID, hash header.Hash) {
-	proof, hasProof := r.ledger.GetFraudProof(hash)
-	if record, found := r.ledger.Get(hash); found && hasProof {
-		r.runtime.Mesh.Send(from, KindFraudProof, transport.PriorityHigh, encodeBlockPrefix(record.Header, 0), proof)
-	}
+	recipients := append(r.peers.SampleConnected(r.peers.Relays, len(r.peers.Relays)), r.peers.SampleConnected(r.peers.Storage, storageCount)...)
+	r.peers.SendControl(recipients, dispersalproto.KindFraudNotice, EncodeHash(hash))
 }
 
 func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
-	message, err := DecodeBlockMessage(payload)
+	message, err := dispersalproto.DecodeBlockMessage(payload)
 	if err != nil {
 		return err
 	}
 	if len(message.Body) == 0 {
 		return errors.New("fraud proof is empty")
 	}
-	_, _, err = r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, fraudProof: message.Body, fromProducer: from == producerID})
-	if errors.As(err, new(*RefusalError)) && from != producerID { // Other announcers' copies would be refused too.
-		r.suspendFraudPull(message.Header.Hash())
+	_, _, err = r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, fraudProof: message.Body, fromProducer: from == peerset.Producer})
+	if errors.As(err, new(*RefusalError)) && from != peerset.Producer { // Other announcers' copies would be refused too.
+		r.fraudPulls.SuspendPull(message.Header.Hash())
 	}
 	return ignoreRefusal(err)
 }
@@ -79,46 +64,26 @@ func (r *Replica) reportMisencoded(rejected header.Header) {
 	}
 }
 
-// reportFraud acts on a result of Decoder.Decode that shows an incorrect encoding, and ignores any other.
-func (s *scheduler) reportFraud(decodeError error) {
-	fraud, hasProof := errors.AsType[*square.FraudError](decodeError)
-	if errors.Is(decodeError, square.ErrUnprovable) || hasProof && !square.IsCompactProofSize(len(fraud.Proof)) {
-		s.replica.reportMisencoded(s.download.header)
-		if !s.download.getProgress().isMisencoded {
-			s.replica.startTask(func() {
-				s.replica.saveMisencoded(s.download.header)
-				s.replica.saveRowFile(s.download)
-			})
-		}
-		s.download.updateState(func() { s.download.isMisencoded = true })
-	}
-	if hasProof {
-		s.publishFraud(fraud)
+func (r *Replica) handleMisencoded(d *download.Download, isFirst bool) {
+	if r.reportMisencoded(d.Header()); isFirst {
+		r.fraudFiles.Save(d)
 	}
 }
 
-// sendMisencodedRow gives one relay a row of a mis-encoded block that no inventory lists. If all relays
-// have missed or lost the block, that one pulls the other rows, and its requests for votes inform the rest.
-func (r *Replica) sendMisencodedRow(d *download) {
-	d.decoderMutex.RLock()
-	defer d.decoderMutex.RUnlock()
-	for rowIndex := 0; d.decoder != nil && rowIndex < d.geometry.Width(); rowIndex++ {
-		if row, found := d.decoder.GetHalfRow(rowIndex); found {
-			sendRows(r.runtime, r.peers.sampleConnected(r.peers.relays, 1), d.header, RowsRepair, [][]byte{row.Append(nil)})
-			return
-		}
-	}
-}
+// IsMisencoded is fraud.Files.IsMisencoded.
+func (r *Replica) IsMisencoded(hash header.Hash) bool { return r.fraudFiles.IsMisencoded(hash) }
 
-func (s *scheduler) publishFraud(fraud *square.FraudError) {
-	r, rejected := s.replica, s.download.header
-	if !fraud.IsFallback() {
-		r.PublishFraud(rejected, fraud.Proof)
-	} else if !s.hasFallbackProof {
-		s.hasFallbackProof = true
+// PruneMisencoded is fraud.Files.PruneMisencoded.
+func (r *Replica) PruneMisencoded() []header.Header { return r.fraudFiles.PruneMisencoded() }
+
+func (r *Replica) publishDecodedFraud(rejected header.Header, found *square.FraudError) {
+	if !found.IsFallback() {
+		r.PublishFraud(rejected, found.Proof)
+	} else if _, isScheduled := r.fallbackProofs.LoadOrStore(rejected.Hash(), nil); !isScheduled {
 		r.startTask(func() {
-			if timing.Sleep(r.ctx, scaleByMiB(fallbackDelayPerMiB, len(fraud.Proof))) {
-				r.PublishFraud(rejected, fraud.Proof)
+			defer r.fallbackProofs.Delete(rejected.Hash())
+			if timing.Sleep(r.ctx, fallbackDelayPerMiB*time.Duration(len(found.Proof))>>20) {
+				r.PublishFraud(rejected, found.Proof)
 			}
 		})
 	}

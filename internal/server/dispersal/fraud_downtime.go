@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 )
 
 const (
 	// maxMissedProofCount leaves half of admission.decidedTokens to other headers.
-	maxMissedProofCount = headerBurst / 2
+	maxMissedProofCount = blocklimit.HeaderBurst / 2
 	// downtimeCreditLifetime after a start covers the first four repetitions of the peers' notices.
 	downtimeCreditLifetime = 30 * time.Second
 )
@@ -37,5 +38,5 @@ func (c *downtimeCredit) admitProof(network *roster.Network, proofSize int) bool
 // admitFraudProof applies the rate limits to a received proof. It requires a.mutex.
 // The credit comes first, so that missed proofs leave the decoding tokens to new blocks.
 func (a *admission) admitFraudProof(c candidate) bool {
-	return !c.fromProducer && a.downtimeCredit.admitProof(a.network, len(c.fraudProof)) || a.blocks.admitBlock(c.record.Header, len(c.fraudProof))
+	return !c.fromProducer && a.downtimeCredit.admitProof(a.network, len(c.fraudProof)) || a.blocks.AdmitBlock(c.record.Header, len(c.fraudProof))
 }

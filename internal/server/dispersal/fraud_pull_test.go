@@ -7,6 +7,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -18,7 +20,7 @@ func (c *cluster) newLargeProof(height uint64) (testBlock, []byte) {
 	block := c.newBlock(height, largeBlockLength)
 	commitment := block.header.Commitment
 	commitment.ColumnRoot[0] ^= 1
-	block.header = header.Sign(c.network, c.keys[producerID], height, commitment)
+	block.header = header.Sign(c.network, c.keys[peerset.Producer], height, commitment)
 	block.hash = block.header.Hash()
 	decoder, err := square.NewDecoder(commitment)
 	requireNoError(c.t, err)
@@ -38,7 +40,7 @@ func (c *cluster) announceProof(announcers []*testNode, target *testNode, block 
 	for _, n := range announcers {
 		_, _, err := n.ledger.Merge(ledger.Record{Header: block.header}, proof)
 		requireNoError(c.t, err)
-		n.runtime.Mesh.Send(target.runtime.Self, KindFraudNotice, transport.PriorityHigh, EncodeHash(block.hash))
+		n.runtime.Mesh.Send(target.runtime.Self, dispersalproto.KindFraudNotice, transport.PriorityHigh, EncodeHash(block.hash))
 	}
 }
 
@@ -66,7 +68,7 @@ func TestRefusedFraudProofIsNotRequestedFromEveryAnnouncer(t *testing.T) {
 	runConfiguredCluster(t, 12, limitRate, func(t *testing.T, c *cluster) {
 		target := c.nodes[0]
 		for variant := range 2 {
-			target.admission.blocks.admitBlock(c.signHeader(1, variant), 1)
+			target.admission.blocks.AdmitBlock(c.signHeader(1, variant), 1)
 		}
 		block, proof := c.newLargeProof(2)
 		c.announceProof(c.nodes[1:], target, block, proof)
@@ -83,7 +85,7 @@ func TestFalseAnnouncersDelayAFraudProofOnlyBriefly(t *testing.T) {
 				block, proof := c.newLargeProof(1)
 				faulty, faultyIDs := c.excludeNodes(len(c.nodes) - 2)
 				for _, n := range faulty {
-					c.ignoreFraudNotices(n)
+					n.ignoresFraudNotices.Store(true)
 				}
 				c.announceProof(faulty, c.nodes[0], block, nil)
 				time.Sleep(time.Millisecond)

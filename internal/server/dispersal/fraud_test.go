@@ -4,10 +4,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -33,7 +36,7 @@ func TestWrongCellInEachQuadrantIsRejectedEverywhere(t *testing.T) {
 			}
 			c.waitForNodes("rejected without the root list", time.Second, block.isRejectedBy)
 		}
-		c.waitForNodes("no downloads", time.Second, func(n *testNode) bool { return n.downloads.countDownloads() == 0 })
+		c.waitForNodes("no downloads", time.Second, func(n *testNode) bool { return n.downloads.Count() == 0 })
 	})
 }
 
@@ -56,15 +59,6 @@ func TestFallbackProofSpreadsOnlyIfNoNodeGetsTheRootList(t *testing.T) {
 			})
 		}
 	})
-}
-
-// ignoreFraudNotices makes n request no fraud proof, while its links stay up.
-func (c *cluster) ignoreFraudNotices(n *testNode) {
-	n.fraudPulls.mutex.Lock()
-	defer n.fraudPulls.mutex.Unlock()
-	for _, peer := range c.network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
-		n.fraudPulls.noticeCounts[peer] = maxFraudNoticesPerPeer
-	}
 }
 
 func (b testBlock) findFraudProof(t *testing.T) []byte {
@@ -91,13 +85,13 @@ func TestFraudProofOfOneRelayReachesEveryHonestServer(t *testing.T) {
 			runCluster(t, 24, func(t *testing.T, c *cluster) {
 				for _, n := range c.nodes {
 					if isFaulty(n.runtime.Self) {
-						c.ignoreFraudNotices(n)
+						n.ignoresFraudNotices.Store(true)
 					}
 				}
 				c.nodes = slices.DeleteFunc(c.nodes, func(n *testNode) bool { return isFaulty(n.runtime.Self) })
 				block := c.newCorruptBlock(1, 1, 2)
-				c.sendFromProducer(c.nodes[len(c.nodes)-1], KindFraudProof, append(encodeBlockPrefix(block.header, 0), block.findFraudProof(t)...))
-				c.waitForNodes("rejected by relays", fraudHedgeDelay, func(n *testNode) bool {
+				c.sendFromProducer(c.nodes[len(c.nodes)-1], dispersalproto.KindFraudProof, append(dispersalproto.BlockPrefix{Header: block.header}.Encode(), block.findFraudProof(t)...))
+				c.waitForNodes("rejected by relays", 200*time.Millisecond, func(n *testNode) bool {
 					return n.runtime.Self.Role != roster.RoleRelay || block.isRejectedBy(n)
 				})
 				c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)
@@ -130,16 +124,23 @@ func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
 		c.waitForNodes("rejected", time.Second, corrupt.isRejectedBy)
 		time.Sleep(time.Second)
 		for index := range 200 {
-			c.sendFromProducer(target, KindFraudNotice, EncodeHash(header.Hash{byte(index)}))
+			c.sendFromProducer(target, dispersalproto.KindFraudNotice, EncodeHash(header.Hash{byte(index)}))
 		}
-		countPulls := func(n *testNode) int {
-			n.fraudPulls.mutex.Lock()
-			defer n.fraudPulls.mutex.Unlock()
-			return len(n.fraudPulls.pulls)
+		synctest.Wait()
+		if count := servicetest.CountDrops(t, target.runtime, "fraud_notice_limit"); count != 200-32 {
+			t.Errorf("%d of 200 notices were dropped, expected all but 32", count)
 		}
-		c.waitForNodes("bounded pulls", 0, func(n *testNode) bool { return countPulls(n) <= maxFraudNoticesPerPeer })
 		proof, _ := target.ledger.GetFraudProof(corrupt.hash)
-		c.sendFromProducer(target, KindFraudProof, append(encodeBlockPrefix(honest.header, 0), proof...))
-		c.waitForNodes("no pulls or rejection", time.Second, func(n *testNode) bool { return countPulls(n) == 0 && !n.isRejected(honest.hash) })
+		c.sendFromProducer(target, dispersalproto.KindFraudProof, append(dispersalproto.BlockPrefix{Header: honest.header}.Encode(), proof...))
+		time.Sleep(time.Second)
+		c.waitForNodes("no rejection", 0, func(n *testNode) bool {
+			record, _ := n.ledger.Get(honest.hash)
+			return !record.Rejected
+		})
+		c.sendFromProducer(target, KindFraudNotice, EncodeHash(header.Hash{200}))
+		synctest.Wait()
+		if count := servicetest.CountDrops(t, target.runtime, "fraud_notice_limit"); count != 200-32 {
+			t.Error("a notice was dropped after the earlier pulls should have ended")
+		}
 	})
 }

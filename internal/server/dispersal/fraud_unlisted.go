@@ -3,6 +3,7 @@ package dispersal
 import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -16,7 +17,7 @@ func (a *admission) mergeCandidate(c candidate, hash header.Hash, missing ledger
 			c.fraudProof, _ = a.ledger.GetFraudProof(hash)
 		}
 	case isUnlisted,
-		missing.Has(ledger.FlagHeader) && c.isRejected() && isHeightFull(c, a.ledger.ListSummaries(height, height, maxInventoryCount)):
+		missing.Has(ledger.FlagHeader) && c.isRejected() && isHeightFull(c, a.ledger.ListSummaries(height, height, dispersalproto.MaxInventoryCount)):
 		return a.ledger.MergeUnlisted(c.record, c.fraudProof)
 	}
 	stored, added, err := a.ledger.Merge(c.record, c.fraudProof)
@@ -34,9 +35,9 @@ func (r *Replica) AnnounceUnlisted(peer roster.NodeID, hash header.Hash) (isUnli
 		return false
 	}
 	if record, _ := r.ledger.Get(hash); record.RejectionCertificate != nil {
-		r.peers.sendControl([]roster.NodeID{peer}, KindRecord, EncodeRecord(record))
+		r.peers.SendControl([]roster.NodeID{peer}, KindRecord, EncodeRecord(record))
 	} else {
-		r.peers.sendControl([]roster.NodeID{peer}, KindFraudNotice, EncodeHash(hash))
+		r.peers.SendControl([]roster.NodeID{peer}, dispersalproto.KindFraudNotice, EncodeHash(hash))
 	}
 	return true
 }

@@ -7,13 +7,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
-
-// gossipFanout is the number of storage nodes, and of relays, to which a node
-// forwards a new fact. The fact's originator sends it to every server.
-const gossipFanout = 3
 
 // storeCandidate admits c, forwards its new facts and reports them to Events.
 func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
@@ -31,9 +29,12 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	if added.Has(ledger.FlagJointCertified) {
 		r.metrics.jointCertificates.Inc()
 	}
+	if added.Has(ledger.FlagCertified) {
+		r.downloads.UpdateCredit()
+	}
 	if added.Has(ledger.FlagRejected) {
-		r.downloads.cancelDownload(record.Header.Hash())
-		r.fraudPulls.cancelPull(record.Header.Hash())
+		r.downloads.Cancel(record.Header.Hash())
+		r.fraudPulls.CancelPull(record.Header.Hash())
 	}
 	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && r.events.OnHeader != nil {
 		r.events.OnHeader(record)
@@ -61,13 +62,15 @@ func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source 
 	}
 	switch payload := EncodeRecord(record); {
 	case source == originLocal && added.Has(ledger.FlagCertified):
-		r.peers.sendControl(slices.Concat([]roster.NodeID{producerID}, r.peers.relays, r.peers.storage), KindRecord, payload)
+		r.peers.SendControl(slices.Concat([]roster.NodeID{peerset.Producer}, r.peers.Relays, r.peers.Storage), KindRecord, payload)
 	case source == originLocal && added.Has(ledger.FlagHeader):
-		r.peers.sendControl(r.peers.listConnected(), KindRecord, payload)
+		r.peers.SendControl(r.peers.ListConnected(), KindRecord, payload)
+	case source == originLocal && added.Has(ledger.FlagRejectionCertified): // Light nodes wait for every relay.
+		r.peers.SendControl(slices.Concat(r.peers.Relays, r.peers.SampleConnected(r.peers.Storage, peerset.GossipFanout)), KindRecord, payload)
 	case added.Has(ledger.FlagRejectionCertified): // A rejection has a deadline.
-		r.peers.sendControl(r.peers.sampleEachRole(gossipFanout), KindRecord, payload)
+		r.peers.SendControl(r.peers.SampleEachRole(peerset.GossipFanout), KindRecord, payload)
 	case added.Has(transferableFlags):
-		r.peers.sendGossip(record.Header.Hash(), KindRecord, payload)
+		r.peers.SendGossip(record.Header.Hash(), KindRecord, payload)
 	}
 }
 
@@ -84,17 +87,21 @@ func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	record, added, err := r.storeCandidate(candidate{record: announced, origin: originGossip, fromProducer: from == producerID})
+	record, added, err := r.storeCandidate(candidate{record: announced, origin: originGossip, fromProducer: from == peerset.Producer})
+	isAttempt := from == peerset.Producer && announced.Certificate == nil
+	// Only a certificate returns the credit of other blocks, and these may never get one.
+	if isAttempt && r.runtime.Self.Role == roster.RoleStorage && (err != nil || record.Verified || record.Rejected) {
+		r.runtime.Mesh.Send(from, dispersalproto.KindBlockCredit, transport.PriorityHigh, EncodeHash(announced.Header.Hash()))
+	}
 	if err != nil {
 		return ignoreRefusal(err)
 	}
-	isAttempt := from == producerID && announced.Certificate == nil
 	switch {
 	case isAttempt && record.Certificate != nil: // The producer missed the certificate.
 		r.runtime.Mesh.Send(from, KindRecord, transport.PriorityHigh, EncodeRecord(record))
 	case isAttempt || added.Has(ledger.FlagHeader|ledger.FlagCertified) && !record.Verified:
-		if d := r.startDownload(record); d != nil {
-			d.resetBackoff()
+		if d := r.downloads.Start(record); d != nil {
+			d.ResetBackoff()
 		}
 	}
 	return nil
@@ -110,7 +117,7 @@ func (r *Replica) OfferHeader(blockHeader header.Header) error {
 func (r *Replica) admitOffer(c candidate) error {
 	record, added, err := r.storeCandidate(c)
 	if added != 0 {
-		r.startDownload(record)
+		r.downloads.Start(record)
 	}
 	return err
 }
@@ -137,7 +144,7 @@ func (r *Replica) PublishCertificate(hash header.Hash, certificate header.Certif
 // which the caller has verified. It does nothing if the header already has one.
 func (r *Replica) PublishJointCertificate(record ledger.Record, joint header.Certificate) {
 	record.JointCertificate = joint
-	r.publishCandidate(candidate{record: selectProvableFields(record)})
+	r.publishCandidate(candidate{record: dispersalproto.SelectProvableFields(record)})
 }
 
 func (r *Replica) publishCandidate(c candidate) {

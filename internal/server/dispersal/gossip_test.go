@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/peerset"
 )
 
 func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
@@ -16,7 +17,7 @@ func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
 		runRounds := func() (writeCount uint64) {
 			for range roundCount {
 				for _, n := range c.nodes {
-					n.peers.sendControl(n.peers.relays, unknownKind, nil)
+					n.peers.SendControl(n.peers.Relays, unknownKind, nil)
 				}
 				time.Sleep(2 * time.Second)
 			}
@@ -29,7 +30,7 @@ func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
 		record := c.certifyHeader(c.signHeader(1, 0))
 		for _, n := range c.nodes {
 			n.RestoreHeader(record.Header)
-			requireNoError(t, n.handleRecord(producerID, EncodeRecord(record)))
+			requireNoError(t, n.handleRecord(peerset.Producer, EncodeRecord(record)))
 		}
 		if writeCount := runRounds() - initialCount; writeCount != roundCount*6*5 {
 			t.Errorf("%d writes, expected only the %d of the rounds", writeCount, roundCount*6*5)

@@ -7,14 +7,17 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
@@ -61,22 +64,49 @@ func runConfiguredCluster(
 			c.hub.SetConditions(transporttest.Conditions{})
 			time.Sleep(time.Minute)
 		})
-		c.producer = servicetest.NewRuntime(t, c.hub, network, keys[producerID], t.TempDir())
+		c.producer = servicetest.NewRuntime(t, c.hub, network, keys[peerset.Producer], t.TempDir())
 		c.sender = NewSender(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
 		c.producer.Mesh.(service.ManagedMesh).Start()
 		for _, id := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 			c.startNode(id, t.TempDir())
 		}
-		c.waitForNodes("ready", time.Second, func(n *testNode) bool { return isClosed(n.Ready()) })
+		c.waitForNodes("ready", time.Second, func(n *testNode) bool { return timing.IsClosed(n.Ready()) })
 		test(t, c)
 	})
+}
+
+// newOfflineCluster returns a cluster that only signs and certifies.
+func newOfflineCluster(t testing.TB, storageCount int) *cluster {
+	network, keys := rostertest.NewNetwork(t, storageCount, 6)
+	return &cluster{t: t, network: network, keys: keys}
 }
 
 type testNode struct {
 	*Replica
 	stop func()
+	// ignoresFraudNotices makes the node request no fraud proof, while its links stay up.
+	ignoresFraudNotices atomic.Bool
 	// By header hash: the arguments of OnBlock, OnFraud and OnUnavailable.
 	blocks, proofs, unavailable sync.Map
+}
+
+// filteredMesh implements testNode.ignoresFraudNotices.
+type filteredMesh struct {
+	service.ManagedMesh
+	node *testNode
+}
+
+func (m filteredMesh) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
+	m.ManagedMesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
+		if kind == KindFraudNotice && m.node.ignoresFraudNotices.Load() {
+			return nil
+		}
+		return handler(from, payload)
+	})
+}
+
+func (c *cluster) readMetric(n *testNode, name string) int {
+	return int(servicetest.ReadMetric(c.t, n.runtime, "dasnet_dispersal_"+name, ""))
 }
 
 func (c *cluster) startNode(id roster.NodeID, dataDirectory string) *testNode {
@@ -84,6 +114,7 @@ func (c *cluster) startNode(id roster.NodeID, dataDirectory string) *testNode {
 	shards, err := shardstore.Open(filepath.Join(dataDirectory, "shards"), shardstore.Options{})
 	requireNoError(c.t, err)
 	n := new(testNode)
+	runtime.Mesh = filteredMesh{runtime.Mesh.(service.ManagedMesh), n}
 	n.Replica, err = NewReplica(runtime, shards, Events{
 		OnBlock: func(record ledger.Record, extended *square.Square) {
 			n.blocks.Store(record.Header.Hash(), extended.AppendBlock(nil))
@@ -149,7 +180,7 @@ func generateBytes(length int, seed byte) []byte {
 }
 
 func (c *cluster) signSquare(height uint64, extended *square.Square) testBlock {
-	signed := header.Sign(c.network, c.keys[producerID], height, extended.Commitment())
+	signed := header.Sign(c.network, c.keys[peerset.Producer], height, extended.Commitment())
 	return testBlock{data: extended.AppendBlock(nil), extended: extended, header: signed, hash: signed.Hash()}
 }
 
@@ -161,7 +192,7 @@ func (c *cluster) newBlock(height uint64, length int) testBlock {
 
 // signHeader returns a header without a block. Each variant has another hash.
 func (c *cluster) signHeader(height uint64, variant int) header.Header {
-	return header.Sign(c.network, c.keys[producerID], height, square.Commitment{BlockLength: square.MaxBlockLength - variant})
+	return header.Sign(c.network, c.keys[peerset.Producer], height, square.Commitment{BlockLength: square.MaxBlockLength - variant})
 }
 
 func (c *cluster) certifyHeader(blockHeader header.Header) ledger.Record {

@@ -67,7 +67,7 @@ func saveJointTime(runtime *service.Runtime, storedAt time.Time) error {
 
 // canSendJointRecordLocked is false if jointRecord would give an empty server an old head, or a pruned block other than latest.
 func (s *Sender) canSendJointRecordLocked() bool {
-	height, latestHeight := s.jointRecord.Header.Height, s.latest.Header.Height
+	height, latestHeight := s.jointRecord.Header.Height, s.GetLatestCertificate().Header.Height
 	return s.jointRecord.Certificate != nil && height+header.HeightWindow >= latestHeight &&
 		(height >= latestHeight || time.Since(s.jointStoredAt) < s.runtime.Network.Retention)
 }
@@ -86,7 +86,7 @@ func (s *Sender) RefreshJointCertificate(ctx context.Context) error {
 
 func (s *Sender) updateJointRecord(ctx context.Context, fetcher *retrieval.Fetcher) (err error) {
 	s.mutex.Lock()
-	record, storedHeight, age := s.latest, s.jointRecord.Header.Height, time.Since(s.jointStoredAt)
+	record, storedHeight, age := s.GetLatestCertificate(), s.jointRecord.Header.Height, time.Since(s.jointStoredAt)
 	s.mutex.Unlock()
 	isOutdated := 0 < storedHeight && storedHeight < record.Header.Height && age > min(maxJointRecordLag, s.runtime.Network.Retention/2)
 	if !isOutdated && record.Header.Height < storedHeight+jointRecordHeightStep {

@@ -10,13 +10,14 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
 
 // restartWithDisks restarts the producer with its own disk, and each server with the directory that getDirectory returns.
 func (c *cluster) restartWithDisks(getDirectory func(index int) string) {
-	stopped, latest := c.nodes, c.sender.latest
+	stopped, latest := c.nodes, c.sender.GetLatestCertificate()
 	c.nodes = nil
 	for _, n := range stopped {
 		n.stop()
@@ -26,7 +27,7 @@ func (c *cluster) restartWithDisks(getDirectory func(index int) string) {
 	if err := os.CopyFS(dataDirectory, os.DirFS(c.producer.DataDirectory)); err != nil {
 		c.t.Fatal(err)
 	}
-	c.producer = servicetest.NewRuntime(c.t, c.hub, c.network, c.keys[producerID], dataDirectory)
+	c.producer = servicetest.NewRuntime(c.t, c.hub, c.network, c.keys[peerset.Producer], dataDirectory)
 	c.sender = NewSender(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
 	c.sender.SetLatestCertificate(latest.Header, latest.Certificate)
 	for index, n := range stopped {

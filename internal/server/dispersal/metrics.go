@@ -3,27 +3,22 @@ package dispersal
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 type metrics struct {
-	pullRounds  prometheus.Counter
-	pulledBytes prometheus.Counter
-
 	jointCertificates prometheus.Counter
 }
 
 func (r *Replica) registerMetrics() {
 	factory := promauto.With(r.runtime.Metrics)
 	r.metrics = metrics{
-		pullRounds:  factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pull_rounds_total", Help: "Rounds of probes sent after a broadcast stalled."}),
-		pulledBytes: factory.NewCounter(prometheus.CounterOpts{Name: "dasnet_dispersal_pulled_bytes_total", Help: "Bytes of half-rows pulled from peers."}),
 
 		jointCertificates: factory.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_joint_certificates_total", Help: "Joint certificates added to the ledger.",
 		}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_dispersal_downloads", Help: "Known headers whose block is being collected."},
-		func() float64 { return float64(r.downloads.countDownloads()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ledger_head", Help: "Highest certified height."},
 		func() float64 { return float64(r.ledger.Head()) })
 	factory.NewGaugeFunc(
@@ -41,7 +36,7 @@ func (r *Replica) registerMetrics() {
 func (r *Replica) countBlocksWithoutJointCertificate() (count float64) {
 	const heightCount = 1024
 	head := r.ledger.Head()
-	for _, summary := range r.ledger.ListSummaries(head-min(head, heightCount)+1, head, maxInventoryCount) {
+	for _, summary := range r.ledger.ListSummaries(head-min(head, heightCount)+1, head, dispersalproto.MaxInventoryCount) {
 		if summary.Flags.NeedsJointCertificate() {
 			count++
 		}

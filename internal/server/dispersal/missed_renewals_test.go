@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 )
 
 // confirmLateWithoutTwoRelays confirms a block after half of its retention, and leaves two relays partitioned from just before that.
@@ -38,7 +39,7 @@ func TestRelaysThatMissALateReceiptRetainItsBlockAsLongAsTheStorageNodes(t *test
 		tokens.SetBurst(0)
 		c.hub.Heal()
 		time.Sleep(quarter / 2)
-		tokens.SetBurst(headerBurst)
+		tokens.SetBurst(blocklimit.HeaderBurst)
 		time.Sleep(5*quarter/2 - time.Second)
 		requireNoError(t, checkRelaysRetain(c.nodes[6:], block))
 		time.Sleep(quarter / 2)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/timing"
 )
 
 func (r *Replica) getOfferPath() string {
@@ -34,7 +35,7 @@ func (r *Replica) loadHighestOffer() error {
 // runOfferWriter stores the highest offer while it is above the head, and repeats a failed write.
 func (r *Replica) runOfferWriter() {
 	table, savedHeight := &r.admission.certifiedOffers, uint64(0)
-	for waitForSignal(r.ctx, table.highestChanged, tipInterval) {
+	for timing.WaitForSignalOrTimeout(r.ctx, table.highestChanged, tipInterval) {
 		offer := table.getHighestOffer()
 		if offer.header.Height <= max(savedHeight, r.ledger.Head()) {
 			continue

@@ -15,6 +15,8 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -26,7 +28,7 @@ const (
 	// offerRepeatDuration is the longest time for which a light node holds cells by default.
 	offerRepeatDuration = 2 * LightRetention
 	// missingOfferDelay leaves a download the time to find the block of an offer, or to report it as unavailable.
-	missingOfferDelay = 2 * unavailableDelay
+	missingOfferDelay = 2 * download.UnavailableDelay
 )
 
 // offerVerifier bounds the pairings that light nodes cause. Only invalid certificates take tokens, because a valid one is verified once.
@@ -38,13 +40,13 @@ type offerVerifier struct {
 }
 
 func encodeCertifiedOffers(offers ...certifiedOffer) []byte {
-	return wire.AppendList([]byte{protocolVersion}, offers, func(offer certifiedOffer, dst []byte) []byte {
+	return wire.AppendList([]byte{dispersalproto.Version}, offers, func(offer certifiedOffer, dst []byte) []byte {
 		return wire.AppendVariable(offer.header.Append(dst), offer.certificate)
 	})
 }
 
 func decodeCertifiedOffers(payload []byte) ([]certifiedOffer, error) {
-	reader := newMessageReader(payload)
+	reader := dispersalproto.NewReader(payload)
 	offers := wire.ReadList(reader, header.MinSize, func(reader *wire.Reader) certifiedOffer {
 		return certifiedOffer{header: header.Read(reader), certificate: reader.ReadVariable(header.MaxJointCertificateSize)}
 	})
@@ -122,9 +124,9 @@ func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error
 		return nil
 	}
 	if payload := encodeCertifiedOffers(offer); source == originLocal {
-		r.peers.sendControl(r.peers.listConnected(), KindCertifiedOffers, payload)
+		r.peers.SendControl(r.peers.ListConnected(), dispersalproto.KindCertifiedOffers, payload)
 	} else {
-		r.peers.sendGossip(offer.header.Hash(), KindCertifiedOffers, payload)
+		r.peers.SendGossip(offer.header.Hash(), dispersalproto.KindCertifiedOffers, payload)
 	}
 	return r.admitOffer(candidate{record: ledger.Record{Header: offer.header}, origin: source, fromLightNode: true})
 }
@@ -150,6 +152,6 @@ func (r *Replica) maintainCertifiedOffers() {
 	if len(repeated) > 0 {
 		rand.Shuffle(len(repeated), func(i, j int) { repeated[i], repeated[j] = repeated[j], repeated[i] })
 		payload := encodeCertifiedOffers(repeated[:min(len(repeated), maxOffersPerMessage)]...)
-		r.peers.sendControl(r.peers.sampleEachRole(1), KindCertifiedOffers, payload)
+		r.peers.SendControl(r.peers.SampleEachRole(1), dispersalproto.KindCertifiedOffers, payload)
 	}
 }

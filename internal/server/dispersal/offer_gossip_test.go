@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -48,7 +49,7 @@ func TestForgedCertificatesAreRefusedAndTheirVerificationsAreBounded(t *testing.
 			headertest.CertifyWithRelays(t, c.network, c.keys, lost.Hash(), c.network.RelayQuorum()-1),
 		}
 		for _, forged := range forgeries {
-			if relay.handleCertifiedOffers(producerID, encodeCertifiedOffers(certifiedOffer{header: lost, certificate: forged})) == nil {
+			if relay.handleCertifiedOffers(peerset.Producer, encodeCertifiedOffers(certifiedOffer{header: lost, certificate: forged})) == nil {
 				t.Errorf("certificate %x of a peer was accepted", forged)
 			}
 		}

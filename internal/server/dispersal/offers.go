@@ -2,26 +2,17 @@ package dispersal
 
 import (
 	"math"
-	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// LightRetention is the time for which light nodes retain cells by default.
-const LightRetention = time.Hour
-
-// countRetainedBlocks returns the most blocks that the rate limits admit within LightRetention.
-func countRetainedBlocks(network *roster.Network) int {
-	return int(LightRetention/network.MinBlockInterval) + max(network.BurstBlockCount, headerBurst)
-}
-
 // offerLimits bounds the headers that only light nodes know. After a loss of every ledger, those of
-// LightRetention arrive at once. It is guarded by admission.mutex.
+// blocklimit.LightRetention arrive at once. It is guarded by admission.mutex.
 type offerLimits struct {
 	tokens *rate.Limiter
 	// distantCount more headers may exceed the height limit. Only a restart replenishes it, and a loss of every ledger implies one.
@@ -32,7 +23,7 @@ type offerLimits struct {
 }
 
 func newOfferLimits(network *roster.Network, records *ledger.Ledger) offerLimits {
-	blockCount := countRetainedBlocks(network)
+	blockCount := blocklimit.CountRetainedBlocks(network)
 	limits := offerLimits{tokens: rate.NewLimiter(rate.Every(network.MinBlockInterval), blockCount), distantCount: blockCount}
 	if head := records.Head(); head > 0 {
 		limits.startHead, limits.startHeightLimit = head, header.GetHeightLimit(network, head, records.HeadAge())
@@ -106,39 +97,7 @@ func (r *Replica) listReportedRecords(firstHeight uint64, limit int) []ledger.Re
 	return records
 }
 
-// recoveryAllowance exempts offered blocks from the rate limits once their recovery has started, because the
-// cells would expire before those limits admit them all. It covers the blocks of one LightRetention per run.
-type recoveryAllowance struct {
-	mutex      sync.Mutex
-	blockCount int
-	byteCount  int64
-	exempted   map[header.Hash]bool
-	// certifiedOffers are exempt at no cost.
-	certifiedOffers *certifiedOfferTable
-}
-
-func newRecoveryAllowance(network *roster.Network) *recoveryAllowance {
-	return &recoveryAllowance{
-		blockCount: countRetainedBlocks(network),
-		byteCount:  network.MaxBytesPerSecond*int64(LightRetention/time.Second) + network.BurstSize,
-		exempted:   map[header.Hash]bool{},
-	}
-}
-
-func (a *recoveryAllowance) isExempt(hash header.Hash) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.exempted[hash] || a.certifiedOffers.hasOffer(hash)
-}
-
 // ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.
 func (r *Replica) ExemptRecoveredBlock(blockHeader header.Header) {
-	a, hash, blockLength := r.admission.blocks.allowance, blockHeader.Hash(), int64(blockHeader.Commitment.BlockLength)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !a.exempted[hash] && a.blockCount > 0 && a.byteCount >= blockLength {
-		a.exempted[hash] = true
-		a.blockCount--
-		a.byteCount -= blockLength
-	}
+	r.admission.blocks.ExemptRecoveredBlock(blockHeader)
 }

@@ -3,12 +3,14 @@ package dispersal
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -124,7 +126,7 @@ func TestRateLimitsDoNotDelayCatchUp(t *testing.T) {
 	runLimitedCluster(t, func(t *testing.T, c *cluster) {
 		late := c.nodes[len(c.nodes)-1]
 		for variant := range 8 {
-			late.admission.blocks.admitBlock(c.signHeader(2, variant), smallBlockLength)
+			late.admission.blocks.AdmitBlock(c.signHeader(2, variant), smallBlockLength)
 		}
 		block := c.disperseBlocks(1, 1, smallBlockLength)[0]
 		time.Sleep(linkDelay)
@@ -145,7 +147,7 @@ func TestFraudProofsCountTowardTheRateLimits(t *testing.T) {
 			requireNoError(t, err)
 			cells[len(cells)-1] ^= 1
 			block := c.signSquare(index+1, square.CommitCells(geometry, cells))
-			c.sendFromProducer(c.nodes[6], KindFraudProof, append(encodeBlockPrefix(block.header, 0), proveFraud(t, block)...))
+			c.sendFromProducer(c.nodes[6], dispersalproto.KindFraudProof, append(dispersalproto.BlockPrefix{Header: block.header}.Encode(), proveFraud(t, block)...))
 			blocks = append(blocks, block)
 		}
 		time.Sleep(2 * time.Second)
@@ -171,18 +173,15 @@ func proveFraud(t *testing.T, block testBlock) []byte {
 }
 
 // The test runs in real time, because a goroutine that waits for a mutex stops a simulated clock.
-func TestNewHeaderWaitsNeitherForSamplesNorForOldHeights(t *testing.T) {
+func TestNewHeaderDoesNotWaitForOldHeights(t *testing.T) {
 	c := newOfflineCluster(t, 6)
 	c.hub = transporttest.NewHub(c.network)
 	n := c.startNode(roster.NodeID{Role: roster.RoleRelay}, t.TempDir())
-	sampled := addUniformBlock(t, n.cache, 1)
-	sampled.mutex.Lock() // as while its square is restored for samples
-	defer sampled.mutex.Unlock()
-	defer n.admission.lockHeader(sampled.hash)() // as while its certificate is verified
+	defer n.admission.lockHeader(c.signHeader(1, 0).Hash())() // as while its certificate is verified
 
 	result := make(chan error, 1)
 	payload := EncodeRecord(c.certifyHeader(c.signHeader(2, 0)))
-	go func() { result <- n.handleRecord(producerID, payload) }()
+	go func() { result <- n.handleRecord(peerset.Producer, payload) }()
 	select {
 	case err := <-result:
 		requireNoError(t, err)
@@ -191,18 +190,15 @@ func TestNewHeaderWaitsNeitherForSamplesNorForOldHeights(t *testing.T) {
 	}
 }
 
-func TestEarlyRetriesOfALateBlockReassignNoRows(t *testing.T) {
+func TestLateBlockIsVerifiedDespiteEarlyRetriesAndReports(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		c.hub.SetConditions(transporttest.Conditions{BitsPerSecond: 2e6})
 		block := c.newBlock(1, largeBlockLength)
 		for attempt := range 4 {
 			c.sender.Disperse(block.header, block.extended, attempt)
-			report := EncodeRowSelection(block.hash, new(RowSet))
-			requireNoError(t, c.sender.handleStallReport(c.nodes[attempt].runtime.Self, report))
-			synctest.Wait()
-			if rowCount := c.sender.blocks[0].reassignedCount; rowCount != 0 {
-				t.Fatalf("attempt %d reassigned %d rows that are in transit", attempt, rowCount)
-			}
+			report := dispersalproto.EncodeRowSelection(block.hash, new(dispersalproto.RowSet))
+			c.nodes[attempt].runtime.Mesh.Send(peerset.Producer, dispersalproto.KindStallReport, transport.PriorityHigh, report)
+			time.Sleep(linkDelay)
 		}
 		c.waitForNodes("verified", 20*time.Second, block.isVerifiedBy)
 	})

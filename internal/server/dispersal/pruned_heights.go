@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -20,7 +21,7 @@ type prunedSet struct {
 	exceptions []uint64 // ascending, and at most height
 }
 
-func newPrunedSet(tip Inventory) prunedSet {
+func newPrunedSet(tip dispersalproto.Inventory) prunedSet {
 	set := prunedSet{height: tip.PrunedHeight}
 	for _, summary := range tip.Summaries {
 		if summary.Height <= set.height && summary.IsCertifiedBlock() {
@@ -84,16 +85,16 @@ type peerConsensus struct {
 
 // listTip returns the pruned height and the summaries of a tip whose range is heights. They also cover the records
 // below that range and the pruned height. If those exceed maxExceptionCount, it lowers the pruned height instead.
-func (r *Replica) listTip(heights HeightRange) (prunedHeight uint64, summaries []ledger.Summary) {
+func (r *Replica) listTip(heights dispersalproto.HeightRange) (prunedHeight uint64, summaries []ledger.Summary) {
 	prunedHeight = r.ledger.PrunedHeight()
 	summaries = r.ledger.ListSummaries(1, min(prunedHeight, max(heights.First, 1)-1), maxExceptionCount)
 	if len(summaries) == maxExceptionCount {
 		prunedHeight, summaries = summaries[0].Height-1, nil
 	}
-	return prunedHeight, append(summaries, r.ledger.ListSummaries(heights.First, heights.Last, maxInventoryCount-len(summaries))...)
+	return prunedHeight, append(summaries, r.ledger.ListSummaries(heights.First, heights.Last, dispersalproto.MaxInventoryCount-len(summaries))...)
 }
 
-func (r *Replica) recordTip(peer roster.NodeID, tip Inventory) {
+func (r *Replica) recordTip(peer roster.NodeID, tip dispersalproto.Inventory) {
 	if r.runtime.Self.Role == roster.RoleRelay && peer.Role == roster.RoleStorage {
 		r.storageRetention.updateReport(peer, r.getPruningThreshold(), func(report *pruningReport) { report.tip = newPrunedSet(tip) })
 	}

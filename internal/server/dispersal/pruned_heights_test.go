@@ -8,6 +8,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -19,7 +21,7 @@ func TestCombinedPrunedSetHasTheHeightsThatEnoughPeersHavePruned(t *testing.T) {
 		var sets []prunedSet
 		var prunedCounts [heightCount]int
 		for range random.IntN(peerCount + 1) {
-			tip, isListed := Inventory{PrunedHeight: random.Uint64N(heightCount)}, map[uint64]bool{}
+			tip, isListed := dispersalproto.Inventory{PrunedHeight: random.Uint64N(heightCount)}, map[uint64]bool{}
 			for range random.IntN(heightCount) { // A faulty peer lists heights repeatedly and in any order.
 				height := random.Uint64N(heightCount)
 				isListed[height] = true
@@ -50,7 +52,7 @@ func TestEmptyDiskFetchesRecordsBelowThePrunedHeightBeforeReady(t *testing.T) {
 				mergeRecord := func(height int) {
 					record := ledger.Record{ShardRoots: new(square.ShardRoots)}
 					commitment := square.Commitment{BlockLength: smallBlockLength, RowRoot: record.ShardRoots.ComputeRowRoot()}
-					record.Header = header.Sign(c.network, c.keys[producerID], uint64(height), commitment)
+					record.Header = header.Sign(c.network, c.keys[peerset.Producer], uint64(height), commitment)
 					record.Certificate = c.certifyHeader(record.Header).Certificate
 					for _, n := range c.nodes {
 						_, _, err := n.ledger.Merge(record, nil)

@@ -14,14 +14,14 @@ func TestQueuedBlockStaysOverTheRateLimitUntilItIsDecoded(t *testing.T) {
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		node, queued := c.nodes[0], c.newBlock(2, 1).header
 		limiter := node.admission.blocks
-		if !limiter.admitBlock(c.newBlock(1, blockLength).header, blockLength) || limiter.admitBlock(queued, 1) {
+		if !limiter.AdmitBlock(c.newBlock(1, blockLength).header, blockLength) || limiter.AdmitBlock(queued, 1) {
 			t.Fatal("expected the first block to be admitted and the second to be queued")
 		}
 		time.Sleep(time.Minute)
 		if !node.IsOverRateLimit(queued.Hash()) {
 			t.Error("a block that was never decoded may be announced")
 		}
-		if !limiter.admitBlock(queued, 1) || node.IsOverRateLimit(queued.Hash()) {
+		if !limiter.AdmitBlock(queued, 1) || node.IsOverRateLimit(queued.Hash()) {
 			t.Error("a block whose tokens are due was refused, or is over the rate limit after its admission")
 		}
 	})

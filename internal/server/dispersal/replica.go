@@ -1,9 +1,8 @@
 // Package dispersal delivers each block, and the facts about it, to every
 // storage node and relay.
 //
-// The producer's Sender assigns half-rows to storage nodes, which forward them
-// to all servers. Each server's Replica decodes and verifies the block, and
-// pulls missing rows when the broadcast stalls. Headers, certificates and fraud
+// A server's Replica connects the packages download, blockcache, blocklimit and
+// fraud to its ledger. The producer's side is package broadcast. Headers, certificates and fraud
 // proofs spread by gossip, and anti-entropy repairs what gossip misses.
 // docs/formats/dispersal.md specifies the protocol and its limits.
 package dispersal
@@ -19,11 +18,18 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/base/taskgroup"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/blockcache"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/download"
+	"github.com/baltra/dasnet/internal/server/fraud"
 	"github.com/baltra/dasnet/internal/server/inspection"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -67,30 +73,30 @@ type Replica struct {
 	runtime *service.Runtime
 	events  Events
 	ledger  *ledger.Ledger
-	peers   peerSet
+	peers   peerset.Set
 	source  readSource
 	metrics metrics
 
 	admission  *admission
-	cache      *blockCache
-	downloads  *downloadTable
+	cache      *blockcache.Cache
+	downloads  *download.Table
 	fetches    *fetchTable
-	fraudPulls *fraudPullTable
+	fraudPulls *fraud.Puller
+	fraudFiles *fraud.Files
 	syncState  *syncState
 
-	renewalTokens *rate.Limiter                         // see renewRetention
-	joinHeight    atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
+	provisionalTokens *rate.Limiter                         // see startProvisionalDownload
+	fallbackProofs    sync.Map                              // the hashes whose fallback proof awaits its publication
+	renewalTokens     *rate.Limiter                         // see renewRetention
+	joinHeight        atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
 
 	storageRetention storageRetention
 
 	reservations *reservation.Copier
-	rowFileMutex sync.Mutex // taken before download.decoderMutex
 
-	ctx    context.Context // ends at Close
-	cancel context.CancelFunc
+	tasks *taskgroup.Group
+	ctx   context.Context // that of tasks
 
-	taskMutex sync.Mutex // orders tasks.Go before tasks.Wait
-	tasks     sync.WaitGroup
 }
 
 // NewReplica opens the ledger and registers the handlers of dispersal and of
@@ -110,20 +116,20 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		return nil, err
 	}
 	r := &Replica{
-		runtime:    runtime,
-		events:     events,
-		ledger:     records,
-		peers:      newPeerSet(runtime.Mesh, runtime.Network),
-		admission:  newAdmission(runtime.Network, runtime.Self.Role, records),
-		cache:      newBlockCache(runtime.Self.Role, records, runtime.Network.Retention),
-		fetches:    newFetchTable(runtime),
-		fraudPulls: newFraudPullTable(runtime.CountDrop),
-		syncState:  newSyncState(records.Head()),
+		runtime:   runtime,
+		events:    events,
+		ledger:    records,
+		peers:     peerset.New(runtime.Mesh, runtime.Network),
+		admission: newAdmission(runtime.Network, runtime.Self.Role, records),
+		cache:     blockcache.New(runtime.Self.Role, records, runtime.Network.Retention),
+		fetches:   newFetchTable(runtime),
+		tasks:     taskgroup.New(),
+		syncState: newSyncState(records.Head()),
 
-		renewalTokens: rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), headerBurst),
+		provisionalTokens: rate.NewLimiter(provisionalRate, blocklimit.HeaderBurst),
+		renewalTokens:     rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), blocklimit.HeaderBurst),
 	}
 	r.storageRetention = storageRetention{reports: map[roster.NodeID]pruningReport{}}
-	r.downloads = newDownloadTable(runtime.Self.Role, r.cache.reclaimBuffers, runtime.CountDrop)
 	if isRestart && runtime.Self.Role == roster.RoleRelay {
 		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))
 	}
@@ -133,10 +139,12 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	if err := r.loadHighestOffer(); err != nil {
 		runtime.Logger.Warn("cannot load the highest offer", "path", r.getOfferPath(), "error", err)
 	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx, r.downloads = r.tasks.Context(), r.newDownloadTable()
+	fraudConfig := fraud.Config{Runtime: runtime, Tasks: r.tasks, Peers: r.peers, Ledger: records}
+	r.fraudPulls, r.fraudFiles = fraud.NewPuller(fraudConfig), &fraud.Files{Config: fraudConfig}
 	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp, listReported: r.listReportedRecords}
 	shards.SetRetentionCheck(r.isFileRetained)
-	reserveFirstBuffers(runtime)
+	blockcache.ReserveFirstBuffers(runtime)
 	r.registerMetrics()
 	r.registerHandlers(runtime.Mesh)
 	return r, nil
@@ -144,34 +152,16 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 
 func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, r.handleRecord)
-	mesh.Handle(KindRows, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedRows))
-	mesh.Handle(KindCells, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedCells))
-	mesh.Handle(KindRootList, blockPrefixSize+MaxBodySize, r.newPushHandler(r.addPushedRootList))
-	mesh.Handle(KindBlockNotice, hashMessageSize, newHashHandler(r.handleBlockNotice))
-	mesh.Handle(KindFraudNotice, hashMessageSize, newHashHandler(r.handleFraudNotice))
-	mesh.Handle(KindFraudRequest, hashMessageSize, newHashHandler(r.handleFraudRequest))
-	mesh.Handle(KindFraudProof, blockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
-	mesh.Handle(KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
-	mesh.HandleRequest(KindGetHoldings, transport.RequestOptions{MaxSize: hashMessageSize}, r.serveHoldings)
-	mesh.HandleRequest(KindGetRows, transport.RequestOptions{MaxSize: hashMessageSize + len(RowSet{})}, r.serveRows)
-	mesh.HandleRequest(KindGetInventory, transport.RequestOptions{MaxSize: heightRangeSize}, r.serveInventory)
-	mesh.HandleRequest(KindGetRecords, transport.RequestOptions{MaxSize: maxHashListSize}, r.serveRecords)
+	mesh.Handle(dispersalproto.KindFraudProof, dispersalproto.MaxBlockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
+	mesh.Handle(dispersalproto.KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
+	mesh.HandleRequest(dispersalproto.KindGetInventory, transport.RequestOptions{MaxSize: dispersalproto.HeightRangeSize}, r.serveInventory)
+	mesh.HandleRequest(dispersalproto.KindGetRecords, transport.RequestOptions{MaxSize: dispersalproto.MaxHashListSize}, r.serveRecords)
 	mesh.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, r.serveWitnessRequest)
 	r.serveReservations(mesh)
 	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
 	inspection.ServeJoinHeight(mesh, r.joinHeight.Load)
 	inspection.ServeStatus(r.runtime, func() (uint64, uint64) { return r.ledger.Head(), r.ledger.PrunedHeight() })
-}
-
-func newHashHandler(handle func(from roster.NodeID, hash header.Hash)) transport.MessageHandler {
-	return func(from roster.NodeID, payload []byte) error {
-		hash, err := DecodeHash(payload)
-		if err == nil {
-			handle(from, hash)
-		}
-		return err
-	}
 }
 
 func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
@@ -182,13 +172,13 @@ func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
 
 // Run synchronizes with peers until ctx ends, and then closes the Replica.
 func (r *Replica) Run(ctx context.Context) error {
-	r.startTask(r.loadRowFiles)
+	r.startTask(func() { r.fraudFiles.LoadRows(r.downloads.RestoreMisencoded) })
 	r.startTask(r.runSync)
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runOfferWriter)
 	r.startTask(r.trackJoinHeight)
 	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })
-	r.startTask(r.reserveRemainingBuffers)
+	r.startTask(func() { blockcache.ReserveRemainingBuffers(r.ctx, r.runtime, r.downloads.HasReceivedData) })
 	<-ctx.Done()
 	return r.Close()
 }
@@ -196,15 +186,15 @@ func (r *Replica) Run(ctx context.Context) error {
 // runMaintenance compares tips with two peers and manages the memory of blocks.
 func (r *Replica) runMaintenance() {
 	for timing.WaitForTick(r.ctx, tipInterval) {
-		for _, peer := range r.peers.sampleEachRole(1) {
-			r.startTask(func() { r.syncWithPeer(r.ctx, peer, HeightRange{}, true) })
+		for _, peer := range r.peers.SampleEachRole(1) {
+			r.startTask(func() { r.syncWithPeer(r.ctx, peer, dispersalproto.HeightRange{}, true) })
 		}
 		r.refreshStorageRetention()
 		r.maintainCertifiedOffers()
-		r.cache.expireBlocks(time.Now())
-		r.downloads.expireDecoders(time.Now(), r.hasRejectionCertificate)
-		if r.downloads.countDownloads() == 0 {
-			r.cache.reserveBuffers(time.Now())
+		r.cache.ExpireBlocks(time.Now())
+		r.downloads.Maintain(time.Now())
+		if r.downloads.Count() == 0 {
+			r.cache.ReserveNextBuffers(time.Now())
 		}
 	}
 }
@@ -212,10 +202,7 @@ func (r *Replica) runMaintenance() {
 // Close waits for the Replica's goroutines and closes the ledger. It may be
 // called more than once, but not from a callback.
 func (r *Replica) Close() error {
-	r.taskMutex.Lock()
-	r.cancel()
-	r.taskMutex.Unlock()
-	r.tasks.Wait()
+	r.tasks.Close()
 	return r.ledger.Close()
 }
 
@@ -226,39 +213,4 @@ func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
 func (r *Replica) Ready() <-chan struct{} { return r.syncState.ready }
 
 // startTask runs task on a goroutine that Close waits for. After Close it does nothing.
-func (r *Replica) startTask(task func()) {
-	r.taskMutex.Lock()
-	defer r.taskMutex.Unlock()
-	if r.ctx.Err() == nil {
-		r.tasks.Go(task)
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
-
-// waitForSignal waits for signal or timeout, and returns false if ctx has ended.
-func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
-	if timeout <= 0 { // Expired timers crash the race detector under testing/synctest.
-		return ctx.Err() == nil
-	}
-	select {
-	case <-ctx.Done():
-	case <-signal:
-	case <-time.After(timeout):
-	}
-	return ctx.Err() == nil
-}
-
-// sendRequest is Mesh.Request with a timeout.
-func (r *Replica) sendRequest(ctx context.Context, timeout time.Duration, peer roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return r.runtime.Mesh.Request(ctx, peer, kind, payload, maxReplySize)
-}
+func (r *Replica) startTask(task func()) { r.tasks.Go(task) }

@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -25,7 +26,7 @@ func (r *Replica) serveReservations(mesh transport.Mesh) {
 	r.admission.getReservedHeight = r.reservations.GetHighestHeight
 	linkUp := make(chan struct{}, 1)
 	mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
-		if connected && peer == producerID {
+		if connected && peer == peerset.Producer {
 			timing.SendSignal(linkUp)
 		}
 	})
@@ -38,7 +39,7 @@ func (r *Replica) RetryFailedReservation() error { return r.reservations.RetryFa
 // copyProducerReservations fetches, after each signal, the keys that the producer got while it or this server ran an earlier release.
 func (r *Replica) copyProducerReservations(linkUp chan struct{}) {
 	for timing.WaitForSignal(r.ctx, linkUp) {
-		if r.reservations.CopyRecords(r.ctx, producerID, false) != nil && r.runtime.Mesh.IsConnected(producerID) {
+		if r.reservations.CopyRecords(r.ctx, peerset.Producer, false) != nil && r.runtime.Mesh.IsConnected(peerset.Producer) {
 			timing.SendSignal(linkUp)
 		}
 		timing.Sleep(r.ctx, tipInterval)

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -50,7 +51,7 @@ func CheckRosterDigest(runtime *service.Runtime, verifyContent func() error) err
 // verifyNewestRecords substitutes for a missing or corrupt digest file.
 func (r *Replica) verifyNewestRecords() error {
 	network, head := r.runtime.Network, r.ledger.Head()
-	for _, record := range r.ledger.List(head-min(head, tipHeightCount), head, maxInventoryCount) {
+	for _, record := range r.ledger.List(head-min(head, tipHeightCount), head, dispersalproto.MaxInventoryCount) {
 		if record.Certificate == nil {
 			continue
 		}

@@ -38,16 +38,16 @@ func TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged(t *testing.T) {
 	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, blockLength).header, c.newBlock(2, 1).header
-		if isAdmitted, _ := limiter.admitData(large); !isAdmitted || !limiter.admitBlock(large, blockLength) {
+		if isAdmitted, _ := limiter.AdmitData(large); !isAdmitted || !limiter.AdmitBlock(large, blockLength) {
 			t.Fatal("full buckets refused a block above burst_size")
 		}
-		limiter.chargeHeader(small) // It is not paced, so it waits for the debt.
+		limiter.ChargeHeader(small) // It is not paced, so it waits for the debt.
 		time.Sleep(8 * time.Second)
-		if limiter.admitBlock(small, 1) {
+		if limiter.AdmitBlock(small, 1) {
 			t.Error("a block was admitted before max_bytes_per_second had paid for the previous one")
 		}
 		time.Sleep(2 * time.Second)
-		if !limiter.admitBlock(small, 1) {
+		if !limiter.AdmitBlock(small, 1) {
 			t.Error("a block was refused after the debt was paid")
 		}
 	})
@@ -57,16 +57,16 @@ func TestDataAboveALoweredBurstSizeLeavesADebt(t *testing.T) {
 	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, 10_000).header, c.newBlock(2, 1).header
-		if isAdmitted, _ := limiter.admitData(large); !isAdmitted {
+		if isAdmitted, _ := limiter.AdmitData(large); !isAdmitted {
 			t.Fatal("a full bucket refused data above burst_size")
 		}
-		limiter.chargeHeader(small) // It is not paced, so it waits for the debt.
+		limiter.ChargeHeader(small) // It is not paced, so it waits for the debt.
 		time.Sleep(7 * time.Second)
-		if isAdmitted, _ := limiter.admitData(small); isAdmitted {
+		if isAdmitted, _ := limiter.AdmitData(small); isAdmitted {
 			t.Error("data was admitted before max_bytes_per_second had paid for the previous block")
 		}
 		time.Sleep(time.Second)
-		if isAdmitted, _ := limiter.admitData(small); !isAdmitted {
+		if isAdmitted, _ := limiter.AdmitData(small); !isAdmitted {
 			t.Error("data was refused after the debt was paid")
 		}
 	})

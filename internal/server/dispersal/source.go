@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -16,7 +17,7 @@ import (
 // of a cached block: they rebuild it, and a reader cannot force an extension.
 type readSource struct {
 	ledger     *ledger.Ledger
-	cache      *blockCache
+	cache      *blockcache.Cache
 	shards     *shardstore.Store
 	isCaughtUp func() bool
 	// listReported lists the records of a range without an upper bound.
@@ -68,15 +69,15 @@ func (s readSource) GetHeldShards(blockHeader header.Header) uint32 {
 	for _, shardIndex := range s.shards.FindMissingShards(shardstore.NewKey(blockHeader), shardIndices) {
 		held &^= 1 << shardIndex
 	}
-	if s.cache.getBlock(blockHeader.Hash()) != nil {
+	if s.cache.GetBlock(blockHeader.Hash()) != nil {
 		held |= 1<<square.RequiredShardCount - 1
 	}
 	return held
 }
 
 func (s readSource) ReadRootList(blockHeader header.Header) (*square.RootList, error) {
-	if block := s.cache.getBlock(blockHeader.Hash()); block != nil {
-		return block.roots, nil
+	if block := s.cache.GetBlock(blockHeader.Hash()); block != nil {
+		return block.Roots, nil
 	}
 	roots, err := s.shards.ReadRootList(blockHeader)
 	if err != nil {
@@ -87,8 +88,8 @@ func (s readSource) ReadRootList(blockHeader header.Header) (*square.RootList, e
 
 func (s readSource) AppendHalfRows(dst []byte, blockHeader header.Header, shardIndex, firstRow, rowCount int) ([]byte, error) {
 	geometry := blockHeader.Commitment.Geometry()
-	if block := s.cache.getBlock(blockHeader.Hash()); block != nil && shardIndex < square.RequiredShardCount {
-		return block.appendSystematicRows(dst, shardIndex*geometry.RowsPerShard()+firstRow, rowCount)
+	if block := s.cache.GetBlock(blockHeader.Hash()); block != nil && shardIndex < square.RequiredShardCount {
+		return block.AppendSystematicRows(dst, shardIndex*geometry.RowsPerShard()+firstRow, rowCount)
 	}
 	_, shard, err := s.shards.ReadShard(blockHeader, shardIndex)
 	if err != nil {
@@ -101,11 +102,7 @@ func (s readSource) AppendHalfRows(dst []byte, blockHeader header.Header, shardI
 // local path and would reach anonymous readers.
 func convertStoreError(blockHeader header.Header, err error) error {
 	if shardstore.IsAbsent(err) {
-		return newNotHeldError(blockHeader)
+		return blockcache.NewNotHeldError(blockHeader)
 	}
 	return fmt.Errorf("height %d: a disk read failed: %w", blockHeader.Height, retrieval.ErrNotReady)
-}
-
-func newNotHeldError(blockHeader header.Header) error {
-	return fmt.Errorf("height %d: %w", blockHeader.Height, retrieval.ErrNotHeld)
 }

@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -41,7 +43,7 @@ type pruningReport struct {
 // another third is connected, because all of those may lie, or have fetched the record after the last shard was pruned.
 func (r *Replica) getPruningThreshold() int {
 	thirdCount := r.getConfirmationCount(roster.RoleStorage) - 1
-	if len(r.peers.sampleConnected(r.peers.storage, len(r.peers.storage))) <= 2*thirdCount {
+	if len(r.peers.SampleConnected(r.peers.Storage, len(r.peers.Storage))) <= 2*thirdCount {
 		return thirdCount
 	}
 	return thirdCount + 1
@@ -71,19 +73,19 @@ func (r *Replica) refreshStorageRetention() {
 	if s.sampledAt.IsZero() {
 		s.sampledHead = head
 	}
-	if isClosed(r.Ready()) && time.Since(s.sampledAt) >= min(maxHeadSampleInterval, r.runtime.Network.Retention/4) {
+	if timing.IsClosed(r.Ready()) && time.Since(s.sampledAt) >= min(maxHeadSampleInterval, r.runtime.Network.Retention/4) {
 		s.settledHead, s.sampledHead, s.sampledAt = s.sampledHead, head, time.Now()
 	}
 	highestHeight := s.highestHeight
 	s.mutex.Unlock()
 	peerCount, isTrailing := 1, highestHeight > 0 && highestHeight >= r.ledger.Oldest()
 	if isTrailing {
-		peerCount = max(minStorageTipCount, len(r.peers.storage)/storageTipDivisor)
+		peerCount = max(minStorageTipCount, len(r.peers.Storage)/storageTipDivisor)
 	}
-	for _, peer := range r.peers.sampleConnected(r.peers.storage, peerCount) {
+	for _, peer := range r.peers.SampleConnected(r.peers.Storage, peerCount) {
 		r.startTask(func() {
 			if r.fetchAdmissionFloor(peer); isTrailing {
-				r.syncWithPeer(r.ctx, peer, HeightRange{}, true)
+				r.syncWithPeer(r.ctx, peer, dispersalproto.HeightRange{}, true)
 			}
 		})
 	}
@@ -91,8 +93,8 @@ func (r *Replica) refreshStorageRetention() {
 
 // fetchAdmissionFloor requests an empty page, whose inventory has the admission floor as its pruned height.
 func (r *Replica) fetchAdmissionFloor(peer roster.NodeID) {
-	reply, err := r.requestInventory(r.ctx, peer, HeightRange{First: 1}, true)
-	if inventory, decodeErr := decodeInventory(reply); err == nil && decodeErr == nil {
+	reply, err := r.requestInventory(r.ctx, peer, dispersalproto.HeightRange{First: 1}, true)
+	if inventory, decodeErr := dispersalproto.DecodeInventory(reply); err == nil && decodeErr == nil {
 		r.storageRetention.updateReport(peer, r.getPruningThreshold(), func(report *pruningReport) { report.floor = inventory.PrunedHeight })
 	}
 }

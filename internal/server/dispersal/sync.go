@@ -11,6 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -124,19 +126,19 @@ func (r *Replica) fillGaps(ctx context.Context, syncedHead uint64, mode pageMode
 func (r *Replica) syncExceptions(ctx context.Context, mode pageMode) {
 	exceptions, cursor := r.getPeerConsensus().majority.exceptions, header.MaxHeight
 	for _, height := range slices.Backward(exceptions) {
-		page := HeightRange{First: max(exceptions[0], height-min(height, pageHeightCount-1)), Last: height}
+		page := dispersalproto.HeightRange{First: max(exceptions[0], height-min(height, pageHeightCount-1)), Last: height}
 		for height <= cursor && height > r.ledger.GetAdmissionFloor() && !r.ledger.HasCertifiedBlock(height) && ctx.Err() == nil {
 			cursor = r.syncPage(ctx, page, mode)
 		}
 	}
 }
 
-func (r *Replica) getPage(lastHeight uint64) HeightRange {
-	return HeightRange{First: max(r.getSyncFloor(), lastHeight-min(lastHeight, pageHeightCount)) + 1, Last: lastHeight}
+func (r *Replica) getPage(lastHeight uint64) dispersalproto.HeightRange {
+	return dispersalproto.HeightRange{First: max(r.getSyncFloor(), lastHeight-min(lastHeight, pageHeightCount)) + 1, Last: lastHeight}
 }
 
-func (r *Replica) hasEveryHeight(page HeightRange) bool {
-	summaries := r.ledger.ListSummaries(page.First, page.Last, maxInventoryCount)
+func (r *Replica) hasEveryHeight(page dispersalproto.HeightRange) bool {
+	summaries := r.ledger.ListSummaries(page.First, page.Last, dispersalproto.MaxInventoryCount)
 	heights := slices.CompactFunc(summaries, func(left, right ledger.Summary) bool { return left.Height == right.Height })
 	return page.First+uint64(len(heights)) > page.Last
 }
@@ -145,7 +147,7 @@ func (r *Replica) hasEveryHeight(page HeightRange) bool {
 // until two have answered and no height is missing. It returns the highest
 // height below the page at which one of them has a record, or 0. If nobody
 // answers, it returns page.Last after a delay.
-func (r *Replica) syncPage(ctx context.Context, page HeightRange, mode pageMode) uint64 {
+func (r *Replica) syncPage(ctx context.Context, page dispersalproto.HeightRange, mode pageMode) uint64 {
 	isPeriodic := mode == pagePeriodic
 	if page.First > page.Last {
 		return 0
@@ -172,15 +174,15 @@ func (r *Replica) syncPage(ctx context.Context, page HeightRange, mode pageMode)
 			}
 		})
 	}
-	for _, peer := range r.peers.sampleAlternating(pagePeersPerRole) {
+	for _, peer := range r.peers.SampleAlternating(pagePeersPerRole) {
 		askPeer(peer)
-		if !waitForSignal(ctx, finished, syncHedgeDelay+r.getInventoryDelay(peer, isPeriodic)) {
+		if !timing.WaitForSignalOrTimeout(ctx, finished, syncHedgeDelay+r.getInventoryDelay(peer, isPeriodic)) {
 			break
 		}
 	}
 	requests.Wait()
 	if mode == pageFromAll && !r.hasEveryHeight(page) {
-		for _, peer := range slices.DeleteFunc(r.peers.listConnected(), asked.Has) {
+		for _, peer := range slices.DeleteFunc(r.peers.ListConnected(), asked.Has) {
 			askPeer(peer)
 		}
 		requests.Wait()
@@ -193,25 +195,25 @@ func (r *Replica) syncPage(ctx context.Context, page HeightRange, mode pageMode)
 }
 
 // syncWithPeer fetches the facts in heights that peer has and this node lacks.
-func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights HeightRange, isPeriodic bool) (_ Inventory, isMerged bool) {
+func (r *Replica) syncWithPeer(ctx context.Context, peer roster.NodeID, heights dispersalproto.HeightRange, isPeriodic bool) (_ dispersalproto.Inventory, isMerged bool) {
 	reply, err := r.requestInventory(ctx, peer, heights, isPeriodic)
 	if err != nil {
-		return Inventory{}, false
+		return dispersalproto.Inventory{}, false
 	}
-	inventory, err := decodeInventory(reply)
+	inventory, err := dispersalproto.DecodeInventory(reply)
 	if err != nil {
 		r.runtime.CountDrop("invalid_reply")
-		return Inventory{}, false
+		return dispersalproto.Inventory{}, false
 	}
 	r.admission.setPeerHead(peer, inventory.Head)
-	if heights == (HeightRange{}) {
+	if heights == (dispersalproto.HeightRange{}) {
 		r.recordTip(peer, inventory)
 		// syncExceptions fetches these if other peers agree. One peer's may have expired everywhere else.
 		inventory.Summaries = slices.DeleteFunc(inventory.Summaries, func(s ledger.Summary) bool { return s.Height+tipHeightCount < inventory.Head })
 	}
-	for batch := range slices.Chunk(inventory.Summaries, maxRecordsPerRequest) {
+	for batch := range slices.Chunk(inventory.Summaries, dispersalproto.MaxRecordsPerRequest) {
 		if !r.fetchRecords(ctx, peer, batch) {
-			return Inventory{}, false
+			return dispersalproto.Inventory{}, false
 		}
 	}
 	for _, summary := range slices.Backward(inventory.Summaries) {
@@ -246,11 +248,11 @@ func (r *Replica) fetchRecords(ctx context.Context, peer roster.NodeID, summarie
 	if len(hashes) == 0 {
 		return true
 	}
-	reply, err := r.sendRequest(ctx, syncTimeout, peer, KindGetRecords, encodeHashList(hashes), maxRecordListSize)
+	reply, err := r.peers.SendRequest(ctx, syncTimeout, peer, dispersalproto.KindGetRecords, dispersalproto.EncodeHashList(hashes), dispersalproto.MaxRecordListSize)
 	if err != nil {
 		return false
 	}
-	records, err := decodeRecordList(reply)
+	records, err := dispersalproto.DecodeRecordList(reply)
 	if err != nil {
 		r.runtime.CountDrop("invalid_reply")
 		return false
@@ -268,19 +270,20 @@ func (r *Replica) fetchRecords(ctx context.Context, peer roster.NodeID, summarie
 func (r *Replica) reconcileSummary(peer roster.NodeID, summary ledger.Summary, head uint64) {
 	record, found := r.ledger.Get(summary.Hash)
 	if summary.Flags.Has(ledger.FlagRejected) && !r.ledger.IsPruned(summary.Height, summary.Hash) {
-		r.handleFraudNotice(peer, summary.Hash)
+		r.fraudPulls.HandleNotice(peer, summary.Hash)
 		return
 	}
 	if !found || record.Verified {
 		return
 	}
-	d, isMissed := r.downloads.getDownload(summary.Hash), false
+	d, isMissed := r.downloads.Get(summary.Hash), false
 	isNewest := record.Certificate != nil && record.Header.Height+downloadedHeightCount > head
-	if d == nil && (isNewest || record.Certificate == nil && r.downloads.countDownloads() < maxDownloadCount/2) {
-		d, isMissed = r.startDownload(record), true
+	if d == nil && (isNewest || record.Certificate == nil && r.downloads.Count() < download.MaxCount/2) {
+		d, isMissed = r.downloads.Start(record), true
 	}
 	if d != nil && summary.Flags.Has(ledger.FlagVerified) {
-		d.addHolder(peer)
-		d.updateState(func() { d.isStalled = d.isStalled || isMissed })
+		if d.AddHolder(peer); isMissed {
+			d.MarkMissed()
+		}
 	}
 }

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -72,7 +74,7 @@ func TestIsolatedNodeIsNotReady(t *testing.T) {
 			t.Fatalf("GetBounds returned %v, expected %v", err, retrieval.ErrNotReady)
 		}
 		c.hub.Heal()
-		c.waitForNodes("ready", time.Second, func(n *testNode) bool { return isClosed(n.Ready()) })
+		c.waitForNodes("ready", time.Second, func(n *testNode) bool { return timing.IsClosed(n.Ready()) })
 	})
 }
 
@@ -80,9 +82,9 @@ func TestBlockLeavesTheCacheAndIsFetchedFromShards(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block, n := c.commitBlock(1, smallBlockLength), c.nodes[0]
 		isCached := func(n *testNode) bool { return n.UseSquare(block.hash, func(*square.Square) {}) }
-		time.Sleep(blockCacheLifetime - time.Second)
+		time.Sleep(blockcache.Lifetime - time.Second)
 		c.waitForNodes("cached", 0, isCached)
-		c.waitForNodes("evicted", 3*time.Second, func(n *testNode) bool { return n.cache.getBlock(block.hash) == nil && !isCached(n) })
+		c.waitForNodes("evicted", 3*time.Second, func(n *testNode) bool { return n.cache.GetBlock(block.hash) == nil && !isCached(n) })
 
 		_, shard, err := n.FetchShard(t.Context(), block.header, 21)
 		if err != nil || !bytes.Equal(shard, block.extended.AppendShard(nil, 21)) {

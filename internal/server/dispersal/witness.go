@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -56,8 +57,8 @@ func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, c
 			err = fmt.Errorf("height %d: %w", blockHeader.Height, retrieval.ErrPruned)
 		}
 	}()
-	nonSigners := slices.DeleteFunc(slices.Clone(s.peers.storage), c.includeSigners(nil))
-	holders := c.runRound(ctx, slices.Concat(nonSigners, s.peers.relays), s.peers.sampleConnected(nonSigners, preferredWitnessCount),
+	nonSigners := slices.DeleteFunc(slices.Clone(s.peers.Storage), c.includeSigners(nil))
+	holders := c.runRound(ctx, slices.Concat(nonSigners, s.peers.Relays), s.peers.SampleConnected(nonSigners, preferredWitnessCount),
 		func(holders roster.NodeSet) bool { return network.HasWitnessQuorum(c.includeSigners(holders)) })
 	if err := network.CheckWitnessQuorum(c.includeSigners(holders)); err != nil {
 		return err
@@ -66,7 +67,7 @@ func (s *Sender) ConfirmHeader(ctx context.Context, blockHeader header.Header, c
 	isSufficient := func(holders roster.NodeSet) bool {
 		return isStorageOnly(holders) || network.HasWitnessQuorum(holders.Has)
 	}
-	servers := slices.Concat(s.peers.storage, s.peers.relays)
+	servers := slices.Concat(s.peers.Storage, s.peers.Relays)
 	for !isStorageOnly(holders) && !network.HasWitnessQuorum(c.repeated.Has) {
 		if holders = c.runRound(ctx, servers, servers, isSufficient); !isSufficient(holders) {
 			return network.CheckWitnessQuorum(holders.Has)
@@ -90,11 +91,11 @@ func (c *confirmation) renewRetention(ctx context.Context, servers []roster.Node
 		return err
 	}
 	// The end of a round cancels its pending requests.
-	remaining := slices.DeleteFunc(c.sender.peers.listConnected(), holders.Has)
+	remaining := slices.DeleteFunc(c.sender.peers.ListConnected(), holders.Has)
 	ctx, cancel := context.WithTimeout(ctx, replicationHedgeDelay)
 	defer cancel()
 	laterHolders := c.runRound(ctx, remaining, remaining, func(holders roster.NodeSet) bool { return len(holders) == len(remaining) })
-	for _, relay := range c.sender.peers.relays {
+	for _, relay := range c.sender.peers.Relays {
 		if !holders[relay] && !laterHolders[relay] {
 			c.sender.missedRenewals.addRenewal(relay, missedRenewal{payload: c.payload, expiry: time.Now().Add(network.Retention)})
 		}
@@ -137,7 +138,7 @@ func (c *confirmation) storeAt(ctx context.Context, node roster.NodeID) error {
 // serveWitnessRequest answers once the record is on this server's disk. The reply is
 // an incarnation, which changes when the server restarts or its ledger loses records.
 func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
-	if from != producerID {
+	if from != peerset.Producer {
 		return nil, fmt.Errorf("witness request from %s, which is not the producer", from)
 	}
 	announced, err := DecodeRecord(payload)
@@ -153,7 +154,7 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 		return nil, err
 	}
 	if added != 0 && !record.Verified {
-		r.startDownload(record)
+		r.downloads.Start(record)
 	}
 	return binary.BigEndian.AppendUint64(nil, r.syncState.runID+generation), r.ledger.Flush(ctx)
 }

@@ -1,0 +1,52 @@
+package blockcache
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &service.Runtime{Self: roster.NodeID{Role: roster.RoleStorage}}
+		server.Network = &roster.Network{MaxBlockSize: expectedBlockSize}
+		hasRemainingReservation.Store(false)
+		ReserveRemainingBuffers(t.Context(), server, func() bool { return false })
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		cache := New(roster.RoleStorage, nil, Lifetime)
+		for height := range uint64(40) {
+			cache.ReclaimBuffers(height)
+			var buffers [decoderBufferCount][]byte
+			for index := range buffers {
+				buffers[index] = bufferpool.Allocate(expectedBlockSize)
+			}
+			verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: expectedBlockSize}}
+			cache.insertBlock(&Block{Header: verified, Hash: verified.Hash(), data: buffers[0]})
+			for _, buffer := range buffers[1:] {
+				bufferpool.Recycle(buffer)
+			}
+			for range 4 {
+				time.Sleep(time.Second)
+				cache.ExpireBlocks(time.Now())
+				cache.ReserveNextBuffers(time.Now())
+			}
+		}
+		runtime.ReadMemStats(&after)
+		if len(cache.blocks) < 14 {
+			t.Errorf("%d blocks are cached, expected the 14 that are younger than 60 s", len(cache.blocks))
+		}
+		const expectedCount = uint64(Lifetime/(4*time.Second)) + decoderBufferCount - reservedBufferCount
+		if count := (after.TotalAlloc - before.TotalAlloc) / expectedBlockSize; count > expectedCount {
+			t.Errorf("40 blocks allocated %d buffers beyond the reserved ones, expected at most %d", count, expectedCount)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package download
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// maxRelayBacklog is how far a relay may trail the storage certificates before it withdraws its credit.
+// It is enough work to last until the rows of the next block arrive.
+const maxRelayBacklog = dispersalproto.WindowSize / 2
+
+// relayCredit is what a relay has told the producer on the current link, which starts with credit.
+type relayCredit struct {
+	mutex       sync.Mutex
+	isWithdrawn bool
+}
+
+// UpdateCredit tells the producer when a relay's backlog crosses maxRelayBacklog. Call it after each new
+// storage certificate. A relay that keeps up sends nothing, and the certificate returns a storage node's credit.
+func (t *Table) UpdateCredit() {
+	if !t.servesSamples() {
+		return
+	}
+	t.credit.mutex.Lock()
+	defer t.credit.mutex.Unlock()
+	if hasCredit := t.hasCredit(); hasCredit == t.credit.isWithdrawn &&
+		t.Runtime.Mesh.Send(peerset.Producer, dispersalproto.KindRelayCredit, transport.PriorityHigh, dispersalproto.EncodeRelayCredit(hasCredit)) {
+		t.credit.isWithdrawn = !hasCredit
+	}
+}
+
+// hasCredit counts the certified blocks that only this node's speed delays. A stalled block may never arrive.
+func (t *Table) hasCredit() bool {
+	downloads := slices.DeleteFunc(t.listDownloads(), func(d *Download) bool {
+		p := d.getProgress()
+		return p.isPulling() || p.state == stateQueued || d.origin != originRecord
+	})
+	backlogBytes := 0
+	for _, d := range downloads {
+		if record, _ := t.Ledger.Get(d.hash); record.Certificate != nil {
+			backlogBytes += d.geometry.QuadrantSize()
+		}
+	}
+	return backlogBytes <= maxRelayBacklog
+}
+
+func (t *Table) handleLinkChange(peer roster.NodeID, _ bool) {
+	if peer == peerset.Producer {
+		t.credit.mutex.Lock()
+		defer t.credit.mutex.Unlock()
+		t.credit.isWithdrawn = false
+	}
+}
