@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
 	// maxQueuedBytes bounds the send queues of all links of a Node or Reader. See journal/send-queues.md.
 	maxQueuedBytes = memorylimit.SendQueues
+	// maxProducerQueuedBytes replaces it for the producer, which queues the rows of a whole window. It holds those anyway.
+	maxProducerQueuedBytes = 2 * maxQueuedBytes
 	// reservedQueueBytes is the part of maxQueuedBytes that is divided evenly among the queues to members.
 	reservedQueueBytes = 16 << 20
 	// maxLinkQueuedBytes bounds the two queues of one link, apart from their reserved bytes.
@@ -32,6 +35,7 @@ type partKey struct {
 type sendBudget struct {
 	// reservedSize is the backlog that each queue to a member may have whatever the other queues hold.
 	reservedSize int64
+	maxBytes     int64
 
 	mutex           sync.Mutex // taken after sendQueues.mutex
 	usedBytes       int64
@@ -39,8 +43,13 @@ type sendBudget struct {
 	links           map[*link]struct{}
 }
 
-func newSendBudget(memberCount int) *sendBudget {
+func newSendBudget(role roster.Role, memberCount int) *sendBudget {
+	maxBytes := int64(maxQueuedBytes)
+	if role == roster.RoleProducer {
+		maxBytes = maxProducerQueuedBytes
+	}
 	return &sendBudget{
+		maxBytes:        maxBytes,
 		reservedSize:    int64(reservedQueueBytes / (priorityCount * memberCount)),
 		referenceCounts: make(map[partKey]int),
 		links:           make(map[*link]struct{}),
@@ -64,7 +73,7 @@ func (b *sendBudget) chargeFrame(frame *queuedFrame, isReserved bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.addReferencesLocked(frame, 1)
-	isAdmitted := isReserved || b.usedBytes <= maxQueuedBytes-reservedQueueBytes
+	isAdmitted := isReserved || b.usedBytes <= b.maxBytes-reservedQueueBytes
 	if !isAdmitted {
 		b.addReferencesLocked(frame, -1)
 	}

@@ -60,7 +60,7 @@ type endpoint struct {
 
 // initialize prepares e for the links of a node with role, until ctx ends.
 func (e *endpoint) initialize(ctx context.Context, network *roster.Network, role roster.Role, countDrop func(reason string)) {
-	e.role, e.countDrop, e.budget = role, countDrop, newSendBudget(countPeers(network))
+	e.role, e.countDrop, e.budget = role, countDrop, newSendBudget(role, countPeers(network))
 	for _, pool := range []*workerPool{&e.writers, &e.bulkHandlers} {
 		pool.goroutines, pool.done, pool.wakeSignal = &e.goroutines, ctx.Done(), make(chan struct{})
 	}
