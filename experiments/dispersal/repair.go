@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	coded "github.com/baltra/dasnet/internal/server/dispersal"
+	coded "github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
