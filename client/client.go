@@ -89,13 +89,21 @@ func (c CertifiedHeader) Encode() []byte { return append(c.Header.Append(nil), c
 // ParseCertifiedHeader decodes the output of [CertifiedHeader.Encode] and
 // verifies it offline.
 func ParseCertifiedHeader(network *Network, encoded []byte) (CertifiedHeader, error) {
+	certified, err := decodeCertifiedHeader(encoded)
+	if err == nil {
+		err = certified.Verify(network)
+	}
+	if err != nil {
+		return CertifiedHeader{}, err
+	}
+	return certified, nil
+}
+
+func decodeCertifiedHeader(encoded []byte) (CertifiedHeader, error) {
 	reader := wire.NewReader(encoded)
 	certified := CertifiedHeader{Header: header.Read(reader), Certificate: slices.Clone(reader.ReadRemaining())}
 	if err := reader.Finish(); err != nil {
 		return CertifiedHeader{}, fmt.Errorf("decode certified header of %d bytes: %w", len(encoded), err)
-	}
-	if err := certified.Verify(network); err != nil {
-		return CertifiedHeader{}, err
 	}
 	return certified, nil
 }

@@ -35,10 +35,38 @@ func (r *Reader) ProveRange(ctx context.Context, certified CertifiedHeader, offs
 	if err != nil {
 		return nil, err
 	}
+	return encodeRangeProof(certified, offset, length, cells), nil
+}
+
+// ProveBlockRange is [Reader.ProveRange] for a block that the caller has, so it also works after retention.
+// The header's Signature may be zero, as that of an Alt-DA commitment is.
+func ProveBlockRange(network *Network, block Block, offset, length int) ([]byte, error) {
+	if err := verifyProvenHeader(network, block.CertifiedHeader); err != nil {
+		return nil, err
+	}
+	cells, err := retrieval.ProveRange(block.Header.Commitment, block.Data, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return encodeRangeProof(block.CertifiedHeader, offset, length, cells), nil
+}
+
+// verifyProvenHeader accepts a zero Signature, because every voter of the certificate has verified the real one.
+func verifyProvenHeader(network *Network, certified CertifiedHeader) error {
+	if certified.Header.Signature != (Header{}).Signature {
+		return certified.Verify(network)
+	}
+	if err := certified.Header.CheckEpoch(network); err != nil {
+		return err
+	}
+	return certified.Certificate.Verify(network, certified.Header.Hash())
+}
+
+func encodeRangeProof(certified CertifiedHeader, offset, length int, cells []byte) []byte {
 	proof := wire.AppendVariable([]byte{rangeProofVersion}, certified.Encode())
 	proof = binary.BigEndian.AppendUint32(proof, uint32(offset))
 	proof = binary.BigEndian.AppendUint32(proof, uint32(length))
-	return wire.AppendChecksum(append(proof, cells...)), nil
+	return wire.AppendChecksum(append(proof, cells...))
 }
 
 // VerifyRangeProof checks the header, the certificate and the Merkle proofs in the result of
@@ -62,7 +90,10 @@ func verifyRangeProof(network *Network, proof []byte) (proven ProvenRange, err e
 	if err := reader.Finish(); err != nil {
 		return proven, err
 	}
-	certified, err := ParseCertifiedHeader(network, encodedHeader)
+	certified, err := decodeCertifiedHeader(encodedHeader)
+	if err == nil {
+		err = verifyProvenHeader(network, certified)
+	}
 	if err != nil {
 		return proven, err
 	}

@@ -1,21 +1,17 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
-	"github.com/baltra/dasnet/internal/store/archive"
-	"github.com/baltra/dasnet/internal/store/archive/s3store"
 )
 
 func newGatewayCommand() *cobra.Command {
 	var flags nodeFlags
 	var options gateway.Options
-	var archiveLocation, archiveEndpoint string
+	var location archiveFlags
 	var forwardedLayers []string
 	command := &cobra.Command{
 		Use:   "gateway --network FILE",
@@ -31,18 +27,11 @@ func newGatewayCommand() *cobra.Command {
 					return fmt.Errorf("--forward-layer: %w", err)
 				}
 			}
-			switch {
-			case strings.HasPrefix(archiveLocation, s3store.Scheme):
-				options.Archive, err = s3store.New(archiveLocation, archiveEndpoint)
-			case archiveEndpoint != "" || strings.Contains(archiveLocation, "://"):
-				err = errors.New("--archive must be s3://BUCKET[/PREFIX] if it is a URL or --archive-endpoint is set")
-			case archiveLocation != "":
-				options.Archive = archive.Directory(archiveLocation)
-			case options.IsArchiveReadOnly || command.Flags().Changed("archive"):
-				err = errors.New("--archive needs a directory or s3://BUCKET[/PREFIX]")
-			}
-			if err != nil {
+			if options.Archive, err = location.openStore(command); err != nil {
 				return err
+			}
+			if options.Archive == nil && (options.IsArchiveReadOnly || options.IgnoreLostBelow != 0) {
+				return errNoArchive
 			}
 			if options.RollupRecordFile, err = gateway.GetRollupRecordPath(config.HTTPAddress); err != nil {
 				gateway.WarnOfMissingRollupRecord(config.Logger, err)
@@ -52,10 +41,9 @@ func newGatewayCommand() *cobra.Command {
 	}
 	flags.registerWithoutDataDirectory(command)
 	registerLegacyCommitmentsFlag(command, &options.LegacyCommitmentsFile)
-	command.Flags().StringVar(&archiveLocation, "archive", "",
-		"`LOCATION`, a directory or s3://BUCKET[/PREFIX], that receives every block and supplies it after retention")
-	command.Flags().StringVar(&archiveEndpoint, "archive-endpoint", "",
-		"`URL` of the S3-compatible server (default: $AWS_ENDPOINT_URL, or Amazon S3)")
+	location.register(command, "that receives every block and supplies it after retention")
+	command.Flags().Var((*heightFlag)(&options.IgnoreLostBelow), "archive-ignore-lost-below",
+		"report no lost height below `H`, such as those before the rollup's first block")
 	command.Flags().BoolVar(&options.IsArchiveReadOnly, "archive-read-only", false, "never write to the archive")
 	command.Flags().StringArrayVar(&forwardedLayers, "forward-layer", nil,
 		"`LAYER=URL` of the Alt-DA server of another layer that the rollup has used, such as 0x0c=http://127.0.0.1:3101; repeatable")

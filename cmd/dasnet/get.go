@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +15,8 @@ import (
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/progress"
 	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 type getFlags struct {
@@ -25,6 +26,7 @@ type getFlags struct {
 	offset, length      tomlfile.Size
 	hasLength           bool
 	timeout             time.Duration
+	archive             archiveFlags
 }
 
 func newGetCommand() *cobra.Command {
@@ -33,6 +35,7 @@ func newGetCommand() *cobra.Command {
 		Use:   "get --network FILE --height H --output FILE",
 		Short: "Read a verified block or byte range without the producer",
 		Long: "Read a block or a byte range from storage nodes and relays, and verify it against its certified header.\n" +
+			"With --archive it also reads blocks that are past retention, or while the servers are down.\n" +
 			"The output file is written completely or not at all. Reads are not anonymous.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,7 +45,11 @@ func newGetCommand() *cobra.Command {
 			}
 			ctx, cancel := applyTimeoutFlag(command.Context(), options.timeout)
 			defer cancel()
-			data, proof, err := options.readData(ctx, progress.NewLine(command.ErrOrStderr()))
+			store, err := options.archive.openExistingStore(command)
+			if err != nil {
+				return err
+			}
+			data, proof, err := options.readData(ctx, store, progress.NewLine(command.ErrOrStderr()))
 			if errors.Is(err, context.DeadlineExceeded) {
 				return fmt.Errorf("read did not finish within --timeout %s: %w", options.timeout, err)
 			}
@@ -58,7 +65,7 @@ func newGetCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.networkFile, "network", "", "network `FILE` (required)")
 	flags.StringVar(&options.height, "height", "", "height `H` of the block")
-	flags.StringVar(&options.headerHash, "header-hash", "", "select the block by its header `HASH` instead of its height")
+	flags.StringVar(&options.headerHash, "header-hash", "", "select the block by its header `HASH` instead of its height, or among the blocks of that height")
 	flags.StringVarP(&options.output, "output", "o", "", "output `FILE`, or - for standard output (required without --proof)")
 	flags.StringVar(&options.proofFile, "proof", "", "`FILE` for a proof of the range, which \"dasnet verify\" checks offline")
 	flags.Var(&options.offset, "offset", "offset of the range in `BYTES`, such as 4096 or 64KiB")
@@ -66,23 +73,65 @@ func newGetCommand() *cobra.Command {
 	flags.Lookup("length").DefValue = "to the end of the block"
 	registerDurationFlag(command, &options.timeout, "timeout",
 		"limit for the whole read; with 0 it continues while data arrives")
+	options.archive.register(command, "that supplies the block before the servers are asked for it")
 	command.MarkFlagsOneRequired("height", "header-hash")
-	command.MarkFlagsMutuallyExclusive("height", "header-hash")
 	command.MarkFlagsOneRequired("output", "proof")
 	cobra.CheckErr(command.MarkFlagRequired("network"))
 	return command
 }
 
-func (f getFlags) readData(ctx context.Context, line *progress.Line) (data, proof []byte, err error) {
+func (f getFlags) readData(ctx context.Context, store archive.Store, line *progress.Line) (data, proof []byte, err error) {
 	defer line.Clear()
 	network, err := client.LoadNetwork(f.networkFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	selected, err := f.parseBlockID()
 	if err != nil {
 		return nil, nil, err
 	}
 	reader := client.NewReader(network, client.ReaderOptions{})
 	defer reader.Close()
 	line.SetText("looking up the header")
-	certified, err := f.findHeader(ctx, reader)
+	if store == nil {
+		return f.readFromServers(ctx, network, reader, selected, line)
+	}
+	block, archiveErr := readArchivedBlock(ctx, archive.New(store, network), reader, selected)
+	if archiveErr == nil {
+		return f.selectRange(network, block)
+	}
+	if data, proof, err = f.readFromServers(ctx, network, reader, selected, line); err != nil {
+		err = fmt.Errorf("the archive: %w; the servers: %w", archiveErr, err)
+	}
+	return data, proof, err
+}
+
+// parseBlockID leaves zero what the flags omit.
+func (f getFlags) parseBlockID() (id altda.BlockID, err error) {
+	if f.height != "" || f.headerHash == "" {
+		if err := (*heightFlag)(&id.Height).Set(f.height); err != nil {
+			return id, fmt.Errorf("--height %q is %w", f.height, err)
+		}
+	}
+	if f.headerHash != "" {
+		if id.Hash, err = client.ParseHash(f.headerHash); err != nil {
+			return id, fmt.Errorf("--header-hash: %w", err)
+		}
+	}
+	return id, nil
+}
+
+func (f getFlags) getRange(blockLength int) (offset, length int) {
+	if !f.hasLength {
+		return int(f.offset), max(0, blockLength-int(f.offset))
+	}
+	return int(f.offset), int(f.length)
+}
+
+func (f getFlags) readFromServers(
+	ctx context.Context, network *client.Network, reader *client.Reader, selected altda.BlockID, line *progress.Line,
+) (data, proof []byte, err error) {
+	certified, err := findHeader(ctx, reader, selected)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -90,10 +139,7 @@ func (f getFlags) readData(ctx context.Context, line *progress.Line) (data, proo
 	ctx = client.WithProgress(ctx, func(verifiedCount, requiredCount int) {
 		line.SetText("height %d: verified %d of %d shards", certified.Header.Height, verifiedCount, requiredCount)
 	})
-	offset, length := int(f.offset), int(f.length)
-	if !f.hasLength {
-		length = max(0, certified.Header.Commitment.BlockLength-offset)
-	}
+	offset, length := f.getRange(certified.Header.Commitment.BlockLength)
 	switch {
 	case f.proofFile != "":
 		if proof, err = reader.ProveRange(ctx, certified, offset, length); err != nil {
@@ -109,20 +155,15 @@ func (f getFlags) readData(ctx context.Context, line *progress.Line) (data, proo
 	return data, nil, err
 }
 
-func (f getFlags) findHeader(ctx context.Context, reader *client.Reader) (client.CertifiedHeader, error) {
-	if f.height != "" {
-		// An integer flag would read a zero-padded height as octal.
-		height, err := strconv.ParseUint(f.height, 10, 64)
-		if err != nil {
-			return client.CertifiedHeader{}, fmt.Errorf("--height %q is not a positive decimal integer", f.height)
-		}
-		return reader.FindByHeight(ctx, height)
+func findHeader(ctx context.Context, reader *client.Reader, selected altda.BlockID) (client.CertifiedHeader, error) {
+	if selected.Hash == (client.Hash{}) && selected.Height != 0 {
+		return reader.FindByHeight(ctx, selected.Height)
 	}
-	hash, err := client.ParseHash(f.headerHash)
-	if err != nil {
-		return client.CertifiedHeader{}, fmt.Errorf("--header-hash: %w", err)
+	certified, err := reader.FindByHash(ctx, selected.Hash)
+	if err == nil && selected.Height != 0 && certified.Header.Height != selected.Height {
+		err = fmt.Errorf("header %s has height %d, expected %d", selected.Hash, certified.Header.Height, selected.Height)
 	}
-	return reader.FindByHash(ctx, hash)
+	return certified, err
 }
 
 // isSameOutput reports whether two paths of writeOutput are equal, or lead to one file or pipe.

@@ -1,10 +1,8 @@
 package retrieval
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -128,61 +126,6 @@ func verifyEntry(network *roster.Network, r request, entry Entry) error {
 	return entry.Certificate.VerifyStorageOnly(network, hash)
 }
 
-// listCertified returns some of the lowest certified entries from firstHeight
-// on, one per height, in ascending order. It merges the replies of two servers
-// only, so it is cheap enough for polling, and a missing height proves nothing.
-func (f *Fetcher) listCertified(ctx context.Context, firstHeight uint64) ([]Entry, error) {
-	return f.mergeCertifiedLists(ctx, firstHeight, 2)
-}
-
-// ListRetained returns the lowest certified entries from firstHeight on, one per height, in
-// ascending order. It asks every server before it omits a height.
-func (f *Fetcher) ListRetained(ctx context.Context, firstHeight uint64) ([]Entry, error) {
-	entries, _ := f.listCertified(ctx, firstHeight)
-	count := 0
-	for count < len(entries) && entries[count].Header.Height == firstHeight+uint64(count) {
-		count++
-	}
-	if count > 0 {
-		return entries[:count], nil
-	}
-	entries, err := f.mergeCertifiedLists(ctx, firstHeight, len(f.nodes))
-	return entries[:min(len(entries), maxEntryCount-1)], err // An honest server's full list has at least that many.
-}
-
-// mergeCertifiedLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any.
-func (f *Fetcher) mergeCertifiedLists(ctx context.Context, firstHeight uint64, serverCount int) ([]Entry, error) {
-	r := request{kind: KindListCertified, height: firstHeight}
-	entries, replyCount, counts := map[uint64]Entry{}, 0, replyCounts{}
-	err := f.runQuery(ctx, query{
-		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount,
-		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
-			list, err := decodeEntryList(reply)
-			if err != nil {
-				return false, err
-			}
-			for _, entry := range list.entries {
-				if !entry.IsCertified() || entries[entry.Header.Height].IsCertified() {
-					continue
-				}
-				if err := verifyEntry(f.network, r, entry); err != nil {
-					return false, err
-				}
-				entries[entry.Header.Height] = entry
-			}
-			replyCount++
-			counts[node.Role]++
-			return replyCount == serverCount, nil
-		},
-		isSufficient: func() bool { return f.hasQuorum(counts) },
-		gracePeriod:  latestGracePeriod,
-	})
-	if replyCount == 0 {
-		return nil, err
-	}
-	return slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
-}
-
 // Latest describes the greatest heights known to the servers that answered.
 type Latest struct {
 	// Certified is the highest certified entry, or the zero Entry.
@@ -265,6 +208,6 @@ func (f *Fetcher) FindLatestWithQuorum(ctx context.Context, checkQuorum func(has
 
 // CheckConnectivity returns nil if at least one caught-up server answers.
 func (f *Fetcher) CheckConnectivity(ctx context.Context) error {
-	_, err := f.listCertified(ctx, math.MaxUint64)
+	_, err := f.ListCertified(ctx, math.MaxUint64)
 	return err
 }

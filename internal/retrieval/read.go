@@ -177,10 +177,28 @@ func (f *Fetcher) FetchProvenRange(ctx context.Context, h header.Header, offset,
 		return nil, err
 	}
 	defer decoded.Release()
-	var proven []byte
+	return proveSquareCells(decoded, cells)
+}
+
+// ProveRange returns the result of Fetcher.FetchProvenRange from a block that the caller has, which it verifies.
+func ProveRange(commitment square.Commitment, block []byte, offset, length int) ([]byte, error) {
+	cells, err := findCoveringCells(commitment.Geometry(), offset, length)
+	if err != nil {
+		return nil, err
+	}
+	extended, err := commitment.Extend(block)
+	if err != nil {
+		return nil, err
+	}
+	defer extended.Release()
+	return proveSquareCells(extended, cells)
+}
+
+func proveSquareCells(decoded *square.Square, cells cellRange) (proven []byte, err error) {
+	geometry := decoded.Commitment().Geometry()
 	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
 		firstRow := part.start / geometry.K % geometry.RowsPerShard()
-		halfRows := decoded.AppendShard(nil, shardIndex)[firstRow*geometry.HalfRowSize():]
+		halfRows := decoded.Shard(shardIndex)[firstRow*geometry.HalfRowSize():]
 		if proven, err = appendProvenCells(proven, geometry, decoded.RootList(), part, halfRows); err != nil {
 			return nil, err
 		}

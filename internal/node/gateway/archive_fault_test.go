@@ -14,8 +14,6 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -41,16 +39,6 @@ func (s *damagedStore) WriteObject(ctx context.Context, key string, content []by
 		s.replaced.Store(key, nil)
 	}
 	return err
-}
-
-// startOnStore runs the archive of a gateway until the test ends.
-func (f *archiveFixture) startOnStore(store archive.Store) *archiveSource {
-	var group sync.WaitGroup
-	f.t.Cleanup(group.Wait)
-	source := f.newSource(false)
-	source.archive = archive.New(store, f.Network)
-	requireNoError(f.t, startArchive(f.t.Context(), source, prometheus.NewRegistry(), &group))
-	return source
 }
 
 func TestObjectWithAReadErrorIsReplaced(t *testing.T) {
@@ -86,7 +74,7 @@ func TestHeightThatNoQuorumDeniesDoesNotStallTheArchive(t *testing.T) {
 		f.addBlock(1)
 		aboveGap := f.addBlock(3)
 		f.SetFault(retrievaltest.FaultCrashed, f.Storage[0], f.Storage[2], f.Storage[4])
-		if actual := fmt.Sprint(f.runFollower(time.Minute).getProgress()); actual != "{4 [2]}" {
+		if actual := f.runFollower(time.Minute); actual != "{4 [2]}" {
 			t.Errorf("progress is %s, expected next height 4 and missing height 2", actual)
 		}
 		f.requireArchived(aboveGap)
@@ -127,6 +115,17 @@ func (s unlistableStore) OpenObject(ctx context.Context, key string) (io.ReadClo
 		return nil, archive.ErrAbsentOrForbidden
 	}
 	return object, nil
+}
+
+func (s unlistableStore) GetObjectSize(ctx context.Context, key string) (int64, error) {
+	if size, _ := s.Store.GetObjectSize(ctx, key); size > 0 {
+		return size, nil
+	}
+	return 0, archive.ErrAbsentOrForbidden
+}
+
+func (unlistableStore) ListObjects(context.Context, string, string) ([]archive.ObjectInfo, error) {
+	return nil, os.ErrPermission
 }
 
 func TestBlocksAreArchivedWithoutPermissionToList(t *testing.T) {

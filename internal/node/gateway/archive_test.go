@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/server/archiver"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
@@ -31,6 +31,8 @@ type archiveFixture struct {
 	writeCount  atomic.Int64
 	// Writes before availableTime return archive.ErrUnavailable.
 	availableTime time.Time
+	// metrics belongs to the newest source.
+	metrics *prometheus.Registry
 }
 
 func runArchiveTest(t *testing.T, test func(*testing.T, *archiveFixture)) {
@@ -62,20 +64,77 @@ func (f *archiveFixture) WriteObject(ctx context.Context, key string, content []
 func (f *archiveFixture) newSource(isReadOnly bool) *archiveSource {
 	config := HandlerConfig{Network: f.Network, Fetcher: f.NewFetcher(), Logger: slog.New(slog.DiscardHandler)}
 	config.rosterCheck = &rosterCheck{fetcher: config.Fetcher}
-	return newArchiveSource(config, Options{Archive: f, IsArchiveReadOnly: isReadOnly}, prometheus.NewRegistry())
+	f.metrics = prometheus.NewRegistry()
+	return newArchiveSource(config, Options{Archive: f, IsArchiveReadOnly: isReadOnly}, f.metrics)
 }
 
-// runFollower starts a new follower and stops it after duration.
-func (f *archiveFixture) runFollower(duration time.Duration) *follower {
-	ctx, cancel := context.WithCancel(f.t.Context())
-	started, err := newFollower(ctx, f.newSource(false), prometheus.NewRegistry())
-	requireNoError(f.t, err)
+// startSource runs the archive of a gateway until stop is called or the test ends.
+func (f *archiveFixture) startSource(source *archiveSource) (stop func()) {
 	var group sync.WaitGroup
-	group.Go(func() { started.run(ctx) })
-	time.Sleep(duration)
-	cancel()
-	group.Wait()
-	return started
+	ctx, cancel := context.WithCancel(f.t.Context())
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	f.t.Cleanup(stop)
+	requireNoError(f.t, startArchive(ctx, source, f.metrics, &group))
+	return stop
+}
+
+func (f *archiveFixture) startOnStore(store archive.Store) *archiveSource {
+	source := f.newSource(false)
+	source.archive = archive.New(store, f.Network)
+	f.startSource(source)
+	return source
+}
+
+// runArchiver runs only an archiver on store for duration, and returns the result of formatProgress.
+func (f *archiveFixture) runArchiver(store archive.Store, duration time.Duration) string {
+	ctx, cancel := context.WithTimeout(f.t.Context(), duration)
+	defer cancel()
+	source := f.newSource(false)
+	started, err := archiver.Open(ctx, archiver.Config{
+		Network: f.Network, Fetcher: source.fetcher, Archive: archive.New(store, f.Network),
+		Logger: source.config.Logger, Reporter: source.reporter, Metrics: f.metrics,
+	})
+	requireNoError(f.t, err)
+	started.Run(ctx)
+	return formatProgress(started.GetProgress())
+}
+
+func (f *archiveFixture) runFollower(duration time.Duration) string {
+	return f.runArchiver(f, duration)
+}
+
+// formatProgress returns the next height, and the heights that are still retried.
+func formatProgress(progress archive.Progress) string {
+	retried := []uint64{}
+	for _, gap := range progress.Gaps {
+		for height := gap.First; height <= gap.Last && gap.State != archive.StateLost && gap.State != archive.StateUnused; height++ {
+			retried = append(retried, height)
+		}
+	}
+	return fmt.Sprintf("{%d %v}", progress.NextHeight, retried)
+}
+
+// getMetric returns a metric of the newest source's archive.
+func (f *archiveFixture) getMetric(name string) float64 {
+	families, err := f.metrics.Gather()
+	requireNoError(f.t, err)
+	for _, family := range families {
+		if family.GetName() == "dasnet_gateway_archive_"+name {
+			return family.GetMetric()[0].GetGauge().GetValue() + family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	f.t.Fatalf("metric %s is absent", name)
+	return 0
+}
+
+func (f *archiveFixture) countErrors() float64 { return f.getMetric("errors_total") }
+
+func (f *archiveFixture) listObjectFiles() []string {
+	files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "[0-9]*"))
+	return files
 }
 
 func formatBlock(height uint64) string { return fmt.Sprint("block ", height) }
@@ -103,13 +162,13 @@ func TestFollowerResumesAndArchivesAHeightThatIsCertifiedLate(t *testing.T) {
 		third, fifth := f.addBlock(3), f.addBlock(5)
 		f.PruneThrough(1)
 		resumed := f.runFollower(5 * time.Second)
-		f.requireArchived(first, third, fourth, fifth)
-		if actual := fmt.Sprint(resumed.getProgress(), testutil.ToFloat64(resumed.errorCount)); actual != "{6 [2]} 0" {
+		if actual := fmt.Sprint(resumed, " ", f.countErrors()); actual != "{6 [2]} 0" {
 			t.Errorf("progress and error count are %s, expected next height 6, missing height 2 and no error", actual)
 		}
+		f.requireArchived(first, third, fourth, fifth)
 		f.PruneThrough(2)
-		if missing := f.runFollower(5 * time.Second).getProgress().MissingHeights; len(missing) > 0 {
-			t.Errorf("pruned heights %v are still retried", missing)
+		if progress := f.runFollower(5 * time.Second); progress != "{6 []}" || f.getMetric("lost_heights") != 0 {
+			t.Errorf("progress is %s, expected that the unused height 2 is neither retried nor lost", progress)
 		}
 	})
 }
@@ -123,7 +182,7 @@ func TestFollowerRetriesAfterFailedWrites(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.failsWrites.Store(false)
 		})
-		if testutil.ToFloat64(f.runFollower(10*time.Second).errorCount) == 0 {
+		if f.runFollower(10 * time.Second); f.countErrors() == 0 {
 			t.Error("failed writes were not counted")
 		}
 		f.requireArchived(<-headers...)
@@ -158,7 +217,8 @@ func TestNewArchiveSkipsPrunedHeights(t *testing.T) {
 		const prunedHeight = 5_000_000
 		retained := f.addBlock(prunedHeight + 1)
 		f.PruneThrough(prunedHeight)
-		if count := testutil.ToFloat64(f.runFollower(time.Second).errorCount); count != 1 {
+		f.runFollower(time.Second)
+		if count := f.countErrors(); count != 1 {
 			t.Errorf("error count is %v, expected 1 for the pruned range", count)
 		}
 		f.requireArchived(retained)
@@ -169,11 +229,11 @@ func TestChangedObjectIsNeverServedAndIsRepaired(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		headers := []header.Header{f.addBlock(1), f.addBlock(2)}
 		readOnly := newGateway(t, f.Cluster, HandlerConfig{source: f.newSource(true)})
-		writable := newGateway(t, f.Cluster, HandlerConfig{source: f.newSource(false)})
 		path, legacyPath := formatPath(t, f.Cluster, headers[0]), formatLegacyPath(1, headers[0].Hash())
 		if readOnly.requireReply(t, path, http.StatusOK, formatBlock(1)); f.writeCount.Load() > 0 {
 			t.Error("a read-only gateway wrote to the archive")
 		}
+		writable := newGateway(t, f.Cluster, HandlerConfig{source: f.startOnStore(f)})
 		writable(path)
 		writable(formatPath(t, f.Cluster, headers[1]))
 		files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))

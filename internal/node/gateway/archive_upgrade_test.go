@@ -54,7 +54,7 @@ func TestReadOnlyGatewayStartsWithoutARosterObjectOrPermissionToList(t *testing.
 		_, _ = io.Copy(writer, object)
 	}))
 	defer server.Close()
-	store, err := s3store.New("s3://bucket", server.URL)
+	store, err := s3store.New("s3://bucket", s3store.Options{Endpoint: server.URL})
 	requireNoError(t, err)
 	source := f.newSource(true)
 	source.archive = archive.New(store, f.Network)

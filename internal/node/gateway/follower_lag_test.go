@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -25,12 +23,12 @@ func TestArchiveCountsErrorsOnlyIfItsLagGrows(t *testing.T) {
 	for writeDuration, isErrorExpected := range map[time.Duration]bool{900 * time.Millisecond: false, 3 * time.Second: true} {
 		runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 			f.Network.Retention = time.Minute
-			source := f.startOnStore(slowWriteStore{f, writeDuration})
+			f.startOnStore(&serialStore{Store: f, transferDuration: writeDuration, semaphore: make(chan struct{}, 1)})
 			for height := uint64(1); height <= 40; height++ {
 				f.addBlock(height)
 				time.Sleep(time.Second)
 			}
-			if count := testutil.ToFloat64(source.errorCount); (count > 0) != isErrorExpected {
+			if count := f.countErrors(); (count > 0) != isErrorExpected {
 				t.Errorf("error count is %v with writes of %v and one block per second", count, writeDuration)
 			}
 		})
@@ -46,7 +44,8 @@ func TestBlocksThatAnIdleNetworkPrunedBeforeTheirCopyCountAsErrors(t *testing.T)
 				f.runFollower(3 * time.Second)
 			}
 			f.PruneThrough(1)
-			if count := testutil.ToFloat64(f.runFollower(40 * time.Second).errorCount); (count == 0) != isArchived {
+			f.runFollower(40 * time.Second)
+			if count := f.countErrors(); (count == 0) != isArchived {
 				t.Errorf("error count is %v with isArchived = %t", count, isArchived)
 			}
 		})

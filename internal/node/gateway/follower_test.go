@@ -15,7 +15,7 @@ func TestFollowerArchivesBlocksThatOutliveHigherOnes(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		f.PruneThrough(1000)
 		first, second, head := f.addBlock(3), f.addBlock(700), f.addBlock(1001)
-		if actual := fmt.Sprint(f.runFollower(5 * time.Second).getProgress()); actual != "{1002 []}" {
+		if actual := f.runFollower(5 * time.Second); actual != "{1002 []}" {
 			t.Errorf("progress is %s, expected next height 1002 and no missing height", actual)
 		}
 		f.requireArchived(first, second, head)
@@ -28,7 +28,7 @@ func TestLaggingArchiveRetriesAPendingHeightAmongPrunedOnes(t *testing.T) {
 			f.PruneThrough(prunedHeight)
 			pending := f.AddUncertifiedSquare(5, f.ExtendData([]byte(formatBlock(5))))
 			head := f.addBlock(prunedHeight + 1)
-			if progress := f.runFollower(5 * time.Second).getProgress(); fmt.Sprint(progress.MissingHeights) != "[5]" {
+			if progress := f.runFollower(5 * time.Second); progress != fmt.Sprintf("{%d [5]}", prunedHeight+2) {
 				t.Fatalf("progress is %v, expected only missing height 5", progress)
 			}
 			f.requireArchived(head)

@@ -76,12 +76,15 @@ func (c *rosterCheck) saveLocalRecord() {
 	if record == nil || height == 0 || record.isWriteStarted.Swap(true) {
 		return
 	}
-	startWrite(func() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		if err := record.WriteHeight(context.Background(), height); err != nil {
 			record.warning.Do(func() { WarnOfMissingRollupRecord(record.logger, err) })
 			record.isWriteStarted.Store(false)
 		}
-	})
+	}()
+	waitForWrite(context.Background(), done)
 }
 
 func (networkSource) readRollupRecord(context.Context) uint64 { return 0 }

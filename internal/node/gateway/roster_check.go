@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -64,10 +65,10 @@ func (s *archiveSource) checkArchiveRoster(ctx context.Context) (isRecorded bool
 	case errors.Is(err, roster.ErrMismatch):
 		return false, fmt.Errorf("%w; valid commitments could be discarded, so restore the previous network file, "+
 			"or delete that object if the local file has the rollup's published validity hash", err)
-	case isAbsentOrCorrupt(err):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, archive.ErrCorrupt):
 		return false, nil
 	case errors.Is(err, archive.ErrAbsentOrForbidden): // Reading the progress then checks the credentials.
-		s.logger.Warn("the archive cannot confirm the network file; grant s3:ListBucket and run a writing gateway", "error", err)
+		s.config.Logger.Warn("the archive cannot confirm the network file; grant s3:ListBucket and run a writing gateway", "error", err)
 		return false, nil
 	case err == nil:
 		s.rosterCheck.isConfirmed.Store(true)
@@ -88,8 +89,8 @@ func (s *archiveSource) retryWrite(ctx context.Context, isDue func() bool, write
 		}
 		writeCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
 		defer cancel()
-		err := write(writeCtx)
-		s.reportError(err)
+		err := archive.Retry(writeCtx, archive.RetryTimeout, func() error { return write(writeCtx) })
+		s.reporter.ReportError(err)
 		return err == nil
 	}
 	for !tryRecord() {

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/archiver"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/archive"
 	"github.com/baltra/dasnet/internal/transport"
@@ -29,6 +30,8 @@ type Options struct {
 	// certified block into it unless IsArchiveReadOnly is set.
 	Archive           archive.Store
 	IsArchiveReadOnly bool
+	// IgnoreLostBelow is as in archiver.Config.
+	IgnoreLostBelow uint64
 }
 
 // Run serves Route, metrics and health routes on config.HTTPAddress until ctx ends. It
@@ -80,7 +83,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	return server.Run(ctx)
 }
 
-// startArchive checks that the store is usable, and runs a follower in group if it is writable.
+// startArchive checks that the store is usable, and runs an archiver in group if it is writable.
 // It retries an unavailable store for archiveTimeout, and returns any other error at once.
 func startArchive(ctx context.Context, source *archiveSource, metrics prometheus.Registerer, group *sync.WaitGroup) error {
 	startCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
@@ -90,19 +93,23 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 		if err != nil {
 			return err
 		}
-		if source.isReadOnly {
+		if source.options.IsArchiveReadOnly {
 			if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
 				return err
 			}
 			return nil
 		}
-		started, err := newFollower(startCtx, source, metrics)
+		started, err := archiver.Open(startCtx, archiver.Config{
+			Network: source.config.Network, Fetcher: source.fetcher, Archive: source.archive, Logger: source.config.Logger,
+			Reporter: source.reporter, Metrics: metrics, IgnoreLostBelow: source.options.IgnoreLostBelow,
+		})
 		if err != nil {
 			return err
 		}
-		group.Go(func() { started.run(ctx) })
+		source.archiver = started
+		group.Go(func() { started.Run(ctx) })
 		group.Go(func() { source.recordRollup(ctx) })
-		if !isRosterRecorded && source.hasRelayKeys { // A record without relay keys would match any.
+		if !isRosterRecorded && source.config.Network.RequireRelayKeys() == nil { // A record without relay keys would match any.
 			group.Go(func() { source.recordRoster(ctx) })
 		}
 		return nil
@@ -112,7 +119,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 		if !errors.Is(err, archive.ErrUnavailable) {
 			return err
 		}
-		source.reportError(err)
+		source.reporter.ReportError(err)
 		if !timing.Sleep(startCtx, retryInterval) {
 			return err
 		}

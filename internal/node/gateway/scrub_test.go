@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/archiver"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
@@ -35,7 +37,7 @@ func TestRunningGatewayReplacesADamagedCertificateAfterAFullDisk(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		f.damageCertificate(1)
 		f.failsWrites.Store(true)
-		time.Sleep(f.Network.Retention / scrubsPerRetention)
+		time.Sleep(f.Network.Retention / archiver.ScrubsPerRetention)
 		f.failsWrites.Store(false)
 		time.Sleep(3 * time.Second)
 		f.requireArchived(blocks...)
@@ -51,7 +53,8 @@ func TestScrubReplacesAnUnreadableObjectAndContinues(t *testing.T) {
 			source := f.startOnStore(&damagedStore{Store: f, keyPart: "1-", readErr: readErr})
 			time.Sleep(5 * time.Second)
 			for _, block := range blocks {
-				requireNoError(t, source.archive.VerifyObject(t.Context(), block))
+				_, err := source.archive.ReadCertifiedBlock(t.Context(), altda.GetBlockID(block))
+				requireNoError(t, err)
 			}
 		})
 	}
@@ -86,8 +89,8 @@ func TestScrubIsPacedAndRewritesNoIntactObjectInAnOutage(t *testing.T) {
 		store := &readCountingStore{Store: f}
 		f.startOnStore(store)
 		time.Sleep(2900 * time.Millisecond)
-		if count := store.readCount.Load(); count > 3*scrubsPerRetention {
-			t.Errorf("read count is %d within 3 block intervals, expected at most %d", count, 3*scrubsPerRetention)
+		if count := store.readCount.Load(); count > 3*archiver.ScrubsPerRetention {
+			t.Errorf("read count is %d within 3 block intervals, expected at most %d", count, 3*archiver.ScrubsPerRetention)
 		}
 		f.writeCount.Store(0)
 		store.isDown.Store(true)

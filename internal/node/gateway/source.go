@@ -5,20 +5,25 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/archiver"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
-// archiveTimeout bounds the transfer of one object.
-const archiveTimeout = 2 * time.Minute
+const (
+	archiveTimeout = archiver.OperationTimeout
+	// maxWriteWait bounds how long a write delays a reply.
+	maxWriteWait = 2 * time.Second
+	// retryInterval is the time between failed attempts of a background task.
+	retryInterval = time.Second
+)
 
 // blockSource returns verified headers and blocks.
 type blockSource interface {
@@ -48,40 +53,21 @@ func (s networkSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]
 // archiveSource reads from an archive, and from the network what the archive does not supply.
 type archiveSource struct {
 	networkSource
-	archive      *archive.Archive
-	retention    time.Duration
-	isReadOnly   bool
-	hasRelayKeys bool
-	rosterCheck  *rosterCheck
-	logger       *slog.Logger
-	errorCount   prometheus.Counter
-	// scrubDelay follows each read of a scrub.
-	scrubDelay time.Duration
+	archive     *archive.Archive
+	config      HandlerConfig
+	options     Options
+	reporter    *archiver.Reporter
+	rosterCheck *rosterCheck
+	// archiver is nil while the archive is not written.
+	archiver *archiver.Archiver
 	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
 	stalledReadCount atomic.Int64
-	// writingBytes has the size maxWritingBytes.
-	writingBytes *semaphore.Weighted
-	// scheduleCopy has a height copied in the background. newFollower sets it.
-	scheduleCopy func(height uint64)
 }
 
 func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.Registerer) *archiveSource {
-	errorCount := prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "dasnet_gateway_archive_errors_total", Help: "Failures to read or fill the archive.",
-	})
-	metrics.MustRegister(errorCount)
 	return &archiveSource{
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
-		isReadOnly: options.IsArchiveReadOnly, logger: config.Logger, errorCount: errorCount, retention: config.Network.Retention,
-		hasRelayKeys: config.Network.RequireRelayKeys() == nil, rosterCheck: config.rosterCheck, scheduleCopy: func(uint64) {},
-		writingBytes: semaphore.NewWeighted(maxWritingBytes), scrubDelay: max(config.Network.MinBlockInterval/scrubsPerRetention, minScrubDelay),
-	}
-}
-
-func (s *archiveSource) reportError(err error) {
-	if err != nil && !errors.Is(err, context.Canceled) {
-		s.errorCount.Inc()
-		s.logger.Error("archive operation failed", "error", err)
+		config: config, options: options, reporter: archiver.NewReporter(config.Logger, metrics), rosterCheck: config.rosterCheck,
 	}
 }
 
@@ -123,10 +109,19 @@ func readArchiveFirst[T any](
 	if archiveErr == nil {
 		return value, nil
 	}
-	if !errors.Is(archiveErr, fs.ErrNotExist) {
-		s.reportError(archiveErr)
+	if errors.Is(archiveErr, fs.ErrNotExist) {
+		value, err := readNetwork(archiveErr)
+		if err != nil {
+			err = fmt.Errorf("the archive lacks the block, and the servers: %w", err)
+		}
+		return value, err
 	}
-	return readNetwork(archiveErr)
+	s.reporter.ReportError(archiveErr)
+	value, err := readNetwork(archiveErr)
+	if err != nil { // It does not wrap err, because the archive may have a block that the servers deny.
+		err = fmt.Errorf("the archive: %w; the servers: %s", archiveErr, err.Error())
+	}
+	return value, err
 }
 
 func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error) {
@@ -135,60 +130,40 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 		return retrieval.Entry{Header: certified, Certificate: certificate}, err
 	}, func(archiveErr error) (retrieval.Entry, error) {
 		entry, err := s.networkSource.findEntry(ctx, id)
-		isAbsent := errors.Is(archiveErr, fs.ErrNotExist)
-		if errors.Is(err, retrieval.ErrNotFound) && !isAbsent {
-			return entry, archiveErr
+		if err == nil && !errors.Is(archiveErr, fs.ErrNotExist) { // readBlock does not notice a damaged certificate.
+			s.requestCopy(ctx, entry, archiveErr)
 		}
-		if err != nil || s.isReadOnly || isAbsent {
-			return entry, err
-		}
-		if !errors.Is(archiveErr, archive.ErrCorrupt) {
-			s.scheduleCopy(id.Height)
-		} else if block, err := s.networkSource.readBlock(ctx, entry); err == nil {
-			s.writeRequestedBlock(ctx, entry, block)
-		} else {
-			s.reportError(err)
-			s.scheduleCopy(id.Height)
-		}
-		return entry, nil
+		return entry, err
 	})
 }
 
 // readBlock archives a block that it reads from the network. That repairs a corrupt object, and
-// covers a block that the follower cannot see because no server has its certificate.
+// covers a block that the archiver cannot see because no server has its certificate.
 func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
 	return readArchiveFirst(ctx, s, func(ctx context.Context) ([]byte, error) {
 		return s.archive.ReadBlock(ctx, entry.Header)
 	}, func(archiveErr error) ([]byte, error) {
 		block, err := s.networkSource.readBlock(ctx, entry)
-		if err != nil || s.isReadOnly {
-			return block, err
+		if err == nil {
+			s.requestCopy(ctx, entry, archiveErr)
 		}
-		// After another error the store may be down, and the reply must not wait for it.
-		if isAbsentOrCorrupt(archiveErr) || errors.Is(archiveErr, archive.ErrAbsentOrForbidden) {
-			s.writeRequestedBlock(ctx, entry, block)
-		} else {
-			s.scheduleCopy(entry.Header.Height)
-		}
-		return block, nil
+		return block, err
 	})
 }
 
-func (s *archiveSource) copyBlock(ctx context.Context, entry retrieval.Entry) (isArchived bool) {
-	block, err := s.networkSource.readBlock(ctx, entry)
-	if err == nil {
-		err = s.writeBlock(ctx, entry, block)
+// requestCopy waits shortly for the copy, because a crash loses the request, unless archiveErr shows an outage of the store.
+func (s *archiveSource) requestCopy(ctx context.Context, entry retrieval.Entry, archiveErr error) {
+	if s.archiver == nil {
+		return
 	}
-	s.reportError(err)
-	return err == nil
+	if done := s.archiver.RequestCopy(entry); !errors.Is(archiveErr, archive.ErrUnavailable) {
+		waitForWrite(ctx, done)
+	}
 }
 
-func isAbsentOrCorrupt(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrCorrupt)
-}
-
-func (s *archiveSource) writeBlock(ctx context.Context, entry retrieval.Entry, block []byte) error {
-	ctx, finish := s.startOperation(ctx, fmt.Sprint("the write of height ", entry.Header.Height))
-	defer finish()
-	return s.archive.WriteBlock(ctx, entry.Header, entry.Certificate, block)
+// waitForWrite waits up to maxWriteWait for done.
+func waitForWrite(ctx context.Context, done <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, maxWriteWait)
+	defer cancel()
+	timing.WaitForSignal(ctx, done)
 }

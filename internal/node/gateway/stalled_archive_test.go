@@ -5,7 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"sync/atomic"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +18,12 @@ type stalledStore struct{ archive.Store }
 
 const stallDuration = 24 * time.Hour
 
-func (stalledStore) OpenObject(context.Context, string) (io.ReadCloser, error) {
+func isBlockKey(key string) bool { return strings.Contains(key, "-") }
+
+func (s stalledStore) OpenObject(ctx context.Context, key string) (io.ReadCloser, error) {
+	if !isBlockKey(key) {
+		return s.Store.OpenObject(ctx, key)
+	}
 	time.Sleep(stallDuration)
 	return nil, fs.ErrNotExist
 }
@@ -44,7 +49,10 @@ func TestStalledArchiveDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 // stalledWriteStore reads at once, like a frozen file system.
 type stalledWriteStore struct{ archive.Store }
 
-func (stalledWriteStore) WriteObject(context.Context, string, []byte) error {
+func (s stalledWriteStore) WriteObject(ctx context.Context, key string, content []byte) error {
+	if !isBlockKey(key) {
+		return s.Store.WriteObject(ctx, key, content)
+	}
 	time.Sleep(stallDuration)
 	return syscall.EIO
 }
@@ -55,9 +63,8 @@ func TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 			archived := f.addBlock(1)
 			f.runFollower(3 * time.Second)
 			f.PruneThrough(1)
-			source, corrupt, scheduledHeight := f.newSource(false), f.addBlock(2), new(atomic.Uint64)
-			source.archive = archive.New(stalledWriteStore{&damagedStore{Store: f, keyPart: "2-", readErr: syscall.EIO}}, f.Network)
-			source.scheduleCopy = scheduledHeight.Store
+			corrupt := f.addBlock(2)
+			source := f.startOnStore(stalledWriteStore{&damagedStore{Store: f, keyPart: "2-", readErr: syscall.EIO}})
 			get, path, start := f.newGateway(source), formatPath(t, f.Cluster, corrupt), time.Now()
 			if isLegacy {
 				path = formatLegacyPath(2, corrupt.Hash())
@@ -69,9 +76,8 @@ func TestStalledArchiveWriteDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 			if elapsed := time.Since(start); elapsed > 30*time.Second {
 				t.Errorf("6 reads took %v, expected at most 5 s each", elapsed)
 			}
-			time.Sleep(stallDuration + time.Second)
-			if height := scheduledHeight.Load(); height != 2 {
-				t.Errorf("the failed write scheduled a copy of height %d, expected 2", height)
+			if progress := formatProgress(source.archiver.GetProgress()); progress != "{3 [2]}" {
+				t.Errorf("progress is %s, expected that height 2 still waits for its copy", progress)
 			}
 		})
 	}

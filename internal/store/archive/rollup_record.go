@@ -44,7 +44,7 @@ func (r *RollupRecord) WriteHeight(ctx context.Context, height uint64) error {
 func (r *RollupRecord) ReadHeight(ctx context.Context) (height uint64) {
 	const maxSize = 128
 	var hash string
-	readErr := r.archive.readObject(ctx, r.key, maxSize, func(content []byte) error {
+	readErr := r.archive.readRecord(ctx, r.key, maxSize, func(content []byte) error {
 		reader := wire.NewCheckedReader(content)
 		reader.ExpectVersion(formatVersion)
 		height, hash = reader.ReadUint64(), string(reader.ReadRemaining())

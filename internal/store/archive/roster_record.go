@@ -23,7 +23,7 @@ func (a *Archive) WriteRoster(ctx context.Context) error {
 func (a *Archive) CheckRoster(ctx context.Context) (isCurrent bool, err error) {
 	var digest roster.Digest
 	var legacyCommitments string
-	if err := a.readObject(ctx, a.formatRosterKey(), maxRosterRecordSize, func(content []byte) error {
+	if err := a.readRecord(ctx, a.formatRosterKey(), maxRosterRecordSize, func(content []byte) error {
 		reader := wire.NewCheckedReader(content)
 		reader.ExpectVersion(formatVersion)
 		digest, legacyCommitments = roster.ReadDigest(reader), string(reader.ReadRemaining())

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
@@ -26,9 +27,21 @@ type Store interface {
 	GetObjectSize(ctx context.Context, key string) (int64, error)
 	// WriteObject replaces the object atomically. It is durable on return.
 	WriteObject(ctx context.Context, key string, content []byte) error
+	// ListObjects returns the next objects in the subdirectories of keyPrefix whose keys exceed afterKey, in
+	// ascending order, and none at the end. It may include the objects directly below keyPrefix.
+	ListObjects(ctx context.Context, keyPrefix, afterKey string) ([]ObjectInfo, error)
 	// RemoveInterruptedWrites deletes the partial objects below keyPrefix that were last modified before cutoff.
 	RemoveInterruptedWrites(ctx context.Context, keyPrefix string, cutoff time.Time) error
 }
+
+// ObjectInfo is an element of a listing.
+type ObjectInfo struct {
+	Key  string
+	Size int64
+}
+
+// ListPageSize bounds the result of Store.ListObjects.
+const ListPageSize = 1000
 
 // Directory is a Store with one file per object below a path.
 type Directory string
@@ -57,6 +70,36 @@ func (d Directory) WriteObject(_ context.Context, key string, content []byte) er
 		return err
 	}
 	return atomicfile.Write(path, content, 0o644)
+}
+
+// ListObjects implements Store. It follows symbolic links, with which an archive can span several disks.
+func (d Directory) ListObjects(_ context.Context, keyPrefix, afterKey string) (objects []ObjectInfo, _ error) {
+	directories, err := os.ReadDir(filepath.Join(string(d), keyPrefix))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, directory := range directories {
+		directoryKey := keyPrefix + "/" + directory.Name() + "/"
+		if directory.Type().IsRegular() || directoryKey < afterKey && !strings.HasPrefix(afterKey, directoryKey) {
+			continue
+		}
+		files, err := os.ReadDir(filepath.Join(string(d), directoryKey))
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			key := directoryKey + file.Name()
+			if key <= afterKey {
+				continue
+			}
+			// A file that Stat fails on is listed too, so that reading it names the error.
+			size, _ := d.GetObjectSize(context.Background(), key)
+			if objects = append(objects, ObjectInfo{key, size}); len(objects) == ListPageSize {
+				return objects, nil
+			}
+		}
+	}
+	return objects, nil
 }
 
 // RemoveInterruptedWrites implements Store.

@@ -1,11 +1,14 @@
-// Package s3store implements archive.Store on a bucket of an S3-compatible server.
+// Package s3store implements archive.Store on a bucket of an S3-compatible server. It uses only what
+// providers have in common: HEAD, GET, a PUT of one part with a plain body, and ListObjectsV2.
 package s3store
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -39,45 +42,71 @@ const (
 	// An upload shows no progress while socket buffers and proxies pass on up to maxBufferedBytes, at minUploadRate bytes per second.
 	maxBufferedBytes = 1 << 20
 	minUploadRate    = 32 << 10
+	// maxIdleConnectionCount covers the concurrent copies of an archiver.
+	maxIdleConnectionCount = 128
 )
 
-var errIdle = errors.New("the transfer made no progress")
+var lookupByAddressing = map[string]minio.BucketLookupType{
+	"": minio.BucketLookupAuto, "path": minio.BucketLookupPath, "virtual": minio.BucketLookupDNS,
+}
+
+// Options configures a Store. The zero value is valid.
+type Options struct {
+	// Endpoint is the server's URL. The default comes from the AWS environment variables, or is Amazon S3.
+	Endpoint string
+	// Addressing is "path" or "virtual", which puts the bucket into the host name.
+	// The default is "virtual" for Amazon, Google and Alibaba, and "path" otherwise.
+	Addressing string
+	// UsesRole takes credentials from the web identity, container or instance role. See newCredentials.
+	UsesRole bool
+	// Dial opens connections. Nil dials directly.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
 
 // Store holds the objects below a prefix of a bucket.
 type Store struct {
 	client         *minio.Core
+	credentials    *credentials.Credentials
 	bucket, prefix string
 	idleTimeout    time.Duration
 }
 
-// New returns the Store at location, "s3://BUCKET[/PREFIX]". It takes the credentials, the region
-// and the default of endpoint from the AWS environment variables. Without credentials it is anonymous.
-func New(location, endpoint string) (*Store, error) {
+// New returns the Store at location, "s3://BUCKET[/PREFIX]". It takes the region from the AWS environment variables.
+func New(location string, options Options) (*Store, error) {
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
 		return nil, fmt.Errorf("invalid location, expected s3://BUCKET[/PREFIX]: %w", err)
 	}
-	server, err := url.Parse(cmp.Or(endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	server, err := url.Parse(cmp.Or(options.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
 	if err != nil || server.Scheme != "http" && server.Scheme != "https" || server.User != nil || strings.Trim(server.Path, "/") != "" {
 		return nil, errors.New("invalid S3 endpoint, expected http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	lookup, isKnown := lookupByAddressing[options.Addressing]
+	if !isKnown {
+		return nil, fmt.Errorf("invalid S3 addressing %q, expected path or virtual", options.Addressing)
 	}
 	isSecure := server.Scheme == "https"
 	transport, err := minio.DefaultTransport(isSecure)
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext = (&net.Dialer{Timeout: responseTimeout}).DialContext
-	client, err := minio.NewCore(server.Host, &minio.Options{
-		Creds:      credentials.NewEnvAWS(),
-		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Secure:     isSecure,
-		Transport:  transport,
-		MaxRetries: 1, // One attempt, because every caller retries.
-	})
-	if err != nil {
+	transport.MaxIdleConnsPerHost = maxIdleConnectionCount
+	if transport.DialContext = options.Dial; options.Dial == nil {
+		transport.DialContext = (&net.Dialer{Timeout: responseTimeout}).DialContext
+	}
+	s := &Store{bucket: bucket, prefix: strings.Trim(path.Clean("/"+prefix), "/"), idleTimeout: defaultIdleTimeout}
+	s.credentials = newCredentials(options.UsesRole, &http.Client{Transport: transport, Timeout: responseTimeout})
+	if s.client, err = minio.NewCore(server.Host, &minio.Options{
+		Creds:        s.credentials,
+		Region:       cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Secure:       isSecure,
+		Transport:    transport,
+		BucketLookup: lookup,
+		MaxRetries:   1, // One attempt, because every caller retries.
+	}); err != nil {
 		return nil, fmt.Errorf("invalid S3 endpoint: %w", err)
 	}
-	return &Store{client, bucket, strings.Trim(prefix, "/"), defaultIdleTimeout}, nil
+	return s, nil
 }
 
 // OpenObject implements archive.Store.
@@ -88,28 +117,42 @@ func (s *Store) OpenObject(ctx context.Context, key string) (io.ReadCloser, erro
 	if !responseTimer.Stop() && err != nil {
 		err = errIdle
 	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		err = fs.ErrNotExist
-	case minio.AccessDenied:
-		err = fmt.Errorf("%w: %w", archive.ErrAbsentOrForbidden, err)
-	}
 	if err != nil {
 		cancel()
-		return nil, s.wrapError("read", key, err)
+		return nil, s.wrapReadError("read", key, err)
 	}
 	return objectBody{object, recordProgress, cancel}, nil
 }
 
-// GetObjectSize implements archive.Store. Without s3:ListBucket, S3 reports an absent object as forbidden.
+// GetObjectSize implements archive.Store.
 func (s *Store) GetObjectSize(ctx context.Context, key string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.idleTimeout)
 	defer cancel()
 	info, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, key), minio.StatObjectOptions{})
-	if statusCode := minio.ToErrorResponse(err).StatusCode; statusCode == http.StatusNotFound || statusCode == http.StatusForbidden {
+	if err = s.wrapReadError("stat", key, err); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	return info.Size, s.wrapError("stat", key, err)
+	return info.Size, err
+}
+
+// ListObjects implements archive.Store.
+func (s *Store) ListObjects(ctx context.Context, keyPrefix, afterKey string) (objects []archive.ObjectInfo, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*s.idleTimeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{
+		Prefix: path.Join(s.prefix, keyPrefix) + "/", StartAfter: path.Join(s.prefix, afterKey),
+		Recursive: true, MaxKeys: archive.ListPageSize,
+	}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, s.wrapError("list", keyPrefix, object.Err)
+		}
+		key := strings.TrimPrefix(strings.TrimPrefix(object.Key, s.prefix), "/")
+		if objects = append(objects, archive.ObjectInfo{Key: key, Size: object.Size}); len(objects) == archive.ListPageSize {
+			break
+		}
+	}
+	return objects, s.wrapError("list", keyPrefix, ctx.Err()) // The iterator ends without an error when ctx does.
 }
 
 // objectBody reports every failure of a download as archive.ErrUnavailable.
@@ -141,8 +184,10 @@ func (h progressHook) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// WriteObject implements archive.Store.
+// WriteObject implements archive.Store. It signs the body's digest, because some servers store the framing of
+// chunked signatures as content. Buckets with object lock also require Content-MD5.
 func (s *Store) WriteObject(ctx context.Context, key string, content []byte) error {
+	md5Digest, sha256Digest := md5.Sum(content), sha256.Sum256(content)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	idleTimer, sentLength := time.AfterFunc(s.idleTimeout, func() { cancel(errIdle) }), 0
@@ -154,8 +199,9 @@ func (s *Store) WriteObject(ctx context.Context, key string, content []byte) err
 		}
 		idleTimer.Reset(timeout)
 	}
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: progressHook(recordProgress)}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, key), bytes.NewReader(content), int64(len(content)), options)
+	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, key), bytes.NewReader(content), int64(len(content)),
+		base64.StdEncoding.EncodeToString(md5Digest[:]), fmt.Sprintf("%x", sha256Digest),
+		minio.PutObjectOptions{DisableContentSha256: true, Progress: progressHook(recordProgress)})
 	if err != nil && errors.Is(context.Cause(ctx), errIdle) {
 		err = errIdle
 	}
@@ -164,20 +210,3 @@ func (s *Store) WriteObject(ctx context.Context, key string, content []byte) err
 
 // RemoveInterruptedWrites implements archive.Store. An interrupted upload of one part leaves nothing.
 func (*Store) RemoveInterruptedWrites(context.Context, string, time.Time) error { return nil }
-
-func (s *Store) wrapError(operation, key string, err error) error {
-	if err == nil {
-		return nil
-	}
-	if isTransient(err) {
-		err = fmt.Errorf("%w: %w", archive.ErrUnavailable, err)
-	}
-	return &fs.PathError{Op: operation, Path: Scheme + path.Join(s.bucket, s.prefix, key), Err: err}
-}
-
-// isTransient reports whether the server is overloaded, has failed or sent no response.
-func isTransient(err error) bool {
-	statusCode := minio.ToErrorResponse(err).StatusCode
-	return errors.Is(err, errIdle) || statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests ||
-		errors.As(err, new(*url.Error)) && !errors.As(err, new(*tls.CertificateVerificationError))
-}

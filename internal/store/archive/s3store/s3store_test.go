@@ -22,7 +22,7 @@ func TestOnlyTransientFailuresAreUnavailable(t *testing.T) {
 			writer.WriteHeader(statusCode)
 		}))
 		t.Cleanup(server.Close)
-		store, err := New("s3://bucket", server.URL)
+		store, err := New("s3://bucket", Options{Endpoint: server.URL})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -29,7 +29,7 @@ func TestInterruptedTransferIsUnavailable(t *testing.T) {
 	}))
 	defer server.Close()
 	defer close(isDone)
-	store, err := New("s3://bucket", server.URL)
+	store, err := New("s3://bucket", Options{Endpoint: server.URL})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +63,7 @@ func TestUploadMayDrainFromTheSocketBufferForLongerThanTheIdleTimeout(t *testing
 		time.Sleep(responseTimeout + time.Second)
 	}))
 	defer server.Close()
-	store, err := New("s3://bucket", server.URL)
+	store, err := New("s3://bucket", Options{Endpoint: server.URL})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,116 @@
+package retrieval
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+)
+
+// Listing merges the replies of servers to a request for the headers from some height on.
+type Listing struct {
+	// Entries are certified, ascending and have distinct heights.
+	Entries []Entry
+	// LowestHeight is that of the lowest header, certified or not, or math.MaxUint64.
+	LowestHeight uint64
+	// HasQuorum means that a storage quorum answered, so the requested heights below LowestHeight have no block.
+	HasQuorum bool
+	// PrunedHeight is the greatest height that over a third of the storage nodes have pruned. Blocks can outlive higher ones.
+	PrunedHeight uint64
+	// MaxPrunedHeight is the greatest pruned height of any reply. It is only a hint, because one server can forge it.
+	MaxPrunedHeight uint64
+}
+
+// ListCertified returns some of the lowest certified entries from firstHeight on. It asks
+// two servers only, so it is cheap, and a missing height proves nothing.
+func (f *Fetcher) ListCertified(ctx context.Context, firstHeight uint64) (Listing, error) {
+	return f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, 2)
+}
+
+// ListRetained returns the lowest certified entries from firstHeight on. It asks every server before it omits a height.
+func (f *Fetcher) ListRetained(ctx context.Context, firstHeight uint64) (Listing, error) {
+	listing, _ := f.ListCertified(ctx, firstHeight)
+	count := 0
+	for count < len(listing.Entries) && listing.Entries[count].Header.Height == firstHeight+uint64(count) {
+		count++
+	}
+	var err error
+	if count == 0 {
+		listing, err = f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, len(f.nodes))
+		count = min(len(listing.Entries), maxEntryCount-1) // An honest server's full list has at least that many.
+	}
+	listing.Entries = listing.Entries[:count]
+	return listing, err
+}
+
+// IterateRetained yields the results of ListRetained for the heights [first, last]. If the loop continues after an error, it repeats the request.
+func (f *Fetcher) IterateRetained(ctx context.Context, first, last uint64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for height := first; height <= last; {
+			listing, err := f.ListRetained(ctx, height)
+			if err == nil && len(listing.Entries) == 0 || err != nil && !yield(Entry{}, err) {
+				return
+			}
+			for _, entry := range listing.Entries {
+				if entry.Header.Height > last || !yield(entry, nil) {
+					return
+				}
+				height = entry.Header.Height + 1
+			}
+		}
+	}
+}
+
+// mergeLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any.
+func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int) (Listing, error) {
+	listing := Listing{LowestHeight: math.MaxUint64}
+	entries, replyCount, counts := map[uint64]Entry{}, 0, replyCounts{}
+	var prunedHeights []uint64
+	err := f.runQuery(ctx, query{
+		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount,
+		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
+			list, err := decodeEntryList(reply)
+			if err != nil {
+				return false, err
+			}
+			for _, entry := range list.entries {
+				height := entry.Header.Height
+				if entries[height].IsCertified() || !entry.IsCertified() && height >= listing.LowestHeight {
+					continue
+				}
+				if err := verifyEntry(f.network, r, entry); err != nil {
+					return false, err
+				}
+				if listing.LowestHeight = min(listing.LowestHeight, height); entry.IsCertified() {
+					entries[height] = entry
+				}
+			}
+			listing.MaxPrunedHeight = max(listing.MaxPrunedHeight, list.bounds.PrunedHeight)
+			if counts[node.Role]++; node.Role == roster.RoleStorage {
+				prunedHeights = append(prunedHeights, list.bounds.PrunedHeight)
+			}
+			replyCount++
+			return replyCount == serverCount, nil
+		},
+		isSufficient: func() bool { return f.hasQuorum(counts) },
+		gracePeriod:  latestGracePeriod,
+	})
+	if replyCount == 0 {
+		return Listing{}, err
+	}
+	listing.Entries = slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	listing.HasQuorum = err == nil && f.hasQuorum(counts)
+	if slices.Sort(prunedHeights); len(prunedHeights) >= f.getRequiredPrunedCount() {
+		listing.PrunedHeight = prunedHeights[len(prunedHeights)-f.getRequiredPrunedCount()]
+	}
+	return listing, nil
+}
+
+// getRequiredPrunedCount returns the number of storage nodes that must report a height as pruned.
+func (f *Fetcher) getRequiredPrunedCount() int {
+	return len(f.network.Storage) - f.network.Quorum() + 1
+}
