@@ -130,6 +130,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot read or fill its archive"
+      - alert: DasnetGatewayArchiveLostBlocks
+        expr: dasnet_gateway_archive_lost_heights > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} pruned heights: run dasnet archive verify, and copy them from another archive"
       - alert: DasnetGatewayInvalidCommitment
         expr: max without (counter) (dasnet:events:recent{counter="dasnet_gateway_invalid_commitments_total"})
         labels: { severity: critical }

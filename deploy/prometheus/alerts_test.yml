@@ -50,6 +50,20 @@ tests:
           - exp_labels: { job: dasnet, instance: gateway, code: "503", severity: critical }
             exp_annotations: { summary: "gateway answers 503, so an OP node cannot derive the chain" }
 
+  - name: blocks are pruned before they are archived, and supplied a day later
+    interval: 1m
+    input_series:
+      - series: dasnet_gateway_archive_lost_heights{job="dasnet", instance="gateway"}
+        values: 0x4 3x1440 0x10
+    alert_rule_test:
+      - { alertname: DasnetGatewayArchiveLostBlocks, eval_time: 4m }
+      - alertname: DasnetGatewayArchiveLostBlocks
+        eval_time: 24h
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: gateway, severity: critical }
+            exp_annotations: { summary: "gateway lacks 3 pruned heights: run dasnet archive verify, and copy them from another archive" }
+      - { alertname: DasnetGatewayArchiveLostBlocks, eval_time: 24h10m }
+
   - name: a gateway counts errors before its first scrape
     interval: 15s
     input_series:

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -62,6 +63,19 @@ func TestFreshDerivationFromArchiveAfterRetention(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			address, _ := network.startGateway(t, append(flags, "--archive-read-only")...)
 			requireFrames(t, address, inbox, expected...)
+			runCommand := func(arguments ...string) string {
+				output, err := exec.Command(network.binary, slices.Concat(arguments, []string{"--network", network.getNetworkPath()}, flags)...).CombinedOutput()
+				if err != nil {
+					t.Errorf("%v failed with %v: %s", arguments, err, output)
+				}
+				return string(output)
+			}
+			if output := runCommand("archive", "verify"); !strings.HasPrefix(output, "heights 1 to 3: 3 objects") {
+				t.Errorf("output of the verification is %q, expected 3 objects", output)
+			}
+			if block := runCommand("get", "--height", "3", "--output", "-"); block != string(encodeFrame(t, expected[2])) {
+				t.Errorf("get returned %.100q, expected the third frame", block)
+			}
 		})
 	}
 	t.Run("WrongSecretIsRefusedAtStart", func(t *testing.T) {

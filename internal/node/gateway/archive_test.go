@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -122,7 +123,7 @@ func (f *archiveFixture) getMetric(name string) float64 {
 	families, err := f.metrics.Gather()
 	requireNoError(f.t, err)
 	for _, family := range families {
-		if family.GetName() == "dasnet_gateway_archive_"+name {
+		if strings.HasSuffix(family.GetName(), "_archive_"+name) {
 			return family.GetMetric()[0].GetGauge().GetValue() + family.GetMetric()[0].GetCounter().GetValue()
 		}
 	}

@@ -66,6 +66,9 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 			return fmt.Errorf("open the archive of network %q: %w", network.Name, err)
 		}
 		handlerConfig.source = source
+		if directory, isDirectory := options.Archive.(archive.Directory); isDirectory && !options.IsArchiveReadOnly {
+			server.WatchDisk(string(directory))
+		}
 	}
 	reads, err := NewHandler(server, handlerConfig)
 	if err != nil {

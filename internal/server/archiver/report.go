@@ -68,22 +68,27 @@ func (r *Reporter) ReportError(err error) {
 type metrics struct{ writtenBytes, rollbackCount prometheus.Counter }
 
 func (a *Archiver) registerMetrics() {
-	const prefix = "dasnet_gateway_archive_"
 	addGauge := func(name, help string, getValue func() float64) {
-		a.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, getValue))
+		a.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue))
 	}
 	countLostHeights := func() float64 { return float64(a.tracker.countHeights(a.IgnoreLostBelow, archive.StateLost)) }
-	addGauge("next_height", "Lowest height whose first copy has not ended.", func() float64 { return float64(a.tracker.getUntriedHeight()) })
-	addGauge("missing_heights", "Lower heights that the archive lacks: retried or lost ones.", func() float64 {
+	addGauge("dasnet_gateway_archive_next_height", "Lowest height whose first copy has not ended.", func() float64 {
+		return float64(a.tracker.getUntriedHeight())
+	})
+	addGauge("dasnet_gateway_archive_missing_heights", "Lower heights that the archive lacks: retried or lost ones.", func() float64 {
 		return float64(a.tracker.countHeights(1, archive.StateSkipped, archive.StateCertified, archive.StateUncertified)) + countLostHeights()
 	})
-	addGauge("lost_heights", "Heights that were pruned before they were archived.", countLostHeights)
-	addGauge("lag_seconds", "Age of the newest sampled head up to which no block waits for its copy.", func() float64 {
+	addGauge("dasnet_gateway_archive_lost_heights", "Heights that were pruned before they were archived.", countLostHeights)
+	addGauge("dasnet_gateway_archive_lag_seconds", "Age of the newest sampled head up to which no block waits for its copy.", func() float64 {
 		return a.lag.getLag(a.tracker.getLowestWaitingHeight()).Seconds()
 	})
 	a.metrics = metrics{
-		prometheus.NewCounter(prometheus.CounterOpts{Name: prefix + "written_bytes_total", Help: "Bytes of the blocks that were written."}),
-		prometheus.NewCounter(prometheus.CounterOpts{Name: prefix + "rollbacks_total", Help: "Times that the servers no longer had the last block."}),
+		prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_gateway_archive_written_bytes_total", Help: "Bytes of the blocks that were written.",
+		}),
+		prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "dasnet_gateway_archive_rollbacks_total", Help: "Times that the servers no longer had the last block.",
+		}),
 	}
 	a.Metrics.MustRegister(a.metrics.writtenBytes, a.metrics.rollbackCount)
 }
