@@ -1,10 +1,12 @@
 // Command cellsize compares cells of 128 and 512 bytes for an 8 MiB block:
 // server and light node CPU, light node bytes, and the number of light nodes
-// whose retained cells rebuild the block. See journal/cell-size.md.
+// whose retained cells rebuild the block. See journal/cell-size.md. With -large it
+// compares the geometries of header versions 1 and 2. See journal/header-version-2.md.
 package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -20,19 +23,53 @@ const (
 	blockLength = 8 << 20
 	// A light node retains 4 KiB: the header, 3 hashes, and samples from one
 	// aligned group of shards.
-	retainedSampleBytes = 4096 - header.MaxSize - 3*32
+	retainedSampleBytes = 4096 - header.MinSize - 3*32
 	groupShardCount     = 8
 	// nodeBatchSize is the resolution of the light node count.
 	nodeBatchSize = 100
 )
 
 func main() {
+	comparesVersions := flag.Bool("large", false, "compare the geometries of header versions 1 and 2")
+	flag.Parse()
 	runtime.GOMAXPROCS(1)
-	block := make([]byte, blockLength)
+	block := make([]byte, square.MaxBlockLength)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(block)
-	for _, k := range []int{256, 128} {
-		measureGeometry(square.Geometry{BlockLength: blockLength, K: k, CellSize: blockLength / k / k}, block)
+	if *comparesVersions {
+		for _, length := range []int{blockLength, 16<<20 + 1, square.MaxBlockLength} {
+			for _, isVersion1 := range []bool{true, false} {
+				g, retainedCount := square.Commitment{BlockLength: length, IsVersion1: isVersion1}.Geometry(), retained.MaxCellCount
+				if isVersion1 {
+					retainedCount = min(retainedCount, retainedSampleBytes/g.SampleSize())
+				}
+				measureGeometry(g, block[:length], retainedCount)
+			}
+		}
+		return
 	}
+	for _, k := range []int{256, 128} {
+		g := square.Geometry{BlockLength: blockLength, K: k, CellSize: blockLength / k / k}
+		measureGeometry(g, block[:blockLength], retainedSampleBytes/g.SampleSize())
+	}
+}
+
+// measureLineProof returns the size of the proof of a wrong column root, from rows that are rowStep apart.
+func measureLineProof(s *square.Square, rowStep int) int {
+	roots := &square.RootList{Rows: s.RootList().Rows, Columns: slices.Clone(s.RootList().Columns)}
+	roots.Columns[1][0]++
+	decoder, err := square.NewDecoderWithGeometry(s.Geometry(), roots.ComputeCommitment(s.Geometry()))
+	exitOnError(err)
+	defer decoder.Release()
+	for index := range s.Geometry().K {
+		exitOnError(decoder.AddHalfRow(s.HalfRow(index * rowStep)))
+	}
+	exitOnError(decoder.SetRootList(roots))
+	_, err = decoder.Decode()
+	fraud, isFraud := errors.AsType[*square.FraudError](err)
+	if !isFraud {
+		log.Fatalf("Decode returned %v, expected a fraud proof", err)
+	}
+	return len(fraud.Proof)
 }
 
 func exitOnError(err error) {
@@ -63,18 +100,19 @@ func measureFastest(operation func()) time.Duration {
 	return slices.Min(durations)
 }
 
-func measureGeometry(g square.Geometry, block []byte) {
-	s, retainedCount := extendBlock(g, block), retainedSampleBytes/g.SampleSize()
+func measureGeometry(g square.Geometry, block []byte, retainedCount int) {
+	s := extendBlock(g, block)
 	defer s.Release()
 	var checks []square.SampleCheck
 	for shardIndex, root := range s.RootList().ShardRoots() {
 		checks = append(checks, square.SampleCheck{ShardRoot: root, Sample: s.AppendSample(nil, shardIndex, 0)})
 	}
-	fmt.Printf("%d x %d cells of %d B\n", g.Width(), g.Width(), g.CellSize)
+	fmt.Printf("block of %d B in %d x %d cells of %d B\n", len(block), g.Width(), g.Width(), g.CellSize)
 	fmt.Println("  extend and commit:", measureFastest(func() { extendBlock(g, block).Release() }))
 	fmt.Println("  decode and verify:", measureFastest(func() { decodeRandomRows(s) }))
 	fmt.Println("  verify 32 samples:", measureFastest(func() { square.VerifySamples(g, checks) }))
 	fmt.Println("  bytes in 32 samples:", len(checks)*g.SampleSize())
+	fmt.Println("  bytes in a line proof, from adjacent and from alternate rows:", measureLineProof(s, 1), measureLineProof(s, 2))
 	fmt.Println("  retained cells:", retainedCount)
 	for seed := range uint64(3) {
 		fmt.Printf("  light nodes to rebuild, seed %d: %d\n", seed, countNodesToRebuild(s, retainedCount, seed))

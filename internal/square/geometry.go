@@ -28,8 +28,10 @@ const (
 	// referenceSampleSize bytes.
 	referenceBlockLength = 8 << 20
 	referenceSampleSize  = 544
-	// version1MaxSampleSize is the limit for larger blocks in version 1.
-	version1MaxSampleSize = 608
+	// largeSampleSize is the limit for larger blocks.
+	largeSampleSize = 608
+	// maxK overrides both limits, except in version 1. The number of light nodes that rebuild a block grows with K*K.
+	maxK = 256
 
 	shardTreeDepth = 5
 	minK           = ShardCount / 2
@@ -56,16 +58,14 @@ func selectGeometry(blockLength int, isVersion1 bool) (Geometry, error) {
 	if blockLength < 1 || blockLength > MaxBlockLength {
 		return Geometry{}, fmt.Errorf("block length %d out of range [1, %d]", blockLength, MaxBlockLength)
 	}
-	sampleSizeLimit := MaxSampleSize
-	if blockLength <= referenceBlockLength {
-		sampleSizeLimit = referenceSampleSize
-	} else if isVersion1 {
-		sampleSizeLimit = version1MaxSampleSize
+	sampleSizeLimit := referenceSampleSize
+	if blockLength > referenceBlockLength {
+		sampleSizeLimit = largeSampleSize
 	}
 	for k := minK; ; k *= 2 {
 		step := k * k * cellAlignment
 		g := Geometry{BlockLength: blockLength, K: k, CellSize: (blockLength + step - 1) / step * cellAlignment, IsVersion1: isVersion1}
-		if g.SampleSize() <= sampleSizeLimit {
+		if g.SampleSize() <= sampleSizeLimit || k == maxK && !isVersion1 {
 			return g, nil
 		}
 	}

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxCircuitCount is the number of circuits that one connection may hold open.
 	MaxCircuitCount = 512
-	// MaxUplinkBatchSize is the size at which a light node ends a link message, well below the link's limit.
-	MaxUplinkBatchSize = 32 << 10
+	// MaxUplinkBatchSize is the size at which a light node ends a link message. One more message of any kind still fits the link.
+	MaxUplinkBatchSize = 24 << 10
 	// CircuitLinger is how long relays keep a circuit once its last height is certified.
 	CircuitLinger = 40 * time.Second
 	// KeepaliveInterval is the longest time between two messages of a light node on a connection.

@@ -77,3 +77,12 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestRecordHoldsSevenCellsAndTheCertificateOfEveryBlockLength(t *testing.T) {
+	const shardMask, certificateSize = 0xef00, 1 + header.VoteSize + (200+192)/8
+	for blockLength := 1 << 20; blockLength <= square.MaxBlockLength; blockLength += 1 << 20 {
+		if geometry := (square.Commitment{BlockLength: blockLength}).Geometry(); !Fits(geometry, shardMask, certificateSize) {
+			t.Errorf("seven cells of geometry %+v do not fit beside a certificate of %d bytes", geometry, certificateSize)
+		}
+	}
+}
