@@ -77,6 +77,7 @@ func (r *colludingRelay) startInterference(ctx context.Context, runtime *service
 		// A light node leaves an entry that reports more than a third of the relays down.
 		downCount := min(len(runtime.Network.Relays)/3, len(r.relays.honest))
 		r.entry.forgeHints(ctx, r.relays.honest[:downCount])
+		r.entry.forgeWeights(ctx, r.relays)
 		r.entry.reportRelaysDown(ctx, r.relays)
 	}
 	return err
@@ -202,6 +203,7 @@ func (r *colludingRelay) observeRecords(next transport.MessageHandler) transport
 // discreditHonestRelays claims, as an entry and as a standby, that every honest relay is down.
 func (r *colludingRelay) discreditHonestRelays(ctx context.Context) {
 	r.entry.forgeHints(ctx, r.relays.honest)
+	r.entry.forgeWeights(ctx, r.relays)
 	r.entry.reportRelaysDown(ctx, r.relays)
 }
 

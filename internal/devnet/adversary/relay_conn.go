@@ -42,7 +42,9 @@ type filteredConn struct {
 	entry *colludingEntry
 	class connClass
 	// hints is the honest entry's last encoded lightproto.Hints. It is nil unless the client is subscribed.
-	hints      atomic.Pointer[[]byte]
+	hints atomic.Pointer[[]byte]
+	// monitor is the client's latest lightproto.Monitor, or nil.
+	monitor    atomic.Pointer[lightproto.Monitor]
 	writeMutex sync.Mutex
 	// noticeQuota limits the false notices of all attacks.
 	noticeQuota *rate.Limiter
@@ -79,7 +81,7 @@ func (e *colludingEntry) addFilter(ctx context.Context, apply filterFunc) {
 	e.filters = append(slices.DeleteFunc(slices.Clone(e.filters), hasEnded), messageFilter{ctx, apply})
 }
 
-// Read tracks the end of a subscription, and removes the requests for false proofs.
+// Read tracks the end of a subscription and the monitored entry, and removes the requests for false proofs.
 func (c *filteredConn) Read() ([]byte, error) {
 	data, err := c.Conn.Read()
 	if err != nil {
@@ -87,8 +89,12 @@ func (c *filteredConn) Read() ([]byte, error) {
 	}
 	kept := make([]byte, 0, len(data))
 	err = lightproto.Decode(data, func(message lightproto.Message) error {
-		if _, isSubscribe := message.(*lightproto.Subscribe); isSubscribe {
+		switch typed := message.(type) {
+		case *lightproto.Subscribe:
 			c.hints.Store(nil)
+			c.monitor.Store(nil)
+		case *lightproto.Monitor:
+			c.monitor.Store(typed)
 		}
 		if !c.interceptProofRequest(message) {
 			kept = lightproto.Append(kept, message)

@@ -2,8 +2,11 @@ package adversary
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -14,6 +17,9 @@ import (
 
 // headerAudienceCount subscribers of each entry form attack.AudienceHeaderToFew.
 const headerAudienceCount = 3
+
+// falseReportInterval is the longest wait of a Monitor for its false answer.
+const falseReportInterval = 200 * time.Millisecond
 
 // connClass is how an entry hides a mis-encoded block from a connection.
 type connClass int
@@ -35,13 +41,29 @@ func (e *colludingEntry) announceRecords(records []ledger.Record) {
 	injectMessages(e.listConns(), messages...)
 }
 
-// forgeHints tells present and future subscribers that every honest relay is down, until ctx ends.
+// forgeHints tells present and future subscribers that each of honestRelays is down, until ctx ends.
 func (e *colludingEntry) forgeHints(ctx context.Context, honestRelays []roster.NodeID) {
 	e.addFilter(ctx, func(_ *filteredConn, message lightproto.Message) bool {
 		if hints, isHints := message.(*lightproto.Hints); isHints {
 			for _, relay := range honestRelays {
 				hints.Incarnations[relay.Index] = 0
 			}
+		}
+		return false
+	})
+	e.resendHints()
+	context.AfterFunc(ctx, e.resendHints)
+}
+
+// forgeWeights gives every honest relay the lowest weight and every colluder the full one, until ctx ends.
+func (e *colludingEntry) forgeWeights(ctx context.Context, relays serverSet) {
+	weights := slices.Repeat([]uint8{lightproto.FullWeight}, len(relays.honest)+len(relays.colluding))
+	for _, relay := range relays.honest {
+		weights[relay.Index] = 1
+	}
+	e.addFilter(ctx, func(_ *filteredConn, message lightproto.Message) bool {
+		if hints, isHints := message.(*lightproto.Hints); isHints {
+			hints.Weights = weights
 		}
 		return false
 	})
@@ -60,6 +82,7 @@ func (e *colludingEntry) forgeStatus(ctx context.Context, modify func(*lightprot
 }
 
 // reportRelaysDown tells all clients that every honest relay is down, so that they may leave honest entries.
+// It answers each Monitor of an honest entry too, until ctx ends.
 func (e *colludingEntry) reportRelaysDown(ctx context.Context, relays serverSet) {
 	var honestIndices []int
 	for _, relay := range relays.honest {
@@ -67,6 +90,16 @@ func (e *colludingEntry) reportRelaysDown(ctx context.Context, relays serverSet)
 	}
 	downRelays := wire.NewBitmap(len(relays.honest)+len(relays.colluding), honestIndices)
 	e.forgeStatus(ctx, func(status *lightproto.Status) { status.DownRelays = downRelays })
+	go timing.RunPeriodically(ctx, falseReportInterval, func() {
+		for _, conn := range e.listConns() {
+			if monitor := conn.monitor.Load(); monitor != nil && slices.Contains(honestIndices, monitor.EntryIndex) && conn.monitor.CompareAndSwap(monitor, nil) {
+				// A failed write closes the connection.
+				go func() {
+					_ = conn.Write(encodeMessages(&lightproto.EntryDown{EntryIndex: monitor.EntryIndex, DownRelays: downRelays}))
+				}()
+			}
+		}
+	})
 }
 
 // restrictAudience keeps the samples of a block from the clients outside audience.

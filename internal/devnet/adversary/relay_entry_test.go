@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -164,5 +165,30 @@ func TestEntryForgesHintsUntilAttackEnds(t *testing.T) {
 		checkHints(7, 0)
 		cancel()
 		checkHints(7, 8)
+	})
+}
+
+func TestStandbyForgesReportsAndWeights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		entry := &colludingEntry{}
+		connectClients(t, entry, 2)
+		relays := serverSet{honest: []roster.NodeID{{Role: roster.RoleRelay, Index: 1}}, colluding: []roster.NodeID{{Role: roster.RoleRelay}}}
+		conns := entry.listConns()
+		for entryIndex, conn := range conns {
+			conn.monitor.Store(&lightproto.Monitor{EntryIndex: entryIndex})
+		}
+		entry.reportRelaysDown(t.Context(), relays)
+		time.Sleep(3 * falseReportInterval)
+		synctest.Wait()
+		ofColluder, ofHonest := conns[0].Conn.(*recordingConn), conns[1].Conn.(*recordingConn)
+		if strings.Contains(ofColluder.initials, "E") || strings.Count(ofHonest.initials, "E") != 1 {
+			t.Errorf("the clients received %q and %q, expected one EntryDown for the second", ofColluder.initials, ofHonest.initials)
+		}
+		entry.forgeWeights(t.Context(), relays)
+		synctest.Wait()
+		writeMessages(t, conns[0], &lightproto.Hints{Incarnations: []onion.Incarnation{7, 8}})
+		if weights := ofColluder.last.(*lightproto.Hints).Weights; !slices.Equal(weights, []uint8{lightproto.FullWeight, 1}) {
+			t.Errorf("the weights are %v, expected the full one only for the colluder", weights)
+		}
 	})
 }

@@ -34,7 +34,12 @@ func (r *runner) measureLinkability(ctx context.Context) error {
 		return fmt.Errorf("fetch light nodes' connections: %w", err)
 	}
 	// The guessers need minutes at the reference load, and no other host.
-	results, err := linkability.Measure(ctx, r.Plan, slices.Concat(connections...), r.stopStatusServer)
+	results, err := linkability.Measure(ctx, r.Plan, slices.Concat(connections...), func() {
+		r.stopStatusServer()
+		if r.finalPage == nil { // The guessers need the memory of this host's light nodes.
+			forEach(r.swarms, len(r.swarms), (*node).terminateProcess)
+		}
+	})
 	if err != nil {
 		return fmt.Errorf("measure linkability: %w", err)
 	}

@@ -15,9 +15,12 @@ const unknownRelay = -1
 type coalition struct {
 	// views is indexed by relay, and nil for honest relays. members lists the others.
 	views, members []*view
-	model          *behaviorModel
+	// seeds covers all relays, so only appendCircuits may read it.
+	seeds *seedIndex
+	model *behaviorModel
 	*contactIndex
-	sessions sessionIndex
+	sessions       sessionIndex
+	clientsByEntry map[int][]nodeID
 	// joinedNodes caches findJoinedNodes.
 	joinedNodes sync.Map
 	// sendersByRoute caches listSendersToExit.
@@ -34,15 +37,26 @@ type challenge struct {
 
 func (c challenge) getClass() onion.Class { return onion.Class(c.shardIndex % onion.ClassCount) }
 
+// runLogs is what coalitions are formed from.
+type runLogs struct {
+	views []*view
+	seeds *seedIndex
+	model *behaviorModel
+}
+
+func newRunLogs(views []*view) *runLogs {
+	return &runLogs{views, indexSeeds(views), trainBehaviorModel(views)}
+}
+
 // newCoalition pools the views of the relays with memberIndices.
-func newCoalition(allViews []*view, memberIndices []int, model *behaviorModel) *coalition {
-	c := &coalition{views: make([]*view, len(allViews)), model: model}
+func (r *runLogs) newCoalition(memberIndices []int) *coalition {
+	c := &coalition{views: make([]*view, len(r.views)), seeds: r.seeds, model: r.model}
 	for _, index := range memberIndices {
-		c.views[index] = allViews[index]
-		c.members = append(c.members, allViews[index])
+		c.views[index] = r.views[index]
+		c.members = append(c.members, r.views[index])
 	}
 	c.contactIndex = indexContacts(c.members)
-	c.sessions = indexSessions(c.members)
+	c.sessions, c.clientsByEntry = indexSessions(c.members), indexClientsByEntry(c.members)
 	return c
 }
 
@@ -58,13 +72,11 @@ func (c *coalition) listCircuits(seed onion.Seed) []*exitCircuit {
 	return circuits
 }
 
-// appendCircuits appends the circuits with seed that dst lacks.
+// appendCircuits appends the members' circuits with seed that dst lacks.
 func (c *coalition) appendCircuits(dst []*exitCircuit, seed onion.Seed) []*exitCircuit {
-	for _, member := range c.members {
-		for _, circuit := range member.circuitsBySeed[seed] {
-			if !slices.Contains(dst, circuit) {
-				dst = append(dst, circuit)
-			}
+	for _, circuit := range c.seeds.listCircuits(seed) {
+		if c.views[circuit.exitIndex] != nil && !slices.Contains(dst, circuit) {
+			dst = append(dst, circuit)
 		}
 	}
 	return dst

@@ -17,6 +17,7 @@ const (
 	actionSubscribe
 	actionCancel
 	actionPoll
+	actionMonitor
 	actionCount
 )
 
@@ -28,7 +29,7 @@ type actionEvent struct {
 // contactIndex holds what light nodes did on their connections to some relays, as clients or as standbys.
 type contactIndex struct {
 	actions [actionCount]timeline
-	// departures lists nodes by the first height that they missed after a disconnection.
+	// departures lists nodes by the first height that they missed after a disconnection, or that their reported head lacks.
 	departures map[uint64][]nodeID
 	// connectionsByGroup lists connections by the group of their startHead.
 	connectionsByGroup map[uint64][]*session
@@ -44,6 +45,9 @@ func indexContacts(views []*view) *contactIndex {
 		}
 	}
 	for _, relay := range views {
+		for height, nodes := range relay.backlogs {
+			index.departures[height] = append(index.departures[height], nodes...)
+		}
 		for _, connection := range relay.sessions {
 			if connection.isSubscription {
 				continue
@@ -54,10 +58,30 @@ func indexContacts(views []*view) *contactIndex {
 			index.connectionsByGroup[group] = append(index.connectionsByGroup[group], connection)
 		}
 	}
-	for _, nodes := range index.departures {
-		slices.Sort(nodes)
+	for height, nodes := range index.departures {
+		index.departures[height] = sortDistinct(nodes)
 	}
 	return index
+}
+
+// indexClientsByEntry returns, for each relay, the sorted nodes that named it as their entry to one of views.
+func indexClientsByEntry(views []*view) map[int][]nodeID {
+	index := map[int][]nodeID{}
+	for _, standby := range views {
+		for entryIndex, nodes := range standby.clientsByEntry {
+			index[entryIndex] = append(index[entryIndex], nodes...)
+		}
+	}
+	for entryIndex, nodes := range index {
+		index[entryIndex] = sortDistinct(nodes)
+	}
+	return index
+}
+
+// sortDistinct modifies nodes.
+func sortDistinct(nodes []nodeID) []nodeID {
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // sessionIndex holds each node's sessions with some relays.

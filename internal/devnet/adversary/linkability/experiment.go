@@ -29,6 +29,8 @@ const (
 	// minHolderCount is the fewest holders of a block for which the figures on uploaded cells are bounded.
 	// With fewer, an entry has so few clients that one late node changes them.
 	minHolderCount = 500
+	// maxOverlappingRelayCount is the largest roster whose coalitions overlap. Each one indexes its members' logs again.
+	maxOverlappingRelayCount = 20
 )
 
 var colludingPercentages = []int{10, 20, 33}
@@ -58,16 +60,14 @@ type experiment struct {
 
 // listExperiments returns the adversaries and the control. Each includes the producer and all storage nodes.
 func listExperiments(known *truth, colluderIndices []int) []*experiment {
-	views := known.views
-	model := trainBehaviorModel(views)
 	control := &experiment{
-		name: "all relays", coalitions: listCoalitions(views, len(views), model, false),
+		name: "all relays", coalitions: known.listCoalitions(len(known.views), false),
 		askerClaim: history.ClaimControl, pairClaim: history.ClaimControl,
 	}
 	if len(colluderIndices) == 0 {
-		return append(listPassiveExperiments(known, model), control)
+		return append(listPassiveExperiments(known), control)
 	}
-	active := newCoalitionExperiment([]*coalition{newCoalition(views, colluderIndices, model)})
+	active := newCoalitionExperiment([]*coalition{known.newCoalition(colluderIndices)})
 	active.name += ", active"
 	return []*experiment{active, control}
 }
@@ -80,16 +80,16 @@ func newCoalitionExperiment(coalitions []*coalition) *experiment {
 	}
 }
 
-func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
+func listPassiveExperiments(known *truth) []*experiment {
 	const unlinkable, bounded, measured = history.ClaimUnlinkable, history.ClaimBounded, history.ClaimMeasured
-	views, uploadClaim := known.views, bounded
+	uploadClaim := bounded
 	for _, recovered := range known.recoveries {
 		if len(recovered.holders.nodes) < minHolderCount {
 			uploadClaim = measured
 		}
 	}
-	relayCount := len(views)
-	singles := listCoalitions(views, 1, model, false)
+	relayCount := len(known.views)
+	singles := known.listCoalitions(1, false)
 	experiments := []*experiment{
 		{name: "one relay", coalitions: singles, askerClaim: unlinkable, pairClaim: bounded, isItemized: true},
 		{
@@ -109,7 +109,7 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 			pairClaim: uploadClaim, pairCount: crossBlockPairCount, isAboutUploads: true, isAcrossBlocks: true,
 		},
 		{
-			name: "one relay that sees all connection times", coalitions: listCoalitions(views, 1, model, true),
+			name: "one relay that sees all connection times", coalitions: known.listCoalitions(1, true),
 			askerClaim: measured, pairClaim: measured,
 		},
 	}
@@ -118,31 +118,31 @@ func listPassiveExperiments(known *truth, model *behaviorModel) []*experiment {
 	})
 	for _, size := range slices.Compact(sizes) {
 		if size > 1 {
-			experiments = append(experiments, newCoalitionExperiment(listCoalitions(views, size, model, false)))
+			experiments = append(experiments, newCoalitionExperiment(known.listCoalitions(size, false)))
 		}
 	}
 	return experiments
 }
 
-// listCoalitions returns every distinct run of size consecutive relays, so that
-// all relays collude equally often. Coalition i starts at relay i.
-func listCoalitions(views []*view, size int, model *behaviorModel, seesAllConnections bool) []*coalition {
-	coalitions := make([]*coalition, len(views))
-	if size == len(views) {
-		coalitions = coalitions[:1]
+// listCoalitions returns runs of size consecutive relays, so that all relays collude about equally often: every
+// distinct run of a small roster, and runs that follow each other in a large one. A single relay has its own index.
+func (r *runLogs) listCoalitions(size int, seesAllConnections bool) (coalitions []*coalition) {
+	relayCount, step := len(r.views), 1
+	if relayCount > maxOverlappingRelayCount || size == relayCount {
+		step = size
 	}
 	var allConnections *contactIndex
 	if seesAllConnections {
-		allConnections = indexContacts(views)
+		allConnections = indexContacts(r.views)
 	}
-	for first := range coalitions {
+	for first := 0; first < relayCount; first += step {
 		memberIndices := make([]int, size)
 		for offset := range memberIndices {
-			memberIndices[offset] = (first + offset) % len(views)
+			memberIndices[offset] = (first + offset) % relayCount
 		}
-		pooled := newCoalition(views, memberIndices, model)
+		pooled := r.newCoalition(memberIndices)
 		pooled.contactIndex = cmp.Or(allConnections, pooled.contactIndex)
-		coalitions[first] = pooled
+		coalitions = append(coalitions, pooled)
 	}
 	return coalitions
 }
@@ -227,8 +227,13 @@ func (e *experiment) admitsPairs(first, sibling, decoy sample) bool {
 	return true
 }
 
-func selectUploaded(samples []sample) []sample {
-	return slices.DeleteFunc(slices.Clone(samples), func(requested sample) bool { return len(requested.arrivals) == 0 })
+func selectUploaded(samples []sample) (uploaded []sample) {
+	for _, requested := range samples {
+		if len(requested.arrivals) > 0 {
+			uploaded = append(uploaded, requested)
+		}
+	}
+	return uploaded
 }
 
 func groupByExit(samples []sample, relayCount int) [][]sample {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/baltra/dasnet/internal/devnet/history"
 )
 
 // rule is one way to name suspects.
@@ -22,6 +24,14 @@ const (
 	ruleDeparture
 	// ruleReturn suspects the one of those whose new connections best match the time of the request.
 	ruleReturn
+	// ruleKeepalive suspects the node whose keepalives best match the time of a renewal.
+	ruleKeepalive
+	// ruleClose suspects the nodes that disconnected last before a circuit's close.
+	ruleClose
+	// ruleNamedEntry suspects the nodes that told a standby the entry that a colluding middle saw.
+	ruleNamedEntry
+	// ruleNamedEntryTiming suspects the one of those that did so at the time of an unscheduled request.
+	ruleNamedEntryTiming
 	// ruleUploadTiming and ruleUploadConnection suspect the nodes that uploaded or connected just before an upload.
 	ruleUploadTiming
 	ruleUploadConnection
@@ -91,6 +101,14 @@ func listPreparations(circuits []*exitCircuit) (preparations []*exitCircuit) {
 		}
 	}
 	return preparations
+}
+
+// findCloseTime returns when the last of circuits was closed at its exit, or 0.
+func findCloseTime(circuits []*exitCircuit) (latest history.Time) {
+	for _, circuit := range circuits {
+		latest = max(latest, circuit.times[eventClose])
+	}
+	return latest
 }
 
 // findMostRevealing returns the latest of the circuits with the highest purpose.

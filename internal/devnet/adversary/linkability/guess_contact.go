@@ -18,9 +18,20 @@ const (
 // guessContact adds the suspects that the members' connections reveal. It needs no colluding entry.
 func (c *coalition) guessContact(guess *askerGuess) {
 	circuit := findMostRevealing(guess.circuits)
+	entryIndex, _ := c.traceCircuit(circuit)
+	clients := c.clientsByEntry[entryIndex]
+	guess.suspects[ruleNamedEntry] = clients
+	if closeTime := findCloseTime(guess.circuits); closeTime != 0 {
+		departed := c.actions[actionDisconnect].listNodes(0, closeTime)
+		guess.suspects[ruleClose] = departed[max(0, len(departed)-len(c.members)):]
+	}
 	if circuit.purpose == purposeRenewal {
 		guess.suspects[ruleJoinHeight] = c.findJoinedNodes(circuit)
+		guess.suspects[ruleKeepalive] = c.matchActions(circuit, actionPoll, clients)
 		return
+	}
+	if len(clients) > 0 {
+		guess.suspects[ruleNamedEntryTiming] = c.matchActions(circuit, actionMonitor, clients)
 	}
 	for kind := range actionCount {
 		guess.suspects[ruleAction+rule(kind)] = c.matchActions(circuit, kind, nil)

@@ -33,7 +33,7 @@ type pairEvidence struct {
 	// upload compares the onions that a colluding exit received.
 	upload comparison
 	// The gaps are the base-4 logarithms of the shortest time between the cells' events, or 0 if unknown.
-	requestGap, uploadGap, releaseGap uint8
+	requestGap, closeGap, uploadGap, releaseGap uint8
 }
 
 // cellAttributes lists the values that a coalition knows of each attribute of a cell.
@@ -48,7 +48,7 @@ type cellAttributes struct {
 	uploadExits               []int
 	isLate                    []bool
 	requestTimes, uploadTimes []history.Time
-	releaseTimes              []history.Time
+	releaseTimes, closeTimes  []history.Time
 }
 
 func (c *coalition) comparePair(first, second challenge) pairEvidence {
@@ -65,6 +65,7 @@ func (c *coalition) comparePair(first, second challenge) pairEvidence {
 		retentionGroup: compareValues(a.retentionGroups, b.retentionGroups),
 		uploadExit:     compareValues(a.uploadExits, b.uploadExits), isLate: compareValues(a.isLate, b.isLate),
 		requestGap: measureGap(a.requestTimes, b.requestTimes), uploadGap: measureGap(a.uploadTimes, b.uploadTimes),
+		closeGap:   measureGap(a.closeTimes, b.closeTimes),
 		releaseGap: measureGap(a.releaseTimes, b.releaseTimes), upload: compareValues(a.uploadTags, b.uploadTags),
 	}
 }
@@ -95,6 +96,9 @@ func (c *coalition) describeCell(asked challenge) cellAttributes {
 			known.uploadTimes = append(known.uploadTimes, arrived.time)
 			known.uploadTags = append(known.uploadTags, arrived.keyTag)
 		}
+	}
+	if closeTime := findCloseTime(guess.circuits); closeTime != 0 {
+		known.closeTimes = []history.Time{closeTime}
 	}
 	if len(guess.circuits) > 0 {
 		circuit := findMostRevealing(guess.circuits)

@@ -46,6 +46,8 @@ func (c *coalition) guessUploader(guess *askerGuess, arrivals []*arrival) {
 		guess.isServed = true
 		if node, found := c.traceUpload(arrived); found {
 			guess.suspects[ruleTrace] = []nodeID{node}
+		} else if middle := c.views[arrived.middleIndex]; middle != nil {
+			guess.suspects[ruleNamedEntry] = c.clientsByEntry[middle.forwards[arrived.tag].entryIndex]
 		}
 		guess.suspects[ruleUploadTiming] = append(guess.suspects[ruleUploadTiming], c.matchUploadTiming(arrived)...)
 		if arrived == first {

@@ -24,7 +24,7 @@ const (
 	// 4-byte file index and an 8-byte offset. The reply holds the 4-byte number of
 	// files and the chunk, which is empty at the end of the file.
 	kindReadLog     transport.Kind = 250
-	logVersion                     = 5
+	logVersion                     = 6
 	readRequestSize                = 1 + 4 + 8
 	maxChunkSize                   = 1 << 20
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
@@ -68,6 +69,17 @@ func TestGuesserFindsEachLeakAndNothingElse(t *testing.T) {
 		{joinHeight: true, standbyCount: 4}: {
 			{served, asker, 0.8 * joinChance, 1.2 * joinChance},
 		},
+		{closeTiming: true}: {
+			{served, asker, 0.8 * chance, 1.2 * chance},
+			{served, pair, 0.95, 1},
+			{third, asker, 0.9 * endsRate, 1.3 * endsRate},
+		},
+		{closeTiming: true, standbyCount: 4, standbyExits: true}: {
+			{served, asker, 0.9 * standbyRate, 1.2 * standbyRate},
+		},
+		{keepaliveTiming: true, joinHeight: true, standbyCount: 4, standbyExits: true}: {
+			{served, asker, 0.9 * standbyRate, 1.2 * standbyRate},
+		},
 		{batchedUploads: true}: {
 			{uploaded + " of two blocks", pair, 0.55, 0.58},
 		},
@@ -126,9 +138,45 @@ func TestGuesserFollowsSharedSeedsAndSpareKeys(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		guess := newCoalition(views, []int{0, 1, 2, 3}, new(behaviorModel)).guessAsker(cell{deriveTestSeed(7, 0, 4), 4})
+		guess := newRunLogs(views).newCoalition([]int{0, 1, 2, 3}).guessAsker(cell{deriveTestSeed(7, 0, 4), 4})
 		if suspects := guess.suspects[ruleTrace]; !slices.Equal(suspects, []nodeID{7}) {
 			t.Errorf("%s: suspects %v, expected node 7", name, suspects)
+		}
+	}
+}
+
+// Relays 0 to 2 collude as the exit, the middle and the standby of three nodes. Nodes 1 and 2 have the entry 5.
+func TestGuesserUsesWhatNodesTellAStandby(t *testing.T) {
+	const head, requestTime = 20, history.Time(100_000_000)
+	run := &syntheticRun{logs: make([][]Observation, testRelayCount)}
+	run.addBlock(0, 1, head)
+	run.addBlock(2, 1, head)
+	for node, entryIndex := range []int{6, 5, 5} {
+		client := scenario.Connection{Light: nodeID(node), Time: requestTime, LocalAddress: fmt.Sprint(node)}
+		run.connections = append(run.connections, client)
+		run.addClientEvent(2, EntryConnected, 2, client)
+		monitorTime := requestTime.Add(time.Duration(node/2) * time.Minute)
+		run.addObservation(2, Observation{Kind: EntryReceivedMonitor, Time: monitorTime, Address: client.LocalAddress, PeerIndex: entryIndex})
+		run.addObservation(2, Observation{Kind: EntryReceivedPoll, Time: monitorTime, Address: client.LocalAddress, Height: uint64(4 * (node + 1))})
+	}
+	run.addCircuit(run.connections[1], 0, onion.HeightRange{First: 9, Last: 11}, onion.Path{Entry: 5, Middle: 1, Exit: 0})
+	views, err := buildViews(run.getRecording())
+	if err != nil {
+		t.Fatal(err)
+	}
+	guess := newRunLogs(views).newCoalition([]int{0, 1, 2}).guessAsker(cell{deriveTestSeed(1, 0, 9), 9})
+	for applied, expected := range map[rule][]nodeID{ruleNamedEntry: {1, 2}, ruleNamedEntryTiming: {1}, ruleDeparture: {1}} {
+		if suspects := guess.suspects[applied]; !slices.Equal(suspects, expected) {
+			t.Errorf("rule %d suspects %v, expected %v", applied, suspects, expected)
+		}
+	}
+}
+
+func TestLargeRosterHasCoalitionsThatBarelyOverlap(t *testing.T) {
+	for _, test := range []struct{ relayCount, size, expectedCount int }{{20, 7, 20}, {64, 1, 64}, {64, 21, 4}, {64, 64, 1}} {
+		views, err := buildViews(generateRecording(leaks{}, test.relayCount, 1))
+		if count := len(newRunLogs(views).listCoalitions(test.size, false)); err != nil || count != test.expectedCount {
+			t.Errorf("%+v: %d coalitions, error %v", test, count, err)
 		}
 	}
 }
@@ -142,7 +190,7 @@ func TestAnalyzeRefusesSeedsWithoutOwner(t *testing.T) {
 }
 
 func BenchmarkAnalyzeReferenceLoad(b *testing.B) {
-	recording := generateRecording(leaks{}, 64, 50_000)
+	recording := generateRecording(leaks{standbyCount: 11}, 192, 50_000)
 	for b.Loop() {
 		if _, err := Analyze(recording); err != nil {
 			b.Fatal(err)

@@ -21,6 +21,7 @@ var (
 		relayproto.KindMiddlePreparations: EntrySentPreparations,
 		relayproto.KindMiddleUploads:      EntrySentUploads,
 		relayproto.KindMiddleReplies:      ExitSentReplies,
+		relayproto.KindMiddleCloses:       EntrySentCloses,
 		recovery.KindScatter:              ExitScatteredCells,
 	}
 	receivedKinds = map[transport.Kind]ObservationKind{
@@ -30,6 +31,7 @@ var (
 		relayproto.KindMiddleUploads:      MiddleReceivedUploads,
 		relayproto.KindExitUploads:        ExitReceivedUploads,
 		relayproto.KindMiddlePreparations: MiddleReceivedPreparations,
+		relayproto.KindExitCloses:         ExitReceivedCloses,
 		relayproto.KindExitKeys:           ExitReceivedKeys,
 	}
 )
@@ -95,6 +97,9 @@ func (m *recordingMesh) recordFrame(observed Observation, payload []byte) {
 		m.recordReplies(observed, payload)
 	case EntrySentPreparations, MiddleReceivedPreparations:
 		m.log.add(observed, func() []Item { return m.describePreparations(observed, payload) })
+	case EntrySentCloses, ExitReceivedCloses:
+		circuitIDs, _ := relayproto.DecodeCloses(payload)
+		m.log.add(observed, func() []Item { return mapSlice(circuitIDs, func(id uint64) Item { return Item{CircuitID: id} }) })
 	case ExitReceivedKeys:
 		m.log.add(observed, func() []Item { return describeKeys(payload) })
 	case EntrySentUploads, MiddleReceivedUploads, ExitReceivedUploads:

@@ -26,6 +26,8 @@ type purposeModel struct {
 	// contactWeight is the ratio, at most 1, of the circuits whose exit was a contact of their owner to the others.
 	contactWeight            float64
 	contactCount, otherCount int
+	// closeCounts counts the circuits by whether their entry, and then their exit, saw a close.
+	closeCounts [2][2]float64
 }
 
 // trainBehaviorModel uses every circuit of the run.
@@ -82,6 +84,7 @@ func (m *purposeModel) countCircuit(origin *entryCircuit, circuit *exitCircuit, 
 			m.eventDelays[event][findBucket(exitTime-entryTime)]++
 		}
 	}
+	m.closeCounts[origin.times.countCloses()][circuit.times.countCloses()]++
 	requestTime := circuit.times[eventRequest]
 	for kind, times := range actions {
 		for _, seen := range times {
@@ -108,14 +111,25 @@ func (m *purposeModel) normalize() {
 	m.contactWeight = min(1, float64(m.contactCount+1)/float64(m.otherCount+1))
 }
 
+// countCloses returns 0 or 1.
+func (t *eventTimes) countCloses() int { return int(min(t[eventClose], 1)) }
+
+// computeCloseRatio returns how much more often an exit sees exitCount closes if the circuit's entry sent entryCount.
+func (m *purposeModel) computeCloseRatio(entryCount, exitCount int) float64 {
+	counts := m.closeCounts
+	conditional := (counts[entryCount][exitCount] + 1) / (counts[entryCount][0] + counts[entryCount][1] + 2)
+	overall := (counts[0][exitCount] + counts[1][exitCount] + 1) / (counts[0][0] + counts[0][1] + counts[1][0] + counts[1][1] + 2)
+	return conditional / overall
+}
+
 // computeLikelihood returns how well the times of candidate explain those of circuit.
 func (m *behaviorModel) computeLikelihood(candidate *entryCircuit, circuit *exitCircuit) float64 {
-	likelihood := 1.0
+	likelihood := m.purposes[circuit.purpose].computeCloseRatio(candidate.times.countCloses(), circuit.times.countCloses())
 	for event, exitTime := range circuit.times {
 		switch entryTime := candidate.times[event]; {
 		case entryTime != 0 && exitTime != 0:
 			likelihood *= m.purposes[circuit.purpose].eventDelays[event][findBucket(exitTime-entryTime)]
-		case entryTime != 0 || exitTime != 0:
+		case event != eventClose && (entryTime != 0 || exitTime != 0):
 			likelihood *= minDensity
 		}
 	}

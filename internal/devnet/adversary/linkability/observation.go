@@ -24,11 +24,15 @@ const (
 	EntryConnected
 	EntryDisconnected
 	EntryReceivedPoll
+	// EntryReceivedMonitor names the node's entry, as PeerIndex, to a standby.
+	EntryReceivedMonitor
 	EntryReceivedSubscription
 	EntryReceivedCancellation
 	EntryReceivedRequests
 	EntrySentRequests
 	EntryReceivedReplies
+	EntrySentCloses
+	ExitReceivedCloses
 	// A preparation travels like a request without heights. Its tags are those of its two keys.
 	EntryReceivedPreparations
 	EntrySentPreparations
@@ -54,7 +58,7 @@ type Observation struct {
 	PeerIndex int
 	// Address is the socket address of a light node.
 	Address string
-	// Height is the block of replies or of released cells.
+	// Height is the block of replies or of released cells, or the head in a poll or a subscription.
 	Height uint64
 	// Items are in wire order. Only the first reply of each circuit is listed.
 	Items []Item

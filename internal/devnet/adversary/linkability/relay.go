@@ -64,7 +64,7 @@ func RunRelay(ctx context.Context, runtime *service.Runtime, options relay.Optio
 	return recorder.Serve(ctx, honest, honest.ServeClient)
 }
 
-// recordingConn logs the polls, subscriptions, circuit requests and uploads of one light node.
+// recordingConn logs the polls, monitors, subscriptions, circuit requests and uploads of one light node.
 type recordingConn struct {
 	lightlink.Conn
 	log *observationLog
@@ -76,9 +76,11 @@ func (c recordingConn) Read() ([]byte, error) {
 	_ = lightproto.Decode(data, func(message lightproto.Message) error { // The relay reports malformed data.
 		switch typed := message.(type) {
 		case *lightproto.Poll:
-			c.log.add(Observation{Kind: EntryReceivedPoll, Address: c.RemoteAddress()}, nil)
+			c.log.add(Observation{Kind: EntryReceivedPoll, Address: c.RemoteAddress(), Height: typed.Head}, nil)
+		case *lightproto.Monitor:
+			c.log.add(Observation{Kind: EntryReceivedMonitor, Address: c.RemoteAddress(), PeerIndex: typed.EntryIndex}, nil)
 		case *lightproto.Subscribe:
-			observed := Observation{Kind: EntryReceivedSubscription, Address: c.RemoteAddress()}
+			observed := Observation{Kind: EntryReceivedSubscription, Address: c.RemoteAddress(), Height: typed.Head}
 			if typed.IsCancelled {
 				observed.Kind = EntryReceivedCancellation
 			}

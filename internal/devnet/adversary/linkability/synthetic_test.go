@@ -37,6 +37,10 @@ type leaks struct {
 	standbyExits bool
 	// joinHeight makes the nodes connect at different heights, each of which determines the start of their renewals.
 	joinHeight bool
+	// closeTiming makes each node disconnect at a time of its own, at which its circuits are closed.
+	closeTiming bool
+	// keepaliveTiming sends each node's requests at a time of its own, together with a poll to each standby.
+	keepaliveTiming bool
 	// releaseTiming makes exits release each upload on arrival.
 	releaseTiming bool
 	// distinctUploadExits gives each of a node's uploads another exit.
@@ -78,7 +82,7 @@ func (r *syntheticRun) addBlock(relayIndex int, time history.Time, height uint64
 
 func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 	entryIndex, start := int(node)%len(r.logs), history.Time(0).Add(time.Minute)
-	if r.requestTiming {
+	if r.requestTiming || r.keepaliveTiming {
 		start = start.Add(time.Duration(node) * 10 * time.Second)
 	}
 	joinedAt, dialedAt := history.Time(1), start
@@ -110,6 +114,12 @@ func (r *syntheticRun) addNode(node history.LightID, random *rand.Rand) {
 	for _, relayIndex := range standbys {
 		dialedAt = dialedAt.Add(400 * time.Millisecond)
 		r.addClientEvent(relayIndex, EntryConnected, dialedAt, connection)
+		if r.keepaliveTiming {
+			r.addClientEvent(relayIndex, EntryReceivedPoll, start, connection)
+		}
+		if r.closeTiming {
+			r.addClientEvent(relayIndex, EntryDisconnected, getDepartureTime(node), connection)
+		}
 	}
 	drawPath := func() onion.Path {
 		others := drawRelays()
@@ -178,6 +188,15 @@ func (r *syntheticRun) addCircuit(
 			CircuitID: id, Tag: innerTag, KeyTag: keyTagOffset + innerTag,
 			Heights: heights, Class: class, Seeds: EncodeSeeds(&requested),
 		})
+	if r.closeTiming {
+		closedAt := getDepartureTime(client.Light)
+		r.addFrame(path.Entry, EntrySentCloses, closedAt, path.Middle, Item{CircuitID: id})
+		r.addFrame(path.Exit, ExitReceivedCloses, closedAt.Add(50*time.Millisecond), path.Middle, Item{CircuitID: id})
+	}
+}
+
+func getDepartureTime(node history.LightID) history.Time {
+	return history.Time(0).Add(2*time.Hour + time.Duration(node)*10*time.Second)
 }
 
 // getBlockTime applies to the blocks that precede the requests of a protocol with joinHeight.

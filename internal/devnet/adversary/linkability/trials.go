@@ -17,17 +17,19 @@ type trialRunner struct {
 
 func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, trialCount int) {
 	split := r.guesser.newBaseline(askers, population[0].height)
-	drawCounts := make([]int32, len(population)) // Drawn first, so that each cell is guessed once and in memory order.
-	for range trialCount {
-		drawCounts[r.random.IntN(len(population))]++
+	draws := make([]int32, trialCount) // Drawn first, so that each cell is guessed once and in memory order.
+	for index := range draws {
+		draws[index] = r.random.Int32N(int32(len(population)))
 	}
+	slices.Sort(draws)
 	var seedGuess askerGuess
 	var guessedCell cell
-	for index, drawCount := range drawCounts {
-		if drawCount == 0 {
-			continue
+	for len(draws) > 0 {
+		asked, drawCount := population[draws[0]], 1
+		for drawCount < len(draws) && draws[drawCount] == draws[0] {
+			drawCount++
 		}
-		asked := population[index]
+		draws = draws[drawCount:]
 		if asked.cell != guessedCell { // The samples of one seed are adjacent.
 			guessedCell = asked.cell
 			seedGuess = r.guesser.guessAsker(asked.cell)
@@ -38,7 +40,7 @@ func (r *trialRunner) runAskerTrials(population []sample, askers anonymitySet, t
 		if _, isSuspected := slices.BinarySearch(suspects, asked.owner); isSuspected {
 			chance = 1 / float64(len(suspects))
 		}
-		r.askers.addTrials(r.random, asked, &guess, chance, int(drawCount))
+		r.askers.addTrials(r.random, asked, &guess, chance, drawCount)
 	}
 }
 

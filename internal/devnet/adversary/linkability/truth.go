@@ -10,8 +10,8 @@ import (
 
 // truth is what only the scorer knows: who owns each seed that reached an exit.
 type truth struct {
-	views []*view
-	head  uint64
+	*runLogs
+	head uint64
 	// subscriptions is grouped by owner.
 	subscriptions []subscription
 	// recoveries is indexed by height.
@@ -41,35 +41,28 @@ type sample struct {
 
 // newTruth fails unless the nodes' secrets explain every request for an existing block.
 func newTruth(views []*view, recording Recording) (*truth, error) {
-	t := &truth{views: views, recoveries: traceRecoveries(views)}
+	t := &truth{runLogs: newRunLogs(views), recoveries: traceRecoveries(views)}
 	for _, relayView := range views {
 		t.head = max(t.head, relayView.head)
 	}
-	unclaimed := map[onion.Seed][]*exitCircuit{}
-	for _, exit := range views {
-		for seed, circuits := range exit.circuitsBySeed {
-			if circuits[0].findGroupIndex(seed) <= t.head/onion.GroupLength {
-				unclaimed[seed] = append(unclaimed[seed], circuits...)
-			}
-		}
-	}
+	unexplainedCount := t.seeds.countSeeds(t.head)
 	nodes := mapSlice(recording.Connections, func(connection scenario.Connection) nodeID { return connection.Light })
-	slices.Sort(nodes)
-	nodes = slices.Compact(nodes)
+	nodes = sortDistinct(nodes)
 	for _, node := range nodes {
 		for class := range onion.Class(onion.ClassCount) {
-			requests := subscription{owner: node, class: class}
-			for height := uint64(0); height <= t.head; height += onion.GroupLength {
-				seed := recording.DeriveSeed(node, class, height)
-				requests.groups = append(requests.groups, unclaimed[seed])
-				delete(unclaimed, seed)
+			requests := subscription{owner: node, class: class, groups: make([][]*exitCircuit, t.head/onion.GroupLength+1)}
+			for groupIndex := range requests.groups {
+				requests.groups[groupIndex] = t.seeds.listCircuits(recording.DeriveSeed(node, class, uint64(groupIndex)*onion.GroupLength))
+				if len(requests.groups[groupIndex]) > 0 {
+					unexplainedCount--
+				}
 			}
 			t.subscriptions = append(t.subscriptions, requests)
 		}
 	}
-	if len(unclaimed) > 0 {
+	if unexplainedCount > 0 {
 		return nil, fmt.Errorf("the secrets of %d light nodes do not explain %d seeds that exits logged",
-			len(nodes), len(unclaimed))
+			len(nodes), unexplainedCount)
 	}
 	return t, nil
 }
@@ -96,15 +89,17 @@ func (t *truth) listSamples(height uint64) (samples []sample, askers anonymitySe
 	return samples, askers
 }
 
-// exposure classifies a cell by the most revealing way in which it travelled: a purpose, or exposureUpload.
+// exposure classifies a cell by the most revealing way in which it travelled: a purpose, exposureUpload or exposureClosed.
 type exposure uint8
 
 const (
 	exposureUpload = exposure(purposeCount)
-	exposureCount  = exposureUpload + 1
+	// exposureClosed is a renewal that was closed before its last height, as after its owner has left.
+	exposureClosed = exposureUpload + 1
+	exposureCount  = exposureClosed + 1
 )
 
-var exposureNames = [exposureCount]string{"renewals", "start-up", "joins and retries", "catch-up", "recovery uploads"}
+var exposureNames = [exposureCount]string{"renewals", "start-up", "joins and retries", "catch-up", "recovery uploads", "closed renewals"}
 
 func (s sample) getExposure() (worst exposure) {
 	if len(s.arrivals) > 0 {
@@ -112,6 +107,9 @@ func (s sample) getExposure() (worst exposure) {
 	}
 	for _, circuit := range s.circuits {
 		worst = max(worst, exposure(circuit.purpose))
+	}
+	if purpose(worst) == purposeRenewal && findCloseTime(s.circuits) != 0 {
+		return exposureClosed
 	}
 	return worst
 }

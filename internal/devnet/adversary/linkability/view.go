@@ -1,8 +1,6 @@
 package linkability
 
 import (
-	"slices"
-
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -15,6 +13,7 @@ type nodeID = history.LightID
 const (
 	eventRequest = iota
 	eventReply
+	eventClose
 	eventCount
 )
 
@@ -55,14 +54,16 @@ type view struct {
 	// As an entry or a standby, in time order.
 	sessions []*session
 	actions  [actionCount][]actionEvent
+	// clientsByEntry lists the nodes that named each entry, and backlogs those that reported a stale head, by the height after it.
+	clientsByEntry map[int][]nodeID
+	backlogs       map[uint64][]nodeID
 	// As an entry.
 	entryCircuits map[Tag]*entryCircuit
 	cohorts       map[cohort][]*entryCircuit
 	// As a middle, by the tag of the exit's layer.
 	forwards map[Tag]forward
 	// As an exit.
-	exitCircuits   []*exitCircuit
-	circuitsBySeed map[onion.Seed][]*exitCircuit
+	exitCircuits []*exitCircuit
 	// In all three roles, by block.
 	recoveries map[Tag]*recoveryView
 }
@@ -111,11 +112,6 @@ type exitCircuit struct {
 // getSeed returns the seed of the group of height, which the circuit must overlap.
 func (c *exitCircuit) getSeed(height uint64) onion.Seed {
 	return c.seeds[height/onion.GroupLength-c.heights.First/onion.GroupLength]
-}
-
-// findGroupIndex returns the group of heights of seed, which must be in c.seeds.
-func (c *exitCircuit) findGroupIndex(seed onion.Seed) uint64 {
-	return c.heights.First/onion.GroupLength + uint64(slices.Index(c.seeds, seed))
 }
 
 // cell is one light node's sample of one block. The seed means nothing to a relay that has not seen it.

@@ -28,7 +28,7 @@ func newViewBuilder(relayIndex int, identify func(string, history.Time) (nodeID,
 	return &viewBuilder{
 		view: &view{
 			entryCircuits: map[Tag]*entryCircuit{}, cohorts: map[cohort][]*entryCircuit{}, forwards: map[Tag]forward{},
-			circuitsBySeed: map[onion.Seed][]*exitCircuit{}, recoveries: map[Tag]*recoveryView{},
+			clientsByEntry: map[int][]nodeID{}, backlogs: map[uint64][]nodeID{}, recoveries: map[Tag]*recoveryView{},
 		},
 		relayIndex: int32(relayIndex), identify: identify, openSessions: map[sessionKey]*session{},
 		toMiddle: map[linkCircuit]*entryCircuit{}, fromMiddle: map[linkCircuit]*exitCircuit{},
@@ -51,25 +51,32 @@ func (b *viewBuilder) addObservation(observed Observation) {
 		if client := b.findConnection(observed.Address); client != nil {
 			b.openSession(sessionKey{observed.Address, true}, client.node, observed.Time)
 			b.addAction(actionSubscribe, observed)
+			b.addBacklog(observed)
 		}
 	case EntryReceivedCancellation:
 		b.addAction(actionCancel, observed)
 		b.closeSession(sessionKey{observed.Address, true}, observed.Time)
 	case EntryReceivedPoll:
 		b.addAction(actionPoll, observed)
+		b.addBacklog(observed)
+	case EntryReceivedMonitor:
+		if client := b.findConnection(observed.Address); client != nil {
+			b.addAction(actionMonitor, observed)
+			b.clientsByEntry[observed.PeerIndex] = append(b.clientsByEntry[observed.PeerIndex], client.node)
+		}
 	case RelayStarted:
 		for key := range b.openSessions {
 			b.closeSession(key, observed.Time)
 		}
 	case EntryReceivedRequests, EntryReceivedPreparations:
 		b.addClientRequests(observed)
-	case EntrySentRequests, EntrySentPreparations, EntryReceivedReplies:
+	case EntrySentRequests, EntrySentPreparations, EntryReceivedReplies, EntrySentCloses:
 		b.addEntryFrame(observed)
 	case MiddleReceivedRequests, MiddleReceivedPreparations:
 		for _, request := range observed.Items {
 			b.forwards[request.InnerTag] = forward{observed.PeerIndex, request.Tag, request.KeyTag}
 		}
-	case ExitReceivedRequests, ExitSentReplies:
+	case ExitReceivedRequests, ExitSentReplies, ExitReceivedCloses:
 		b.head = max(b.head, observed.Height)
 		b.addExitFrame(observed)
 	case ExitReceivedKeys:
@@ -93,6 +100,13 @@ func (b *viewBuilder) findConnection(address string) *session {
 func (b *viewBuilder) addAction(kind action, observed Observation) {
 	if client := b.findConnection(observed.Address); client != nil {
 		b.actions[kind] = append(b.actions[kind], actionEvent{observed.Time, client.node})
+	}
+}
+
+// addBacklog notes a head that trails the relay's by more than a block in flight.
+func (b *viewBuilder) addBacklog(observed Observation) {
+	if client := b.findConnection(observed.Address); client != nil && observed.Height > 0 && observed.Height+1 < b.head {
+		b.backlogs[observed.Height+1] = append(b.backlogs[observed.Height+1], client.node)
 	}
 }
 
@@ -125,6 +139,7 @@ func (b *viewBuilder) addClientRequests(observed Observation) {
 var eventsByKind = [...]int{
 	EntrySentRequests: eventRequest, EntrySentPreparations: eventRequest, ExitReceivedRequests: eventRequest,
 	EntryReceivedReplies: eventReply, ExitSentReplies: eventReply,
+	EntrySentCloses: eventClose, ExitReceivedCloses: eventClose,
 }
 
 func (t *eventTimes) recordFirst(observed Observation) {
@@ -175,9 +190,7 @@ func (b *viewBuilder) addExitCircuit(middleIndex int, request Item) *exitCircuit
 	}
 	circuit.seeds = make([]onion.Seed, len(request.Seeds)/len(onion.Seed{}))
 	for index := range circuit.seeds {
-		seed := onion.Seed(request.Seeds[index*len(onion.Seed{}):])
-		circuit.seeds[index] = seed
-		b.circuitsBySeed[seed] = append(b.circuitsBySeed[seed], circuit)
+		circuit.seeds[index] = onion.Seed(request.Seeds[index*len(onion.Seed{}):])
 	}
 	b.exitCircuits = append(b.exitCircuits, circuit)
 	return circuit
