@@ -139,9 +139,10 @@ func (t *Tally) addVerdicts(batch history.VerdictBatch) {
 	for index, id := range batch.Lights {
 		verdicts.addChange(t.getLight(id), batch.Status, batch.Times[index])
 	}
-	if batch.Status == history.StatusUnknown {
+	switch batch.Status {
+	case history.StatusUnknown:
 		countReason(verdicts.reasons, batch.Reason, len(batch.Lights))
-	} else if batch.Status == history.StatusRejected {
+	case history.StatusRejected:
 		countReason(verdicts.rejectionReasons, batch.Reason, len(batch.Lights))
 	}
 }
