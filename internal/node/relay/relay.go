@@ -9,10 +9,10 @@ import (
 	"math"
 	"net"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
 	"github.com/baltra/dasnet/internal/node/relay/circuit"
@@ -22,6 +22,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/node/relay/upload"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
@@ -71,12 +72,12 @@ type Relay struct {
 	monitor *liveness.Monitor
 	history *history.Server
 	hops    *circuit.Hops
-	uploads *uploadRouter
+	uploads *upload.Router
 
 	frontend    *frontend.Frontend
 	evidence    *evidence.Broadcaster
 	rejections  *voting.RejectionCollector
-	becameReady signal
+	becameReady chan struct{}
 }
 
 // Run runs a relay until ctx ends.
@@ -101,7 +102,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)
 	}
-	r := &Relay{runtime: runtime, shards: shards, becameReady: newSignal()}
+	r := &Relay{runtime: runtime, shards: shards, becameReady: make(chan struct{}, 1)}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
 		OnHeader:           r.handleRecord,
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
@@ -116,14 +117,14 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 		return nil, err
 	}
 	r.voter = voting.NewRelayCertifier(runtime, r.replica)
-	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.hasOpenCalls.notify() })
+	r.pool = recovery.NewPool(runtime, r.replica, func(header.Header) { r.uploads.HandleOpenCall() })
 	r.rejections = voting.NewRejectionCollector(runtime, r.replica)
 	r.rounds = rounds.NewScheduler(runtime, limits.PendingSize)
 	links, records := peers.NewLinks(runtime, r.replica.Ledger(), r.rounds), catalog.New(r.replica.Ledger(), r.replica.IsOverRateLimit)
 	r.createCircuitParts(links, records, limits)
-	r.uploads = newUploadRouter(links, r.pool)
+	r.uploads = upload.NewRouter(links, r.pool)
 	r.frontend = frontend.New(runtime, r.replica, records, frontend.Handlers{
-		Subscribe: r.hops.Subscribe, Prepare: r.hops.Prepare, Upload: r.uploads.queueClientUpload,
+		Subscribe: r.hops.Subscribe, Prepare: r.hops.Prepare, Upload: r.uploads.QueueClientUpload,
 	})
 	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
 	r.reportDownRelays()
@@ -156,19 +157,19 @@ func (r *Relay) reportDownRelays() {
 
 // Serve runs the relay until ctx ends, and calls serveClient for each light node's connection, also before the relay is ready.
 func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lightlink.Conn)) error {
-	start := newSignal()
-	start.notify()
+	start := make(chan struct{}, 1)
+	timing.SendSignal(start)
 	return r.serveAfter(ctx, start, options, serveClient)
 }
 
-func (r *Relay) serveAfter(ctx context.Context, start signal, options Options, serveClient func(lightlink.Conn)) error {
+func (r *Relay) serveAfter(ctx context.Context, start chan struct{}, options Options, serveClient func(lightlink.Conn)) error {
 	listen, err := frontend.PrepareListener(r.runtime, options)
 	if err != nil {
 		return err
 	}
 	r.frontend.SetMaxClientCount(options.MaxClientCount)
 	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
-		if !start.wait(ctx) {
+		if !timing.WaitForSignal(ctx, start) {
 			return nil
 		}
 		listener, err := listen()
@@ -184,12 +185,19 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 	return r.listTasks(func(ctx context.Context) error { return r.frontend.Serve(ctx, listener, r.ServeClient) })
 }
 
+// task runs until its context ends.
+type task = func(context.Context) error
+
 func (r *Relay) listTasks(acceptClients task) []task {
-	return slices.Concat(
-		[]task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run},
-		[]task{newTask(r.rounds.Run), newTask(r.monitor.Run), newTask(r.history.Run), newTask(r.hops.Run)},
-		[]task{repeatTask(healthInterval, r.updateHealth), acceptClients, r.evidence.Run, r.uploads.newCallTask(r.frontend)},
-		r.uploads.listTasks())
+	tasks := []task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run, r.evidence.Run, acceptClients}
+	for _, run := range []func(context.Context){
+		r.rounds.Run, r.monitor.Run, r.history.Run, r.hops.Run,
+		func(ctx context.Context) { r.uploads.Run(ctx, r.frontend) },
+		func(ctx context.Context) { timing.RunPeriodically(ctx, healthInterval, r.updateHealth) },
+	} {
+		tasks = append(tasks, func(ctx context.Context) error { run(ctx); return nil })
+	}
+	return tasks
 }
 
 // ServeClient serves one light node until its connection ends.
@@ -220,6 +228,6 @@ func (r *Relay) updateHealth() {
 	r.frontend.SetReady(isReady)
 	r.runtime.SetReady(isReady)
 	if isReady {
-		r.becameReady.notify()
+		timing.SendSignal(r.becameReady)
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package upload
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
@@ -23,7 +24,7 @@ const (
 // uploadQueue holds the uploads from, or for, other relays.
 type uploadQueue struct {
 	*peers.Links
-	pending signal
+	pending chan struct{}
 
 	mutex   sync.Mutex
 	uploads []queuedUpload
@@ -37,7 +38,7 @@ type queuedUpload struct {
 	queuedAt   time.Time
 }
 
-func newUploadQueue(links *peers.Links, pending signal) *uploadQueue {
+func newUploadQueue(links *peers.Links, pending chan struct{}) *uploadQueue {
 	return &uploadQueue{Links: links, pending: pending, sizes: make([]int, links.CountRelays())}
 }
 
@@ -64,7 +65,7 @@ func (q *uploadQueue) addUploads(uploads []queuedUpload) {
 		upload.queuedAt = now
 		q.uploads = append(q.uploads, upload)
 		q.sizes[upload.relayIndex] += upload.Size()
-		q.pending.notify()
+		timing.SendSignal(q.pending)
 	}
 }
 
@@ -86,7 +87,7 @@ func (q *uploadQueue) takeCalled(open recovery.OpenCalls) (called []queuedUpload
 		case openCount == len(upload.Blocks), openCount > 0 && age >= partialHoldTimeout:
 			called = append(called, upload)
 		case age < uploadHoldTimeout:
-			q.pending.notify()
+			timing.SendSignal(q.pending)
 			return false
 		default:
 			q.Runtime.CountDrop("upload_without_call")

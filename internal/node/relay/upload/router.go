@@ -1,12 +1,16 @@
-package relay
+// Package upload calls light nodes for the cells of lost blocks, and carries their answers through all three hops.
+package upload
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/relay/frontend"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -19,25 +23,28 @@ const (
 	uploadFlushInterval = 400 * time.Millisecond
 	// uploadBatchDelay lets the frames that peers sent at one flush arrive before the relay decrypts them.
 	uploadBatchDelay = 50 * time.Millisecond
-	// After uploadTimeSlice of work on uploads, a relay pauses that work for as long.
-	uploadTimeSlice = 5 * time.Millisecond
+	// decryptionShare is the part of each core that uploads may take, once the first seconds of work are done.
+	decryptionShare = 0.5
 )
 
-// uploadRouter is all three hops of recovery uploads. It has its own queues and goroutines, so that a backlog
-// of samples does not delay a recovery, and it uses half of one core at most, so that a recovery does not delay samples.
-type uploadRouter struct {
+// Router has its own queues and goroutines, so that a backlog of samples does
+// not delay a recovery, and a bounded share of the CPU, so that a recovery does not stop samples.
+type Router struct {
 	*peers.Links
-	pool *recovery.Pool
-	keys *onion.KeyCache
+	pool  *recovery.Pool
+	keys  *onion.KeyCache
+	share *rounds.Share
 	// The queues are in the order in which an upload passes them on its three relays.
 	toMiddles, fromEntries, toExits, fromMiddles *uploadQueue
-	hasOpenCalls, hasIncoming, hasOutgoing       signal
+	hasOpenCalls, hasIncoming, hasOutgoing       chan struct{}
 }
 
-func newUploadRouter(links *peers.Links, pool *recovery.Pool) *uploadRouter {
-	u := &uploadRouter{
+// NewRouter registers the handlers of a Router that passes cells to pool.
+func NewRouter(links *peers.Links, pool *recovery.Pool) *Router {
+	u := &Router{
 		Links: links, pool: pool, keys: onion.NewKeyCache(links.Runtime.Network, links.Runtime.Key.Onion, 0),
-		hasOpenCalls: newSignal(), hasIncoming: newSignal(), hasOutgoing: newSignal(),
+		share:        rounds.NewShare(func() float64 { return decryptionShare }),
+		hasOpenCalls: make(chan struct{}, 1), hasIncoming: make(chan struct{}, 1), hasOutgoing: make(chan struct{}, 1),
 	}
 	u.toMiddles, u.toExits = newUploadQueue(links, u.hasOutgoing), newUploadQueue(links, u.hasOutgoing)
 	u.fromEntries, u.fromMiddles = newUploadQueue(links, u.hasIncoming), newUploadQueue(links, u.hasIncoming)
@@ -46,12 +53,24 @@ func newUploadRouter(links *peers.Links, pool *recovery.Pool) *uploadRouter {
 	return u
 }
 
-func (u *uploadRouter) listTasks() []task {
-	return []task{alignedTask(u.hasOutgoing, uploadFlushInterval, u.flushUploads), u.decryptUploads}
+// Run calls clients and routes uploads until ctx ends.
+func (u *Router) Run(ctx context.Context, clients *frontend.Frontend) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { u.callClients(ctx, clients) })
+	tasks.Go(func() { u.decryptUploads(ctx) })
+	// Flushes are aligned on the wall clock, so that one wake-up of a peer receives the frames of many relays.
+	for timing.WaitForSignal(ctx, u.hasOutgoing) && timing.Sleep(ctx, timing.AlignDelay(time.Now(), uploadFlushInterval, uploadFlushInterval)) {
+		u.sendUploads(relayproto.KindMiddleUploads, u.toMiddles)
+		u.sendUploads(relayproto.KindExitUploads, u.toExits)
+	}
 }
 
-// queueClientUpload accepts only the one size that the called blocks determine, which thus identifies no light node.
-func (u *uploadRouter) queueClientUpload(upload *lightproto.Upload) {
+// HandleOpenCall tells the Router that the pool has opened a call.
+func (u *Router) HandleOpenCall() { timing.SendSignal(u.hasOpenCalls) }
+
+// QueueClientUpload accepts only the one size that the called blocks determine, which thus identifies no light node.
+func (u *Router) QueueClientUpload(upload *lightproto.Upload) {
 	if len(upload.Layer) != upload.Blocks.MiddleLayerSize() || upload.MiddleIndex >= u.CountRelays() || !u.IsConnected(upload.MiddleIndex) ||
 		!slices.ContainsFunc(upload.Blocks, u.pool.IsOpen) {
 		u.Runtime.CountDrop("upload_refused")
@@ -60,13 +79,8 @@ func (u *uploadRouter) queueClientUpload(upload *lightproto.Upload) {
 	u.toMiddles.addCopies(upload.MiddleIndex, []onion.Upload{upload.Upload})
 }
 
-func (u *uploadRouter) flushUploads() {
-	u.sendUploads(relayproto.KindMiddleUploads, u.toMiddles)
-	u.sendUploads(relayproto.KindExitUploads, u.toExits)
-}
-
 // sendUploads shuffles and sends each relay's uploads. Samples take priority on the link.
-func (u *uploadRouter) sendUploads(kind transport.Kind, queue *uploadQueue) {
+func (u *Router) sendUploads(kind transport.Kind, queue *uploadQueue) {
 	queued, batches := queue.takeAll(), make([][]onion.Upload, u.CountRelays())
 	peers.Shuffle(queued)
 	for _, upload := range queued {
@@ -79,9 +93,9 @@ func (u *uploadRouter) sendUploads(kind transport.Kind, queue *uploadQueue) {
 	}
 }
 
-// decryptUploads does the work of the middle and of the exit, in alternating slices of work and pause.
-func (u *uploadRouter) decryptUploads(ctx context.Context) error {
-	for u.hasIncoming.wait(ctx) && timing.Sleep(ctx, uploadBatchDelay) {
+// decryptUploads does the work of the middle and of the exit.
+func (u *Router) decryptUploads(ctx context.Context) {
+	for timing.WaitForSignal(ctx, u.hasIncoming) && timing.Sleep(ctx, uploadBatchDelay) {
 		open := u.pool.GetOpenCalls()
 		var forwarded []queuedUpload
 		u.processBatch(ctx, u.fromEntries.takeCalled(open), func(upload queuedUpload) {
@@ -93,12 +107,11 @@ func (u *uploadRouter) decryptUploads(ctx context.Context) error {
 		u.toExits.addUploads(forwarded)
 		u.processBatch(ctx, u.fromMiddles.takeCalled(u.pool.GetOpenCalls()), u.openAsExit)
 	}
-	return nil
 }
 
 // openAsMiddle erases the cells of blocks without an open call: an entry could
 // otherwise call a single light node for an available block, and a colluding exit would see its cells.
-func (u *uploadRouter) openAsMiddle(upload queuedUpload, open recovery.OpenCalls) (forwarded queuedUpload, isValid bool) {
+func (u *Router) openAsMiddle(upload queuedUpload, open recovery.OpenCalls) (forwarded queuedUpload, isValid bool) {
 	exitIndex, inner, err := u.keys.OpenMiddleUpload(upload.Upload, upload.relayIndex)
 	if err != nil || exitIndex == upload.relayIndex || !u.IsConnected(exitIndex) {
 		u.Runtime.CountDrop("upload_refused")
@@ -108,7 +121,7 @@ func (u *uploadRouter) openAsMiddle(upload queuedUpload, open recovery.OpenCalls
 	return queuedUpload{Upload: inner, relayIndex: exitIndex}, true
 }
 
-func (u *uploadRouter) openAsExit(upload queuedUpload) {
+func (u *Router) openAsExit(upload queuedUpload) {
 	cells, err := u.keys.OpenExitUpload(upload.Upload, upload.relayIndex)
 	if err != nil || u.pool.AddUpload(upload.Blocks, cells) != nil {
 		u.Runtime.CountDrop("upload_refused")
@@ -116,24 +129,11 @@ func (u *uploadRouter) openAsExit(upload queuedUpload) {
 }
 
 // processBatch reports uploads as the relay's backlog until it has called process for all of them.
-func (u *uploadRouter) processBatch(ctx context.Context, uploads []queuedUpload, process func(queuedUpload)) {
+func (u *Router) processBatch(ctx context.Context, uploads []queuedUpload, process func(queuedUpload)) {
 	u.pool.SetBacklog(len(uploads))
 	defer u.pool.SetBacklog(0)
-	processInTimeSlices(ctx, uploads, process)
-}
-
-// processInTimeSlices calls process for each element, and leaves every other uploadTimeSlice to other work.
-// It clears the elements that it has processed, which frees their memory.
-func processInTimeSlices[Element any](ctx context.Context, elements []Element, process func(Element)) {
-	sliceStart := time.Now()
-	for index := range elements {
-		process(elements[index])
-		clear(elements[index : index+1])
-		if time.Since(sliceStart) >= uploadTimeSlice {
-			if !timing.Sleep(ctx, uploadTimeSlice) {
-				return
-			}
-			sliceStart = time.Now()
-		}
+	for index := 0; index < len(uploads) && ctx.Err() == nil; index++ {
+		u.share.RunWork(ctx, func() { process(uploads[index]) })
+		uploads[index] = queuedUpload{} // Frees its memory.
 	}
 }

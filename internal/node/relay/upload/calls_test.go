@@ -1,10 +1,9 @@
-package relay
+package upload
 
 import (
 	"maps"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -42,14 +41,4 @@ func TestNewCallsWaitBrieflyForThoseBeingChecked(t *testing.T) {
 	if expected := map[int]int{10: 11, 14: 4}; !maps.Equal(blockCounts, expected) {
 		t.Errorf("called %v blocks by tick, expected %v", blockCounts, expected)
 	}
-}
-
-func TestUploadsTakeHalfOfTheTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		processInTimeSlices(t.Context(), slices.Repeat([]time.Duration{time.Millisecond}, 1000), time.Sleep)
-		if elapsed := time.Since(start); elapsed != 2*time.Second {
-			t.Errorf("1s of work took %v, expected 2s", elapsed)
-		}
-	})
 }

@@ -1,12 +1,14 @@
-package relay
+package upload
 
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/frontend"
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
@@ -30,15 +32,15 @@ const (
 	callLapseTimeout = 15 * time.Second
 )
 
-// newCallTask passes the open recovery calls to the light nodes. It is idle while there are none.
-func (u *uploadRouter) newCallTask(clients *frontend.Frontend) task {
+// callClients passes the open recovery calls to the light nodes. It is idle while there are none.
+func (u *Router) callClients(ctx context.Context, clients *frontend.Frontend) {
 	schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
-	return batchTask(u.hasOpenCalls, callTickInterval, func() {
+	for timing.WaitForSignal(ctx, u.hasOpenCalls) && timing.Sleep(ctx, callTickInterval) {
 		if open := u.pool.GetOpenCalls(); len(open) > 0 {
 			callForCells(clients, schedule.advance(time.Now(), open, u.pool.GetActivity()))
-			u.hasOpenCalls.notify()
+			u.HandleOpenCall()
 		}
-	})
+	}
 }
 
 func callForCells(clients *frontend.Frontend, round callRound) {
