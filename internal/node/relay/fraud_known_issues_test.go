@@ -64,10 +64,10 @@ func startThrottledLightNode(c *relaytest.Cluster) *light.Node {
 }
 
 func TestKnownIssueBurstOfProofsWithoutACertificateIsRejectedLate(t *testing.T) {
-	expectLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
+	knownissuetest.ExpectFailure(t, findLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
 		defer c.Hub.SetConditions(transporttest.Conditions{Paused: c.Storage[:3]}) // They stay connected, and do not vote.
 		return disperseBurst(c)
-	})
+	}))
 }
 
 func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *testing.T) {
@@ -82,18 +82,17 @@ func TestKnownIssueLargeProofsWithoutACertificateExceedTheRelaysBandwidth(t *tes
 }
 
 func TestKnownIssueBurstOfProofsIsRejectedLateWhileAStorageQuorumIsDown(t *testing.T) {
-	expectLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
+	knownissuetest.ExpectFailure(t, findLateBurst(t, func(c *relaytest.Cluster) []storagetest.Block {
 		c.StopNodes(c.Storage[:3]...)
 		return disperseBurst(c)
-	})
+	}))
 }
 
 // The node's random choice of relays decides how many proofs it downloads twice, and some runs meet the deadline.
 // P3 must hold in every run, so the test ends with the first late one.
-func expectLateBurst(t *testing.T, disperse func(*relaytest.Cluster) []storagetest.Block) {
+func findLateBurst(t *testing.T, disperse func(*relaytest.Cluster) []storagetest.Block) (violation error) {
 	t.Parallel()
 	const maxRunCount = 32
-	var violation error
 	runBurst := func(t *testing.T) {
 		relaytest.RunCustomTest(t, useDefaultRateLimits, func(_ *testing.T, c *relaytest.Cluster) {
 			node := startThrottledLightNode(c)
@@ -103,7 +102,7 @@ func expectLateBurst(t *testing.T, disperse func(*relaytest.Cluster) []storagete
 	for runIndex := 0; runIndex < maxRunCount && violation == nil; runIndex++ {
 		t.Run("run", func(t *testing.T) { t.Run("burst", runBurst) }) // The outer call waits for the parallel subtest.
 	}
-	knownissuetest.ExpectFailure(t, violation)
+	return violation
 }
 
 // checkBurstRejection returns an error unless node has rejected blocks after rejectionDeadline. It requires their later rejection.
