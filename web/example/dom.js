@@ -13,9 +13,12 @@ export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-/** @param {Error} error */
+/**
+ * Omits a timeout, whose cause the status line shows for as long as it lasts.
+ * @param {Error} error
+ */
 export function showError(error) {
-  if (error.name !== "AbortError") getElement("error").textContent = error.message;
+  if (error.name !== "AbortError" && error.name !== "TimeoutError") getElement("error").textContent = error.message;
 }
 
 const REFRESH_INTERVAL_MS = 1000;

@@ -47,15 +47,26 @@ async function confirmPayment(node, block) {
   clearConfirmation();
   const { signal } = confirmation;
   const isHash = block.length >= 64;
-  const getVerdict = () => (isHash ? node.getHeaderVerdict(block) : node.getVerdict(Number(block)));
+  /** @type {(error: Error) => Verdict} */
+  const explainTimeout = (error) => {
+    if (error.name !== "TimeoutError") throw error;
+    return {
+      height: isHash ? 0 : Number(block),
+      headerHash: isHash ? block : null,
+      status: "unknown",
+      reason: error.message,
+    };
+  };
+  const getVerdict = () =>
+    (isHash ? node.getHeaderVerdict(block) : node.getVerdict(Number(block))).catch(explainTimeout);
   getElement("confirmation").textContent = "Checking…";
   const wait = isHash ? node.waitForHeader(block, { signal }) : node.waitForHeight(Number(block), { signal });
   const deadline = performance.now() + TIMEOUT_SECONDS * 1000;
   try {
     // While the verdict is unknown, its reason changes.
     for (;;) {
-      const verdict = (await Promise.race([wait, waitForRefresh()])) ?? (await getVerdict());
-      const { paused, connected } = await node.getStatus();
+      const finalVerdict = await Promise.race([wait, waitForRefresh()]);
+      const [verdict, { paused, connected }] = await Promise.all([finalVerdict ?? getVerdict(), node.getStatus()]);
       signal.throwIfAborted();
       if (verdict.status !== "unknown") return showConfirmation(verdict);
       const explained = paused ? { ...verdict, reason: "sampling is paused" } : verdict;

@@ -20,7 +20,9 @@ function showStatus({ paused, connected, onDemand, error, head, backlog, downloa
 async function refreshPeriodically(node) {
   for (;;) {
     showStatus(await node.getStatus());
-    showBlocks(await node.listVerdicts());
+    // The table must not delay the next status.
+    const tableUpdate = node.listVerdicts().then(showBlocks, showError);
+    await Promise.race([tableUpdate, waitForRefresh()]);
     await waitForRefresh();
   }
 }

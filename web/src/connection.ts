@@ -1,7 +1,7 @@
 import { LoadError, WorkerHost } from "./host.js";
 import { acquireLock } from "./locks.js";
 import { type Call, type ChannelMessage, isTransientStatus, type Methods, type StartParameters } from "./messages.js";
-import type { Verdict } from "./types.js";
+import type { NodeStatus, Verdict } from "./types.js";
 import { VerdictTracker } from "./verdicts.js";
 
 const LOAD_RETRY_DELAY_MS = 2000;
@@ -17,6 +17,14 @@ const RELATIVE_IMPORT_PATTERN = /^import [^"]*"(\.\/\w+\.js)";/gm;
  */
 const SCRIPT_TIMEOUT_MS = 10_000;
 const SCRIPT_TIMEOUT_INCREMENT_MS = 30_000;
+
+/** The timeouts of `getStatus`, and of every other call that does not wait for a block. */
+const STATUS_TIMEOUT_MS = 5000;
+const CALL_TIMEOUT_MS = 10_000;
+/** The last part of a timeout has its own timer, so that a page that was suspended first reads its replies. */
+const FINAL_TIMER_MS = 500;
+
+type Query = "listVerdicts" | "getVerdict" | "getHeaderVerdict" | "getStatus";
 
 interface PendingCall {
   call: Call;
@@ -41,6 +49,9 @@ export class WorkerConnection {
   #loadFailureCount = 0;
   #scriptTimeoutMs = SCRIPT_TIMEOUT_MS;
   #host: WorkerHost;
+  /** Why this page's last attempt to run the worker failed, until any worker starts. */
+  #loadError: Error | undefined;
+  #progress = { head: 0, firstHeight: 0, availableThrough: 0, backlog: 0 };
 
   /** Resolves with a paused connection once a worker has answered. */
   static async open(parameters: StartParameters): Promise<WorkerConnection> {
@@ -73,6 +84,49 @@ export class WorkerConnection {
     await this.callMethod("setPaused", isPaused);
   }
 
+  /** Resolves without an answer of a worker too: the node is then not sampling. */
+  async getStatus(): Promise<NodeStatus> {
+    try {
+      const status = await this.callQuery("getStatus", null, STATUS_TIMEOUT_MS);
+      const { head, firstHeight, availableThrough, backlog } = status;
+      this.#progress = { head, firstHeight, availableThrough, backlog };
+      return status;
+    } catch (error) {
+      if (!(error instanceof DOMException && error.name === "TimeoutError")) throw error;
+      return {
+        ...this.#progress,
+        connected: false,
+        connections: 0,
+        subscribed: false,
+        onDemand: this.#parameters.isOnDemand,
+        paused: this.#isPaused,
+        downloadBytes: 0,
+        uploadBytes: 0,
+        error: error.message,
+      };
+    }
+  }
+
+  /** Calls a method that changes nothing, and cancels it after `timeoutMs`. */
+  callQuery<Name extends Query>(method: Name, parameter: Methods[Name][0], timeoutMs?: number) {
+    const cancellation = new AbortController();
+    const call = this.callMethod(method, parameter, cancellation.signal);
+    return this.applyTimeout(call, timeoutMs).finally(() => cancellation.abort());
+  }
+
+  /** Rejects with a TimeoutError unless `call` ends within `timeoutMs`. The call stays pending for the next worker. */
+  applyTimeout<Result>(call: Promise<Result>, timeoutMs = CALL_TIMEOUT_MS): Promise<Result> {
+    return new Promise((resolve, reject) => {
+      const rejectCall = () => {
+        const cause = this.#loadError?.message ?? `its worker did not answer within ${timeoutMs} ms`;
+        reject(new DOMException(`the light node is not sampling: ${cause}`, "TimeoutError"));
+      };
+      let timer = setTimeout(() => (timer = setTimeout(rejectCall, FINAL_TIMER_MS)), timeoutMs - FINAL_TIMER_MS);
+      call.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
+  }
+
+  /** Waits for a worker's answer without a timeout. */
   async callMethod<Name extends keyof Methods>(
     method: Name,
     parameter: Methods[Name][0],
@@ -110,6 +164,7 @@ export class WorkerConnection {
   /** A takeover downloads the worker again, so it waits for the end of an outage of the site. */
   async #handleHostFailure(error: Error): Promise<void> {
     if (!(error instanceof LoadError) || (!this.#isOpen && error.failure !== "stalled")) return this.#terminate(error);
+    this.#loadError = error;
     if (error.failure === "stalled") this.#scriptTimeoutMs += SCRIPT_TIMEOUT_INCREMENT_MS;
     const failedHost = this.#host;
     const seemsRemoved = error.failure === "unusable" && (await isServerReachable(error.probeUrl));
@@ -152,6 +207,7 @@ export class WorkerConnection {
         return this.#pendingCalls.get(message.id)?.reject(new Error(message.message));
       case "started":
         this.#loadFailureCount = 0;
+        this.#loadError = undefined;
         this.#host.cancelScriptTimeout(); // The worker of an earlier deployment does not acknowledge its start.
         this.#sendMessage(this.#createCall("setPaused", this.#isPaused));
         this.#pendingCalls.forEach(({ call }) => this.#sendMessage(call));

@@ -17,6 +17,10 @@ export class PrunedError extends Error {
 /**
  * A dasnet light node that runs in a Web Worker and keeps its state in IndexedDB. All LightNode objects of an
  * origin that have the same network file and database share one worker, also across tabs.
+ *
+ * No worker answers while a tab takes over, which lasts as long as an outage of the site. Waits for a block continue,
+ * `getStatus` reports the cause after 5 s, and other calls reject with a TimeoutError after 10 s. A change of the
+ * pause, the mode or the backlog still takes effect when a worker starts.
  */
 export class LightNode {
   readonly #connection: WorkerConnection;
@@ -27,7 +31,7 @@ export class LightNode {
 
   /** Starts a node, or joins that of another tab. It resolves before the node has connected to a relay. */
   static async start(options: LightNodeOptions): Promise<LightNode> {
-    if (!isSecureContext) throw new Error("the light node needs a page served from https:// or localhost");
+    checkEnvironment();
     const {
       network,
       databaseName = "dasnet",
@@ -46,11 +50,11 @@ export class LightNode {
 
     const channelName = await computeChannelName(network, databaseName);
     const parameters = { channelName, network, databaseName, retentionMs, wasmUrl, isOnDemand: onDemand ?? false };
-    const node = new LightNode(await WorkerConnection.open(parameters));
-    if (onDemand !== undefined) await node.setOnDemand(onDemand);
-    if (skipBacklog) await node.skipBacklog();
-    if (!paused) await node.resume();
-    return node;
+    const connection = await WorkerConnection.open(parameters);
+    if (onDemand !== undefined) await connection.callMethod("setOnDemand", onDemand);
+    if (skipBacklog) await connection.callMethod("skipBacklog", null);
+    if (!paused) await connection.setPaused(false);
+    return new LightNode(connection);
   }
 
   /** Calls `listener` with each new verdict. Returns the function that unsubscribes. */
@@ -63,17 +67,17 @@ export class LightNode {
   /** Returns the current verdict at `height`, which may be "unknown". */
   async getVerdict(height: number): Promise<Verdict> {
     checkInteger("height", height);
-    return this.#connection.callMethod("getVerdict", height);
+    return this.#connection.callQuery("getVerdict", height);
   }
 
   /** Returns the current verdict on a header. `headerHash` has 64 hexadecimal digits. */
   getHeaderVerdict(headerHash: string): Promise<Verdict> {
-    return this.#connection.callMethod("getHeaderVerdict", String(headerHash));
+    return this.#connection.callQuery("getHeaderVerdict", String(headerHash));
   }
 
   /** Returns the verdict on every header that the node holds, in ascending order of height. */
   listVerdicts(): Promise<Verdict[]> {
-    return this.#connection.callMethod("listVerdicts", null);
+    return this.#connection.callQuery("listVerdicts", null);
   }
 
   /**
@@ -93,38 +97,51 @@ export class LightNode {
   /** Selects, for all tabs, whether the node samples only awaited blocks. It then has no traffic while idle. */
   async setOnDemand(onDemand: boolean): Promise<void> {
     checkBoolean("onDemand", onDemand);
-    await this.#connection.callMethod("setOnDemand", onDemand);
+    await this.#connection.applyTimeout(this.#connection.callMethod("setOnDemand", onDemand));
   }
 
   /** Leaves the blocks that the node missed "unknown". Call it before `resume` to download none of them. */
   async skipBacklog(): Promise<void> {
-    await this.#connection.callMethod("skipBacklog", null);
+    await this.#connection.applyTimeout(this.#connection.callMethod("skipBacklog", null));
   }
 
   /** Returns the node's progress and connection state. */
   getStatus(): Promise<NodeStatus> {
-    return this.#connection.callMethod("getStatus", null);
+    return this.#connection.getStatus();
   }
 
   /** Stops all network traffic until `resume`, once every LightNode that shares the worker is paused. */
   pause(): Promise<void> {
-    return this.#connection.setPaused(true);
+    return this.#connection.applyTimeout(this.#connection.setPaused(true));
   }
 
   /** Reconnects, and samples the newest block, then the missed ones. */
   resume(): Promise<void> {
-    return this.#connection.setPaused(false);
+    return this.#connection.applyTimeout(this.#connection.setPaused(false));
   }
 
   /** Closes the node's connections and reconnects at once. The browser's `online` event has the same effect. */
   async notifyNetworkChange(): Promise<void> {
-    await this.#connection.callMethod("notifyNetworkChange", null);
+    await this.#connection.applyTimeout(this.#connection.callMethod("notifyNetworkChange", null));
   }
 
   /** Rejects pending calls. Closing the last LightNode stops the worker and releases its database. It is idempotent. */
   close(): Promise<void> {
     return this.#connection.close();
   }
+}
+
+function checkEnvironment(): void {
+  const missingNames = ["Worker", "indexedDB", "BroadcastChannel", "WebAssembly"].filter(
+    (name) => !(name in globalThis),
+  );
+  if (missingNames.length > 0)
+    throw new Error(
+      `the light node needs a browser, and this environment lacks ${missingNames.join(", ")}; ` +
+        `in Node.js, run "dasnet light" and use its HTTP API`,
+    );
+  if (!globalThis.isSecureContext) throw new Error("the light node needs a page served from https:// or localhost");
+  if (!navigator.locks) throw new Error("the light node needs a browser with the Web Locks API");
 }
 
 /** The name covers the network file, so a tab never receives verdicts that rest on another root of trust. */

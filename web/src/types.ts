@@ -36,7 +36,7 @@ export interface NodeStatus {
   /** The bytes of WebSocket messages, without framing, HTTP and TLS, since the current worker started. */
   readonly downloadBytes: number;
   readonly uploadBytes: number;
-  /** Why the node cannot use its database or reach a relay. Empty once the cause has ended. */
+  /** Why the node cannot run, use its database or reach a relay. Empty once the cause has ended. */
   readonly error: string;
 }
 

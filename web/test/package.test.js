@@ -31,3 +31,8 @@ it(
     assert.equal(response.headers.get("Content-Type"), "text/javascript");
   },
 );
+
+it("can be imported in Node.js, where starting a node names what is missing", async () => {
+  const { LightNode } = await import("@dasnet/light");
+  await assert.rejects(LightNode.start({ network: "" }), { name: "Error", message: /needs a browser.*indexedDB/ });
+});

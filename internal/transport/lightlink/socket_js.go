@@ -2,12 +2,14 @@ package lightlink
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"sync"
 	"syscall/js"
+	"time"
 
 	"github.com/flynn/noise"
 )
@@ -20,6 +22,9 @@ const (
 	// connection.
 	maxUnreadMessages = 1024
 	maxUnsentBytes    = 16 << 20
+
+	// pathPenaltyLifetime is the longest time for which Firefox remembers a failed WebSocket.
+	pathPenaltyLifetime = 2 * time.Minute
 )
 
 // browserSocket implements socket with the host's WebSocket API.
@@ -37,11 +42,36 @@ type browserSocket struct {
 }
 
 // socketDialer opens WebSockets. The host chooses the proxy and verifies TLS certificates.
-type socketDialer struct{ traffic *traffic }
+type socketDialer struct {
+	traffic *traffic
+	// failureTimes maps a relay's host and path to the time.Time at which a WebSocket to them last failed.
+	failureTimes *sync.Map
+}
 
-func newSocketDialer(DialFunc) (socketDialer, error) { return socketDialer{new(traffic)}, nil }
+func newSocketDialer(DialFunc) (socketDialer, error) {
+	return socketDialer{new(traffic), new(sync.Map)}, nil
+}
 
+// dialSocket first tries a random path below that of target if the last dial failed, because Firefox delays a
+// WebSocket by up to a minute after repeated failures of its host and path. The sampler has its own backoff.
+// Relays ignore the path, but a proxy may forward only the advertised one.
 func (d socketDialer) dialSocket(ctx context.Context, target *url.URL) (socket, error) {
+	key := target.Host + target.Path
+	if failedAt, found := d.failureTimes.Load(key); found && time.Since(failedAt.(time.Time)) < pathPenaltyLifetime {
+		if s, err := d.openSocket(ctx, target.JoinPath(rand.Text())); err == nil || ctx.Err() != nil {
+			return s, err
+		}
+	}
+	s, err := d.openSocket(ctx, target)
+	if err != nil {
+		d.failureTimes.Store(key, time.Now())
+	} else {
+		d.failureTimes.Delete(key)
+	}
+	return s, err
+}
+
+func (d socketDialer) openSocket(ctx context.Context, target *url.URL) (socket, error) {
 	webSocket, err := newWebSocket(target.String())
 	if err != nil {
 		return nil, err
