@@ -145,7 +145,8 @@ func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog,
 	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)
 	r.hops = circuit.NewHops(&circuit.Config{
 		Links: links, Limits: limits.Limits, Monitor: r.monitor, History: r.history, Catalog: records,
-		IsRetained: r.replica.IsRetainedByNetwork, SetDelivered: func(height uint64) { r.frontend.SetDelivered(height) },
+		IsRetained: r.replica.IsRetainedByNetwork, UseSquare: r.replica.UseSquare,
+		SetDelivered: func(height uint64) { r.frontend.SetDelivered(height) },
 		RequestShare: newCircuits, SpareKeyShare: newShrinkingShare(spareKeyShare),
 	})
 	r.rounds.SetParticipants(r.monitor, r.hops.ListParticipants()...)

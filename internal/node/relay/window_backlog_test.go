@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -139,6 +140,26 @@ func TestBlocksOfABacklogShareTheirWrites(t *testing.T) {
 		}
 		if relayWrites, clientWrites := links.countWrites(validPath.Middle, validPath.Entry)-initialCount, client.writeCount.Load(); relayWrites > 2 || clientWrites > 2 {
 			t.Errorf("%d writes to a peer and %d to a subscriber, expected at most 2 each: one block, and then three together", relayWrites, clientWrites)
+		}
+	})
+}
+
+func TestBacklogBeyondTheHeldSquaresLosesNoReply(t *testing.T) {
+	holdOneSquare := func(_ int, limits *relay.Limits) { limits.WindowSize, limits.SquareSize = 0, 0 }
+	runLimitedTest(t, holdOneSquare, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		openPathsOfAllEntries(t, c)
+		client := connectRawClient(t, c, 0)
+		circuit := client.openCircuits(firstSpan, validPath)[0]
+		links.dropEntryReplies(1)
+		var blocks []storagetest.Block
+		for height := uint64(1); height <= 2*history.RecentHeightCount; height++ {
+			blocks = append(blocks, c.CertifyBlock(height))
+		}
+		links.requirePushed(t, 2, false)
+		links.injectFrames(links.stopDropping()...)
+		requireNoExclusion(t, c, answerDelay)
+		for _, block := range blocks {
+			client.requireOneReply(t, circuit, block, nil)
 		}
 	})
 }

@@ -28,6 +28,8 @@ type Limits struct {
 	LinkCircuitCount int
 	// An exit has WindowSize of replies in flight, or else one round of blocks with up to RoundSize, or one block.
 	WindowSize, RoundSize int
+	// SquareSize bounds the cells of the blocks that wait for a round, and those of a round, unless they are one block's.
+	SquareSize int
 	// An entry writes replies one by one while its bundles hold more than BundledSize.
 	BundledSize int
 }
@@ -36,7 +38,7 @@ type Limits struct {
 func GetDefaultLimits(relayCount int) Limits {
 	return Limits{
 		LinkCircuitCount: min(relayproto.MaxLinkCircuitCount, maxCircuitCount/relayCount),
-		WindowSize:       16 << 20, RoundSize: 44 << 20, BundledSize: memorylimit.Bundles,
+		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: 224 << 20, BundledSize: memorylimit.Bundles,
 	}
 }
 
@@ -49,6 +51,8 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// IsRetained reports whether a block is within the network's retention.
 	IsRetained func(ledger.Record) bool
+	// UseSquare is as in dispersal.Replica.
+	UseSquare func(header.Hash, func(*square.Square)) bool
 	// SetDelivered receives the height up to which every reply on a settled circuit has arrived or ended.
 	SetDelivered func(height uint64)
 	// RequestShare bounds the decryption of requests, and SpareKeyShare that of spare keys.
@@ -92,8 +96,10 @@ func (h *Hops) HandleRecord(record ledger.Record) {
 
 // PushBlock sends every subscribed cell of a verified block. It uses cells until it returns, which may take seconds.
 func (h *Hops) PushBlock(verified header.Header, cells *square.Square) {
-	key := newBlockKey(verified)
-	h.exit.window.pushBlock(key, cells, h.exit.countCircuits()*key.exitReplySize)
+	key, geometry := newBlockKey(verified), cells.Geometry()
+	h.exit.window.pushBlock(&slot{
+		blockKey: key, cells: cells, size: h.exit.countCircuits() * key.exitReplySize, squareSize: 4 * geometry.QuadrantSize(),
+	})
 }
 
 // Subscribe implements frontend.Handlers.Subscribe.

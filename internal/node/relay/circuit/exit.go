@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -51,7 +52,10 @@ type replyFrame struct {
 
 func newExit(config *Config, keys *onion.KeyCache, getProgress func(blockKey) (bool, bool)) *exit {
 	x := &exit{Config: config, keys: keys, middles: make([]middleCircuits, config.CountRelays())}
-	x.window = newWindow(config.Limits, getProgress, x.pushRound)
+	x.window = &window{
+		limits: config.Limits, getProgress: getProgress, stretchTimeout: config.Monitor.StretchTimeout,
+		pushRound: x.extendAndPush, hasChanged: make(chan struct{}, 1),
+	}
 	x.queue = newRequestQueue(config, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.acceptRequests)
 	peers.HandleFrames(x.Links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)
 	x.OnLinkEnd(func(middleIndex int) {
@@ -135,6 +139,22 @@ func (x *exit) refuseBatch(middleIndex int, batchID uint64) {
 	refusal := relayproto.Status{CircuitID: batchID, State: lightproto.CircuitOverloaded}
 	x.queueStatuses(middleIndex, relayproto.KindMiddleStatuses, rounds.WithNextStep, []relayproto.Status{refusal})
 	x.Rounds.RequestStep()
+}
+
+// extendAndPush calls pushRound with a square for every block of round that is still in memory.
+func (x *exit) extendAndPush(round []*slot) {
+	index := slices.IndexFunc(round, func(block *slot) bool { return block.cells == nil })
+	if index < 0 {
+		x.pushRound(round)
+		return
+	}
+	if !x.UseSquare(round[index].hash, func(cells *square.Square) {
+		round[index].cells = cells
+		x.extendAndPush(round)
+	}) {
+		x.Runtime.CountDrop("block_expired_before_push")
+		x.extendAndPush(slices.Delete(slices.Clone(round), index, index+1))
+	}
 }
 
 // pushRound writes once to each middle: a frame for each block, even an empty one, which says that this exit is done.

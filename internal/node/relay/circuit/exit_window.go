@@ -8,26 +8,28 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// maxWaitingCount bounds the blocks that wait for the window, each of which holds its square in memory.
-const maxWaitingCount = history.RecentHeightCount
-
-// A block leaves the window after certifiedSlotTimeout, or after uncertifiedSlotTimeout without a certificate.
-const certifiedSlotTimeout, uncertifiedSlotTimeout = 4 * time.Second, time.Second
+const (
+	// maxWaitingCount bounds the blocks that wait for the window.
+	maxWaitingCount = 2 * onion.SpanLength
+	// A block leaves the window after certifiedSlotTimeout, stretched up to maxSlotTimeout, or after uncertifiedSlotTimeout without a certificate.
+	certifiedSlotTimeout, maxSlotTimeout, uncertifiedSlotTimeout = 4 * time.Second, 12 * time.Second, time.Second
+)
 
 // window makes a backlog pass the three hops in rounds, the lowest heights first. The blocks of a round share every
 // write, so a backlog is cheaper per block. It delays only pushes: verification, votes and fraud proofs never wait for it.
 type window struct {
 	limits Limits
 	// getProgress reports whether a block is certified, and whether half of the middles have delivered it.
-	getProgress func(blockKey) (isCertified, isDelivered bool)
-	pushRound   func([]*slot)
-	hasChanged  chan struct{}
+	getProgress    func(blockKey) (isCertified, isDelivered bool)
+	stretchTimeout func(timeout, limit time.Duration) time.Duration
+	pushRound      func([]*slot)
+	hasChanged     chan struct{}
 
 	mutex             sync.Mutex
 	inFlight, waiting []*slot
@@ -36,30 +38,36 @@ type window struct {
 
 type slot struct {
 	blockKey
-	// cells is valid until isPushed is closed.
+	// size counts the bytes of the block's replies, and squareSize those of its cells.
+	size, squareSize int
+	// cells is valid until isPushed is closed. It is nil if the round must extend the block again.
 	cells       *square.Square
 	isPushed    chan struct{}
-	size        int
 	isCertified bool
 	admittedAt  rounds.Time
 }
 
-func newWindow(limits Limits, getProgress func(blockKey) (bool, bool), pushRound func([]*slot)) *window {
-	return &window{limits: limits, getProgress: getProgress, pushRound: pushRound, hasChanged: make(chan struct{}, 1)}
-}
-
-// pushBlock returns once a round has pushed the block, whose replies have size bytes, or the window has stopped.
-func (w *window) pushBlock(key blockKey, cells *square.Square, size int) {
-	requested := &slot{blockKey: key, cells: cells, isPushed: make(chan struct{}), size: size}
+// pushBlock returns once it no longer needs the cells of added: after the push, or at once if the waiting blocks
+// hold too many squares. Pushing early instead would overflow the send queues, whose lost replies are requested again.
+func (w *window) pushBlock(added *slot) {
+	added.isPushed = make(chan struct{})
 	w.mutex.Lock()
-	if w.isStopped {
-		w.mutex.Unlock()
-		return
+	heldSize := 0
+	for _, s := range w.waiting {
+		if s.cells != nil {
+			heldSize += s.squareSize
+		}
 	}
-	w.waiting = append(w.waiting, requested)
+	isHeld := !w.isStopped && (heldSize == 0 || heldSize+added.squareSize <= w.limits.SquareSize)
+	if !isHeld {
+		added.cells = nil
+	}
+	w.waiting = append(w.waiting, added)
 	w.mutex.Unlock()
 	timing.SendSignal(w.hasChanged)
-	<-requested.isPushed
+	if isHeld {
+		<-added.isPushed
+	}
 }
 
 func (w *window) run(ctx context.Context) {
@@ -91,13 +99,17 @@ func (w *window) takeRound() (round []*slot) {
 		s.isCertified, _ = w.getProgress(s.blockKey)
 	}
 	slices.SortStableFunc(w.waiting, compareSlots)
-	roundSize := 0
+	roundSize, squareSize := 0, 0
 	for index, next := range w.waiting {
 		earlierSize, limit := w.sumPrecedingSizes(next), w.limits.RoundSize
 		if earlierSize > 0 {
 			limit = w.limits.WindowSize
 		}
 		if size := earlierSize + roundSize; size > 0 && size+next.size > limit && len(w.waiting)-index <= maxWaitingCount {
+			break
+		}
+		if squareSize += next.squareSize; len(round) > 0 && squareSize > w.limits.SquareSize {
+			timing.SendSignal(w.hasChanged)
 			break
 		}
 		round, roundSize = append(round, next), roundSize+next.size
@@ -140,7 +152,7 @@ func (w *window) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 		isCertified, isDelivered := w.getProgress(s.blockKey)
 		s.isCertified, s.admittedAt = isCertified, cmp.Or(s.admittedAt, now)
 		age := now - s.admittedAt
-		return isDelivered || age > certifiedSlotTimeout || (!isCertified && age > uncertifiedSlotTimeout)
+		return isDelivered || age > w.stretchTimeout(certifiedSlotTimeout, maxSlotTimeout) || (!isCertified && age > uncertifiedSlotTimeout)
 	})
 	if len(w.waiting) > 0 {
 		timing.SendSignal(w.hasChanged)

@@ -3,11 +3,13 @@ package circuit
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 const maxWindowSize = 16
@@ -19,15 +21,20 @@ type testWindow struct {
 	now                      rounds.Time
 	isCertified, isDelivered map[uint64]bool
 	admittedHeights          chan uint64
-	roundCount               int
+	// heldCount counts the calls of pushBlock that have not returned.
+	heldCount  atomic.Int32
+	roundCount int
 }
 
 // runWindowTest also checks the shutdown, because synctest fails if a block still waits at the end.
 func runWindowTest(t *testing.T, test func(w *testWindow)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &testWindow{t: t, now: 1, isCertified: map[uint64]bool{}, isDelivered: map[uint64]bool{}, admittedHeights: make(chan uint64, 16)}
+		w := &testWindow{t: t, now: 1, isCertified: map[uint64]bool{}, isDelivered: map[uint64]bool{}, admittedHeights: make(chan uint64, 2*maxWaitingCount)}
 		getProgress := func(key blockKey) (bool, bool) { return w.isCertified[key.height], w.isDelivered[key.height] }
-		w.window = newWindow(Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize}, getProgress, func([]*slot) { w.roundCount++ })
+		w.window = &window{
+			limits: Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize, SquareSize: 8}, getProgress: getProgress,
+			stretchTimeout: func(timeout, _ time.Duration) time.Duration { return timeout }, pushRound: w.recordRound, hasChanged: make(chan struct{}, 1),
+		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go w.run(ctx)
@@ -35,12 +42,20 @@ func runWindowTest(t *testing.T, test func(w *testWindow)) {
 	})
 }
 
+func (w *testWindow) recordRound(round []*slot) {
+	w.roundCount++
+	for _, s := range round {
+		w.admittedHeights <- s.height
+	}
+}
+
 func (w *testWindow) requestSlots(size int, isCertified bool, heights ...uint64) {
 	for _, height := range heights {
 		w.isCertified[height] = isCertified
 		go func() {
-			w.pushBlock(blockKey{height: height}, nil, size)
-			w.admittedHeights <- height
+			w.heldCount.Add(1)
+			defer w.heldCount.Add(-1)
+			w.pushBlock(&slot{blockKey: blockKey{height: height}, cells: &square.Square{}, size: size, squareSize: 1})
 		}()
 		synctest.Wait()
 	}
@@ -105,11 +120,16 @@ func TestWindowMakesNoBlockWaitForAHigherOne(t *testing.T) {
 	})
 }
 
-func TestWindowBoundsTheWaitingBlocks(t *testing.T) {
+func TestWindowBoundsTheWaitingBlocksAndTheirSquares(t *testing.T) {
 	runWindowTest(t, func(w *testWindow) {
-		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		for height := range uint64(1 + maxWaitingCount) {
+			w.requestSlots(maxWindowSize, true, 1+height)
+		}
 		w.requireAdmitted(time.Second, 1)
-		w.requestSlots(maxWindowSize, true, 10, 11)
+		if count := w.heldCount.Load(); count != 8 {
+			w.t.Errorf("%d squares are held, expected 8", count)
+		}
+		w.requestSlots(maxWindowSize, true, 100, 101)
 		w.requireAdmitted(time.Second, 2, 3)
 	})
 }

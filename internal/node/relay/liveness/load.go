@@ -16,7 +16,7 @@ const (
 	// sampleInterval is the mean time between two samples of the load. Each is random, so that no periodic work aligns with them.
 	sampleInterval = 100 * time.Millisecond
 	// A sample finds the relay busy if its timer fires maxTimerDelay late, or if other goroutines then run for maxYieldDelay.
-	maxTimerDelay, maxYieldDelay = 3 * time.Millisecond, 100 * time.Microsecond
+	maxTimerDelay, maxYieldDelay = 20 * time.Millisecond, 2 * time.Millisecond
 	// The load is the higher of two moving averages, so it rises within a burst and outlasts a backlog.
 	fastTimeConstant, slowTimeConstant = 4 * time.Second, 16 * time.Second
 
