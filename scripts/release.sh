@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
-# Builds release archives and their SHA256SUMS.
+# Builds release archives, the npm package and their SHA256SUMS.
 #
 # Usage: scripts/release.sh [VERSION]    VERSION defaults to `git describe`.
-#   PLATFORMS         space-separated GOOS/GOARCH pairs (default: all six)
+#   PLATFORMS         space-separated GOOS/GOARCH pairs (default: all seven); js/wasm is the npm package
 #   OUTPUT_DIRECTORY  default: dist/ in the repository
-# Requires go, git and tar.
+# Requires go, git and tar, and npm for js/wasm.
 set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 version=${1:-$(git -C "$repository" describe --tags --match 'v*' --always --dirty)}
-platforms=${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64}
+platforms=${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64 js/wasm}
 if [[ $# -gt 1 || ! $version =~ ^[A-Za-z0-9][A-Za-z0-9.+_-]*$ ]]; then
 	echo "usage: scripts/release.sh [VERSION], where VERSION consists of letters, digits and .+_-" >&2
 	exit 2
@@ -57,12 +57,43 @@ write_zip() (
 	git -c core.autocrlf=false archive --prefix "$1/" -o "$output_directory/$1.zip" "$(git write-tree)"
 )
 
+# get_package_version prints $version in the form that npm requires. One that is no semantic version,
+# such as a commit, becomes a prerelease of the version in package.json.
+get_package_version() {
+	if [[ $version =~ ^v?([0-9]+\.[0-9]+\.[0-9]+(-[A-Za-z0-9.-]+)?)(\+.*)?$ ]]; then
+		echo "${BASH_REMATCH[1]}"
+	else
+		echo "$(npm pkg get version | tr -d '"')-dev-${version//[^A-Za-z0-9]/-}"
+	fi
+}
+
+# write_package builds the npm package, and prints the name of its file. It changes no tracked file.
+write_package() {
+	cd "$repository/web"
+	rm -rf dist
+	npm ci --no-audit --no-fund >&2
+	npm run build >&2
+	mkdir "$staging_directory/package"
+	cp -R package.json README.md dist ../LICENSE "$staging_directory/package"
+	cd "$staging_directory/package"
+	npm version --no-git-tag-version --allow-same-version "$(get_package_version)" >&2
+	npm pack --ignore-scripts --loglevel warn --pack-destination "$output_directory"
+}
+
 for path in LICENSE README.md CHANGELOG.md docs deploy; do
 	stage_document "$path"
 done
 
 archives=()
 for platform in $platforms; do
+	if [[ $platform == js/wasm ]]; then
+		name=$(
+			set -e # A command substitution does not inherit it.
+			write_package
+		)
+		archives+=("$name")
+		continue
+	fi
 	os=${platform%/*} architecture=${platform#*/}
 	name=dasnet_${version}_${os}_${architecture}
 	echo "building $name" >&2
