@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -42,11 +43,11 @@ func (u uploader) sendMessage(message lightproto.Message) {
 	u.cluster.RequireNoError(u.write(lightproto.Append(nil, message)))
 }
 
-func (u uploader) openCalls(blocks ...storagetest.Block) {
-	for _, block := range blocks {
-		u.sendMessage(&lightproto.Offer{Header: block.Header})
-	}
+func (u uploader) openCalls(t *testing.T, blocks ...storagetest.Block) {
 	c := u.cluster
+	for _, block := range blocks {
+		u.sendMessage(&lightproto.Offer{Header: block.Header, Certificate: headertest.CertifyJoint(t, c.Network, c.Keys, block.Hash)})
+	}
 	c.WaitUntil("every relay opened the calls", func() bool {
 		return c.SumMetric("dasnet_recovery_open_calls", c.Relays...) == len(blocks)*len(c.Relays)
 	})
@@ -115,7 +116,7 @@ func TestBlockIsRecoveredWithoutCircuitsDespiteInvalidUploads(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		block, client := c.NewBlock(1, 0), connectUploader(t, c)
 		client.sendMessage(sealUpload(c, 0, 0, 2, block)) // Before the call.
-		client.openCalls(block)
+		client.openCalls(t, block)
 
 		truncated, misrouted := sealUpload(c, 0, 0, 2, block), sealUpload(c, 0, 0, 2, block)
 		truncated.Layer, misrouted.MiddleIndex = truncated.Layer[1:], len(c.Relays)
@@ -133,7 +134,7 @@ func TestBlockIsRecoveredWithoutCircuitsDespiteInvalidUploads(t *testing.T) {
 func TestEntryAndMiddleShuffleUploads(t *testing.T) {
 	runRecordedUploadTest(t, func(t *testing.T, c *relaytest.Cluster, receiveUploads func(int, int) []onion.Upload) {
 		block, client := c.NewBlock(1, 0), connectUploader(t, c)
-		client.openCalls(block)
+		client.openCalls(t, block)
 		sent := client.uploadRows(4, block)
 		atMiddle, atExit := receiveUploads(1, len(sent)), receiveUploads(2, len(sent))
 		var opened []onion.Upload
@@ -164,7 +165,7 @@ func TestEntryAndMiddleShuffleUploads(t *testing.T) {
 func TestMiddleErasesOnlyTheCellsOfBlocksWithoutACall(t *testing.T) {
 	runRecordedUploadTest(t, func(t *testing.T, c *relaytest.Cluster, receiveUploads func(int, int) []onion.Upload) {
 		available, lost, client := c.CertifyBlock(1), c.NewBlock(2, 0), connectUploader(t, c)
-		client.openCalls(lost)
+		client.openCalls(t, lost)
 		client.sendMessage(sealUpload(c, 0, 0, 2, available, lost))
 		cells, err := newRelayKeys(c, 2).OpenExitUpload(receiveUploads(2, 1)[0], 1)
 		if c.RequireNoError(err); cells[0] != nil || cells[1] == nil {
@@ -193,7 +194,7 @@ func TestBlocksThatShareUploadsAreRecoveredThoughARelayDropsItsPortion(t *testin
 		}
 	}, func(t *testing.T, c *relaytest.Cluster) {
 		blocks, client := []storagetest.Block{c.NewBlock(2, 0), c.NewBlock(1, 0)}, connectUploader(t, c)
-		client.openCalls(blocks...)
+		client.openCalls(t, blocks...)
 		// A column needs 16 cells. Without a sixth of its 21, one of the columns usually has fewer.
 		client.uploadRows(21, blocks...)
 		for _, block := range blocks {
@@ -205,7 +206,7 @@ func TestBlocksThatShareUploadsAreRecoveredThoughARelayDropsItsPortion(t *testin
 func TestStorageNodesDoNotLearnTheExitOfSharedUploads(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		block, other, client := c.NewBlock(2, 0), c.NewBlock(1, 0), connectUploader(t, c)
-		client.openCalls(block, other)
+		client.openCalls(t, block, other)
 		uploadCount := len(client.uploadRows(12, block, other)) // Too few to end the call.
 		cellCounts := make([]int, len(c.Relays))
 		c.WaitUntil("relays have released every cell", func() bool {
@@ -242,7 +243,7 @@ func TestMiddleBoundsAndDiscardsUploadsWithoutACall(t *testing.T) {
 func TestOnlyRepeatedCallsReachStandbys(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		block, client, standby := c.NewBlock(1, 0), connectUploader(t, c), connectStandby(t, c, 3)
-		client.openCalls(block)
+		client.openCalls(t, block)
 		client.uploadRows(4, block) // Too few to end the call.
 		time.Sleep(5 * time.Second)
 		if calls := listReceived[*lightproto.RecoveryCall](standby); len(calls) > 0 {

@@ -13,8 +13,9 @@ const (
 	// classCertified headers have a certificate, in the ledger or from a light node.
 	classCertified headerClass = iota
 	// classOffered headers are known only from light nodes, as after the loss of every ledger.
+	// They have version 1, whose records on light nodes may lack the certificate of an available block.
 	classOffered
-	// classUncertified headers came from the producer and have no certificate. No light node has
+	// classUncertified headers are all others. No light node has
 	// reported their blocks available, and they may only be late, so they are not recovered.
 	classUncertified
 
@@ -25,7 +26,7 @@ func classifyHeader(replica *dispersal.Replica, record ledger.Record) headerClas
 	switch {
 	case len(record.Certificate) > 0 || replica.WasCertified(record.Header.Hash()):
 		return classCertified
-	case record.ShardRoots == nil:
+	case record.ShardRoots == nil && record.Header.Commitment.IsVersion1:
 		return classOffered
 	default:
 		return classUncertified

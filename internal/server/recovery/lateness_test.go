@@ -69,6 +69,18 @@ func TestLateUncertifiedBlockStartsNoRecovery(t *testing.T) {
 	})
 }
 
+func TestHeaderOfVersion2IsRecoveredOnlyWithACertificate(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.NewBlock(1, 0)
+		cluster.RetainCells(block, 65)
+		cluster.OfferHeader(block)
+		repeatCall(cluster, block, 30*time.Second)
+		requireNoCall(t, cluster, block)
+		cluster.OfferCertifiedHeader(block)
+		requireCustodyWithinDeadline(t, cluster, block, cluster.Storage...)
+	})
+}
+
 func TestSlowHoldersOfACertifiedBlockCauseNoCall(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		block := cluster.CertifyBlock(1)
@@ -100,7 +112,7 @@ func TestOneHonestStorageNodeRecoversABlockThatTheRelaysLack(t *testing.T) {
 		block := cluster.NewBlock(1, 0)
 		cluster.RetainCells(block, 65)
 		replaceByLiars(cluster, cluster.Storage[1:]...)
-		cluster.OfferHeader(block)
+		cluster.OfferCertifiedHeader(block)
 		requireCustodyWithinDeadline(t, cluster, block, cluster.Storage[0])
 	})
 }

@@ -17,8 +17,24 @@ import (
 var lostBlockCount = flag.Uint64("lost-block-count", 280, "blocks in TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered")
 
 func TestMoreLostBlocksThanAnyLimitAdmitsAreRecovered(t *testing.T) {
+	checkManyLostBlocks(t, offerLostBlocks)
+}
+
+func TestMoreLostBlocksThanAnyLimitAdmitsAreRecoveredWithTheirCertificates(t *testing.T) {
+	checkManyLostBlocks(t, func(cluster *storagetest.Cluster, first, last uint64) (blocks []storagetest.Block) {
+		for height := last; height >= first; height-- {
+			block := cluster.NewBlock(height, 1)
+			cluster.RetainCells(block, 65)
+			cluster.OfferCertifiedHeader(block)
+			blocks = append(blocks, block)
+		}
+		return blocks
+	})
+}
+
+func checkManyLostBlocks(t *testing.T, offerBlocks func(cluster *storagetest.Cluster, first, last uint64) []storagetest.Block) {
 	runDefaultLimitsTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		start, blocks := time.Now(), offerLostBlocks(cluster, 1001, 1000+*lostBlockCount)
+		start, blocks := time.Now(), offerBlocks(cluster, 1001, 1000+*lostBlockCount)
 		for _, block := range blocks {
 			cluster.WaitForCustody(block, cluster.Storage...)
 			cluster.WaitForCertificate(block)

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/server/recovery"
 )
 
@@ -23,10 +24,17 @@ func runDefaultLimitsTest(t *testing.T, test func(*testing.T, *storagetest.Clust
 	})
 }
 
-// offerLostBlocks offers, once, a block for each height from first to last that only light nodes hold.
+// newVersion1Block returns a block that servers recover after an offer without a certificate.
+func newVersion1Block(cluster *storagetest.Cluster, height uint64, variant byte) storagetest.Block {
+	extended, err := square.ExtendVersion1(cluster.NewBlock(height, variant).Square.Block())
+	cluster.RequireNoError(err)
+	return cluster.SignSquare(height, extended)
+}
+
+// offerLostBlocks offers, once and without a certificate, a block for each height from first to last that only light nodes hold.
 func offerLostBlocks(cluster *storagetest.Cluster, first, last uint64) (blocks []storagetest.Block) {
 	for height := last; height >= first; height-- {
-		block := cluster.NewBlock(height, 1)
+		block := newVersion1Block(cluster, height, 1)
 		cluster.RetainCells(block, 65)
 		cluster.OfferHeader(block)
 		blocks = append(blocks, block)

@@ -57,7 +57,7 @@ func TestRelayBoundsConcurrentCalls(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		admittedCount := 0
 		for index := range 90 {
-			reply, err := sendCall(cluster, cluster.Storage[index%len(cluster.Storage)], cluster.NewBlock(uint64(index+1), 0).Header)
+			reply, err := sendCall(cluster, cluster.Storage[index%len(cluster.Storage)], newVersion1Block(cluster, uint64(index+1), 0).Header)
 			cluster.RequireNoError(err)
 			if reply.Status != recovery.CallBusy {
 				admittedCount++
@@ -71,7 +71,7 @@ func TestRelayBoundsConcurrentCalls(t *testing.T) {
 
 func TestRecoveryToleratesRelayThatSendsInvalidCells(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		block := cluster.NewBlock(1, 0)
+		block := newVersion1Block(cluster, 1, 0)
 		reply := recovery.CallReply{Status: recovery.CallOpen, Cells: cluster.NewBlock(1, 1).Square.ProveCell(0, 0).Append(nil)}
 		cluster.StopNodes(cluster.Relays[0])
 		cluster.StartCustomNode(cluster.Relays[0], func(runtime *service.Runtime) []func(context.Context) error {

@@ -30,7 +30,7 @@ func TestCertifiedOffersDoNotCountTowardsTheQueueLimit(t *testing.T) {
 	const offerCount = 3
 	recoverer := NewRecoverer(runtime, replica)
 	for index := range uint64(offerCount + maxJobCount + 1) {
-		lost := header.Header{Height: 1 + index, Commitment: square.Commitment{BlockLength: 1}}
+		lost := header.Header{Height: 1 + index, Commitment: square.Commitment{BlockLength: 1, IsVersion1: true}}
 		if index < offerCount {
 			lost = header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], lost.Height, lost.Commitment)
 			if err := replica.OfferCertifiedHeader(lost, headertest.CertifyJoint(t, network, keys, lost.Hash())); err != nil {

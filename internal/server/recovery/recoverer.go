@@ -73,7 +73,7 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 }
 
 // StartRecovery queues a block that no server could supply. It does not block,
-// and has no effect on a block that is already queued, or that came from the producer and is not certified.
+// and has no effect on a block that is already queued, or whose header has classUncertified.
 func (r *Recoverer) StartRecovery(record ledger.Record) {
 	hash, class := record.Header.Hash(), classifyHeader(r.replica, record)
 	if class == classUncertified {

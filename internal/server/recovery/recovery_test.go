@@ -80,12 +80,12 @@ func TestManyBlocksAreCertifiedAgainAfterTotalWipeDespiteWithheldHeaders(t *test
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		var blocks []storagetest.Block
 		for height := uint64(101); height <= 110; height++ {
-			blocks = append(blocks, cluster.NewBlock(height, 0))
+			blocks = append(blocks, newVersion1Block(cluster, height, 0))
 		}
 		for index, block := range blocks {
 			cluster.RetainCells(block, 65)
 			cluster.OfferHeader(block)
-			cluster.OfferHeader(cluster.NewBlock(111+uint64(index/2), byte(index)))
+			cluster.OfferHeader(newVersion1Block(cluster, 111+uint64(index/2), byte(index)))
 		}
 		for _, block := range blocks {
 			cluster.WaitForCustody(block, cluster.Storage...)
@@ -131,6 +131,7 @@ func TestCellsOfMisencodedBlockYieldFraudProof(t *testing.T) {
 		geometry, cells, err := square.ExtendCells(cluster.NewBlock(1, 0).Square.AppendBlock(nil))
 		cluster.RequireNoError(err)
 		cells[len(cells)-1] ^= 1
+		geometry.IsVersion1 = true
 		block := cluster.SignSquare(1, square.CommitCells(geometry, cells))
 		cluster.RetainCells(block, 100)
 		cluster.OfferHeader(block)
