@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/checker"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/history/historytest"
+	"github.com/baltra/dasnet/internal/devnet/report"
 )
 
 // writeReport writes the report of two honest blocks, the second of which reaches only 60 nodes.
@@ -21,7 +22,7 @@ func writeReport(t *testing.T, lightCount int) string {
 	builder.SubmitHonest(builder.Lights[:60]...)
 	builder.Submit("withhold", history.ExpectUnknown)
 	path := filepath.Join(t.TempDir(), "report.json")
-	if err := checker.Check(builder.Load(t)).WriteFile(path); err != nil {
+	if err := checker.Check(builder.Load(t)).WriteFiles(report.Paths{JSON: path}); err != nil {
 		t.Fatal(err)
 	}
 	return path

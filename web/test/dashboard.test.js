@@ -58,9 +58,11 @@ describe("the live page after a scenario in a terminal", { timeout: 5 * TIMEOUT_
 
   it("selects the attacked block, says why it was rejected and marks the bad row", async () => {
     await page.getByText("Run ended").waitFor();
-    await waitForFigure(page, "Last sampled block", 4);
-    await page.getByRole("heading", { name: "Block 3: bad-encoding" }).waitFor();
-    const rowIndex = (await page.locator("#rejection").innerText()).match(/fraud proof.* all of row (\d+)/)?.[1];
+    await waitForFigure(page, "Latest block", 4);
+    await page.locator("#square-panel").getByRole("heading", { name: "Block 3: bad-encoding" }).waitFor();
+    const rowIndex = (await page.locator("#rejection").innerText()).match(
+      /rejection certificate.* all of row (\d+)/,
+    )?.[1];
     const square = await getBounds(page, "#square");
     const marker = await getBounds(page, "#bad-row");
     assert.equal(Math.round((marker.top - square.top) / marker.height), Number(rowIndex));
@@ -68,9 +70,15 @@ describe("the live page after a scenario in a terminal", { timeout: 5 * TIMEOUT_
     assert.equal(await page.locator("#bad-column").isVisible(), false);
   });
 
+  it("shows where the time of the selected block went", async () => {
+    await page.getByRole("button", { name: "4", exact: true }).click();
+    await page.getByRole("heading", { name: "Where the time of block 4 went" }).waitFor();
+    assert.match(await page.locator("#phases").innerText(), /relay: entry[^]*light: verdict\s+5\s+[\d.]+ m?s/);
+  });
+
   it("says that a released block is no longer withheld", async () => {
     await page.getByRole("button", { name: "1", exact: true }).click();
-    await page.getByRole("heading", { name: "Block 1" }).waitFor();
+    await page.locator("#square-panel").getByRole("heading", { name: "Block 1" }).waitFor();
     assert.doesNotMatch(await page.locator("#layers").innerText(), /withheld/i);
     assert.equal(await page.getByText("withhold, released").count(), 2);
   });
@@ -92,7 +100,7 @@ describe("the live page after a scenario in a terminal", { timeout: 5 * TIMEOUT_
   it("scrolls to the selected block's square at a width of 390 px", async () => {
     await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
     await page.getByRole("button", { name: "4", exact: true }).click();
-    await page.getByRole("heading", { name: "Block 4" }).waitFor();
+    await page.locator("#square-panel").getByRole("heading", { name: "Block 4" }).waitFor();
     const { top, bottom } = await getBounds(page, "#square");
     assert.ok(top >= 0 && bottom <= 844, `the square spans ${top} to ${bottom} px`);
   });
@@ -102,7 +110,7 @@ describe("the live page after a scenario in a terminal", { timeout: 5 * TIMEOUT_
     await once(terminal, "exit");
     await page.getByText("Disconnected").waitFor();
     await page.getByRole("button", { name: "2", exact: true }).click();
-    await page.getByRole("heading", { name: "Block 2" }).waitFor();
+    await page.locator("#square-panel").getByRole("heading", { name: "Block 2" }).waitFor();
     await page.getByRole("button", { name: "3", exact: true }).click();
     await page.locator("#bad-row").waitFor();
     assert.equal(await page.locator("#blocks tr").count(), 4);
@@ -129,7 +137,7 @@ describe("the live page without load", { timeout: 5 * TIMEOUT_MS }, () => {
   it("keeps the keyboard focus when a block arrives", async () => {
     const button = page.getByRole("button", { name: String(await devnet.submitBlock()), exact: true });
     await button.focus();
-    await waitForFigure(page, "Last sampled block", await devnet.submitBlock());
+    await waitForFigure(page, "Latest block", await devnet.submitBlock());
     assert.ok(await button.evaluate((element) => element === document.activeElement));
   });
 
@@ -146,7 +154,8 @@ describe("the live page without load", { timeout: 5 * TIMEOUT_MS }, () => {
     await page.locator("#blocks button").nth(15).focus();
     for (let count = 0; count < 15; count++) {
       await page.keyboard.press("Shift+Tab");
-      const overlap = (await getBounds(page, "th:first-child")).bottom - (await getBounds(page, ":focus")).top;
+      const overlap =
+        (await getBounds(page, "#blocks-panel th:first-child")).bottom - (await getBounds(page, ":focus")).top;
       assert.ok(overlap <= 0, `the header covers ${overlap} px of the focused button`);
     }
   });
@@ -182,6 +191,7 @@ describe("the live page under load", { timeout: 5 * TIMEOUT_MS }, () => {
     const [headline, firstRow] = await heights.allInnerTexts();
     assert.equal(headline, firstRow);
     await waitForFigure(page, "Unknown", 5);
+    await page.getByText(/honest blocks are overdue/).waitFor();
   });
 
   it("lists the outage and marks its blocks after it has ended, also on a page that was closed", async () => {
