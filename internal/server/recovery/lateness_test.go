@@ -36,7 +36,9 @@ func replaceByLiars(cluster *storagetest.Cluster, nodes ...roster.NodeID) {
 		cluster.StopNodes(node)
 		cluster.StartCustomNode(node, func(runtime *service.Runtime) []func(context.Context) error {
 			runtime.Mesh.HandleRequest(retrieval.KindGetHeldShards, transport.RequestOptions{MaxSize: 64},
-				func(context.Context, roster.NodeID, []byte) ([]byte, error) { return []byte{0xff, 0xff, 0xff, 0xff}, nil })
+				func(context.Context, roster.NodeID, []byte) ([]byte, error) {
+					return []byte{0xff, 0xff, 0xff, 0xff}, nil
+				})
 			return nil
 		})
 	}

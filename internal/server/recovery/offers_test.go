@@ -8,8 +8,8 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/server/recovery"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 // runDefaultLimitsTest is storagetest.RunTest with the block rate of a new network.
