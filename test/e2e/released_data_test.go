@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -203,4 +204,32 @@ func TestReleasedReservationsKeepKeysWithoutTheProducersDisk(t *testing.T) {
 		network.submitBlock(producerURL, height, fmt.Sprint("key-", height))
 	}
 	network.requireKeyConflict(producerURL, "key-4")
+}
+
+// The archive has files that only an incident leaves behind. Package dispersal of 22014cf wrote them for that release's network:
+// storage-0 alone has decoded a block at height 8 whose wrong root is hidden, and has received a certified offer.
+func TestReleasedIncidentFilesOpen(t *testing.T) {
+	t.Parallel()
+	network := release22014cf.extractNetwork(t)
+	archive, err := zip.OpenReader("testdata/release-22014cf-incidents.zip")
+	requireNoError(t, err)
+	defer archive.Close()
+	requireNoError(t, os.RemoveAll(filepath.Join(network.directory, "storage-0", "ledger")))
+	requireNoError(t, os.CopyFS(network.directory, archive))
+
+	var nodes []*process
+	for _, id := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
+		nodes = append(nodes, startDasnet(t, network.listArguments(id.String(), network.currentPath)...))
+	}
+	lightURL := network.startNode("light")
+	waitUntil(t, "the light node has rejected the mis-encoded block", func() bool {
+		return strings.Contains(fetchResponseBody(t, http.MethodGet, lightURL+"/v1/verdicts/8", ""), `"status":"rejected"`)
+	})
+	producer := startDasnet(t, network.listArguments("producer", network.currentPath)...)
+	network.submitBlock(producer.waitForURL(), 5, "key-5")
+	for _, node := range []*process{nodes[0], producer} {
+		if warning := regexp.MustCompile(`.*(cannot load|unreadable|corrupt).*`).FindString(node.readOutput()); warning != "" {
+			t.Errorf("a released file was refused: %s", warning)
+		}
+	}
 }
