@@ -23,6 +23,8 @@ Firefox delays a WebSocket after each failure of the same address, port and path
 | Always a random path | Not built: a proxy that forwards one exact path would stop working |
 | After a failure, a random path first and then the advertised one | Chosen |
 
+After 4 minutes of refused connections, four Firefox instances were connected in 0.4, 0.9, 1.9 and 4.9 s, Chromium in 0.4 s and a native node in 1.2 s.
+
 **Cost.** Two connection attempts per dial during an outage. For two minutes a relay can tell that a browser's previous dial to it failed.
 **Tests.** "the node connects when a path that has failed stays unusable", seen failing, and its counterpart for exact proxies.
 

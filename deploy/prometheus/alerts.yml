@@ -180,6 +180,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} finds {{ $value }} relays down or slow"
+      - alert: DasnetRelayOverloaded
+        expr: avg_over_time(dasnet_relay_load_percent[5m]) > 75
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has too little spare CPU time for a failover or a burst"
       - alert: DasnetRelayLostClients
         expr: dasnet_relay_clients == 0 and max_over_time(dasnet_relay_clients[1d]) >= 3
         for: 5m

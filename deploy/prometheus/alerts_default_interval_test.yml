@@ -82,6 +82,8 @@ tests:
       - { series: 'dasnet_stage_seconds_count{job="dasnet", instance="lasting", stage="verify"}', values: 0+15x15 }
       - { series: 'dasnet_stage_seconds_sum{job="dasnet", instance="once", stage="verify"}', values: 1x4 4x10 }
       - { series: 'dasnet_stage_seconds_count{job="dasnet", instance="once", stage="verify"}', values: 1x4 2x10 }
+      - { series: 'dasnet_relay_load_percent{job="dasnet", instance="lasting"}', values: 80x15 }
+      - { series: 'dasnet_relay_load_percent{job="dasnet", instance="once"}', values: 100 20x14 }
       - { series: 'dasnet_disk_available_bytes{job="dasnet", instance="lasting"}', values: 9x15 }
       - { series: 'dasnet_disk_size_bytes{job="dasnet", instance="lasting"}', values: 100x15 }
       - { series: 'dasnet_storage_disk_healthy{job="dasnet", instance="once"}', values: 1x4 0 1x9 }
@@ -91,6 +93,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="DasnetGatewayBlockMissing", instance="lasting"}', value: 1 }
           - { labels: '{alertname="DasnetVerificationSlow", instance="lasting"}', value: 1 }
+          - { labels: '{alertname="DasnetRelayOverloaded", instance="lasting"}', value: 1 }
           - { labels: '{alertname="DasnetDiskSpaceLow", instance="lasting"}', value: 1 }
 
   - name: certificates of 160 hours that are new, due for renewal, and overdue
