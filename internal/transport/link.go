@@ -48,7 +48,7 @@ type endpoint struct {
 	requestRoutes [256]atomic.Pointer[requestRoute]
 	role          roster.Role
 	countDrop     func(reason string)
-	isOutnumbered func(prober roster.NodeID) bool // nil unless the role is the producer
+	isYielding    atomic.Bool // see Mesh.SetYielding
 	budget        *sendBudget
 	traffic       traffic.Counter
 	goroutines    sync.WaitGroup

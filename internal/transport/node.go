@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -40,10 +38,6 @@ type Node struct {
 	self        roster.NodeID
 	credentials credentials
 	endpoint    endpoint
-	createdAt   time.Time
-	// needsStartQuorum is the latest argument of RequireStartQuorum.
-	needsStartQuorum atomic.Bool
-	startTimer       startTimer
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}
@@ -86,12 +80,8 @@ func NewNode(config Config) (*Node, error) {
 		memberPool:  newRequestPool(memberRequestLimits),
 		anonymous:   newAnonymousLinks(),
 	}
-	n.createdAt = time.Now()
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.endpoint.initialize(n.ctx, config.Network, self.Role, config.CountDrop)
-	if self.Role == roster.RoleProducer {
-		n.endpoint.isOutnumbered = n.isOutnumbered
-	}
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
 			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}

@@ -58,9 +58,6 @@ type peer struct {
 	mismatch atomic.Pointer[error]
 	// hasDialFailed is set from a failed dial until the next link opens.
 	hasDialFailed atomic.Bool
-	// isRefusing is set after a dial, unless it failed or its link proved stable. Without an open link, it shows that a server keeps another producer process.
-	isRefusing atomic.Bool
-	yieldedAt  atomic.Pointer[time.Time] // see yieldDuration
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
@@ -91,16 +88,11 @@ func (n *Node) maintainLink(p *peer) {
 		}
 		l := p.link.Load()
 		p.hasDialFailed.Store(err != nil && !l.isOpen())
-		p.isRefusing.Store(err == nil || errors.Is(err, errYielding))
 		if l.isOpen() {
 			warned = false
-			n.updateStartTimer()
-			n.reclaimYieldedLinks()
 			if p.waitForDisconnect(l) >= stableLinkAge {
-				p.isRefusing.Store(false)
 				backoff = minBackoff
 			}
-			n.updateStartTimer()
 		} else if err != nil && (isTimeout(err) || backoff == maxBackoff) {
 			if !warned {
 				n.config.Logger.Warn("peer is unreachable", "peer", p.id.String(), "error", err)
@@ -145,7 +137,7 @@ func isTimeout(err error) bool {
 	return ok && netError.Timeout()
 }
 
-// Redial dials id now if its link is down, without waiting for the backoff.
+// Redial implements Mesh.
 func (n *Node) Redial(id roster.NodeID) {
 	if p := n.peers[id]; p != nil {
 		timing.SendSignal(p.changeSignal)
@@ -181,10 +173,6 @@ func (n *Node) dialPeer(p *peer) error {
 // they must keep the same connection, so the end with the lower node ID
 // decides: it confirms a connection with an empty record, or closes it.
 func (n *Node) installLink(p *peer, s *session) error {
-	if p.isYielding() {
-		_ = s.conn.Close()
-		return errYielding
-	}
 	isArbiter := cmp.Or(cmp.Compare(n.self.Role, p.id.Role), cmp.Compare(n.self.Index, p.id.Index)) < 0
 	if !isArbiter {
 		if err := s.runHandshakeStep(n.ctx, s.readConfirmation); err != nil {

@@ -128,7 +128,7 @@ func (s *servedRequests) getLastRequestTime() time.Time {
 func (l *link) admitRequest(header frameHeader) (bool, error) {
 	route := l.endpoint.requestRoutes[header.kind].Load()
 	switch {
-	case header.kind == kindProbe && l.endpoint.isOutnumbered != nil && !l.isAnonymous() && l.endpoint.isOutnumbered(l.peer):
+	case header.kind == kindProbe && l.endpoint.isYielding.Load():
 		l.sendFailure(header, ErrBusy)
 		return false, nil
 	case route == nil:

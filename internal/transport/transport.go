@@ -123,6 +123,11 @@ type Mesh interface {
 	HandleRequest(kind Kind, options RequestOptions, handler RequestHandler)
 	// IsConnected reports whether the link to peer is up.
 	IsConnected(peer roster.NodeID) bool
+	// Redial dials peer now if its link is down, without waiting for the backoff.
+	Redial(peer roster.NodeID)
+	// SetYielding sets whether a peer may replace its link to this producer process, although that answers,
+	// by one to another process with the same key. It is initially false.
+	SetYielding(isYielding bool)
 	// OnLinkChange adds a subscriber. For each peer, calls alternate strictly:
 	// connected before the link's first message, disconnected after its last.
 	// They run on the link's reader goroutine.

@@ -101,7 +101,7 @@ func TestDevnetFailsOnViolation(t *testing.T) {
 	}
 }
 
-// Only two thirds of the storage nodes can write, which suffices for a reservation but never
+// Only two thirds of the storage nodes can write, which suffices for a certificate but never
 // for a receipt. So the producer dies with the block certified and no receipt sent.
 const lostReceiptScenario = `
 settle = "4s"

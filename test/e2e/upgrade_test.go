@@ -146,8 +146,12 @@ func (n *releasedNetwork) requireBlocks(networkPath string, lastHeight int) {
 
 // submitBlock requires that formatBlock(height) gets a receipt for height.
 func (n *releasedNetwork) submitBlock(producerURL string, height int, idempotencyKey string) {
-	path := writeTestFile(n.t, "block", n.formatBlock(height))
-	receipt := runDasnet(n.t, "submit", "--producer", producerURL, "--idempotency-key", idempotencyKey, path)
+	var receipt string
+	if idempotencyKey == "" { // The command always sends a key.
+		receipt = fetchResponseBody(n.t, http.MethodPost, producerURL+"/v1/blocks", n.formatBlock(height))
+	} else {
+		receipt = runDasnet(n.t, "submit", "--producer", producerURL, "--idempotency-key", idempotencyKey, writeTestFile(n.t, "block", n.formatBlock(height)))
+	}
 	if !strings.Contains(receipt, fmt.Sprintf(`"height":%d,`, height)) {
 		n.t.Errorf("the receipt for key %s is %s, expected height %d", idempotencyKey, receipt, height)
 	}
@@ -213,7 +217,7 @@ func requireReleasedDataOpensWhole(t *testing.T, archivePath string) {
 	network.requireBlocks(network.currentPath, 4)
 
 	producerURL := startHTTPNode(t, network.listArguments("producer", network.currentPath)...)
-	for offset, key := range []string{`key-3`, `"key-4"`, "joins the pending block", "new"} {
+	for offset, key := range []string{`key-3`, `"key-4"`, "", "new"} {
 		network.submitBlock(producerURL, 3+offset, key)
 		waitUntil(t, "the light node has sampled the block with key "+key, func() bool { return isAvailable(3 + offset) })
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -20,8 +21,6 @@ const (
 	dispersalRetryInterval = 2 * time.Second
 	// equivocationStepDelay lets one step of an equivocation reach every server before the next.
 	equivocationStepDelay = 400 * time.Millisecond
-
-	witnessReplySize = 8
 
 	floodHeaderCount = 2000
 	// floodSiblingCount headers of a flood share its height, and have a row and a certificate.
@@ -82,7 +81,7 @@ func (p *publication) renewOnRelays(ctx context.Context, record ledger.Record) {
 	defer cancel()
 	for timing.Sleep(ctx, p.runtime.Network.Retention/4) {
 		for _, relay := range p.relays.honest {
-			_, _ = p.runtime.Mesh.Request(ctx, relay, dispersal.KindWitnessHeader, dispersal.EncodeRecord(record), witnessReplySize)
+			_, _ = p.runtime.Mesh.Request(ctx, relay, witness.Kind, witness.Request{Header: record.Header}.Encode(), witness.ReplySize)
 		}
 	}
 }

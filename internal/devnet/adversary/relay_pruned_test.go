@@ -11,9 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
-	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/store/ledger"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/light"
 )
@@ -47,8 +46,8 @@ func runRelayRenewal(t *testing.T, renewal relayRenewal) {
 		time.Sleep(retention * 8 / 10)
 		for _, honest := range c.Relays[colluderCount:] {
 			for _, block := range blocks[:renewal.renewedCount] {
-				payload := dispersal.EncodeRecord(ledger.Record{Header: block.Header})
-				_, err := c.GetRuntime(c.Producer).Mesh.Request(t.Context(), honest, dispersal.KindWitnessHeader, payload, witnessReplySize)
+				payload := witness.Request{Header: block.Header}.Encode()
+				_, err := c.GetRuntime(c.Producer).Mesh.Request(t.Context(), honest, witness.Kind, payload, witness.ReplySize)
 				c.RequireNoError(err)
 			}
 			c.StopNodes(honest)

@@ -6,8 +6,8 @@ var serverKindNames = map[uint8]string{
 	0: "ReplyOrCredit",
 
 	16: "Record", 17: "Rows", 18: "Cells", 19: "RootList", 20: "BlockNotice", 21: "FraudNotice", 22: "FraudRequest", 23: "FraudProof",
-	24: "StallReport", 25: "BlockCredit", 26: "RelayCredit", 28: "CertifiedOffers", 30: "ConfirmReservations", 31: "CopyReservations", 32: "GetHoldings", 33: "GetRows",
-	34: "GetInventory", 35: "GetRecords", 36: "WitnessHeader", 37: "StoreReservation", 38: "ListReservations",
+	24: "StallReport", 25: "BlockCredit", 26: "RelayCredit", 28: "CertifiedOffers", 30: "TermRecord", 31: "GetTermStatus", 32: "GetHoldings", 33: "GetRows",
+	34: "GetInventory", 35: "GetRecords", 36: "WitnessHeader", 37: "StoreTerm", 38: "GetTermReport",
 
 	39: "GetJointCertificate", 40: "GetHeight", 41: "ListCertified", 42: "GetEntry", 43: "GetLatest", 44: "GetHeldShards",
 	45: "ReadRootList", 46: "ReadShard", 47: "ReadCells",

@@ -1,188 +1,181 @@
-package producer
+package producer_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
-	"github.com/baltra/dasnet/internal/server/reservation"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
-	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
-const testMaxBlockSize = 3*uploadChunkSize + 1
+const (
+	uploadChunkSize  = 512 << 10
+	testMaxBlockSize = 3*uploadChunkSize + 1
+	// testCertifyTimeout keeps the simulated time of refused submissions short.
+	testCertifyTimeout = 4 * time.Second
+)
 
-// fixture runs a producer in simulated time against in-memory storage nodes. On
-// every dispersal it checks that the block is on disk, that its height has no
-// other header, and that storage nodes would accept the height.
-type fixture struct {
-	*retrievaltest.Cluster
-	t        *testing.T
-	producer *producer
-	servers  *reservationServers
-	// stopProducer returns the error with which the producer's tasks ended.
-	stopProducer func() error
-	// dropsBlocks makes dispersals reach no node that answers lookups.
-	dropsBlocks atomic.Bool
-	// contestedHeight is a height at which storage nodes certify nothing.
-	contestedHeight atomic.Uint64
-	// failsConfirmations leaves certified blocks without a receipt.
-	failsConfirmations atomic.Bool
-	// crashesAtDispersal makes the next dispersal crash every server but the 4 storage nodes that certify it.
-	crashesAtDispersal atomic.Bool
-
-	mutex           sync.Mutex
-	headers         map[uint64]header.Header
-	certifiedHeight uint64
-	latestCertified header.Header // as the sender knows it
+// setup holds the optional parameters of a fixture.
+type setup struct {
+	options   producer.Options
+	configure func(*roster.Network)
+	// hasVotingRelays runs whole relays. Otherwise they only store and witness, and no block gets a joint certificate.
+	hasVotingRelays bool
 }
 
-func runProducerTest(t *testing.T, options Options, test func(*testing.T, *fixture)) {
+func setMaxBlockSize(size int) func(*roster.Network) {
+	return func(network *roster.Network) { network.MaxBlockSize = size }
+}
+
+func setRetention(retention time.Duration) func(*roster.Network) {
+	return func(network *roster.Network) { network.Retention = retention }
+}
+
+// fixture runs producer processes, 6 storage nodes and 6 relays in simulated time. The embedded process gets the requests.
+// Every reply is checked against the earlier ones: a height has one receipt.
+type fixture struct {
+	*storagetest.Cluster
+	*process
+	t         *testing.T
+	setup     setup
+	processes []*process
+	receipts  sync.Map // from a height to its header.Hash
+}
+
+type process struct {
+	runtime *service.Runtime
+	mesh    *transporttest.Process
+	// stop returns the error with which the process's tasks ended.
+	stop func() error
+}
+
+func runProducerTest(t *testing.T, test func(*testing.T, *fixture)) { runCustomTest(t, setup{}, test) }
+
+func runCustomTest(t *testing.T, s setup, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: retrievaltest.NewCluster(t, 6), t: t, headers: map[uint64]header.Header{}}
-		f.Network.MaxBlockSize = testMaxBlockSize
-		f.servers = newReservationServers(t, f.Cluster, f.dropsBlocks.Load)
-		f.requireNoError(f.startProducer(t.TempDir(), options))
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Emulated links deliver their data even after both ends have closed.
+		s.options.CertifyTimeout = cmp.Or(s.options.CertifyTimeout, testCertifyTimeout)
+		f := &fixture{Cluster: storagetest.NewCluster(t, 6), t: t, setup: s}
+		if f.Network.MaxBlockSize = testMaxBlockSize; s.configure != nil {
+			s.configure(f.Network)
+		}
+		f.startServers(f.listServers(0, 6)...)
+		f.restartProducer(t.TempDir())
+		f.waitUntilProducerIsReady()
 		test(t, f)
 	})
 }
 
-type clusterMesh struct {
-	transport.Mesh
-	servers *reservationServers
+// listServers returns the storage nodes and the relays with indices in [start, end).
+func (f *fixture) listServers(start, end int) []roster.NodeID {
+	return slices.Concat(f.Storage[start:end], f.Relays[start:end])
 }
 
-func (m clusterMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
-	return m.servers.Request(ctx, to, kind, payload, maxReplySize)
-}
-
-func (m clusterMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
-	if kind == reservation.KindCopy {
-		m.servers.serveProducerCopy = handler
+func (f *fixture) startServers(servers ...roster.NodeID) {
+	for _, server := range servers {
+		if server.Role == roster.RoleStorage || !f.setup.hasVotingRelays {
+			f.StartNodes(server)
+			continue
+		}
+		f.StartCustomNode(server, func(runtime *service.Runtime) []func(context.Context) error {
+			started, err := relay.New(runtime)
+			f.RequireNoError(err)
+			return started.ListTasks(transporttest.NewListener())
+		})
 	}
-	m.Mesh.HandleRequest(kind, options, handler)
+	for _, p := range f.processes {
+		p.mesh.RedialAll()
+	}
 }
 
-func (m clusterMesh) IsConnected(peer roster.NodeID) bool {
-	return m.servers.cluster.GetFault(peer) != retrievaltest.FaultCrashed
+// eraseServers restarts servers with empty disks.
+func (f *fixture) eraseServers(servers ...roster.NodeID) {
+	f.StopNodes(servers...)
+	f.RemovePath("", servers...)
+	f.startServers(servers...)
 }
 
-func newClusterRuntime(t testing.TB, servers *reservationServers, dataDirectory string) *service.Runtime {
-	cluster := servers.cluster
-	key := cluster.Keys[roster.NodeID{Role: roster.RoleProducer}]
-	runtime := servicetest.NewRuntime(t, transporttest.NewHub(cluster.Network), cluster.Network, key, dataDirectory)
-	runtime.Mesh = clusterMesh{runtime.Mesh, servers}
-	return runtime
-}
-
-func (f *fixture) startProducer(dataDirectory string, options Options) (err error) {
-	if f.producer, err = newProducer(newClusterRuntime(f.t, f.servers, dataDirectory), options); err != nil {
+// startProcess starts a producer beside any running one, and directs the requests to it.
+func (f *fixture) startProcess(dataDirectory string) error {
+	mesh := f.Hub.JoinProcess(f.Producer)
+	logger := slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelInfo}))
+	runtime, err := service.OpenWithMesh(service.Config{Network: f.Network, Key: f.Keys[f.Producer], DataDirectory: dataDirectory, Logger: logger}, roster.RoleProducer, mesh)
+	f.RequireNoError(err)
+	tasks, err := producer.NewTasks(runtime, f.setup.options)
+	if err != nil {
+		runtime.Close()
 		return err
 	}
-	f.producer.sender = f
-	f.latestCertified = header.Header{}
-	if err := f.producer.restoreState(); err != nil {
-		return err
+	ctx, cancel := context.WithCancel(context.Background())
+	var group errgroup.Group
+	for _, task := range tasks {
+		group.Go(func() error { return task(ctx) })
 	}
-	ctx, cancel := context.WithCancel(f.t.Context())
-	var tasks errgroup.Group
-	for _, task := range f.producer.listTasks() {
-		tasks.Go(func() error { return task(ctx) })
-	}
-	f.stopProducer = func() error {
+	mesh.Start()
+	started := &process{runtime: runtime, mesh: mesh, stop: sync.OnceValue(func() error {
+		mesh.BlockLinks()
+		mesh.Close()
 		cancel()
-		return tasks.Wait()
-	}
-	f.t.Cleanup(func() { _ = tasks.Wait() })
+		defer runtime.Close()
+		return group.Wait()
+	})}
+	f.t.Cleanup(func() { _ = started.stop() })
+	f.process, f.processes = started, append(f.processes, started)
 	synctest.Wait()
 	return nil
 }
 
-// copyDisk returns the data directory as a crash at this moment would leave it.
+// restartProducer gives the new process the time that an election takes.
+func (f *fixture) restartProducer(dataDirectory string) {
+	if f.process != nil {
+		f.RequireNoError(f.stop())
+	}
+	f.RequireNoError(f.startProcess(dataDirectory))
+	time.Sleep(time.Second)
+}
+
+func (p *process) isReady() bool { return p.runtime.IsReady() }
+
+func (f *fixture) waitUntilProducerIsReady() {
+	f.t.Helper()
+	f.WaitUntil("the producer is ready", f.isReady)
+}
+
+// copyDisk returns the producer's data directory as a crash at this moment would leave it.
 func (f *fixture) copyDisk() string {
 	synctest.Wait()
 	directory := f.t.TempDir()
-	f.requireNoError(os.CopyFS(directory, os.DirFS(f.producer.runtime.DataDirectory)))
+	f.RequireNoError(os.CopyFS(directory, os.DirFS(f.runtime.DataDirectory)))
 	return directory
-}
-
-func (f *fixture) restartProducer(dataDirectory string) {
-	f.requireNoError(f.stopProducer())
-	f.requireNoError(f.startProducer(dataDirectory, f.producer.options))
-}
-
-func (*fixture) IsWaiting(header.Hash) bool { return false }
-
-func (f *fixture) SetLatestCertificate(certified header.Header, certificate header.Certificate) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if certified.Height > f.latestCertified.Height && certificate.Verify(f.Network, certified.Hash()) == nil {
-		f.latestCertified = certified
-	}
-}
-
-// ConfirmHeader takes every running server as a witness.
-func (f *fixture) ConfirmHeader(context.Context, header.Header, header.Certificate) error {
-	if f.failsConfirmations.Load() {
-		return transport.ErrNotConnected
-	}
-	return f.Network.CheckWitnessQuorum(f.producer.runtime.Mesh.IsConnected)
-}
-
-func (f *fixture) readBlockFile(id blockID) ([]byte, error) {
-	paths, _ := filepath.Glob(filepath.Join(f.producer.store.pendingDirectory, id.formatName()+"*"+blockSuffix))
-	if len(paths) != 1 {
-		return nil, fmt.Errorf("block files are %q, expected one", paths)
-	}
-	return os.ReadFile(paths[0])
-}
-
-func (f *fixture) Disperse(signed header.Header, extended *square.Square, _ int) {
-	if f.crashesAtDispersal.Swap(false) {
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers[4:]...)
-	}
-	data, err := f.readBlockFile(getBlockID(signed))
-	if string(data) != string(extended.AppendBlock(nil)) {
-		f.t.Errorf("height %d was dispersed without its block on disk: %v", signed.Height, err)
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if previous, found := f.headers[signed.Height]; found && previous != signed {
-		f.t.Errorf("two headers were signed for height %d", signed.Height)
-	}
-	if signed.Height > f.certifiedHeight+header.HeightWindow {
-		f.t.Errorf("height %d is outside the window above certified height %d", signed.Height, f.certifiedHeight)
-	}
-	f.headers[signed.Height] = signed
-	if !f.dropsBlocks.Load() && signed.Height != f.contestedHeight.Load() {
-		certificate := f.CertifyHeader(f.AddUncertifiedSquare(signed.Height, f.ExtendData(data)))
-		f.certifiedHeight = max(f.certifiedHeight, signed.Height)
-		f.producer.handleCertificate(signed, certificate)
-	}
 }
 
 // reply is an HTTP response with its decoded JSON body, if it has one.
 type reply struct {
-	blockID
+	blocklog.ID
 	Error     string `json:"error"`
 	Certified bool   `json:"certified"`
 	recorder  *httptest.ResponseRecorder
@@ -198,12 +191,22 @@ func newSubmission(data string) *http.Request {
 
 func (f *fixture) sendRequest(request *http.Request, expectedStatus int) reply {
 	f.t.Helper()
+	return f.sendRequestTo(f.process, request, expectedStatus)
+}
+
+func (f *fixture) sendRequestTo(p *process, request *http.Request, expectedStatus int) reply {
+	f.t.Helper()
 	result := reply{recorder: httptest.NewRecorder()}
-	f.producer.runtime.Mux.ServeHTTP(result.recorder, request)
+	p.runtime.Mux.ServeHTTP(result.recorder, request)
 	_ = json.Unmarshal(result.recorder.Body.Bytes(), &result)
 	if result.recorder.Code != expectedStatus {
-		f.t.Errorf("%s %s with headers %v: reply is %d %.300q, expected status %d",
+		f.t.Errorf("%s %s with headers %v: reply is %d %.400q, expected status %d",
 			request.Method, request.URL, request.Header, result.recorder.Code, result.recorder.Body, expectedStatus)
+	}
+	if result.recorder.Code == http.StatusOK && request.Method == http.MethodPost && result.Height > 0 {
+		if first, _ := f.receipts.LoadOrStore(result.Height, result.Hash); first != result.Hash {
+			f.t.Errorf("height %d has the receipts %s and %s", result.Height, first, result.Hash)
+		}
 	}
 	return result
 }
@@ -217,19 +220,83 @@ func (f *fixture) submitData(data string, expectedStatus int, expectedHeight uin
 	return result
 }
 
-// requireIdle fails if a reservation or a block file remains after a shutdown.
-func (f *fixture) requireIdle() {
+func newKeyedSubmission(data, key string) *http.Request {
+	request := newSubmission(data)
+	request.Header.Set("Idempotency-Key", key)
+	return request
+}
+
+func (f *fixture) submitWithKey(data, key string, expectedStatus int, expectedHeight uint64) reply {
 	f.t.Helper()
-	f.requireNoError(f.stopProducer())
-	files, err := os.ReadDir(f.producer.store.pendingDirectory)
-	if status := f.producer.pending.getStatus(); err != nil || len(files) > 0 || status.reservedBytes != 0 {
-		f.t.Errorf("files %v (error %v) and %d reserved bytes remain", files, err, status.reservedBytes)
+	result := f.sendRequest(newKeyedSubmission(data, key), expectedStatus)
+	if result.Height != expectedHeight {
+		f.t.Errorf("block %.20q with key %q has height %d, expected %d", data, key, result.Height, expectedHeight)
+	}
+	return result
+}
+
+// submitWithoutReceipt leaves a certified block with an unsent receipt, because it gets no joint certificate. key may be empty.
+func (f *fixture) submitWithoutReceipt(data, key string) {
+	f.t.Helper()
+	request := newRequest(http.MethodPost, "/put", strings.NewReader(data))
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	if reason := f.sendRequest(request, http.StatusServiceUnavailable).recorder.Header().Get("Dasnet-Error"); !strings.Contains(reason, "joint certificate") {
+		f.t.Fatalf("reason is %q, expected the lack of a joint certificate", reason)
 	}
 }
 
-func (f *fixture) requireNoError(err error) {
+// startOutage stops half of the storage nodes, so that blocks get a height but are not dispersed. The result ends it.
+func (f *fixture) startOutage() (endOutage func()) {
+	f.StopNodes(f.Storage[3:]...)
+	synctest.Wait()
+	return func() {
+		f.startServers(f.Storage[3:]...)
+		f.WaitUntilReady(f.Storage...)
+	}
+}
+
+// findHeaders returns the headers that the servers have at height.
+func (f *fixture) findHeaders(height uint64) (headers []header.Header) {
+	reader := f.Hub.NewReader()
+	defer reader.Close()
+	fetcher, excluded := retrieval.NewFetcher(reader, f.Network, retrieval.Options{}), header.Hash{}
+	for range 2 {
+		found, err := fetcher.FindConflict(f.t.Context(), height, excluded)
+		if err != nil {
+			break
+		}
+		headers, excluded = append(headers, found), found.Hash()
+	}
+	return headers
+}
+
+func (f *fixture) requireHeaderCount(height uint64, expected int) {
 	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
+	if headers := f.findHeaders(height); len(headers) != expected {
+		f.t.Errorf("servers have %d headers at height %d, expected %d", len(headers), height, expected)
+	}
+}
+
+func (f *fixture) listPendingFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(f.runtime.DataDirectory, blocklog.PendingDirectoryName, "*"))
+	f.RequireNoError(err)
+	return paths
+}
+
+// requireIdle fails if leased bytes or a block file remain after a shutdown.
+func (f *fixture) requireIdle() {
+	f.t.Helper()
+	f.RequireNoError(f.stop())
+	if paths, leasedBytes := f.listPendingFiles(), servicetest.ReadMetric(f.t, f.runtime, "dasnet_producer_pending_bytes", ""); len(paths) > 0 || leasedBytes != 0 {
+		f.t.Errorf("files %v and %v leased bytes remain", paths, leasedBytes)
+	}
+}
+
+func (f *fixture) requireErrorText(refusal reply, expected string) {
+	f.t.Helper()
+	if !strings.Contains(refusal.Error, expected) {
+		f.t.Errorf("error is %q, expected it to contain %q", refusal.Error, expected)
 	}
 }

@@ -1,96 +1,94 @@
-package producer
+package producer_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
-	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+	"github.com/baltra/dasnet/internal/node/storage"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/term"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
-// checkSubmissionHeight returns an error unless the receipt of data has expectedHeight.
-func (f *fixture) checkSubmissionHeight(data, key string, expectedHeight uint64) error {
-	request := newSubmission(data)
-	request.Header.Set("Idempotency-Key", key)
-	if height := f.sendRequest(request, http.StatusOK).Height; height != expectedHeight {
-		return fmt.Errorf("block %q with key %q has a receipt for height %d, expected %d", data, key, height, expectedHeight)
-	}
-	return nil
+// lyingMesh makes a server claim to be current.
+type lyingMesh struct{ transport.Mesh }
+
+func (m lyingMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+	m.Mesh.HandleRequest(kind, options, func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+		if kind == term.KindGetStatus {
+			payload[1] = 0 // The caller no longer requires a current server.
+		}
+		reply, err := handler(ctx, from, payload)
+		if inventory, decodeErr := dispersalproto.DecodeInventory(reply); kind == dispersalproto.KindGetInventory && decodeErr == nil {
+			inventory.IsCurrent = true
+			reply = inventory.Encode()
+		}
+		return reply, err
+	})
 }
 
-func TestReceiptWithAFailedDeliveryIsReadableAfterARollback(t *testing.T) {
-	var violation error
-	if version := (&receipt{ownDeliveryTimes: []int64{1}}).encode()[0]; version != receiptVersion {
-		violation = fmt.Errorf("the receipt has version %d, and earlier releases read only version %d", version, receiptVersion)
-	}
-	knownissuetest.ExpectFailure(t, violation)
+// hideReceipt gives the next height a receipt, with storage nodes and relays 0 to 3 as witnesses. Then 0 and 1 of each
+// role are down, and 2 and 3 have empty disks. Those become current because storage node 2 falsely claims to be.
+func (f *fixture) hideReceipt(height uint64) {
+	f.Hub.Partition(f.listServers(4, 6))
+	f.submitData("hidden", http.StatusOK, height)
+	f.receipts.Delete(height) // The fixture would report a second receipt as an ordinary failure.
+	f.RequireNoError(f.stop())
+	f.StopNodes(f.listServers(0, 4)...)
+	f.RemovePath("", f.listServers(2, 4)...)
+	f.Hub.Heal()
+	f.StartCustomNode(f.Storage[2], func(runtime *service.Runtime) []func(context.Context) error {
+		runtime.Mesh = lyingMesh{runtime.Mesh}
+		tasks, err := storage.NewTasks(runtime, storage.Options{})
+		f.RequireNoError(err)
+		return tasks
+	})
+	f.startServers(f.Storage[3], f.Relays[2], f.Relays[3])
+	f.WaitUntilReady(f.Storage[2:]...)
+}
+
+func TestEmptyDiskDoesNotRelyOnCurrentServers(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		f.hideReceipt(2)
+		f.restartProducer(t.TempDir())
+		time.Sleep(10 * time.Second)
+		f.submitData("third", http.StatusServiceUnavailable, 0)
+		f.startServers(f.Storage[0])
+		f.waitUntilProducerIsReady()
+		f.submitData("third", http.StatusOK, 3)
+	})
 }
 
 func TestCertifiedHeightIsNotSignedAgain(t *testing.T) {
-	// Storage nodes and relays 0 to 3 were witnesses, and 2 and 3 have old disks. The storage nodes answer because node 2 lies.
-	t.Run("LyingServerClaimsToBeCurrent", func(t *testing.T) {
-		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-			f.SetLostHeader(f.AddBlock(1, []byte("first")))
-			f.SetFault(retrievaltest.FaultOldDisk, f.Servers...)
-			f.SetFault(retrievaltest.FaultCrashed, f.listServersOfEachRole(0, 2)...)
-			f.restartProducer(t.TempDir())
-			f.submitWithKey("second", "key", http.StatusServiceUnavailable, 0)
-			f.requireNotDispersed(1)
+	for name, loseHeight := range map[string]func(*fixture){
+		"LyingServerAndABackupOfThePreviousHeight": func(f *fixture) { f.hideReceipt(2) },
+		"EveryServerLosesItsDisk": func(f *fixture) {
+			f.submitData("second", http.StatusOK, 2)
+			f.receipts.Delete(uint64(2))
+			f.RequireNoError(f.stop())
+			f.eraseServers(f.listServers(0, 6)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(t *testing.T, f *fixture) {
+				f.submitData("first", http.StatusOK, 1)
+				oldDisk := f.copyDisk()
+				loseHeight(f)
+				f.restartProducer(oldDisk)
+				f.waitUntilProducerIsReady()
+				var violation error
+				if height := f.sendRequest(newSubmission("third"), http.StatusOK).Height; height != 3 {
+					violation = fmt.Errorf("the third block has a receipt for height %d", height)
+				}
+				knownissuetest.ExpectFailure(t, violation)
+			})
 		})
-	})
-	t.Run("LyingServerAndABackupOfThePreviousHeight", func(t *testing.T) {
-		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-			f.submitData("first", http.StatusOK, 1)
-			oldDisk := f.copyDisk()
-			f.hideReceipt(2)
-			delete(f.headers, 2) // The fixture would report the violation as an ordinary failure.
-			f.restartProducer(oldDisk)
-			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("third", "key", 3))
-		})
-	})
-	t.Run("FullDisksAndOldDisks", func(t *testing.T) {
-		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-			f.submitWithFailingDisks(f.Servers[4:])
-			f.eraseServers(1, f.Servers[2:])
-			f.failsConfirmations.Store(false)
-			delete(f.headers, 1)
-			f.SetFault(retrievaltest.FaultCrashed, f.Storage[:2]...)
-			f.restartProducer(t.TempDir())
-			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("second", "key", 2))
-		})
-	})
-	t.Run("EveryDiskIsLost", func(t *testing.T) {
-		runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-			f.SetLostHeader(f.AddBlock(1, []byte("first")))
-			f.SetFault(retrievaltest.FaultOldDisk, f.Servers...)
-			f.restartProducer(t.TempDir())
-			knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("second", "key", 2))
-		})
-	})
-}
-
-func TestKeyThatJoinedDuringAnOutageSurvivesTheLossOfTheProducersDisk(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitWithoutReceipt("block", "key")
-		f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
-		f.submitWithKey("block", "joined", http.StatusServiceUnavailable, 1)
-		f.requireNoError(f.stopProducer())
-		f.SetFault(retrievaltest.FaultNone, f.Servers...)
-		f.restartProducer(t.TempDir())
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "joined", 1))
-	})
-}
-
-// Servers of b8b32ba acknowledge a later delivered record, but keep the first. isOldRelease has that effect here.
-func TestBackupWithAFailedDeliveryDoesNotReuseASentReceiptDuringAnUpgrade(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
-		f.submitWithFailedDelivery(f.Servers)
-		backup := f.copyDisk()
-		f.servers.isOldRelease.Store(true)
-		f.submitWithKey("block", "key", http.StatusOK, 1)
-		f.servers.isOldRelease.Store(false)
-		f.restartProducer(backup)
-		knownissuetest.ExpectFailure(t, f.checkSubmissionHeight("block", "new key", 2))
-	})
+	}
 }

@@ -1,11 +1,6 @@
-// Package producer accepts blocks over HTTP, assigns their heights, signs their
-// headers and disperses them until storage nodes certify them.
-//
-// It never signs a second header at a height that its disk or any reachable
-// server knows: a block is durably bound to its height before it is signed, and
-// nothing is signed after a start until a witness quorum has reported its highest
-// headers. A signed header leaves the process only once a witness quorum has
-// reserved its height. A receipt is given only once a witness quorum has stored the header.
+// Package producer accepts blocks over HTTP, assigns their heights, signs their headers and disperses them until
+// storage nodes certify them. It connects three packages: api serves the routes, sequencer holds the term
+// and talks to the servers, and blocklog keeps the blocks, keys and receipts.
 package producer
 
 import (
@@ -13,20 +8,17 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/internal/node/gateway"
-	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/node/producer/api"
+	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/inspection"
-	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 // Defaults of Options.
@@ -35,9 +27,12 @@ const (
 	DefaultMaxPendingBytes = 256 << 20
 )
 
-// maxExtendingBytes bounds the total length of the submissions that hold an
-// extended square, which takes four times a block's length.
-const maxExtendingBytes = 2 * square.MaxBlockLength
+// TokenVariable is the environment variable that may hold the bearer token.
+const TokenVariable = api.TokenVariable
+
+// LoadToken returns the bearer token in the file at path, or in TokenVariable
+// if path is empty. The result is empty if neither is set.
+func LoadToken(path string) (string, error) { return api.LoadToken(path) }
 
 // Options configures the producer. The zero value is valid on loopback.
 type Options struct {
@@ -51,133 +46,69 @@ type Options struct {
 	MaxPendingBytes int
 	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
 	LegacyCommitmentsFile string
-
-	offerTimeout time.Duration // See waitForLatestOrOffers.
-}
-
-// disperser is implemented by dispersal.Sender. It does not retain the square.
-type disperser interface {
-	Disperse(h header.Header, extended *square.Square, attempt int)
-	SetLatestCertificate(h header.Header, certificate header.Certificate)
-	IsWaiting(hash header.Hash) bool
-	ConfirmHeader(ctx context.Context, h header.Header, certificate header.Certificate) error
-}
-
-type producer struct {
-	runtime *service.Runtime
-	options Options
-	store   *store
-	fetcher *retrieval.Fetcher
-	sender  disperser
-	pending *pendingSet
-	pacer   *pacer
-	// reservations is a copy of the servers' records, so that a start fetches only the newer ones.
-	reservations *reservation.Table
-	deliveries   *reservation.Table // see hasDeliveredRecord
-
-	extendingBytes *semaphore.Weighted
-	// storeFailures carries an error after which it is unknown whether a
-	// height is bound on disk. The producer then stops.
-	storeFailures chan error
-
-	// sequencer is a cancellable lock for nextHeight. It is held from
-	// construction until synchronizeHeight has finished.
-	sequencer  *semaphore.Weighted
-	nextHeight uint64
-	// hasLostHeight is set when another process has used a height, until resynchronizeState.
-	hasLostHeight atomic.Bool
-	// isSynchronized is set when synchronizeHeight has finished.
-	isSynchronized atomic.Bool
-
-	arrivals arrivalLog
 }
 
 // Run serves the producer's API on runtime until ctx ends.
 func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
-	options.offerTimeout = defaultOfferTimeout
-	p, err := newProducer(runtime, options)
+	tasks, err := NewTasks(runtime, options)
 	if err != nil {
 		return err
 	}
-	sender := dispersal.NewSender(runtime, p.handleCertificate)
-	p.sender = sender
-	if err := p.restoreState(); err != nil {
-		return err
-	}
-	return runtime.Run(ctx, append(p.listTasks(), sender.RefreshJointCertificate, sender.RepeatMissedRenewals)...)
+	return runtime.Run(ctx, tasks...)
 }
 
-func newProducer(runtime *service.Runtime, options Options) (*producer, error) {
+// NewTasks opens the producer's files and registers its handlers, for a caller that starts the mesh itself and runs every task.
+func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context) error, error) {
 	options.CertifyTimeout = cmp.Or(options.CertifyTimeout, DefaultCertifyTimeout)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	if options.CertifyTimeout < 0 {
 		return nil, fmt.Errorf("certify timeout %s is negative", options.CertifyTimeout)
 	}
-	if minimum := getReservationSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
+	if minimum := blocklog.GetLeaseSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
 		return nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
 	}
-	if err := checkListenAddress(runtime.HTTPAddress, options.Token); err != nil {
+	if err := api.CheckListenAddress(runtime.HTTPAddress, options.Token); err != nil {
 		return nil, err
 	}
-	blocks, err := openStore(runtime.DataDirectory, runtime.Logger)
+	log, err := blocklog.Open(runtime, options.MaxPendingBytes)
 	if err != nil {
 		return nil, err
 	}
-	p := &producer{
-		runtime:        runtime,
-		options:        options,
-		store:          blocks,
-		fetcher:        retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
-		pending:        newPendingSet(options.MaxPendingBytes, runtime.Network.Retention/receiptAgeDivisor),
-		extendingBytes: semaphore.NewWeighted(maxExtendingBytes),
-		storeFailures:  make(chan error, 1),
-		pacer:          newPacer(runtime.Network),
-		reservations:   reservation.OpenTable(runtime.DataDirectory, runtime.Logger),
-		deliveries:     reservation.OpenDeliveryTable(runtime.DataDirectory, runtime.Logger),
-		sequencer:      semaphore.NewWeighted(1),
+	fetcher := retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{})
+	blockSequencer, err := sequencer.New(runtime, log, fetcher, options.CertifyTimeout)
+	if err != nil {
+		return nil, err
 	}
-	p.sequencer.TryAcquire(1)
-	p.registerMetrics()
-	inspection.ServeStatus(runtime, func() (uint64, uint64) { return p.pending.getStatus().certifiedHeight, 0 })
 	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
-		Network: runtime.Network, Fetcher: p.fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+		Network: runtime.Network, Fetcher: fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: options.Token != "",
 	})
 	if err != nil {
 		return nil, err
 	}
-	p.registerRoutes(reads)
-	return p, nil
+	api.RegisterRoutes(runtime, api.Config{Token: options.Token, Sequencer: blockSequencer, Log: log, Fetcher: fetcher, Reads: reads})
+	reportStatus(runtime, func() blocklog.Status {
+		status, _ := log.GetStatus()
+		return status
+	})
+	return append(blockSequencer.ListTasks(), log.Run), nil
 }
 
-func (p *producer) listTasks() []func(context.Context) error {
-	stopOnStoreFailure := func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-p.storeFailures:
-			return err
-		}
+// reportStatus registers the producer's metrics and its handler of status requests.
+func reportStatus(runtime *service.Runtime, getStatus func() blocklog.Status) {
+	newGauge := func(name, help string, getValue func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	synchronizeAndRetry := func(ctx context.Context) error {
-		if !p.synchronizeHeight(ctx) {
-			return nil
-		}
-		var poller sync.WaitGroup
-		defer poller.Wait()
-		poller.Go(func() { p.pollNetworkHeight(ctx) })
-		poller.Go(func() { p.pollReadiness(ctx) })
-		p.runRetries(ctx)
-		return nil
-	}
-	return []func(context.Context) error{stopOnStoreFailure, synchronizeAndRetry, p.runPruner}
-}
-
-// handleCertificate takes a verified certificate. It does not block.
-func (p *producer) handleCertificate(h header.Header, certificate header.Certificate) {
-	p.pending.setHeader(h)
-	if block := p.pending.finishBlock(h.Hash(), certificate, nil); block != nil {
-		p.runtime.Logger.Info("block certified", "height", h.Height, "header_hash", block.file.Hash,
-			"bytes", h.Commitment.BlockLength, "elapsed_ms", time.Since(block.submittedAt).Milliseconds())
-	}
+	runtime.Metrics.MustRegister(
+		newGauge("dasnet_producer_pending_blocks", "Blocks that have a height and no certificate.",
+			func() float64 { return float64(getStatus().PendingCount) }),
+		newGauge("dasnet_producer_pending_bytes", "Bytes counted against the pending limit.",
+			func() float64 { return float64(getStatus().LeasedBytes) }),
+		newGauge("dasnet_producer_certified_height", "Highest certified height.",
+			func() float64 { return float64(getStatus().CertifiedHeight) }),
+		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "dasnet_producer_certified_blocks_total", Help: "Blocks certified since the process started."},
+			func() float64 { return float64(getStatus().CertifiedCount) }),
+	)
+	inspection.ServeStatus(runtime, func() (uint64, uint64) { return getStatus().CertifiedHeight, 0 })
 }

@@ -1,14 +1,18 @@
-package producer
+package producer_test
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/producer"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
 
@@ -37,8 +41,8 @@ func startStalledUpload(server *servicetest.MemoryServer) {
 
 func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
 	const stalledCount = 8
-	runProducerTest(t, Options{MaxPendingBytes: stalledCount * testMaxBlockSize}, func(t *testing.T, f *fixture) {
-		server := servicetest.NewMemoryServer(t, f.producer.runtime.Mux)
+	runCustomTest(t, setup{options: producer.Options{MaxPendingBytes: stalledCount * testMaxBlockSize}}, func(t *testing.T, f *fixture) {
+		server := servicetest.NewMemoryServer(t, f.runtime.Mux)
 		for range stalledCount {
 			startStalledUpload(server)
 		}
@@ -49,10 +53,43 @@ func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
 }
 
 func TestSlowUploadSucceeds(t *testing.T) {
-	runProducerTest(t, Options{}, func(t *testing.T, f *fixture) {
+	runCustomTest(t, setup{configure: setMaxBlockSize(8 << 20)}, func(t *testing.T, f *fixture) {
 		const bytesPerSecond = 1_000_000 / 8
-		f.Network.MaxBlockSize = 8 << 20
 		body := servicetest.NewSlowReader(strings.NewReader(strings.Repeat("x", 8<<20)), bytesPerSecond)
-		postBlock(t, servicetest.NewMemoryServer(t, f.producer.runtime.Mux), body, 8<<20)
+		postBlock(t, servicetest.NewMemoryServer(t, f.runtime.Mux), body, 8<<20)
+	})
+}
+
+// pipeListener accepts one connection, and then fails.
+type pipeListener struct{ conn net.Conn }
+
+func (l *pipeListener) Accept() (conn net.Conn, err error) {
+	if conn, l.conn = l.conn, nil; conn == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (*pipeListener) Close() error   { return nil }
+func (*pipeListener) Addr() net.Addr { return nil }
+
+func TestClientThatSendsItsWholeBodyFirstGetsTheRefusal(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		for path, expectedStatus := range map[string]int{
+			"/put": http.StatusRequestEntityTooLarge, "/v1/blocks": http.StatusRequestEntityTooLarge, "/put/0x00": http.StatusBadRequest,
+		} {
+			clientConn, serverConn := net.Pipe()
+			defer clientConn.Close()
+			f.RequireNoError(clientConn.SetDeadline(time.Now().Add(time.Minute)))
+			_ = f.runtime.NewServer(f.runtime.Mux).Serve(&pipeListener{serverConn})
+			request := newRequest(http.MethodPost, path, bytes.NewReader(make([]byte, 8<<20)))
+			f.RequireNoError(request.Write(clientConn))
+			response, err := http.ReadResponse(bufio.NewReader(clientConn), request)
+			f.RequireNoError(err)
+			f.RequireNoError(response.Body.Close())
+			if response.StatusCode != expectedStatus {
+				t.Errorf("status of %s is %d, expected %d", path, response.StatusCode, expectedStatus)
+			}
+		}
 	})
 }

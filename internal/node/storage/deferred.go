@@ -119,6 +119,10 @@ func (v *voter) retryDeferredVotes(ctx context.Context) {
 	entries := slices.SortedFunc(maps.Values(v.deferred), compareDeferredVotes)
 	v.deferredLock.Unlock()
 
+	// The headers of superseded terms wait until they are pruned, and must not keep the others out.
+	entries = slices.DeleteFunc(entries, func(entry *deferredVote) bool {
+		return v.mustWait(entry.header) && v.needsCertificate(shardstore.NewKey(entry.header))
+	})
 	var downloads []*deferredVote
 	for _, entry := range entries[:min(len(entries), voting.MaxHeaderCount)] {
 		switch key := shardstore.NewKey(entry.header); {
@@ -126,7 +130,6 @@ func (v *voter) retryDeferredVotes(ctx context.Context) {
 			v.removeDeferredVote(key.Hash)
 		case ctx.Err() != nil || !v.health.isDiskHealthy() || !v.replica.IsCaughtUp():
 			return
-		case v.replica.IsAboveHeightLimit(key.Height):
 		case entry.fetchBackoff.isDue(time.Now()) && v.admitHeader(entry.header) && !v.commitLocalBlock(entry.header):
 			downloads = append(downloads, entry)
 		}

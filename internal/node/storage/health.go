@@ -81,7 +81,7 @@ func (h *health) isDiskHealthy() bool { return h.getFailedSize() == 0 }
 // run probes a failed disk until it accepts writes again.
 func (h *health) run(ctx context.Context) error {
 	timing.RunPeriodically(ctx, probeInterval, func() {
-		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil && h.replica.RetryFailedReservation() == nil {
+		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil {
 			h.runtime.Logger.Info("disk accepts writes again")
 			h.updateState(func() { h.failedSize = 0 })
 		}

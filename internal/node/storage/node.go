@@ -117,7 +117,6 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		HasSigned: func(height uint64, hash header.Hash) bool {
 			return record.hasClaim(shardstore.Key{Height: height, Hash: hash})
 		},
-		OnReservationFailure: func(err error) { n.health.reportWriteFailure(slotCount*slotSize, err) },
 	})
 	if err != nil {
 		return nil, err
@@ -166,6 +165,9 @@ func (n *node) handleBlock(record ledger.Record, extended *square.Square) {
 
 func (n *node) handleCertificate(record ledger.Record) {
 	n.certifier.RecordCertificate(record.Header.Height, record.Certificate)
+	if record.Header.Height == n.replica.Ledger().Head() {
+		n.replica.Witnesses().RecordCertificate(record.Certificate)
+	}
 	if elapsed, wasPending := n.certifier.CancelHeader(record.Header.Hash()); wasPending {
 		n.runtime.ObserveStage("certify", elapsed)
 	}

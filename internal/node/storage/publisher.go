@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/voting"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 	"github.com/baltra/dasnet/internal/transport"
@@ -31,16 +32,32 @@ const (
 // errLogWrite replaces an error whose text contains a local path.
 var errLogWrite = errors.New("cannot write the certificate log")
 
-// publisher withholds each storage certificate until more than a third of the storage nodes have it
-// on disk. Whichever third is down after a crash, readers then find the certificate behind any verdict.
+// publisher withholds each storage certificate until more than a third of the storage nodes have it on disk, and
+// a witness quorum has its header. Whichever third is down after a crash, readers then find the certificate
+// behind any verdict, and no later producer uses its height.
 type publisher struct {
 	*node
-	log *certificateLog
+	log       *certificateLog
+	startTime time.Time
 	// queue carries verified certificates to run.
-	queue   chan ledger.Record
+	queue chan *publication
+	// running maps the header.Hash of each publication in progress to its channel witnessed.
+	running sync.Map
 	appends singleflight.Group
 	// logWrites keeps the writes in progress within one turn of the ring buffer.
 	logWrites writeLimiter
+}
+
+// publication is a certificate that this node has aggregated, or found in its log.
+type publication struct {
+	record   ledger.Record
+	isLogged bool // by an earlier run
+	// witnessed receives a certificate of the same header whose signers are a witness quorum.
+	witnessed chan header.Certificate
+}
+
+func newPublication(record ledger.Record, isLogged bool) *publication {
+	return &publication{record, isLogged, make(chan header.Certificate, 1)}
 }
 
 // newPublisher queues the logged certificates that the ledger lost in a crash.
@@ -49,10 +66,10 @@ func newPublisher(n *node, logPath string) (*publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &publisher{node: n, log: log, queue: make(chan ledger.Record, len(records)+voting.MaxHeaderCount)}
+	p := &publisher{node: n, log: log, startTime: time.Now(), queue: make(chan *publication, len(records)+voting.MaxHeaderCount)}
 	for _, record := range records {
 		if p.needsPublication(record) && p.verifyRecord(record) == nil {
-			p.queue <- record
+			p.queue <- newPublication(record, true)
 		}
 	}
 	n.runtime.Mesh.HandleRequest(kindLogCertificate, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, p.serveLogRequest)
@@ -62,7 +79,7 @@ func newPublisher(n *node, logPath string) (*publisher, error) {
 // enqueueCertificate takes a certificate that this node aggregated. It does not block.
 func (p *publisher) enqueueCertificate(blockHeader header.Header, certificate header.Certificate) {
 	select {
-	case p.queue <- ledger.Record{Header: blockHeader, Certificate: certificate}:
+	case p.queue <- newPublication(ledger.Record{Header: blockHeader, Certificate: certificate}, false):
 	default:
 		p.runtime.CountDrop("certificate_queue_full")
 	}
@@ -75,8 +92,13 @@ func (p *publisher) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case record := <-p.queue:
-			publications.Go(func() { p.publishCertificate(ctx, record) })
+		case next := <-p.queue:
+			witnessed, isRunning := p.running.LoadOrStore(next.record.Header.Hash(), next.witnessed)
+			if !isRunning {
+				publications.Go(func() { p.publishCertificate(ctx, next) })
+			} else if witnessed := witnessed.(chan header.Certificate); len(witnessed) == 0 && witness.IsWitnessedBy(p.runtime.Network, next.record.Certificate) {
+				witnessed <- next.record.Certificate
+			}
 		}
 	}
 }
@@ -85,10 +107,12 @@ func (p *publisher) needsPublication(record ledger.Record) bool {
 	return p.needsCertificate(shardstore.NewKey(record.Header)) && record.Header.Height > p.replica.GetPeerPrunedHeight()
 }
 
-func (p *publisher) publishCertificate(ctx context.Context, record ledger.Record) {
-	for p.needsPublication(record) {
-		if p.replicateCertificate(ctx, record) && p.admitHeader(record.Header) {
-			p.replica.PublishCertificate(record.Header.Hash(), record.Certificate)
+func (p *publisher) publishCertificate(ctx context.Context, pending *publication) {
+	hash := pending.record.Header.Hash()
+	defer p.running.Delete(hash)
+	for p.needsPublication(pending.record) {
+		if p.prepareCertificate(ctx, pending) && p.admitHeader(pending.record.Header) {
+			p.replica.PublishCertificate(hash, pending.record.Certificate)
 		}
 		if !timing.WaitForTick(ctx, idlePollInterval) {
 			return
@@ -96,13 +120,55 @@ func (p *publisher) publishCertificate(ctx context.Context, record ledger.Record
 	}
 }
 
-// replicateCertificate asks the signers first, because they were running a moment ago.
-func (p *publisher) replicateCertificate(ctx context.Context, record ledger.Record) (isReplicated bool) {
+// prepareCertificate logs the certificate and, at the same time, finds the witnesses that its signers lack.
+// Usually further votes arrive meanwhile, and their certificate replaces it, so that the producer needs no request.
+func (p *publisher) prepareCertificate(ctx context.Context, pending *publication) (mayPublish bool) {
+	var confirmation sync.WaitGroup
+	defer confirmation.Wait()
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
+	pending.takeWitnessedCertificate()
+	record, witnesses, confirmed := pending.record, p.replica.Witnesses(), make(chan error, 1)
+	switch {
+	case !p.needsWitnesses(pending):
+		confirmed <- nil
+	case witnesses.CheckLinks() != nil || !p.replica.IsAdmittedByTerm(record.Header):
+		return false
+	default:
+		confirmation.Go(func() { confirmed <- witnesses.ConfirmInMemory(ctx, record.Header, record.Certificate) })
+	}
+	if !p.replicateCertificate(ctx, record) {
+		return false
+	}
+	select {
+	case pending.record.Certificate = <-pending.witnessed:
+		return true
+	case err := <-confirmed:
+		pending.takeWitnessedCertificate()
+		return err == nil
+	}
+}
+
+func (p *publication) takeWitnessedCertificate() {
+	select {
+	case p.record.Certificate = <-p.witnessed:
+	default:
+	}
+}
+
+// needsWitnesses is false for a certificate that a crash may have lost after its verdict, while there is no start quorum:
+// any two thirds of the storage nodes must be able to serve that block.
+func (p *publisher) needsWitnesses(pending *publication) bool {
+	record := pending.record
+	mayBeLost := !p.replica.IsCaughtUp() && (pending.isLogged || time.Since(p.startTime) >= repeatVotesInterval)
+	return !mayBeLost && !p.replica.WasCertified(record.Header.Hash()) && !witness.IsWitnessedBy(p.runtime.Network, record.Certificate)
+}
+
+// replicateCertificate asks the signers first, because they were running a moment ago.
+func (p *publisher) replicateCertificate(ctx context.Context, record ledger.Record) (isReplicated bool) {
 	network, payload, startTime := p.runtime.Network, dispersal.EncodeRecord(record), time.Now()
 	isNonSigner := func(node roster.NodeID) bool { return !record.Certificate.HasSigner(node.Index) }
-	replication := dispersal.Replication{
+	replication := witness.Replication{
 		Nodes:     network.ListNodes(roster.RoleStorage),
 		Preferred: slices.DeleteFunc(network.ListNodes(roster.RoleStorage), isNonSigner),
 		StoreAt: func(ctx context.Context, node roster.NodeID) error {

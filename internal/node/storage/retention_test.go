@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,8 +61,9 @@ func TestRetentionStartsAtALateCertificate(t *testing.T) {
 
 func TestRetentionStartsAtALateReceipt(t *testing.T) {
 	runRetentionTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
-		cluster.StopNodes(slices.Concat(cluster.Storage[4:], cluster.Relays[3:])...) // A certificate is possible, but no receipt.
+		cluster.StopNodes(cluster.Storage[4:]...)
 		block := cluster.CertifyBlock(1)
+		cluster.StopNodes(cluster.Relays[3:]...) // No receipt is possible now.
 		time.AfterFunc(shortRetention*8/10, func() { cluster.StartNodes(cluster.Storage[4]) })
 		cluster.RequireNoError(cluster.ConfirmBlock(t.Context(), block))
 		requireRetention(t, cluster, block)

@@ -110,7 +110,7 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 		if len(v.shards.FindMissingShards(key, v.custodyShards)) > 0 {
 			_ = v.writeDurably(blockHeader, storeShards) // custody repair retries after a failure
 		}
-	case catchUp == nil || !v.replica.IsCaughtUp() || v.replica.IsAboveHeightLimit(key.Height):
+	case catchUp == nil || !v.replica.IsCaughtUp() || v.mustWait(blockHeader):
 		_ = v.writeDurably(blockHeader, storeShards) // the deferred vote retries after a failure
 		isComplete = false
 	default:
@@ -129,6 +129,13 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 	} else {
 		v.deferVote(blockHeader)
 	}
+}
+
+// mustWait reports whether a vote for blockHeader needs a higher head, or an allocation that admits its term.
+// A repeated vote needs no allocation, because it equals a delayed message.
+func (v *voter) mustWait(blockHeader header.Header) bool {
+	return v.replica.IsAboveHeightLimit(blockHeader.Height) ||
+		!v.replica.IsAdmittedByTerm(blockHeader) && !v.record.hasClaim(shardstore.NewKey(blockHeader))
 }
 
 // claimHeader reserves the height of blockHeader unless a rule forbids signing it.

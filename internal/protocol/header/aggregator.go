@@ -28,6 +28,9 @@ func (a *Aggregator) Add(storageIndex int, vote Vote) (Certificate, error) {
 	return certificateFields{signature: signature, storageSigners: signers}.encode(), nil
 }
 
+// RaiseQuorum makes Add accept further votes, and return nil again until voteCount of them are valid.
+func (a *Aggregator) RaiseQuorum(voteCount int) { a.votes.quorum = max(a.votes.quorum, voteCount) }
+
 // Count returns the number of recorded votes that are not known to be invalid.
 func (a *Aggregator) Count() int { return len(a.votes.signatures) }
 

@@ -49,9 +49,12 @@ func computeIntersectingCount(count int) int { return 2*computeThird(count) + 1 
 // getWitnessRelayCount returns the number of relays in a mixed witness quorum.
 func (n *Network) getWitnessRelayCount() int { return len(n.Relays) - computeThird(len(n.Relays)) }
 
-// HasStorageWitnessQuorum reports whether isPresent holds for 2f+1 storage nodes, where f is StorageFaultCount.
+// StorageWitnessCount returns 2f+1, where f is StorageFaultCount. That many storage nodes are a witness quorum without any relay.
+func (n *Network) StorageWitnessCount() int { return computeIntersectingCount(len(n.Storage)) }
+
+// HasStorageWitnessQuorum reports whether isPresent holds for StorageWitnessCount storage nodes.
 func (n *Network) HasStorageWitnessQuorum(isPresent func(NodeID) bool) bool {
-	return n.CountNodes(RoleStorage, isPresent) >= computeIntersectingCount(len(n.Storage))
+	return n.CountNodes(RoleStorage, isPresent) >= n.StorageWitnessCount()
 }
 
 // HasWitnessQuorum reports whether HasStorageWitnessQuorum holds, or else isPresent holds for two thirds

@@ -67,7 +67,7 @@ type admission struct {
 	ledger  *ledger.Ledger
 	blocks  *blocklimit.Limiter
 
-	getReservedHeight func() uint64 // set by serveReservations
+	getTermHeight func() uint64 // the first height of the latest term; set by serveTerms
 
 	// mutex is not held during verification, so no header waits for that of another.
 	mutex         sync.Mutex
@@ -294,7 +294,7 @@ func (a *admission) getHeightLimit(c candidate) uint64 {
 	case head == 0 && relayHead == 0 && !c.fromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
 	case head == 0 && relayHead == 0:
-		return max(a.ledger.FindHeightBelow(math.MaxUint64)+header.HeightWindow, a.getReservedHeight())
+		return max(a.ledger.FindHeightBelow(math.MaxUint64), a.getTermHeight()) + header.HeightWindow
 	case c.origin == originLocal:
 		return max(head, relayHead) + header.HeightWindow/2 // The producer continues above offered headers.
 	default:

@@ -144,7 +144,7 @@ func (c *catchUp) collectTip(peer roster.NodeID) {
 		delay := syncRetryInterval
 		// A tip whose head exceeds this node's height limit does not count yet.
 		tip, isMerged := r.syncWithPeer(c.ctx, peer, dispersalproto.HeightRange{}, false)
-		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) && c.copyReservations(peer, tip.IsCurrent) {
+		if isMerged && tip.Head <= max(r.ledger.Head(), tip.PrunedHeight) && c.copyTerm(peer, tip.IsCurrent) {
 			c.tips.Store(peer, tip.IsCurrent)
 			timing.SendSignal(r.syncState.linkUp)
 			delay = syncTimeout

@@ -15,6 +15,9 @@ import (
 
 // storeCandidate admits c, forwards its new facts and reports them to Events.
 func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
+	if err := r.fenceProducer(c); err != nil {
+		return ledger.Record{}, 0, err
+	}
 	r.readmitHeader(c)
 	record, added, err := r.admission.admitCandidate(c)
 	if refusal, refused := errors.AsType[*RefusalError](err); refused {

@@ -3,11 +3,7 @@ package dispersal
 import (
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/transport"
 )
-
-// KindWitnessHeader is a request from the producer: EncodeRecord. The reply, an incarnation, follows an fsync.
-const KindWitnessHeader transport.Kind = 36
 
 // The names of dispersalproto and blocklimit that the users of a Replica need.
 const (

@@ -9,16 +9,18 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
+	"github.com/baltra/dasnet/internal/server/witness"
 )
 
 // confirmLateWithoutTwoRelays confirms a block after half of its retention, and leaves two relays partitioned from just before that.
 func (c *cluster) confirmLateWithoutTwoRelays(ctx context.Context) testBlock {
-	go func() { _ = c.sender.RepeatMissedRenewals(ctx) }()
+	renewer := witness.NewRenewer(witness.NewClient(c.network, c.producer.Mesh, nil))
+	go func() { _ = renewer.Run(ctx) }()
 	block := c.commitBlock(1, smallBlockLength)
 	time.Sleep(c.network.Retention / 2)
 	c.hub.Partition(c.network.ListNodes(roster.RoleRelay)[:2])
 	record, _ := c.nodes[0].ledger.Get(block.hash)
-	requireNoError(c.t, c.sender.ConfirmHeader(ctx, record.Header, record.Certificate))
+	requireNoError(c.t, renewer.Renew(ctx, record.Header, record.Certificate, func() {}))
 	return block
 }
 

@@ -30,8 +30,9 @@ import (
 	"github.com/baltra/dasnet/internal/server/fraud"
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/peerset"
-	"github.com/baltra/dasnet/internal/server/reservation"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/term"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -62,8 +63,6 @@ type Events struct {
 	// OnUnavailable reports that no server supplied a known header's block. It
 	// repeats with backoff.
 	OnUnavailable func(ledger.Record)
-	// OnReservationFailure reports a failed write of a reservation. It must not block.
-	OnReservationFailure func(error)
 	// HasSigned reports whether this node has voted for a header. It must not block.
 	HasSigned func(height uint64, hash header.Hash) bool
 }
@@ -92,7 +91,9 @@ type Replica struct {
 
 	storageRetention storageRetention
 
-	reservations *reservation.Copier
+	terms     *term.Server
+	witnesses *witness.Client
+	flushes   flushTable
 
 	tasks *taskgroup.Group
 	ctx   context.Context // that of tasks
@@ -106,7 +107,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	_, err := os.Stat(ledgerDirectory)
 	isRestart := err == nil
 	records, err := ledger.Open(ledgerDirectory, ledger.Options{
-		Retention: runtime.Network.Retention + getReceiptMargin(runtime.Network), Now: runtime.Now, Logger: runtime.Logger,
+		Retention: runtime.Network.Retention + witness.GetReceiptMargin(runtime.Network), Now: runtime.Now, Logger: runtime.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -136,6 +137,10 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
+	if err := r.serveTerms(); err != nil {
+		return nil, errors.Join(err, records.Close())
+	}
+	r.witnesses = witness.NewClient(runtime.Network, runtime.Mesh, r.serveWitnessRequest)
 	if err := r.loadHighestOffer(); err != nil {
 		runtime.Logger.Warn("cannot load the highest offer", "path", r.getOfferPath(), "error", err)
 	}
@@ -156,8 +161,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.Handle(dispersalproto.KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
 	mesh.HandleRequest(dispersalproto.KindGetInventory, transport.RequestOptions{MaxSize: dispersalproto.HeightRangeSize}, r.serveInventory)
 	mesh.HandleRequest(dispersalproto.KindGetRecords, transport.RequestOptions{MaxSize: dispersalproto.MaxHashListSize}, r.serveRecords)
-	mesh.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize}, r.serveWitnessRequest)
-	r.serveReservations(mesh)
+	mesh.HandleRequest(witness.Kind, transport.RequestOptions{MaxSize: witness.MaxRequestSize}, r.serveWitnessRequest)
 	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
 	inspection.ServeJoinHeight(mesh, r.joinHeight.Load)

@@ -2,7 +2,7 @@ package dispersal
 
 import (
 	"context"
-	"crypto/rand"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// hasOnDisk reports whether a crash at this moment would leave the certificate of record in the ledger.
+// hasOnDisk reports whether a crash at this moment would leave the header of record in the ledger.
 func (n *testNode) hasOnDisk(t *testing.T, record ledger.Record) bool {
 	synctest.Wait()
 	directory := t.TempDir()
@@ -24,8 +25,8 @@ func (n *testNode) hasOnDisk(t *testing.T, record ledger.Record) bool {
 	copied, err := ledger.Open(directory, ledger.Options{Retention: time.Hour})
 	requireNoError(t, err)
 	defer copied.Close()
-	stored, _ := copied.Get(record.Header.Hash())
-	return stored.Certificate != nil
+	_, found := copied.Get(record.Header.Hash())
+	return found
 }
 
 func TestConfirmationWaitsUntilAWitnessQuorumHasTheHeaderOnDisk(t *testing.T) {
@@ -36,20 +37,19 @@ func TestConfirmationWaitsUntilAWitnessQuorumHasTheHeaderOnDisk(t *testing.T) {
 				confirmHeader := func() error {
 					ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 					defer cancel()
-					return c.sender.ConfirmHeader(ctx, record.Header, record.Certificate)
+					return witness.NewClient(c.network, c.producer.Mesh, nil).Confirm(ctx, record.Header, record.Certificate)
 				}
 				for _, n := range c.nodes[4:9] {
-					// A known header is not committed again, so only a flush writes the certificate at once.
-					n.RestoreHeader(record.Header)
 					n.stop()
 				}
 				if err := confirmHeader(); err == nil || !strings.Contains(err.Error(), "storage-4, storage-5, or for 1 more of the relay") {
 					t.Fatalf("with 4 storage nodes and 3 relays, error is %v, expected it to name the others", err)
 				}
 				stopped := c.nodes[returningIndex].runtime
-				witness := c.startNode(stopped.Self, stopped.DataDirectory)
+				returned := c.startNode(stopped.Self, stopped.DataDirectory)
+				<-returned.Ready() // Only a current storage node is a witness.
 				requireNoError(t, confirmHeader())
-				if !witness.hasOnDisk(t, record) {
+				if !returned.hasOnDisk(t, record) {
 					t.Errorf("%v confirmed a record that is not on its disk", stopped.Self)
 				}
 			})
@@ -65,23 +65,25 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 			n.stop()
 		}
 		result := make(chan error, 1)
-		go func() { result <- c.sender.ConfirmHeader(t.Context(), record.Header, record.Certificate) }()
+		go func() {
+			result <- witness.NewClient(c.network, c.producer.Mesh, nil).Confirm(t.Context(), record.Header, record.Certificate)
+		}()
 		time.Sleep(time.Second)
 		c.nodes[9].stop()
 		c.startNode(c.nodes[8].runtime.Self, t.TempDir())
-		time.Sleep(2 * maxReplicationRetryDelay)
+		time.Sleep(4 * time.Second)
 		if len(result) > 0 {
 			t.Fatal("the header was confirmed, although at most 3 relays held it at any moment")
 		}
 
 		restarting := c.hub.Join(c.nodes[9].runtime.Self)
 		defer restarting.Close()
-		restarting.HandleRequest(KindWitnessHeader, transport.RequestOptions{MaxSize: 1 + ledger.MaxRecordSize},
+		restarting.HandleRequest(witness.Kind, transport.RequestOptions{MaxSize: witness.MaxRequestSize},
 			func(context.Context, roster.NodeID, []byte) ([]byte, error) {
-				return []byte(rand.Text()[:incarnationSize]), nil
+				return witness.Reply{Incarnation: rand.Uint64(), IsDurable: true}.Encode(), nil
 			})
 		restarting.Start()
-		time.Sleep(2 * maxReplicationRetryDelay)
+		time.Sleep(4 * time.Second)
 		if len(result) > 0 {
 			t.Fatal("the header was confirmed by a relay that restarted after each of its replies")
 		}
@@ -92,15 +94,15 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 
 func TestWitnessReplyChangesOnlyWithARestart(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		payload, witness := EncodeRecord(c.certifyHeader(c.signHeader(1, 0))), c.nodes[0].runtime
+		payload, server := witness.Request{Header: c.signHeader(1, 0)}.Encode(), c.nodes[0].runtime
 		requestIncarnation := func() string {
-			reply, err := c.producer.Mesh.Request(t.Context(), witness.Self, KindWitnessHeader, payload, incarnationSize)
+			reply, err := c.producer.Mesh.Request(t.Context(), server.Self, witness.Kind, payload, witness.ReplySize)
 			requireNoError(t, err)
 			return string(reply)
 		}
 		first, second := requestIncarnation(), requestIncarnation()
 		c.nodes[0].stop()
-		c.startNode(witness.Self, witness.DataDirectory)
+		<-c.startNode(server.Self, server.DataDirectory).Ready()
 		if third := requestIncarnation(); first != second || second == third {
 			t.Errorf("incarnations are %x, %x and %x, expected only the last one to differ", first, second, third)
 		}

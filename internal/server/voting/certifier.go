@@ -24,7 +24,8 @@ type Hooks struct {
 	// AdmitHeader reports whether the header is authentic and still needs a
 	// certificate. Votes for other headers are neither collected nor sent again.
 	AdmitHeader func(header.Header) bool
-	// OnCertificate receives each verified certificate that this node aggregated.
+	// OnCertificate receives each verified certificate that this node aggregated. A header's second one
+	// has enough signers to be its witnesses.
 	OnCertificate func(header.Header, header.Certificate)
 }
 

@@ -20,8 +20,9 @@ type collector struct {
 type collection struct {
 	height uint64
 
-	lock       sync.Mutex
-	aggregator *header.Aggregator // nil once the certificate was produced
+	lock         sync.Mutex
+	aggregator   *header.Aggregator // nil once a certificate has witnessCount signers
+	witnessCount int
 }
 
 func newCollector(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *collector {
@@ -46,7 +47,7 @@ func (c *collector) getCollection(blockHeader header.Header) *collection {
 		if evictLowestHeight(c.collections, func(entry *collection) uint64 { return entry.height }) {
 			c.runtime.CountDrop("vote_collection_evicted")
 		}
-		c.collections[hash] = &collection{height: blockHeader.Height, aggregator: header.NewAggregator(c.runtime.Network, hash)}
+		c.collections[hash] = &collection{height: blockHeader.Height, aggregator: header.NewAggregator(c.runtime.Network, hash), witnessCount: c.runtime.Network.StorageWitnessCount()}
 	}
 	return c.collections[hash]
 }
@@ -57,7 +58,7 @@ func (c *collector) removeCollection(hash header.Hash) {
 	delete(c.collections, hash)
 }
 
-// addVote returns a certificate at most once.
+// addVote returns a certificate at a quorum of the votes, and another one when the voters are a witness quorum.
 func (c *collection) addVote(storageIndex int, vote header.Vote) (header.Certificate, error) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
@@ -65,8 +66,10 @@ func (c *collection) addVote(storageIndex int, vote header.Vote) (header.Certifi
 		return nil, nil
 	}
 	certificate, err := c.aggregator.Add(storageIndex, vote)
-	if certificate != nil {
+	if certificate != nil && c.aggregator.Count() >= c.witnessCount {
 		c.aggregator = nil
+	} else if certificate != nil {
+		c.aggregator.RaiseQuorum(c.witnessCount)
 	}
 	return certificate, err
 }

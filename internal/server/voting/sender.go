@@ -22,7 +22,8 @@ const (
 	// third of the nodes are malicious, or have paused since the last certificate.
 	initialAggregatorCount = 4
 	// Each timeout doubles both the next timeout and the aggregator count.
-	initialTimeout = 200 * time.Millisecond
+	// The first is twice the time that recent certificates took, within these limits.
+	initialTimeout, maxInitialTimeout = 200 * time.Millisecond, 1500 * time.Millisecond
 	// maxTimeout can be long, because a returning link triggers a resend at once.
 	maxTimeout = time.Minute
 )
@@ -41,6 +42,8 @@ type sender struct {
 	// headCertificate belongs to headHeight. Its signers were running recently.
 	headCertificate header.Certificate
 	headHeight      uint64
+	// certifyDuration is a moving average of the time from a vote to its certificate.
+	certifyDuration time.Duration
 }
 
 type pendingVote struct {
@@ -74,10 +77,10 @@ func (s *sender) addVote(blockHeader header.Header, vote header.Vote) {
 		rankedNodes:     ranking.RankStorageNodes(len(s.runtime.Network.Storage), hash, 0),
 		submitTime:      now,
 		aggregatorCount: initialAggregatorCount,
-		timeout:         initialTimeout,
-		deadline:        now.Add(initialTimeout),
 	}
 	s.lock.Lock()
+	entry.timeout = min(max(2*s.certifyDuration, initialTimeout), maxInitialTimeout)
+	entry.deadline = now.Add(entry.timeout)
 	if s.pending[hash] == nil {
 		s.evictLowestVoteLocked()
 		s.pending[hash] = entry
@@ -99,7 +102,9 @@ func (s *sender) removeVote(hash header.Hash) (elapsed time.Duration, wasPending
 		return 0, false
 	}
 	delete(s.pending, hash)
-	return time.Since(entry.submitTime), true
+	elapsed = time.Since(entry.submitTime)
+	s.certifyDuration += (min(elapsed, maxInitialTimeout) - s.certifyDuration) / 4
+	return elapsed, true
 }
 
 func (s *sender) countVotes() int {

@@ -31,6 +31,8 @@ type Hub struct {
 	sides  map[roster.NodeID]int
 	pipes  map[*pipe]struct{}
 	paused []roster.NodeID
+	// unmanaged holds the IDs of JoinProcess.
+	unmanaged roster.NodeSet
 }
 
 // NewHub returns a Hub for the node IDs of network. Links authenticate with
@@ -41,6 +43,7 @@ func NewHub(network *roster.Network) *Hub {
 		emulators: make(map[roster.NodeID]*netem.Emulator),
 		meshes:    make(map[roster.NodeID]*Mesh),
 		pipes:     make(map[*pipe]struct{}),
+		unmanaged: roster.NodeSet{},
 	}
 	var members []roster.Member
 	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
@@ -173,7 +176,7 @@ func (h *Hub) checkLinks() (err error) {
 	for id, mesh := range h.meshes {
 		for peer := range h.keys {
 			expected := peer != id && h.meshes[peer] != nil && h.sides[id] == h.sides[peer]
-			if mesh.connected[peer] == expected || containsEither(h.paused, id, peer) {
+			if mesh.connected[peer] == expected || h.unmanaged[peer] || containsEither(h.paused, id, peer) {
 				continue
 			}
 			err = fmt.Errorf("link from %v to %v did not reach connected=%t", id, peer, expected)

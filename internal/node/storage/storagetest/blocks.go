@@ -57,9 +57,9 @@ func (c *Cluster) getCertificate(block Block) header.Certificate {
 	return c.certificates[block.Hash]
 }
 
-// ConfirmBlock returns nil once the producer may give the receipt of a certified block.
+// ConfirmBlock returns nil once the producer may give a late receipt of a certified block.
 func (c *Cluster) ConfirmBlock(ctx context.Context, block Block) error {
-	return c.sender.ConfirmHeader(ctx, block.Header, c.getCertificate(block))
+	return c.renewer.Renew(ctx, block.Header, c.getCertificate(block), func() {})
 }
 
 // RetainCells makes simulated light nodes answer recovery calls for block with

@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
@@ -39,6 +40,7 @@ type Cluster struct {
 	directory string
 	running   map[roster.NodeID]runningNode
 	sender    *dispersal.Sender
+	renewer   *witness.Renewer
 	lastRelay *dispersal.Replica
 
 	lock         sync.Mutex
@@ -143,6 +145,7 @@ func (c *Cluster) createTasks(runtime *service.Runtime) []func(context.Context) 
 		c.pools[runtime.Self.Index], c.lastRelay = pool, replica
 		return []func(context.Context) error{replica.Run, pool.Run}
 	default:
+		c.renewer = witness.NewRenewer(witness.NewClient(c.Network, runtime.Mesh, nil))
 		c.sender = dispersal.NewSender(runtime, func(blockHeader header.Header, certificate header.Certificate) {
 			c.lock.Lock()
 			defer c.lock.Unlock()

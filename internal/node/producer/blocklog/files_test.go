@@ -1,0 +1,60 @@
+package blocklog
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
+)
+
+func FuzzDecodeHeight(f *testing.F) {
+	f.Add(encodeHeight(7))
+	f.Add(append(encodeHeight(7)[:9], 0, 0, 0, 0))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if height, err := decodeHeight(content); err == nil && !bytes.Equal(encodeHeight(height), content) {
+			t.Fatalf("%x was accepted as height %d", content, height)
+		}
+	})
+}
+
+func FuzzParseBlockName(f *testing.F) {
+	var directory files
+	for _, block := range []*Block{{}, {key: header.KeyDigest{2}}, {Term: 3}, {Term: 3, key: header.KeyDigest{2}}} {
+		block.ID = ID{7, header.Hash{1}}
+		f.Add(directory.getBlockPath(block))
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		if block := parseBlockName(name); block != nil {
+			if repeated := parseBlockName(directory.getBlockPath(block)); repeated == nil || repeated.ID != block.ID || repeated.key != block.key || repeated.Term != block.Term {
+				t.Fatalf("the name of %q parses as %+v", name, repeated)
+			}
+		}
+	})
+}
+
+func newReceipt(t testing.TB) receipt {
+	return receipt{header: retrievaltest.NewCluster(t, 6).AddBlock(1, []byte("block")), certifiedAt: time.UnixMilli(5), keys: []header.KeyDigest{{1}}}
+}
+
+func FuzzDecodeReceipt(f *testing.F) {
+	encoded := newReceipt(f).encode(true)
+	f.Add(encoded[:len(encoded)-wire.ChecksumSize])
+	f.Fuzz(func(t *testing.T, fields []byte) {
+		content := wire.AppendChecksum(fields)
+		if decoded, isDelivered, err := decodeReceipt(content); err == nil && content[0] == receiptVersion && !bytes.Equal(decoded.encode(isDelivered), content) {
+			t.Fatalf("%x encodes to %x", content, decoded.encode(isDelivered))
+		}
+	})
+}
+
+func TestReceiptWithFailedDeliveriesIsReadAsUnsent(t *testing.T) {
+	expected := newReceipt(t).encode(false)
+	fields := slices.Concat([]byte{failedDeliveryVersion}, expected[1:len(expected)-wire.ChecksumSize], []byte{0, 0, 0, 1}, make([]byte, 8))
+	if decoded, isDelivered, err := decodeReceipt(wire.AppendChecksum(fields)); err != nil || !bytes.Equal(decoded.encode(isDelivered), expected) {
+		t.Errorf("receipt is %+v with isDelivered = %t and error %v", decoded, isDelivered, err)
+	}
+}

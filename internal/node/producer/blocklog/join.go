@@ -1,0 +1,180 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// FindByKey returns the unexpired block that key names, or nil. A key has several blocks only if the earlier ones expired
+// or were abandoned, which a restored disk may not know. So a sent receipt counts first, and then the greatest height.
+func (l *Log) FindByKey(key header.KeyDigest) (found *Block) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, block := range l.blocks {
+		if slices.Contains(block.keys, key) && !block.isExpired() && (found == nil || found.state != StateDelivered || block.state == StateDelivered) {
+			found = block
+		}
+	}
+	return found
+}
+
+func (b *Block) isExpired() bool { return b.state != StatePending && time.Now().After(b.expiresAt) }
+
+// Join returns the block that a submission repeats, or nil. With a key, that is the key's block. Without one, it is a
+// block with the same bytes whose receipt was never sent. A missing block takes over the upload, and becomes pending.
+func (l *Log) Join(upload *Upload, key header.KeyDigest) (*Block, error) {
+	var block *Block
+	if key == (header.KeyDigest{}) {
+		candidates := l.listUndelivered()
+		if index := slices.IndexFunc(candidates, func(block *Block) bool { return l.hasBytes(block, upload) }); index >= 0 {
+			block = candidates[index]
+		}
+	} else if block = l.FindByKey(key); block != nil && !l.hasBytes(block, upload) {
+		return nil, fmt.Errorf("%w, at height %d", ErrKeyReused, block.Height)
+	}
+	if block == nil {
+		return nil, nil
+	}
+	if err := l.supplyBytes(block, upload); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.renewLocked(block)
+	return block, nil
+}
+
+func (l *Log) listUndelivered() (blocks []*Block) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, block := range l.blocks[l.searchLocked(l.files.oldDiskHeight.getHeight()+1):] {
+		if block.state < StateDelivered && !block.requiresKey && !block.isExpired() {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
+}
+
+// renewLocked keeps an unsent receipt from expiring between retries, but not beyond the retention of its block.
+func (l *Log) renewLocked(block *Block) {
+	if block.state != StateCertified {
+		return
+	}
+	if block.expiresAt = time.Now().Add(l.maxReceiptAge); time.Since(block.certifiedAt) > (receiptAgeDivisor-1)*l.maxReceiptAge {
+		block.expiresAt = block.certifiedAt.Add(receiptAgeDivisor * l.maxReceiptAge)
+	}
+}
+
+func (l *Log) hasBytes(block *Block, upload *Upload) bool {
+	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) {
+		return false
+	}
+	return l.buildHeader(block, upload.getCommitment(block.Term)).Hash() == block.Hash
+}
+
+// buildHeader returns the unsigned header that block has if commitment is that of its bytes.
+func (l *Log) buildHeader(block *Block, commitment square.Commitment) header.Header {
+	network := l.runtime.Network
+	unsigned := header.Header{NetworkID: network.ID, Epoch: network.Epoch, Height: block.Height, Commitment: commitment, Term: block.Term}
+	if block.Term > 0 {
+		unsigned.KeyDigest = block.key
+	}
+	return unsigned
+}
+
+// supplyBytes makes a missing block pending. upload has its bytes.
+func (l *Log) supplyBytes(block *Block, upload *Upload) error {
+	if l.GetSnapshot(block).State != StateMissing {
+		return nil
+	}
+	if err := upload.WaitForSync(); err != nil {
+		return err
+	}
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	l.mutex.Lock()
+	isMissing := block.state == StateMissing
+	block.hasFile = block.hasFile || isMissing
+	l.mutex.Unlock()
+	if !isMissing {
+		return nil
+	}
+	if err := l.files.commitUpload(upload, block); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block.state == StateMissing {
+		block.lease, upload.isCommitted = upload.lease, true
+		l.setStateLocked(block, StatePending)
+	}
+	return nil
+}
+
+// LoadSquare extends the file of an uncertified block, and signs its header if that is unknown. If the file is unusable, the
+// block becomes missing and the result is nil, because other bytes must never be signed at its height.
+func (l *Log) LoadSquare(block *Block) (*square.Square, header.Header) {
+	block.fileMutex.Lock()
+	defer block.fileMutex.Unlock()
+	extended, err := l.extendFile(block)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		// A read error may be transient, so it postpones the expiry.
+		if _, isReadError := errors.AsType[*fs.PathError](err); block.state == StatePending || block.state == StateMissing && isReadError && !errors.Is(err, fs.ErrNotExist) {
+			block.expiresAt = time.Now().Add(l.maxReceiptAge)
+		}
+		if block.state == StatePending {
+			l.runtime.Logger.Error("cannot disperse a pending block", "height", block.Height, "error", err)
+			l.setStateLocked(block, StateMissing)
+		}
+		return nil, header.Header{}
+	}
+	if block.header.Height == 0 {
+		block.header = l.buildHeader(block, extended.Commitment()).Sign(l.runtime.Network, l.runtime.Key)
+	}
+	if block.state == StateMissing {
+		block.lease = l.budget.NewLease()
+		l.setStateLocked(block, StatePending)
+	}
+	return extended, block.header
+}
+
+// ListDispersible returns the pending blocks, and the missing ones whose files may become readable again.
+func (l *Log) ListDispersible() (blocks []*Block) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, block := range l.blocks {
+		if block.state <= StatePending && block.hasFile {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
+}
+
+func (l *Log) extendFile(block *Block) (*square.Square, error) {
+	data, err := os.ReadFile(l.files.getBlockPath(block))
+	if err != nil {
+		return nil, err
+	}
+	if maxLength := l.runtime.Network.MaxBlockSize; len(data) > maxLength {
+		return nil, fmt.Errorf("its %d bytes exceed the network's maximum of %d", len(data), maxLength)
+	}
+	extendBlock := square.Extend
+	if block.Term == 0 {
+		extendBlock = square.ExtendVersion1
+	}
+	extended, err := extendBlock(data)
+	if err == nil && l.buildHeader(block, extended.Commitment()).Hash() != block.Hash {
+		extended.Release()
+		return nil, errors.New("its file does not match its header hash")
+	}
+	return extended, err
+}

@@ -1,0 +1,149 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/witness"
+)
+
+const (
+	windowPollInterval  = 20 * time.Millisecond
+	lookupRetryInterval = 250 * time.Millisecond
+)
+
+// delivery is a submission from the moment at which it has a block until it has the receipt.
+type delivery struct {
+	*Sequencer
+	block *blocklog.Block
+	isNew bool // whether this submission created the block
+	// upload is released, unless the block was certified when the submission joined it.
+	upload *blocklog.Upload
+}
+
+// isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune
+// the block, and a backup of the disk may have been made while the block waited.
+func (d *delivery) isLate() bool {
+	return !d.isNew || time.Since(d.block.SignedAt) > witness.GetReceiptMargin(d.runtime.Network)
+}
+
+// prepareReceipt returns nil once the block's receipt may be marked as sent.
+func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context.Context, header.Header) error) error {
+	waitForWitnesses, stopWitnesses := d.startEarlyConfirmation(ctx)
+	defer stopWitnesses()
+	select {
+	case <-d.block.Decided():
+	case <-ctx.Done():
+	}
+	current := d.log.GetSnapshot(d.block)
+	if current.Err != nil {
+		return current.Err
+	} else if current.Certificate == nil {
+		return fmt.Errorf("%w: dispersal of height %d continues, and submitting the same bytes again joins it", ErrTimeout, d.block.Height)
+	}
+	isSent, wasLate, start := current.State >= blocklog.StateDelivered, d.isLate(), time.Now()
+	var err error
+	switch {
+	case isSent:
+	case wasLate:
+		stopWitnesses()
+		err = d.confirmLateReceipt(ctx, current)
+	case witness.IsWitnessedBy(d.runtime.Network, current.Certificate):
+	case waitForWitnesses != nil:
+		err = d.wrapConfirmationError(waitForWitnesses())
+	default:
+		err = d.wrapConfirmationError(d.witnesses.Confirm(ctx, current.Header, current.Certificate))
+	}
+	if err != nil {
+		return err
+	}
+	d.runtime.ObserveStage("confirm", time.Since(start))
+	if prepareReply != nil {
+		err = prepareReply(ctx, current.Header)
+	}
+	if err == nil && !isSent && !wasLate && d.isLate() {
+		return d.confirmLateReceipt(ctx, current)
+	}
+	return err
+}
+
+// startEarlyConfirmation runs the two rounds of a mixed witness quorum beside the dispersal,
+// if the votes will probably be too few to witness the block. Otherwise wait is nil.
+func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() error, stop func()) {
+	if !d.isNew || !d.witnesses.ExpectsMixedQuorum() || d.checkStorageLinks() != nil {
+		return nil, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var confirmation sync.WaitGroup
+	var err error
+	confirmation.Go(func() {
+		// A server that has the header long before the rows would search for the block.
+		for d.sender.IsQueued(d.block.Hash) && timing.Sleep(ctx, windowPollInterval) {
+		}
+		err = d.witnesses.Confirm(ctx, d.log.GetSnapshot(d.block).Header, nil)
+	})
+	wait = func() error {
+		confirmation.Wait()
+		return err
+	}
+	return wait, func() {
+		cancel()
+		confirmation.Wait()
+	}
+}
+
+// confirmLateReceipt abandons the block if its height has another certified header, or if it is pruned.
+func (d *delivery) confirmLateReceipt(ctx context.Context, current blocklog.Snapshot) error {
+	cause, err := d.findConflict(ctx)
+	if cause == nil && err == nil {
+		if err = d.renewer.Renew(ctx, current.Header, current.Certificate, func() { d.disperseAgain(current.Header) }); errors.Is(err, retrieval.ErrPruned) {
+			cause = err
+		}
+	}
+	if cause != nil {
+		d.abandonHeight(d.block, cause)
+		return d.log.GetSnapshot(d.block).Err
+	}
+	if err == nil {
+		err = d.candidate.Revise(ctx)
+	}
+	return d.wrapConfirmationError(err)
+}
+
+// findConflict waits until the servers have answered whether another header is certified at the block's height.
+func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
+	for {
+		entry, err := d.fetcher.FindByHeight(ctx, d.block.Height)
+		switch {
+		case err == nil && entry.Header.Hash() != d.block.Hash:
+			return fmt.Errorf("header %s is certified at its height", entry.Header.Hash()), nil
+		case err == nil, errors.Is(err, retrieval.ErrNotFound), errors.Is(err, retrieval.ErrNotCertified):
+			return nil, nil
+		case !timing.Sleep(ctx, lookupRetryInterval):
+			return nil, errors.Join(d.witnesses.CheckLinks(), err)
+		}
+	}
+}
+
+// disperseAgain has no effect without the block's bytes. The next retry has them.
+func (d *delivery) disperseAgain(certified header.Header) {
+	if extended, err := certified.Commitment.Extend(d.upload.Data()); err == nil {
+		d.runtime.Logger.Warn("dispersing a certified block again, because storage nodes lack it", "height", certified.Height)
+		d.sender.Disperse(certified, extended, 1)
+		extended.Release()
+	}
+}
+
+func (d *delivery) wrapConfirmationError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", ErrUnconfirmed, err, d.block.Height)
+}

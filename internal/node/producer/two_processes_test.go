@@ -1,0 +1,168 @@
+package producer_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+func (f *fixture) requireReadyProcesses(expected ...*process) {
+	f.t.Helper()
+	for index, p := range f.processes {
+		if isReady := p.isReady(); isReady != slices.Contains(expected, p) {
+			f.t.Fatalf("process %d has isReady = %t, expected the opposite", index, isReady)
+		}
+	}
+}
+
+func TestSecondProcessTakesOverOnlyAfterTheFirstHasEnded(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		first := f.process
+		f.RequireNoError(f.startProcess(t.TempDir()))
+		for index := range uint64(12) {
+			time.Sleep(5 * time.Second)
+			f.requireReadyProcesses(first)
+			f.sendRequestTo(first, newKeyedSubmission("block", fmt.Sprint(index)), http.StatusOK)
+		}
+		f.submitData("refused", http.StatusServiceUnavailable, 0)
+		f.RequireNoError(first.stop())
+		time.Sleep(16 * time.Second)
+		f.requireReadyProcesses(f.process)
+		f.submitWithKey("block", "11", http.StatusOK, 12)
+		f.submitData("new", http.StatusOK, 13)
+		if signed := f.findHeaders(13)[0]; signed.Term != 2 {
+			t.Errorf("the second process has term %d, expected 2", signed.Term)
+		}
+	})
+}
+
+// The first process signs two heights while it is cut off. Its replacement gives the first to the same key as the second.
+func TestResumedProcessPublishesNoUsedHeightAndDuplicatesNoKey(t *testing.T) {
+	runCustomTest(t, setup{options: producer.Options{CertifyTimeout: time.Minute}}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		stalled := f.process
+		stalled.mesh.BlockLinks(f.listServers(0, 6)...)
+		var submissions sync.WaitGroup
+		for _, expected := range []struct {
+			key    string
+			height uint64
+		}{{"only stalled", 4}, {"both", 2}} {
+			submissions.Go(func() {
+				if receipt := f.sendRequestTo(stalled, newKeyedSubmission(expected.key, expected.key), http.StatusOK); receipt.Height != expected.height {
+					t.Errorf("key %q has height %d, expected %d", expected.key, receipt.Height, expected.height)
+				}
+			})
+			synctest.Wait()
+		}
+		f.RequireNoError(f.startProcess(t.TempDir()))
+		f.submitWithKey("both", "both", http.StatusOK, 2)
+		f.RequireNoError(f.stop())
+		stalled.mesh.BlockLinks()
+		submissions.Wait()
+		f.process = stalled
+		for height := range uint64(5) {
+			f.requireHeaderCount(height+1, []int{1, 1, 0, 1, 0}[height])
+		}
+		f.requireIdle()
+	})
+}
+
+// Only a minority has a header of term 1 when term 2 starts. It spreads afterwards, with all its rows.
+func TestHeaderThatTheNextTermHasMissedIsNeverCertified(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		f.RequireNoError(f.stop())
+		f.restartProducer(t.TempDir())
+		f.RequireNoError(f.stop())
+		missed := f.NewBlock(2, 0)
+		missed.Header = header.Header{Height: 2, Term: 1, Commitment: missed.Header.Commitment}.Sign(f.Network, f.Keys[f.Producer])
+		missed.Hash = missed.Header.Hash()
+		f.StopNodes(f.Relays[0])
+		f.StartCustomNode(f.Relays[0], func(*service.Runtime) []func(context.Context) error { return nil })
+		var rows []square.HalfRow
+		for index := range missed.Square.Geometry().K {
+			rows = append(rows, missed.Square.HalfRow(index))
+		}
+		for _, node := range f.Storage {
+			f.GetRuntime(f.Relays[0]).Mesh.Send(node, dispersal.KindRows, transport.PriorityLow, dispersal.EncodeRows(missed.Header, 0, rows...))
+		}
+		f.WaitForCustody(missed, f.Storage...) // Every storage node has verified it.
+		f.restartProducer(t.TempDir())
+		time.Sleep(20 * time.Second)
+		if f.IsCertified(missed) {
+			t.Error("the header of term 1 is certified at a height of term 2")
+		}
+		f.submitData("second", http.StatusOK, 3)
+	})
+}
+
+func TestProcessesThatStartTogetherElectOne(t *testing.T) {
+	for _, processCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(processCount), func(t *testing.T) {
+			runProducerTest(t, func(t *testing.T, f *fixture) {
+				f.submitData("first", http.StatusOK, 1)
+				f.StopNodes(f.listServers(0, 6)...)
+				for range processCount - 1 {
+					f.RequireNoError(f.startProcess(f.copyDisk()))
+				}
+				time.Sleep(30 * time.Second)
+				for index, server := range f.listServers(0, 6) { // The processes split the servers.
+					f.StartNodes(server)
+					f.processes[index%processCount].mesh.Redial(server)
+					time.Sleep(100 * time.Millisecond)
+				}
+				f.waitForProcess(3*time.Minute, func() bool { return slices.ContainsFunc(f.processes, (*process).isReady) })
+				time.Sleep(20 * time.Second)
+				f.process = f.processes[slices.IndexFunc(f.processes, (*process).isReady)]
+				for range 12 {
+					f.requireReadyProcesses(f.process)
+					time.Sleep(5 * time.Second)
+				}
+				f.submitData("second", http.StatusOK, 2)
+			})
+		})
+	}
+}
+
+func (f *fixture) waitForProcess(timeout time.Duration, condition func() bool) {
+	f.t.Helper()
+	start := time.Now()
+	for ; !condition(); time.Sleep(time.Second) {
+		if time.Since(start) > timeout {
+			f.t.Fatalf("no process has won a term within %s", timeout)
+		}
+	}
+	f.t.Logf("elected after %s", time.Since(start))
+}
+
+func TestProcessThatCannotWorkReleasesItsServers(t *testing.T) {
+	for name, blockProcess := range map[string]func(*fixture){
+		"LinkedToAMinority":       func(f *fixture) { f.mesh.BlockLinks(slices.Concat(f.Storage[3:], f.Relays)...) },
+		"LinkedToAMajority":       func(f *fixture) { f.mesh.BlockLinks(f.Storage[3:]...) },
+		"EmptyDiskWithThirdsDown": func(f *fixture) { f.StopNodes(f.listServers(4, 6)...); f.restartProducer(f.t.TempDir()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(_ *testing.T, f *fixture) {
+				f.submitData("first", http.StatusOK, 1)
+				disk := f.copyDisk()
+				blockProcess(f)
+				time.Sleep(time.Minute)
+				f.RequireNoError(f.startProcess(disk))
+				f.waitForProcess(3*time.Minute, f.isReady)
+				f.submitData("second", http.StatusOK, 2)
+			})
+		})
+	}
+}

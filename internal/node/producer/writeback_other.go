@@ -1,8 +1,0 @@
-//go:build !linux
-
-package producer
-
-import "os"
-
-// startWriteback has no equivalent outside Linux; the final fsync writes everything.
-func startWriteback(*os.File, int, int) {}

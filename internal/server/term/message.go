@@ -1,0 +1,152 @@
+package term
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// docs/formats/terms.md specifies these kinds.
+const (
+	KindRecord    transport.Kind = 30 // a message between the producer and a server: a Record to merge
+	KindGetStatus transport.Kind = 31 // statusRequest; the reply is a status
+	KindStore     transport.Kind = 37 // a Record from the producer; the reply, an incarnation, follows an fsync
+	KindGetReport transport.Kind = 38 // reportRequest from the producer; the reply is a report
+)
+
+// codeSuperseded refuses a KindStore or KindGetReport whose term is promised to another process, or is lower than a promised one.
+const codeSuperseded transport.ErrorCode = 1
+
+const (
+	incarnationSize   = 8
+	statusRequestSize = 1 + 1 + 2*8
+	maxStatusSize     = 8 + maxStateSize
+
+	maxReportedCount     = 2 * HistoryLength
+	maxFingerprintCount  = 2 * (maxReportedCount + maxReservationCount)
+	maxReportRequestSize = 1 + maxRecordSize + 3*8 + 4 + 8*maxFingerprintCount
+	maxReportSize        = maxStateSize + 4 + maxReportedCount*(4+1+header.MaxSize) + 4 + maxReservationCount*reservationSize
+)
+
+func encodeRecord(record Record) []byte { return record.appendTo([]byte{formatVersion}) }
+
+func decodeRecord(payload []byte) (Record, error) {
+	reader := newMessageReader(payload)
+	record := readRecord(reader)
+	return record, reader.Finish()
+}
+
+type statusRequest struct {
+	mustBeCurrent bool
+	// known has the term and the revision of the caller's allocation.
+	known Record
+}
+
+func (r statusRequest) encode() []byte {
+	return appendUint64s(wire.AppendBool([]byte{formatVersion}, r.mustBeCurrent), r.known.Term, r.known.Revision)
+}
+
+func decodeStatusRequest(payload []byte) (statusRequest, error) {
+	reader := newMessageReader(payload)
+	request := statusRequest{reader.ReadBool(), Record{Term: reader.ReadUint64(), Revision: reader.ReadUint64()}}
+	return request, reader.Finish()
+}
+
+type status struct {
+	// highestHeight is that of the server's highest header, or its head. It is not authenticated.
+	highestHeight uint64
+	state         State
+}
+
+func (s status) encode() []byte { return s.state.appendTo(appendUint64s(nil, s.highestHeight)) }
+
+func decodeStatus(reply []byte) (status, error) {
+	reader := wire.NewReader(reply)
+	decoded := status{reader.ReadUint64(), readState(reader)}
+	return decoded, reader.Finish()
+}
+
+// fingerprint is the start of a header's hash or of a reservation's signature.
+type fingerprint uint64
+
+func getFingerprint(data []byte) fingerprint { return fingerprint(binary.BigEndian.Uint64(data)) }
+
+func getHashFingerprint(hash header.Hash) fingerprint { return getFingerprint(hash[:]) }
+
+type reportRequest struct {
+	claim       Record
+	known       Record // as in a statusRequest
+	firstHeight uint64
+	// fingerprints name the headers and reservations that the caller has.
+	fingerprints []fingerprint
+}
+
+func (r reportRequest) encode() []byte {
+	payload := appendUint64s(encodeRecord(r.claim), r.known.Term, r.known.Revision, r.firstHeight)
+	return wire.AppendList(payload, r.fingerprints, func(value fingerprint, dst []byte) []byte { return appendUint64s(dst, uint64(value)) })
+}
+
+func decodeReportRequest(payload []byte) (reportRequest, error) {
+	reader := newMessageReader(payload)
+	request := reportRequest{
+		claim: readRecord(reader), known: Record{Term: reader.ReadUint64(), Revision: reader.ReadUint64()}, firstHeight: reader.ReadUint64(),
+		fingerprints: wire.ReadList(reader, 8, func(reader *wire.Reader) fingerprint { return fingerprint(reader.ReadUint64()) }),
+	}
+	return request, reader.Finish()
+}
+
+// ReportedHeader is a header that a server has.
+type ReportedHeader struct {
+	Header header.Header
+	// Age is the time since the block's certificate or late receipt, or 0 without a certificate.
+	Age time.Duration
+}
+
+// reportEntry has only a fingerprint in place of a header that the caller has.
+type reportEntry struct {
+	ReportedHeader
+	fingerprint fingerprint
+}
+
+type report struct {
+	state        State
+	entries      []reportEntry
+	reservations []Reservation
+}
+
+func (r report) encode() []byte {
+	reply := wire.AppendList(r.state.appendTo(nil), r.entries, func(entry reportEntry, dst []byte) []byte {
+		hasHeader := entry.Header.Height > 0
+		dst = wire.AppendBool(binary.BigEndian.AppendUint32(dst, uint32(min(max(entry.Age/time.Second, 0), math.MaxUint32))), hasHeader)
+		if hasHeader {
+			return entry.Header.Append(dst)
+		}
+		return appendUint64s(dst, uint64(entry.fingerprint))
+	})
+	return wire.AppendList(reply, r.reservations, Reservation.appendTo)
+}
+
+func decodeReport(reply []byte) (report, error) {
+	reader := wire.NewReader(reply)
+	decoded := report{state: readState(reader)}
+	decoded.entries = wire.ReadList(reader, 4+1+8, func(reader *wire.Reader) (entry reportEntry) {
+		if entry.Age = time.Duration(reader.ReadUint32()) * time.Second; reader.ReadBool() {
+			entry.Header = header.Read(reader)
+			entry.fingerprint = getHashFingerprint(entry.Header.Hash())
+		} else {
+			entry.fingerprint = fingerprint(reader.ReadUint64())
+		}
+		return entry
+	})
+	decoded.reservations = wire.ReadList(reader, reservationSize, readReservation)
+	return decoded, reader.Finish()
+}
+
+func decodeIncarnation(reply []byte) (uint64, error) {
+	reader := wire.NewReader(reply)
+	return reader.ReadUint64(), reader.Finish()
+}

@@ -1,0 +1,113 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport"
+)
+
+// preferredWitnessCount exceeds the at most 3 storage nodes by which a certificate's signers miss a witness quorum.
+const preferredWitnessCount = 6
+
+var errNotDurable = errors.New("the server has the header only in memory")
+
+// Client asks servers to witness headers. It is safe for concurrent use.
+type Client struct {
+	network *roster.Network
+	mesh    transport.Mesh
+	// serveLocally answers in place of this node, if that is a server.
+	serveLocally transport.RequestHandler
+	// wasCertificateShort is set while the latest certificate has fewer than 2f+1 signers.
+	wasCertificateShort atomic.Bool
+}
+
+// NewClient returns a Client. serveLocally is the node's own handler of Kind, or nil on the producer.
+func NewClient(network *roster.Network, mesh transport.Mesh, serveLocally transport.RequestHandler) *Client {
+	return &Client{network: network, mesh: mesh, serveLocally: serveLocally}
+}
+
+// IsWitnessedBy reports whether the signers of a verified certificate are a witness quorum.
+func IsWitnessedBy(network *roster.Network, certificate header.Certificate) bool {
+	return network.HasStorageWitnessQuorum(listSigners(network, certificate).Has)
+}
+
+func listSigners(network *roster.Network, certificate header.Certificate) roster.NodeSet {
+	signers := roster.NodeSet{}
+	for _, node := range network.ListNodes(roster.RoleStorage) {
+		if certificate.HasSigner(node.Index) {
+			signers[node] = true
+		}
+	}
+	return signers
+}
+
+// RecordCertificate takes a newly published certificate as evidence of how many storage nodes are running.
+func (c *Client) RecordCertificate(certificate header.Certificate) {
+	c.wasCertificateShort.Store(!IsWitnessedBy(c.network, certificate))
+}
+
+// ExpectsMixedQuorum reports whether the next header will probably need relays as witnesses.
+func (c *Client) ExpectsMixedQuorum() bool {
+	return c.wasCertificateShort.Load() || !c.network.HasStorageWitnessQuorum(c.isReachable)
+}
+
+// CheckLinks returns an error that names the missing members, unless this node reaches a witness quorum.
+func (c *Client) CheckLinks() error { return c.network.CheckWitnessQuorum(c.isReachable) }
+
+func (c *Client) isReachable(node roster.NodeID) bool {
+	return node == c.mesh.Self() || c.mesh.IsConnected(node)
+}
+
+// Confirm returns nil once a witness quorum has blockHeader on disk. certificate is nil or verified.
+// Its signers count as witnesses, and it is not sent. If ctx ends first, the error names the missing members.
+func (c *Client) Confirm(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
+	return c.newQuorum(blockHeader, certificate, true).Run(ctx)
+}
+
+// ConfirmInMemory is Confirm, but also counts the servers that cannot write.
+func (c *Client) ConfirmInMemory(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
+	return c.newQuorum(blockHeader, certificate, false).Run(ctx)
+}
+
+func (c *Client) newQuorum(blockHeader header.Header, certificate header.Certificate, mustBeDurable bool) Quorum {
+	payload, signers := Request{Header: blockHeader}.Encode(), listSigners(c.network, certificate)
+	preferred := slices.DeleteFunc(c.listServers(), func(node roster.NodeID) bool { return !c.isReachable(node) })
+	if certificate != nil && !c.ExpectsMixedQuorum() {
+		preferred = slices.DeleteFunc(preferred, func(node roster.NodeID) bool { return node.Role != roster.RoleStorage || signers[node] })
+		rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+		preferred = preferred[:min(len(preferred), preferredWitnessCount)]
+	}
+	return Quorum{
+		Network: c.network, Preferred: preferred, Signers: signers,
+		StoreAt: func(ctx context.Context, node roster.NodeID) (uint64, error) {
+			reply, err := c.sendRequest(ctx, node, payload)
+			if err == nil && mustBeDurable && !reply.IsDurable {
+				err = errNotDurable
+			}
+			return reply.Incarnation, err
+		},
+	}
+}
+
+func (c *Client) listServers() []roster.NodeID {
+	return c.network.ListNodes(roster.RoleStorage, roster.RoleRelay)
+}
+
+func (c *Client) sendRequest(ctx context.Context, node roster.NodeID, payload []byte) (_ Reply, err error) {
+	var reply []byte
+	if node == c.mesh.Self() {
+		reply, err = c.serveLocally(ctx, node, payload)
+	} else {
+		reply, err = c.mesh.Request(ctx, node, Kind, payload, ReplySize)
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	return decodeReply(reply)
+}
