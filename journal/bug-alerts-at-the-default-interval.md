@@ -16,6 +16,7 @@ Two Prometheus 2.42 servers with default settings, one for each rule file, scrap
 | Healthy, 6 minutes | `DasnetHeadBehind` on 5 nodes | None |
 | Half of the storage nodes paused | No `DasnetCertificationStalled` | It fires after 140 s |
 | One invalid commitment | Fires after 50 s | Fires after 70 s |
+| 7 minutes after the nodes resumed | `DasnetHeadBehind` on 5 nodes | None |
 
 **Cost.** A stall is reported up to a minute later at short intervals. A new Prometheus reports a running node's earlier events once, because it cannot date them.
 
