@@ -16,8 +16,8 @@ const (
 	// A hold lasts for stragglerTimeout once half of the exits have pushed, and for holdTimeout in all.
 	// For a certified block, a lack of slack stretches both by up to maxHoldStretch.
 	stragglerTimeout, holdTimeout, maxHoldStretch = 400 * time.Millisecond, 1500 * time.Millisecond, 5
-	// trailingTimeout, stretched up to maxTrailingTimeout, after the pushes of half of the exits, a missing push trails.
-	trailingTimeout, maxTrailingTimeout = 600 * time.Millisecond, 1800 * time.Millisecond
+	// trailingTimeout after the pushes of half of the exits, a missing push trails.
+	trailingTimeout = 600 * time.Millisecond
 )
 
 // replyPool holds one block's re-encrypted replies until a step. A push starts a hold, which lasts until the other pushes have
@@ -141,7 +141,7 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 		return pool.hasPushed[exitIndex] || m.exits.checkMiss(exitIndex, pool.pushes, true, now)
 	})
 	isComplete := len(pool.lateExits) == 0 && m.countAwaitedPushes(pool)+m.Monitor.GetTable().DownRelays.Count() == 0
-	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= m.Monitor.StretchTimeout(trailingTimeout, maxTrailingTimeout)) {
+	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= trailingTimeout) {
 		pool.hasTrailed = true
 		m.Monitor.RecordTrailing(pool.height, pool.hasPushed)
 	}

@@ -20,7 +20,7 @@ const (
 	// trailingLifetime is how long a peer stays rated as trailing without a further block.
 	trailingLifetime = 3 * rounds.TickInterval
 	// maxLoadAfterExclusion is the load up to which the other relays take over from one that only trails.
-	maxLoadAfterExclusion = 60
+	maxLoadAfterExclusion = 40
 )
 
 // faultHistory is the part of peerState that outlives a link.

@@ -54,7 +54,7 @@ func TestCancelledExclusionsDoNotLengthenTheNextOne(t *testing.T) {
 
 func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 	const relayCount, trailingCount = 60, 20
-	for load, expectedCount := range map[int32]int{10: trailingCount, 50: 10, 58: 2, 60: 0, 100: 0} {
+	for load, expectedCount := range map[int32]int{10: trailingCount, 30: 15, 38: 3, 40: 0, 100: 0} {
 		m := newTestMonitor(relayCount)
 		m.networkLoad.Store(load)
 		isTimely := append(slices.Repeat([]bool{true}, relayCount-trailingCount), make([]bool, trailingCount)...)

@@ -21,7 +21,7 @@ const (
 	fastTimeConstant, slowTimeConstant = 4 * time.Second, 16 * time.Second
 
 	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
-	slackLoad, saturatedLoad = 25, 75
+	slackLoad, saturatedLoad = 25, 85
 	maxStretch               = 100
 )
 
