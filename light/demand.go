@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/backlog"
 )
 
 // requestInterval is how often a wait repeats its request, which would otherwise expire.
-const requestInterval = sampler.DemandLifetime / 6
+const requestInterval = backlog.RequestLifetime / 6
 
 var (
 	// ErrClosed is returned by a wait that Close ended.

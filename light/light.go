@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -30,25 +31,25 @@ type (
 	// Hash identifies a block header.
 	Hash = header.Hash
 	// Status is StatusUnknown, StatusAvailable or StatusRejected.
-	Status = sampler.Status
+	Status = verdict.Status
 	// Verdict is the answer about one block: Height, HeaderHash, Status, Reason and Evidence.
 	Verdict = sampler.Verdict
 	// Evidence is what a rejection rests on: EvidenceFraudProof or EvidenceCertificate. It is empty for other verdicts.
-	Evidence = sampler.Evidence
+	Evidence = verdict.Evidence
 )
 
 const (
 	// StatusUnknown means that the node lacks the header, the certificate or a sample. It is the zero value.
-	StatusUnknown = sampler.StatusUnknown
+	StatusUnknown = verdict.StatusUnknown
 	// StatusAvailable means that honest nodes can rebuild the block.
-	StatusAvailable = sampler.StatusAvailable
+	StatusAvailable = verdict.StatusAvailable
 	// StatusRejected means that the block is encoded incorrectly. Verdict.Evidence says how the node knows.
-	StatusRejected = sampler.StatusRejected
+	StatusRejected = verdict.StatusRejected
 
 	// EvidenceFraudProof means that the node verified a fraud proof itself.
-	EvidenceFraudProof = sampler.EvidenceFraudProof
+	EvidenceFraudProof = verdict.EvidenceFraudProof
 	// EvidenceCertificate means that two thirds of the storage nodes and half of the relays signed a rejection.
-	EvidenceCertificate = sampler.EvidenceCertificate
+	EvidenceCertificate = verdict.EvidenceCertificate
 
 	// DefaultRetention is the default of Config.Retention.
 	DefaultRetention = time.Hour
@@ -266,8 +267,8 @@ func (n *Node) performActions(output sampler.Output) {
 		n.links[relayIndex].close()
 		delete(n.links, relayIndex)
 	}
-	for _, relayIndex := range output.Dials {
-		n.links[relayIndex] = n.startLink(relayIndex)
+	for _, dial := range output.Dials {
+		n.links[dial.RelayIndex] = n.startLink(dial.RelayIndex, dial.IsStandby)
 	}
 	for _, message := range output.Messages {
 		n.links[message.RelayIndex].send(message.Data)
@@ -276,7 +277,7 @@ func (n *Node) performActions(output sampler.Output) {
 	n.stateMutex.Lock()
 	n.unwrittenVerdicts = nil
 	n.stateMutex.Unlock()
-	for _, verdict := range output.Verdicts {
-		n.publishVerdict(verdict)
+	for _, reported := range output.Verdicts {
+		n.publishVerdict(reported)
 	}
 }

@@ -2,6 +2,7 @@ package light
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -25,12 +26,16 @@ type link struct {
 	outgoing   [][]byte // Includes the message being written.
 }
 
-func (n *Node) startLink(relayIndex int) *link {
+func (n *Node) startLink(relayIndex int, isStandby bool) *link {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &link{node: n, relayIndex: relayIndex, cancelDial: cancel}
+	dial := n.dialer.Dial
+	if isStandby {
+		dial = n.dialer.DialStandby
+	}
 	n.goroutines.Go(func() {
 		defer cancel()
-		conn, err := n.dialer.Dial(ctx, relayIndex)
+		conn, err := dial(ctx, relayIndex)
 		if err != nil {
 			l.reportFailure(err)
 			return
@@ -86,6 +91,9 @@ func (l *link) reportFailure(err error) {
 	l.close()
 	n.runStep(l, func(now time.Time) {
 		n.sampler.HandleDisconnect(now, l.relayIndex)
+		if busy, isBusy := errors.AsType[*lightlink.BusyError](err); isBusy {
+			n.sampler.HandleBusy(l.relayIndex, busy.RetryDelay)
+		}
 		n.recordLinkFailure(now, err)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func (s *simulation) fillRelays() {
@@ -14,7 +15,7 @@ func (s *simulation) fillRelays() {
 
 func (s *simulation) waitForEntry(timeout time.Duration) {
 	s.t.Helper()
-	for deadline := s.clock.Add(timeout); !s.hasEntry(); s.advanceClock(s.getNextEventTime().Sub(s.clock)) {
+	for deadline := s.clock.Add(timeout); !s.connections.HasEntry(); s.advanceClock(s.getNextEventTime().Sub(s.clock)) {
 		if s.clock.After(deadline) {
 			s.t.Fatalf("no entry after %v", timeout)
 		}
@@ -25,19 +26,19 @@ func TestRefusedNodeFindsTheRelayWithCapacity(t *testing.T) {
 	for rank, timeout := range map[int]time.Duration{1: time.Second, 6: 20 * time.Second, 23: 8 * time.Minute} {
 		s := newSimulation(t, 24)
 		s.fillRelays()
-		freeIndex := slices.Index(s.relayRanks, rank)
+		freeIndex := slices.Index(s.connections.RelayRanks, rank)
 		s.relays[freeIndex].isFull = false
 		getWork := s.measureWork()
 		s.restartNode()
 		s.waitForEntry(timeout)
 		s.advanceClock(10 * time.Second)
 		// One dial for each full relay before it, and one for each standing connection.
-		if dialCount, _ := getWork(); s.entry.relayIndex != freeIndex || dialCount != rank+s.targetCount {
-			t.Errorf("entry %d after %d dials, expected %d after %d", s.entry.relayIndex, dialCount, freeIndex, rank+s.targetCount)
+		if dialCount, _ := getWork(); s.getEntryIndex() != freeIndex || dialCount != rank+s.connections.TargetCount {
+			t.Errorf("entry %d after %d dials, expected %d after %d", s.getEntryIndex(), dialCount, freeIndex, rank+s.connections.TargetCount)
 		}
 		// The exits of the node's first circuits may displace preferred relays, but the refusals must not.
-		for relayIndex, relayRank := range s.relayRanks {
-			if relayRank < s.targetCount-1 && s.findConnection(relayIndex) == nil && !s.isUnscheduledExit(relayIndex) {
+		for relayIndex, relayRank := range s.connections.RelayRanks {
+			if relayRank < s.connections.TargetCount-1 && s.connections.Find(relayIndex) == nil && !s.circuits.IsUnscheduledExit(relayIndex) {
 				t.Errorf("entry of rank %d: the full relay of rank %d is not a standby", rank, relayRank)
 			}
 		}
@@ -52,9 +53,9 @@ func TestRefusedNodeHoldsNoConnectionAndRarelyDials(t *testing.T) {
 	s.advanceClock(time.Minute)
 	getWork := s.measureWork()
 	missed := s.publishBlocks(2)
-	s.advanceClock(5*repairDelay - 2*blockInterval)
-	if dialCount, _ := getWork(); len(s.connections) != 0 || dialCount > 5 {
-		t.Errorf("%d connections after %d dials, expected none after at most 5", len(s.connections), dialCount)
+	s.advanceClock(5*step.RepairDelay - 2*blockInterval)
+	if dialCount, _ := getWork(); len(s.connections.List()) != 0 || dialCount > 5 {
+		t.Errorf("%d connections after %d dials, expected none after at most 5", len(s.connections.List()), dialCount)
 	}
 	if reason := s.GetHeaderVerdict(missed[0].hash).Reason; reason != ReasonRelaysFull || !s.GetProgress().IsRefused {
 		t.Errorf("reason %q and progress %+v, expected %q", reason, s.GetProgress(), ReasonRelaysFull)
@@ -76,7 +77,7 @@ func TestRefusedNodeHoldsNoConnectionAndRarelyDials(t *testing.T) {
 func TestNodeKeepsItsStandbysUnlessAllAreFull(t *testing.T) {
 	s := newSimulation(t, 24)
 	s.fillRelays()
-	s.relays[s.connections[1].relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+	s.relays[s.connections.List()[1].RelayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
 		if _, isRefusal := message.(*lightproto.Refusal); isRefusal {
 			return &lightproto.Refusal{RetryDelay: time.Second}
 		}
@@ -84,8 +85,8 @@ func TestNodeKeepsItsStandbysUnlessAllAreFull(t *testing.T) {
 	}
 	s.disconnectEntry()
 	s.advanceClock(10 * time.Second)
-	if count := s.countOpenConnections(); count != s.targetCount-1 {
-		t.Errorf("%d open connections, expected %d", count, s.targetCount-1)
+	if count := s.connections.CountOpen(); count != s.connections.TargetCount-1 {
+		t.Errorf("%d open connections, expected %d", count, s.connections.TargetCount-1)
 	}
 }
 

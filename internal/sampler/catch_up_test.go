@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/store"
 )
 
 func TestInterruptedCatchUpOutlastsTheRetention(t *testing.T) {
@@ -31,17 +33,17 @@ func TestInterruptedCatchUpOutlastsTheRetention(t *testing.T) {
 	if len(availableHeights) != head {
 		t.Errorf("%d of %d heights became available; progress = %+v", len(availableHeights), head, s.GetProgress())
 	}
-	if s.advanceClock(2 * testRetention); len(s.blocks) > 0 {
-		t.Errorf("%d blocks remain after the catch-up and the retention", len(s.blocks))
+	if s.advanceClock(2 * testRetention); len(s.blocks.List()) > 0 {
+		t.Errorf("%d blocks remain after the catch-up and the retention", len(s.blocks.List()))
 	}
 }
 
 func TestHeightWithoutAVerdictDoesNotStopPruning(t *testing.T) {
 	s := newGapSimulation(t)
 	s.restartNode()
-	s.advanceClock(testRetention + 2*maxPruneInterval)
-	if s.requireProgress(5, 1, 0); len(s.blocks) > 0 {
-		t.Errorf("%d blocks remain after the retention", len(s.blocks))
+	s.advanceClock(testRetention + 2*store.MaxPruneInterval)
+	if s.requireProgress(5, 1, 0); len(s.blocks.List()) > 0 {
+		t.Errorf("%d blocks remain after the retention", len(s.blocks.List()))
 	}
 }
 
@@ -50,11 +52,11 @@ func TestNodeFindsALateCertificateAtAnUnusedHeight(t *testing.T) {
 	s := newGapSimulation(t)
 	s.skippedHeights = []uint64{2}
 	s.publishBlocks(header.HeightWindow + 2)
-	s.requireProgress(3, s.head, 0)
+	s.requireProgress(3, s.blocks.Head(), 0)
 	s.skippedHeights = nil
 	s.published = append(s.published, s.newBlock(2))
 	s.publishBlocks(7)
-	s.requireProgress(1, s.head, 0)
+	s.requireProgress(1, s.blocks.Head(), 0)
 }
 
 func TestCatchUpOutlastsSilentRelays(t *testing.T) {
@@ -69,7 +71,7 @@ func TestCatchUpOutlastsSilentRelays(t *testing.T) {
 	s.requireStatus(s.published[head-1], StatusAvailable)
 
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
-	s.advanceClock(testRetention + 2*oldBlockTimeout)
+	s.advanceClock(testRetention + 2*step.OldBlockTimeout)
 	if progress := s.GetProgress(); progress.Connected || progress.FirstHeight > 2 {
 		t.Fatalf("progress = %+v, expected a node that is not connected and still follows height 2", progress)
 	}

@@ -13,11 +13,11 @@ func TestFailedCircuitDoesNotMakeContactsExits(t *testing.T) {
 				s.serveSamples = serveHonestly
 				s.publishBlocks(40)
 				s.requireAvailableThrough(53)
-				if !s.hasSuspects() {
+				if len(s.listOpened(0, 13)) < 2 {
 					t.Fatal("no circuit has failed")
 				}
 				for _, c := range s.opened[openedCount:] {
-					if s.findConnection(c.Exit) != nil {
+					if s.connections.Find(c.Exit) != nil {
 						t.Fatalf("the exit of path %+v is a contact", c.Path)
 					}
 				}

@@ -7,15 +7,15 @@ import (
 
 func TestCatchUpAvoidsTheContactsFromBeforeARestart(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	for _, c := range slices.Clone(s.connections[:7]) {
-		s.relays[c.relayIndex].closeConnection()
-		s.HandleDisconnect(s.now, c.relayIndex)
+	for _, c := range slices.Clone(s.connections.List()[:7]) {
+		s.relays[c.RelayIndex].closeConnection()
+		s.HandleDisconnect(s.clock, c.RelayIndex)
 	}
 	s.publishBlocks(4)
 	var fallbacks []int
-	for _, c := range s.connections {
-		if !s.isPreferred(c.relayIndex) {
-			fallbacks = append(fallbacks, c.relayIndex)
+	for _, c := range s.connections.List() {
+		if !s.connections.IsPreferred(c.RelayIndex) {
+			fallbacks = append(fallbacks, c.RelayIndex)
 		}
 	}
 	s.opened = nil

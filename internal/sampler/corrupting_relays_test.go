@@ -18,7 +18,7 @@ func (s *simulation) deliverDummiesAtOnce() {
 func TestSeriesOfCorruptingEntriesDoesNotMakeABlockSeemWithheld(t *testing.T) {
 	runWithSeeds(t, 4, nil, func(t *testing.T, seed byte) {
 		s := newSteadySimulation(t, 21, seed)
-		s.isObstructing = func(relayIndex int) bool { return s.relayRanks[relayIndex] < 6 }
+		s.isObstructing = func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex] < 6 }
 		s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(s.isObstructing) })
 		for range 5 {
 			s.publishBlock(s.newBlock(s.getNextHeight()))

@@ -32,15 +32,15 @@ func TestOnDemandNodeIsDisconnectedWhileIdle(t *testing.T) {
 	s := newLateSimulation(t)
 	s.SetOnDemand(true)
 	skipped := s.publishBlocks(10)
-	if len(s.connections) > 0 {
-		t.Fatalf("the idle node holds %d connections", len(s.connections))
+	if len(s.connections.List()) > 0 {
+		t.Fatalf("the idle node holds %d connections", len(s.connections.List()))
 	}
 	s.RequestHeight(s.clock, 55)
 	s.settleEvents()
 	s.requireStatus(skipped[4], StatusAvailable)
 	s.publishBlocks(10)
-	if len(s.connections) > 0 || len(s.verdicts) != 2 {
-		t.Fatalf("%d connections and verdicts %+v after the request", len(s.connections), s.verdicts)
+	if len(s.connections.List()) > 0 || len(s.verdicts) != 2 {
+		t.Fatalf("%d connections and verdicts %+v after the request", len(s.connections.List()), s.verdicts)
 	}
 	s.SetOnDemand(false)
 	s.settleEvents()

@@ -8,6 +8,8 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/backlog"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func TestRequestsOnASlowLinkDoNotDelayNewBlocks(t *testing.T) {
@@ -29,7 +31,9 @@ func TestRequestsOnASlowLinkDoNotDelayNewBlocks(t *testing.T) {
 			for height := range uint64(test.requestCount) {
 				s.RequestHeight(s.clock, height+1)
 			}
-			s.entry.congestion.windowGrowth = (maxActiveHeightCount - initialWindowSize) * onion.ClassCount
+			for range backlog.MaxActiveHeightCount * onion.ClassCount {
+				s.backlog.RecordReply(nil, 0)
+			}
 			requested := s.published[:20]
 			var blocks []*testBlock
 			for index := range 19 {
@@ -59,19 +63,19 @@ func TestRequestsForAbsentBlocksDoNotFillTheWindow(t *testing.T) {
 		s.RequestHeader(s.clock, header.Hash{1, index})
 	}
 	s.RequestHeight(s.clock, 7)
-	s.advanceClock(absentCount * time.Second / demandQueryRate)
+	s.advanceClock(absentCount * time.Second / backlog.QueryRate)
 	s.requireStatus(s.published[6], StatusAvailable)
 }
 
 func TestRequestsForAbsentBlocksDoNotFillTheWindowOfASlowEntry(t *testing.T) {
 	const absentCount = 40
 	s := newLateSimulation(t)
-	entry := s.relays[s.entry.relayIndex]
+	entry := s.relays[s.getEntryIndex()]
 	for index := range byte(absentCount) {
 		s.RequestHeader(s.clock, header.Hash{1, index})
 	}
 	s.RequestHeight(s.clock, 7)
-	for range absentCount / demandQueryRate { // The entry answers once per second.
+	for range absentCount / backlog.QueryRate { // The entry answers once per second.
 		entry.isSilent = true
 		s.advanceClock(time.Second)
 		entry.isSilent = false
@@ -90,7 +94,7 @@ func (l *slowLink) measureLag(blockCount int, lastRequested uint64) (maxLag int)
 		}
 		blocks = append(blocks, l.publishBlock(l.newBlock(l.getNextHeight())))
 		l.transferData(blockInterval)
-		maxLag = max(maxLag, countElements(blocks, func(b *testBlock) bool { return l.checkStatus(b, StatusAvailable) != nil }))
+		maxLag = max(maxLag, step.CountElements(blocks, func(b *testBlock) bool { return l.checkStatus(b, StatusAvailable) != nil }))
 	}
 	return maxLag
 }
@@ -111,8 +115,8 @@ func TestSlowdownDuringManyRequestsDoesNotDelayNewBlocks(t *testing.T) {
 	s := newSlowLink(newLateSimulation(t), 2)
 	s.bytesPerSecond *= speedFactor
 	s.transferData(10 * time.Second)
-	if lag := s.measureLag(1, requestCount); lag > 0 || len(s.demands) == 0 {
-		t.Fatalf("lag = %d with %d open requests on the fast link, expected no lag and some requests", lag, len(s.demands))
+	if lag := s.measureLag(1, requestCount); lag > 0 || !s.backlog.HasRequests() {
+		t.Fatalf("lag = %d with open requests = %t on the fast link, expected no lag and some requests", lag, s.backlog.HasRequests())
 	}
 	s.bytesPerSecond /= speedFactor
 	var violation error

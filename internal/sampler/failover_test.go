@@ -11,6 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/failover"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func TestRetriesReconnectsAndRestartsRequestTheSameCells(t *testing.T) {
@@ -66,7 +68,7 @@ func TestEntryThatObstructsIsReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSteadySimulation(t, 21, 1)
-			entryIndex := s.entry.relayIndex
+			entryIndex := s.getEntryIndex()
 			s.relays[entryIndex].endsNoReply = true
 			s.dropReplies(func(c testCircuit, b *testBlock) bool { return c.Entry == entryIndex && shouldDrop(c, b) })
 			s.publishBlocks(5)
@@ -77,7 +79,7 @@ func TestEntryThatObstructsIsReplaced(t *testing.T) {
 
 func TestEntryThatHidesAllBlocksIsReplaced(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	s.relays[s.entry.relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+	s.relays[s.getEntryIndex()].alterMessage = func(message lightproto.Message) lightproto.Message {
 		if _, isStatus := message.(*lightproto.Status); isStatus {
 			return message
 		}
@@ -90,7 +92,7 @@ func TestEntryThatHidesAllBlocksIsReplaced(t *testing.T) {
 func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
 	runWithSeeds(t, 2, []byte{10, 13}, func(t *testing.T, seed byte) {
 		s := newSteadySimulation(t, 21, seed)
-		entryIndex, honestIndex := s.entry.relayIndex, s.connections[1].relayIndex
+		entryIndex, honestIndex := s.getEntryIndex(), s.connections.List()[1].RelayIndex
 		s.configureRelays(func(index int) bool { return index != entryIndex && index != honestIndex }, func(relay *testRelay) {
 			relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 				if status, isStatus := message.(*lightproto.Status); isStatus {
@@ -106,8 +108,8 @@ func TestStandbysCannotDisplaceAWorkingEntry(t *testing.T) {
 			s.published = append(s.published, b)
 			s.advanceClock(time.Second)
 			s.publishBlock(b)
-			s.advanceClock([]time.Duration{1500 * time.Millisecond, maxBlockGap + 2*time.Second}[index/20])
-			if s.entry.relayIndex != entryIndex {
+			s.advanceClock([]time.Duration{1500 * time.Millisecond, 12*time.Second + 2*time.Second}[index/20])
+			if s.getEntryIndex() != entryIndex {
 				t.Fatalf("the node left its entry at height %d", b.Header.Height)
 			}
 		}
@@ -121,8 +123,8 @@ func TestHeaderWithoutAJointCertificateCausesNoWork(t *testing.T) {
 	s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
 	s.advanceClock(2 * time.Minute)
 	s.requireStatus(withheld, StatusUnknown)
-	circuitCount := countElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(13) })
-	if s.dialCount != s.targetCount || circuitCount != onion.ClassCount {
+	circuitCount := step.CountElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(13) })
+	if s.dialCount != s.connections.TargetCount || circuitCount != onion.ClassCount {
 		t.Errorf("%d dials and %d circuits for the height, expected only the first ones", s.dialCount, circuitCount)
 	}
 }
@@ -144,15 +146,15 @@ func TestUnanimousHintsAreBelievedForHalfOfTheRoster(t *testing.T) {
 	s := newSimulation(t, 21)
 	// The node stays only once every connection has sent such hints.
 	entries := map[int]bool{}
-	for range s.targetCount {
+	for range s.connections.TargetCount {
 		s.advanceClock(time.Second)
-		entries[s.entry.relayIndex] = true
-		s.deliverMessage(s.entry.relayIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
+		entries[s.getEntryIndex()] = true
+		s.deliverMessage(s.getEntryIndex(), &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
 	}
-	if len(entries) != s.targetCount {
-		t.Errorf("the node tried %d entries, expected %d", len(entries), s.targetCount)
+	if len(entries) != s.connections.TargetCount {
+		t.Errorf("the node tried %d entries, expected %d", len(entries), s.connections.TargetCount)
 	}
-	if downCount := countElements(s.entry.isDown, func(isDown bool) bool { return isDown }); downCount != 10 {
+	if downCount := step.CountElements(s.connections.RelayRanks, s.failover.IsDown); downCount != 10 {
 		t.Errorf("the node avoids %d relays, expected 10", downCount)
 	}
 }
@@ -163,7 +165,7 @@ func TestUnscheduledCircuitsAvoidContacts(t *testing.T) {
 	s.disconnectEntry()
 	s.restartNode()
 	for _, c := range s.opened {
-		if s.isPreferred(c.Exit) {
+		if s.connections.IsPreferred(c.Exit) {
 			t.Errorf("circuit %+v ends at a contact", c.Path)
 		}
 	}
@@ -206,18 +208,19 @@ func TestWithheldCellsReplaceNoSubscription(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
 	s.serveSamples = func(c testCircuit, b *testBlock) []byte { return make([]byte, len(serveHonestly(c, b))) }
 	s.publishBlocks(10)
-	if count := countElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(23) }); count != onion.ClassCount {
+	if count := step.CountElements(s.opened, func(c testCircuit) bool { return c.Heights.Contains(23) }); count != onion.ClassCount {
 		t.Errorf("relays serve %d circuits for the next block, expected %d", count, onion.ClassCount)
 	}
 }
 
 func TestSuspicionDoesNotLeadAllClassesToOneExit(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	s.suspects, s.suspicionEndsAt = s.Random.Perm(21)[1:], s.clock.Add(time.Minute)
+	trustedIndex := s.Random.IntN(21)
+	s.suspectRelays(func(relayIndex int) bool { return relayIndex != trustedIndex }, 1)
 	s.opened = nil
 	s.disconnectEntry()
 	for _, c := range s.opened {
-		if count := countElements(s.opened, func(other testCircuit) bool { return other.Exit == c.Exit }); count > 2 {
+		if count := step.CountElements(s.opened, func(other testCircuit) bool { return other.Exit == c.Exit }); count > 2 {
 			t.Fatalf("exit %d carries %d classes", c.Exit, count)
 		}
 	}
@@ -235,7 +238,7 @@ func TestBlocksAreAvailableWithUpToHalfOfTheRelaysDown(t *testing.T) {
 				s.advanceClock(3 * time.Minute)
 				blocks := s.publishBlocks(40)
 				s.advanceClock(5 * time.Minute)
-				unknownCounts = append(unknownCounts, countElements(blocks, func(b *testBlock) bool {
+				unknownCounts = append(unknownCounts, step.CountElements(blocks, func(b *testBlock) bool {
 					return s.GetHeaderVerdict(b.hash).Status != StatusAvailable
 				}))
 			}
@@ -327,19 +330,19 @@ func TestPauseOfUpToHalfOfTheRelaysDelaysOneBlockBriefly(t *testing.T) {
 		for runningPosition := range 3 { // Only this connection's relay keeps running. The first is the entry.
 			t.Run(fmt.Sprint(counts, runningPosition), func(t *testing.T) {
 				s := newSteadySimulation(t, counts[0], byte(runningPosition))
-				runningIndex := s.connections[runningPosition].relayIndex
+				runningIndex := s.connections.List()[runningPosition].RelayIndex
 				var paused []int
-				for _, c := range s.connections {
-					paused = append(paused, c.relayIndex)
+				for _, c := range s.connections.List() {
+					paused = append(paused, c.RelayIndex)
 				}
 				others := slices.DeleteFunc(s.Random.Perm(counts[0]), func(relayIndex int) bool { return slices.Contains(paused, relayIndex) })
-				paused = append(removeElement(paused, runningIndex), others...)[:counts[1]]
+				paused = append(step.RemoveElement(paused, runningIndex), others...)[:counts[1]]
 				isPaused := func(relayIndex int) bool { return slices.Contains(paused, relayIndex) }
 				s.configureRelays(isPaused, func(relay *testRelay) { relay.isSilent = true })
 				b := s.publishBlock(s.newBlock(13))
 				s.advanceClock(3500 * time.Millisecond)
 				s.reportDown(isPaused)
-				s.advanceClock(2 * entryTimeout) // The node may try two paused standbys.
+				s.advanceClock(2 * step.EntryTimeout) // The node may try two paused standbys.
 				s.requireStatus(b, StatusAvailable)
 				s.requirePromptVerdicts(20) // The node closes the silent connections meanwhile.
 			})
@@ -382,7 +385,7 @@ func TestRetriesOfWithheldBlocksShareNoCircuitWithTheNextHeight(t *testing.T) {
 			s.disconnectEntry()
 		}
 		for _, c := range s.opened[openedCount:] {
-			if c.Heights.First+lookahead < height && c.Heights.Last > height {
+			if c.Heights.First+step.Lookahead < height && c.Heights.Last > height {
 				t.Fatalf("a circuit opened at height %d covers %v", height, c.Heights)
 			}
 		}
@@ -392,14 +395,14 @@ func TestRetriesOfWithheldBlocksShareNoCircuitWithTheNextHeight(t *testing.T) {
 // A standby reads a flood of polls slowly, which would delay the request for a fraud proof.
 func TestEntryThatAlternatesItsHintsCausesFewPollsAndIsReplaced(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	entryIndex, initialPollCount := s.entry.relayIndex, s.pollCount
+	entryIndex, initialPollCount := s.getEntryIndex(), s.pollCount
 	for range 1000 {
 		s.deliverMessage(entryIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays))})
 		s.deliverMessage(entryIndex, s.newHints())
 	}
 	s.settleEvents()
-	if count := (s.pollCount - initialPollCount) / s.targetCount; count > entryHealthBurst+1 || s.entry.relayIndex == entryIndex {
+	if count := (s.pollCount - initialPollCount) / s.connections.TargetCount; count > failover.HealthBurst+1 || s.getEntryIndex() == entryIndex {
 		t.Errorf("%d polls per connection with entry %d, expected at most %d with another entry than %d",
-			count, s.entry.relayIndex, entryHealthBurst+1, entryIndex)
+			count, s.getEntryIndex(), failover.HealthBurst+1, entryIndex)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // alterPreferredRelays applies alter to the messages of the relayCount most preferred relays. The first is the entry.
 func (s *simulation) alterPreferredRelays(relayCount int, alter func(lightproto.Message)) {
-	s.configureRelays(func(relayIndex int) bool { return s.relayRanks[relayIndex] < relayCount }, func(relay *testRelay) {
+	s.configureRelays(func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex] < relayCount }, func(relay *testRelay) {
 		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 			alter(message)
 			return message

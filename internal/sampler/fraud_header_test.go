@@ -15,7 +15,7 @@ func TestFraudProofUnderAForgedHeaderRejectsNothing(t *testing.T) {
 	misencoded, fraud := s.newFraud(1)
 	_, otherKeys := newTestNetwork(t, 6)
 	forged := header.Sign(s.Network, otherKeys[roster.NodeID{Role: roster.RoleProducer}], 1, fraud.Header.Commitment)
-	s.deliverFraud(s.entry.relayIndex, &lightproto.Fraud{Header: forged, Proof: fraud.Proof})
+	s.deliverFraud(s.getEntryIndex(), &lightproto.Fraud{Header: forged, Proof: fraud.Proof})
 	s.advanceClock(10 * time.Second)
 	if verdict := s.GetVerdict(1); verdict.Status != StatusUnknown || len(s.verdicts) != 0 {
 		t.Fatalf("verdict %+v after %d reports, expected unknown and no report", verdict, len(s.verdicts))

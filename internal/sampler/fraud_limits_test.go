@@ -7,6 +7,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/sampler/fraud"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 const rejectionDeadline = 10 * time.Second
@@ -28,7 +30,7 @@ func TestNodeThatStartedDuringALongUncertifiedRunRejects(t *testing.T) {
 	s.requireStatus(misencoded, StatusRejected)
 
 	hidden := s.newUncertifiedBlock(distantHeight + 1)
-	s.deliverMessage(s.entry.relayIndex, s.newRejection(hidden))
+	s.deliverMessage(s.getEntryIndex(), s.newRejection(hidden))
 	s.requireStatus(hidden, StatusRejected)
 	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 }
@@ -37,15 +39,15 @@ func TestOneRelayFillsOnlyItsOwnQuotaOfDistantRejections(t *testing.T) {
 	const distantHeight = 1000
 	s := newSimulation(t, 6)
 	s.publishBlocks(1)
-	for offset := range uint64(distantRejectionBurst + 8) {
+	for offset := range uint64(fraud.ExcessRejectionBurst + 8) {
 		_, fraud := s.newFraud(distantHeight + offset)
-		s.deliverFraud(s.entry.relayIndex, fraud)
+		s.deliverFraud(s.getEntryIndex(), fraud)
 	}
-	if actual, expected := len(s.blocks), 1+distantRejectionBurst; actual != expected {
+	if actual, expected := len(s.blocks.List()), 1+fraud.ExcessRejectionBurst; actual != expected {
 		t.Errorf("the node holds %d blocks, expected %d", actual, expected)
 	}
 	misencoded, fraud := s.newFraud(2 * distantHeight)
-	s.deliverFraud(s.connections[1].relayIndex, fraud)
+	s.deliverFraud(s.connections.List()[1].RelayIndex, fraud)
 	s.requireStatus(misencoded, StatusRejected)
 }
 
@@ -53,14 +55,14 @@ func TestOneRelayFillsOnlyItsOwnQuotaOfDistantRejections(t *testing.T) {
 func (s *simulation) runBehindNAT(idleTimeout, duration time.Duration) {
 	for deadline := s.clock.Add(duration); s.clock.Before(deadline); s.publishBlocks(1) {
 		for relayIndex, relay := range s.relays {
-			c := s.findConnection(relayIndex)
-			relay.isSilent = c != nil && c.isOpen() && c != s.entry.connection && s.clock.Sub(c.statusAt) >= idleTimeout
+			c := s.connections.Find(relayIndex)
+			relay.isSilent = c != nil && c.IsOpen() && c != s.connections.Entry() && s.clock.Sub(c.StatusAt) >= idleTimeout
 		}
 	}
 }
 
 func (s *simulation) concealFraud() *testBlock {
-	hideFraud(s.relays[s.entry.relayIndex])
+	hideFraud(s.relays[s.getEntryIndex()])
 	misencoded, fraud := s.newFraud(s.getNextHeight())
 	s.publishFraud(fraud)
 	s.advanceClock(rejectionDeadline)
@@ -74,28 +76,41 @@ func TestNodeAdaptsItsKeepalivesToAShortNATTimeout(t *testing.T) {
 		s.runBehindNAT(idleTimeout, 3*time.Minute)
 		getWork := s.measureWork()
 		s.runBehindNAT(idleTimeout, 90*time.Second)
-		if dialCount, _ := getWork(); dialCount > 0 || s.countOpenConnections() != s.targetCount {
-			t.Errorf("%d relays: %d dials and %d connections, expected 0 and %d", relayCount, dialCount, s.countOpenConnections(), s.targetCount)
+		if dialCount, _ := getWork(); dialCount > 0 || s.connections.CountOpen() != s.connections.TargetCount {
+			t.Errorf("%d relays: %d dials and %d connections, expected 0 and %d", relayCount, dialCount, s.connections.CountOpen(), s.connections.TargetCount)
 		}
 		s.requireStatus(s.concealFraud(), StatusRejected)
+	}
+}
+
+func TestSomeStandbysOutlastAShortNATTimeoutWhileBlocksArrive(t *testing.T) {
+	for _, relayCount := range []int{6, 36} {
+		for _, duration := range []time.Duration{38 * time.Second, time.Minute, 90 * time.Second} {
+			s := newSimulation(t, relayCount)
+			s.connections.PollAll()
+			s.runBehindNAT(30*time.Second, duration)
+			s.requireStatus(s.concealFraud(), StatusRejected)
+		}
 	}
 }
 
 func TestKnownIssueConcealedFraudBeforeTheNodeHasDetectedItsNATTimeout(t *testing.T) {
 	const idleTimeout = 30 * time.Second
 	s := newSimulation(t, 6)
-	s.pollAllConnections()
-	s.runBehindNAT(idleTimeout, idleTimeout+2*blockInterval)
+	s.advanceClock(2 * time.Minute) // The network is idle.
+	s.connections.PollAll()
+	s.advanceClock(idleTimeout)
+	s.runBehindNAT(idleTimeout, blockInterval)
 	knownissuetest.ExpectFailure(t, s.checkStatus(s.concealFraud(), StatusRejected))
 }
 
-// The simulated relays grant no WaitPermit.
+// The simulated relays let no refused node wait.
 func TestKnownIssueRefusedNodeLearnsOfNoFraud(t *testing.T) {
 	s := newSimulation(t, 24)
 	s.fillRelays()
 	s.disconnectEntry()
 	s.advanceClock(time.Minute)
-	for len(s.connections) > 0 || s.dialAt.Sub(s.clock) <= rejectionDeadline {
+	for dialCount := s.dialCount; s.dialCount == dialCount; { // The next attempt follows over 10 s after this one.
 		s.advanceClock(s.getNextEventTime().Sub(s.clock))
 	}
 	misencoded, fraud := s.newFraud(1)
@@ -107,8 +122,8 @@ func TestKnownIssueRefusedNodeLearnsOfNoFraud(t *testing.T) {
 func TestKnownIssueConcealedFraudOnASlowNetworkIsRejectedLate(t *testing.T) {
 	const roundTrip = 4 * time.Second
 	p := newSimulation(t, 36).startProof(1)
-	for index, c := range p.connections {
-		if isColluding := c == p.entry.connection || index < 4; isColluding {
+	for index, c := range p.connections.List() {
+		if isColluding := c == p.connections.Entry() || index < 4; isColluding {
 			p.addSource(c, 0, 0, true)
 		} else {
 			p.addSource(c, time.Second, roundTrip, false)
@@ -130,21 +145,25 @@ func TestKnownIssueBothQuorumsMakeAMisencodedBlockAvailable(t *testing.T) {
 func TestKnownIssueBothQuorumsRejectAValidBlock(t *testing.T) {
 	s := newSimulation(t, 6)
 	valid := s.newBlock(1)
-	s.deliverMessage(s.entry.relayIndex, s.newRejection(valid))
+	s.deliverMessage(s.getEntryIndex(), s.newRejection(valid))
 	s.publishBlock(valid)
 	s.advanceClock(rejectionDeadline)
 	knownissuetest.ExpectFailure(t, s.checkStatus(valid, StatusAvailable))
 }
 
 func TestRejectedHeadersOfOneHeightAreBoundedAndExcludeNoCertifiedOne(t *testing.T) {
-	const tokenCount, expectedCount = maxHeadersPerHeight, 3 * maxHeadersPerHeight
+	const tokenCount, expectedCount = verdict.MaxHeadersPerHeight, 3 * verdict.MaxHeadersPerHeight
 	s := newSimulation(t, 6)
-	s.getDistantQuota(s.entry.connection).AllowN(s.clock, distantRejectionBurst-tokenCount)
-	for range expectedCount + 1 {
-		s.deliverMessage(s.entry.relayIndex, s.newRejection(s.newUncertifiedBlock(1)))
+	s.publishBlocks(1)
+	for offset := range uint64(fraud.ExcessRejectionBurst - tokenCount) {
+		s.deliverMessage(s.getEntryIndex(), s.newRejection(s.newUncertifiedBlock(1000+offset)))
 	}
-	if len(s.blocks) != expectedCount {
-		t.Errorf("the node holds %d blocks, expected %d", len(s.blocks), expectedCount)
+	initialCount := len(s.blocks.List())
+	for range expectedCount + 1 {
+		s.deliverMessage(s.getEntryIndex(), s.newRejection(s.newUncertifiedBlock(2)))
+	}
+	if count := len(s.blocks.List()) - initialCount; count != expectedCount {
+		t.Errorf("the node holds %d blocks of height 2, expected %d", count, expectedCount)
 	}
 	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 }

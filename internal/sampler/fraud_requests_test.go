@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/connections"
 )
 
 // proofSimulation gives each connection a delay of its notice and a round trip.
@@ -24,21 +25,21 @@ func (s *simulation) startProof(height uint64) *proofSimulation {
 	p := &proofSimulation{simulation: s, startedAt: s.clock}
 	p.block, p.fraud = s.newFraud(height)
 	s.frauds, s.timers = []*lightproto.Fraud{p.fraud}, nil
-	for _, c := range s.connections {
-		c.proofs = proofSource{}
+	for _, c := range s.connections.List() {
+		s.fraud.RemoveConnection(c)
 	}
 	return p
 }
 
-func (p *proofSimulation) scheduleMessage(c *connection, delay time.Duration, message lightproto.Message) {
-	p.timers = append(p.timers, testTimer{p.clock.Add(delay), func() { p.HandleData(p.clock, c.relayIndex, lightproto.Append(nil, message)) }})
+func (p *proofSimulation) scheduleMessage(c *connections.Connection, delay time.Duration, message lightproto.Message) {
+	p.timers = append(p.timers, testTimer{p.clock.Add(delay), func() { p.HandleData(p.clock, c.RelayIndex, lightproto.Append(nil, message)) }})
 	slices.SortStableFunc(p.timers, func(a, b testTimer) int { return a.dueAt.Compare(b.dueAt) })
 }
 
 // addSource makes c announce the proof. A colluder sends only the header.
-func (p *proofSimulation) addSource(c *connection, noticeDelay, roundTrip time.Duration, isColluding bool) {
+func (p *proofSimulation) addSource(c *connections.Connection, noticeDelay, roundTrip time.Duration, isColluding bool) {
 	p.scheduleMessage(c, noticeDelay, p.fraud.NewNotice())
-	p.relays[c.relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+	p.relays[c.RelayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
 		part, isPart := message.(*lightproto.FraudPart)
 		switch {
 		case !isPart:
@@ -73,16 +74,16 @@ func (p *proofSimulation) requireOneCopy(expectedLatency time.Duration) {
 func TestEntryIsAskedAtOnceDespiteAnEarlierNotice(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	p := newSimulation(t, 12).startProof(1)
-	p.addSource(p.connections[1], 0, 0, true)
-	p.addSource(p.entry.connection, time.Second, roundTrip, false)
+	p.addSource(p.connections.List()[1], 0, 0, true)
+	p.addSource(p.connections.Entry(), time.Second, roundTrip, false)
 	p.requireOneCopy(time.Second + 2*roundTrip)
 }
 
 func TestFirstNoticeAfterStaleOnesIsRequestedAtOnceAndWhole(t *testing.T) {
-	const roundTrip = time.Second
+	const roundTrip, staleNoticeAge = time.Second, 2 * time.Second
 	p := newSimulation(t, 12).startProof(1)
-	p.addSource(p.entry.connection, 0, 0, true)
-	for _, c := range p.connections[1:] {
+	p.addSource(p.connections.Entry(), 0, 0, true)
+	for _, c := range p.connections.List()[1:] {
 		p.addSource(c, staleNoticeAge, roundTrip, false)
 	}
 	p.requireOneCopy(staleNoticeAge + roundTrip)
@@ -93,10 +94,10 @@ func TestLateNodeWaitsLongerForItsEntryUpToALimit(t *testing.T) {
 		250 * time.Millisecond: time.Second, 1500 * time.Millisecond: 2 * time.Second,
 	} {
 		p := newSimulation(t, 12).startProof(1)
-		p.addSource(p.entry.connection, 0, 0, true)
-		p.addSource(p.connections[1], 0, 0, false)
+		p.addSource(p.connections.Entry(), 0, 0, true)
+		p.addSource(p.connections.List()[1], 0, 0, false)
 		p.settleEvents()
-		dueAt := p.requestProofAt
+		dueAt := p.clock.Add(2*time.Second + (time.Second*time.Duration(len(p.fraud.Proof))>>20+1)/2) // Half of the span.
 		p.advanceClock(dueAt.Sub(p.clock) - time.Nanosecond)
 		p.clock = dueAt.Add(lateness)
 		p.requireOneCopy(dueAt.Sub(p.startedAt) + expectedDelay)
@@ -131,16 +132,16 @@ func TestSamplerRejectsInTimeAfterOneHonestCopy(t *testing.T) {
 		copyCount := 0
 		for height := range uint64(runCount) {
 			p := s.startProof(height + 1)
-			s.lateness, s.lateUntil = test.lateness, s.clock.Add(time.Minute)
-			for index, rank := range s.Random.Perm(len(s.connections)) {
-				c, roundTrip := s.connections[index], test.roundTrip/2+s.drawDuration(test.roundTrip)
+			s.setLateness(test.lateness)
+			for index, rank := range s.Random.Perm(len(s.connections.List())) {
+				c, roundTrip := s.connections.List()[index], test.roundTrip/2+s.environment.DrawDuration(test.roundTrip)
 				switch {
 				case rank < test.colluderCount:
 					p.addSource(c, 0, 0, true)
-				case c == s.entry.connection:
+				case c == s.connections.Entry():
 					p.addSource(c, test.colluderLead+roundTrip, roundTrip, false)
 				default:
-					p.addSource(c, test.colluderLead+roundTrip+time.Second/2+s.drawDuration(time.Second), roundTrip, false)
+					p.addSource(c, test.colluderLead+roundTrip+time.Second/2+s.environment.DrawDuration(time.Second), roundTrip, false)
 				}
 			}
 			maxLatency = max(maxLatency, p.waitForRejection()-test.colluderLead)
@@ -152,4 +153,10 @@ func TestSamplerRejectsInTimeAfterOneHonestCopy(t *testing.T) {
 			t.Errorf("%s: expected at most %v copies and %v", name, maxMeanCopyCount, test.maxLatency)
 		}
 	}
+}
+
+// setLateness makes the node act for the next 20 s as if it had just handled a timer that late.
+func (s *simulation) setLateness(lateness time.Duration) {
+	s.environment.StartStep(s.clock.Add(10*time.Second), s.clock, false)
+	s.environment.StartStep(s.environment.Now.Add(s.environment.PlanTick(func() {})+lateness), s.clock, true)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/sampler/connections"
 )
 
 // publishFraud makes every connected relay announce fraud.
@@ -51,16 +52,16 @@ func hideFraud(relay *testRelay) {
 }
 
 func TestOneHonestConnectionSufficesForARejection(t *testing.T) {
-	for honestPosition := 1; honestPosition < maxConnectionCount; honestPosition++ {
+	for honestPosition := 1; honestPosition < connections.MaxCount; honestPosition++ {
 		s := newSimulation(t, 64)
-		honestIndex := s.connections[honestPosition].relayIndex
+		honestIndex := s.connections.List()[honestPosition].RelayIndex
 		s.configureRelays(func(relayIndex int) bool { return relayIndex != honestIndex }, hideFraud)
 		// An overload has exhausted the budget, and the colluders add false notices.
 		s.relays[honestIndex].isLate = true
-		s.retryBudget.ReserveN(s.clock, retryBurst)
+		s.exhaustBudget()
 		misencoded, fraud := s.newFraud(1)
 		for index := range 1000 {
-			if relayIndex := s.connections[index%maxConnectionCount].relayIndex; relayIndex != honestIndex {
+			if relayIndex := s.connections.List()[index%connections.MaxCount].RelayIndex; relayIndex != honestIndex {
 				invented := header.Hash{byte(index), byte(index >> 8)}
 				s.deliverMessage(relayIndex, fraud.NewNotice())
 				s.deliverMessage(relayIndex, &lightproto.FraudNotice{Height: 1, HeaderHash: invented, ProofSize: 1})
@@ -92,9 +93,9 @@ func TestProofIsDownloadedOnce(t *testing.T) {
 	s.publishFraud(fraud)
 	s.restartNode()
 	s.advanceClock(10 * time.Second)
-	hideFraud(s.relays[s.entry.relayIndex])
+	hideFraud(s.relays[s.getEntryIndex()])
 	hidden, hiddenFraud := s.newFraud(2)
-	s.deliverFraud(s.entry.relayIndex, hiddenFraud)
+	s.deliverFraud(s.getEntryIndex(), hiddenFraud)
 	s.publishFraud(hiddenFraud)
 	s.requireStatus(hidden, StatusUnknown)
 	s.advanceClock(10 * time.Second)
@@ -127,12 +128,12 @@ func TestRelayThatSendsFalseEvidenceIsAvoided(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, 9)
-			forgerIndex := s.connections[1].relayIndex
+			forgerIndex := s.connections.List()[1].RelayIndex
 			_, fraud := s.newFraud(1)
 			misbehave(s, forgerIndex, s.newBlock(1), fraud)
 			for range 20 {
 				s.advanceClock(time.Minute)
-				if s.findConnection(forgerIndex) != nil || len(s.verdicts) > 0 {
+				if s.connections.Find(forgerIndex) != nil || len(s.verdicts) > 0 {
 					t.Fatalf("connected to the forger, or verdicts %+v, expected neither", s.verdicts)
 				}
 			}

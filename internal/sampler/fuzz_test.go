@@ -27,8 +27,8 @@ func FuzzMessageSequence(f *testing.F) {
 		withheld := blocks[1]
 		s.dropReplies(func(c testCircuit, b *testBlock) bool { return b == withheld && c.Class == 0 })
 		for step := range slices.Chunk(script[:len(script)/3*3], 3) {
-			if len(s.connections) > 0 {
-				s.playEvent(step[0], s.connections[int(step[1])%len(s.connections)].relayIndex, step[2], blocks, fraud)
+			if len(s.connections.List()) > 0 {
+				s.playEvent(step[0], s.connections.List()[int(step[1])%len(s.connections.List())].RelayIndex, step[2], blocks, fraud)
 			}
 			s.advanceClock(time.Duration(step[1]) * 4 * time.Millisecond)
 		}
@@ -55,10 +55,12 @@ func (s *simulation) playEvent(kind byte, relayIndex int, argument byte, blocks 
 		&lightproto.FraudPart{Data: b.Header.Append(nil)},
 		&lightproto.FraudNotice{Height: b.Header.Height, HeaderHash: b.hash, ProofSize: len(fraud.Proof)},
 		&lightproto.Status{Head: uint64(argument), Pruned: uint64(argument / 8), DownRelays: wire.Bitmap{argument}},
-		&lightproto.CircuitStatus{CircuitID: s.lastCircuitID - uint16(argument%8), State: lightproto.CircuitState(argument % 3)},
-		&lightproto.Refusal{RetryDelay: time.Duration(argument%61) * time.Second, Reason: lightproto.RefusalReason(argument % 4)},
+		&lightproto.CircuitStatus{CircuitID: s.opened[len(s.opened)-1].id - uint16(argument%8), State: lightproto.CircuitState(argument % 3)},
+		&lightproto.Refusal{RetryDelay: time.Duration(argument%60) * time.Second, Reason: lightproto.RefusalReason(argument % 4), MayWait: argument%3 == 0},
 		newRecoveryCall(b),
 		&lightproto.Replies{HeaderHash: b.hash, ReplySize: 1, Entries: []byte{0, argument, 0}},
+		&lightproto.EntryDown{EntryIndex: max(s.getEntryIndex(), 0), DownRelays: wire.Bitmap{argument}},
+		&lightproto.CertificateAges{Ages: []lightproto.CertificateAge{{Height: uint64(argument) + 1}}},
 		hints,
 	}
 	switch index := int(kind) % (len(messages) + 4); index {

@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func (s *simulation) reportUnusedHeights(relayIndex int, heights onion.HeightRange) {
@@ -40,7 +41,7 @@ func TestHeightWithALateCertificateStaysInTheBacklog(t *testing.T) {
 		s.requireProgress(1, 1, 1)
 	}
 	s.published = append(s.published, s.newBlock(2))
-	s.advanceClock(repairDelay + retryInterval)
+	s.advanceClock(step.RepairDelay + step.RetryInterval)
 	s.requireProgress(1, 4, 0)
 }
 
@@ -69,14 +70,14 @@ func TestAvailableRunRestartsAfterAnUnusedHeight(t *testing.T) {
 func TestHeightIsUnusedOnlyIfEveryConnectionSaysSo(t *testing.T) {
 	s := newGapSimulation(t)
 	s.skippedHeights = []uint64{2}
-	s.relays[s.connections[s.targetCount-1].relayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
+	s.relays[s.connections.List()[s.connections.TargetCount-1].RelayIndex].alterMessage = func(message lightproto.Message) lightproto.Message {
 		if _, isUnused := message.(*lightproto.UnusedHeights); isUnused {
 			return nil
 		}
 		return message
 	}
 	for range 48 {
-		s.reportUnusedHeights(s.entry.relayIndex, onion.HeightRange{First: 2, Last: 2})
+		s.reportUnusedHeights(s.getEntryIndex(), onion.HeightRange{First: 2, Last: 2})
 		s.advanceClock(10 * time.Second)
 		s.requireProgress(1, 1, 1)
 	}
@@ -85,7 +86,7 @@ func TestHeightIsUnusedOnlyIfEveryConnectionSaysSo(t *testing.T) {
 func TestBacklogExcludesRejectedHeightsAfterARestart(t *testing.T) {
 	s := newGapSimulation(t)
 	_, fraud := s.newFraud(2)
-	s.deliverFraud(s.entry.relayIndex, fraud)
+	s.deliverFraud(s.getEntryIndex(), fraud)
 	s.killRelays(selectAll)
 	s.restartNode()
 	s.requireProgress(1, 1, 0)
@@ -169,7 +170,7 @@ func TestBacklogIsSkippedDuringAnUnnoticedStall(t *testing.T) {
 		s.published = append(s.published, s.newBlock(s.getNextHeight()))
 	}
 	s.SkipBacklog()
-	s.advanceClock(answerTimeout)
+	s.advanceClock(step.AnswerTimeout)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
 	s.advanceClock(5 * time.Second)
 	s.requireProgress(20, 21, 0) // One block may have been certified since the skip.

@@ -3,6 +3,8 @@ package sampler
 import (
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/sampler/store"
 )
 
 func TestLateVerdictIsKeptForTheWholeRetention(t *testing.T) {
@@ -10,7 +12,7 @@ func TestLateVerdictIsKeptForTheWholeRetention(t *testing.T) {
 		"late certificate": func(s *simulation, b *testBlock) {
 			uncertified := b.Announcement
 			uncertified.Certificate = nil
-			s.deliverMessage(s.entry.relayIndex, &uncertified)
+			s.deliverMessage(s.getEntryIndex(), &uncertified)
 			s.advanceClock(s.Retention / 2)
 			s.publishBlock(b)
 		},
@@ -31,7 +33,7 @@ func TestLateVerdictIsKeptForTheWholeRetention(t *testing.T) {
 			s.restartNode()
 			s.advanceClock(3*s.Retention/4 - time.Second)
 			s.requireStatus(b, StatusAvailable)
-			s.advanceClock(3 * maxPruneInterval)
+			s.advanceClock(3 * store.MaxPruneInterval)
 			s.requireStatus(b, StatusUnknown)
 		})
 	}

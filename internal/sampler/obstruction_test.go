@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 // discreditOtherRelays makes the selected relays claim, in hints and statuses, that all others are down.
@@ -31,7 +32,7 @@ func runObstructionTest(t *testing.T, test func(s *simulation, isFaulty func(rel
 	runWithSeeds(t, 8, nil, func(t *testing.T, seed byte) {
 		s := newSteadySimulation(t, 21, seed)
 		s.publishBlocks(3) // Renewals through faulty relays are now waiting for their first height.
-		entryIndex := s.entry.relayIndex
+		entryIndex := s.getEntryIndex()
 		isFaulty := func(relayIndex int) bool { return (relayIndex+int(seed))%3 == entryIndex%3 }
 		s.configureRelays(isFaulty, func(relay *testRelay) { relay.endsNoReply = true })
 		s.isObstructing = isFaulty
@@ -55,7 +56,7 @@ func TestObstructingRelaysThatAreNotExcludedDelayFewBlocks(t *testing.T) {
 	runObstructionTest(t, func(s *simulation, _ func(int) bool) {
 		s.publishBlocks(6)
 		s.requireAvailableThrough(21)
-		for range 3 * lookahead { // Each renewal that was sent before the attack may cost one retry.
+		for range 3 * step.Lookahead { // Each renewal that was sent before the attack may cost one retry.
 			s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 		}
 		s.requirePromptVerdicts(20)
@@ -64,11 +65,11 @@ func TestObstructingRelaysThatAreNotExcludedDelayFewBlocks(t *testing.T) {
 
 func TestOnlyHonestConnectionStaysTheEntryDespiteFalseHints(t *testing.T) {
 	s := newSteadySimulation(t, 6, 1)
-	entryIndex, getWork := s.entry.relayIndex, s.measureWork()
-	s.discreditOtherRelays(func(relayIndex int) bool { return relayIndex != entryIndex && s.isPreferred(relayIndex) })
+	entryIndex, getWork := s.getEntryIndex(), s.measureWork()
+	s.discreditOtherRelays(func(relayIndex int) bool { return relayIndex != entryIndex && s.connections.IsPreferred(relayIndex) })
 	s.publishBlocks(6)
 	s.requireAvailableThrough(18)
-	if _, circuitCount := getWork(); s.entry.relayIndex != entryIndex || circuitCount > 24 {
-		t.Errorf("entry %d after %d circuits, expected %d after at most 24", s.entry.relayIndex, circuitCount, entryIndex)
+	if _, circuitCount := getWork(); s.getEntryIndex() != entryIndex || circuitCount > 24 {
+		t.Errorf("entry %d after %d circuits, expected %d after at most 24", s.getEntryIndex(), circuitCount, entryIndex)
 	}
 }

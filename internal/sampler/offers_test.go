@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/upload"
 )
 
 // collectOffers returns how often the node has offered each header since s.uplink was cleared, after another duration.
@@ -26,16 +27,16 @@ func (s *simulation) collectOffers(duration time.Duration) map[header.Hash]int {
 
 // reportRestarts delivers hints in which the first restartCount relays have new incarnations.
 func (s *simulation) reportRestarts(restartCount int) {
-	hints := &lightproto.Hints{Incarnations: append([]onion.Incarnation{}, s.entry.incarnations...)}
+	hints := &lightproto.Hints{Incarnations: append([]onion.Incarnation{}, s.failover.Incarnations()...)}
 	for relayIndex := range restartCount {
 		hints.Incarnations[relayIndex] += 1000
 	}
-	s.deliverMessage(s.entry.relayIndex, hints)
+	s.deliverMessage(s.getEntryIndex(), hints)
 	s.settleEvents()
 }
 
 func TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays(t *testing.T) {
-	const relayCount, blockCount = 12, 2*maxOfferCount + 1
+	const relayCount, blockCount = 12, 2*upload.MaxOfferCount + 1
 	for name, test := range map[string]struct {
 		interrupt     func(*simulation)
 		expectedCount int
@@ -51,11 +52,11 @@ func TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays(t *
 			s.Retention = time.Hour
 			s.restartNode()
 			s.publishBlocks(blockCount)
-			s.pollAllConnections() // The standbys report their heads.
+			s.connections.PollAll() // The standbys report their heads.
 			s.settleEvents()
 			s.uplink = nil
 			test.interrupt(s)
-			if count, expected := len(s.collectOffers(offerInterval-time.Second)), min(test.expectedCount, maxOfferCount); count != expected {
+			if count, expected := len(s.collectOffers(upload.OfferInterval-time.Second)), min(test.expectedCount, upload.MaxOfferCount); count != expected {
 				t.Errorf("%d headers were offered at once, expected %d", count, expected)
 			}
 			offerCounts := s.collectOffers(time.Minute)
@@ -75,8 +76,8 @@ func TestRecoveryOfNewerBlocksPostponesPruningByAtMostTheRetention(t *testing.T)
 	const callInterval = 30 * time.Second
 	s := newSteadySimulation(t, 12, 1)
 	oldest, called := s.published[0], s.published[11]
-	start := s.blocks[oldest.hash].firstSeen
-	for s.blocks[oldest.hash] != nil && s.clock.Sub(start) < 3*s.Retention {
+	start := s.blocks.Find(oldest.hash).FirstSeen
+	for s.blocks.Find(oldest.hash) != nil && s.clock.Sub(start) < 3*s.Retention {
 		if s.clock.Sub(start) >= s.Retention-2*callInterval {
 			s.callForCells(called)
 		}
@@ -125,7 +126,7 @@ func checkOfferOfRequestedBlock(t *testing.T, prepareLoss func(s *simulation)) e
 func TestRequestedBlockIsOfferedAlthoughStandbysConnectAfterOtherRecoveries(t *testing.T) {
 	err := checkOfferOfRequestedBlock(t, func(s *simulation) {
 		s.published = nil
-		s.configureRelays(func(relayIndex int) bool { return relayIndex != s.entry.relayIndex },
+		s.configureRelays(func(relayIndex int) bool { return relayIndex != s.getEntryIndex() },
 			func(relay *testRelay) { relay.greetingDelay = 3 * time.Second })
 	})
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func selectAll(int) bool  { return true }
@@ -16,8 +18,8 @@ func selectNone(int) bool { return false }
 
 // selectThird selects the entry, and other relays up to a third of the roster.
 func (s *simulation) selectThird() func(relayIndex int) bool {
-	selected := []int{s.entry.relayIndex}
-	selected = append(selected, removeElement(s.Random.Perm(len(s.relays)), selected[0])[:len(s.relays)/3-1]...)
+	selected := []int{s.getEntryIndex()}
+	selected = append(selected, step.RemoveElement(s.Random.Perm(len(s.relays)), selected[0])[:len(s.relays)/3-1]...)
 	return func(relayIndex int) bool { return slices.Contains(selected, relayIndex) }
 }
 
@@ -36,11 +38,11 @@ func newSteadySimulation(t testing.TB, relayCount int, seed byte) *simulation {
 
 func TestStallOfAllRelaysCausesNoDialAndNoCircuit(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
-	s.pollAllConnections() // No keepalive is due during the stall.
+	s.connections.PollAll() // No keepalive is due during the stall.
 	s.settleEvents()
 	getWork, initialPollCount := s.measureWork(), s.pollCount
 	announced := s.newBlock(13)
-	s.deliverMessage(s.entry.relayIndex, &announced.Announcement)
+	s.deliverMessage(s.getEntryIndex(), &announced.Announcement)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
 	s.publishBlock(announced)
 	s.publishBlocks(3)
@@ -54,7 +56,7 @@ func TestStallOfAllRelaysCausesNoDialAndNoCircuit(t *testing.T) {
 
 func TestBurstThatMakesAllRelaysLateCausesNoRetry(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
-	s.pollAllConnections()
+	s.connections.PollAll()
 	s.settleEvents()
 	getWork, initialPollCount := s.measureWork(), s.pollCount
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isLate = true })
@@ -65,8 +67,10 @@ func TestBurstThatMakesAllRelaysLateCausesNoRetry(t *testing.T) {
 	if dialCount, circuitCount := getWork(); dialCount+circuitCount > 0 || s.pollCount-initialPollCount > 10 {
 		t.Errorf("%d dials, %d circuits and %d polls in 40 s", dialCount, circuitCount, s.pollCount-initialPollCount)
 	}
-	// The entry alone stays late.
-	s.configureRelays(func(index int) bool { return index != s.entry.relayIndex }, func(relay *testRelay) { relay.isLate = false })
+	// The entry alone stays late, and the others exclude it.
+	entryIndex := s.getEntryIndex()
+	s.configureRelays(func(index int) bool { return index != entryIndex }, func(relay *testRelay) { relay.isLate = false })
+	s.relays[entryIndex].isReportedDown = true
 	s.advanceClock(6 * time.Second)
 	s.requireAvailableThrough(17)
 }
@@ -141,15 +145,15 @@ func TestSilentThirdDelaysOneBlockBriefly(t *testing.T) {
 
 func TestNodeReturnsToHealedRelays(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
-	entryIndex := s.entry.relayIndex
+	entryIndex := s.getEntryIndex()
 	s.killRelays(s.selectThird())
 	s.advanceClock(3 * time.Minute)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isKilled = false })
 	s.reportDown(func(int) bool { return false })
 	s.advanceClock(time.Hour)
-	preferredCount := countElements(s.connections, func(c *connection) bool { return s.isPreferred(c.relayIndex) })
-	if s.entry.relayIndex != entryIndex || preferredCount != s.targetCount {
-		t.Errorf("entry %d and %d preferred relays, expected %d and %d", s.entry.relayIndex, preferredCount, entryIndex, s.targetCount)
+	preferredCount := step.CountElements(s.connections.List(), func(c *connections.Connection) bool { return s.connections.IsPreferred(c.RelayIndex) })
+	if s.getEntryIndex() != entryIndex || preferredCount != s.connections.TargetCount {
+		t.Errorf("entry %d and %d preferred relays, expected %d and %d", s.getEntryIndex(), preferredCount, entryIndex, s.connections.TargetCount)
 	}
 }
 

@@ -3,18 +3,22 @@ package sampler
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // BenchmarkFailover opens all circuits at a new entry, with and without spare keys.
 func BenchmarkFailover(b *testing.B) {
-	for _, spareKeyCount := range []int{0, maxSpareKeyCount} {
-		b.Run(fmt.Sprintf("spare=%d", spareKeyCount), func(b *testing.B) {
+	for _, hasSpareKeys := range []bool{false, true} {
+		b.Run(fmt.Sprintf("spare=%t", hasSpareKeys), func(b *testing.B) {
 			s := newSimulation(b, 64)
 			for b.Loop() {
 				b.StopTimer()
-				s.circuits, s.middleKeys, s.exitKeys, s.retryBudget = nil, nil, nil, newRetryBudget(s.Network)
-				s.prepareAt = s.now
-				s.addSpareKeys(spareKeyCount)
+				s.advanceClock(time.Minute)
+				s.circuits.DiscardSpareKeys()
+				if hasSpareKeys {
+					s.circuits.AddAllSpareKeys()
+				}
+				s.circuits.HandleLeave(false)
 				b.StartTimer()
 				s.Advance(s.clock)
 			}

@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,18 +9,15 @@ import (
 
 // steerToColluders ends each circuit with an honest relay, as a colluding entry can, and makes the node suspect all honest relays.
 func (s *simulation) steerToColluders(isHonest func(relayIndex int) bool) {
-	s.suspects = slices.Repeat(slices.DeleteFunc(s.Random.Perm(len(s.relays)), func(relayIndex int) bool { return !isHonest(relayIndex) }), 8)
-	s.suspicionEndsAt = s.clock.Add(time.Hour)
-	for _, c := range slices.Clone(s.circuits) {
-		s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: c.id})
-	}
+	s.suspectRelays(isHonest, 8)
+	s.loseCircuits(func(testCircuit) bool { return true })
 	s.settleEvents()
 }
 
 func (s *simulation) requireAllSamplesWithoutVerdict(b *testBlock) {
 	s.t.Helper()
 	s.requireStatus(b, StatusUnknown)
-	if sampled := s.blocks[b.hash]; sampled == nil || sampled.sampling == nil || sampled.verifiedShards != allShards {
+	if sampled := s.blocks.Find(b.hash); sampled == nil || sampled.Sampling == nil || !sampled.HasAllSamples() {
 		s.t.Fatalf("block %+v, expected the colluders to serve every sample", sampled)
 	}
 }
@@ -33,7 +29,7 @@ func TestThirdOfManyRelaysCannotMakeAPrunedBlockAvailable(t *testing.T) {
 	s.SkipBacklog()
 	// The entry, three standbys and 17 relays that are not contacts have kept the block.
 	isHonest := func(relayIndex int) bool {
-		return s.relayRanks[relayIndex] >= 4 && s.relayRanks[relayIndex] < relayCount-17
+		return s.connections.RelayRanks[relayIndex] >= 4 && s.connections.RelayRanks[relayIndex] < relayCount-17
 	}
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = 5 })
 	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isHonest) })
@@ -52,12 +48,12 @@ func TestLateSamplesCannotMakeAPrunedHeadAvailable(t *testing.T) {
 	s.dropReplies(func(testCircuit, *testBlock) bool { return true })
 	head := s.publishBlock(s.newBlock(s.getNextHeight()))
 	s.advanceClock(2 * time.Minute)
-	entryIndex := s.entry.relayIndex
-	isHonest := func(relayIndex int) bool { return relayIndex != entryIndex && s.relayRanks[relayIndex] < 9 }
+	entryIndex := s.getEntryIndex()
+	isHonest := func(relayIndex int) bool { return relayIndex != entryIndex && s.connections.RelayRanks[relayIndex] < 9 }
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = head.Header.Height })
 	s.advanceClock(time.Minute)
 	s.dropReplies(func(c testCircuit, _ *testBlock) bool { return c.usesRelay(isHonest) })
-	s.blocks[head.hash].retryAt = time.Time{}
+	s.blocks.Find(head.hash).RetryAt = time.Time{}
 	s.steerToColluders(isHonest)
 	s.advanceClock(30 * time.Second)
 	s.requireAllSamplesWithoutVerdict(head)
@@ -67,11 +63,11 @@ func TestLyingStandbysAndALostCircuitDoNotKeepANewNodeUndecided(t *testing.T) {
 	for _, liarCount := range []int{1, 4} {
 		s := newSimulation(t, 120)
 		isLying := func(relayIndex int) bool {
-			return 1 <= s.relayRanks[relayIndex] && s.relayRanks[relayIndex] <= liarCount
+			return 1 <= s.connections.RelayRanks[relayIndex] && s.connections.RelayRanks[relayIndex] <= liarCount
 		}
 		s.configureRelays(isLying, func(relay *testRelay) { relay.prunedHeight = 1000 })
-		s.pollAllConnections()
-		s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: s.circuits[0].id})
+		s.connections.PollAll()
+		s.deliverMessage(s.getEntryIndex(), &lightproto.CircuitStatus{CircuitID: s.listCircuits()[0].id})
 		s.settleEvents()
 		for _, b := range s.publishBlocks(3) {
 			s.requireStatus(b, StatusAvailable)

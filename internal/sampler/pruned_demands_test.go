@@ -3,6 +3,8 @@ package sampler
 import (
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/sampler/backlog"
 )
 
 // newPrunedDemandSimulation returns an on-demand node that has disconnected after finding height 7 pruned.
@@ -38,9 +40,9 @@ func TestPrunedDemandDoesNotPreventSampling(t *testing.T) {
 
 func TestPrunedDemandExpires(t *testing.T) {
 	s := newPrunedDemandSimulation(t)
-	s.advanceClock(prunedDemandLifetime)
+	s.advanceClock(backlog.PrunedRequestLifetime)
 	s.RequestHeight(s.clock, 7)
 	if reason := s.GetVerdict(7).Reason; reason != reasonDisconnected {
-		t.Errorf("reason = %q after prunedDemandLifetime, expected %q", reason, reasonDisconnected)
+		t.Errorf("reason = %q after backlog.PrunedRequestLifetime, expected %q", reason, reasonDisconnected)
 	}
 }

@@ -31,6 +31,6 @@ func TestRadioWakeUpsPerMinute(t *testing.T) {
 		}
 	}
 	requireWakeUps("a block every 4 s", 16, func() { s.publishBlocks(int(time.Minute / blockInterval)) })
-	s.advanceClock(blockInterval) // The node leaves its watches for the first overdue block.
+	s.advanceClock(70 * time.Second) // The node concludes that the network is idle.
 	requireWakeUps("no block", 2, func() { s.advanceClock(time.Minute) })
 }

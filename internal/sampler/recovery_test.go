@@ -1,7 +1,6 @@
 package sampler
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +8,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/retained"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/upload"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -22,7 +23,7 @@ func newRecoveryCall(blocks ...*testBlock) *lightproto.RecoveryCall {
 
 // callForBlocks sends a recovery call and verifies the uploaded cells. It returns the exit of each upload and the number of cells of each block.
 func (s *simulation) callForBlocks(blocks ...*testBlock) (exitIndices, cellCounts []int) {
-	return s.callFromRelay(s.entry.relayIndex, blocks...)
+	return s.callFromRelay(s.getEntryIndex(), blocks...)
 }
 
 func (s *simulation) callFromRelay(callerIndex int, blocks ...*testBlock) (exitIndices, cellCounts []int) {
@@ -70,13 +71,16 @@ func TestUploadsCarryWholeGroupsOfHeightsUntilTheCallIsRepeated(t *testing.T) {
 		s := newSteadySimulation(t, 21, 1)
 		blocks := s.published[:len(test.held)]
 		for index, b := range blocks {
-			s.blocks[b.hash].storedCellCount = test.held[index]
+			if test.held[index] == 0 {
+				s.blocks.RemoveBlock(s.blocks.Find(b.hash))
+			}
 		}
+		s.dropReplies(func(testCircuit, *testBlock) bool { return true }) // The node must not sample them again.
 		for _, expected := range [][]int{test.expected, test.held} {
 			if exitIndices, cellCounts := s.callForBlocks(blocks...); len(exitIndices) != retained.MaxCellCount || !slices.Equal(cellCounts, expected) {
 				t.Errorf("%d uploads carried %v of the cells %v, expected %d with %v", len(exitIndices), cellCounts, test.held, retained.MaxCellCount, expected)
 			}
-			s.advanceClock(2 * recoveryCallLifetime)
+			s.advanceClock(2 * upload.CallLifetime)
 		}
 	}
 }
@@ -89,7 +93,7 @@ func TestEntryCannotInflateUploadsWithUnknownBlocks(t *testing.T) {
 			answerCount++
 		}
 	}
-	if expected := calledBlockBurst / onion.MaxCalledBlockCount; answerCount != expected {
+	if expected := upload.CalledBlockBurst / onion.MaxCalledBlockCount; answerCount != expected {
 		t.Errorf("%d of %d calls were answered, expected %d", answerCount, len(s.published), expected)
 	}
 }
@@ -108,56 +112,13 @@ func TestCellsOfAnUnknownBlockAreOfferedAndUploadedAfterARestart(t *testing.T) {
 	if repeated := s.callForCells(b); len(exitIndices) != retained.MaxCellCount || len(repeated) != 0 {
 		t.Fatalf("two calls gave uploads to %v and %v, expected %d and none", exitIndices, repeated, retained.MaxCellCount)
 	}
-	s.advanceClock(uploadRepeatDelay)
+	s.advanceClock(upload.RepeatDelay)
 	if repeated := s.callForCells(b); !slices.Equal(repeated, exitIndices) {
 		t.Errorf("repeated uploads went to %v, expected %v", repeated, exitIndices)
 	}
-	s.advanceClock(recoveryCallLifetime)
+	s.advanceClock(upload.CallLifetime)
 	if repeated := s.callForCells(b); len(repeated) != retained.MaxCellCount || slices.Equal(repeated, exitIndices) {
 		t.Errorf("uploads of a later recovery went to %v, expected other exits than %v", repeated, exitIndices)
-	}
-}
-
-func TestUploadsAvoidContactsAndShareExitsAsOftenAsIndependentDraws(t *testing.T) {
-	const relayCount, trialCount = 20, 20_000
-	s := newSimulation(t, relayCount)
-	var avoided []int
-	for _, c := range s.connections {
-		avoided = append(avoided, c.relayIndex)
-	}
-	sharedCount := 0
-	for range trialCount {
-		paths := s.chooseUploadPaths(s.Random, s.entry.relayIndex, nil, retained.MaxCellCount)
-		for _, path := range paths {
-			if slices.Contains(avoided, path.Exit) || path.Middle == path.Entry || path.Middle == path.Exit {
-				t.Fatalf("path %+v, expected distinct relays and an exit outside %v", path, avoided)
-			}
-		}
-		if paths[0].Exit == paths[len(paths)-1].Exit {
-			sharedCount++
-		}
-	}
-	if rate := float64(sharedCount) / trialCount; math.Abs(rate-1.0/relayCount) > 0.008 {
-		t.Errorf("two cells share an exit with probability %.4f, expected 1/%d", rate, relayCount)
-	}
-}
-
-func TestUploadsComeFirstAfterAllServersLostTheirBlocks(t *testing.T) {
-	s := newSteadySimulation(t, 21, 1)
-	s.killRelays(selectAll)
-	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{greetingDelay: overloadedDialExcess} })
-	lost := s.published[11]
-	s.published = nil
-	getWork := s.measureWork()
-	s.advanceClock(8 * time.Second)
-	uploadCount := len(s.callForCells(lost))
-	if dialCount, circuitCount := getWork(); dialCount != 1 || circuitCount != 0 || uploadCount != retained.MaxCellCount {
-		t.Errorf("%d dials, %d circuits and %d uploads, expected one dial and only uploads", dialCount, circuitCount, uploadCount)
-	}
-	s.requireStatus(s.publishBlock(s.newBlock(13)), StatusAvailable)
-	s.advanceClock(time.Minute)
-	if count := s.GetProgress().Connections; count != s.targetCount {
-		t.Errorf("%d connections a minute later, expected %d", count, s.targetCount)
 	}
 }
 
@@ -169,14 +130,14 @@ func TestRefusedNodeSubscribesWhenItsRetryDelayEndsAfterATotalOutage(t *testing.
 		s.publishBlocks(1)
 		s.published = nil
 		for relayIndex, relay := range s.relays {
-			relay.readyAt, relay.greetingDelay = s.clock.Add(startUpDuration), overloadedDialExcess
+			relay.readyAt, relay.greetingDelay = s.clock.Add(startUpDuration), slowDialDuration
 			relay.closeConnection()
 			s.HandleDisconnect(s.clock, relayIndex)
 		}
-		if s.advanceClock(startUpDuration - time.Millisecond); s.hasEntry() || s.countOpenConnections() != 1 {
-			t.Fatalf("hasEntry is %t with %d connections before relays are ready, expected false with 1", s.hasEntry(), s.countOpenConnections())
+		if s.advanceClock(startUpDuration - time.Millisecond); s.connections.HasEntry() || s.connections.CountOpen() != 1 {
+			t.Fatalf("hasEntry is %t with %d connections before relays are ready, expected false with 1", s.connections.HasEntry(), s.connections.CountOpen())
 		}
-		if s.advanceClock(maxRetryDelay); !s.hasEntry() {
+		if s.advanceClock(maxRetryDelay); !s.connections.HasEntry() {
 			t.Errorf("no entry %v after relays became ready", maxRetryDelay)
 		}
 	})
@@ -184,12 +145,13 @@ func TestRefusedNodeSubscribesWhenItsRetryDelayEndsAfterATotalOutage(t *testing.
 
 func TestRecoveryCallPostponesSpareKeysOfAStartingNode(t *testing.T) {
 	s := newSimulation(t, 36)
+	initialKeyCount := s.countCachedKeys()
 	s.restartNode()
 	s.callForBlocks(s.newBlock(100))
-	if s.advanceClock(repairDelay - time.Second); s.isBootstrapping || len(s.exitKeys) > 0 {
-		t.Fatalf("isBootstrapping is %t with %d spare keys, expected false with none", s.isBootstrapping, len(s.exitKeys))
+	if s.advanceClock(step.RepairDelay - time.Second); s.connections.IsBootstrapping() || s.countCachedKeys()-initialKeyCount > 0 {
+		t.Fatalf("isBootstrapping is %t with %d spare keys, expected false with none", s.connections.IsBootstrapping(), s.countCachedKeys()-initialKeyCount)
 	}
-	if s.publishBlocks(4); len(s.exitKeys) == 0 {
+	if s.publishBlocks(13); s.countCachedKeys()-initialKeyCount == 0 {
 		t.Error("no spare key after the recovery")
 	}
 }

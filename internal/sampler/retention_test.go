@@ -14,7 +14,9 @@ import (
 func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 	s := newSimulation(t, 12)
 	// The entry and three relays that are not contacts have kept the block.
-	isHonest := func(relayIndex int) bool { return s.relayRanks[relayIndex] > 0 && s.relayRanks[relayIndex] < 9 }
+	isHonest := func(relayIndex int) bool {
+		return s.connections.RelayRanks[relayIndex] > 0 && s.connections.RelayRanks[relayIndex] < 9
+	}
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.prunedHeight = 5 })
 	s.serveSamples = func(c testCircuit, b *testBlock) []byte {
 		if c.usesRelay(isHonest) {
@@ -26,17 +28,15 @@ func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.isSilent = true })
 	s.restartNode()
 	// Before any honest relay has greeted the node, failures have steered it toward the colluders.
-	s.suspects = slices.DeleteFunc(s.Random.Perm(12), func(relayIndex int) bool { return !isHonest(relayIndex) })
-	s.suspects = slices.Repeat(s.suspects, onion.ClassCount)
-	s.suspicionEndsAt = s.clock.Add(time.Hour)
+	s.suspectRelays(isHonest, onion.ClassCount)
 	s.published = []*testBlock{pruned}
-	s.deliverMessage(s.entry.relayIndex, &pruned.Announcement)
-	for _, c := range slices.Clone(s.circuits) {
-		s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: c.id})
+	s.deliverMessage(s.getEntryIndex(), &pruned.Announcement)
+	for _, c := range slices.Clone(s.listCircuits()) {
+		s.deliverMessage(s.getEntryIndex(), &lightproto.CircuitStatus{CircuitID: c.id})
 	}
 	s.settleEvents()
 	s.configureRelays(isHonest, func(relay *testRelay) { relay.isSilent = false })
-	if b := s.blocks[pruned.hash]; b.sampling == nil || b.verifiedShards != allShards {
+	if b := s.blocks.Find(pruned.hash); b.Sampling == nil || !b.HasAllSamples() {
 		t.Fatalf("block %+v, expected the colluders to serve every sample, but no verdict", b)
 	}
 	s.advanceClock(time.Minute)
@@ -98,8 +98,8 @@ func TestSleepThatStopsTheMonotonicClockReconnects(t *testing.T) {
 	getWork := s.measureWork()
 	s.skew = 5 * time.Minute
 	s.settleEvents()
-	if dialCount, _ := getWork(); dialCount != 1 || len(s.connections) != 1 || !s.isSubscribed() {
-		t.Errorf("%d dials and %d connections after the sleep, expected one new, subscribed connection", dialCount, len(s.connections))
+	if dialCount, _ := getWork(); dialCount != 1 || len(s.connections.List()) != 1 || !s.circuits.IsSubscribed() {
+		t.Errorf("%d dials and %d connections after the sleep, expected one new, subscribed connection", dialCount, len(s.connections.List()))
 	}
 }
 
@@ -107,9 +107,9 @@ func TestFewColludersCannotMakeThePrunedHeadOfAnIdleNetworkAvailable(t *testing.
 	s := newSimulation(t, 12)
 	b := s.publishBlocks(3)[2]
 	s.advanceClock(2 * testRetention)
-	colluders := []int{s.entry.relayIndex}
+	colluders := []int{s.getEntryIndex()}
 	for relayIndex := range s.relays {
-		if !s.isPreferred(relayIndex) && len(colluders) < 4 {
+		if !s.connections.IsPreferred(relayIndex) && len(colluders) < 4 {
 			colluders = append(colluders, relayIndex)
 		}
 	}
@@ -120,7 +120,7 @@ func TestFewColludersCannotMakeThePrunedHeadOfAnIdleNetworkAvailable(t *testing.
 	s.requireStatus(b, StatusUnknown)
 	hints := s.newHints() // The entry reports the honest relays that are not contacts as down.
 	for relayIndex := range s.relays {
-		if isHonest(relayIndex) && !s.isPreferred(relayIndex) {
+		if isHonest(relayIndex) && !s.connections.IsPreferred(relayIndex) {
 			hints.Incarnations[relayIndex] = 0
 		}
 	}
@@ -141,7 +141,9 @@ func TestFewColludersCannotMakeThePrunedHeadOfAnIdleNetworkAvailable(t *testing.
 func TestFalseReportsOfPruningDoNotStopAStartingNode(t *testing.T) {
 	s := newSimulation(t, 6)
 	s.publishBlocks(2)
-	isColluding := func(relayIndex int) bool { return s.isPreferred(relayIndex) && s.relayRanks[relayIndex] > 0 }
+	isColluding := func(relayIndex int) bool {
+		return s.connections.IsPreferred(relayIndex) && s.connections.RelayRanks[relayIndex] > 0
+	}
 	s.configureRelays(isColluding, func(relay *testRelay) {
 		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 			if status, isStatus := message.(*lightproto.Status); isStatus {
@@ -152,10 +154,10 @@ func TestFalseReportsOfPruningDoNotStopAStartingNode(t *testing.T) {
 	})
 	s.restartNode()
 	s.advanceClock(3 * time.Second)
-	s.deliverMessage(s.entry.relayIndex, &lightproto.CircuitStatus{CircuitID: s.circuits[0].id})
+	s.deliverMessage(s.getEntryIndex(), &lightproto.CircuitStatus{CircuitID: s.listCircuits()[0].id})
 	blocks := s.publishBlocks(20)
 	s.requireStatus(blocks[19], StatusAvailable)
-	if s.IsPruned(s.head) || s.IsPruned(s.head+1) {
+	if s.IsPruned(s.blocks.Head()) || s.IsPruned(s.blocks.Head()+1) {
 		t.Error("the head or the next height counts as pruned")
 	}
 }

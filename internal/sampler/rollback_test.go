@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/sampler/store"
 )
 
 // newExpiredSimulation returns a node that has followed 22 blocks and pruned them all.
 func newExpiredSimulation(t *testing.T) *simulation {
 	s := newSimulation(t, 12)
 	s.publishBlocks(22)
-	s.advanceClock(s.Retention + 2*maxPruneInterval)
+	s.advanceClock(s.Retention + 2*store.MaxPruneInterval)
 	s.requireProgress(23, 22, 0)
 	return s
 }
@@ -37,12 +38,13 @@ func TestNodeFollowsRestoredServersThatUseHeightsAgain(t *testing.T) {
 
 func TestEntryAloneCannotLowerTheFirstHeight(t *testing.T) {
 	s := newExpiredSimulation(t)
-	s.entry.head = 0 // As if the entry had understated its head since its greeting.
-	s.deliverMessage(s.entry.relayIndex, &s.published[2].Announcement)
-	s.advanceClock(time.Minute)
-	if s.entry.rollback.height != 3 {
-		t.Errorf("the suspected height is %d, expected 3", s.entry.rollback.height)
+	s.connections.Entry().Head = 0 // As if the entry had understated its head since its greeting.
+	initialPollCount := s.pollCount
+	s.deliverMessage(s.getEntryIndex(), &s.published[2].Announcement)
+	if s.settleEvents(); s.pollCount-initialPollCount != s.connections.TargetCount {
+		t.Errorf("%d polls, expected one per connection", s.pollCount-initialPollCount)
 	}
+	s.advanceClock(time.Minute)
 	s.requireProgress(23, 22, 0)
 }
 

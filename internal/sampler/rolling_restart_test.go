@@ -4,19 +4,22 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func TestNodeRegainsItsStandbysAfterARollingRestart(t *testing.T) {
 	s := newSimulation(t, 6)
 	for range s.relays {
-		relayIndex := s.connections[0].relayIndex
+		relayIndex := s.connections.List()[0].RelayIndex
 		s.relays[relayIndex].closeConnection()
 		s.HandleDisconnect(s.clock, relayIndex)
 		s.advanceClock(2 * time.Second)
 	}
 	s.advanceClock(10 * time.Second)
-	if count := s.countOpenConnections(); count < 2 {
-		t.Errorf("%d of %d connections 10 s after the last restart", count, s.targetCount)
+	if count := s.connections.CountOpen(); count < 2 {
+		t.Errorf("%d of %d connections 10 s after the last restart", count, s.connections.TargetCount)
 	}
 }
 
@@ -37,8 +40,8 @@ func TestNodeKeepsOverAThirdOfItsConnectionsDuringRollingRestarts(t *testing.T) 
 				s.setReachability(restartIndex%relayCount, false)
 				s.advanceClock(3 * time.Second)
 				s.setReachability(restartIndex%relayCount, true)
-				if count := s.countOpenConnections(); 3*count <= s.targetCount {
-					t.Fatalf("%d of %d connections after restart %d", count, s.targetCount, restartIndex)
+				if count := s.connections.CountOpen(); 3*count <= s.connections.TargetCount {
+					t.Fatalf("%d of %d connections after restart %d", count, s.connections.TargetCount, restartIndex)
 				}
 			}
 		})
@@ -47,7 +50,7 @@ func TestNodeKeepsOverAThirdOfItsConnectionsDuringRollingRestarts(t *testing.T) 
 
 func TestRedialsSubsideWhileOnlyTheEntryIsReachable(t *testing.T) {
 	s := newSimulation(t, 6)
-	for _, relayIndex := range removeElement([]int{0, 1, 2, 3, 4, 5}, s.entry.relayIndex) {
+	for _, relayIndex := range step.RemoveElement([]int{0, 1, 2, 3, 4, 5}, s.getEntryIndex()) {
 		s.setReachability(relayIndex, false)
 	}
 	// An offline node dials 28 times per minute. Without redials, this one dials each of 5 relays once.
@@ -63,13 +66,12 @@ func TestRedialsSubsideWhileOnlyTheEntryIsReachable(t *testing.T) {
 func TestRedialsExcludeForgers(t *testing.T) {
 	s := newSimulation(t, 6)
 	getWork := s.measureWork()
-	s.forgedAt = map[int]time.Time{}
-	for _, relayIndex := range removeElement([]int{0, 1, 2, 3, 4, 5}, s.entry.relayIndex) {
-		s.forgedAt[relayIndex] = s.clock
+	for _, relayIndex := range step.RemoveElement([]int{0, 1, 2, 3, 4, 5}, s.getEntryIndex()) {
+		s.connections.RecordForgery(&connections.Connection{RelayIndex: relayIndex})
 		s.relays[relayIndex].closeConnection()
 		s.HandleDisconnect(s.clock, relayIndex)
 	}
-	s.advanceClock(repairDelay)
+	s.advanceClock(step.RepairDelay)
 	if dialCount, _ := getWork(); dialCount > 0 {
 		t.Errorf("%d dials of forgers, expected none", dialCount)
 	}

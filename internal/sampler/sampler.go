@@ -1,37 +1,47 @@
-// Package sampler is the state machine of a light node. It consumes messages
-// and ticks, and returns the actions that its caller performs: dialing, sending,
-// storing and reporting verdicts. docs/protocol.md describes its rules.
+// Package sampler is the state machine of a light node. It consumes messages and ticks, and returns the actions that its caller
+// performs: dialing, sending, storing and reporting verdicts. docs/protocol.md describes its rules.
+//
+// This package only connects the parts, each of which owns its state and imports only earlier ones:
+// secret, step, store, connections, verdict, fraud, failover, upload, backlog and circuits.
 package sampler
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/sampler/backlog"
+	"github.com/baltra/dasnet/internal/sampler/circuits"
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/failover"
+	"github.com/baltra/dasnet/internal/sampler/fraud"
+	"github.com/baltra/dasnet/internal/sampler/secret"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/store"
+	"github.com/baltra/dasnet/internal/sampler/upload"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
-// StoreReader reads what the caller persisted from Output.Writes.
-type StoreReader interface {
-	// Get returns nil if key is absent.
-	Get(key string) ([]byte, error)
-	List() ([]string, error)
-}
+type (
+	// Secret determines every choice of a light node that must survive a restart.
+	Secret = secret.Secret
+	// Write sets a key of the store, or deletes it if Value is nil.
+	Write = store.Write
+)
+
+// GetConnectionCount returns the number of relays to which a light node stays connected.
+func GetConnectionCount(relayCount int) int { return connections.GetTargetCount(relayCount) }
 
 // Config holds the dependencies of a Sampler. Every field is required.
 type Config struct {
 	Network   *roster.Network
 	Secret    Secret
-	Store     StoreReader
+	Store     store.Reader
 	Retention time.Duration
 	// WallClock dates records and reveals sleep. Timeouts use the times passed to the Sampler's methods.
 	WallClock func() time.Time
@@ -40,256 +50,220 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Output lists the actions that the caller performs, in the order of the fields.
+// Output lists the actions that the caller performs, in the order of the fields. A failed dial is reported with HandleDisconnect.
 type Output struct {
-	// Disconnects and Dials hold relay indices. A failed dial is reported with HandleDisconnect.
-	Disconnects, Dials []int
-	Messages           []Message
-	Writes             []Write
-	Verdicts           []Verdict
+	connections.Actions
+	Writes   []Write
+	Verdicts []Verdict
 	// TickDelay is the longest time until the next call to Advance.
 	TickDelay time.Duration
 }
 
-// Message is one lightlink message for an entry.
-type Message struct {
-	RelayIndex int
-	Data       []byte
+// ListUnwrittenVerdicts returns the final Verdicts whose records are among Writes.
+func (o *Output) ListUnwrittenVerdicts() []Verdict {
+	return slices.DeleteFunc(slices.Clone(o.Verdicts), func(v Verdict) bool {
+		key := store.GetBlockKey(v.HeaderHash)
+		return v.Status == verdict.StatusUnknown || !slices.ContainsFunc(o.Writes, func(write Write) bool { return write.Key == key })
+	})
 }
 
-// Write sets a key of the store, or deletes it if Value is nil.
-type Write struct {
-	Key   string
-	Value []byte
-}
-
-// Sampler is one light node. It is not safe for concurrent use.
+// Sampler is one light node. It is not safe for concurrent use. Advance must follow each method that changes it.
 type Sampler struct {
-	Config
-	// now and wallTime are the two clocks' readings in the current step.
-	now, wallTime time.Time
-	// tickAt is when the next step is due. After a late step, unread data may be as late until lateUntil.
-	tickAt, lateUntil time.Time
-	lateness          time.Duration // Of the step that set lateUntil.
-	output            Output
-	retryBudget       *rate.Limiter
-	entry             entry
-	startCheck        startCheck
+	environment step.Environment
+	wallClock   func() time.Time
+	rebalanceAt time.Time
+	verdicts    []Verdict
 
-	blockTable
-	heightTable
-	demandTable
-	connectionTable
-	circuitTable
-	backgroundSchedule
-	pathState
-	fraudState
-	retentionEvidence
-	offerSchedule
-	renewalCredit
-	uploads            uploadHistory
-	retentionClock     timing.RetentionClock
-	startedAt, pruneAt time.Time
-	// storedClock and clockOrigin are the value of clockKey. The time between them is running time.
-	storedClock, clockOrigin time.Time
-	// readErrors holds, by key, why block records could not be loaded.
-	readErrors map[string]error
-	unreadable unreadableAge
-	storedSkip []byte // The value of skipKey.
-	external   externalChanges
+	store       *store.Store
+	connections *connections.Table
+	blocks      *verdict.Table
+	fraud       *fraud.Collector
+	failover    *failover.Manager
+	uploader    *upload.Uploader
+	backlog     *backlog.Tracker
+	circuits    *circuits.Table
 }
 
 // New returns a Sampler that continues from the contents of config.Store.
 func New(config Config) (*Sampler, error) {
-	relayCount := len(config.Network.Relays)
-	s := &Sampler{
-		Config:      config,
-		blockTable:  blockTable{blocks: map[header.Hash]*block{}, blocksByHeight: map[uint64][]*block{}},
-		heightTable: heightTable{openHeights: map[uint64]*query{}, unusedHeights: map[uint64]bool{}},
-		connectionTable: connectionTable{
-			relayRanks:  config.Secret.derivePermutation("entries", nil, relayCount),
-			targetCount: GetConnectionCount(relayCount),
-		},
-		uploads: newUploadHistory(),
+	s := &Sampler{wallClock: config.WallClock}
+	s.environment = step.Environment{Network: config.Network, Secret: config.Secret, Random: config.Random, Logger: config.Logger}
+	environment := &s.environment
+	s.store = store.New(environment, config.Store, config.Retention)
+	s.connections = connections.New(environment, s.store, connections.Hooks{
+		GetHead:           func() uint64 { return s.blocks.Head() },
+		IsUnscheduledExit: func(relayIndex int) bool { return s.circuits.IsUnscheduledExit(relayIndex) },
+		HandleClose:       s.handleClose,
+	})
+	s.blocks = verdict.New(environment, s.store, s.connections, verdict.Hooks{
+		GetScope:   func() verdict.Scope { return s.backlog },
+		HandleHead: s.handleHead, HandleCertificate: s.handleCertificate, HandleVerdict: s.handleVerdict,
+		HandleResampling: func(b *verdict.Block, class onion.Class) { s.circuits.AbandonClass(b, class) },
+	})
+	s.fraud = fraud.New(environment, s.connections, s.blocks)
+	s.failover = failover.New(environment, s.connections, s.blocks, failover.Hooks{
+		FindAnnouncedHeight: func() uint64 { return s.backlog.FindAnnouncedHeight() },
+		FindAwaitedBlock:    func() *verdict.Block { return s.circuits.FindAwaitedBlock() },
+		IsCongested:         func(delayedAt time.Time) bool { return s.circuits.IsCongested(delayedAt) },
+		HandleLeave:         s.handleLeave,
+	})
+	s.uploader = upload.New(environment, s.store, s.connections, s.blocks, s.failover)
+	s.backlog = backlog.New(environment, s.store, s.connections, s.blocks, s.failover)
+	s.circuits = circuits.New(environment, s.connections, s.blocks, s.failover, s.backlog)
+
+	if _, _, err := s.blocks.LoadBlocks(); err != nil {
+		return nil, err
 	}
-	s.closeAllConnections()
-	return s, s.loadStore()
+	s.store.LoadClock(s.blocks.FindNewestTimestamp())
+	if err := s.backlog.Load(); err != nil {
+		return nil, err
+	}
+	return s, s.connections.LoadFallbackContacts()
 }
 
-// HandleData processes one lightlink message from a relay, and overwrites data. Call Advance afterwards.
-func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
-	s.setTime(now)
-	c := s.findConnection(relayIndex)
-	if c == nil {
-		return
-	}
-	s.recordData(c)
-	err := s.chargeDownlink(c, len(data))
-	if err == nil {
-		err = lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
-	}
-	if err != nil {
-		s.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)
-		s.closeConnection(c)
-	}
-}
-
-// HandleDisconnect processes a failed dial or a closed connection. Call Advance afterwards.
-func (s *Sampler) HandleDisconnect(now time.Time, relayIndex int) {
-	s.setTime(now)
-	if c := s.findConnection(relayIndex); c != nil {
-		s.closeConnection(c)
-	}
-}
-
-// Suspend closes every connection. The next call to Advance connects again.
-func (s *Sampler) Suspend() Output {
-	for _, b := range s.pending {
-		s.storeBlock(b)
-	}
-	if s.entry.hasUnconfirmedSkip { // The next entry repeats the skip, which must spare the blocks of this suspension.
-		s.followedSince = cmp.Or(s.followedSince, s.estimateTime())
-	}
-	s.storeClock(time.Second)
-	s.updateUnreadableAge(s.estimateTime())
-	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
-	s.closeAllConnections()
-	return s.takeOutput()
-}
-
-// estimateTime returns the current time between two steps, or zero before the first.
-func (s *Sampler) estimateTime() time.Time {
-	if s.now.IsZero() {
-		return s.now
-	}
-	return s.now.Add(min(max(s.WallClock().Sub(s.wallTime), 0), suspensionGap))
-}
-
-// setTime starts a step. After a sleep, in which the monotonic clock may have stopped, the node
-// reconnects: its connections may be dead, and their unread blocks would be sampled oldest first.
-func (s *Sampler) setTime(now time.Time) {
-	wallTime := s.WallClock().Round(0) // Round(0) drops the monotonic reading.
-	hasSlept := max(now.Sub(s.now), wallTime.Sub(s.wallTime)) > suspensionGap
-	s.now = now
-	s.wallTime = wallTime
-	mayHaveUnreadData := !hasSlept && len(s.connections) > 0
-	if lateness := now.Sub(s.tickAt); lateness > answerTimeout/2 && mayHaveUnreadData && now.Add(latenessFactor*lateness).After(s.lateUntil) {
-		s.lateUntil, s.lateness = now.Add(latenessFactor*lateness), lateness
-	}
-	if s.startedAt.IsZero() {
-		s.startRetentionClock()
-	}
-	if hasSlept {
+// startStep reconnects after a sleep, in which the monotonic clock may have stopped:
+// the connections may be dead, and their unread blocks would be sampled oldest first.
+func (s *Sampler) startStep(now time.Time) {
+	isFirst := s.environment.Now.IsZero()
+	if s.environment.StartStep(now, s.wallClock().Round(0), len(s.connections.List()) > 0) { // Round(0) drops the monotonic reading.
 		s.closeAllConnections()
 	}
+	if isFirst {
+		s.store.StartClock(s.blocks.FindNewestTimestamp())
+	}
+}
+
+func (s *Sampler) closeAllConnections() {
+	s.connections.CloseAll()
+	s.rebalanceAt = s.environment.AddJitter(step.RebalanceInterval)
 }
 
 // Advance applies the timeouts that have passed at now, and returns the accumulated actions.
 func (s *Sampler) Advance(now time.Time) Output {
-	s.setTime(now)
-	if s.expireDemands() {
-		s.maintainSampling()
-	} else if len(s.connections) > 0 {
+	s.startStep(now)
+	if s.backlog.BeginStep() {
+		s.advanceParts()
+	} else if len(s.connections.List()) > 0 {
 		s.closeAllConnections()
 	}
 	s.reportOverdueBlocks()
-	s.pruneExpiredBlocks()
-	s.output.Writes = append(s.output.Writes, s.TakeSkipWrites()...)
-	for _, c := range s.connections {
-		if c.shouldFlush {
-			s.flushConnection(c)
-		}
-	}
-	s.output.TickDelay = s.computeTickDelay()
-	s.tickAt = now.Add(s.output.TickDelay)
-	return s.takeOutput()
-}
-
-func (s *Sampler) maintainSampling() {
-	s.followedSince = cmp.Or(s.followedSince, s.now)
-	s.maintainConnections()
-	s.requestFraudProofs()
-	s.maintainEntry()
-	s.queryStandbyAges()
-	if s.hasEntry() {
-		s.queryOpenHeights()
-		s.queryDemands()
-		s.maintainCoverage()
-		s.sendDueOffers()
-	}
-	s.runBackground()
-}
-
-// computeTickDelay returns the time until the next deadline.
-func (s *Sampler) computeTickDelay() time.Duration {
-	delay := suspensionGap / 3
-	isWaiting := s.hasEntry() && (len(s.circuits) < onion.ClassCount || s.entry.isExhausted) ||
-		slices.ContainsFunc(s.connections, func(c *connection) bool { return !c.askedAt.IsZero() })
-	if isWaiting || len(s.pending)+len(s.backlog)+len(s.openHeights)+len(s.demands) > 0 {
-		delay = retryInterval // For retries, queries, watches and reports, and for the budget to refill.
-	}
-	if s.entry.hasUnconfirmedSkip && !s.isSilentFor(s.entry.connection, answerTimeout) {
-		delay = answerTimeout // See isSkipPending.
-	}
-	d := &s.entry.delay
-	deadlines := [...]time.Time{
-		s.dialAt, s.requestProofAt, s.keepaliveAt, s.backgroundAt, s.reopenAt[0], s.reopenAt[1], s.entry.overdueAt,
-		d.startedAt.Add(answerTimeout), d.startedAt.Add(retryInterval), d.deliveredAt.Add(answerTimeout), d.probeEndsAt, d.leaveAt, s.lateUntil,
-		d.confirmedLeaveAt, s.findRefusalEnd(), s.offerAt, s.entry.congestion.probeAt, s.entry.congestion.demandRetryAt,
-	}
-	for _, deadline := range deadlines {
-		if !s.hasPassed(deadline) {
-			delay = min(delay, deadline.Sub(s.now))
-		}
-	}
-	return delay
-}
-
-func (s *Sampler) hasPassed(deadline time.Time) bool { return !s.now.Before(deadline) }
-
-func (s *Sampler) takeOutput() Output {
-	output := s.output
-	s.output = Output{}
+	s.backlog.PruneBlocks(s.reportVerdict)
+	output := s.takeOutput()
+	output.TickDelay = s.environment.PlanTick(func() {
+		s.connections.ScheduleTicks()
+		s.fraud.ScheduleTicks()
+		s.failover.ScheduleTicks()
+		s.uploader.ScheduleTicks()
+		s.backlog.ScheduleTicks()
+		s.circuits.ScheduleTicks()
+	})
 	return output
 }
 
-func (s *Sampler) handleMessage(c *connection, message lightproto.Message) error {
-	switch typed := message.(type) {
-	case *lightproto.Status:
-		return s.handleStatus(c, typed)
-	case *lightproto.Announcement:
-		s.recordProbeHeader(c)
-		return s.handleAnnouncement(c, typed)
-	case *lightproto.UnusedHeights:
-		s.handleUnusedHeights(c, typed.Heights)
-		return nil
-	case *lightproto.RecoveryCall:
-		s.handleRecoveryCall(c, typed.Blocks)
-		return nil
-	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
-		return s.handleFraudMessage(c, message)
-	}
-	if c != s.entry.connection {
-		if ages, isAges := message.(*lightproto.CertificateAges); isAges {
-			s.handleStandbyAges(ages.Ages)
+func (s *Sampler) advanceParts() {
+	if s.environment.HasPassed(s.rebalanceAt) {
+		s.rebalanceAt = s.environment.AddJitter(step.RebalanceInterval)
+		s.failover.ReturnToPreferredRelay()
+		s.connections.ReturnToPreferredRelay()
+		s.circuits.ExpireSpareKey()
+		if s.connections.HasEntry() {
+			s.backlog.RestartQueries()
 		}
-		return nil // A former entry may have sent it before the cancellation arrived.
 	}
-	switch typed := message.(type) {
-	case *lightproto.Hints:
-		return s.handleHints(typed)
-	case *lightproto.CertificateAges:
-		s.handleCertificateAges(typed.Ages)
-	case *lightproto.MissingHeights:
-		s.handleMissingHeights(typed.Ranges)
-	case *lightproto.Refusal:
-		s.handleRefusal(typed)
-	case *lightproto.Replies:
-		s.handleReplies(typed)
-	case *lightproto.CircuitStatus:
-		s.handleCircuitStatus(typed)
-	default:
-		return fmt.Errorf("unexpected message %T from an entry", message)
+	s.connections.Advance()
+	s.fraud.Advance()
+	s.failover.Advance()
+	s.backlog.Advance()
+	isEntryPolled := s.connections.SendKeepalives()
+	if s.connections.HasEntry() {
+		s.failover.NameMonitors()
+		s.uploader.Advance()
+		s.circuits.Advance(isEntryPolled)
 	}
+}
+
+func (s *Sampler) takeOutput() Output {
+	output := Output{Actions: s.connections.TakeActions(), Writes: append(s.store.TakeWrites(), s.backlog.TakeSkipWrites()...), Verdicts: s.verdicts}
+	s.verdicts = nil
+	return output
+}
+
+// Suspend closes every connection. The next call to Advance connects again.
+func (s *Sampler) Suspend() Output {
+	now := s.environment.Now
+	if !now.IsZero() {
+		now = now.Add(min(max(s.wallClock().Sub(s.environment.WallTime), 0), step.SuspensionGap))
+	}
+	for _, b := range s.blocks.Pending() {
+		s.blocks.SaveBlock(b)
+	}
+	s.backlog.Suspend(now)
+	s.store.SaveClock(s.blocks.FindNewestTimestamp(), time.Second)
+	s.store.UpdateUnreadableAge(now)
+	output := s.takeOutput() // Closing an entry that has not confirmed a skip makes that pending.
+	s.closeAllConnections()
+	output.Actions = connections.Actions{Disconnects: append(output.Disconnects, s.connections.TakeActions().Disconnects...)}
+	return output
+}
+
+// SkipBacklog gives up on the heights that the node has missed. They stay unknown.
+func (s *Sampler) SkipBacklog() { s.backlog.Skip() }
+
+// SetOnDemand selects whether the node samples only requested blocks. Blocks from the time in that mode stay unknown.
+func (s *Sampler) SetOnDemand(isOnDemand bool) {
+	if isOnDemand != s.backlog.IsOnDemand() {
+		s.backlog.SetOnDemand(isOnDemand)
+		s.circuits.CloseUnawaited()
+	}
+}
+
+// IsOnDemand returns the mode that SetOnDemand selected.
+func (s *Sampler) IsOnDemand() bool { return s.backlog.IsOnDemand() }
+
+// IsIdle reports whether the node needs no connection, because it samples on demand and has no recent request.
+func (s *Sampler) IsIdle() bool { return s.backlog.IsIdle() }
+
+// RequestHeight makes the node sample height, anywhere in the network's retention, for backlog.RequestLifetime.
+func (s *Sampler) RequestHeight(now time.Time, height uint64) {
+	if height >= 1 && height <= header.MaxHeight {
+		s.startStep(now)
+		s.backlog.AddRequest(height, header.Hash{})
+	}
+}
+
+// RequestHeader is RequestHeight for the header with hash.
+func (s *Sampler) RequestHeader(now time.Time, hash header.Hash) {
+	s.startStep(now)
+	s.backlog.AddRequest(0, hash)
+}
+
+// ReloadStore adds the records that another node has stored since Suspend, so that its final verdicts stay final. The next Advance reports them.
+func (s *Sampler) ReloadStore() error {
+	decided, keys, err := s.blocks.LoadBlocks()
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(decided, func(a, b *verdict.Block) int { return cmp.Compare(a.Height, b.Height) })
+	for _, b := range decided {
+		s.reportVerdict(b)
+	}
+	s.backlog.LoadExternalChanges(keys)
 	return nil
 }
+
+// IsObsoleteWrite reports whether write, which has failed, would now remove a record that may hold a final verdict
+// and store none instead. Call it after ReloadStore. The node deletes an expired record again.
+func (s *Sampler) IsObsoleteWrite(write Write) bool { return s.store.IsObsoleteWrite(write) }
+
+// GetReadError returns why a stored block record could not be loaded, or nil if all were.
+func (s *Sampler) GetReadError() error { return s.store.GetReadError() }
+
+// HasSkip reports whether a skip is pending or stored. Without one, TakeSkipWrites returns nothing even after ReloadStore.
+func (s *Sampler) HasSkip() bool { return s.backlog.HasSkip() }
+
+// TakeSkipWrites returns the write that brings the stored skip up to date, if any.
+// Advance and Suspend include it, so only a suspended node needs the call.
+func (s *Sampler) TakeSkipWrites() []Write { return s.backlog.TakeSkipWrites() }
+
+// IsBlockKey reports whether key names a block record, which holds a verdict.
+func IsBlockKey(key string) bool { return store.IsBlockKey(key) }

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 // replyDeadline is how long simulated relays wait before they send a dummy for a missing reply.
@@ -24,7 +25,11 @@ type testRelay struct {
 	isKilled, isSilent bool
 	// isReportedDown is what the other relays say about this one.
 	isReportedDown bool
-	isFull         bool
+	// reportsFalsely makes the relay answer each Monitor at once.
+	reportsFalsely bool
+	// busyUntil is when the relay has time for a subscriber.
+	busyUntil time.Time
+	isFull    bool
 	// omitsAges makes the relay send no CertificateAges.
 	omitsAges bool
 	// isLate makes the relay deliver no block and end no reply. endsNoReply only omits the dummies.
@@ -35,7 +40,7 @@ type testRelay struct {
 
 	isConnected, isSubscribed bool
 	circuits                  []testCircuit
-	watch                     *lightproto.Poll
+	monitor                   *lightproto.Monitor
 	deliveredHeight           uint64
 	unread                    []func()
 }
@@ -166,11 +171,11 @@ func (s *simulation) reportDown(isSelected func(relayIndex int) bool) {
 
 func (r *testRelay) closeConnection() {
 	r.isConnected, r.isSubscribed = false, false
-	r.circuits, r.unread, r.watch = nil, nil, nil
+	r.circuits, r.unread, r.monitor = nil, nil, nil
 }
 
 func (s *simulation) newHints() *lightproto.Hints {
-	hints := &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays))}
+	hints := &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays)), Weights: s.weights}
 	for relayIndex, relay := range s.relays {
 		if !relay.isReportedDown {
 			hints.Incarnations[relayIndex] = onion.Incarnation(1 + relayIndex)
@@ -241,9 +246,10 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 		s.answerSubscribe(relayIndex, typed, status.Head)
 	case *lightproto.Poll:
 		s.pollCount++
-		if !s.answerPoll(relayIndex, typed) {
-			relay.watch = typed
-		}
+		s.announceHeights(relayIndex, max(typed.Head+1, status.Head), status.Head)
+		s.deliverMessage(relayIndex, status)
+	case *lightproto.Monitor:
+		relay.monitor = typed
 	case *lightproto.Open:
 		s.acceptCircuit(relayIndex, typed)
 	case *lightproto.Prepare:
@@ -266,36 +272,33 @@ func (s *simulation) answerMessage(relayIndex int, message lightproto.Message) {
 	}
 }
 
-func (s *simulation) answerPoll(relayIndex int, poll *lightproto.Poll) (isAnswered bool) {
-	status := s.newStatus(s.relays[relayIndex])
-	if status.Delivered < poll.WatchedHeight {
-		return false
-	}
-	s.announceHeights(relayIndex, max(poll.Head+1, status.Head), status.Head)
-	s.deliverMessage(relayIndex, status)
-	return true
-}
-
-func (s *simulation) answerWatches() {
+func (s *simulation) answerMonitors() {
 	for relayIndex, relay := range s.relays {
-		if relay.watch != nil && !relay.isSilent && s.answerPoll(relayIndex, relay.watch) {
-			relay.watch = nil
+		if monitor := relay.monitor; monitor != nil && !relay.isSilent && (relay.reportsFalsely || s.relays[monitor.EntryIndex].isReportedDown) {
+			relay.monitor = nil
+			downRelays := s.newStatus(relay).DownRelays
+			if relay.reportsFalsely {
+				downRelays = wire.NewBitmap(len(s.relays), []int{monitor.EntryIndex})
+			}
+			s.deliverMessage(relayIndex, &lightproto.EntryDown{EntryIndex: monitor.EntryIndex, DownRelays: downRelays})
 		}
 	}
 }
 
 func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscribe, head uint64) {
 	relay := s.relays[relayIndex]
-	relay.isSubscribed, relay.circuits = false, nil
+	relay.isSubscribed, relay.circuits, relay.monitor = false, nil, nil
 	switch {
 	case request.IsCancelled:
 	case s.clock.Before(relay.readyAt):
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: time.Second})
+	case s.clock.Before(relay.busyUntil):
+		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: relay.busyUntil.Sub(s.clock).Round(time.Millisecond) + time.Millisecond, Reason: lightproto.RefusalBusy})
 	case relay.isFull:
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second, Reason: lightproto.RefusalFull})
 	default:
 		relay.isSubscribed = true
-		firstHeight := max(request.Head, head-min(head, recentHeightCount)) + 1
+		firstHeight := max(request.Head, head-min(head, verdict.RecentHeightCount)) + 1
 		if request.Head == 0 {
 			firstHeight = head
 		}

@@ -18,10 +18,22 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 	"github.com/baltra/dasnet/internal/square"
 )
 
 const testRetention, blockInterval = 10 * time.Minute, 4 * time.Second
+
+const (
+	StatusUnknown, StatusAvailable, StatusRejected = verdict.StatusUnknown, verdict.StatusAvailable, verdict.StatusRejected
+	EvidenceFraudProof, EvidenceCertificate        = verdict.EvidenceFraudProof, verdict.EvidenceCertificate
+)
+
+type (
+	Status   = verdict.Status
+	Evidence = verdict.Evidence
+)
 
 type mapStore map[string][]byte
 
@@ -44,6 +56,7 @@ type testTimer struct {
 // simulation drives one Sampler in simulated time, and plays every server with their real keys.
 type simulation struct {
 	*Sampler
+	Config
 	t      testing.TB
 	keys   map[roster.NodeID]*roster.PrivateKey
 	store  mapStore
@@ -62,12 +75,14 @@ type simulation struct {
 	circuitState                  lightproto.CircuitState // The answer to a valid request.
 	published                     []*testBlock
 	skippedHeights                []uint64 // Relays report these as unused.
+	weights                       []uint8  // For the hints.
 	frauds                        []*lightproto.Fraud
 
 	verdicts             []Verdict
 	opened               []testCircuit
 	uplink               []lightproto.Message
 	dialCount, pollCount int
+	writeCount           int // Of link messages from the node.
 	radio                radio
 	trace                hash.Hash // Of every Output.
 }
@@ -98,10 +113,10 @@ func newSimulationOn(t testing.TB, network *roster.Network, keys map[roster.Node
 		s.keyCaches = append(s.keyCaches, onion.NewKeyCache(network, s.getRelayKey(relayIndex).Onion, 1<<16))
 		s.relays = append(s.relays, &testRelay{})
 	}
-	s.Sampler = &Sampler{Config: Config{
+	s.Config = Config{
 		Network: network, Secret: Secret{seed}, Store: s.store, Retention: testRetention, Logger: slog.New(slog.DiscardHandler),
 		WallClock: func() time.Time { return s.clock.Add(s.skew) }, Random: rand.New(rand.NewPCG(uint64(seed), 2)),
-	}}
+	}
 	s.restartNode()
 	s.advanceClock(10 * time.Second)
 	return s
@@ -129,9 +144,59 @@ func (s *simulation) configureRelays(isSelected func(relayIndex int) bool, confi
 	}
 }
 
+// getEntryIndex returns -1 if the node has not subscribed.
+func (s *simulation) getEntryIndex() int {
+	if entry := s.connections.Entry(); entry != nil {
+		return entry.RelayIndex
+	}
+	return -1
+}
+
+// listCircuits returns the circuits that the entry holds.
+func (s *simulation) listCircuits() []testCircuit {
+	if s.getEntryIndex() < 0 {
+		return nil
+	}
+	return s.relays[s.getEntryIndex()].circuits
+}
+
+func (s *simulation) findCovering(class onion.Class, height uint64) testCircuit {
+	return s.listCircuits()[slices.IndexFunc(s.listCircuits(), func(c testCircuit) bool { return c.Class == class && c.Heights.Contains(height) })]
+}
+
+// loseCircuits makes the entry end the circuits for which isLost is true.
+func (s *simulation) loseCircuits(isLost func(testCircuit) bool) {
+	relay := s.relays[s.getEntryIndex()]
+	lost := slices.DeleteFunc(slices.Clone(relay.circuits), func(c testCircuit) bool { return !isLost(c) })
+	relay.circuits = slices.DeleteFunc(relay.circuits, isLost)
+	for _, c := range lost {
+		s.deliverMessage(c.Entry, &lightproto.CircuitStatus{CircuitID: c.id})
+	}
+}
+
+// suspectRelays makes the node act as if count circuits through each selected relay had failed.
+func (s *simulation) suspectRelays(isSelected func(relayIndex int) bool, count int) {
+	for range count {
+		for relayIndex := range s.relays {
+			if isSelected(relayIndex) {
+				s.circuits.SuspectRelay(relayIndex)
+			}
+		}
+	}
+}
+
+func (s *simulation) exhaustBudget() {
+	for s.environment.SpendBudget(1, 0) {
+	}
+}
+
+func (s *simulation) queryHeight(c *connections.Connection, height uint64) {
+	s.connections.SendMessage(c, &lightproto.GetHeaders{Heights: onion.HeightRange{First: height, Last: height}})
+}
+
 func (s *simulation) disconnectEntry() {
-	if s.entry.state != entryNone {
-		s.HandleDisconnect(s.clock, s.entry.relayIndex)
+	if s.connections.Entry() != nil {
+		s.HandleDisconnect(s.clock, s.getEntryIndex())
 	}
 	s.settleEvents()
 }
@@ -230,7 +295,7 @@ func (s *simulation) settleEvents() {
 		s.timers[0].run()
 	}
 	for isFirst := true; isFirst || slices.ContainsFunc(s.relays, hasInput); isFirst = false {
-		s.answerWatches()
+		s.answerMonitors()
 		for _, relay := range s.relays {
 			for hasInput(relay) {
 				handleInput := relay.unread[0]
@@ -258,11 +323,12 @@ func (s *simulation) performActions(output Output) {
 	for _, relayIndex := range output.Disconnects {
 		s.relays[relayIndex].closeConnection()
 	}
-	for _, relayIndex := range output.Dials {
+	for _, dial := range output.Dials {
 		s.dialCount++
-		s.startDial(relayIndex)
+		s.startDial(dial.RelayIndex)
 	}
 	for _, sent := range output.Messages {
+		s.writeCount++
 		relay := s.relays[sent.RelayIndex]
 		s.requireNoError(lightproto.Decode(sent.Data, func(message lightproto.Message) error {
 			relay.unread = append(relay.unread, func() { s.answerMessage(sent.RelayIndex, message) })

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/backlog"
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 // queuedMessage is a message of which remainingSize bytes have yet to cross a slowLink.
@@ -18,12 +22,12 @@ type queuedMessage struct {
 type slowLink struct {
 	*simulation
 	bytesPerSecond int
-	queues         map[*connection][]queuedMessage
+	queues         map[*connections.Connection][]queuedMessage
 }
 
 // newSlowLink publishes one block, and then limits the downlink to capacityFactor such blocks per blockInterval.
 func newSlowLink(s *simulation, capacityFactor int) *slowLink {
-	link, blockSize := &slowLink{simulation: s, queues: map[*connection][]queuedMessage{}}, 0
+	link, blockSize := &slowLink{simulation: s, queues: map[*connections.Connection][]queuedMessage{}}, 0
 	for relayIndex, relay := range s.relays {
 		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
 			data := lightproto.Append(nil, message)
@@ -31,7 +35,7 @@ func newSlowLink(s *simulation, capacityFactor int) *slowLink {
 				blockSize += len(data)
 				return message
 			}
-			link.enqueueData(s.findConnection(relayIndex), data)
+			link.enqueueData(s.connections.Find(relayIndex), data)
 			return nil
 		}
 	}
@@ -41,7 +45,7 @@ func newSlowLink(s *simulation, capacityFactor int) *slowLink {
 }
 
 // enqueueData joins waiting messages into one write, as a relay does. The node sees none of them before the last byte.
-func (l *slowLink) enqueueData(c *connection, data []byte) {
+func (l *slowLink) enqueueData(c *connections.Connection, data []byte) {
 	const maxWriteSize = 60 << 10
 	queue := l.queues[c]
 	if lastIndex := len(queue) - 1; lastIndex > 0 && len(queue[lastIndex].data)+len(data) <= maxWriteSize {
@@ -54,13 +58,13 @@ func (l *slowLink) transferData(duration time.Duration) {
 	const stepsPerSecond = 10
 	for range duration * stepsPerSecond / time.Second {
 		l.advanceClock(time.Second / stepsPerSecond)
-		busy := slices.DeleteFunc(slices.Clone(l.connections), func(c *connection) bool { return len(l.queues[c]) == 0 })
+		busy := slices.DeleteFunc(slices.Clone(l.connections.List()), func(c *connections.Connection) bool { return len(l.queues[c]) == 0 })
 		for _, c := range busy {
 			for size := l.bytesPerSecond / stepsPerSecond / len(busy); size > 0 && len(l.queues[c]) > 0; {
 				next := &l.queues[c][0]
 				if size, next.remainingSize = size-next.remainingSize, next.remainingSize-size; size >= 0 {
 					l.queues[c] = l.queues[c][1:]
-					l.HandleData(l.clock, c.relayIndex, next.data)
+					l.HandleData(l.clock, c.RelayIndex, next.data)
 				}
 			}
 		}
@@ -91,7 +95,7 @@ func TestCatchUpOnASlowLinkEndsAndSparesNewBlocks(t *testing.T) {
 }
 
 func TestNewEntryIsAskedForFewOfTheOutstandingOldBlocks(t *testing.T) {
-	const head = 2 * maxActiveHeightCount
+	const head = 2 * backlog.MaxActiveHeightCount
 	s := newSimulation(t, 6)
 	s.publishBlocks(1)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.endsNoReply = true })
@@ -101,9 +105,9 @@ func TestNewEntryIsAskedForFewOfTheOutstandingOldBlocks(t *testing.T) {
 	s.opened = nil
 	s.disconnectEntry()
 	s.advanceClock(time.Second)
-	requestedCount := countElements(s.pending, func(b *block) bool { return len(s.listOpened(0, b.height)) > 0 })
-	if len(s.pending) < head/4 || requestedCount != initialWindowSize {
-		t.Errorf("%d of %d blocks were requested, expected %d of at least %d", requestedCount, len(s.pending), initialWindowSize, head/4)
+	requestedCount := step.CountElements(s.blocks.Pending(), func(b *verdict.Block) bool { return len(s.listOpened(0, b.Height)) > 0 })
+	if len(s.blocks.Pending()) < head/4 || requestedCount != backlog.InitialWindowSize {
+		t.Errorf("%d of %d blocks were requested, expected %d of at least %d", requestedCount, len(s.blocks.Pending()), backlog.InitialWindowSize, head/4)
 	}
 	s.serveSamples = serveHonestly
 	s.disconnectEntry()
@@ -115,11 +119,11 @@ func TestSlowEntryCannotWithholdANewBlockThroughoutACatchUp(t *testing.T) {
 	s := newSlowLink(newSimulation(t, 6), 3)
 	s.restartAfterMissing(150)
 	s.transferData(30 * time.Second)
-	entryIndex, withheld := s.entry.relayIndex, s.newBlock(s.getNextHeight())
+	entryIndex, withheld := s.getEntryIndex(), s.newBlock(s.getNextHeight())
 	s.relays[entryIndex].endsNoReply = true
 	s.dropReplies(func(c testCircuit, b *testBlock) bool { return c.Entry == entryIndex && b == withheld })
 	s.publishBlock(withheld)
-	s.transferData(oldBlockTimeout + repairDelay)
+	s.transferData(step.OldBlockTimeout + step.RepairDelay)
 	s.requireStatus(withheld, StatusAvailable)
 }
 

@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/sampler/store"
 )
 
 // unreadableStore fails to read block records.
@@ -29,7 +31,7 @@ func TestRecordSurvivesAFailedRead(t *testing.T) {
 
 func TestUnreadableRecordIsDeletedAfterTheRetention(t *testing.T) {
 	s := newSimulation(t, 6)
-	key := getBlockKey(s.publishBlock(s.newBlock(1)).hash)
+	key := store.GetBlockKey(s.publishBlock(s.newBlock(1)).hash)
 	s.killRelays(selectAll)
 	s.Store = unreadableStore{s.store}
 	s.restartNode()
@@ -43,7 +45,7 @@ func TestUnreadableRecordIsDeletedAfterTheRetention(t *testing.T) {
 
 func TestUnreadableRecordExpiresInShortSessions(t *testing.T) {
 	s := newSimulation(t, 6)
-	key := getBlockKey(s.publishBlock(s.newBlock(1)).hash)
+	key := store.GetBlockKey(s.publishBlock(s.newBlock(1)).hash)
 	s.killRelays(selectAll)
 	s.Store, s.Retention = unreadableStore{s.store}, time.Minute
 	runSessions := func(count int) {
@@ -65,7 +67,7 @@ func TestUnreadableRecordExpiresInShortSessions(t *testing.T) {
 
 func TestUnreadableRecordExpiresInSessionsWithoutATick(t *testing.T) {
 	s := newSimulation(t, 6)
-	key := getBlockKey(s.publishBlock(s.newBlock(1)).hash)
+	key := store.GetBlockKey(s.publishBlock(s.newBlock(1)).hash)
 	s.killRelays(selectAll)
 	s.Store, s.Retention = unreadableStore{s.store}, 20*time.Second
 	for sessionIndex := range 5 {

@@ -20,8 +20,8 @@ func TestReloadKeepsTheFirstAvailableHeaderOfAnotherNode(t *testing.T) {
 	s.Sampler, s.published = suspended, []*testBlock{late, second}
 	s.requireNoError(s.ReloadStore())
 	s.requireProgress(1, 2, 0)
-	if len(s.output.Verdicts) != 2 {
-		t.Errorf("reported verdicts = %+v, expected the two loaded ones", s.output.Verdicts)
+	if len(s.Sampler.verdicts) != 2 {
+		t.Errorf("reported verdicts = %+v, expected the two loaded ones", s.Sampler.verdicts)
 	}
 	s.advanceClock(5 * time.Second)
 	s.requireStatus(late, StatusAvailable)

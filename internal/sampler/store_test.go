@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/backlog"
+	"github.com/baltra/dasnet/internal/sampler/store"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
@@ -21,7 +24,7 @@ func TestCatchUpGoesFromNewestToOldest(t *testing.T) {
 	if progress := s.GetProgress(); progress.AvailableThrough != head || progress.Backlog != 0 {
 		t.Fatalf("progress = %+v, expected all %d heights available", progress, head)
 	}
-	if first, last := s.verdicts[0].Height, s.verdicts[len(s.verdicts)-1].Height; first < head-recentHeightCount || last > head-maxActiveHeightCount {
+	if first, last := s.verdicts[0].Height, s.verdicts[len(s.verdicts)-1].Height; first < head-verdict.RecentHeightCount || last > head-backlog.MaxActiveHeightCount {
 		t.Errorf("verdicts run from height %d to %d, expected newest first", first, last)
 	}
 }
@@ -34,13 +37,13 @@ func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
 		s.publishBlock(s.newBlock(height))
 		s.advanceClock(time.Second)
 	}
-	for name, count := range map[string]int{"keys": len(s.store), "blocks": len(s.blocks), "heights": len(s.blocksByHeight)} {
+	for name, count := range map[string]int{"keys": len(s.store), "blocks": len(s.blocks.List())} {
 		if count < 20 || count > 24 {
 			t.Errorf("%d %s, expected those of about 20 blocks", count, name)
 		}
 	}
-	if len(s.circuits) > 2*onion.ClassCount || s.GetVerdict(50).Reason != reasonTooOld {
-		t.Errorf("%d circuits, pruned verdict %+v", len(s.circuits), s.GetVerdict(50))
+	if len(s.listCircuits()) > 2*onion.ClassCount || s.GetVerdict(50).Reason != reasonTooOld {
+		t.Errorf("%d circuits, pruned verdict %+v", len(s.listCircuits()), s.GetVerdict(50))
 	}
 	if s.restartNode(); s.GetProgress().AvailableThrough != 100 || len(s.verdicts) != 100 {
 		t.Errorf("after a restart: progress %+v and %d verdicts, expected nothing to be sampled again", s.GetProgress(), len(s.verdicts))
@@ -51,7 +54,7 @@ func TestDamagedRecordIsSampledAgain(t *testing.T) {
 	s := newSimulation(t, 6)
 	b := s.publishBlock(s.newBlock(1))
 	s.publishBlock(s.newBlock(2))
-	s.store[getBlockKey(b.hash)] = s.store[getBlockKey(b.hash)][:100]
+	s.store[store.GetBlockKey(b.hash)] = s.store[store.GetBlockKey(b.hash)][:100]
 	if s.restartNode(); len(s.verdicts) != 3 {
 		t.Errorf("verdicts = %+v, expected height 1 twice", s.verdicts)
 	}
@@ -65,7 +68,7 @@ func TestBitFlipInTheStoreChangesNoVerdict(t *testing.T) {
 	withheld := s.publishBlock(s.newBlock(2))
 	s.advanceClock(2 * reportDelay)
 	s.killRelays(selectAll)
-	for _, key := range []string{getBlockKey(withheld.hash), progressKey} {
+	for _, key := range []string{store.GetBlockKey(withheld.hash), "progress"} {
 		intact := s.store[key]
 		for offset := range intact {
 			s.store[key] = bytes.Clone(intact)
@@ -84,13 +87,13 @@ func TestCatchUpFindsTheCertifiedHeaderOfARejectedHeight(t *testing.T) {
 	s := newSimulation(t, 6)
 	_, fraud := s.newFraud(1)
 	_, unreplacedFraud := s.newFraud(2)
-	s.deliverFraud(s.entry.relayIndex, fraud)
-	s.deliverFraud(s.entry.relayIndex, unreplacedFraud)
+	s.deliverFraud(s.getEntryIndex(), fraud)
+	s.deliverFraud(s.getEntryIndex(), unreplacedFraud)
 	s.settleEvents()
 	s.published = []*testBlock{s.newBlock(1), s.newBlock(3)}
 	s.restartNode()
 	s.advanceClock(5 * time.Second)
-	if s.requireStatus(s.published[0], StatusAvailable); s.GetProgress().Backlog != 0 || s.dialCount != 2*s.targetCount {
+	if s.requireStatus(s.published[0], StatusAvailable); s.GetProgress().Backlog != 0 || s.dialCount != 2*s.connections.TargetCount {
 		t.Errorf("progress %+v after %d dials, expected no backlog and only the dials of two starts", s.GetProgress(), s.dialCount)
 	}
 }
@@ -108,7 +111,7 @@ func TestStoredProgressDoesNotCoverADamagedOrMissingRecord(t *testing.T) {
 			s.advanceClock(testRetention / 2) // The expiry of height 1 stores the progress.
 			s.requireProgress(2, 25, 0)
 
-			damageRecord(s.store, getBlockKey(blocks[3].hash))
+			damageRecord(s.store, store.GetBlockKey(blocks[3].hash))
 			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
 			s.restartNode()
 			s.requireProgress(2, 4, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func TestPendingSkipOfTheBacklogSurvivesARestart(t *testing.T) {
@@ -33,12 +34,12 @@ func TestCompletedSkipIsNotRepeatedAfterARestart(t *testing.T) {
 		s.performActions(s.Suspend())
 		s.SkipBacklog()
 		s.performActions(s.Suspend())
-		pending := s.store[skipKey]
-		if s.advanceClock(time.Second); pending == nil || s.store[skipKey] != nil {
-			t.Fatalf("stored skip = %x before and %x after the connection, expected only the first", pending, s.store[skipKey])
+		pending := s.store["skip"]
+		if s.advanceClock(time.Second); pending == nil || s.store["skip"] != nil {
+			t.Fatalf("stored skip = %x before and %x after the connection, expected only the first", pending, s.store["skip"])
 		}
 		if isDeleteLost {
-			s.store[skipKey] = pending
+			s.store["skip"] = pending
 		}
 		for range 3 {
 			s.published = append(s.published, s.newBlock(s.getNextHeight()))
@@ -57,7 +58,7 @@ func TestRestartRepeatsOnlyAPendingSkip(t *testing.T) {
 		"silent entry": {func(s *simulation) {
 			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
 			s.SkipBacklog()
-			s.advanceClock(answerTimeout)
+			s.advanceClock(step.AnswerTimeout)
 		}, true},
 		"stop within a round trip": {func(s *simulation) { s.SkipBacklog(); s.performActions(s.Advance(s.clock)) }, false},
 		"skip on demand":           {func(s *simulation) { s.SetOnDemand(true); s.SkipBacklog() }, true},
@@ -69,7 +70,7 @@ func TestRestartRepeatsOnlyAPendingSkip(t *testing.T) {
 			s.restartNode()
 			s.publishBlocks(1)
 			s.performActions(s.Suspend())
-			s.store[skipKey] = writes[0].Value
+			s.store["skip"] = writes[0].Value
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,7 +109,7 @@ func TestSkipOnDeadConnectionsSurvivesAnImmediateStop(t *testing.T) {
 	s.settleEvents()
 	s.performActions(s.Suspend())
 	var violation error
-	if s.store[skipKey] == nil {
+	if s.store["skip"] == nil {
 		violation = errors.New("the skip is not stored")
 	}
 	knownissuetest.ExpectFailure(t, violation)

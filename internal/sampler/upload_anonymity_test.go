@@ -38,7 +38,7 @@ func TestEntryAfterAnOutageIsNoExitAfterARestart(t *testing.T) {
 	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{} })
 	s.published = nil
 	s.advanceClock(8 * time.Second)
-	formerEntryIndex := s.entry.relayIndex
+	formerEntryIndex := s.getEntryIndex()
 	s.opened = nil
 	if s.restartNode(); len(s.opened) == 0 {
 		t.Fatal("no circuit after the restart")

@@ -6,6 +6,8 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/retained"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/upload"
 )
 
 func TestCellsAreUploadedThroughAStandbyDespiteTheEntry(t *testing.T) {
@@ -18,18 +20,18 @@ func TestCellsAreUploadedThroughAStandbyDespiteTheEntry(t *testing.T) {
 			s.callForBlocks(unknown...)
 		}
 		cellCount := 0
-		for _, c := range removeElement(slices.Clone(s.connections), s.entry.connection) {
-			if _, cellCounts := s.callFromRelay(c.relayIndex, lost); cellCounts[0] > 0 {
-				cellCount, answeredStandbys[c.relayIndex] = cellCount+cellCounts[0], true
+		for _, c := range step.RemoveElement(slices.Clone(s.connections.List()), s.connections.Entry()) {
+			if _, cellCounts := s.callFromRelay(c.RelayIndex, lost); cellCounts[0] > 0 {
+				cellCount, answeredStandbys[c.RelayIndex] = cellCount+cellCounts[0], true
 			}
-			if exitIndices, _ := s.callFromRelay(c.relayIndex, lost); len(exitIndices) > 0 {
-				t.Fatalf("standby %d got a second answer at once", c.relayIndex)
+			if exitIndices, _ := s.callFromRelay(c.RelayIndex, lost); len(exitIndices) > 0 {
+				t.Fatalf("standby %d got a second answer at once", c.RelayIndex)
 			}
 		}
 		if cellCount != retained.MaxCellCount {
 			t.Fatalf("all standbys together got %d cells, expected %d", cellCount, retained.MaxCellCount)
 		}
-		s.advanceClock(recoveryCallLifetime)
+		s.advanceClock(upload.CallLifetime)
 	}
 	if len(answeredStandbys) < 3 {
 		t.Errorf("answered standbys %v, expected at least 3", answeredStandbys)

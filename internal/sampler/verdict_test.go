@@ -10,6 +10,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -18,11 +20,11 @@ func TestSteadyStateCostsOnlyKeepalivesAndOneCircuitPerFourBlocks(t *testing.T) 
 		s := newSteadySimulation(t, relayCount, 1)
 		getWork, initialPollCount := s.measureWork(), s.pollCount
 		s.publishBlocks(64)
-		circuitCount := countElements(s.opened, func(c testCircuit) bool { return c.Heights.First > 12 && c.Heights.First <= 76 })
+		circuitCount := step.CountElements(s.opened, func(c testCircuit) bool { return c.Heights.First > 12 && c.Heights.First <= 76 })
 		s.requireAvailableThrough(76)
 		dialCount, _ := getWork()
-		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount > 6*s.targetCount {
-			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and at most 6 per connection", relayCount, dialCount, circuitCount, pollCount)
+		if pollCount := s.pollCount - initialPollCount; dialCount != 0 || circuitCount != 16 || pollCount > 64 {
+			t.Errorf("%d relays: %d dials, %d circuits and %d polls, expected 0, 16 and at most one per block", relayCount, dialCount, circuitCount, pollCount)
 		}
 	}
 }
@@ -70,10 +72,10 @@ func TestSamplesWithoutACertificateAreUnknown(t *testing.T) {
 	certificate := b.Certificate
 	b.Certificate = nil
 	s.requireStatus(s.publishBlock(b), StatusUnknown)
-	s.deliverMessage(s.entry.relayIndex, &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: other.Certificate})
+	s.deliverMessage(s.getEntryIndex(), &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: other.Certificate})
 	s.advanceClock(time.Second)
 	s.requireStatus(b, StatusUnknown)
-	s.deliverMessage(s.entry.relayIndex, &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: certificate})
+	s.deliverMessage(s.getEntryIndex(), &lightproto.Announcement{Header: b.Header, ShardRoots: b.ShardRoots, Certificate: certificate})
 	s.requireStatus(b, StatusAvailable)
 }
 
@@ -87,8 +89,8 @@ func TestAlteredAnnouncementEndsTheConnection(t *testing.T) {
 		s := newSimulation(t, 6)
 		b := s.newBlock(1)
 		alter(&b.Announcement)
-		if s.deliverMessage(s.entry.relayIndex, &b.Announcement); s.hasEntry() || len(s.blocks) != 0 {
-			t.Errorf("altered %s: node is connected or knows %d blocks", name, len(s.blocks))
+		if s.deliverMessage(s.getEntryIndex(), &b.Announcement); s.connections.HasEntry() || len(s.blocks.List()) != 0 {
+			t.Errorf("altered %s: node is connected or knows %d blocks", name, len(s.blocks.List()))
 		}
 	}
 }
@@ -129,10 +131,10 @@ func (s *simulation) newFraud(height uint64) (*testBlock, *lightproto.Fraud) {
 func TestOnlyAValidFraudProofRejects(t *testing.T) {
 	s := newSimulation(t, 6)
 	misencoded, fraud := s.newFraud(1)
-	s.deliverFraud(s.entry.relayIndex, fraud)
+	s.deliverFraud(s.getEntryIndex(), fraud)
 	s.requireStatus(misencoded, StatusRejected)
 	honest := s.publishBlock(s.newBlock(2))
-	s.deliverFraud(s.entry.relayIndex, &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
+	s.deliverFraud(s.getEntryIndex(), &lightproto.Fraud{Header: honest.Header, Proof: fraud.Proof})
 	s.requireStatus(honest, StatusAvailable)
 	s.restartNode()
 	s.requireStatus(misencoded, StatusRejected)
@@ -160,11 +162,11 @@ func TestHeaderFloodAndHugeHeightsAreBounded(t *testing.T) {
 		b := s.signSquare(uint64(2+index%60), cells)
 		b.Header.Commitment.ColumnRoot[0] += byte(1 + index/60)
 		b.Header = header.Sign(s.Network, s.getProducerKey(), b.Header.Height, b.Header.Commitment)
-		s.deliverMessage(s.entry.relayIndex, &b.Announcement)
+		s.deliverMessage(s.getEntryIndex(), &b.Announcement)
 	}
-	s.deliverMessage(s.entry.relayIndex, &s.newUncertifiedBlock(header.MaxHeight).Announcement)
-	if s.settleEvents(); len(s.blocks) > 1+header.HeightWindow*maxHeadersPerHeight || s.head != 1 {
-		t.Fatalf("node holds %d blocks with head %d", len(s.blocks), s.head)
+	s.deliverMessage(s.getEntryIndex(), &s.newUncertifiedBlock(header.MaxHeight).Announcement)
+	if s.settleEvents(); len(s.blocks.List()) > 1+header.HeightWindow*verdict.MaxHeadersPerHeight || s.blocks.Head() != 1 {
+		t.Fatalf("node holds %d blocks with head %d", len(s.blocks.List()), s.blocks.Head())
 	}
 	s.requireStatus(first, StatusAvailable)
 	s.requireStatus(s.publishBlock(s.newBlock(2)), StatusAvailable)
@@ -182,7 +184,7 @@ func TestStatusTextRoundTrips(t *testing.T) {
 
 func TestCertifiedHeadersOfAHeightAreBounded(t *testing.T) {
 	s := newSimulation(t, 6)
-	for range maxCertifiedPerHeight {
+	for range verdict.MaxCertifiedPerHeight {
 		s.requireStatus(s.publishBlock(s.newBlock(1)), StatusAvailable)
 	}
 	s.requireStatus(s.publishBlock(s.newBlock(1)), StatusUnknown)
@@ -194,7 +196,7 @@ func TestCircuitsCoverTheHeightAfterRejectedBlocks(t *testing.T) {
 	s := newSimulation(t, 6)
 	for height := range uint64(rejectedCount) {
 		_, fraud := s.newFraud(height + 1)
-		s.deliverFraud(s.entry.relayIndex, fraud)
+		s.deliverFraud(s.getEntryIndex(), fraud)
 		s.advanceClock(4 * time.Second)
 	}
 	for class := range onion.Class(onion.ClassCount) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 func TestWaitPermitsNeitherAddDialsNorEndTheSearch(t *testing.T) {
@@ -23,16 +24,16 @@ func TestWaitPermitsNeitherAddDialsNorEndTheSearch(t *testing.T) {
 	s.advanceClock(time.Minute)
 	getWork := s.measureWork()
 	for range 5 {
-		if s.advanceClock(2 * repairDelay); len(s.connections) != 1 {
-			t.Fatalf("%d connections, expected 1", len(s.connections))
+		if s.advanceClock(2 * step.RepairDelay); len(s.connections.List()) != 1 {
+			t.Fatalf("%d connections, expected 1", len(s.connections.List()))
 		}
-		s.HandleDisconnect(s.clock, s.connections[0].relayIndex)
+		s.HandleDisconnect(s.clock, s.connections.List()[0].RelayIndex)
 	}
 	if dialCount, _ := getWork(); dialCount < 6 || dialCount > 14 {
-		t.Errorf("%d dials in %v, expected about one per %v", dialCount, 10*repairDelay, repairDelay)
+		t.Errorf("%d dials in %v, expected about one per %v", dialCount, 10*step.RepairDelay, step.RepairDelay)
 	}
-	s.advanceClock(2 * repairDelay)
+	s.advanceClock(2 * step.RepairDelay)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isFull = false })
-	s.waitForEntry(2 * repairDelay)
+	s.waitForEntry(2 * step.RepairDelay)
 	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 }
