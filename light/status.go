@@ -111,6 +111,9 @@ func (n *Node) recordLinkFailure(now time.Time, err error) {
 	if isMismatch(err) || !isMismatch(failures.linkError) {
 		failures.linkError = err
 	}
+	if n.sampler.GetProgress().Connections > 0 { // A failover is under way.
+		return
+	}
 	failures.linkFailureCount++
 	if failures.linkFailureCount >= minWarningFailureCount && !now.Before(failures.linkWarningAt) {
 		failures.linkWarningAt = now.Add(warningInterval)

@@ -52,7 +52,7 @@ func TestFourStandbysMonitorEachEntry(t *testing.T) {
 	s := newSteadySimulation(t, 64, 1)
 	s.requireMonitors()
 	s.disconnectEntry()
-	s.publishBlocks(1)
+	s.publishBlocks(6)
 	s.requireMonitors()
 	s.configureRelays(func(relayIndex int) bool { return s.relays[relayIndex].monitor != nil }, func(relay *testRelay) { relay.isSilent = true })
 	s.isStoppedAsHop = selectNone

@@ -25,16 +25,14 @@ const (
 // renewalSchedule times the work that no verdict awaits. Renewals, spare keys and the entry's keepalive share one write.
 type renewalSchedule struct {
 	// A write is due once a renewal's first height is within renewalLead of the tip. It also
-	// carries those that start in the next batchLength heights. Both are random, which spreads the work.
+	// carries those that start in the next batchLength heights. Both start at random, which spreads the work.
+	// After a loss, batchLength grows again from 0 by one class per write, because relays may have no slack yet.
 	renewalLead, batchLength uint64
 	renewAt                  time.Time // Zero unless a write is due.
 	// Until postponedUntil, only the renewals within minRenewalLead are sent. No spare key is sent before prepareAt.
 	postponedUntil, prepareAt time.Time
 }
 
-func (t *Table) drawRenewalPhase() {
-	t.renewalLead, t.batchLength = 2*step.Lookahead+t.Random.Uint64N(step.Lookahead), t.Random.Uint64N(renewalBatchLength)
-}
 
 // findSpanEnd returns the last height of the span of class that contains height. Spans are the same for all
 // nodes. If they depended on when a node joined, exits could answer all circuits of one cohort and no others.
@@ -73,7 +71,10 @@ func (t *Table) renewCircuits(isEntryPolled bool) {
 		return
 	}
 	plans := t.planRenewals(t.renewalLead + t.batchLength)
-	t.renewAt, t.batchLength = time.Time{}, renewalBatchLength-1
+	t.renewAt, t.batchLength = time.Time{}, min(t.batchLength+step.Lookahead, renewalBatchLength-1)
+	if !t.HasPassed(t.postponedUntil) {
+		t.batchLength = 0
+	}
 	t.Random.Shuffle(len(plans), func(i, j int) { plans[i], plans[j] = plans[j], plans[i] })
 	for _, plan := range plans {
 		t.executePlan(plan)

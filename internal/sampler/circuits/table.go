@@ -52,7 +52,7 @@ func (c *circuit) coversHeight(height uint64) bool {
 // New returns an empty Table.
 func New(environment *step.Environment, table *connections.Table, blocks *verdict.Table, manager *failover.Manager, tracker *backlog.Tracker) *Table {
 	t := &Table{Environment: environment, connections: table, blocks: blocks, failover: manager, backlog: tracker}
-	t.drawRenewalPhase()
+	t.renewalLead, t.batchLength = 2*step.Lookahead+t.Random.Uint64N(step.Lookahead), t.Random.Uint64N(renewalBatchLength)
 	return t
 }
 
@@ -138,8 +138,8 @@ func (t *Table) CloseUnawaited() { t.closeCircuits(func(c *circuit) bool { retur
 // recordLoss also postpones renewals and spare keys, which would compete with all nodes' replacements.
 func (t *Table) recordLoss() {
 	t.blocks.RecordLostCircuit()
-	t.PostponeSpareKeys(step.RepairDelay)
-	t.postponedUntil = t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
+	t.PostponeSpareKeys(SpareKeyDelay / 2)
+	t.batchLength, t.postponedUntil = 0, t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
 }
 
 // HandleLeave follows the end of a subscription. The node forgets what an entry that has failed made other relays look like.
@@ -151,7 +151,6 @@ func (t *Table) HandleLeave(hasFailed bool) {
 		t.suspects, t.workingRelays = nil, nil
 	}
 	t.circuits, t.congestion = nil, congestionState{}
-	t.drawRenewalPhase()
 }
 
 // HandleStatus processes a CircuitStatus from the entry.

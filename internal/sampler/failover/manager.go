@@ -224,7 +224,10 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 		m.connections.EndSearch()
 		e.refusal, e.answerDueAt, e.roundTrip = lightproto.Refusal{}, time.Time{}, min(m.Now.Sub(e.subscribedAt), step.EntryTimeout)
 		e.health = rate.NewLimiter(healthRate, HealthBurst)
-		e.monitorAt, e.monitorWriteCount = m.Now.Add(step.BackgroundDelay+m.DrawDuration(2*step.BackgroundDelay)), MonitorCount
+		e.monitorAt, e.monitorWriteCount = m.Now.Add(step.BackgroundDelay+m.DrawDuration(2*step.BackgroundDelay)), 1
+		if m.connections.IsBootstrapping() { // In a failover, relays have no time for more.
+			e.monitorWriteCount = MonitorCount
+		}
 	}
 	if !e.hasExcessiveHints {
 		e.doubtedAt = time.Time{}
