@@ -24,6 +24,11 @@ for output_directory in "$@"; do
   fi
 done
 
-find "$report_directory/hosts" -name warnings.gz -exec gzip -dc {} + > "$report_directory/warnings.txt"
+# The count of each message over all machines comes first.
+warnings=$(find "$report_directory/hosts" -name warnings.gz -exec gzip -dc {} +)
+{
+  awk '$1 == "count" { count = $2; $1 = $2 = ""; counts[$0] += count } END { for (message in counts) print counts[message] message }' <<< "$warnings" | sort -rn
+  sed '/^count /d' <<< "$warnings"
+} > "$report_directory/warnings.txt"
 "${DASNET:-dasnet}" check "$report_directory/hosts" --report "$report_directory/report.json" --phases "$report_directory/phases.md" |
   tee "$report_directory/summary.txt"

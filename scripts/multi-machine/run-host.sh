@@ -12,13 +12,19 @@ if (($# != 5)); then
   exit 2
 fi
 plan_directory=$1 address=$2 start=$3 data_directory=$4 output_directory=$5
-max_warning_count=100
+max_warnings_per_message=4
 
 mkdir -p "$output_directory" || exit
 "${DASNET:-dasnet}" devnet run --plan "$plan_directory" --host "$address" --start "$start" \
   --data-dir "$data_directory" --history-dir "$output_directory/history" >> "$output_directory/run.log" 2>&1
 exit_status=$?
 
-grep -shE '"level":"(WARN|ERROR)"|^panic:|^fatal error:' "$data_directory"/logs/*.log | head -n "$max_warning_count" | gzip > "$output_directory/warnings.gz"
+# Keeps the first lines of each message, and then counts all of them.
+grep -shE '"level":"(WARN|ERROR)"|^panic:|^fatal error:' "$data_directory"/logs/*.log |
+  awk -v limit="$max_warnings_per_message" '
+    { message = match($0, /"msg":"[^"]*"/) ? substr($0, RSTART, RLENGTH) : $0 }
+    ++counts[message] <= limit
+    END { for (message in counts) print "count", counts[message], message }' |
+  gzip > "$output_directory/warnings.gz"
 echo "$exit_status" > "$output_directory/exit-status"
 exit "$exit_status"

@@ -156,6 +156,16 @@ type LostVerdicts struct {
 	Headers []Hash  `json:"headers"`
 }
 
+// MissingVerdict is a light node's own account of the lowest height that it lacked near the end of the run.
+type MissingVerdict struct {
+	Time       Time    `json:"time"`
+	Light      LightID `json:"light"`
+	Height     uint64  `json:"height"`
+	Reason     string  `json:"reason"`
+	NodeStatus string  `json:"node_status"`
+}
+
+func (e MissingVerdict) getTime() Time { return e.Time }
 func (e LostVerdicts) getTime() Time   { return e.Time }
 func (e Submission) getTime() Time     { return e.Time }
 func (e ExternalHeader) getTime() Time { return e.Time }

@@ -58,6 +58,8 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Refusal](),
 	reflect.TypeFor[TrafficSeries](),
 	reflect.TypeFor[UsageSeries](),
+	reflect.TypeFor[EventSeries](),
+	reflect.TypeFor[MissingVerdict](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

@@ -14,6 +14,13 @@ type TrafficSeries struct {
 	Samples
 }
 
+// EventSeries counts, from Time on, what a server dropped by reason, or what a swarm's light nodes logged.
+type EventSeries struct {
+	Time Time `json:"time"`
+	Node Node `json:"node"`
+	Samples
+}
+
 // UsageSeries divides, from Time on, the CPU time of a host, or that of its processes of one Role.
 type UsageSeries struct {
 	Time Time   `json:"time"`
@@ -38,6 +45,7 @@ const (
 )
 
 func (e TrafficSeries) getTime() Time { return e.Time }
+func (e EventSeries) getTime() Time   { return e.Time }
 func (e UsageSeries) getTime() Time   { return e.Time }
 
 // SeriesBuilder turns readings of counters into Samples. The zero value is ready to use.

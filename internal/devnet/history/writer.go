@@ -82,7 +82,7 @@ func (w *Writer) Record(event Event) {
 	w.buffer.records, w.buffer.err = records, cmp.Or(w.buffer.err, err)
 	w.bufferMutex.Unlock()
 	switch event.(type) {
-	case ResourceSample, StageSample, LightBytes, ClockProbe, Hop, PeerWriteSample, MachineSample, TrafficSeries, UsageSeries:
+	case ResourceSample, StageSample, LightBytes, ClockProbe, Hop, PeerWriteSample, MachineSample, TrafficSeries, UsageSeries, EventSeries:
 	default:
 		_ = w.Flush() // Close returns the error.
 	}

@@ -16,9 +16,10 @@ import (
 
 const (
 	// maxKindCount bounds the kinds of messages that are listed for a role, and maxTimeRowCount the rows of the table by time.
-	maxKindCount    = 8
-	maxTimeRowCount = 40
-	maxRelayCount   = 5
+	maxKindCount           = 8
+	maxTimeRowCount        = 40
+	maxRelayCount          = 5
+	maxMissingVerdictCount = 10
 )
 
 // markdownEscaper keeps the names of scenarios, labels and hosts literal.
@@ -76,7 +77,9 @@ func (r *Report) FormatPhases() string {
 		m.writePhases(table.Phases)
 		m.writeUsage(table.Usage)
 		m.writeTraffic(table)
+		m.writeEvents(table)
 	}
+	m.writeMissingVerdicts(r.MissingVerdicts)
 	relays := slices.DeleteFunc(slices.Clone(r.ServerTraffic), func(server ServerTraffic) bool {
 		return server.Role != history.RoleRelay || len(server.BySecond) == 0
 	})
@@ -173,6 +176,32 @@ func (m *markdown) writeTraffic(table PhaseTable) {
 		})
 	}
 	m.writeTable([]string{"One server per block", "Packets in", "Packets out", "MiB in, out", "Most frequent messages"}, rows)
+}
+
+func (m *markdown) writeEvents(table PhaseTable) {
+	var rows [][]string
+	for _, role := range reportedRoles {
+		counts := table.Events[role]
+		var events []string
+		for _, name := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) }) {
+			events = append(events, name+" "+formatCount(counts[name]))
+		}
+		if len(events) > 0 {
+			rows = append(rows, []string{role, strings.Join(events, "; ")})
+		}
+	}
+	m.writeTable([]string{"All nodes, all blocks", "Drops of servers, and events of light nodes"}, rows)
+}
+
+func (m *markdown) writeMissingVerdicts(missingVerdicts []history.MissingVerdict) {
+	var rows [][]string
+	for _, missing := range missingVerdicts[:min(len(missingVerdicts), maxMissingVerdictCount)] {
+		rows = append(rows, []string{fmt.Sprint(missing.Light), fmt.Sprint(missing.Height), missing.Reason, missing.NodeStatus})
+	}
+	if len(rows) > 0 {
+		m.writeLine("### Some light nodes that lacked a verdict near the end")
+	}
+	m.writeTable([]string{"Node", "Lowest missing height", "Reason", "Status"}, rows)
 }
 
 // listPacketsBySecond adds up both directions of all links.

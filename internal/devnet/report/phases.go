@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type PhaseTable struct {
 	Traffic             map[string]Traffic `json:"traffic_per_block"`
 	CPUSecondsPerBlock  map[string]float64 `json:"cpu_seconds_per_block"`
 	LightWritesPerBlock float64            `json:"light_node_writes_per_block"`
+	// Events totals, by role, the servers' drops by reason and the light nodes' log records.
+	Events map[string]map[string]int64 `json:"events"`
 }
 
 // Phase is the time from a block's submission until the nodes of a role had reached a stage.
@@ -67,6 +70,7 @@ type phaseSources struct {
 	usage        usageCounters
 	traffic      trafficCounters
 	lightWrites  map[seriesKey]timeSeries
+	events       map[history.Node]counterSet
 }
 
 func groupHops(events []history.Hop) map[uint64][]history.Hop {
@@ -83,7 +87,10 @@ func (r *Report) addPhases(recorded *history.History, observations []*Observatio
 		hopsByHeight: groupHops(history.Select[history.Hop](recorded)), lights: lights,
 		usage:       newUsageCounters(history.Select[history.UsageSeries](recorded)),
 		traffic:     newTrafficCounters(history.Select[history.TrafficSeries](recorded)),
-		lightWrites: map[seriesKey]timeSeries{},
+		lightWrites: map[seriesKey]timeSeries{}, events: map[history.Node]counterSet{},
+	}
+	for _, event := range history.Select[history.EventSeries](recorded) {
+		getCounterSet(sources.events, event.Node).addSamples(event.Time, event.Samples)
 	}
 	for _, sample := range history.Select[history.LightBytes](recorded) {
 		key := seriesKey{node: sample.Node, pid: sample.PID}
@@ -141,12 +148,31 @@ func (s phaseSources) countLightWrites(blocks []*Observation, period window) flo
 	return divide(writeCount, onlineCount)
 }
 
+func (s phaseSources) countEvents(period window) map[string]map[string]int64 {
+	byRole := map[string]map[string]int64{}
+	for node, counters := range s.events {
+		role := getReportedRole(node)
+		for name, series := range counters {
+			// Rounding the totals keeps each event in exactly one period.
+			count := int64(math.Round(series.interpolateValue(period.end)) - math.Round(series.interpolateValue(period.start)))
+			if count == 0 || name == counterCoverage {
+				continue
+			}
+			if byRole[role] == nil {
+				byRole[role] = map[string]int64{}
+			}
+			byRole[role][name] += count
+		}
+	}
+	return byRole
+}
+
 func (s phaseSources) buildTable(blocks []*Observation, period window, loadEnd history.Time) PhaseTable {
 	table := PhaseTable{
 		Behavior: blocks[0].Behavior, SizeBytes: blocks[0].Size, BlockCount: len(blocks),
 		CountLimits: blocks[0].CountLimits, Duration: ToMilliseconds(period.getDuration()),
 		Traffic: s.traffic.measureTraffic(period, len(blocks)), CPUSecondsPerBlock: map[string]float64{},
-		LightWritesPerBlock: s.countLightWrites(blocks, period),
+		LightWritesPerBlock: s.countLightWrites(blocks, period), Events: s.countEvents(period),
 	}
 	var measured []blockPhases
 	var windows []window

@@ -83,3 +83,18 @@ func TestTrafficCountsAServerWhileItRuns(t *testing.T) {
 		t.Errorf("the restarted relay sent %v by second, expected %v", counts, expected)
 	}
 }
+
+func TestEventsAreDividedAmongTheTables(t *testing.T) {
+	builder, getTime := newLoad(2)
+	builder.Blocks[1].Size++
+	builder.Add(history.MissingVerdict{Light: 3, Height: 2, Reason: "no entry"})
+	for index := range 2 {
+		samples := history.Samples{IntervalsMS: []int64{4000}, Increases: map[string][]int64{"queue full": {5}}}
+		builder.Add(history.EventSeries{Time: getTime(1), Node: getRelayNode(index), Samples: samples})
+	}
+	result := buildReport(t, builder)
+	expectEqual(t, "drops in the first table", result.PhaseTables[0].Events[history.RoleRelay]["queue full"], 8)
+	if text := result.FormatPhases(); !strings.Contains(text, "| relay | queue full 2 |") || !strings.Contains(text, "| 3 | 2 | no entry |") {
+		t.Errorf("the tables lack the remaining drops or the missing verdict:\n%s", text)
+	}
+}

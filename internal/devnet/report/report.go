@@ -38,7 +38,8 @@ type Report struct {
 	HopsByHeight map[uint64][]Hop `json:"hops_by_height"`
 
 	// PhaseTables divide the blocks among themselves, in scheduled order.
-	PhaseTables []PhaseTable `json:"phase_tables"`
+	PhaseTables     []PhaseTable             `json:"phase_tables"`
+	MissingVerdicts []history.MissingVerdict `json:"missing_verdicts,omitempty"`
 	// TrafficPerBlock covers all blocks, by role.
 	TrafficPerBlock map[string]Traffic `json:"traffic_per_block"`
 	ServerTraffic   []ServerTraffic    `json:"server_traffic"`
@@ -138,6 +139,7 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	faults := history.Select[history.Fault](recorded)
 	result.RelayCPU = measureRelayCPU(resources, faults, load, result.Run.Interval)
 	result.addHops(history.Select[history.Hop](recorded), observations)
+	result.MissingVerdicts = history.Select[history.MissingVerdict](recorded)
 	result.addPhases(recorded, observations, lights)
 	result.Machine = measureMachine(history.Select[history.MachineSample](recorded))
 	measurementStart := result.Run.Time

@@ -112,10 +112,26 @@ func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
 		for _, event := range families.listSamples(n.Node, sampled.PID(), measureDirectory(n.DataDirectory), isBoundary) {
 			r.recorder.Record(event)
 		}
+		n.recordEvents(sampled.PID(), families)
 		if n.swarm == nil {
 			n.recordTrace(ctx, sampled)
 		}
 	})
+}
+
+// recordEvents records the drops and the light nodes' log records since the previous sample of the process with pid.
+func (n *node) recordEvents(pid int, families metricFamilies) {
+	if n.eventsPID != pid {
+		n.eventsPID, n.events = pid, history.SeriesBuilder{}
+	}
+	totals := map[string]int64{}
+	for _, metric := range slices.Concat(families["dasnet_dropped_total"].GetMetric(), families[swarm.MetricEvents].GetMetric()) {
+		totals[metric.GetLabel()[0].GetValue()] = int64(metric.GetCounter().GetValue())
+	}
+	n.events.AddReading(history.Now(), totals)
+	if start, samples := n.events.TakeSamples(); len(samples.Increases) > 0 {
+		n.runner.recorder.Record(history.EventSeries{Time: start, Node: n.Node, Samples: samples})
+	}
 }
 
 type metricFamilies map[string]*prometheusmodel.MetricFamily

@@ -38,6 +38,9 @@ type node struct {
 	pendingEvents []scenario.Event
 
 	trace traceCursor
+	// events holds the counters of the process with eventsPID. Only sampleCosts uses them.
+	events    history.SeriesBuilder
+	eventsPID int
 }
 
 func (n *node) isResponsive() bool { return n.current.Load() != nil && !n.isPaused.Load() }

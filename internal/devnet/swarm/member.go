@@ -112,6 +112,7 @@ func (m *member) startNode() (err error) {
 		OnVerdict: m.recordVerdict,
 	})
 	if err == nil {
+		s.progress.addStart(id)
 		s.runningNodes.Store(id, m.node)
 	}
 	return err
@@ -122,6 +123,7 @@ func (m *member) recordVerdict(verdict light.Verdict) {
 		Light: m.nodeID, Height: verdict.Height, Header: history.Hash(verdict.HeaderHash),
 		Status: recordedStatuses[verdict.Status], Reason: verdict.Reason,
 	})
+	m.swarm.progress.addVerdict(verdict)
 	if verdict.Status == light.StatusAvailable {
 		m.pruneAvailableHeaders()
 		m.availableHeaders = append(m.availableHeaders, availableHeader{verdict.HeaderHash, history.Now()})

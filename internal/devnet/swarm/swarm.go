@@ -31,6 +31,7 @@ const (
 	MetricReceivedBytes = "dasnet_swarm_received_bytes_total"
 	MetricSentBytes     = "dasnet_swarm_sent_bytes_total"
 	MetricWrites        = "dasnet_swarm_writes_total"
+	MetricEvents        = "dasnet_swarm_events_total"
 	MetricDials         = "dasnet_swarm_dials_total"
 	MetricStoredBytes   = "dasnet_swarm_stored_bytes"
 	MetricStoredRecords = "dasnet_swarm_stored_records"
@@ -58,6 +59,8 @@ type swarm struct {
 	traffic    netem.Counter
 	dialCount  atomic.Int64
 	usage      storeUsage
+	events     *prometheus.CounterVec
+	progress   swarmProgress
 
 	members       []*member // by light index minus share.FirstLight
 	isStarted     bool
@@ -74,6 +77,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if s.logger, err = service.NewLogger(os.Stderr, s.Plan.LogLevel); err != nil {
 		return err
 	}
+	s.events = newEventCounter()
+	s.logger = slog.New(countingHandler{s.logger.Handler(), s.events})
 	if s.network, err = roster.LoadNetwork(s.Plan.GetNetworkPath()); err != nil {
 		return err
 	}
@@ -121,6 +126,7 @@ func (s *swarm) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error { return s.recordRefusals(ctx) })
+	group.Go(func() error { return s.recordMissingVerdicts(ctx) })
 	group.Go(func() error {
 		s.startMembers(ctx)
 		server.SetReady(true)
@@ -146,6 +152,7 @@ func (s *swarm) countRetainedBlocks() (blockCount int) {
 func (s *swarm) getRetention() time.Duration { return min(s.network.Retention, light.DefaultRetention) }
 
 func (s *swarm) registerMetrics(registry *prometheus.Registry) {
+	registry.MustRegister(s.events)
 	factory := promauto.With(registry)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: MetricReceivedBytes, Help: "Bytes read from light nodes' sockets."},
 		func() float64 { return float64(s.traffic.ReceivedBytes()) })
