@@ -155,6 +155,7 @@ func (n *node) followEvents(ctx context.Context) {
 func (n *node) applyEvent(event scenario.Event) error {
 	n.state = n.state.Apply(event)
 	if event.StopsNode() {
+		n.runner.recordFinalRecoveries(n)
 		n.killProcess()
 	}
 	if err := n.applyDiskEvent(event); err != nil {

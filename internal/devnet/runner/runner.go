@@ -60,7 +60,8 @@ type runner struct {
 	// stopStatusServer is idempotent. On the reader host it lets the other hosts exit.
 	stopStatusServer func()
 	// page is nil unless this host serves the live page.
-	page *dashboard.Handler
+	page       *dashboard.Handler
+	recoveries recoveryWatch
 
 	// tally holds this host's history.
 	tally *report.Tally
