@@ -92,16 +92,15 @@ func TestReplyThatAMiddleOmitsEndsAtOnce(t *testing.T) {
 	})
 }
 
-func TestLatenessOfMostRelaysEndsNoReplyAndAnswersNoWatch(t *testing.T) {
+func TestLatenessOfMostRelaysEndsNoReplyAndReportsNoDelivery(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client, standby := connectRawClient(t, c, 0), connectStandby(t, c, 0)
 		circuits := client.openCircuits(firstSpan, listAllPaths()...)
-		standby.sendMessages(&lightproto.Poll{WatchedHeight: 1})
 		links.dropFrames(isReplyFrame)
 		block := c.CertifyBlock(1)
 		time.Sleep(30 * time.Second)
-		if count := len(listReceived[*lightproto.Status](standby)); count != 1 {
-			t.Errorf("%d statuses before the delivery, expected only the greeting", count)
+		if status := standby.pollStatus(); status.Delivered != 0 {
+			t.Errorf("status %+v before the delivery, expected no delivered height", status)
 		}
 		links.injectFrames(links.stopDropping()...)
 		time.Sleep(time.Second)
@@ -111,7 +110,7 @@ func TestLatenessOfMostRelaysEndsNoReplyAndAnswersNoWatch(t *testing.T) {
 		requireDownRelays(t, client)
 		time.Sleep(30 * time.Second) // The slack returns.
 		announced := waitForMessage[*lightproto.Announcement](standby).Header
-		if status := waitForMessage[*lightproto.Status](standby); status.Delivered != 1 || announced != block.Header {
+		if status := standby.pollStatus(); status.Delivered != 1 || announced != block.Header {
 			t.Errorf("status %+v after the announcement of %+v, expected the delivered block", status, announced)
 		}
 	})

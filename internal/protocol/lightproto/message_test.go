@@ -35,7 +35,7 @@ func listTestMessages() []Message {
 		&Close{CircuitID: 7},
 		&GetHeaders{Heights: heights},
 		&UnusedHeights{Heights: heights},
-		&Poll{Head: 9, WatchedHeight: 10},
+		&Poll{Head: 9},
 		&GetRecord{HeaderHash: header.Hash{1}},
 		&Offer{Header: signed, Certificate: []byte{2}},
 		&CertificateAges{Ages: []CertificateAge{{Height: 9, Age: time.Second}}},

@@ -90,22 +90,11 @@ func (m *GetRecord) appendBody(dst []byte) []byte { return append(dst, m.HeaderH
 func (m *GetRecord) readBody(reader *wire.Reader) { m.HeaderHash = reader.ReadHash() }
 
 // Poll asks for a Status, preceded by the announcement of the relay's head if that is above the node's Head.
-type Poll struct {
-	Head uint64
-	// WatchedHeight postpones the answer until the relay has delivered that height. Such a poll
-	// is a watch, and replaces the connection's previous one.
-	WatchedHeight uint64
-}
+type Poll struct{ Head uint64 }
 
-func (*Poll) getType() messageType { return typePoll }
-
-func (m *Poll) appendBody(dst []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, m.Head), m.WatchedHeight)
-}
-
-func (m *Poll) readBody(reader *wire.Reader) {
-	*m = Poll{Head: readHeight(reader), WatchedHeight: readHeight(reader)}
-}
+func (*Poll) getType() messageType           { return typePoll }
+func (m *Poll) appendBody(dst []byte) []byte { return binary.BigEndian.AppendUint64(dst, m.Head) }
+func (m *Poll) readBody(reader *wire.Reader) { m.Head = readHeight(reader) }
 
 // Subscribe asks a relay to become the node's entry. The answer is a Refusal, or
 // the newest announcements above the node's Head followed by Hints.

@@ -44,7 +44,6 @@ type Frontend struct {
 
 	clients     *clientTable
 	monitors    *monitorTable
-	watches     watchTable
 	gapQueries  missingHeightsQueries
 	outboxLimit *outbox.Limit
 
@@ -91,15 +90,8 @@ func (f *Frontend) SetReady(isReady bool) {
 	f.isReady.Store(isReady)
 }
 
-// SetDelivered sets lightproto.Status.Delivered. It calls no handler.
-func (f *Frontend) SetDelivered(height uint64) {
-	if f.deliveredHeight.Swap(height) < height {
-		for c, poll := range f.watches.advance(height) {
-			f.queueStatus(c, poll.Head)
-			c.outbox.StartFlush()
-		}
-	}
-}
+// SetDelivered sets lightproto.Status.Delivered.
+func (f *Frontend) SetDelivered(height uint64) { f.deliveredHeight.Store(height) }
 
 // UpdateDownRelays reads the relays that are down, and soon reports them to the nodes that named one as their entry.
 // It calls getDownRelays under a lock, so concurrent updates cannot leave an older value.
@@ -129,11 +121,6 @@ func (f *Frontend) getKnownHeights() onion.HeightRange {
 }
 
 func (f *Frontend) answerPoll(c *client, clientHead uint64) {
-	f.queueStatus(c, clientHead)
-	c.outbox.Flush()
-}
-
-func (f *Frontend) queueStatus(c *client, clientHead uint64) {
 	status := &lightproto.Status{
 		Delivered: f.deliveredHeight.Load(), Head: f.getHead(), Oldest: f.oldestHeight.Load(),
 		Pruned: f.replica.GetNetworkPrunedHeight(), DownRelays: f.monitors.getDownRelays(),
@@ -143,5 +130,5 @@ func (f *Frontend) queueStatus(c *client, clientHead uint64) {
 			c.outbox.Enqueue(announcement)
 		}
 	}
-	c.queueMessages(status)
+	c.sendAnswer(status)
 }

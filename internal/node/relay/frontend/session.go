@@ -66,7 +66,6 @@ func (f *Frontend) endSession(c *client) {
 	c.outbox.Close()
 	c.deferredOffers.stopWorker()
 	f.monitors.set(c, lightproto.NoEntry)
-	f.watches.remove(c)
 	f.clients.remove(c)
 }
 
@@ -117,9 +116,7 @@ func (f *Frontend) handleMessage(c *client, message lightproto.Message) error {
 	case *lightproto.Offer:
 		return f.handleOffer(c, typed)
 	case *lightproto.Poll:
-		if !f.watches.add(c, *typed) {
-			f.answerPoll(c, typed.Head)
-		}
+		f.answerPoll(c, typed.Head)
 	case *lightproto.Monitor:
 		return f.handleMonitor(c, typed.EntryIndex)
 	case *lightproto.GetHeaders:
