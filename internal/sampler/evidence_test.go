@@ -278,29 +278,6 @@ func TestEntryThatIsTheLastToClearABacklogIsKept(t *testing.T) {
 	s.requireAvailableThrough(24)
 }
 
-func TestNodeWaitsForABusyRelayOnce(t *testing.T) {
-	for name, isSlotKept := range map[string]bool{"slot is kept": true, "relay is busy again": false} {
-		s := newSteadySimulation(t, 21, 1)
-		entryIndex, busyUntil := s.getEntryIndex(), s.clock.Add(12*time.Second)
-		s.relays[entryIndex].busyUntil = busyUntil
-		s.restartNode()
-		s.advanceClock(connections.MaxDialDelay - time.Millisecond)
-		if count := len(s.connections.List()); count != 1 {
-			t.Errorf("%s: %d connections during the retry delay, expected 1", name, count)
-		}
-		if !isSlotKept {
-			s.relays[entryIndex].busyUntil = busyUntil.Add(time.Minute)
-		}
-		if s.advanceClock(busyUntil.Sub(s.clock) - time.Millisecond); s.connections.HasEntry() {
-			t.Errorf("%s: the node subscribed at another relay during the retry delay", name)
-		}
-		s.advanceClock(2 * time.Millisecond)
-		if !s.connections.HasEntry() || (s.getEntryIndex() == entryIndex) != isSlotKept {
-			t.Errorf("%s: entry %d after the retry delay of relay %d", name, s.getEntryIndex(), entryIndex)
-		}
-	}
-}
-
 func TestNodeDialsABusyRelayAgainWhenTold(t *testing.T) {
 	const retryDelay = 3 * time.Second
 	s := newSimulation(t, 21)
@@ -340,4 +317,28 @@ func TestSlowDialsOverlapOnlyAtTheStart(t *testing.T) {
 	if count := s.connections.CountOpen(); count != connections.MaxCount {
 		t.Errorf("%d connections after a minute, expected %d", count, connections.MaxCount)
 	}
+}
+
+func TestJoiningNodeWaitsForABusyRelayUpToALimit(t *testing.T) {
+	for busyDuration, isSlotKept := range map[time.Duration]bool{12 * time.Second: true, time.Minute - time.Second: false} {
+		s := newSteadySimulation(t, 21, 1)
+		entryIndex := s.getEntryIndex()
+		s.relays[entryIndex].busyUntil = s.clock.Add(busyDuration)
+		s.restartNode()
+		s.advanceClock(min(busyDuration, failover.MaxBusyDelay) - time.Millisecond)
+		if s.connections.HasEntry() || s.connections.CountOpen() != s.connections.TargetCount {
+			t.Errorf("entry %d and %d connections during the retry delay, expected only all standbys", s.getEntryIndex(), s.connections.CountOpen())
+		}
+		s.advanceClock(2 * time.Millisecond)
+		if !s.connections.HasEntry() || (s.getEntryIndex() == entryIndex) != isSlotKept {
+			t.Errorf("entry %d after relay %d was busy for %v", s.getEntryIndex(), entryIndex, busyDuration)
+		}
+	}
+}
+
+func TestStandbyThatClaimsToBeBusyDelaysNoFailover(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	s.relays[s.connections.List()[1].RelayIndex].busyUntil = s.clock.Add(20 * time.Second)
+	s.disconnectEntry()
+	s.requirePromptVerdicts(1)
 }

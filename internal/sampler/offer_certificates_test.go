@@ -17,7 +17,7 @@ func TestOfferHasTheCertificateUnlessTheRecordPredatesThat(t *testing.T) {
 	requireOffer := func(expected lightproto.Message) {
 		t.Helper()
 		s.uplink = nil
-		s.restartNode()
+		s.restartAll()
 		if s.requireStatus(b, StatusAvailable); len(s.uplink) != 1 || !reflect.DeepEqual(s.uplink[0], expected) {
 			t.Fatalf("uplink = %v, expected %v", s.uplink, expected)
 		}

@@ -35,17 +35,19 @@ func (s *simulation) reportRestarts(restartCount int) {
 	s.settleEvents()
 }
 
-func TestHeadersBelowTheHeadAreOfferedAfterAStartOrARestartOfHalfOfTheRelays(t *testing.T) {
+func TestHeadersBelowTheHeadAreOfferedAfterARestartOfHalfOfTheRelays(t *testing.T) {
 	const relayCount, blockCount = 12, 2*upload.MaxOfferCount + 1
 	for name, test := range map[string]struct {
 		interrupt     func(*simulation)
 		expectedCount int
 	}{
-		"failover":                     {(*simulation).disconnectEntry, 0},
-		"restart of less than half":    {func(s *simulation) { s.reportRestarts(relayCount/2 - 1) }, 0},
-		"restart of half the relays":   {func(s *simulation) { s.reportRestarts(relayCount / 2) }, blockCount},
-		"restart of all honest relays": {func(s *simulation) { s.reportRestarts(2 * relayCount / 3) }, blockCount},
-		"restart of the light node":    {(*simulation).restartNode, blockCount},
+		"failover":                          {(*simulation).disconnectEntry, 0},
+		"restart of less than half":         {func(s *simulation) { s.reportRestarts(relayCount/2 - 1) }, 0},
+		"restart of half the relays":        {func(s *simulation) { s.reportRestarts(relayCount / 2) }, blockCount},
+		"restart of all honest relays":      {func(s *simulation) { s.reportRestarts(2 * relayCount / 3) }, blockCount},
+		"restart of the light node":         {(*simulation).restartNode, 0},
+		"restart of all":                    {(*simulation).restartAll, blockCount},
+		"start without stored incarnations": {func(s *simulation) { delete(s.store, "incarnations"); s.restartNode() }, blockCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, relayCount)
@@ -174,4 +176,26 @@ func TestRequestedBlockAtAReusedHeightIsOffered(t *testing.T) {
 		violation = errors.New("the lost block was not offered")
 	}
 	knownissuetest.ExpectFailure(t, violation)
+}
+
+func TestInterruptedOffersContinueAfterARestart(t *testing.T) {
+	const blockCount = upload.MaxOfferCount + 1
+	s := newSimulation(t, 6)
+	s.publishBlocks(blockCount)
+	s.restartAll()
+	s.uplink = nil
+	s.restartNode()
+	if count := len(s.collectOffers(time.Minute)); count != blockCount {
+		t.Errorf("%d headers were offered, expected %d", count, blockCount)
+	}
+}
+
+func TestFollowedBlockThatTheEntryLacksIsOfferedAfterAStart(t *testing.T) {
+	s := newSteadySimulation(t, 6, 1)
+	lost := s.published[5]
+	s.uplink, s.published = nil, slices.Delete(s.published, 5, 6)
+	s.restartNode()
+	if offerCounts := s.collectOffers(time.Minute); len(offerCounts) != 1 || offerCounts[lost.hash] != 1 {
+		t.Errorf("offers = %v, expected only %v", offerCounts, lost.hash)
+	}
 }

@@ -115,6 +115,7 @@ func New(config Config) (*Sampler, error) {
 		return nil, err
 	}
 	s.store.LoadClock(s.blocks.FindNewestTimestamp())
+	s.uploader.LoadIncarnations()
 	if err := s.backlog.Load(); err != nil {
 		return nil, err
 	}

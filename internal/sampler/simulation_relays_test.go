@@ -178,7 +178,7 @@ func (s *simulation) newHints() *lightproto.Hints {
 	hints := &lightproto.Hints{Incarnations: make([]onion.Incarnation, len(s.relays)), Weights: s.weights}
 	for relayIndex, relay := range s.relays {
 		if !relay.isReportedDown {
-			hints.Incarnations[relayIndex] = onion.Incarnation(1 + relayIndex)
+			hints.Incarnations[relayIndex] = onion.Incarnation(1 + relayIndex + s.restartCount*len(s.relays))
 		}
 	}
 	return hints
@@ -370,7 +370,7 @@ func (s *simulation) acceptCircuit(entryIndex int, open *lightproto.Open) {
 	c := testCircuit{onion.Request{Path: path, Subscription: subscription}, open.CircuitID, onion.Keys{Middle: middleKey, Exit: exitKey}}
 	s.opened = append(s.opened, c)
 	status := &lightproto.CircuitStatus{CircuitID: c.id, State: s.circuitState}
-	if forward.Incarnation != onion.Incarnation(1+path.Middle) || s.relays[path.Exit].isReportedDown {
+	if forward.Incarnation == 0 || forward.Incarnation != s.newHints().Incarnations[path.Middle] || s.relays[path.Exit].isReportedDown {
 		status.State = lightproto.CircuitLost
 	}
 	s.deliverMessage(entryIndex, status)

@@ -76,6 +76,7 @@ type simulation struct {
 	published                     []*testBlock
 	skippedHeights                []uint64 // Relays report these as unused.
 	weights                       []uint8  // For the hints.
+	restartCount                  int      // Of all relays. It determines their incarnations.
 	frauds                        []*lightproto.Fraud
 
 	verdicts             []Verdict
@@ -225,6 +226,12 @@ func (s *simulation) restartNode() {
 	s.requireNoError(err)
 	s.configureRelays(selectAll, (*testRelay).closeConnection)
 	s.settleEvents()
+}
+
+// restartAll restarts the light node while all relays restart.
+func (s *simulation) restartAll() {
+	s.restartCount++
+	s.restartNode()
 }
 
 func (s *simulation) getProducerKey() *roster.PrivateKey {

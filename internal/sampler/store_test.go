@@ -37,7 +37,7 @@ func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
 		s.publishBlock(s.newBlock(height))
 		s.advanceClock(time.Second)
 	}
-	for name, count := range map[string]int{"keys": len(s.store), "blocks": len(s.blocks.List())} {
+	for name, count := range map[string]int{"keys besides the incarnations": len(s.store) - 1, "blocks": len(s.blocks.List())} {
 		if count < 20 || count > 24 {
 			t.Errorf("%d %s, expected those of about 20 blocks", count, name)
 		}

@@ -51,29 +51,6 @@ func TestBlockIsRejectedDespiteAConcealingEntryAfterATotalLoss(t *testing.T) {
 	s.requireNoError(s.checkConcealedFraud())
 }
 
-func TestTwoSlowRelaysCannotConcealAFraudAfterATotalLoss(t *testing.T) {
-	s := newSimulationAfterTotalLoss(t, slowDialDuration)
-	s.advanceClock(5 * time.Second)
-	s.requireNoError(s.checkConcealedFraud())
-}
-
-func TestKnownIssueSlowRelaysThatAreDialedInARowConcealAFraudAfterATotalLoss(t *testing.T) {
-	s := newSimulationAfterTotalLoss(t, slowDialDuration)
-	for openCount := s.connections.CountOpen(); s.connections.CountOpen() == openCount; {
-		s.advanceClock(100 * time.Millisecond)
-	}
-	dialCount := s.dialCount
-	s.configureRelays(selectAll, func(relay *testRelay) { // The next relay that the node dials colludes too.
-		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
-			if _, isPart := message.(*lightproto.FraudPart); isPart && s.dialCount <= dialCount+1 {
-				return nil
-			}
-			return message
-		}
-	})
-	knownissuetest.ExpectFailure(t, s.checkConcealedFraud())
-}
-
 func TestSlowDialsPostponeOnlyTheStandbysAfterATotalLoss(t *testing.T) {
 	if s := newSimulationAfterTotalLoss(t, slowDialDuration); len(s.listCircuits()) < onion.ClassCount || s.connections.CountOpen() != 1 {
 		t.Errorf("%d circuits and %d connections, expected %d and 1", len(s.listCircuits()), s.connections.CountOpen(), onion.ClassCount)
@@ -113,5 +90,33 @@ func TestRelaysThatAreNotReadyGetOneAnswerBetweenThem(t *testing.T) {
 	}
 	if uploadCount != retained.MaxCellCount {
 		t.Errorf("%d uploads, expected %d", uploadCount, retained.MaxCellCount)
+	}
+}
+
+func TestThreeRelaysThatFeignOverloadCannotConcealAFraudAfterATotalLoss(t *testing.T) {
+	s := newSimulationAfterTotalLoss(t, slowDialDuration)
+	s.colludeForNextDials(2)
+	s.requireNoError(s.checkConcealedFraud())
+}
+
+func TestKnownIssueFiveSlowRelaysConcealAFraudAfterATotalLoss(t *testing.T) {
+	s := newSimulationAfterTotalLoss(t, slowDialDuration)
+	for s.connections.CountOpen() < 4 {
+		s.advanceClock(100 * time.Millisecond)
+	}
+	s.colludeForNextDials(1)
+	knownissuetest.ExpectFailure(t, s.checkConcealedFraud())
+}
+
+// colludeForNextDials makes the relays of the next count dials send no fraud notice.
+func (s *simulation) colludeForNextDials(count int) {
+	lastDialNumber := s.dialCount + count
+	for _, relay := range s.relays {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			if _, isNotice := message.(*lightproto.FraudNotice); isNotice && s.dialCount <= lastDialNumber {
+				return nil
+			}
+			return message
+		}
 	}
 }

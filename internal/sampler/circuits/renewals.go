@@ -33,7 +33,6 @@ type renewalSchedule struct {
 	postponedUntil, prepareAt time.Time
 }
 
-
 // findSpanEnd returns the last height of the span of class that contains height. Spans are the same for all
 // nodes. If they depended on when a node joined, exits could answer all circuits of one cohort and no others.
 func findSpanEnd(class onion.Class, height uint64) uint64 {

@@ -139,7 +139,7 @@ func (t *Table) CloseUnawaited() { t.closeCircuits(func(c *circuit) bool { retur
 func (t *Table) recordLoss() {
 	t.blocks.RecordLostCircuit()
 	t.PostponeSpareKeys(SpareKeyDelay / 2)
-	t.batchLength, t.postponedUntil = 0, t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
+	t.batchLength, t.postponedUntil = 0, t.Now.Add(step.RepairDelay/4+t.DrawDuration(step.RepairDelay))
 }
 
 // HandleLeave follows the end of a subscription. The node forgets what an entry that has failed made other relays look like.

@@ -12,8 +12,9 @@ import (
 const (
 	// A starting node dials the next relay up to dialGap after a greeting, or at least dialGap after a dial that is still unanswered.
 	dialGap = 2 * step.AnswerTimeout
-	// MaxDialDelay is how long one relay that feigns overload can keep a starting node from its next dial, and so conceal a fraud.
-	MaxDialDelay = 8 * time.Second
+	// MaxDialDelay bounds each wait for overloaded relays. Until the node has heard minHeardCount relays it bounds
+	// all waits together, because fewer may collude to keep it from an honest standby, and so conceal a fraud.
+	MaxDialDelay, minHeardCount = 8 * time.Second, 4
 	// During a recovery, the next dial waits yieldFactor times as long as the last one waited for its relay.
 	yieldFactor = 20
 	// A node that most relays refuse as outdated dials after minOutdatedDelay, which doubles up to maxOutdatedDelay.
@@ -30,7 +31,9 @@ type dialState struct {
 	dialAt          time.Time
 	// These describe the dials since the last greeting.
 	failureCount, outdatedCount int
-	busyRelays                  []int
+	// busyRelays have had no time for a dial, and waitEndsAt is MaxDialDelay after the first wait, since the node began to bootstrap.
+	busyRelays []int
+	waitEndsAt time.Time
 	// greetedAt and lastDialDuration describe the last greeting.
 	greetedAt                             time.Time
 	lastDialDuration, fastestDialDuration time.Duration
@@ -103,7 +106,11 @@ func (t *Table) dialNextRelay() {
 	reserve, isUrgent := step.RetryReserve, t.isBootstrapping && !t.IsRefused()
 	if isUrgent {
 		pendingCount := step.CountElements(t.connections, func(c *Connection) bool { return !c.isOpen && !c.dialedAt.Before(t.greetedAt) })
-		t.dialAt, reserve = t.AddJitter(step.ComputeBackoff(max(dialGap, 2*t.lastDialDuration), MaxDialDelay, pendingCount)), 0
+		limit := MaxDialDelay
+		if !t.hasHeardEnough() {
+			limit = step.RetryInterval
+		}
+		t.dialAt, reserve = t.AddJitter(step.ComputeBackoff(max(dialGap, 2*t.lastDialDuration), limit, pendingCount)), 0
 	}
 	relayIndex, found := t.chooseDial(false)
 	isRedial := !found && isUrgent && t.HasPassed(t.redialAt)
@@ -149,9 +156,15 @@ func (t *Table) ReturnToPreferredRelay() {
 // RecordRecovery makes the next dials yield to uploads, if relays are slow to answer them.
 func (t *Table) RecordRecovery() { t.recoveryEndsAt = t.Now.Add(step.RepairDelay) }
 
-// PostponeDials follows a relay's claim to be busy for delay.
-func (t *Table) PostponeDials(delay time.Duration) {
-	t.dialAt = step.SelectLater(t.dialAt, t.Now.Add(min(delay, MaxDialDelay)+t.DrawDuration(dialGap)))
+func (t *Table) hasHeardEnough() bool { return t.CountOpen()+len(t.busyRelays) >= minHeardCount }
+
+// postponeDials follows a sign that relays are overloaded.
+func (t *Table) postponeDials(delay time.Duration) {
+	t.waitEndsAt = cmp.Or(t.waitEndsAt, t.Now.Add(MaxDialDelay))
+	if delay = min(delay, MaxDialDelay); !t.hasHeardEnough() {
+		delay = min(delay, t.waitEndsAt.Sub(t.Now))
+	}
+	t.dialAt = step.SelectLater(t.dialAt, t.Now.Add(delay+t.DrawDuration(dialGap)))
 }
 
 func (t *Table) handleGreeting(c *Connection) {
@@ -168,11 +181,11 @@ func (t *Table) handleGreeting(c *Connection) {
 	if t.HasEntry() && c.Head > head {
 		t.Poll(c)
 	}
-	t.failureCount, t.outdatedCount, t.busyRelays = 0, 0, nil
+	t.failureCount, t.outdatedCount, t.busyRelays = 0, 0, step.RemoveElement(t.busyRelays, c.RelayIndex)
 	t.greetedAt, t.lastDialDuration = t.Now, t.Now.Sub(c.dialedAt)
 	t.fastestDialDuration = min(t.fastestDialDuration, t.lastDialDuration)
 	if t.isBootstrapping && openCount == t.TargetCount {
-		t.isBootstrapping, t.redialCount, t.redialAt = false, 0, time.Time{}
+		t.isBootstrapping, t.redialCount, t.redialAt, t.busyRelays = false, 0, time.Time{}, nil
 	}
 	if t.refusalCount > 0 {
 		t.dialAt = t.AddJitter(step.EntryTimeout) // The answer to the Subscribe sets it again.
@@ -180,7 +193,7 @@ func (t *Table) handleGreeting(c *Connection) {
 		t.dialAt = t.Now.Add(t.DrawDuration(dialGap))
 	}
 	if hasLostBlocks := c.Head == 0 && head > 0; hasLostBlocks || !t.HasPassed(t.recoveryEndsAt) {
-		t.PostponeDials(yieldFactor * (t.lastDialDuration - t.fastestDialDuration))
+		t.postponeDials(yieldFactor * (t.lastDialDuration - t.fastestDialDuration))
 	}
 }
 
@@ -195,7 +208,9 @@ func (t *Table) Close(c *Connection) {
 	if !c.isOpen {
 		t.failureCount++
 	}
-	t.isBootstrapping = t.isBootstrapping || 3*t.CountOpen() <= t.TargetCount
+	if !t.isBootstrapping && 3*t.CountOpen() <= t.TargetCount {
+		t.isBootstrapping, t.waitEndsAt = true, time.Time{}
+	}
 	switch {
 	case c == t.waitingConnection: // The next attempt is scheduled.
 		t.waitingConnection = nil
@@ -213,8 +228,8 @@ func (t *Table) HandleBusy(relayIndex int, retryDelay time.Duration) {
 	if !slices.Contains(t.busyRelays, relayIndex) {
 		t.busyRelays = append(t.busyRelays, relayIndex)
 		delete(t.closedAt, relayIndex)
-		t.PostponeDials(retryDelay)
 	}
+	t.postponeDials(retryDelay)
 }
 
 // HandleUpdateRequired follows Close if most relays have refused the node's link version.

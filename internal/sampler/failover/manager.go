@@ -24,8 +24,8 @@ const (
 	healthRate                        = step.RetryRate / 2
 )
 
-// maxBusyDelay bounds how long a node waits for the slot that a busy relay has reserved.
-const maxBusyDelay = 30 * time.Second
+// MaxBusyDelay after its first connection, a node no longer waits for the slot that a busy relay has reserved.
+const MaxBusyDelay = 30 * time.Second
 
 // Hooks connects a Manager to the parts that build on it.
 type Hooks struct {
@@ -80,7 +80,8 @@ type Manager struct {
 	candidates  []*candidate
 	entry       subscription
 	// reserved is a busy relay to which the node returns before it asks any other, or nil.
-	reserved *candidate
+	reserved   *candidate
+	busyEndsAt time.Time
 	// weights is from the last hints of any entry.
 	weights []uint8
 }
@@ -92,6 +93,9 @@ func New(environment *step.Environment, table *connections.Table, blocks *verdic
 
 // AddConnection follows the greeting of c.
 func (m *Manager) AddConnection(c *connections.Connection) {
+	if len(m.candidates) == 0 {
+		m.busyEndsAt = m.Now.Add(MaxBusyDelay)
+	}
 	m.candidates = append(m.candidates, &candidate{Connection: c, minWeight: m.Random.Float64()})
 }
 
@@ -208,14 +212,14 @@ func (m *Manager) ReturnToPreferredRelay() {
 	}
 }
 
-// HandleHints reports whether the hints accept a subscription.
+// HandleHints reports whether the hints accept a subscription. It believes that up to half of the relays are down, beyond which no block is certified.
 func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err error) {
 	e, relayCount := &m.entry, len(m.Network.Relays)
 	if len(hints.Incarnations) != relayCount {
 		return false, fmt.Errorf("hints for %d relays, expected %d", len(hints.Incarnations), relayCount)
 	}
 	e.incarnations, m.weights = hints.Incarnations, slices.Clone(hints.Weights)
-	e.isDown = m.LimitDownRelays(func(relayIndex int) bool { return hints.Incarnations[relayIndex] == 0 })
+	e.isDown = m.LimitDownRelays(relayCount/2, func(relayIndex int) bool { return hints.Incarnations[relayIndex] == 0 })
 	zeroCount := step.CountElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
 	e.hasExcessiveHints = zeroCount > connections.GetFaultLimit(relayCount)
 	if isNewEntry = !m.connections.HasEntry(); isNewEntry {
@@ -241,11 +245,11 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 	return isNewEntry, nil
 }
 
-// LimitDownRelays believes a claim for at most half of the relays, beyond which no block is certified. The node's secret chooses them.
-func (m *Manager) LimitDownRelays(isClaimedDown func(relayIndex int) bool) []bool {
+// LimitDownRelays believes a claim for at most maxCount relays, which the node's secret chooses.
+func (m *Manager) LimitDownRelays(maxCount int, isClaimedDown func(relayIndex int) bool) []bool {
 	isDown, downCount := make([]bool, len(m.Network.Relays)), 0
 	for _, relayIndex := range m.connections.RelayRanks {
-		if isClaimedDown(relayIndex) && downCount < len(isDown)/2 {
+		if isClaimedDown(relayIndex) && downCount < maxCount {
 			isDown[relayIndex] = true
 			downCount++
 		}
@@ -259,15 +263,14 @@ func (m *Manager) contradictsHints(c *candidate) bool {
 	return isAnswered && c.Head >= m.blocks.Head() && !c.hasExcessiveHints && c.DownRelays.Count() <= connections.GetFaultLimit(len(m.Network.Relays))
 }
 
-// HandleRefusal follows a refusal of the entry. A relay that is busy again after its own retry delay counts as any other that refuses.
+// HandleRefusal follows a refusal of the entry.
 func (m *Manager) HandleRefusal(refusal *lightproto.Refusal) {
 	c := m.entry.candidate
-	isReserved := refusal.Reason == lightproto.RefusalBusy && c.refusal.Reason != lightproto.RefusalBusy && !m.connections.HasEntry()
+	isReserved := refusal.Reason == lightproto.RefusalBusy && !m.HasPassed(m.busyEndsAt) && !m.connections.HasEntry()
 	c.refusal = *refusal
 	m.clearEntry(false)
 	if isReserved {
-		m.reserved, c.refusedUntil = c, m.Now.Add(min(refusal.RetryDelay, maxBusyDelay))
-		m.connections.PostponeDials(refusal.RetryDelay)
+		m.reserved, c.refusedUntil = c, step.SelectEarlier(m.Now.Add(max(refusal.RetryDelay, step.AnswerTimeout)), m.busyEndsAt)
 		return
 	}
 	c.refusedUntil, c.failedAt = m.AddJitter(max(refusal.RetryDelay, time.Second)), m.Now

@@ -2,9 +2,11 @@ package upload
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/connections"
@@ -14,15 +16,40 @@ import (
 // A node offers at most MaxOfferCount headers per OfferInterval to one relay. Half are the newest, and half are random.
 const MaxOfferCount, OfferInterval = 32, 10 * time.Second
 
+const incarnationsKey, incarnationsVersion = "incarnations", 1
+
 // offerSchedule decides which headers the node offers, so that recovery starts even if every server lost them.
 // No status shows which headers an entry has between its oldest record and its head. But relays lose records
 // only if they restart, so the node offers all of its headers whenever it cannot exclude that all signers of a block did.
 type offerSchedule struct {
-	// knownIncarnations holds the hints at which the node last queued all headers. It is nil in a starting node.
+	// knownIncarnations holds the hints at which the node last queued all headers, or nil. They are stored once the queue is empty.
 	knownIncarnations []onion.Incarnation
+	needsSaving       bool
 	queued            []*verdict.Block
 	// offerAt is the earliest time of the next offers.
 	offerAt time.Time
+}
+
+// LoadIncarnations ignores an unreadable or damaged value, after which the node offers all headers.
+func (u *Uploader) LoadIncarnations() {
+	value, _ := u.store.Get(incarnationsKey)
+	reader := wire.NewCheckedReader(value)
+	reader.ExpectVersion(incarnationsVersion)
+	incarnations := make([]onion.Incarnation, len(u.Network.Relays))
+	for index := range incarnations {
+		incarnations[index] = onion.Incarnation(reader.ReadUint32())
+	}
+	if reader.Finish() == nil {
+		u.knownIncarnations = incarnations
+	}
+}
+
+func (u *Uploader) saveIncarnations() {
+	value := []byte{incarnationsVersion}
+	for _, incarnation := range u.knownIncarnations {
+		value = binary.BigEndian.AppendUint32(value, uint32(incarnation))
+	}
+	u.store.Put(incarnationsKey, wire.AppendChecksum(value))
 }
 
 // haveRelaysRestarted reports whether a relay has restarted since knownIncarnations, and those that have restarted
@@ -59,7 +86,7 @@ func (u *Uploader) queueOffers(isLacking func(*verdict.Block) bool) {
 func (u *Uploader) HandleHints(isNewEntry bool) {
 	entry, hasRestarted := u.connections.Entry(), u.haveRelaysRestarted()
 	if hasRestarted {
-		u.knownIncarnations = u.failover.Incarnations()
+		u.knownIncarnations, u.needsSaving = u.failover.Incarnations(), true
 	} else if !isNewEntry {
 		return
 	}
@@ -83,18 +110,23 @@ func (u *Uploader) HandleRefusal(c *connections.Connection, refusal *lightproto.
 	}
 }
 
-// HandleMissingHeights queues the requested blocks that the entry lacks between its oldest record and its head.
+// HandleMissingHeights queues the available blocks that the entry lacks between its oldest record and its head.
 func (u *Uploader) HandleMissingHeights(ranges []onion.HeightRange) {
 	if len(u.queued) == 0 {
 		u.offerAt = u.Now
 	}
 	u.queueOffers(func(b *verdict.Block) bool {
-		return b.IsRequested && b.IsAvailable() && slices.ContainsFunc(ranges, func(heights onion.HeightRange) bool { return heights.Contains(b.Height) })
+		return b.IsAvailable() && slices.ContainsFunc(ranges, func(heights onion.HeightRange) bool { return heights.Contains(b.Height) })
 	})
 }
 
 // Advance sends the offers that are due. It requires an entry.
-func (u *Uploader) Advance() { u.sendOffers(u.connections.Entry()) }
+func (u *Uploader) Advance() {
+	if u.sendOffers(u.connections.Entry()); u.needsSaving && len(u.queued) == 0 {
+		u.needsSaving = false
+		u.saveIncarnations()
+	}
+}
 
 // ScheduleTicks registers the uploader's deadline.
 func (u *Uploader) ScheduleTicks() {

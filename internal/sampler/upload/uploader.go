@@ -110,7 +110,7 @@ func (u *Uploader) isChosenStandby(c *connections.Connection) bool {
 func (u *Uploader) HandleCall(c *connections.Connection, message *lightproto.RecoveryCall) {
 	current, called, hasEntry := call{caller: c, isDown: u.failover.IsDown}, message.Blocks, u.connections.HasEntry()
 	if !hasEntry {
-		isDown := u.failover.LimitDownRelays(message.DownRelays.Has)
+		isDown := u.failover.LimitDownRelays(connections.GetFaultLimit(len(u.Network.Relays)), message.DownRelays.Has)
 		current.isDown = func(relayIndex int) bool { return isDown[relayIndex] }
 	} else if c != u.connections.Entry() {
 		if current.role = roleStandby; !u.isChosenStandby(c) {
