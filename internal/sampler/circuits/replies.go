@@ -26,6 +26,8 @@ const (
 	suspectBlockScore = 2 * onion.ClassCount
 )
 
+var faultReasons = map[replyFault]string{middleFault: "the middle's layer is invalid", exitFault: "the exit's layer is invalid", sampleFault: "a sample is invalid"}
+
 // isSuspect reports whether the pending block b seems withheld.
 func isSuspect(b *verdict.Block) bool { return b.FaultScore > suspectBlockScore }
 
@@ -69,6 +71,7 @@ func (t *Table) HandleReplies(replies *lightproto.Replies) {
 // handleFault makes maintainCoverage request the samples of b that c has failed to deliver on a new path.
 // A circuit whose exit answered stays for the next blocks, because the block may be withheld.
 func (t *Table) handleFault(c *circuit, b *verdict.Block, fault replyFault) {
+	t.Logger.Debug("circuit lost", "reason", faultReasons[fault])
 	t.blocks.RecordLostCircuit()
 	t.suspectPath(c, fault)
 	b.FaultScore += int(fault)

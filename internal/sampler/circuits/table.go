@@ -155,7 +155,7 @@ func (t *Table) HandleLeave(hasFailed bool) {
 
 // HandleStatus processes a CircuitStatus from the entry.
 func (t *Table) HandleStatus(status *lightproto.CircuitStatus) {
-	c := t.findByID(status.CircuitID)
+	c, reason := t.findByID(status.CircuitID), "a relay has ended it"
 	switch {
 	case c == nil:
 		return
@@ -164,9 +164,11 @@ func (t *Table) HandleStatus(status *lightproto.CircuitStatus) {
 		return
 	case status.State == lightproto.CircuitOverloaded:
 		t.reopenAt[step.EncodePenalties(t.isUrgent(c.Heights))] = t.AddJitter(lightproto.OverloadRetryDelay)
+		reason = "a relay is overloaded"
 	case !c.isEstablished && !t.failover.IsDown(c.Middle) && !t.failover.IsDown(c.Exit):
 		t.suspectPath(c, exitFault) // The middle disagrees with the entry's hints, and would refuse the same path again.
 	}
+	t.Logger.Debug("circuit lost", "reason", reason)
 	t.circuits = step.RemoveElement(t.circuits, c)
 	t.recordLoss()
 	t.failover.ChargeEntry(failover.LostCircuitCost)

@@ -267,6 +267,7 @@ func (m *Manager) contradictsHints(c *candidate) bool {
 func (m *Manager) HandleRefusal(refusal *lightproto.Refusal) {
 	c := m.entry.candidate
 	isReserved := refusal.Reason == lightproto.RefusalBusy && !m.HasPassed(m.busyEndsAt) && !m.connections.HasEntry()
+	m.Logger.Debug("refused", "entry", c.RelayIndex, "reason", [...]string{"not ready", "full", "busy", "dismissed"}[refusal.Reason])
 	c.refusal = *refusal
 	m.clearEntry(false)
 	if isReserved {
