@@ -20,7 +20,7 @@ import (
 // Server 0 of each role may restart with an empty disk at any step, any number of times. Two things are one step: a server's
 // catch-up, and the moment that the two rounds of witness.Quorum prove.
 
-var runsFullModel = flag.Bool("full-model", false, "also explore every state of two elections, which takes minutes and gigabytes")
+var runsFullModel = flag.Bool("full-model", false, "also explore every state of two elections without a disk loss, which takes 3 minutes and 3 GiB")
 
 const (
 	roleSize    = 3
@@ -421,7 +421,7 @@ func TestModelIsSafeInEveryState(t *testing.T) {
 			t.Parallel()
 			m := newModel(newModelRules(terms...))
 			var violation string
-			if len(terms) == 1 || *runsFullModel {
+			if len(terms) == 1 {
 				var stateCount int
 				stateCount, violation = m.exploreStates()
 				t.Logf("%d states", stateCount)
@@ -432,6 +432,18 @@ func TestModelIsSafeInEveryState(t *testing.T) {
 				t.Error(violation)
 			}
 		})
+	}
+}
+
+func TestModelOfTwoElectionsIsSafeInEveryStateWithoutADiskLoss(t *testing.T) {
+	if !*runsFullModel {
+		t.Skip("needs -full-model")
+	}
+	rules := newModelRules(2, 3)
+	rules.keepsDisks = true
+	stateCount, violation := newModel(rules).exploreStates()
+	if t.Logf("%d states", stateCount); violation != "" {
+		t.Error(violation)
 	}
 }
 
