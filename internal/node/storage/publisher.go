@@ -129,8 +129,9 @@ func (p *publisher) prepareCertificate(ctx context.Context, pending *publication
 	defer cancel()
 	pending.takeWitnessedCertificate()
 	record, witnesses, confirmed := pending.record, p.replica.Witnesses(), make(chan error, 1)
+	earlyResult := p.earlyWitnesses.getResult(record.Header.Hash())
 	switch {
-	case !p.needsWitnesses(pending):
+	case !p.needsWitnesses(pending) || timing.IsClosed(earlyResult):
 		confirmed <- nil
 	case witnesses.CheckLinks() != nil || !p.replica.IsAdmittedByTerm(record.Header):
 		return false
@@ -143,10 +144,14 @@ func (p *publisher) prepareCertificate(ctx context.Context, pending *publication
 	select {
 	case pending.record.Certificate = <-pending.witnessed:
 		return true
+	case <-earlyResult:
 	case err := <-confirmed:
-		pending.takeWitnessedCertificate()
-		return err == nil
+		if err != nil {
+			return false
+		}
 	}
+	pending.takeWitnessedCertificate()
+	return true
 }
 
 func (p *publication) takeWitnessedCertificate() {
