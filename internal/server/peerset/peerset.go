@@ -95,7 +95,7 @@ func (p Set) SendRequest(
 	return p.mesh.Request(ctx, peer, kind, payload, maxReplySize)
 }
 
-// IsRelayLink reports whether this node and peer are relays, which write to each other within every transport.MaxDeferral.
+// IsRelayLink reports whether this node and peer are relays, which write to each other twice for every block.
 func (p Set) IsRelayLink(peer roster.NodeID) bool {
 	return p.mesh.Self().Role == roster.RoleRelay && peer.Role == roster.RoleRelay
 }
