@@ -136,18 +136,18 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog, limits limits) {
 	r.monitor = liveness.NewMonitor(links)
 	newShrinkingShare := func(fraction float64) *rounds.Share {
-		return rounds.NewShare(func() float64 { return fraction / min(r.monitor.GetStretch(), maxShareDivisor) })
+		return rounds.NewBackgroundShare(func() float64 { return fraction / min(r.monitor.GetStretch(), maxShareDivisor) })
 	}
-	newCircuits := rounds.NewShare(func() float64 { return newCircuitShare })
+	newCircuits, catchUp := rounds.NewUrgentShare(newCircuitShare), newShrinkingShare(catchUpShare)
 	r.history = history.NewServer(r.runtime, r.replica, r.shards, history.Config{
-		RecentShare: newCircuits, OldShare: newShrinkingShare(catchUpShare), FetchLimit: limits.Fetch,
+		RecentShare: newCircuits, OldShare: catchUp, FetchLimit: limits.Fetch,
 	})
 	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)
 	r.hops = circuit.NewHops(&circuit.Config{
 		Links: links, Limits: limits.Limits, Monitor: r.monitor, History: r.history, Catalog: records,
 		IsRetained: r.replica.IsRetainedByNetwork, UseSquare: r.replica.UseSquare,
 		SetDelivered: func(height uint64) { r.frontend.SetDelivered(height) },
-		RequestShare: newCircuits, SpareKeyShare: newShrinkingShare(spareKeyShare),
+		RecentShare:  newCircuits, OldShare: catchUp, SpareKeyShare: newShrinkingShare(spareKeyShare),
 	})
 	r.rounds.SetParticipants(r.monitor, r.hops.ListParticipants()...)
 }

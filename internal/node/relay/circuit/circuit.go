@@ -55,8 +55,8 @@ type Config struct {
 	UseSquare func(header.Hash, func(*square.Square)) bool
 	// SetDelivered receives the height up to which every reply on a settled circuit has arrived or ended.
 	SetDelivered func(height uint64)
-	// RequestShare bounds the decryption of requests, and SpareKeyShare that of spare keys.
-	RequestShare, SpareKeyShare *rounds.Share
+	// These bound the decryption of requests that cover a recent height, of other requests, and of spare keys.
+	RecentShare, OldShare, SpareKeyShare *rounds.Share
 }
 
 // Hops is one relay's entry, middle and exit. It is safe for concurrent use.
@@ -81,7 +81,7 @@ func (h *Hops) ListParticipants() []rounds.Participant {
 // Run decrypts requests and pushes blocks until ctx ends.
 func (h *Hops) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for _, run := range []func(context.Context){h.middle.queue.run, h.exit.queue.run, h.exit.window.run, h.exit.expireCircuits, h.preparations.run} {
+	for _, run := range []func(context.Context){h.middle.requests.run, h.exit.requests.run, h.exit.window.run, h.exit.expireCircuits, h.preparations.run} {
 		workers.Go(func() { run(ctx) })
 	}
 	workers.Wait()

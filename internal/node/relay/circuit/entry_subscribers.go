@@ -21,7 +21,7 @@ const (
 	// or after maxNoticeDelay. Relays that fail together then cost a light node one round of circuits.
 	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
 	// weightTickCount is the number of ticks between two hints that differ only in weights.
-	weightTickCount = 4
+	weightTickCount = 8
 	// minDepartureCount is the least number of disconnected nodes whose circuits are closed together.
 	minDepartureCount = 64
 )

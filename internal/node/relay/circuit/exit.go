@@ -3,6 +3,7 @@ package circuit
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -23,15 +24,15 @@ import (
 // exit knows a circuit's cells and its middle, but not its entry or its owner.
 type exit struct {
 	*Config
-	keys    *onion.KeyCache
-	queue   *requestQueue
-	window  *window
-	middles []middleCircuits // By middle index.
+	keys     *onion.KeyCache
+	requests requestQueues
+	window   *window
+	middles  []middleCircuits // By middle index.
 }
 
 type middleCircuits struct {
 	mutex       sync.Mutex
-	circuits    []*exitCircuit // In arrival order.
+	circuits    []*exitCircuit // In ascending order of id.
 	lastBatchID uint64
 }
 
@@ -56,7 +57,7 @@ func newExit(config *Config, keys *onion.KeyCache, getProgress func(blockKey) (b
 		limits: config.Limits, getProgress: getProgress, stretchTimeout: config.Monitor.StretchTimeout,
 		pushRound: x.extendAndPush, hasChanged: make(chan struct{}, 1),
 	}
-	x.queue = newRequestQueue(config, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.acceptRequests)
+	x.requests = newRequestQueues(config, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.acceptRequests)
 	peers.HandleFrames(x.Links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)
 	x.OnLinkEnd(func(middleIndex int) {
 		x.middles[middleIndex].removeCircuits(func(*exitCircuit) bool { return true })
@@ -74,7 +75,7 @@ func (x *exit) handleRecord(record ledger.Record) {
 }
 
 // acceptRequests accepts or refuses a whole batch, so that an exit cannot mark one circuit for a colluding entry.
-func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
+func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request, isOld bool) {
 	link, batchID := &x.middles[middleIndex], requests[0].CircuitID
 	if !x.hasLinkCapacity(link.countCircuits(), requests[0].Heights, x.GetHead()) {
 		x.Runtime.CountDrop("peer_circuit_quota")
@@ -92,14 +93,16 @@ func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request) {
 		accepted = append(accepted, &exitCircuit{lifetime{heights: request.Heights}, subscription, request.CircuitID, key})
 	}
 	link.mutex.Lock()
-	link.circuits = append(link.circuits, accepted...)
-	link.lastBatchID = batchID
+	index := sort.Search(len(link.circuits), func(index int) bool { return link.circuits[index].id > batchID })
+	if link.circuits = slices.Insert(link.circuits, index, accepted...); !isOld {
+		link.lastBatchID = batchID
+	}
 	link.mutex.Unlock()
 	// A block that is verified from here on is pushed.
 	for _, heights := range listCoveredRanges(accepted) {
 		for _, record := range x.Ledger.List(heights.First, heights.Last, maxListedRecordCount) {
 			owed := replyFrame{newBlockKey(record.Header), middleIndex, batchID, batchID, selectCovering(accepted, record.Header.Height)}
-			if len(owed.circuits) > 0 && !x.window.isWaiting(owed.hash) && !x.History.AddJob(record, x.newJob(owed)) {
+			if len(owed.circuits) > 0 && (isOld || !x.window.isWaiting(owed.hash)) && !x.History.AddJob(record, x.newJob(owed)) {
 				x.refuseBatch(middleIndex, batchID)
 				return
 			}

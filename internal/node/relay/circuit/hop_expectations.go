@@ -10,6 +10,9 @@ import (
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
+// urgentHeightCount is the number of heights, from the head down, whose replies on new circuits have the deadline of a push.
+const urgentHeightCount = 2
+
 // settledTickCount ticks after its request, a circuit has reached its exit.
 const settledTickCount = 2
 
@@ -145,13 +148,13 @@ func (h *hop[Owner]) expectBlock(key blockKey) {
 }
 
 // expectCertifiedHeights expects the replies of a new circuit for the blocks that are already certified.
-// Exits serve all but the newest and those of a backlog in their spare time.
+// All but the newest and those of a backlog may need a disk or a fetch.
 func (h *hop[Owner]) expectCertifiedHeights(c *circuit[Owner], head uint64) {
 	recentMask, hasOldBlock := uint32(0), false
 	for _, b := range h.blocks {
 		switch {
 		case !b.isCertified || !c.heights.Contains(b.height):
-		case b.isActive() && (b.height+history.UrgentHeightCount > head || !b.isDelivered):
+		case b.isActive() && (b.height+urgentHeightCount > head || !b.isDelivered):
 			h.expectReply(c, b, false)
 			recentMask |= c.getHeightBit(b.height)
 		default:

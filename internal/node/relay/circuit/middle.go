@@ -34,9 +34,9 @@ var middleHop = hopConfig{
 // middle knows a circuit's entry and exit, but not its owner or its cells.
 type middle struct {
 	*Config
-	keys   *onion.KeyCache
-	queue  *requestQueue
-	filter *replyFilter
+	keys     *onion.KeyCache
+	requests requestQueues
+	filter   *replyFilter
 
 	mutex   sync.Mutex
 	entries []entryLink // By entry index.
@@ -44,11 +44,13 @@ type middle struct {
 	pools   []*replyPool // In ascending order of height.
 	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
 	headerHeight uint64
+	// endedEntries holds the entries whose links have ended since the last tick.
+	endedEntries map[int]struct{}
 }
 
 type entryLink struct {
 	circuits map[uint64]*middleCircuit
-	// lastID is that of the last request that has been decrypted.
+	// lastID is that of the last request for a recent height that has been decrypted.
 	lastID        uint64
 	replays       replayFilter
 	statuses      []relayproto.Status
@@ -64,11 +66,14 @@ type middleState struct {
 type middleCircuit = circuit[middleState]
 
 func newMiddle(config *Config, keys *onion.KeyCache) *middle {
-	m := &middle{Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()), exits: newHop[middleState](config, middleHop)}
+	m := &middle{
+		Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()),
+		exits: newHop[middleState](config, middleHop), endedEntries: map[int]struct{}{},
+	}
 	for index := range m.entries {
 		m.entries[index] = entryLink{circuits: map[uint64]*middleCircuit{}, replays: replayFilter{capacity: maxReplayTagCount / len(m.entries)}}
 	}
-	m.queue = newRequestQueue(config, relayproto.KindMiddleRequests, relayproto.KindEntryStatuses, onion.MiddleLayerSize, m.acceptRequests)
+	m.requests = newRequestQueues(config, relayproto.KindMiddleRequests, relayproto.KindEntryStatuses, onion.MiddleLayerSize, m.acceptRequests)
 	m.filter = newReplyFilter(config, relayproto.KindMiddleReplies, func(key blockKey) int { return key.exitReplySize }, m.handleReplies)
 	peers.HandleFrames(m.Links, relayproto.KindMiddleStatuses, relayproto.MaxBatchFrameSize, relayproto.DecodeStatuses, m.handleStatuses)
 	peers.HandleFrames(m.Links, relayproto.KindMiddleCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, m.handleCloses)
@@ -119,6 +124,11 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 	maxFirstHeight := max(m.headerHeight, head)
 	if s.IsTick {
 		m.exits.handleTick(m.removeCircuit)
+		// The closes of that many entries would fill the next batch too, and their replies would add to a failover.
+		if len(m.endedEntries) >= max(2, len(m.entries)/8) {
+			m.exits.sendCloses()
+		}
+		clear(m.endedEntries)
 		maxFirstHeight = head + mixHeightCount
 	}
 	m.exits.queueRequests(maxFirstHeight)
@@ -192,6 +202,7 @@ func (m *middle) closeEntryCircuits(entryIndex int) {
 	defer m.mutex.Unlock()
 	for _, c := range m.entries[entryIndex].circuits {
 		m.closeCircuit(c)
+		m.endedEntries[entryIndex] = struct{}{}
 	}
 }
 

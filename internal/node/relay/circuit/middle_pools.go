@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/history"
+	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -14,10 +15,9 @@ import (
 
 const (
 	// A hold lasts for stragglerTimeout once half of the exits have pushed, and for holdTimeout in all.
-	// For a certified block, a lack of slack stretches both by up to maxHoldStretch.
+	// For a certified block, a lack of slack stretches both by up to maxHoldStretch, but not
+	// the first wait for stragglers, in which the next hops would be idle.
 	stragglerTimeout, holdTimeout, maxHoldStretch = 400 * time.Millisecond, 1500 * time.Millisecond, 5
-	// trailingTimeout after the pushes of half of the exits, a missing push trails.
-	trailingTimeout = 600 * time.Millisecond
 )
 
 // replyPool holds one block's re-encrypted replies until a step. A push starts a hold, which lasts until the other pushes have
@@ -110,13 +110,13 @@ func (m *middle) checkHold(pool *replyPool, now rounds.Time) {
 	if m.hasMostPushes(pool) {
 		pool.mostlyPushedAt = cmp.Or(pool.mostlyPushedAt, now)
 	}
-	hasPassed := func(since rounds.Time, timeout time.Duration) bool {
-		if m.exits.blocks.findActive(pool.blockKey) != nil {
+	hasPassed := func(since rounds.Time, timeout time.Duration, isStretched bool) bool {
+		if isStretched && m.exits.blocks.findActive(pool.blockKey) != nil {
 			timeout = m.Monitor.StretchTimeout(timeout, maxHoldStretch*timeout)
 		}
 		return since != 0 && now-since >= timeout
 	}
-	if hasPassed(pool.heldAt, holdTimeout) || hasPassed(pool.mostlyPushedAt, stragglerTimeout) || m.countAwaitedPushes(pool) == 0 {
+	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countAwaitedPushes(pool) == 0 {
 		m.releasePool(pool)
 	}
 }
@@ -141,7 +141,7 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 		return pool.hasPushed[exitIndex] || m.exits.checkMiss(exitIndex, pool.pushes, true, now)
 	})
 	isComplete := len(pool.lateExits) == 0 && m.countAwaitedPushes(pool)+m.Monitor.GetTable().DownRelays.Count() == 0
-	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= trailingTimeout) {
+	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= liveness.TrailingTimeout) {
 		pool.hasTrailed = true
 		m.Monitor.RecordTrailing(pool.height, pool.hasPushed)
 	}

@@ -18,7 +18,7 @@ type openedRequest struct {
 }
 
 // acceptRequests adds a whole batch under one lock, so that no step splits it.
-func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {
+func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request, isOld bool) {
 	opened := make([]openedRequest, len(requests))
 	for index, request := range requests {
 		o := &opened[index]
@@ -40,7 +40,9 @@ func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request) {
 		}
 		// The middle confirms by itself, because the exit's confirmation would identify the exit by its timing.
 		m.addStatus(entryIndex, relayproto.Status{CircuitID: request.CircuitID, State: state}, urgency)
-		m.entries[entryIndex].lastID = request.CircuitID
+	}
+	if !isOld {
+		m.entries[entryIndex].lastID = requests[len(requests)-1].CircuitID
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -14,15 +15,22 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// MaxQueuedRequestCount bounds the requests that await decryption, about 3 s of work. Each peer has an equal share.
-const MaxQueuedRequestCount = 32 << 10
+// MaxQueuedRequestCount bounds the requests for recent heights that await decryption, about 3 s of work,
+// and maxOldRequestCount the others. Each peer has an equal share.
+const MaxQueuedRequestCount, maxOldRequestCount = 32 << 10, 8 << 10
 
-// requestQueue moves the public-key work of circuit requests off the link
-// readers. It serves peers in rotation, and each peer's batches in order.
+// requestHandler accepts one batch. Unless isOld is set, all earlier batches that cover a recent height have preceded it.
+type requestHandler func(relayIndex int, requests []relayproto.Request, isOld bool)
+
+// requestQueues move the public-key work of circuit requests off the link readers, and keep a catch-up from delaying live blocks.
+type requestQueues struct{ recent, old *requestQueue }
+
+// requestQueue serves peers in rotation, and each peer's batches in order.
 type requestQueue struct {
-	process func(relayIndex int, requests []relayproto.Request)
-	share   *rounds.Share
-	ready   chan int // Peers with queued batches that no worker is serving.
+	process   func(relayIndex int, requests []relayproto.Request)
+	share     *rounds.Share
+	peerQuota int
+	ready     chan int // Peers with queued batches that no worker is serving.
 
 	mutex    sync.Mutex
 	backlogs []requestBacklog
@@ -34,16 +42,26 @@ type requestBacklog struct {
 	isScheduled  bool // The peer is in ready, or a worker is serving it.
 }
 
-// newRequestQueue queues frames of requestKind, and refuses those over the quota with a frame of statusKind.
-func newRequestQueue(config *Config, requestKind, statusKind transport.Kind, layerSize int, process func(int, []relayproto.Request)) *requestQueue {
-	q := &requestQueue{
-		process: process, share: config.RequestShare,
-		ready: make(chan int, config.CountRelays()), backlogs: make([]requestBacklog, config.CountRelays()),
+// newRequestQueues queues frames of requestKind, and refuses those over the quota with a frame of statusKind.
+func newRequestQueues(config *Config, requestKind, statusKind transport.Kind, layerSize int, handler requestHandler) requestQueues {
+	newQueue := func(isOld bool, share *rounds.Share, capacity int) *requestQueue {
+		relayCount := config.CountRelays()
+		q := &requestQueue{
+			process: func(relayIndex int, requests []relayproto.Request) { handler(relayIndex, requests, isOld) },
+			share:   share, peerQuota: capacity / relayCount, ready: make(chan int, relayCount), backlogs: make([]requestBacklog, relayCount),
+		}
+		config.OnLinkEnd(q.discardBatches)
+		return q
 	}
+	queues := requestQueues{newQueue(false, config.RecentShare, MaxQueuedRequestCount), newQueue(true, config.OldShare, maxOldRequestCount)}
 	decode := func(payload []byte) ([]relayproto.Request, error) {
 		return relayproto.DecodeRequests(bytes.Clone(payload), layerSize)
 	}
 	peers.HandleFrames(config.Links, requestKind, relayproto.MaxBatchFrameSize, decode, func(relayIndex int, requests []relayproto.Request) {
+		q, head := queues.old, config.GetHead()
+		if slices.ContainsFunc(requests, func(request relayproto.Request) bool { return history.IsRecent(request.Heights.Last, head) }) {
+			q = queues.recent
+		}
 		if q.addBatch(relayIndex, requests) {
 			return
 		}
@@ -55,8 +73,7 @@ func newRequestQueue(config *Config, requestKind, statusKind transport.Kind, lay
 		config.queueStatuses(relayIndex, statusKind, rounds.WithNextStep, statuses)
 		config.Rounds.WriteFrames(relayIndex) // The peer's own steps bound the rate of these writes.
 	})
-	config.OnLinkEnd(q.discardBatches)
-	return q
+	return queues
 }
 
 func (c *Config) queueStatuses(relayIndex int, kind transport.Kind, urgency rounds.Urgency, statuses []relayproto.Status) {
@@ -69,7 +86,7 @@ func (q *requestQueue) addBatch(relayIndex int, requests []relayproto.Request) b
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	backlog := &q.backlogs[relayIndex]
-	if backlog.requestCount >= MaxQueuedRequestCount/len(q.backlogs) {
+	if backlog.requestCount >= q.peerQuota {
 		return false
 	}
 	backlog.requestCount += len(requests)
@@ -87,24 +104,27 @@ func (q *requestQueue) discardBatches(relayIndex int) {
 	q.backlogs[relayIndex] = requestBacklog{isScheduled: q.backlogs[relayIndex].isScheduled}
 }
 
-func (q *requestQueue) run(ctx context.Context) {
+func (q requestQueues) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for {
-				select {
-				case relayIndex := <-q.ready:
-					if requests := q.takeBatch(relayIndex); requests != nil {
-						q.share.RunWork(ctx, func() { q.process(relayIndex, requests) })
-						q.ready <- relayIndex
-					}
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
+		workers.Go(func() { q.recent.runWorker(ctx) })
+		workers.Go(func() { q.old.runWorker(ctx) })
 	}
 	workers.Wait()
+}
+
+func (q *requestQueue) runWorker(ctx context.Context) {
+	for {
+		select {
+		case relayIndex := <-q.ready:
+			if requests := q.takeBatch(relayIndex); requests != nil {
+				q.share.RunWork(ctx, func() { q.process(relayIndex, requests) })
+				q.ready <- relayIndex
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // takeBatch returns nil, and ends the peer's turns, if it has no batch.

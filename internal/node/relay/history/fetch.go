@@ -42,9 +42,10 @@ func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, bl
 	}
 	queue.removeBlock(block)
 	rowsPerShard := block.header.Commitment.Geometry().RowsPerShard()
-	s.serveJobs(block, sampleSource{loadRow: func(sampler *square.RowSampler, rowIndex int) error {
+	source := sampleSource{loadRow: func(sampler *square.RowSampler, rowIndex int) error {
 		return loaders[rowIndex/rowsPerShard](sampler, rowIndex)
-	}})
+	}}
+	s.config.OldShare.RunWork(ctx, func() { s.serveJobs(block, source) })
 }
 
 // fetchShard caches only an assigned shard, so that requests cannot enlarge the cache.

@@ -23,8 +23,6 @@ import (
 const (
 	// RecentHeightCount is the number of heights, from the head down, that take priority over older ones.
 	RecentHeightCount = 8
-	// UrgentHeightCount is the number of heights, from the head down, that no other height delays.
-	UrgentHeightCount = 2
 
 	// maxQueuedReplyCount bounds each of the queues over all middles.
 	maxQueuedReplyCount = 128 << 10
@@ -61,7 +59,7 @@ type Server struct {
 	assignedShards []int
 	fetchQuota     fetchQuota
 
-	urgent, old, shardFetches, blockFetches *jobQueue
+	recent, old, shardFetches, blockFetches *jobQueue
 }
 
 // NewServer returns a Server that caches this relay's assigned shards in shards.
@@ -71,8 +69,9 @@ func NewServer(runtime *service.Runtime, replica *dispersal.Replica, shards *sha
 	s := &Server{
 		config: config, runtime: runtime, replica: replica, shards: shards,
 		assignedShards: custody.GetRelayShards(relayCount, runtime.Self.Index), fetchQuota: newFetchQuota(relayCount, config.FetchLimit),
-		urgent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
+		recent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 	}
+	s.recent.isFair = true
 	s.writer = newCacheWriter(shards.SyncBlock, s.reportWriteFailure)
 	s.shardFetches.admitJob, s.blockFetches.admitJob = s.admitFetch, admitBlockFetch
 	return s
@@ -88,12 +87,12 @@ func (s *Server) Run(ctx context.Context) {
 			workers.Go(func() { queue.runWorker(ctx, process) })
 		}
 	}
-	startWorkers(1, s.urgent, s.serveWithinShare)
-	startWorkers(1, s.old, s.serveWithinShare)
+	startWorkers(1, s.recent, s.newLocalProcessor(s.config.RecentShare))
+	startWorkers(1, s.old, s.newLocalProcessor(s.config.OldShare))
 	startWorkers(shardFetcherCount, s.shardFetches, s.serveFromFetchedShards)
 	startWorkers(blockFetcherCount, s.blockFetches, s.fetchBlock)
 	timing.RunPeriodically(ctx, expiryInterval, func() {
-		for _, queue := range []*jobQueue{s.urgent, s.old, s.shardFetches, s.blockFetches} {
+		for _, queue := range []*jobQueue{s.recent, s.old, s.shardFetches, s.blockFetches} {
 			queue.expireJobs(s.runtime.CountDrop)
 		}
 	})
@@ -125,10 +124,10 @@ func (s *Server) AddJob(record ledger.Record, job Job) (isWithinQuota bool) {
 	switch {
 	case record.Rejected || (!record.Verified && record.JointCertificate == nil) || !s.replica.IsRetainedByNetwork(record):
 		return true
-	case !record.Verified && IsRecent(height, head):
+	case IsRecent(height, head) && record.Verified:
+		queue = s.recent
+	case IsRecent(height, head):
 		queue = s.blockFetches
-	case height+UrgentHeightCount > head:
-		queue = s.urgent
 	}
 	return s.queueJob(queue, record.Header, job)
 }
@@ -140,13 +139,11 @@ func (s *Server) queueJob(queue *jobQueue, sampled header.Header, job Job) (isWi
 	return isWithinQuota
 }
 
-func (s *Server) serveWithinShare(ctx context.Context, queue *jobQueue, block *blockJobs) {
-	queue.removeBlock(block)
-	share := s.config.OldShare
-	if IsRecent(block.header.Height, s.getHead()) {
-		share = s.config.RecentShare
+func (s *Server) newLocalProcessor(share *rounds.Share) jobProcessor {
+	return func(ctx context.Context, queue *jobQueue, block *blockJobs) {
+		queue.removeBlock(block)
+		share.RunWork(ctx, func() { s.serveLocally(block) })
 	}
-	share.RunWork(ctx, func() { s.serveLocally(block) })
 }
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.

@@ -34,13 +34,15 @@ func (b *blockJobs) countSamples() (count int) {
 // Each middle has a quota of queued replies.
 type jobQueue struct {
 	replyQuota int
-	pending    chan struct{}
+	// isFair hands out blocks in the order of their first jobs instead, so that a stream of jobs for one starves no other.
+	isFair  bool
+	pending chan struct{}
 	// admitJob is called with mutex held, before job joins block. It returns how long the job must wait.
 	admitJob func(block *blockJobs, job Job) (delay time.Duration, isAdmitted bool)
 
 	mutex       sync.Mutex
 	blocks      map[header.Hash]*blockJobs
-	waiting     []*blockJobs // Those without a worker, in ascending order of height.
+	waiting     []*blockJobs // Those without a worker. The last one is next.
 	replyCounts []int        // By middle index.
 }
 
@@ -75,7 +77,7 @@ func (q *jobQueue) addJob(sampled header.Header, job Job) bool {
 	block.addedAt = time.Now()
 	if !isQueued {
 		q.blocks[hash] = block
-		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].header.Height >= sampled.Height })
+		index := sort.Search(len(q.waiting), func(index int) bool { return q.isFair || q.waiting[index].header.Height >= sampled.Height })
 		q.waiting = slices.Insert(q.waiting, index, block)
 	}
 	if readyAt := block.addedAt.Add(delay); !isQueued || readyAt.Before(block.readyAt) {

@@ -37,6 +37,17 @@ func TestJobQueueServesTheNewestBlockFirst(t *testing.T) {
 	}
 }
 
+func TestFairJobQueueServesTheLongestWaitingBlockFirst(t *testing.T) {
+	queue := newJobQueue(1, 100)
+	queue.isFair = true
+	for _, height := range []uint64{3, 9, 1, 3} {
+		addTestJob(queue, 0, height)
+	}
+	if actual, expected := takeHeights(queue), []uint64{3, 3, 9, 1}; !slices.Equal(actual, expected) {
+		t.Errorf("served heights %v, expected %v", actual, expected)
+	}
+}
+
 func TestJobQueueHasAQuotaPerMiddle(t *testing.T) {
 	queue := newJobQueue(2, 4)
 	var admissions []bool

@@ -15,17 +15,20 @@ const (
 	firstExclusion, minExclusion, maxExclusion = 6 * time.Second, time.Minute, 16 * time.Minute
 	// A repeated exclusion also lasts until no push has trailed for returnDelay.
 	returnDelay = 16 * time.Second
+	// TrailingTimeout after the pushes of half of the relays, a missing push trails.
+	TrailingTimeout = 600 * time.Millisecond
 	// faultDuration is the time within which several symptoms count as one fault.
 	faultDuration = probeTimeout + rounds.CheckInterval
 	// trailingLifetime is how long a peer stays rated as trailing without a further block.
 	trailingLifetime = 3 * rounds.TickInterval
 	// maxLoadAfterExclusion is the load up to which the other relays take over from one that only trails.
-	maxLoadAfterExclusion = 40
+	maxLoadAfterExclusion = 70
 )
 
 // faultHistory is the part of peerState that outlives a link.
 type faultHistory struct {
-	excludedUntil rounds.Time
+	// cancelledUntil is the end of an exclusion that the limit has cancelled.
+	excludedUntil, cancelledUntil rounds.Time
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
 	nextExclusion time.Duration
 	faultAt       rounds.Time
@@ -39,6 +42,8 @@ type trailingState struct {
 	count     int
 	height    uint64
 	trailedAt rounds.Time
+	// lag is 0 until that push has arrived, and then the time by which it followed those of half of the relays.
+	lag time.Duration
 }
 
 // startLink clears the faults of a restarted peer at most once per maxExclusion, because any peer can claim a restart.
@@ -64,6 +69,9 @@ func (h *faultHistory) startExclusion(now rounds.Time, duration time.Duration) {
 func (h *faultHistory) expireFaults(now rounds.Time) {
 	if now-h.faultAt > h.nextExclusion+minExclusion {
 		h.nextExclusion = 0
+	}
+	if now >= h.cancelledUntil {
+		h.cancelledUntil = 0
 	}
 	if now >= h.excludedUntil {
 		h.excludedUntil = 0
@@ -98,12 +106,14 @@ func (m *Monitor) RecordMiss(relayIndex int) {
 func (m *Monitor) RecordPush(relayIndex int, height uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.relays[relayIndex].pushedHeight = max(m.relays[relayIndex].pushedHeight, height)
+	if trailing := &m.relays[relayIndex].trailing; trailing.count > 0 && trailing.lag == 0 && height >= trailing.height {
+		trailing.lag = TrailingTimeout + m.now - trailing.trailedAt
+	}
 }
 
 // RecordTrailing notes which peers have pushed a block in time. One that has pushed the previous block late and
-// trails again meets most deadlines, but delays many verdicts. It is excluded if the others have the slack
-// to replace it, and otherwise only told. One stall or one burst does not count twice.
+// trails again meets most deadlines, but delays many verdicts. It is excluded if its lag exceeded the stretched
+// timeout and the others have the slack to replace it, and otherwise only told. One stall or one burst does not count twice.
 func (m *Monitor) RecordTrailing(height uint64, isTimely []bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -120,8 +130,8 @@ func (m *Monitor) RecordTrailing(height uint64, isTimely []bool) {
 		if previous.count > 0 && m.now-previous.trailedAt <= faultDuration {
 			continue
 		}
-		state.trailing = trailingState{previous.count + 1, height, m.now}
-		if previous.count > 0 && state.pushedHeight >= previous.height && !state.isExcludedAgain() && m.canReplace(state) {
+		state.trailing = trailingState{count: previous.count + 1, height: height, trailedAt: m.now}
+		if float64(previous.lag) >= float64(TrailingTimeout)*m.GetStretch() && !state.isExcludedAgain() && m.canReplace(state) {
 			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", relayIndex, "height", height)
 			state.startExclusion(m.now, max(state.nextExclusion, minExclusion))
 		}
@@ -156,6 +166,7 @@ func (m *Monitor) limitExclusions() {
 		if newest == nil || downCount <= len(m.relays)/3 {
 			return
 		}
+		newest.cancelledUntil = max(newest.cancelledUntil, newest.excludedUntil)
 		newest.excludedUntil, newest.nextExclusion = 0, max(newest.nextExclusion/2, minExclusion)
 	}
 }

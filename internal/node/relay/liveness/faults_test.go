@@ -43,6 +43,9 @@ func TestCancelledExclusionsDoNotLengthenTheNextOne(t *testing.T) {
 					t.Fatalf("relay %d is excluded while a third of the relays is down", slowIndex)
 				}
 			}
+			if weight := m.buildTable().Weights[slowIndex]; weight != relayproto.MinWeight {
+				t.Errorf("relay %d has the weight %d instead of its exclusion, expected %d", slowIndex, weight, relayproto.MinWeight)
+			}
 			m.relays[downIndex] = upState
 			pushLate(11)
 			if duration := m.relays[slowIndex].excludedUntil - m.now; duration != minExclusion {
@@ -54,13 +57,14 @@ func TestCancelledExclusionsDoNotLengthenTheNextOne(t *testing.T) {
 
 func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 	const relayCount, trailingCount = 60, 20
-	for load, expectedCount := range map[int32]int{10: trailingCount, 30: 15, 38: 3, 40: 0, 100: 0} {
+	for load, expectedCount := range map[int32]int{10: trailingCount, 60: 8, 68: 1, 70: 0, 100: 0} {
 		m := newTestMonitor(relayCount)
 		m.networkLoad.Store(load)
 		isTimely := append(slices.Repeat([]bool{true}, relayCount-trailingCount), make([]bool, trailingCount)...)
 		for height := uint64(1); height <= 5; height++ {
 			m.now += 4 * time.Second
 			m.RecordTrailing(height, isTimely)
+			m.now += 2 * time.Second
 			for relayIndex := range relayCount {
 				m.RecordPush(relayIndex, height)
 			}

@@ -17,8 +17,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// A sample finds the relay busy if its timer fires maxTimerDelay late, or if other goroutines then run for maxYieldDelay.
 	maxTimerDelay, maxYieldDelay = 20 * time.Millisecond, 2 * time.Millisecond
-	// The load is the higher of two moving averages, so it rises within a burst and outlasts a backlog.
-	fastTimeConstant, slowTimeConstant = 4 * time.Second, 16 * time.Second
+	// The load is the higher of two moving averages, so it rises within one block and outlasts a backlog.
+	fastTimeConstant, slowTimeConstant = 1500 * time.Millisecond, 16 * time.Second
 
 	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
 	slackLoad, saturatedLoad = 25, 85

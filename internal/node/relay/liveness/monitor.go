@@ -75,12 +75,22 @@ type peerState struct {
 	// firstHeardAt and heardAt are the times of the first and the last frame on the link. probedAt is 0 unless an answer is due.
 	firstHeardAt, heardAt, probedAt rounds.Time
 	isSilent                        bool
-	pushedHeight                    uint64
 	trailing                        trailingState
 	faultHistory
 }
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
+
+// getWeight is low for a peer that is excluded repeatedly, or would be without the limit on exclusions, whatever it asks for.
+func (p *peerState) getWeight() uint8 {
+	switch {
+	case p.incarnation == 0:
+		return lightproto.FullWeight
+	case p.isExcludedAgain() || p.cancelledUntil != 0:
+		return relayproto.MinWeight
+	}
+	return p.weight
+}
 
 // NewMonitor registers the handlers and metrics of a Monitor.
 func NewMonitor(links *peers.Links) *Monitor {
@@ -189,9 +199,9 @@ func (m *Monitor) buildTable() *Table {
 	var down, silent []int
 	for index := range m.relays {
 		state := &m.relays[index]
-		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating(m.now)
+		table.Weights[index], table.ratings[index] = state.getWeight(), state.getRating(m.now)
 		if state.isUp() {
-			table.Incarnations[index], table.Weights[index] = state.incarnation, state.weight
+			table.Incarnations[index] = state.incarnation
 		} else {
 			down = append(down, index)
 		}

@@ -141,7 +141,9 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		if s.isStepDue.Swap(false) || isTick || (!stepAt.IsZero() && !now.Before(stepAt)) {
 			writeCount := s.takeStep(isTick, isHeartbeatTick)
-			stepAt, tickAt, earliestStepAt = time.Time{}, getNextTick(now), time.Now().Add(s.computeGap(writeCount))
+			// A step that did not wait for the previous gap adds its own to the rest of it.
+			gap := min(max(time.Until(earliestStepAt), 0)+s.computeGap(writeCount), maxGapFactor*stepGap)
+			stepAt, tickAt, earliestStepAt = time.Time{}, getNextTick(now), time.Now().Add(gap)
 		}
 	}
 }

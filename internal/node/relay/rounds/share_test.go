@@ -10,7 +10,7 @@ import (
 func TestShareAllowsABurstAndThenItsFraction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const workDuration = time.Millisecond
-		share := NewShare(func() float64 { return 0.25 / float64(runtime.GOMAXPROCS(0)) })
+		share := NewUrgentShare(0.25 / float64(runtime.GOMAXPROCS(0)))
 		measureWork := func(total time.Duration) time.Duration {
 			startedAt := time.Now()
 			for range total / workDuration {

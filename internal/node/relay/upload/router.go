@@ -43,7 +43,7 @@ type Router struct {
 func NewRouter(links *peers.Links, pool *recovery.Pool) *Router {
 	u := &Router{
 		Links: links, pool: pool, keys: onion.NewKeyCache(links.Runtime.Network, links.Runtime.Key.Onion, 0),
-		share:        rounds.NewShare(func() float64 { return decryptionShare }),
+		share:        rounds.NewUrgentShare(decryptionShare),
 		hasOpenCalls: make(chan struct{}, 1), hasIncoming: make(chan struct{}, 1), hasOutgoing: make(chan struct{}, 1),
 	}
 	u.toMiddles, u.toExits = newUploadQueue(links, u.hasOutgoing), newUploadQueue(links, u.hasOutgoing)
