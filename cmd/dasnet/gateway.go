@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/node/gateway"
 )
 
@@ -13,6 +14,7 @@ func newGatewayCommand() *cobra.Command {
 	var options gateway.Options
 	var location archiveFlags
 	var forwardedLayers []string
+	cacheSize := tomlfile.Size(gateway.DefaultCacheBytes)
 	command := &cobra.Command{
 		Use:   "gateway --network FILE",
 		Short: "Serve verified OP Stack Alt-DA reads without the producer",
@@ -22,6 +24,7 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.CacheBytes = int(cacheSize)
 			for _, text := range forwardedLayers {
 				if err := options.OtherLayers.AddServer(text); err != nil {
 					return fmt.Errorf("--forward-layer: %w", err)
@@ -45,6 +48,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().Var((*heightFlag)(&options.IgnoreLostBelow), "archive-ignore-lost-below",
 		"report no lost height below `H`, such as those before the rollup's first block")
 	command.Flags().BoolVar(&options.IsArchiveReadOnly, "archive-read-only", false, "never write to the archive")
+	command.Flags().Var(&cacheSize, "cache-size", "`BYTES` of verified blocks that are kept for 30 s for further readers")
 	command.Flags().StringArrayVar(&forwardedLayers, "forward-layer", nil,
 		"`LAYER=URL` of the Alt-DA server of another layer that the rollup has used, such as 0x0c=http://127.0.0.1:3101; repeatable")
 	command.Flags().BoolVar(&options.OtherLayers.IsDiscarded, "discard-other-layers", false,

@@ -19,10 +19,10 @@ const (
 // height set. Its last result is ctx's error.
 func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		nextHeight := max(firstHeight, 1)
+		nextHeight, subscription := max(firstHeight, 1), f.Subscribe()
 		for ctx.Err() == nil {
-			// A failed poll is equivalent to an empty one.
-			listing, _ := f.ListCertified(ctx, nextHeight)
+			// A failed request is equivalent to an empty reply.
+			listing, _ := subscription.WaitForEntries(ctx, nextHeight-1)
 			gapDeadline := time.Now().Add(gapTimeout)
 			for _, listed := range listing.Entries {
 				for ; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {
@@ -34,9 +34,6 @@ func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entr
 						return
 					}
 				}
-			}
-			if len(listing.Entries) == 0 {
-				waitForNextPoll(ctx)
 			}
 		}
 		yield(Entry{}, ctx.Err())

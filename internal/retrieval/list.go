@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -28,7 +29,7 @@ type Listing struct {
 // ListCertified returns some of the lowest certified entries from firstHeight on. It asks
 // two servers only, so it is cheap, and a missing height proves nothing.
 func (f *Fetcher) ListCertified(ctx context.Context, firstHeight uint64) (Listing, error) {
-	return f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, 2)
+	return f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, 2, Entry{})
 }
 
 // ListRetained returns the lowest certified entries from firstHeight on. It asks every server before it omits a height.
@@ -40,7 +41,7 @@ func (f *Fetcher) ListRetained(ctx context.Context, firstHeight uint64) (Listing
 	}
 	var err error
 	if count == 0 {
-		listing, err = f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, len(f.nodes))
+		listing, err = f.mergeLists(ctx, request{kind: KindListCertified, height: firstHeight}, len(f.nodes), Entry{})
 		count = min(len(listing.Entries), maxEntryCount-1) // An honest server's full list has at least that many.
 	}
 	listing.Entries = listing.Entries[:count]
@@ -65,11 +66,13 @@ func (f *Fetcher) IterateRetained(ctx context.Context, first, last uint64) iter.
 	}
 }
 
-// mergeLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any.
-func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int) (Listing, error) {
+// mergeLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any. A watch also ends
+// with the first entry above its height. verified, which may be zero, is not verified again.
+func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int, verified Entry) (Listing, error) {
 	listing := Listing{LowestHeight: math.MaxUint64}
 	entries, replyCount, counts := map[uint64]Entry{}, 0, replyCounts{}
 	var prunedHeights []uint64
+	var highestHeight uint64
 	err := f.runQuery(ctx, query{
 		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount,
 		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
@@ -77,16 +80,24 @@ func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int) (L
 			if err != nil {
 				return false, err
 			}
-			for _, entry := range list.entries {
+			added := slices.DeleteFunc(list.entries, func(entry Entry) bool {
+				return entries[entry.Header.Height].IsCertified() || !entry.IsCertified() && entry.Header.Height >= listing.LowestHeight
+			})
+			errs := make([]error, len(added))
+			parallel.RunTasks(len(added), func(index int) {
+				if added[index].Header == verified.Header && verified.IsCertified() && verified.Header.Height >= r.height {
+					added[index] = verified
+				} else {
+					errs[index] = verifyEntry(f.network, r, added[index])
+				}
+			})
+			if err := cmp.Or(errs...); err != nil {
+				return false, err
+			}
+			for _, entry := range added {
 				height := entry.Header.Height
-				if entries[height].IsCertified() || !entry.IsCertified() && height >= listing.LowestHeight {
-					continue
-				}
-				if err := verifyEntry(f.network, r, entry); err != nil {
-					return false, err
-				}
 				if listing.LowestHeight = min(listing.LowestHeight, height); entry.IsCertified() {
-					entries[height] = entry
+					entries[height], highestHeight = entry, max(highestHeight, height)
 				}
 			}
 			listing.MaxPrunedHeight = max(listing.MaxPrunedHeight, list.bounds.PrunedHeight)
@@ -94,7 +105,7 @@ func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int) (L
 				prunedHeights = append(prunedHeights, list.bounds.PrunedHeight)
 			}
 			replyCount++
-			return replyCount == serverCount, nil
+			return replyCount == serverCount || r.kind == KindWatchCertified && highestHeight > r.height, nil
 		},
 		isSufficient: func() bool { return f.hasQuorum(counts) },
 		gracePeriod:  latestGracePeriod,

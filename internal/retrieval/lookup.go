@@ -117,7 +117,7 @@ func (l *lookup) addReply(network *roster.Network, node roster.NodeID, reply []b
 // that its certificate, if present, is valid.
 func verifyEntry(network *roster.Network, r request, entry Entry) error {
 	height, hash := entry.Header.Height, entry.Header.Hash()
-	if r.kind == KindGetHeight && height != r.height || r.kind == KindListCertified && height < r.height || r.kind == KindGetEntry && hash != r.hash {
+	if r.kind == KindGetHeight && height != r.height || height < r.height || r.kind == KindGetEntry && hash != r.hash {
 		return fmt.Errorf("header %s at height %d was not requested", hash, height)
 	}
 	if err := entry.Header.Verify(network); err != nil || !entry.IsCertified() {

@@ -28,6 +28,9 @@ const (
 	KindReadRootList
 	KindReadShard
 	KindReadCells
+
+	// KindWatchCertified is KindListCertified with a reply that waits for a new block. See headWatcher.
+	KindWatchCertified transport.Kind = 115
 )
 
 const (
@@ -80,7 +83,7 @@ type request struct {
 func (r request) encode() []byte {
 	payload := append(make([]byte, 0, maxRequestSize), protocolVersion)
 	switch r.kind {
-	case KindGetHeight, KindListCertified:
+	case KindGetHeight, KindListCertified, KindWatchCertified:
 		payload = binary.BigEndian.AppendUint64(payload, r.height)
 	case KindGetJointCertificate, KindGetEntry, KindGetHeldShards, KindReadRootList:
 		payload = append(payload, r.hash[:]...)
@@ -99,7 +102,7 @@ func decodeRequest(kind transport.Kind, payload []byte) (request, error) {
 	reader.ExpectVersion(protocolVersion)
 	decoded := request{kind: kind}
 	switch kind {
-	case KindGetHeight, KindListCertified:
+	case KindGetHeight, KindListCertified, KindWatchCertified:
 		decoded.height = reader.ReadUint64()
 	case KindGetJointCertificate, KindGetEntry, KindGetHeldShards, KindReadRootList:
 		decoded.hash = reader.ReadHash()

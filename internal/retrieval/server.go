@@ -43,7 +43,7 @@ type server struct{ source Source }
 func Serve(mesh transport.Mesh, source Source) {
 	s := server{source}
 	options := transport.RequestOptions{MaxSize: maxRequestSize, Public: true}
-	for kind := KindGetJointCertificate; kind <= KindReadCells; kind++ {
+	handleKind := func(kind transport.Kind, options transport.RequestOptions) {
 		mesh.HandleRequest(kind, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 			decoded, err := decodeRequest(kind, payload)
 			if err != nil {
@@ -52,12 +52,17 @@ func Serve(mesh transport.Mesh, source Source) {
 			if kind == KindGetJointCertificate {
 				return slices.Clone(source.GetJointCertificate(decoded.hash)), nil
 			}
-			if kind <= KindGetLatest {
+			if kind <= KindGetLatest || kind == KindWatchCertified {
 				return s.answerLookup(decoded)
 			}
 			return s.answerRead(decoded)
 		})
 	}
+	for kind := KindGetJointCertificate; kind <= KindReadCells; kind++ {
+		handleKind(kind, options)
+	}
+	options.Wait = newHeadWatcher(source).waitForBlock
+	handleKind(KindWatchCertified, options)
 }
 
 func (s server) answerLookup(r request) ([]byte, error) {
@@ -66,7 +71,7 @@ func (s server) answerLookup(r request) ([]byte, error) {
 	switch r.kind {
 	case KindGetHeight:
 		list.entries = s.source.ListEntries(r.height, r.height, maxEntryCount)
-	case KindListCertified:
+	case KindListCertified, KindWatchCertified:
 		list.entries = s.listCertified(r.height, bounds.Head)
 	case KindGetEntry:
 		if entry, found := s.source.GetEntry(r.hash); found {

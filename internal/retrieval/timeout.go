@@ -28,6 +28,8 @@ func getTransferDuration(byteCount int) time.Duration {
 
 func (f *Fetcher) getTimeout(kind transport.Kind, maxReplySize int) time.Duration {
 	switch {
+	case kind == KindWatchCertified:
+		return baseTimeout + watchTimeout
 	case kind < KindReadRootList:
 		return baseTimeout
 	case kind == KindReadRootList, f.isServer:

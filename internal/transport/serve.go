@@ -26,8 +26,9 @@ type requestLimits struct {
 }
 
 var (
-	memberRequestLimits    = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: memorylimit.MemberReplies, exemptFirstReply: true}
-	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512, linkPendingCount: 64, replyBytes: memorylimit.AnonymousReplies}
+	memberRequestLimits = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: memorylimit.MemberReplies, exemptFirstReply: true}
+	// Every link may have one request in RequestOptions.Wait.
+	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512 + maxAnonymousLinks, linkPendingCount: 64, replyBytes: memorylimit.AnonymousReplies}
 )
 
 // requestPool is the capacity that the links of one class of peers share.
@@ -51,6 +52,8 @@ type servedRequests struct {
 	mutex         sync.Mutex
 	pending       map[uint32]context.CancelFunc
 	lastRequestAt time.Time
+	// endWait ends the latest call of RequestOptions.Wait.
+	endWait context.CancelFunc
 	// replySizes mirrors the reply frames in the send queue, oldest first.
 	replySizes []int64
 }
@@ -72,6 +75,17 @@ func (s *servedRequests) addRequest(ctx context.Context, requestID uint32) (cont
 	ctx, s.pending[requestID] = context.WithCancel(ctx)
 	s.lastRequestAt = time.Now()
 	return ctx, nil
+}
+
+// replaceWait returns the context of the link's only waiting request.
+func (s *servedRequests) replaceWait(ctx context.Context) context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.endWait != nil {
+		s.endWait()
+	}
+	ctx, s.endWait = context.WithCancel(ctx)
+	return ctx
 }
 
 func (s *servedRequests) cancelRequest(requestID uint32) {
@@ -153,8 +167,15 @@ func (l *link) startRequest(request frameHeader, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	wait, waitCtx := l.endpoint.requestRoutes[request.kind].Load().Wait, ctx
+	if wait != nil {
+		waitCtx = l.served.replaceWait(ctx)
+	}
 	l.endpoint.goroutines.Go(func() {
 		defer l.served.removeRequest(request.requestID)
+		if wait != nil {
+			wait(waitCtx, payload)
+		}
 		select {
 		case l.served.pool.handlerSlots <- struct{}{}:
 			l.answerRequest(ctx, request, payload)

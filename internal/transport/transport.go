@@ -45,7 +45,7 @@ const (
 	priorityCount = 2
 )
 
-// The longest waits for another frame's write. MaxDeferral exceeds the interval between a relay's writes to another.
+// The longest waits for another frame's write.
 const (
 	MaxDeferral   = 3 * time.Second
 	MaxBatchDelay = 150 * time.Millisecond
@@ -91,6 +91,9 @@ type RequestOptions struct {
 	MaxSize int
 	// Public admits anonymous readers as well as roster members.
 	Public bool
+	// Wait, if set, delays the handler without occupying one of the slots of handlers. It must return when ctx
+	// ends. A link has one waiting request at most: the next one ends ctx, and the earlier one is then answered.
+	Wait func(ctx context.Context, payload []byte)
 }
 
 // Requester sends requests to roster members.

@@ -16,7 +16,7 @@ import (
 
 func TestOPStackClient(t *testing.T) {
 	network := startDevnet(t)
-	gatewayAddress, _ := network.startGateway(t)
+	gatewayAddress, _ := network.startGateway(t, "--cache-size", "0") // Every read must reach the servers.
 	producer, gateway := newClient(network.getProducerAddress()), newClient(gatewayAddress)
 
 	var inputs [][]byte

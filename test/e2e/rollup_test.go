@@ -81,7 +81,7 @@ func TestSubmittedFileIsAvailableAndOutlivesProducer(t *testing.T) {
 	t.Parallel()
 	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1")...)
 	lightURL := startHTTPNode(t, "light", "--network", network.getNetworkPath(), "--data-dir", t.TempDir())
-	gatewayURL := startHTTPNode(t, "gateway", "--network", network.getNetworkPath())
+	gatewayURL := startHTTPNode(t, "gateway", "--network", network.getNetworkPath(), "--cache-size", "0") // Every read must reach the servers.
 
 	content := string(retrievaltest.GenerateData(1, 1_000_003))
 	receipt := network.submitContent(content)

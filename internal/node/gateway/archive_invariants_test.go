@@ -345,3 +345,23 @@ func TestReplyNamesTheFailureOfTheArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestUnavailableBlocksAreRetriedAtABoundedRate(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		const blockCount, maxErrorCount = 100, 100 + 2*64 + 8*20
+		for height := uint64(1); height <= blockCount; height++ {
+			f.addBlock(height)
+		}
+		f.SetFault(retrievaltest.FaultCrashed, f.Storage...) // Relays have the headers, but no shards.
+		f.startOnStore(f)
+		time.Sleep(20 * time.Second)
+		if count := f.countErrors(); count > maxErrorCount {
+			t.Errorf("%v copies failed in 20 s, expected at most %d", count, maxErrorCount)
+		}
+		f.SetFault(retrievaltest.FaultNone, f.Storage...)
+		time.Sleep(10 * time.Second)
+		if count := len(f.listObjectFiles()); count != blockCount {
+			t.Errorf("the archive has %d objects after the outage, expected %d", count, blockCount)
+		}
+	})
+}

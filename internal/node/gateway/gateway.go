@@ -65,6 +65,7 @@ type HandlerConfig struct {
 
 	source      blockSource  // nil selects Fetcher alone
 	rosterCheck *rosterCheck // likewise
+	cacheBytes  int          // with 0, reads only share the loads that are running
 }
 
 type handler struct {
@@ -77,6 +78,7 @@ type handler struct {
 	forwardedRequests       *semaphore.Weighted
 	proxyErrorLog           *log.Logger
 	bufferedBytes           *service.Budget
+	cache                   *blockCache
 }
 
 // NewHandler returns the handler of Route, which the caller adds to server.
@@ -89,6 +91,7 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 	server.TruncateRequestTargets(routePrefix, len("0x")+2*(max(altda.MaxSize, maxForwardedSize)+1))
 	server.AddTask(func(ctx context.Context) {
 		timing.RunPeriodically(ctx, retryInterval, func() {
+			h.cache.evictExpired()
 			h.rosterCheck.confirmServedBlock(ctx)
 			h.rosterCheck.saveLocalRecord()
 		})
@@ -128,6 +131,7 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 		forwardedRequests: semaphore.NewWeighted(maxRequestCount),
 		proxyErrorLog:     service.NewHTTPErrorLog(config.Logger),
 		decodingBytes:     semaphore.NewWeighted(maxDecodingBytes),
+		cache:             newBlockCache(config.cacheBytes),
 		bufferedBytes:     service.NewBudget(maxBufferedBytes),
 	}, nil
 }
@@ -240,6 +244,11 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 	if err := lease.Resize(queueCtx, length); err != nil {
 		return nil, fmt.Errorf("overloaded: wait for buffer memory: %w", err)
 	}
+	return h.cache.getBlock(ctx, entry.Header.Hash(), func() ([]byte, error) { return h.loadBlock(ctx, entry) })
+}
+
+func (h *handler) loadBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
+	length := entry.Header.Commitment.BlockLength
 	// The lease may have been granted just before its timeout, at the cost of another transfer.
 	decodingCtx, cancelDecoding := context.WithTimeout(ctx, queueTimeout)
 	defer cancelDecoding()

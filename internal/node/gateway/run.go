@@ -30,6 +30,8 @@ type Options struct {
 	// certified block into it unless IsArchiveReadOnly is set.
 	Archive           archive.Store
 	IsArchiveReadOnly bool
+	// CacheBytes bounds the blocks that are kept for further readers.
+	CacheBytes int
 	// IgnoreLostBelow is as in archiver.Config.
 	IgnoreLostBelow uint64
 }
@@ -50,6 +52,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: options.RollupRecordFile, OtherLayers: options.OtherLayers, rosterCheck: &rosterCheck{fetcher: fetcher},
+		cacheBytes: options.CacheBytes,
 	}
 	// The list is checked first, so that a wrong legacy_commitments is not recorded in the archive.
 	if _, err := altda.LoadLegacyList(network, options.LegacyCommitmentsFile); err != nil {

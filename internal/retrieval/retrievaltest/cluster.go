@@ -48,6 +48,8 @@ type Cluster struct {
 	Storage, Servers []roster.NodeID
 	// ReplyBytes counts the bytes of all replies.
 	ReplyBytes atomic.Int64
+	// RequestCount counts all requests.
+	RequestCount atomic.Int64
 	// Downlink, if set before the first request, limits the bytes of all replies together.
 	Downlink *rate.Limiter
 
@@ -68,8 +70,15 @@ type handlerMesh struct {
 	handlers map[transport.Kind]transport.RequestHandler
 }
 
-func (m handlerMesh) HandleRequest(kind transport.Kind, _ transport.RequestOptions, handler transport.RequestHandler) {
-	m.handlers[kind] = handler
+func (m handlerMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
+	m.handlers[kind] = func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+		if options.Wait != nil {
+			if options.Wait(ctx, payload); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+		}
+		return handler(ctx, from, payload)
+	}
 }
 
 // NewCluster returns a Cluster without blocks or faults.
@@ -177,13 +186,14 @@ func (c *Cluster) GetFault(node roster.NodeID) Fault {
 
 // Request implements transport.Requester.
 func (c *Cluster) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	c.RequestCount.Add(1)
 	fault := c.GetFault(to)
 	switch {
 	case fault == FaultCrashed:
 		return nil, transport.ErrNotConnected
 	case fault == FaultBusy:
 		return nil, transport.ErrBusy
-	case fault == FaultPaused, fault == FaultStalled && kind >= retrieval.KindReadShard:
+	case fault == FaultPaused, fault == FaultStalled && (kind == retrieval.KindReadShard || kind == retrieval.KindReadCells):
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -59,6 +60,8 @@ type Archiver struct {
 	requests *requestTable
 	// fetchingBytes has the size maxFetchingBytes.
 	fetchingBytes *semaphore.Weighted
+	// fetchFailures has a token per failed fetch. Retries wait while it is in debt.
+	fetchFailures *rate.Limiter
 	// unreadWrites holds the blocks whose write has not been read back.
 	unreadWrites chan retrieval.Entry
 	writeCount   atomic.Uint64
@@ -81,7 +84,8 @@ func Open(ctx context.Context, config Config) (*Archiver, error) {
 	a := &Archiver{
 		Config: config, tracker: newTracker(progress), window: newWindow(), lag: &lagMeter{coveredAt: time.Now()},
 		requests: newRequestTable(), fetchingBytes: semaphore.NewWeighted(maxFetchingBytes),
-		unreadWrites: make(chan retrieval.Entry, maxUnreadWriteCount), sweepSignal: make(chan struct{}, 1),
+		fetchFailures: rate.NewLimiter(maxFetchFailureRate, maxJobCount),
+		unreadWrites:  make(chan retrieval.Entry, maxUnreadWriteCount), sweepSignal: make(chan struct{}, 1),
 	}
 	a.registerMetrics()
 	return a, nil

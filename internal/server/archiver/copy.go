@@ -18,6 +18,8 @@ const (
 	// maxFetchingBytes and maxFetchCount bound the blocks being rebuilt, which takes about six times their length in memory.
 	maxFetchingBytes = 2 * square.MaxBlockLength
 	maxFetchCount    = 16
+	// maxFetchFailureRate bounds the failed retries per second, each of which costs requests to every server.
+	maxFetchFailureRate = 8
 	// maxUnreadWriteCount bounds the deferred read-backs. The scrub reads any further ones.
 	maxUnreadWriteCount = 4096
 	// One write in backlogReadBackRatio is read back at once in a backlog too, so a store that damages all of them is noticed.
@@ -47,6 +49,8 @@ func (a *Archiver) startCopy(ctx context.Context, entry retrieval.Entry, isFirst
 			if !errors.Is(err, errNetwork) {
 				a.window.adjustLimit(true)
 				timing.Sleep(ctx, retryInterval) // Otherwise a full disk would have the backlog downloaded at full speed.
+			} else if a.fetchFailures.Tokens() > -maxJobCount {
+				a.fetchFailures.Reserve()
 			}
 		}
 		a.tracker.endJob(started, err == nil)

@@ -12,8 +12,6 @@ import (
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
-const pollInterval = 200 * time.Millisecond
-
 // anchor is the highest height that the follower has passed. Servers that were restored from a backup
 // reuse heights, so the progress is valid only while they still have the anchor's block or have pruned it.
 type anchor struct {
@@ -29,9 +27,9 @@ type anchor struct {
 // followHead starts the copy of each new block. It leaves the heights that it passes over to runRetries.
 func (a *Archiver) followHead(ctx context.Context) {
 	last := anchor{height: a.tracker.getNextHeight() - 1}
-	for ctx.Err() == nil {
+	for subscription := a.Fetcher.Subscribe(); ctx.Err() == nil; {
 		reportedHead := a.lag.getHead()
-		listing, err := a.Fetcher.ListCertified(ctx, max(last.height, 1))
+		listing, err := subscription.WaitForEntries(ctx, last.height)
 		if err == nil && a.checkAnchor(ctx, &last, listing) {
 			continue
 		}
@@ -45,9 +43,6 @@ func (a *Archiver) followHead(ctx context.Context) {
 		if last.height == previousHeight && reportedHead > last.height { // An idle network may have pruned every block.
 			a.tracker.advanceThrough(reportedHead)
 			last = anchor{height: reportedHead}
-		}
-		if last.height == previousHeight {
-			timing.Sleep(ctx, pollInterval)
 		}
 	}
 }

@@ -32,7 +32,8 @@ func newRequestTable() *requestTable {
 }
 
 // RequestCopy has a certified block archived that a client could not read from the archive. It does not block. The result
-// is closed when the block is archived, or at once if too many requests wait: the sweep and the scrub then find the block.
+// is closed when the block is archived, or at once if the archiver finds it anyway: its first copy is running, or too many
+// requests wait, which leaves it to the sweep and the scrub.
 func (a *Archiver) RequestCopy(entry retrieval.Entry) (done <-chan struct{}) {
 	t, id := a.requests, altda.GetBlockID(entry.Header)
 	t.mutex.Lock()
@@ -41,7 +42,7 @@ func (a *Archiver) RequestCopy(entry retrieval.Entry) (done <-chan struct{}) {
 		return existing.done
 	}
 	added := request{entry, make(chan struct{})}
-	if len(t.requests) == maxRequestCount {
+	if len(t.requests) == maxRequestCount || a.tracker.hasFirstAttempt(id) {
 		close(added.done)
 		return added.done
 	}

@@ -21,6 +21,7 @@ func (a *Archiver) runRetries(ctx context.Context) {
 			recheckedAt, recheckInterval = time.Now(), min(2*recheckInterval, a.scaleRetention(32, retryInterval, time.Minute))
 		}
 		for gap, found := a.tracker.findGap(1, states...); found && ctx.Err() == nil; {
+			waitWhile(ctx, func() bool { return a.fetchFailures.Tokens() < 0 })
 			if gap.State == archive.StateSkipped {
 				recheckInterval = retryInterval
 			}

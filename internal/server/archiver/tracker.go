@@ -116,6 +116,13 @@ func (t *tracker) beginJob(id altda.BlockID, isFirstAttempt bool) *job {
 	return t.jobs[id.Height]
 }
 
+func (t *tracker) hasFirstAttempt(id altda.BlockID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	running := t.jobs[id.Height]
+	return running != nil && *running == job{id, true}
+}
+
 func (t *tracker) endJob(ended *job, isArchived bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

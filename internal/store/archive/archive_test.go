@@ -16,7 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
