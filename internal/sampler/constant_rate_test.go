@@ -131,3 +131,27 @@ func TestShortSessionCostsRelaysNoSpareKeyAndFewWrites(t *testing.T) {
 		t.Errorf("%d spare keys 5 minutes later, expected %d", s.countCachedKeys()-initialKeyCount, 4*onion.ClassCount)
 	}
 }
+
+func TestNodesThatStartTogetherSpreadTheirRenewals(t *testing.T) {
+	const nodeCount, blockCount = 24, 16
+	network, keys := newTestNetwork(t, 6)
+	var blocks []*testBlock
+	var circuitCounts [blockCount]int
+	for seed := range byte(nodeCount) {
+		s := newSimulationOn(t, network, keys, seed)
+		for index := range circuitCounts {
+			getWork := s.measureWork()
+			if len(blocks) == index {
+				blocks = append(blocks, s.newBlock(s.getNextHeight()))
+			}
+			s.publishBlock(blocks[index])
+			s.advanceClock(blockInterval)
+			_, circuitCount := getWork()
+			circuitCounts[index] += circuitCount
+		}
+	}
+	// The mean is a quarter of a circuit per node and block.
+	if slices.Max(circuitCounts[:]) > 5*nodeCount/6 {
+		t.Errorf("%d nodes opened %v circuits after each block, expected at most %d", nodeCount, circuitCounts, 5*nodeCount/6)
+	}
+}

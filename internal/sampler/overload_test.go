@@ -64,8 +64,12 @@ func TestBurstThatMakesAllRelaysLateCausesNoRetry(t *testing.T) {
 		s.publishBlock(s.newBlock(13 + height))
 	}
 	s.advanceClock(40 * time.Second)
-	if dialCount, circuitCount := getWork(); dialCount+circuitCount > 0 || s.pollCount-initialPollCount > 10 {
-		t.Errorf("%d dials, %d circuits and %d polls in 40 s", dialCount, circuitCount, s.pollCount-initialPollCount)
+	dialCount, circuitCount := getWork()
+	retryCount := step.CountElements(s.opened[len(s.opened)-circuitCount:], func(c testCircuit) bool {
+		return c.Heights.First <= 17 || len(s.listOpened(c.Class, c.Heights.First)) > 1
+	})
+	if dialCount+retryCount > 0 || s.pollCount-initialPollCount > 10 {
+		t.Errorf("%d dials, %d circuits besides renewals and %d polls in 40 s", dialCount, retryCount, s.pollCount-initialPollCount)
 	}
 	// The entry alone stays late, and the others exclude it.
 	entryIndex := s.getEntryIndex()

@@ -175,11 +175,11 @@ func (s *Sampler) advanceParts() {
 	s.fraud.Advance()
 	s.failover.Advance()
 	s.backlog.Advance()
-	isEntryPolled := s.connections.SendKeepalives()
+	s.connections.SendKeepalives()
 	if s.connections.HasEntry() {
 		s.failover.NameMonitors()
 		s.uploader.Advance()
-		s.circuits.Advance(isEntryPolled)
+		s.circuits.Advance()
 	}
 }
 

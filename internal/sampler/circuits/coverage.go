@@ -177,7 +177,7 @@ func (t *Table) findUnscheduledEnd(class onion.Class, height uint64) uint64 {
 // computeCost returns the arguments of SpendBudget for a circuit that covers the pending blocks.
 func (t *Table) computeCost(plan plan, blocks []*verdict.Block) (cost, reserve int) {
 	switch suspectCount := step.CountElements(blocks, isSuspect); {
-	case plan.isRenewal && plan.First > t.findTip()+t.renewalLead:
+	case plan.isRenewal && plan.First > t.findTip()+minRenewalLead:
 	case plan.Last > t.blocks.Head():
 		return 1, 0
 	case suspectCount > 0 && suspectCount == len(blocks):

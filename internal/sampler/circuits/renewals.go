@@ -7,13 +7,16 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 const (
 	// minRenewalLead is the lead, in heights, at which middles forward renewals. One that misses that batch costs the exit far more.
 	minRenewalLead = 6
-	// renewalBatchLength is the number of heights whose renewals share a write. At 4 s they last about as long as a keepalive.
-	renewalBatchLength = 3 * step.Lookahead
+	// batchLength heights separate two batches of renewals. At 4 s that is just within the interval of a keepalive.
+	batchLength = 3 * step.Lookahead
+	// A batch holds the renewals within batchLead, so that each precedes its first height by at least 8.
+	batchLead = batchLength + 2*step.Lookahead - 1
 	// maxSpareKeyCount usually leaves a key for each class after a third of the relays fail.
 	maxSpareKeyCount = 2 * onion.ClassCount
 	// spareKeysPerWrite spreads the keys that replace those of a failover over minutes.
@@ -24,11 +27,9 @@ const (
 
 // renewalSchedule times the work that no verdict awaits. Renewals, spare keys and the entry's keepalive share one write.
 type renewalSchedule struct {
-	// A write is due once a renewal's first height is within renewalLead of the tip. It also
-	// carries those that start in the next batchLength heights. Both start at random, which spreads the work.
-	// After a loss, batchLength grows again from 0 by one class per write, because relays may have no slack yet.
-	renewalLead, batchLength uint64
-	renewAt                  time.Time // Zero unless a write is due.
+	// A batch is due once the tip reaches batchHeight. That is congruent to the random batchPhase, so that all nodes' batches are spread evenly.
+	batchHeight, batchPhase uint64
+	renewAt                 time.Time // Zero unless a write is due.
 	// Until postponedUntil, only the renewals within minRenewalLead are sent. No spare key is sent before prepareAt.
 	postponedUntil, prepareAt time.Time
 }
@@ -45,9 +46,6 @@ func planRenewal(class onion.Class, firstHeight uint64) plan {
 
 // planRenewals continues each class whose last circuit ends within maxLead heights.
 func (t *Table) planRenewals(maxLead uint64) (plans []plan) {
-	if !t.HasPassed(t.postponedUntil) {
-		maxLead = minRenewalLead
-	}
 	tip := t.findTip()
 	for _, c := range t.circuits {
 		if next := c.Heights.Last + 1; tip < c.Heights.Last && next <= tip+maxLead && t.findCovering(c.Class, next) == nil {
@@ -58,29 +56,34 @@ func (t *Table) planRenewals(maxLead uint64) (plans []plan) {
 	return slices.Compact(plans)
 }
 
-func (t *Table) renewCircuits(isEntryPolled bool) {
-	isSeekingPaths := t.hasSuspects() && t.isAwaitingSamples() // A renewal would use untested relays.
+func (t *Table) renewCircuits() {
+	// While replies fail, a renewal would use untested relays.
+	isSeekingPaths := slices.ContainsFunc(t.blocks.Pending(), func(b *verdict.Block) bool { return b.FaultScore > 0 && t.findOwing(b) != nil })
 	if t.backlog.IsOnDemand() || isSeekingPaths {
 		return
 	}
-	if t.renewAt.IsZero() && len(t.planRenewals(t.renewalLead)) > 0 {
+	tip, maxLead := t.findTip(), uint64(minRenewalLead)
+	isBatchDue := tip >= t.batchHeight || tip+batchLength < t.batchHeight // The tip falls if the network uses heights again.
+	if t.renewAt.IsZero() && (isBatchDue || len(t.planRenewals(maxLead)) > 0) {
 		t.renewAt = t.AddJitter(step.BackgroundDelay)
 	}
-	if !isEntryPolled && (t.renewAt.IsZero() || !t.HasPassed(t.renewAt)) {
+	if t.renewAt.IsZero() || !t.HasPassed(t.renewAt) {
 		return
 	}
-	plans := t.planRenewals(t.renewalLead + t.batchLength)
-	t.renewAt, t.batchLength = time.Time{}, min(t.batchLength+step.Lookahead, renewalBatchLength-1)
-	if !t.HasPassed(t.postponedUntil) {
-		t.batchLength = 0
+	if t.renewAt = (time.Time{}); isBatchDue {
+		t.batchHeight = tip + batchLength - (tip+t.batchPhase)%batchLength
 	}
+	if isBatchDue && t.HasPassed(t.postponedUntil) {
+		maxLead = batchLead
+	}
+	plans := t.planRenewals(maxLead)
 	t.Random.Shuffle(len(plans), func(i, j int) { plans[i], plans[j] = plans[j], plans[i] })
 	for _, plan := range plans {
 		t.executePlan(plan)
 	}
 	if entry := t.connections.Entry(); entry.IsWriting() {
 		t.addSpareKeys(spareKeysPerWrite)
-		t.connections.RefreshKeepalive(entry)
+		t.connections.PollOnce(entry)
 	}
 }
 

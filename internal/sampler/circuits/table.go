@@ -52,14 +52,14 @@ func (c *circuit) coversHeight(height uint64) bool {
 // New returns an empty Table.
 func New(environment *step.Environment, table *connections.Table, blocks *verdict.Table, manager *failover.Manager, tracker *backlog.Tracker) *Table {
 	t := &Table{Environment: environment, connections: table, blocks: blocks, failover: manager, backlog: tracker}
-	t.renewalLead, t.batchLength = 2*step.Lookahead+t.Random.Uint64N(step.Lookahead), t.Random.Uint64N(renewalBatchLength)
+	t.batchPhase = t.Random.Uint64N(batchLength)
 	return t
 }
 
-// Advance opens and closes circuits. It requires an entry. isEntryPolled says that the step writes a keepalive to it.
-func (t *Table) Advance(isEntryPolled bool) {
+// Advance opens and closes circuits. It requires an entry.
+func (t *Table) Advance() {
 	t.maintainCoverage()
-	t.renewCircuits(isEntryPolled)
+	t.renewCircuits()
 }
 
 // ScheduleTicks registers the table's deadlines.
@@ -139,7 +139,7 @@ func (t *Table) CloseUnawaited() { t.closeCircuits(func(c *circuit) bool { retur
 func (t *Table) recordLoss() {
 	t.blocks.RecordLostCircuit()
 	t.PostponeSpareKeys(SpareKeyDelay / 2)
-	t.batchLength, t.postponedUntil = 0, t.Now.Add(step.RepairDelay/4+t.DrawDuration(step.RepairDelay))
+	t.postponedUntil = t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
 }
 
 // HandleLeave follows the end of a subscription. The node forgets what an entry that has failed made other relays look like.

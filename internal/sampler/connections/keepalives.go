@@ -93,17 +93,9 @@ func (t *Table) PollNextStandby() {
 	}
 }
 
-// RefreshKeepalive adds the keepalive of c to a write of this step, if it is due within half an interval.
-func (t *Table) RefreshKeepalive(c *Connection) {
-	if c.shouldFlush && t.HasPassed(c.polledAt.Add(t.getKeepaliveInterval()/2)) {
-		t.Poll(c)
-	}
-}
-
 // SendKeepalives polls one standby per PollInterval, and every connection at least once per keepalive interval.
 // While the network is idle the polls leave together, so that a phone's radio can sleep.
-// isEntryPolled is set for a keepalive to the entry whose time no standby sees.
-func (t *Table) SendKeepalives() (isEntryPolled bool) {
+func (t *Table) SendKeepalives() {
 	isIdle, interval := t.HasPassed(t.idleAt), t.getKeepaliveInterval()
 	isRotating := !isIdle && t.HasEntry()
 	if isRotating && t.HasPassed(t.pollAt) {
@@ -115,7 +107,6 @@ func (t *Table) SendKeepalives() (isEntryPolled bool) {
 	for _, c := range t.connections {
 		if c.isOpen && areAllDue || isDue(c) {
 			t.Poll(c)
-			isEntryPolled = isEntryPolled || c == t.entry && !isIdle
 		}
 		if c.isOpen {
 			t.keepaliveAt = step.SelectEarlier(t.keepaliveAt, c.polledAt.Add(interval))
@@ -129,7 +120,6 @@ func (t *Table) SendKeepalives() (isEntryPolled bool) {
 	if isRotating {
 		t.keepaliveAt = step.SelectEarlier(t.keepaliveAt, t.pollAt)
 	}
-	return isEntryPolled
 }
 
 // adaptKeepalives halves the interval if c, which is being closed, completes a majority of standbys that ignored a keepalive.
