@@ -62,7 +62,7 @@ func (s *Sampler) handleMessage(c *connections.Connection, message lightproto.Me
 		s.backlog.HandleUnusedHeights(c, typed.Heights)
 	case *lightproto.RecoveryCall:
 		s.connections.RecordRecovery()
-		s.circuits.PostponeSpareKeys(step.RepairDelay) // They cost the relays over twice as much as the uploads.
+		s.circuits.PostponeRenewals(step.RepairDelay) // Spare keys cost the relays over twice as much as the uploads.
 		s.uploader.HandleCall(c, typed)
 	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
 		hasRejected, err := s.fraud.HandleMessage(c, message)
@@ -106,7 +106,7 @@ func (s *Sampler) handleStatus(c *connections.Connection, status *lightproto.Sta
 		s.failover.AddConnection(c)
 	}
 	if wasBootstrapping && max(c.Head, s.blocks.Head()) > 0 {
-		s.circuits.PostponeSpareKeys(circuits.SpareKeyDelay)
+		s.circuits.PostponeRenewals(circuits.SpareKeyDelay)
 	} else if wasBootstrapping && !s.connections.IsBootstrapping() {
 		s.circuits.AddAllSpareKeys()
 	}

@@ -100,14 +100,15 @@ func TestNodeSamplesTheBlocksCertifiedBeforeItHasAnEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newLateSimulation(t)
 			s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
-			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent, relay.omitsAges = true, true })
+			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+			s.relays[s.getEntryIndex()].omitsAges = true
 			start(s)
 			for range 3 {
 				s.publishBlock(s.newBlock(s.getNextHeight()))
 			}
 			s.publishBlocks(2)
 			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
-			s.advanceClock(time.Second)
+			s.advanceClock(6 * time.Second)
 			s.requireAvailableThrough(55)
 			if firstHeight := s.GetProgress().FirstHeight; firstHeight < 45 || firstHeight > 51 {
 				t.Errorf("firstHeight = %d, expected 45 to 51", firstHeight)
@@ -173,5 +174,19 @@ func TestBacklogIsSkippedDuringAnUnnoticedStall(t *testing.T) {
 	s.advanceClock(step.AnswerTimeout)
 	s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
 	s.advanceClock(5 * time.Second)
-	s.requireProgress(20, 21, 0) // One block may have been certified since the skip.
+	s.requireProgress(21, 21, 0)
+}
+
+func TestSlowStartSamplesNoBlockFromBeforeIt(t *testing.T) {
+	for delay, expectedFirstHeight := range map[time.Duration]uint64{5 * time.Second: 50, 2 * time.Minute: 1} {
+		s := newLateSimulation(t)
+		s.Network.BurstBlockCount = roster.DefaultBurstBlockCount
+		s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = true })
+		clear(s.store)
+		s.restartNode()
+		s.advanceClock(delay) // Relays report no ages above a minute.
+		s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
+		s.advanceClock(time.Minute)
+		s.requireProgress(expectedFirstHeight, 50, 0)
+	}
 }

@@ -95,10 +95,11 @@ func TestSkipDirectlyBeforeAPauseSparesItsBlocks(t *testing.T) {
 	s.performActions(s.Suspend())
 	for range 3 {
 		s.clock = s.clock.Add(blockInterval)
-		s.published = append(s.published, s.newBlock(s.getNextHeight()))
+		b := s.newBlock(s.getNextHeight())
+		s.published, b.publishedAt = append(s.published, b), s.clock
 	}
 	s.advanceClock(5 * time.Second)
-	s.requireProgress(1, 4, 0)
+	s.requireProgress(2, 4, 0)
 }
 
 func TestSkipOnDeadConnectionsSurvivesAnImmediateStop(t *testing.T) {

@@ -21,9 +21,8 @@ type startState struct {
 	storedSkip     []byte
 	// followedSince is the time of the first step after the start or Skip, or zero before it.
 	followedSince time.Time
-	// A new node compares its first height, which rests on its entry's report, with the reports of its standbys.
-	// checkedSince is its followedSince, and zero in any other node. minHeight bounds the work that a false report causes.
-	checkedSince             time.Time
+	// The first height rests on the entry's report, so the node compares it with the reports of its standbys while it
+	// equals checkedHeight. minHeight bounds the work that a false report causes.
 	checkedHeight, minHeight uint64
 	queriedRelays            []int
 }
@@ -68,29 +67,30 @@ func (t *Tracker) dropHeights() {
 	}
 }
 
-// findStartHeight returns the lowest height that may have been certified while the node waited for an entry. Whatever the entry
-// reports, it counts the blocks of the rate limit, and one of a burst per step.AnswerTimeout. A prompt node downloads only the head.
-func (t *Tracker) findStartHeight(reportedCount uint64) uint64 {
+
+
+
+// startFollowing starts at the lowest height that was certified while the node waited for an entry, which reports reportedCount
+// such heights below the head. Only beyond the reach of that report does a slow start assume the most that the rate limit allows.
+func (t *Tracker) startFollowing(reportedCount uint64) {
 	delay := max(t.Now.Sub(cmp.Or(t.followedSince, t.Now)), 0)
-	missedCount := uint64(delay/t.Network.MinBlockInterval) + min(uint64(delay/step.AnswerTimeout), uint64(t.Network.BurstBlockCount))
-	missedCount = max(missedCount, reportedCount)
-	return max(t.blocks.Head(), missedCount+1) - missedCount
+	possibleCount := uint64(delay/t.Network.MinBlockInterval) + min(uint64(t.Network.BurstBlockCount), header.HeightWindow)
+	if delay >= lightproto.MaxCertificateAge || reportedCount+1 >= header.HeightWindow {
+		reportedCount = max(reportedCount, possibleCount)
+	}
+	findHeight := func(count uint64) uint64 { return max(max(t.blocks.Head(), count+1)-count, t.firstHeight) }
+	t.checkedHeight, t.minHeight, t.queriedRelays = findHeight(reportedCount), findHeight(possibleCount), nil
+	t.raiseFirstHeight(t.checkedHeight)
 }
 
 // isStartCheckActive is false once a skip or pruning has moved the first height, or relays no longer report the ages.
 func (t *Tracker) isStartCheckActive() bool {
-	return t.checkedSince.Equal(t.followedSince) && t.checkedHeight == t.firstHeight && t.firstHeight > t.minHeight &&
-		t.IsFollowed(t.firstHeight) && !t.HasPassed(t.checkedSince.Add(lightproto.MaxCertificateAge))
+	return t.checkedHeight == t.firstHeight && t.firstHeight > t.minHeight && t.IsFollowed(t.firstHeight) &&
+		!t.HasPassed(t.followedSince.Add(lightproto.MaxCertificateAge))
 }
 
-// queryStandbyAges asks each standby of a new node once, in the write that names the entry or in its first keepalive.
+// queryStandbyAges asks each standby once, in the write that names the entry or in its next keepalive.
 func (t *Tracker) queryStandbyAges() {
-	if t.firstHeight == 0 {
-		t.checkedSince = t.followedSince
-	} else if t.checkedHeight == 0 {
-		burstCount := min(uint64(t.Network.BurstBlockCount), header.HeightWindow)
-		t.checkedHeight, t.minHeight = t.firstHeight, max(t.firstHeight, burstCount+1)-burstCount
-	}
 	for _, c := range t.connections.List() {
 		if t.isStartCheckActive() && t.connections.IsStandby(c) && !slices.Contains(t.queriedRelays, c.RelayIndex) {
 			t.queriedRelays = append(t.queriedRelays, c.RelayIndex)

@@ -142,7 +142,7 @@ func (t *Tracker) RestartQueries() {
 		return
 	}
 	if t.shouldSkip || (t.firstHeight == 0 && t.blocks.EstimateHead() == head) {
-		t.raiseFirstHeight(t.findStartHeight(missedCount))
+		t.startFollowing(missedCount)
 	}
 	t.shouldSkip, t.catchUpAt, t.queued = false, cmp.Or(t.catchUpAt, t.Now), nil
 	maps.DeleteFunc(t.openHeights, func(height uint64, _ *query) bool { return !t.isSampling(height) })

@@ -97,9 +97,10 @@ func (t *Table) AddAllSpareKeys() {
 // DiscardSpareKeys follows the end of the last connection. The entry has seen the keys, and would recognize the node by them at its next address.
 func (t *Table) DiscardSpareKeys() { t.middleKeys, t.exitKeys = nil, nil }
 
-// PostponeSpareKeys sends none for at least delay.
-func (t *Table) PostponeSpareKeys(delay time.Duration) {
-	t.prepareAt = step.SelectLater(t.prepareAt, t.AddJitter(delay))
+// PostponeRenewals sends no early renewal for some seconds, and no spare key for at least spareKeyDelay.
+func (t *Table) PostponeRenewals(spareKeyDelay time.Duration) {
+	t.postponedUntil = t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
+	t.prepareAt = step.SelectLater(t.prepareAt, t.AddJitter(spareKeyDelay))
 }
 
 // ExpireSpareKey makes room for a new key, because relays forget the oldest ones.

@@ -138,8 +138,7 @@ func (t *Table) CloseUnawaited() { t.closeCircuits(func(c *circuit) bool { retur
 // recordLoss also postpones renewals and spare keys, which would compete with all nodes' replacements.
 func (t *Table) recordLoss() {
 	t.blocks.RecordLostCircuit()
-	t.PostponeSpareKeys(SpareKeyDelay / 2)
-	t.postponedUntil = t.Now.Add(step.RepairDelay/4 + t.DrawDuration(step.RepairDelay))
+	t.PostponeRenewals(SpareKeyDelay / 2)
 }
 
 // HandleLeave follows the end of a subscription. The node forgets what an entry that has failed made other relays look like.
