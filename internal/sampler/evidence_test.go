@@ -342,3 +342,16 @@ func TestStandbyThatClaimsToBeBusyDelaysNoFailover(t *testing.T) {
 	s.disconnectEntry()
 	s.requirePromptVerdicts(1)
 }
+
+func TestReportedEntryGainsNoTimeByLosingCircuits(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	entryIndex := s.getEntryIndex()
+	s.relays[entryIndex].isLate, s.relays[entryIndex].isReportedDown = true, true
+	b := s.publishBlock(s.newBlock(13))
+	for range 2 {
+		s.advanceClock(time.Second)
+		s.loseCircuits(func(c testCircuit) bool { return c.Heights.Contains(13) })
+	}
+	s.advanceClock(step.EntryTimeout - 2*time.Second)
+	s.requireStatus(b, StatusAvailable)
+}

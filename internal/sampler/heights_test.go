@@ -108,7 +108,7 @@ func TestNodeSamplesTheBlocksCertifiedBeforeItHasAnEntry(t *testing.T) {
 			}
 			s.publishBlocks(2)
 			s.configureRelays(selectAll, func(relay *testRelay) { relay.isSilent = false })
-			s.advanceClock(6 * time.Second)
+			s.advanceClock(5 * time.Second)
 			s.requireAvailableThrough(55)
 			if firstHeight := s.GetProgress().FirstHeight; firstHeight < 45 || firstHeight > 51 {
 				t.Errorf("firstHeight = %d, expected 45 to 51", firstHeight)

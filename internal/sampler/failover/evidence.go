@@ -181,11 +181,11 @@ func (m *Manager) judgeEntry() (reason string) {
 // trailsStandbys judges the entry by the answers to keepalives. The longer the standbys were late with b, the longer the entry may be.
 func (m *Manager) trailsStandbys(b *verdict.Block) bool {
 	e := &m.entry
-	if b != e.trailed {
-		e.trailed, e.trailedAt, e.commonDelay = b, time.Time{}, 0
-	}
 	if b == nil {
 		return false
+	}
+	if b != e.trailed {
+		e.trailed, e.trailedAt, e.commonDelay = b, time.Time{}, 0
 	}
 	aheadCount, lateCount, firstAheadAt := 0, 0, time.Time{}
 	for _, c := range m.candidates {
@@ -202,11 +202,14 @@ func (m *Manager) trailsStandbys(b *verdict.Block) bool {
 		e.trailedAt = time.Time{}
 		return false
 	}
-	e.trailedAt = step.SelectLater(cmp.Or(e.trailedAt, firstAheadAt), b.DueAt)
+	isReportedDown := m.IsEntryReportedDown()
+	if e.trailedAt.IsZero() || !isReportedDown { // An entry that is reported down gains no time by losing circuits.
+		e.trailedAt = step.SelectLater(cmp.Or(e.trailedAt, firstAheadAt), b.DueAt)
+	}
 	// A standby can cause neither a false claim of the entry nor its silence.
 	isConfirmed := e.DeliveredHeight >= b.DueHeight || m.connections.OwesStatusFor(e.Connection, step.EntryTimeout-trailPollDelay)
 	timeout, startedAt := m.getEntryTimeout(), e.trailedAt.Add(2*e.commonDelay)
-	if m.IsEntryReportedDown() { // Relays exclude a slow peer only if they have the time for its clients.
+	if isReportedDown { // Relays exclude a slow peer only if they have the time for its clients.
 		isConfirmed, startedAt = true, e.trailedAt
 	}
 	if m.hasTimedOut(startedAt, trailPollDelay) && m.HasPassed(e.trailPollAt) {
