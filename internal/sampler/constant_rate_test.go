@@ -155,3 +155,27 @@ func TestNodesThatStartTogetherSpreadTheirRenewals(t *testing.T) {
 		t.Errorf("%d nodes opened %v circuits after each block, expected at most %d", nodeCount, circuitCounts, 5*nodeCount/6)
 	}
 }
+
+func TestFailoverAvoidsSlowRelaysDespiteItsSpareKeys(t *testing.T) {
+	const relayCount, nodeCount = 36, 20
+	network, keys := newTestNetwork(t, relayCount)
+	isSlow := func(relayIndex int) bool { return relayIndex%6 == 0 }
+	weights, hopCount, slowCount := make([]uint8, relayCount), 0, 0
+	for relayIndex := range weights {
+		weights[relayIndex] = lightproto.FullWeight - uint8(12*step.EncodePenalties(isSlow(relayIndex)))
+	}
+	for seed := range byte(nodeCount) {
+		s := newSimulationOn(t, network, keys, seed)
+		s.weights, s.opened = weights, nil
+		s.deliverMessage(s.getEntryIndex(), s.newHints())
+		s.disconnectEntry()
+		for _, c := range s.opened {
+			hopCount, slowCount = hopCount+2, slowCount+step.CountElements([]int{c.Middle, c.Exit}, isSlow)
+		}
+	}
+	// Without weights a sixth of the hops are slow, and with exact ones a 21st.
+	t.Logf("%d of %d hops are slow", slowCount, hopCount)
+	if hopCount == 0 || slowCount > hopCount/10 {
+		t.Errorf("%d of %d hops are slow, expected at most a tenth", slowCount, hopCount)
+	}
+}

@@ -92,6 +92,9 @@ func (t *Tracker) ScheduleTicks() {
 	if len(t.blocks.Pending())+len(t.queued)+len(t.openHeights)+len(t.requests) > 0 {
 		t.ScheduleTick(t.Now.Add(step.RetryInterval), t.entry.requestRetryAt)
 	}
+	for _, open := range t.openHeights {
+		t.ScheduleTick(open.queryAt)
+	}
 }
 
 // HandleData precedes the processing of a link message from c.

@@ -74,9 +74,18 @@ func (t *Table) SuspectRelay(relayIndex int) {
 // listTraits describes every relay for the position of c that getPosition reads.
 func (t *Table) listTraits(c *circuit, keys spareKeys, getPosition func(*circuit) int) []relayTraits {
 	traits, hasSuspects := make([]relayTraits, len(t.Network.Relays)), t.hasSuspects()
+	var keyedRelays []int
+	for _, key := range keys {
+		if !t.failover.IsDown(key.RelayIndex) {
+			keyedRelays = append(keyedRelays, key.RelayIndex)
+		}
+	}
+	for _, relayIndex := range t.failover.DrawSlowRelays(keyedRelays) { // Weights outrank spare keys.
+		keyedRelays = step.RemoveElement(keyedRelays, relayIndex)
+	}
 	for relayIndex := range traits {
 		traits[relayIndex] = relayTraits{
-			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal && keys.countKeys(relayIndex) == 0,
+			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal && !slices.Contains(keyedRelays, relayIndex),
 			isContact: t.connections.IsContact(relayIndex), wasContact: t.connections.WasContact(relayIndex),
 		}
 	}

@@ -33,6 +33,17 @@ func (m *Manager) DrawRelay(relayIndices []int) int {
 	return relayIndices[index]
 }
 
+// DrawSlowRelays returns those of relayIndices that lose a draw, which each wins with a probability proportional to its weight.
+func (m *Manager) DrawSlowRelays(relayIndices []int) (slowIndices []int) {
+	weights, _ := m.listWeights(relayIndices)
+	for index, weight := range weights {
+		if m.Random.IntN(slices.Max(weights)) >= weight {
+			slowIndices = append(slowIndices, relayIndices[index])
+		}
+	}
+	return slowIndices
+}
+
 // newSlowPredicate returns a function that is false for a candidate with a probability proportional to its weight.
 // The result for one connection changes only with the weights, so the node does not move back and forth.
 func (m *Manager) newSlowPredicate() func(*candidate) bool {
