@@ -164,17 +164,23 @@ func (m *middle) queuePools(s *rounds.Step, head uint64) {
 
 // queuePool sends each entry its replies in the order of its own circuit IDs, which is independent of the exits.
 func (m *middle) queuePool(s *rounds.Step, pool *replyPool, isRecent bool) {
-	byEntry := make([][][]byte, len(m.entries))
 	for _, batch := range pool.released {
+		s.Buffers = append(s.Buffers, batch.buffer)
+		m.Rounds.AddPendingSize(-len(batch.buffer.Bytes))
+	}
+	batches := pool.released
+	pool.released = nil
+	if record, _ := m.Ledger.Get(pool.hash); record.Rejected { // Its evidence needs the links.
+		return
+	}
+	byEntry := make([][][]byte, len(m.entries))
+	for _, batch := range batches {
 		for _, reply := range batch.replies {
 			c := reply.circuit
 			c.repliedMask |= c.getHeightBit(pool.height)
 			byEntry[c.owner.entryIndex] = append(byEntry[c.owner.entryIndex], reply.data)
 		}
-		s.Buffers = append(s.Buffers, batch.buffer)
-		m.Rounds.AddPendingSize(-len(batch.buffer.Bytes))
 	}
-	pool.released = nil
 	answeredIDs := make([]uint64, len(m.entries))
 	if isRecent {
 		m.findAnsweredIDs(pool.height, answeredIDs)

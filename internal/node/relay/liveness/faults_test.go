@@ -90,6 +90,16 @@ func TestMinorityCannotChooseTheNetworkLoad(t *testing.T) {
 	}
 }
 
+func TestNetworkLacksSlackOnceOverAThirdOfTheRelaysDo(t *testing.T) {
+	m := newTestMonitor(12)
+	for index := 7; index < len(m.relays); index++ {
+		m.relays[index].load = relayproto.FullLoad
+	}
+	if load := m.findNetworkLoad(); load != relayproto.FullLoad {
+		t.Errorf("the load is %d with 5 of 12 relays saturated, expected %d", load, relayproto.FullLoad)
+	}
+}
+
 func TestWeightFallsGraduallyAndLeavesNoShareAboveItsBound(t *testing.T) {
 	const relayCount = 12
 	for _, trailingCount := range []int{1, 6} {

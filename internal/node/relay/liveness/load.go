@@ -72,8 +72,8 @@ func computeStretch(load int) float64 {
 	return max(1, float64(saturatedLoad-slackLoad)/float64(saturatedLoad-load))
 }
 
-// findNetworkLoad returns the median load of the relays that are up, or this relay's own if that is
-// higher, because a peer's frames may then wait in its queues.
+// findNetworkLoad returns the load that more than a third of the roster reaches, because some of those relays would remain after
+// any exclusions. It is at least the median of the relays that are up, and this relay's own, in whose queues a peer's frames may wait.
 func (m *Monitor) findNetworkLoad() int {
 	loads := make([]int, 0, len(m.relays))
 	for index := range m.relays {
@@ -82,7 +82,7 @@ func (m *Monitor) findNetworkLoad() int {
 		}
 	}
 	slices.Sort(loads)
-	return max(loads[len(loads)/2], m.meter.getLoad())
+	return max(loads[max(len(loads)/2, len(loads)-(len(m.relays)+2)/3-1)], m.meter.getLoad())
 }
 
 // GetStretch returns the factor, at least 1, by which a lack of slack lengthens timeouts.

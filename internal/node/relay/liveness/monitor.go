@@ -1,7 +1,7 @@
 // Package liveness decides which relays carry circuits, and moves load only into measured slack.
 //
 // A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
-// for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the median relay's
+// for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays'
 // load, so without slack a slow relay keeps its circuits, and lowers its weight instead.
 package liveness
 
