@@ -148,6 +148,7 @@ func (s *Sender) updateWindow(update func(now time.Time)) {
 
 // sendBlockLocked writes only to the forwarders, which pass the header on, and to the holders of the root list.
 func (s *Sender) sendBlockLocked(block *outgoingBlock, now time.Time) {
+	s.runtime.RecordStage("dispersed", block.header.Height)
 	forwarders, shares := selectForwarders(s.peers, s.latest.Certificate), block.listShares()
 	block.renewBudget(len(block.rows), now)
 	block.guaranteedRowCount = block.plan.CountGuaranteedRows(len(forwarders))

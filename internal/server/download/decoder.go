@@ -69,6 +69,7 @@ func (d *Download) tryCreateDecoder() (_ *denial, err error) {
 	if denied != nil {
 		return denied, nil
 	}
+	d.table.Runtime.RecordStage("first row", d.header.Height)
 	d.table.Cache.ReclaimBuffers(d.header.Height)
 	if d.decoder, err = square.NewDecoder(d.header.Commitment); err != nil {
 		d.table.decoders.releaseMemory(d)

@@ -58,6 +58,7 @@ func (d *Download) run() {
 
 // decodeBlock ends the download unless the cells do not suffice or the encoding is incorrect.
 func (d *Download) decodeBlock() {
+	d.table.Runtime.RecordStage("decodable", d.header.Height)
 	slots := d.table.speculativeSlots
 	d.withLock(func(p *progress) {
 		if p.resume(); p.hasEnoughRows() || d.savedRows.Load() != nil {
