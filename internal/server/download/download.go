@@ -46,6 +46,8 @@ type Download struct {
 	geometry     square.Geometry
 	origin       origin
 	creationTime time.Time
+	// initialReleasedBytes is decoderPool.releasedBytes at creationTime.
+	initialReleasedBytes int64
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -79,8 +81,9 @@ func newDownload(table *Table, blockHeader header.Header, source origin, now tim
 	d := &Download{
 		table: table, header: blockHeader, hash: blockHeader.Hash(), geometry: geometry, origin: source, creationTime: now,
 		wake: make(chan struct{}, 1), unavailable: make(chan struct{}), done: make(chan struct{}), creationSlot: make(chan struct{}, 1),
-		countRefusal: sync.OnceFunc(func() { table.Runtime.CountDrop("block_rate_limit") }),
-		progress:     newProgress(geometry, broadcast.NewPlan(network, geometry).CountGuaranteedRows(len(network.Storage)), now),
+		initialReleasedBytes: table.decoders.releasedBytes.Load(),
+		countRefusal:         sync.OnceFunc(func() { table.Runtime.CountDrop("block_rate_limit") }),
+		progress:             newProgress(geometry, broadcast.NewPlan(network, geometry).CountGuaranteedRows(len(network.Storage)), now),
 	}
 	d.ctx, d.cancel = context.WithCancel(table.Tasks.Context())
 	return d

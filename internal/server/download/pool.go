@@ -3,6 +3,7 @@ package download
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -31,6 +32,8 @@ type decoderPool struct {
 	// changed is closed and replaced when a holder or a waiter leaves.
 	changed     chan struct{}
 	lastBlocked time.Time // when the last waiter left
+	// releasedBytes totals the holders that have left.
+	releasedBytes atomic.Int64
 }
 
 // denial tells a download to evict victim or, if that is nil, to wait for changed. Holders also become evictable with time.
@@ -81,6 +84,7 @@ func (p *decoderPool) releaseMemory(d *Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.holders = slices.DeleteFunc(p.holders, func(holder *Download) bool { return holder == d })
+	p.releasedBytes.Add(int64(d.geometry.QuadrantSize()))
 	p.finished = append(p.finished[max(0, len(p.finished)+1-maxFinishedCount):], d)
 	p.notifyLocked()
 }
@@ -105,11 +109,11 @@ func (p *decoderPool) hasHadHolder() bool {
 	return len(p.holders)+len(p.finished) > 0
 }
 
-// getActivity describes the broadcasts since start, for a download at height.
-func (p *decoderPool) getActivity(height uint64, start, now time.Time) activity {
+// getActivity describes the broadcasts since waiting began to wait for its own, at start.
+func (p *decoderPool) getActivity(waiting *Download, start, now time.Time) activity {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	result := activity{lastBlocked: p.lastBlocked}
+	result := activity{lastBlocked: p.lastBlocked, releasedBytes: p.releasedBytes.Load() - waiting.initialReleasedBytes}
 	if len(p.waiters) > 0 {
 		result.lastBlocked = now
 	}
@@ -117,7 +121,7 @@ func (p *decoderPool) getActivity(height uint64, start, now time.Time) activity 
 		if lastRow := d.getProgress().lastBroadcast; lastRow.After(start) {
 			result.lastRow = selectLaterTime(result.lastRow, lastRow)
 			result.broadcastCount++
-			if d.header.Height <= height {
+			if d.header.Height <= waiting.header.Height {
 				result.lastLowerRow = selectLaterTime(result.lastLowerRow, lastRow)
 			}
 		}

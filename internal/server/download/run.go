@@ -42,7 +42,7 @@ func (d *Download) run() {
 			timing.WaitForSignal(d.ctx, d.wake)
 		default:
 			d.probeNewHolders()
-			roundTime := p.getRoundTime(d.table.decoders.getActivity(d.header.Height, p.start, now), d.getStallTimeout(), d.isProbablyLost(p))
+			roundTime := p.getRoundTime(d.table.decoders.getActivity(d, p.start, now), d.getStallTimeout(), d.isProbablyLost(p))
 			if canDecode && (p.hasEnoughRows() || decodeTime.Before(roundTime)) {
 				timing.WaitForSignalOrTimeout(d.ctx, d.wake, decodeTime.Sub(now))
 			} else if roundTime.After(now) {

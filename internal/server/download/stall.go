@@ -3,6 +3,8 @@ package download
 import (
 	"sync"
 	"time"
+
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 const (
@@ -15,8 +17,8 @@ const (
 	// peer cannot delay a block by sending rows slowly.
 	maxTimeoutExtensions = 4
 	// The rows of other blocks postpone a block's first pull by at most maxBacklogDelay,
-	// or maxBlockedDelay if this node has meanwhile kept rows waiting for memory.
-	maxBacklogDelay, maxBlockedDelay = 8 * time.Second, 20 * time.Second
+	// or by maxOverloadDelay if the block has no data and this node is overloaded.
+	maxBacklogDelay, maxOverloadDelay = 8 * time.Second, 15 * time.Second
 )
 
 // stallEstimator derives the stall timeout from the duration of recent broadcasts.
@@ -67,6 +69,8 @@ type activity struct {
 	broadcastCount        int
 	// lastBlocked is when rows last waited for decoder memory.
 	lastBlocked time.Time
+	// releasedBytes is the padded length of the blocks that have released their decoders.
+	releasedBytes int64
 }
 
 // getStallTime returns when the broadcast counts as stalled. That depends on the
@@ -75,8 +79,8 @@ func (p *progress) getStallTime(others activity, timeout time.Duration) time.Tim
 	if p.guaranteedTime.IsZero() {
 		// The rows may need one more hop than the header, and follow those of lower heights.
 		lastData, maxDelay := selectLaterTime(others.lastLowerRow, p.lastData), maxBacklogDelay
-		if !p.hasData() && others.lastBlocked.After(p.start) {
-			lastData, maxDelay = selectLaterTime(lastData, others.lastBlocked), maxBlockedDelay
+		if !p.hasData() && (others.lastBlocked.After(p.start) || others.releasedBytes >= dispersalproto.WindowSize) {
+			lastData, maxDelay = selectLaterTime(lastData, others.lastBlocked), maxOverloadDelay
 		}
 		return p.start.Add(min(lastData.Sub(p.start)+2*timeout, maxDelay))
 	}
