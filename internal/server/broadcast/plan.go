@@ -32,6 +32,8 @@ func (p Plan) countPositions() int {
 	return dataRowCount + max(minParityRowCount, divideRoundingUp(dataRowCount, parityDivisor))
 }
 
+func (p Plan) countFaults() int { return len(p.network.Storage) - p.network.Quorum() }
+
 func (p Plan) countPaddingRows() int { return p.geometry.K - p.geometry.DataRowCount() }
 
 func (p Plan) getRowIndex(position int) int {
@@ -45,8 +47,7 @@ func (p Plan) getRowIndex(position int) int {
 // forwarderCount storage nodes delivers even if a third of the roster fails.
 // A server that holds fewer is late, and repair would only duplicate rows in transit.
 func (p Plan) CountGuaranteedRows(forwarderCount int) int {
-	faultCount := len(p.network.Storage) - p.network.Quorum()
-	if deliveredCount := min(p.countPositions(), forwarderCount*p.Share) - faultCount*p.Share; deliveredCount > 0 {
+	if deliveredCount := min(p.countPositions(), forwarderCount*p.Share) - p.countFaults()*p.Share; deliveredCount > 0 {
 		return deliveredCount + p.countPaddingRows()
 	}
 	return 0

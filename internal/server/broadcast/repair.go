@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -8,60 +10,39 @@ import (
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
-// skippedReportCount reports of a node get no rows after one that did. Otherwise
-// nodes that report first but never forward would get the rows of every round.
-const skippedReportCount = 2
+// Repair restores D + D/spareDivisor rows, so that one more slow forwarder delays nobody.
+const spareDivisor = 16
 
-// repairState bounds the rows that the producer sends again for one block.
+// share is one forwarder's rows of a block.
+type share struct {
+	forwarder roster.NodeID
+	// isLive is false if the share has no forwarder, or if that has failed.
+	isLive bool
+	// reporters have lacked a row of the share in a round after assignedRound. Earlier reports may precede its rows.
+	reporters     roster.NodeSet
+	assignedRound int
+}
+
+// repairState tracks the shares of one block, and bounds the rows that the producer sends again.
 type repairState struct {
-	skipCounts map[roster.NodeID]int // reports still to skip
+	shares             []share
+	guaranteedRowCount int                   // see Plan.CountGuaranteedRows
+	reportCounts       map[roster.NodeID]int // a node's nth report belongs to round n
 
-	// The next fields describe the first broadcast.
-	guaranteedRowCount int             // see Plan.CountGuaranteedRows
-	dataForwarders     []roster.NodeID // of each share that begins with a row of data
-	replacedCount      int             // rows that replaceForwarderLocked sent
-
-	// The remaining fields are reset by each attempt from renewalTime on.
-	renewalTime     time.Time
-	renewalDelay    time.Duration
-	isRetry         bool
-	reportCounts    map[roster.NodeID]int // a node's nth report belongs to round n
-	reassignedRound []int                 // by position; 0 if never reassigned
-	reassignedCount int
+	// Each attempt from renewalTime on is a retry, and renews repairBudget.
+	renewalTime  time.Time
+	renewalDelay time.Duration
+	isRetry      bool
+	repairBudget int // rows
 }
 
-func (r *repairState) renewBudget(positionCount int, now time.Time) {
-	r.renewalTime, r.renewalDelay = now.Add(r.renewalDelay), min(2*r.renewalDelay, maxRenewalDelay)
-	r.reportCounts, r.reassignedRound, r.reassignedCount = map[roster.NodeID]int{}, make([]int, positionCount), 0
+func (b *outgoingBlock) renewBudget(now time.Time) {
+	b.renewalTime, b.renewalDelay = now.Add(b.renewalDelay), min(2*b.renewalDelay, maxRenewalDelay)
+	b.repairBudget = divideRoundingUp(3*b.plan.geometry.DataRowCount(), 2)
 }
 
-// replaceForwarderLocked gives the rows of data of a storage node whose link has closed to the
-// connected nodes with the fewest of them. Servers then wait for no timeout.
-func (s *Sender) replaceForwarderLocked(block *outgoingBlock, failed roster.NodeID) {
-	for shareIndex, forwarder := range block.dataForwarders {
-		if forwarder != failed || block.replacedCount+block.reassignedCount+block.plan.Share > block.plan.geometry.DataRowCount() {
-			continue
-		}
-		candidates, shareCounts := selectForwarders(s.peers, s.latest.Certificate), make(map[roster.NodeID]int)
-		if len(candidates) == 0 {
-			return
-		}
-		for _, node := range block.dataForwarders {
-			shareCounts[node]++
-		}
-		replacement := slices.MinFunc(candidates, func(left, right roster.NodeID) int { return shareCounts[left] - shareCounts[right] })
-		rows := block.listShares()[shareIndex]
-		for offset := range rows { // The first stall reports may precede these rows.
-			block.reassignedRound[shareIndex*block.plan.Share+offset] = 1
-		}
-		block.dataForwarders[shareIndex] = replacement
-		block.replacedCount += len(rows)
-		block.assignRows(s.runtime, replacement, dispersalproto.RowsRepair, rows)
-	}
-}
-
-// handleStallReport assigns rows that the reporter lacks to the reporter
-// itself, which has just shown that it is running.
+// handleStallReport replaces the forwarders whose rows more than a third of the storage nodes lack. Fewer nodes
+// may be late or lying, and they can pull the block from the others.
 func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 	hash, heldRows, err := dispersalproto.DecodeRowSelection(payload)
 	if err != nil || from.Role != roster.RoleStorage {
@@ -69,53 +50,91 @@ func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if block := s.window.findBlock(hash); block != nil && block.phase != phaseQueued {
-		block.assignRows(s.runtime, from, dispersalproto.RowsRepair, block.answerReport(from, &heldRows))
+	block := s.window.findBlock(hash)
+	if block == nil || block.phase == phaseQueued || block.rows == nil || !block.isRetry && heldRows.Count() < block.guaranteedRowCount {
+		return nil
+	}
+	failed := block.addReport(from, &heldRows)
+	for _, forwarder := range failed {
+		s.failForwarderLocked(forwarder, block)
+	}
+	if block.getConfirmedRound() > 0 {
+		s.repairBlockLocked(block, block.reportCounts)
+	}
+	if len(failed) > 0 {
+		for _, later := range s.window.listInFlight(block) {
+			s.repairBlockLocked(later, block.reportCounts)
+		}
 	}
 	return nil
 }
 
-// answerReport selects the rows for a reporter that holds heldRows. Rows already
-// reassigned in the report's round count as delivered.
-func (b *outgoingBlock) answerReport(reporter roster.NodeID, heldRows *dispersalproto.RowSet) (rows [][]byte) {
-	if !b.isRetry && heldRows.Count() < b.guaranteedRowCount {
-		return nil
-	}
+// addReport returns the forwarders that the report shows to have failed.
+func (b *outgoingBlock) addReport(reporter roster.NodeID, heldRows *dispersalproto.RowSet) (failed []roster.NodeID) {
 	b.reportCounts[reporter]++
-	if b.skipCounts[reporter] > 0 {
-		b.skipCounts[reporter]--
-		return nil
-	}
-	round, dataRowCount := b.reportCounts[reporter], b.plan.geometry.DataRowCount()
-	var missingPositions []int
+	round := b.reportCounts[reporter]
 	for position := range b.rows {
-		if !heldRows.Has(b.plan.getRowIndex(position)) && b.reassignedRound[position] < round {
-			missingPositions = append(missingPositions, position)
+		if s := &b.shares[position/b.plan.Share]; s.isLive && round > s.assignedRound && !heldRows.Has(b.plan.getRowIndex(position)) {
+			if s.reporters[reporter] = true; len(s.reporters) > b.plan.countFaults() {
+				s.isLive, failed = false, append(failed, s.forwarder)
+			}
 		}
 	}
-	deficit := dataRowCount + dataRowCount/16 - (len(b.rows) - len(missingPositions))
-	budget := b.getRepairLimit(round) - b.reassignedCount
-	for _, position := range missingPositions[:max(0, min(len(missingPositions), deficit, budget, b.plan.Share))] {
-		b.reassignedRound[position] = round
-		b.skipCounts[reporter] = skippedReportCount
-		rows = append(rows, b.rows[position])
-	}
-	b.reassignedCount += len(rows)
-	return rows
+	return failed
 }
 
-// getRepairLimit returns the most rows reassigned in one attempt, up to round.
-// Spurious reports of a few nodes keep each receiver within 1.5 times the block,
-// one round replaces any third of the nodes, and the producer stays within 3 times.
-func (b *outgoingBlock) getRepairLimit(round int) int {
-	network, dataRowCount := b.plan.network, b.plan.geometry.DataRowCount()
-	attemptLimit := divideRoundingUp(3*dataRowCount, 2)
-	switch {
-	case b.isRetry:
-		return attemptLimit
-	case len(b.reportCounts) <= len(network.Storage)-network.Quorum():
-		return max(1, dataRowCount/5)
-	default:
-		return min(max(1, round*round*dataRowCount/3), attemptLimit-b.replacedCount)
+// getConfirmedRound returns the latest round in which more than a third of the storage nodes have reported, or 0.
+func (b *outgoingBlock) getConfirmedRound() int {
+	if index := len(b.reportCounts) - 1 - b.plan.countFaults(); index >= 0 {
+		return slices.Sorted(maps.Values(b.reportCounts))[index]
 	}
+	return 0
+}
+
+// failForwarderLocked gives up the shares of forwarder in the blocks in flight from first on, or in all of them if first is nil.
+// Links deliver in order, so one stall reveals the loss in every later block.
+func (s *Sender) failForwarderLocked(forwarder roster.NodeID, first *outgoingBlock) {
+	s.failureHeights[forwarder] = s.highestStartedHeight
+	for _, block := range s.window.listInFlight(first) {
+		for index := range block.shares {
+			if block.shares[index].forwarder == forwarder {
+				block.shares[index].isLive = false
+			}
+		}
+	}
+}
+
+// repairBlockLocked assigns shares without a live forwarder until the live ones suffice.
+// It prefers the nodes in reportCounts, which have just shown that they are running.
+func (s *Sender) repairBlockLocked(block *outgoingBlock, reportCounts map[roster.NodeID]int) {
+	dataRowCount, rowsByShare := block.plan.geometry.DataRowCount(), block.listShares()
+	missingCount, shareCounts := dataRowCount+divideRoundingUp(dataRowCount, spareDivisor), map[roster.NodeID]int{}
+	for index, current := range block.shares {
+		if current.isLive {
+			missingCount -= len(rowsByShare[index])
+			shareCounts[current.forwarder]++
+		}
+	}
+	if missingCount <= 0 {
+		return
+	}
+	candidates, round := selectForwarders(s.peers, s.latest.Certificate), max(1, block.getConfirmedRound())
+	compareCandidates := func(left, right roster.NodeID) int {
+		return cmp.Or(s.compareFailures(left, right), min(reportCounts[right], 1)-min(reportCounts[left], 1), shareCounts[left]-shareCounts[right])
+	}
+	for index, rows := range rowsByShare {
+		if block.shares[index].isLive || missingCount <= 0 || len(rows) > block.repairBudget || len(candidates) == 0 {
+			continue
+		}
+		replacement := slices.MinFunc(candidates, compareCandidates)
+		block.shares[index] = share{forwarder: replacement, isLive: true, reporters: roster.NodeSet{}, assignedRound: round}
+		shareCounts[replacement]++
+		missingCount, block.repairBudget = missingCount-len(rows), block.repairBudget-len(rows)
+		block.assignRows(s.runtime, replacement, dispersalproto.RowsRepair, rows)
+	}
+}
+
+// compareFailures orders the failed forwarders after all other nodes. It requires the mutex.
+func (s *Sender) compareFailures(left, right roster.NodeID) int {
+	return cmp.Compare(s.failureHeights[left], s.failureHeights[right])
 }

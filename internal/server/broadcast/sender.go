@@ -4,6 +4,7 @@
 package broadcast
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,9 @@ type Sender struct {
 	mutex  sync.Mutex
 	window window
 	latest ledger.Record // highest certified; zero if none
+	// failureHeights holds the highestStartedHeight at which each forwarder failed, until it signs a higher block.
+	failureHeights       map[roster.NodeID]uint64
+	highestStartedHeight uint64
 }
 
 // outgoingBlock is one uncertified block.
@@ -60,7 +64,7 @@ type outgoingBlock struct {
 func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
 	s := &Sender{
 		runtime: runtime, peers: peerset.New(runtime.Mesh, runtime.Network), onCertificate: onCertificate,
-		window: newWindow(runtime.Network),
+		window: newWindow(runtime.Network), failureHeights: map[roster.NodeID]uint64{},
 	}
 	runtime.Mesh.Handle(dispersalproto.KindRecord, dispersalproto.MaxRecordMessageSize, s.handleRecord)
 	runtime.Mesh.Handle(dispersalproto.KindStallReport, dispersalproto.MaxRowSelectionSize, s.handleStallReport)
@@ -71,7 +75,7 @@ func NewSender(runtime *service.Runtime, onCertificate func(header.Header, heade
 }
 
 // Disperse assigns the block's half-rows to the connected storage nodes, once it fits the window.
-// An attempt above 0 announces the header to every server, and sends rows only to nodes that report
+// An attempt above 0 announces the header to every server, and sends rows only after reports of
 // a stall, unless the Sender no longer has them. Disperse does not block, and does not use extended
 // after it returns. It drops a block that exceeds the queue; IsWaiting is then false.
 func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, attempt int) {
@@ -80,7 +84,7 @@ func (s *Sender) Disperse(blockHeader header.Header, extended *square.Square, at
 	}
 	block := &outgoingBlock{
 		encodedBlock: encodeBlock(s.runtime.Network, blockHeader, extended),
-		repairState:  repairState{skipCounts: map[roster.NodeID]int{}, renewalDelay: minRenewalDelay, isRetry: attempt > 0},
+		repairState:  repairState{reportCounts: map[roster.NodeID]int{}, renewalDelay: minRenewalDelay, isRetry: attempt > 0},
 		hash:         blockHeader.Hash(),
 		record:       dispersalproto.EncodeRecord(ledger.Record{Header: blockHeader, ShardRoots: new(extended.RootList().ShardRoots())}),
 		rootList:     dispersalproto.EncodeRootList(blockHeader, extended.RootList()),
@@ -120,6 +124,9 @@ func (s *Sender) SetLatestCertificate(blockHeader header.Header, certificate hea
 
 func (s *Sender) recordCertificateLocked(blockHeader header.Header, certificate header.Certificate, now time.Time) {
 	s.window.removeBlock(blockHeader.Hash(), now)
+	maps.DeleteFunc(s.failureHeights, func(node roster.NodeID, height uint64) bool {
+		return blockHeader.Height > height && certificate.HasSigner(node.Index)
+	})
 	if blockHeader.Height > s.latest.Header.Height {
 		s.latest = ledger.Record{Header: blockHeader, Certificate: certificate}
 	}
@@ -137,10 +144,10 @@ func (s *Sender) updateWindow(update func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, network := time.Now(), s.runtime.Network
-	update(now)
 	if s.window.setQuorum(network.CountNodes(roster.RoleStorage, s.runtime.Mesh.IsConnected) >= network.Quorum(), now) {
 		time.AfterFunc(resumeDelay, func() { s.updateWindow(func(time.Time) {}) })
 	}
+	update(now)
 	for block := s.window.startNextBlock(now); block != nil; block = s.window.startNextBlock(now) {
 		s.sendBlockLocked(block, now)
 	}
@@ -150,10 +157,12 @@ func (s *Sender) updateWindow(update func(now time.Time)) {
 func (s *Sender) sendBlockLocked(block *outgoingBlock, now time.Time) {
 	s.runtime.RecordStage("dispersed", block.header.Height)
 	forwarders, shares := selectForwarders(s.peers, s.latest.Certificate), block.listShares()
-	block.renewBudget(len(block.rows), now)
-	block.guaranteedRowCount = block.plan.CountGuaranteedRows(len(forwarders))
-	block.dataForwarders = forwarders[:min(len(forwarders), divideRoundingUp(block.plan.geometry.DataRowCount(), block.plan.Share))]
+	slices.SortStableFunc(forwarders, s.compareFailures)
+	s.highestStartedHeight = max(s.highestStartedHeight, block.header.Height)
+	block.renewBudget(now)
+	block.shares, block.guaranteedRowCount = make([]share, len(shares)), block.plan.CountGuaranteedRows(len(forwarders))
 	for index := range min(len(shares), len(forwarders)) {
+		block.shares[index] = share{forwarder: forwarders[index], isLive: true, reporters: roster.NodeSet{}}
 		var flags dispersalproto.RowFlags
 		if index < announcerCount {
 			flags = dispersalproto.RowsAnnounced
@@ -178,7 +187,7 @@ func (s *Sender) repeatAttempt(hash header.Hash) bool {
 	if now := time.Now(); block.phase != phaseQueued {
 		if !now.Before(block.renewalTime) {
 			block.isRetry = true
-			block.renewBudget(len(block.rows), now)
+			block.renewBudget(now)
 		}
 		s.peers.SendControl(s.peers.ListConnected(), dispersalproto.KindRecord, block.record)
 		s.sendRootList(block)
@@ -200,8 +209,11 @@ func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 		}
 		for _, block := range s.window.blocks {
 			block.renewalTime = time.Time{}
-			if !connected && block.phase == phaseInFlight {
-				s.replaceForwarderLocked(block, peer)
+		}
+		if !connected && s.window.hasQuorum { // Servers then wait for no timeout.
+			s.failForwarderLocked(peer, nil)
+			for _, block := range s.window.listInFlight(nil) {
+				s.repairBlockLocked(block, nil)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"testing"
@@ -26,7 +27,8 @@ type recordingMesh struct {
 	transport.Mesh
 	disconnected roster.NodeSet
 	sentBytes    map[roster.NodeID]int
-	rowCounts    map[uint64]int // by height
+	rowCounts    map[uint64]int          // by height
+	rows         map[roster.NodeID][]int // the indices of the rows sent to each node
 }
 
 func (m *recordingMesh) IsConnected(node roster.NodeID) bool { return !m.disconnected[node] }
@@ -38,6 +40,9 @@ func (m *recordingMesh) Send(to roster.NodeID, kind transport.Kind, _ transport.
 	if kind == dispersalproto.KindRows {
 		message, _ := dispersalproto.DecodeBlockMessage(parts[0])
 		m.rowCounts[message.Header.Height] += len(parts) - 1
+		for _, row := range parts[1:] {
+			m.rows[to] = append(m.rows[to], int(binary.BigEndian.Uint16(row)))
+		}
 	}
 	return true
 }
@@ -54,7 +59,7 @@ func runFixture(t *testing.T, storageCount, relayCount int, test func(*testing.T
 	network, keys := rostertest.NewNetwork(t, storageCount, relayCount)
 	synctest.Test(t, func(t *testing.T) {
 		runtime := servicetest.NewRuntime(t, transporttest.NewHub(network), network, keys[peerset.Producer], t.TempDir())
-		mesh := &recordingMesh{Mesh: runtime.Mesh, disconnected: roster.NodeSet{}, sentBytes: map[roster.NodeID]int{}, rowCounts: map[uint64]int{}}
+		mesh := &recordingMesh{Mesh: runtime.Mesh, disconnected: roster.NodeSet{}, sentBytes: map[roster.NodeID]int{}, rowCounts: map[uint64]int{}, rows: map[roster.NodeID][]int{}}
 		runtime.Mesh = mesh
 		test(t, &fixture{NewSender(runtime, func(header.Header, header.Certificate) {}), mesh, t, network, keys})
 	})
@@ -177,37 +182,4 @@ func TestProducerSendsOnlyToForwardersAndHoldersOfTheRootList(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRepeatedStallReportsOfOneNodeDoNotTakeEveryRepair(t *testing.T) {
-	runFixture(t, 6, 6, func(t *testing.T, f *fixture) {
-		extended := f.extendBlock(10_000)
-		f.disperseBlock(1, extended, 0)
-		for attempt, nodeIndex := range []int{0, 0, 1} {
-			time.Sleep(maxRenewalDelay)
-			if rowCount := f.reportStall(f.disperseBlock(1, extended, attempt+1), nodeIndex); (rowCount == 0) != (attempt == 1) {
-				t.Errorf("attempt %d assigned %d rows to storage node %d", attempt+1, rowCount, nodeIndex)
-			}
-		}
-	})
-}
-
-func TestEarlyRetriesReassignNoRows(t *testing.T) {
-	runFixture(t, 6, 6, func(t *testing.T, f *fixture) {
-		extended := f.extendBlock(512 << 10)
-		for attempt := range 4 {
-			if rowCount := f.reportStall(f.disperseBlock(1, extended, attempt), attempt); rowCount != 0 {
-				t.Fatalf("attempt %d reassigned %d rows that are in transit", attempt, rowCount)
-			}
-		}
-	})
-}
-
-// reportStall returns the number of rows that a report without any row obtains.
-func (f *fixture) reportStall(signed header.Header, storageIndex int) int {
-	clear(f.rowCounts)
-	if err := f.handleStallReport(f.peers.Storage[storageIndex], dispersalproto.EncodeRowSelection(signed.Hash(), new(dispersalproto.RowSet))); err != nil {
-		f.t.Fatal(err)
-	}
-	return f.rowCounts[signed.Height]
 }

@@ -65,6 +65,12 @@ func (w *window) findFirst(condition func(*outgoingBlock) bool) *outgoingBlock {
 	return nil
 }
 
+// listInFlight returns the blocks in flight that did not start before first, which may be nil.
+func (w *window) listInFlight(first *outgoingBlock) []*outgoingBlock {
+	started := slices.Clone(w.blocks[max(0, slices.Index(w.blocks, first)):])
+	return slices.DeleteFunc(started, func(block *outgoingBlock) bool { return block.phase != phaseInFlight })
+}
+
 // addBlock queues added, in place of any block with its hash. It makes room by dropping
 // the rows of released blocks, and returns false if that does not suffice.
 func (w *window) addBlock(added *outgoingBlock) bool {
@@ -109,10 +115,8 @@ func (w *window) startNextBlock(now time.Time) *outgoingBlock {
 		return nil
 	}
 	usedBytes := 0
-	for _, block := range w.blocks {
-		if block.phase == phaseInFlight {
-			usedBytes += block.plan.geometry.QuadrantSize()
-		}
+	for _, block := range w.listInFlight(nil) {
+		usedBytes += block.plan.geometry.QuadrantSize()
 	}
 	if usedBytes == 0 {
 		w.lastProgress = now

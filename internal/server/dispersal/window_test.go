@@ -1,10 +1,14 @@
 package dispersal
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -117,5 +121,50 @@ func TestShardRootsReachServersThatForwardNothing(t *testing.T) {
 			record, _ := n.ledger.Get(block.hash)
 			return record.ShardRoots != nil
 		})
+	})
+}
+
+// certifyOnceVerified publishes a certificate of the first quorum of signers, once all of nodes have verified block.
+func (c *cluster) certifyOnceVerified(block testBlock, nodes []*testNode, signers []roster.NodeID) {
+	for slices.ContainsFunc(nodes, func(n *testNode) bool { return !block.isVerifiedBy(n) }) {
+		if !timing.Sleep(c.t.Context(), 10*time.Millisecond) {
+			return
+		}
+	}
+	aggregator := header.NewAggregator(c.network, block.hash)
+	for _, signer := range signers {
+		if certificate, _ := aggregator.Add(signer.Index, header.SignVote(c.keys[signer], block.hash)); certificate != nil {
+			nodes[0].PublishCertificate(block.hash, certificate)
+			return
+		}
+	}
+}
+
+func TestPausedThirdDelaysAStreamOfBlocksOnlyOnce(t *testing.T) {
+	const delay, interval, pauseHeight, blockCount = 100 * time.Millisecond, 250 * time.Millisecond, 4, 20
+	runCluster(t, 12, func(t *testing.T, c *cluster) {
+		c.hub.SetConditions(transporttest.Conditions{Delay: delay})
+		signers := c.network.ListNodes(roster.RoleStorage)
+		_, paused := c.excludeNodes(4) // They sign the first blocks, so they are preferred as forwarders.
+		var latencies [blockCount + 1]atomic.Int64
+		for height := uint64(1); height <= blockCount; height++ {
+			if height == pauseHeight {
+				c.hub.SetConditions(transporttest.Conditions{Delay: delay, Paused: paused})
+				signers = signers[len(paused):]
+			}
+			block, start, signers := c.disperseBlocks(height, 1, 64<<10)[0], time.Now(), signers
+			go func() {
+				c.certifyOnceVerified(block, c.nodes, signers)
+				latencies[height].Store(int64(time.Since(start)))
+			}()
+			time.Sleep(interval)
+		}
+		for height := 1; height <= blockCount; height++ {
+			// Two hops, four stall timeouts and three hops of repair. That ends the stall of all later blocks too.
+			limit := max(3*delay, 11*delay-time.Duration(height-pauseHeight)*interval)
+			if latency := time.Duration(latencies[height].Load()); latency == 0 || latency > limit {
+				t.Errorf("height %d was verified after %v, expected at most %v", height, latency, limit)
+			}
+		}
 	})
 }

@@ -120,7 +120,6 @@ func (p *decoderPool) getActivity(waiting *Download, start, now time.Time) activ
 	for _, d := range slices.Concat(p.holders, p.finished) {
 		if lastRow := d.getProgress().lastBroadcast; lastRow.After(start) {
 			result.lastRow = selectLaterTime(result.lastRow, lastRow)
-			result.broadcastCount++
 			if d.header.Height <= waiting.header.Height {
 				result.lastLowerRow = selectLaterTime(result.lastLowerRow, lastRow)
 			}

@@ -48,7 +48,7 @@ func TestBacklogPostponesAStallOnlyWithinItsLimit(t *testing.T) {
 		"links wait endlessly":       {0, activity{lastBlocked: after(time.Hour)}, maxOverloadDelay},
 		"links wait for its decoder": {1, activity{lastBlocked: after(time.Hour)}, 2 * testTimeout},
 		"guaranteed rows":            {12, activity{}, testTimeout},
-		"three concurrent blocks":    {12, activity{lastRow: after(time.Hour), broadcastCount: 3}, 3 * maxTimeoutExtensions * testTimeout},
+		"endless other blocks":       {12, activity{lastRow: after(time.Hour)}, maxTimeoutExtensions * testTimeout},
 	} {
 		if actual := newTestProgress(test.rowCount).getRoundTime(test.others, testTimeout, false).Sub(testStart); actual != test.expected {
 			t.Errorf("%s: the first round is due after %v, expected %v", name, actual, test.expected)

@@ -73,7 +73,7 @@ func (p *progress) beginRound(now time.Time, timeout time.Duration) (next round)
 	r := &p.rounds
 	// The broadcast may still be delivering, and the rows of the previous report may be in transit.
 	isDelivering := !r.last.IsZero() && now.Sub(p.lastBroadcast) < timeout
-	if next.isReportDue = !isDelivering && now.Sub(r.lastReport) >= repairHopCount*timeout && r.idleCount <= unavailableRoundCount; next.isReportDue {
+	if next.isReportDue = !isDelivering && now.Sub(r.lastReport) >= repairHopCount*timeout && (r.idleCount <= unavailableRoundCount || p.hasData()); next.isReportDue {
 		r.lastReport = now
 	}
 	if p.markStalled(); r.first.IsZero() {

@@ -66,7 +66,6 @@ func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
 type activity struct {
 	// lastLowerRow and lastRow are the latest new rows up to the download's height, and of any height.
 	lastLowerRow, lastRow time.Time
-	broadcastCount        int
 	// lastBlocked is when rows last waited for decoder memory.
 	lastBlocked time.Time
 	// releasedBytes is the padded length of the blocks that have released their decoders.
@@ -84,8 +83,8 @@ func (p *progress) getStallTime(others activity, timeout time.Duration) time.Tim
 		}
 		return p.start.Add(min(lastData.Sub(p.start)+2*timeout, maxDelay))
 	}
-	// Faulty forwarders may hold the remaining rows, so each concurrent broadcast extends the wait by a bounded time.
-	maxWait := max(maxTimeoutExtensions*timeout*time.Duration(max(1, others.broadcastCount)), p.guaranteedTime.Sub(p.start))
+	// Faulty forwarders may hold the remaining rows, and the others keep delivering later blocks.
+	maxWait := max(maxTimeoutExtensions*timeout, p.guaranteedTime.Sub(p.start))
 	wait := selectLaterTime(others.lastRow, p.lastData).Sub(p.guaranteedTime) + timeout
 	return selectLaterTime(p.guaranteedTime.Add(min(wait, maxWait)), p.start.Add(timeout))
 }
