@@ -73,6 +73,7 @@ func TestOPStackClient(t *testing.T) {
 		}
 		requireFrames(t, address, batchInbox{commitment.TxData(), submitFrame(t, producer, largest)}, largest)
 	})
+	t.Run("CommandsOfTheGuideWork", func(t *testing.T) { checkGuide(t, network) })
 	t.Run("ValidityHashInTheURLIsChecked", func(t *testing.T) {
 		summary, err := exec.Command(network.binary, "network", "show", network.getNetworkPath()).Output()
 		requireNoError(t, err)

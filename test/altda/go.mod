@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	github.com/ethereum-optimism/optimism v1.22.0
 	github.com/ethereum/go-ethereum v1.17.11-0.20261028021739-3dee18e7108c
+	github.com/urfave/cli/v2 v2.27.6
 )
 
 require (
@@ -108,7 +109,6 @@ require (
 	github.com/syndtr/goleveldb v1.0.1-0.20220614013038-64ee5596c38a // indirect
 	github.com/tklauser/go-sysconf v0.3.14 // indirect
 	github.com/tklauser/numcpus v0.8.0 // indirect
-	github.com/urfave/cli/v2 v2.27.6 // indirect
 	github.com/wlynxg/anet v0.0.5 // indirect
 	github.com/xrash/smetrics v0.0.0-20240521201337-686a1a2994c1 // indirect
 	github.com/yusufpapurcu/wmi v1.2.4 // indirect
