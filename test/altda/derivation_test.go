@@ -28,7 +28,7 @@ const (
 	heightOffset         = headerOffset + 37
 	blockLengthOffset    = headerOffset + 45
 	rowRootOffset        = headerOffset + 49
-	certificateOffset    = headerOffset + 113
+	certificateOffset    = headerOffset + 172
 	storageSignersOffset = certificateOffset + 97
 	relaySignersOffset   = storageSignersOffset + 1
 )
@@ -111,6 +111,10 @@ func listInvalidCalldata(valid, other []byte) map[string][]byte {
 	hash := sha256.Sum256(slices.Concat([]byte("dasnet/header/v1"), valid[headerOffset:certificateOffset]))
 	encodeLegacy := func(height, hash []byte) []byte { return slices.Concat(valid[:versionOffset], []byte{1}, height, hash) }
 	height := valid[heightOffset:blockLengthOffset]
+	otherSigners := byte(0b111111)
+	if valid[storageSignersOffset] == otherSigners {
+		otherSigners >>= 1
+	}
 	return map[string][]byte{
 		"OnlyTypeByte":             valid[:layerOffset],
 		"OnlyLayerByte":            valid[:versionOffset],
@@ -131,7 +135,7 @@ func listInvalidCalldata(valid, other []byte) map[string][]byte {
 		"IdentitySignature":        replaceBytes(certificateOffset+1, make([]byte, 96)...),
 		"TooFewStorageSigners":     replaceBytes(storageSignersOffset, 0b111),
 		"TooFewRelaySigners":       replaceBytes(relaySignersOffset, 0b11),
-		"SignersWhoDidNotVote":     replaceBytes(storageSignersOffset, 0b111111, 0b111111),
+		"SignersWhoDidNotVote":     replaceBytes(storageSignersOffset, otherSigners, 0b111111),
 		"SignerOutsideRoster":      replaceBytes(relaySignersOffset, valid[relaySignersOffset]|0x80),
 		"NoRelaySigners":           valid[:relaySignersOffset],
 		"TrailingByte":             slices.Concat(valid, []byte{0}),
