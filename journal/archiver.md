@@ -35,6 +35,7 @@ descending pages, jitter against the pruning second, a flag for "after a pruned 
 | Derive everything from listings | Buckets without `s3:ListBucket` worked before. Listings only settle pruned heights, and their failure errs toward "lost" |
 | Conditional writes against duplicate versions | Providers differ in their support, so it would need detection. Two gateways may write a new block twice |
 | Fail `/readyz` on a loss | A load balancer would remove the gateway and halt a rollup that can still derive new blocks |
+| Retry failed fetches without a pause | Built first. By count, 64 jobs that each probe every server would send thousands of requests a second to a network that is recovering. Retries now wait once failures exceed 8 a second |
 | The usual AWS credential chain | It probes the instance metadata address when nothing is configured. Roles need a flag |
 
 Objects that 22014cf stored with chunk framing contain the whole block, so readers remove the framing. The size check calls them damaged, so retained ones are rewritten.
@@ -51,7 +52,18 @@ Objects that 22014cf stored with chunk framing contain the whole block, so reade
 
 The gateway's CPU time is the same as before, 5.4 to 5.8 s per 640 MiB. The catch-up of 32 MiB blocks is at the window's limit: 256 MiB per 3.3 s and more of latency.
 
-READERS
+The readers, on the same archives:
+
+| Command | 80 x 8 MiB | 20 x 32 MiB | 1,500 x 2 KB |
+|---|---|---|---|
+| `archive verify` | 1.6 s, 997 MiB | 1.6 s, 1,117 MiB | 2.9 s, then 1.6 s |
+| `archive verify --quick` | 0.5 s | 0.5 s | 2.5 s, then 0.7 s |
+| `get` | 0.18 s | 0.39 s | 0.03 s |
+| `get --proof` of 100 bytes; of the block | 0.19; 0.24 s | 0.41; 0.73 s | 0.04; 0.04 s |
+
+The worst gap was `--quick` on many blocks. It reads no object, but the servers' listing verified one certificate after another, at 1.5 ms each: 8 minutes for a week of 2 s blocks.
+A reply's certificates are now verified on all cores, which gave the second figures. Their CPU time is unchanged, and sweeps and scrubs pay it too. Skipping the check for hashes that the archive has was
+rejected, because a forged entry could then hide the real block of its height. Listing a directory takes 16 microseconds per object (`BenchmarkListDirectory`).
 
 ## What remains
 

@@ -107,9 +107,9 @@ func (a *Archiver) Run(ctx context.Context) {
 		a.saveProgress(ctx, &saved)
 	}
 	const shutdownTimeout = 3 * time.Second
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
-	a.saveProgress(ctx, &saved)
+	a.saveProgress(shutdownCtx, &saved)
 	a.tasks.Wait()
 }
 
