@@ -120,3 +120,13 @@ func TestStorageCertificateAloneExpiresNoCircuit(t *testing.T) {
 		client.waitForSamples(c.CertifyBlock(1), circuits...)
 	})
 }
+
+func TestCircuitThatFollowsAPendingSubscriptionIsServed(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		client := connectRawClient(t, c, 0)
+		circuit := client.newCircuit(validPath, 0, firstSpan)
+		client.exchangeMessages(&lightproto.Subscribe{IsCancelled: true}, &lightproto.Subscribe{}, circuit.open)
+		client.requireState(t, lightproto.CircuitEstablished, circuit)
+		client.waitForSamples(c.CertifyBlock(1), circuit)
+	})
+}

@@ -30,7 +30,8 @@ func (s *subscriber) findCircuit(circuitID uint16) *entryCircuit {
 	return nil
 }
 
-// OpenCircuit ignores a request unless the subscription is accepted and has not ended.
+// OpenCircuit ignores a request once the subscription has ended. It accepts a pending subscription first, because
+// the node has then taken the hints of an earlier one for its acceptance, and would wait for these circuits forever.
 func (s *subscriber) OpenCircuit(open *lightproto.Open) error {
 	e := s.entry
 	if open.MiddleIndex >= e.CountRelays() || open.MiddleIndex == e.Runtime.Self.Index {
@@ -38,6 +39,10 @@ func (s *subscriber) OpenCircuit(open *lightproto.Open) error {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if _, isPending := e.pendingSubscriptions[s]; isPending {
+		e.updateHints()
+		e.answerSubscriptions()
+	}
 	head := e.GetHead()
 	switch {
 	case s.subscribedAt.IsZero():

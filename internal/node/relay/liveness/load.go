@@ -21,7 +21,7 @@ const (
 	fastTimeConstant, slowTimeConstant = 1500 * time.Millisecond, 16 * time.Second
 
 	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
-	slackLoad, saturatedLoad = 25, 85
+	slackLoad, saturatedLoad = 35, 85
 	maxStretch               = 100
 )
 
