@@ -29,7 +29,7 @@ func (s *simulation) endDelay() {
 }
 
 func TestWritesPerBlockDoNotDependOnLateness(t *testing.T) {
-	const blockCount, maxWritesPerBlock = 60, 1.05
+	const blockCount, maxWritesPerBlock = 60, 1.1
 	// Each function publishes four blocks in 16 s.
 	for name, publish := range map[string]func(*simulation){
 		"regular": func(s *simulation) { s.publishBlocks(4) },

@@ -67,9 +67,6 @@ func (t *Tracker) dropHeights() {
 	}
 }
 
-
-
-
 // startFollowing starts at the lowest height that was certified while the node waited for an entry, which reports reportedCount
 // such heights below the head. Only beyond the reach of that report does a slow start assume the most that the rate limit allows.
 func (t *Tracker) startFollowing(reportedCount uint64) {

@@ -66,18 +66,22 @@ func (t *Table) HandleCertificate(b *verdict.Block) {
 	if !b.WasOld() {
 		t.CreditBlock()
 	}
-	t.setDueTime(b, false)
+	t.setDueTime(b)
 }
 
 // setDueTime sets the head as DueHeight, because standbys may have delivered a lower
 // block before a backlog began, which does not show that they would serve it now.
-func (t *Table) setDueTime(b *verdict.Block, isRetry bool) {
-	b.AskedAt, b.DueAt, b.DueHeight = t.Now, step.SelectLater(t.Now, t.failover.GraceEnd()), max(b.Height, t.blocks.Head())
-	if t.blocks.IsOldHeight(b.Height) {
-		b.DueAt = t.Now.Add(step.OldBlockTimeout)
-	} else if isRetry && (isSuspect(b) || b.Height+2 <= t.blocks.Head()) && b.FaultScore > 0 {
-		b.DueAt = t.Now.Add(retryTimeout)
+func (t *Table) setDueTime(b *verdict.Block) {
+	var delay time.Duration
+	switch {
+	case t.blocks.IsOldHeight(b.Height):
+		delay = step.OldBlockTimeout
+	case isSuspect(b) || b.FaultScore > 0 && b.Height+2 <= t.blocks.Head():
+		delay = retryTimeout
+	case t.findCircuit(func(c *circuit) bool { return t.blocks.IsOldHeight(c.Heights.Last) }) != nil:
+		delay = blockTransferTime // The replies of an old block may precede it on the link.
 	}
+	b.AskedAt, b.DueAt, b.DueHeight = t.Now, step.SelectLater(t.Now.Add(delay), t.failover.GraceEnd()), max(b.Height, t.blocks.Head())
 }
 
 // listExpectedHeights returns, in ascending order, the heights at which a block may be certified next.
@@ -202,7 +206,7 @@ func (t *Table) executePlan(plan plan) {
 	}
 	for _, b := range blocks {
 		b.RequestedShards |= shardMask
-		t.setDueTime(b, true)
+		t.setDueTime(b)
 	}
 	t.openCircuit(plan)
 }
