@@ -70,6 +70,10 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 	waitUntil(t, "the gateway serves the first block", func() bool {
 		return fetchStatusCode(commitmentURL) == http.StatusOK
 	})
+	// A read by height needs the certificate, which only the logs of these nodes are sure to hold. The gateway does not.
+	for _, node := range current {
+		waitUntil(t, node.String()+" is ready", func() bool { return fetchStatusCode("http://"+node.HTTP+"/readyz") == http.StatusOK })
+	}
 	network.requireGetOutput(1, "first")
 }
 
