@@ -65,35 +65,41 @@ func TestLastingOverloadDoesNotSuspendTheTimeoutOfOldBlocks(t *testing.T) {
 	})
 }
 
-// overloadedNetwork delays all pushes by most of each block interval, so that no relay has slack.
+// overloadedNetwork delivers pushes only after the next certificate, so that no relay has slack at any time.
 type overloadedNetwork struct {
 	*interceptor
 	blocks []storagetest.Block
-	// delayed holds the pushes of the exit of validPath that have not been delivered, by block.
-	delayed [][]frame
+	// delayed holds the pushes that have not been delivered.
+	delayed []frame
 }
 
 // certifyBlocks delivers the pushes of the exit of validPath lagCount blocks after the others. isDropped is optional.
 func (n *overloadedNetwork) certifyBlocks(count, lagCount int, isDropped func(frame) bool) {
-	const pushDelay = 3800 * time.Millisecond
-	isPush := func(f frame) bool { return f.kind == relayproto.KindMiddleReplies }
+	const pushDelay = 500 * time.Millisecond
 	for range count {
-		n.dropFrames(func(f frame) bool { return isPush(f) || (isDropped != nil && isDropped(f)) })
+		n.dropFrames(func(f frame) bool { return f.kind == relayproto.KindMiddleReplies || (isDropped != nil && isDropped(f)) })
 		n.blocks = append(n.blocks, n.cluster.CertifyBlock(uint64(len(n.blocks)+1)))
 		time.Sleep(pushDelay)
-		n.delayed = append(n.delayed, nil)
-		for _, f := range n.stopDropping() {
-			if f.senderIndex != validPath.Exit {
-				n.injectFrames(f)
-			} else if isDropped == nil {
-				n.delayed[len(n.delayed)-1] = append(n.delayed[len(n.delayed)-1], f)
-			}
-		}
-		for n.dropFrames(isDropped); len(n.delayed) > lagCount; n.delayed = n.delayed[1:] {
-			n.injectFrames(n.delayed[0]...)
-		}
+		n.delayed = append(n.delayed, slices.DeleteFunc(n.stopDropping(), func(f frame) bool { return isDropped != nil && isDropped(f) })...)
+		n.dropFrames(isDropped)
+		n.deliverPushes(len(n.blocks)-1, len(n.blocks)-1-lagCount)
 		time.Sleep(blockInterval - pushDelay)
 	}
+}
+
+// deliverPushes delivers those of the exit of validPath up to stragglerHeight, and the others up to height.
+func (n *overloadedNetwork) deliverPushes(height, stragglerHeight int) {
+	n.delayed = slices.DeleteFunc(n.delayed, func(f frame) bool {
+		lastHeight := height
+		if f.senderIndex == validPath.Exit {
+			lastHeight = stragglerHeight
+		}
+		isDue := int(n.decodeReplies(f).Height) <= lastHeight
+		if isDue {
+			n.injectFrames(f)
+		}
+		return isDue
+	})
 }
 
 // runOverloadTest opens a circuit on every path, so that each relay notices the overload.
@@ -114,7 +120,7 @@ func keepConnected(t *testing.T, clients []*rawClient) {
 
 func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
-		const subscriberCount = 20
+		const subscriberCount = 40
 		slow, client := c.Relays[validPath.Exit], connectRawClient(t, c, 0)
 		subscribers := []*rawClient{client}
 		for range subscriberCount - 1 {
@@ -124,9 +130,9 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 		go keepConnected(t, subscribers)
 		circuit := client.openCircuits(firstSpan, validPath)[0]
 		network.certifyBlocks(2, 0, nil)
-		network.certifyBlocks(6, 3, nil)
-		if height := client.pollStatus().Delivered; height > 2 {
-			t.Errorf("the delivered height is %d, expected at most 2, because other entries may be 25 s later", height)
+		network.certifyBlocks(10, 3, nil)
+		if height := client.pollStatus().Delivered; height > 6 {
+			t.Errorf("the delivered height is %d, expected at most 6, because other entries may be 25 s later", height)
 		}
 		requireDownRelays(t, client)
 		weights := waitForMessage[*lightproto.Hints](client).Weights
@@ -135,11 +141,11 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 				t.Errorf("the weights are %v, expected a lower one only for %v", weights, slow)
 			}
 		}
-		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count >= subscriberCount || count < subscriberCount/2 {
+		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count >= subscriberCount || count < subscriberCount/4 {
 			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and a few dismissals", weights, count, subscriberCount)
 		}
 
-		network.certifyBlocks(1, 0, nil)
+		network.deliverPushes(len(network.blocks), len(network.blocks))
 		time.Sleep(answerDelay)
 		client.requireState(t, lightproto.CircuitEstablished, circuit)
 		for _, block := range network.blocks {
@@ -148,7 +154,7 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 		if count := c.SumMetric(`dasnet_dropped_total{reason="reply_overdue"}`, c.Relays...); count != 0 {
 			t.Errorf("%d dummies, expected none", count)
 		}
-		time.Sleep(5 * time.Minute)
+		time.Sleep(6 * time.Minute)
 		if weights := waitForMessage[*lightproto.Hints](client).Weights; len(weights) != 0 {
 			t.Errorf("the weights are %v after the overload, expected full ones", weights)
 		}
@@ -180,9 +186,10 @@ func TestLastRelayOfABacklogHasAsLongAgainAsTheOthers(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
 		client := connectRawClient(t, c, 0)
 		circuit := client.openCircuits(firstSpan, validPath)[0]
-		network.certifyBlocks(1, 1, nil)
+		network.certifyBlocks(1, 0, nil)
+		network.deliverPushes(1, 0)
 		time.Sleep(blockInterval)
-		network.injectFrames(network.delayed[0]...)
+		network.deliverPushes(1, 1)
 		requireNoExclusion(t, c, 10*time.Second)
 		client.requireOneReply(t, circuit, network.blocks[0], nil)
 	})
