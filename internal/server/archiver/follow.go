@@ -28,7 +28,6 @@ type anchor struct {
 func (a *Archiver) followHead(ctx context.Context) {
 	last := anchor{height: a.tracker.getNextHeight() - 1}
 	for subscription := a.Fetcher.Subscribe(); ctx.Err() == nil; {
-		reportedHead := a.lag.getHead()
 		listing, err := subscription.WaitForEntries(ctx, last.height)
 		if err == nil && a.checkAnchor(ctx, &last, listing) {
 			continue
@@ -40,7 +39,8 @@ func (a *Archiver) followHead(ctx context.Context) {
 				last = anchor{height: entry.Header.Height, hashes: []header.Hash{entry.Header.Hash()}}
 			}
 		}
-		if last.height == previousHeight && reportedHead > last.height { // An idle network may have pruned every block.
+		// An idle network may have pruned every block, and then lists none.
+		if reportedHead := a.lag.getHead(); last.height == previousHeight && reportedHead > last.height {
 			a.tracker.advanceThrough(reportedHead)
 			last = anchor{height: reportedHead}
 		}
