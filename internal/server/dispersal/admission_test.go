@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/peerset"
@@ -26,7 +27,7 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		c.waitForNodes("bounded state", 0, func(n *testNode) bool {
-			return n.countRecords() <= 1+header.HeightWindow*maxHeadersPerHeight && c.readMetric(n, "decoder_bytes") == 0 && first.isCertifiedAt(n)
+			return n.countRecords() <= 1+header.HeightWindow*admission.MaxHeadersPerHeight && c.readMetric(n, "decoder_bytes") == 0 && first.isCertifiedAt(n)
 		})
 		block := c.newBlock(2, smallBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
@@ -35,16 +36,16 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 }
 
 func TestConcurrentHeadersDoNotExceedTheLimitOfAHeight(t *testing.T) {
-	const heightCount = blocklimit.HeaderBurst / maxHeadersPerHeight
+	const heightCount = blocklimit.HeaderBurst / admission.MaxHeadersPerHeight
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		for height := uint64(1); height <= heightCount; height++ {
 			start := make(chan struct{})
-			for variant := range 2 * maxHeadersPerHeight {
-				offered := candidate{record: ledger.Record{Header: c.signHeader(height, variant)}}
+			for variant := range 2 * admission.MaxHeadersPerHeight {
+				offered := admission.Candidate{Record: ledger.Record{Header: c.signHeader(height, variant)}}
 				for _, n := range c.nodes[:4] {
 					go func() {
 						<-start
-						_, _, _ = n.admission.admitCandidate(offered)
+						_, _, _ = n.admission.Admit(offered)
 					}()
 				}
 			}
@@ -52,7 +53,7 @@ func TestConcurrentHeadersDoNotExceedTheLimitOfAHeight(t *testing.T) {
 			synctest.Wait()
 		}
 		for _, n := range c.nodes[:4] {
-			if actual, expected := n.countRecords(), heightCount*maxHeadersPerHeight; actual != expected {
+			if actual, expected := n.countRecords(), heightCount*admission.MaxHeadersPerHeight; actual != expected {
 				t.Errorf("%v stored %d headers, expected %d", n.runtime.Self, actual, expected)
 			}
 		}

@@ -3,6 +3,7 @@ package dispersal
 import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/broadcast"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
@@ -33,7 +34,7 @@ func (r *Replica) acceptBlock(blockHeader header.Header, extended *square.Square
 func (r *Replica) announceBlock(block *blockcache.Block) error {
 	defer r.cache.RetainSquare(block)
 	shardRoots := block.Roots.ShardRoots()
-	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: block.Header, ShardRoots: &shardRoots, Verified: true}, origin: originData})
+	record, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: block.Header, ShardRoots: &shardRoots, Verified: true}, Origin: admission.OriginData})
 	if err != nil {
 		return err
 	}
@@ -59,7 +60,7 @@ func (r *Replica) PublishBlock(blockHeader header.Header, extended *square.Squar
 }
 
 func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
-	if _, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: blockHeader}, origin: originData}); err != nil {
+	if _, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: blockHeader}, Origin: admission.OriginData}); err != nil {
 		return err
 	}
 	extended, err := blockHeader.Commitment.Extend(block)

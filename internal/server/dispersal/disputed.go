@@ -3,8 +3,10 @@ package dispersal
 import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -31,7 +33,7 @@ func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *d
 			return nil
 		}
 		var err error
-		if record, _, err = r.storeCandidate(candidate{record: fetched, origin: originData}); err != nil {
+		if record, _, err = r.storeCandidate(admission.Candidate{Record: fetched, Origin: admission.OriginData}); err != nil {
 			d, _ := r.startProvisionalDownload(fetched.Header, err)
 			return d
 		}
@@ -44,7 +46,7 @@ func (r *Replica) startDisputedDownload(peer roster.NodeID, hash header.Hash) *d
 
 // fetchDisputedRecord verifies only the hash of the record.
 func (r *Replica) fetchDisputedRecord(peer roster.NodeID, hash header.Hash) (_ ledger.Record, found bool) {
-	reply, err := r.peers.SendRequest(r.ctx, syncTimeout, peer, dispersalproto.KindGetRecords, dispersalproto.EncodeHashList([]header.Hash{hash}), dispersalproto.MaxRecordListSize)
+	reply, err := r.peers.SendRequest(r.ctx, headersync.RequestTimeout, peer, dispersalproto.KindGetRecords, dispersalproto.EncodeHashList([]header.Hash{hash}), dispersalproto.MaxRecordListSize)
 	if err != nil {
 		return ledger.Record{}, false
 	}

@@ -3,11 +3,13 @@ package dispersal
 import (
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/server/admission"
 )
 
 func TestValidBlockOfAFullHeightLeavesNoStateUntilItIsCertified(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		const slotCount = maxHeadersPerHeight + reservedHeadersPerHeight
+		const slotCount = admission.MaxHeadersPerHeight + admission.ReservedHeadersPerHeight
 		target := c.nodes[0]
 		for variant := range slotCount {
 			c.sendFromProducer(target, KindRows, c.newBlock(1, smallBlockLength+1+variant).encodeRows(0, 0, 1))

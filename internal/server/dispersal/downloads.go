@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/server/peerset"
@@ -17,7 +18,7 @@ const provisionalRate = 1
 
 func (r *Replica) newDownloadTable() *download.Table {
 	return download.NewTable(download.Config{
-		Runtime: r.runtime, Tasks: r.tasks, Peers: r.peers, Ledger: r.ledger, Cache: r.cache, Limiter: r.admission.blocks,
+		Runtime: r.runtime, Tasks: r.tasks, Peers: r.peers, Ledger: r.ledger, Cache: r.cache, Limiter: r.admission.Blocks,
 		Events: download.Events{
 			AdmitPush:     r.admitPush,
 			HasShards:     func(blockHeader header.Header) bool { return r.source.GetHeldShards(blockHeader) != 0 },
@@ -31,7 +32,7 @@ func (r *Replica) newDownloadTable() *download.Table {
 
 // admitPush stores the header of pushed data and starts its download.
 func (r *Replica) admitPush(from roster.NodeID, prefix dispersalproto.BlockPrefix) (*download.Download, error) {
-	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: prefix.Header}, origin: originData, fromProducer: from == peerset.Producer})
+	record, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: prefix.Header}, Origin: admission.OriginData, FromProducer: from == peerset.Producer})
 	switch {
 	case err != nil:
 		return r.startProvisionalDownload(prefix.Header, err)
@@ -47,7 +48,7 @@ func (r *Replica) admitPush(from roster.NodeID, prefix dispersalproto.BlockPrefi
 func (r *Replica) startProvisionalDownload(blockHeader header.Header, admissionError error) (*download.Download, error) {
 	refusal, isRefused := errors.AsType[*RefusalError](admissionError)
 	if !isRefused || refusal.Reason != "header_count_limit" || r.provisionalTokens.Tokens() < 1 {
-		return nil, ignoreRefusal(admissionError)
+		return nil, admission.IgnoreRefusal(admissionError)
 	}
 	if err := blockHeader.Verify(r.runtime.Network); err != nil {
 		return nil, err
@@ -67,7 +68,7 @@ func (r *Replica) HasProvisionalDownload(hash header.Hash) bool {
 
 // IsOverRateLimit is blocklimit.Limiter.IsOverRateLimit.
 func (r *Replica) IsOverRateLimit(hash header.Hash) bool {
-	return r.admission.blocks.IsOverRateLimit(hash)
+	return r.admission.Blocks.IsOverRateLimit(hash)
 }
 
 // handleUnavailable tries the shards on the peers' disks before it reports that the block is unavailable.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -115,7 +116,7 @@ func (r *Replica) FetchShard(ctx context.Context, blockHeader header.Header, sha
 
 // admitFetchedHeader returns a *square.FraudError for a rejected header.
 func (r *Replica) admitFetchedHeader(blockHeader header.Header) (ledger.Record, error) {
-	record, _, err := r.storeCandidate(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal})
+	record, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: blockHeader}, Origin: admission.OriginLocal})
 	if proof, found := r.ledger.GetFraudProof(blockHeader.Hash()); found {
 		err = &square.FraudError{Proof: proof}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/server/peerset"
@@ -21,9 +22,9 @@ const fallbackDelayPerMiB = time.Second
 
 // announceFraud notifies every relay, because light nodes wait for them. Storage
 // nodes learn of the proof from its finder or by gossip.
-func (r *Replica) announceFraud(hash header.Hash, source origin) {
+func (r *Replica) announceFraud(hash header.Hash, source admission.Origin) {
 	storageCount := peerset.GossipFanout
-	if source == originLocal {
+	if source == admission.OriginLocal {
 		storageCount = len(r.peers.Storage)
 	}
 	recipients := append(r.peers.SampleConnected(r.peers.Relays, len(r.peers.Relays)), r.peers.SampleConnected(r.peers.Storage, storageCount)...)
@@ -38,11 +39,11 @@ func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
 	if len(message.Body) == 0 {
 		return errors.New("fraud proof is empty")
 	}
-	_, _, err = r.storeCandidate(candidate{record: ledger.Record{Header: message.Header}, fraudProof: message.Body, fromProducer: from == peerset.Producer})
+	_, _, err = r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: message.Header}, FraudProof: message.Body, FromProducer: from == peerset.Producer})
 	if errors.As(err, new(*RefusalError)) && from != peerset.Producer { // Other announcers' copies would be refused too.
 		r.fraudPulls.SuspendPull(message.Header.Hash())
 	}
-	return ignoreRefusal(err)
+	return admission.IgnoreRefusal(err)
 }
 
 // reportRejection passes the facts in added that reject record to Events. proof is set if they include one.
@@ -92,11 +93,24 @@ func (r *Replica) publishDecodedFraud(rejected header.Header, found *square.Frau
 // PublishFraud verifies and stores a fraud proof, and announces it to every
 // server. It does nothing if the header is already rejected.
 func (r *Replica) PublishFraud(blockHeader header.Header, proof []byte) {
-	r.publishCandidate(candidate{record: ledger.Record{Header: blockHeader}, fraudProof: proof})
+	r.publishCandidate(admission.Candidate{Record: ledger.Record{Header: blockHeader}, FraudProof: proof})
 }
 
 // PublishRejectionCertificate verifies, stores and gossips a certificate. It does nothing if the header has one.
 // A certificate only informs light nodes: no server stops downloading, serving or recovering a block because of it.
 func (r *Replica) PublishRejectionCertificate(rejected header.Header, certificate header.RejectionCertificate) {
-	r.publishCandidate(candidate{record: ledger.Record{Header: rejected, RejectionCertificate: certificate}})
+	r.publishCandidate(admission.Candidate{Record: ledger.Record{Header: rejected, RejectionCertificate: certificate}})
+}
+
+// AnnounceUnlisted tells peer of the evidence against the header of hash, if no inventory lists it.
+func (r *Replica) AnnounceUnlisted(peer roster.NodeID, hash header.Hash) (isUnlisted bool) {
+	if !r.ledger.IsUnlisted(hash) {
+		return false
+	}
+	if record, _ := r.ledger.Get(hash); record.RejectionCertificate != nil {
+		r.peers.SendControl([]roster.NodeID{peer}, KindRecord, EncodeRecord(record))
+	} else {
+		r.peers.SendControl([]roster.NodeID{peer}, dispersalproto.KindFraudNotice, EncodeHash(hash))
+	}
+	return true
 }

@@ -68,7 +68,7 @@ func TestRefusedFraudProofIsNotRequestedFromEveryAnnouncer(t *testing.T) {
 	runConfiguredCluster(t, 12, limitRate, func(t *testing.T, c *cluster) {
 		target := c.nodes[0]
 		for variant := range 2 {
-			target.admission.blocks.AdmitBlock(c.signHeader(1, variant), 1)
+			target.admission.Blocks.AdmitBlock(c.signHeader(1, variant), 1)
 		}
 		block, proof := c.newLargeProof(2)
 		c.announceProof(c.nodes[1:], target, block, proof)

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -107,7 +108,7 @@ func TestFraudProofReachesNodesAfterAPartition(t *testing.T) {
 		block := c.newCorruptBlock(1, 30, 2)
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.waitForNodes("rejected", time.Second, block.isRejectedBy)
-		c.commitHeaders(2, 2*tipHeightCount)
+		c.commitHeaders(2, 2*headersync.TipHeightCount)
 		c.hub.Heal()
 		c.nodes = isolated
 		c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -14,12 +15,12 @@ import (
 )
 
 // storeCandidate admits c, forwards its new facts and reports them to Events.
-func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
+func (r *Replica) storeCandidate(c admission.Candidate) (ledger.Record, ledger.Flags, error) {
 	if err := r.fenceProducer(c); err != nil {
 		return ledger.Record{}, 0, err
 	}
 	r.readmitHeader(c)
-	record, added, err := r.admission.admitCandidate(c)
+	record, added, err := r.admission.Admit(c)
 	if refusal, refused := errors.AsType[*RefusalError](err); refused {
 		r.runtime.CountDrop(refusal.Reason)
 	} else if err != nil {
@@ -28,7 +29,7 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	if added == 0 {
 		return record, 0, err
 	}
-	r.forwardFacts(record, added, c.origin)
+	r.forwardFacts(record, added, c.Origin)
 	if added.Has(ledger.FlagJointCertified) {
 		r.metrics.jointCertificates.Inc()
 	}
@@ -48,41 +49,33 @@ func (r *Replica) storeCandidate(c candidate) (ledger.Record, ledger.Flags, erro
 	if added.Has(ledger.FlagJointCertified) && r.events.OnJointCertificate != nil {
 		r.events.OnJointCertificate(record)
 	}
-	r.reportRejection(record, added, c.fraudProof)
+	r.reportRejection(record, added, c.FraudProof)
 	return record, added, nil
 }
 
-func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source origin) {
+func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source admission.Origin) {
 	if added.Has(ledger.FlagRejected) {
 		r.announceFraud(record.Header.Hash(), source)
 		return
 	}
-	if source == originSync {
+	if source == admission.OriginSync {
 		return
 	}
-	if !added.Has(ledger.FlagShardRoots) && source != originLocal {
+	if !added.Has(ledger.FlagShardRoots) && source != admission.OriginLocal {
 		record.ShardRoots = nil
 	}
 	switch payload := EncodeRecord(record); {
-	case source == originLocal && added.Has(ledger.FlagCertified):
+	case source == admission.OriginLocal && added.Has(ledger.FlagCertified):
 		r.peers.SendControl(slices.Concat([]roster.NodeID{peerset.Producer}, r.peers.Relays, r.peers.Storage), KindRecord, payload)
-	case source == originLocal && added.Has(ledger.FlagHeader):
+	case source == admission.OriginLocal && added.Has(ledger.FlagHeader):
 		r.peers.SendControl(r.peers.ListConnected(), KindRecord, payload)
-	case source == originLocal && added.Has(ledger.FlagRejectionCertified): // Light nodes wait for every relay.
+	case source == admission.OriginLocal && added.Has(ledger.FlagRejectionCertified): // Light nodes wait for every relay.
 		r.peers.SendControl(slices.Concat(r.peers.Relays, r.peers.SampleConnected(r.peers.Storage, peerset.GossipFanout)), KindRecord, payload)
 	case added.Has(ledger.FlagRejectionCertified): // A rejection has a deadline.
 		r.peers.SendControl(r.peers.SampleEachRole(peerset.GossipFanout), KindRecord, payload)
-	case added.Has(transferableFlags):
+	case added.Has(dispersalproto.TransferableFlags):
 		r.peers.SendGossip(record.Header.Hash(), KindRecord, payload)
 	}
-}
-
-// ignoreRefusal keeps a link open when its peer sent a header over a local limit.
-func ignoreRefusal(err error) error {
-	if errors.As(err, new(*RefusalError)) {
-		return nil
-	}
-	return err
 }
 
 func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
@@ -90,14 +83,14 @@ func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	record, added, err := r.storeCandidate(candidate{record: announced, origin: originGossip, fromProducer: from == peerset.Producer})
+	record, added, err := r.storeCandidate(admission.Candidate{Record: announced, Origin: admission.OriginGossip, FromProducer: from == peerset.Producer})
 	isAttempt := from == peerset.Producer && announced.Certificate == nil
 	// Only a certificate returns the credit of other blocks, and these may never get one.
 	if isAttempt && r.runtime.Self.Role == roster.RoleStorage && (err != nil || record.Verified || record.Rejected) {
 		r.runtime.Mesh.Send(from, dispersalproto.KindBlockCredit, transport.PriorityHigh, EncodeHash(announced.Header.Hash()))
 	}
 	if err != nil {
-		return ignoreRefusal(err)
+		return admission.IgnoreRefusal(err)
 	}
 	switch {
 	case isAttempt && record.Certificate != nil: // The producer missed the certificate.
@@ -114,10 +107,10 @@ func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
 // it is new, every server learns it and tries to get the block. The error is a
 // *RefusalError if the header exceeds a limit.
 func (r *Replica) OfferHeader(blockHeader header.Header) error {
-	return r.admitOffer(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal})
+	return r.admitOffer(admission.Candidate{Record: ledger.Record{Header: blockHeader}, Origin: admission.OriginLocal})
 }
 
-func (r *Replica) admitOffer(c candidate) error {
+func (r *Replica) admitOffer(c admission.Candidate) error {
 	record, added, err := r.storeCandidate(c)
 	if added != 0 {
 		r.downloads.Start(record)
@@ -140,18 +133,18 @@ func (r *Replica) PublishCertificate(hash header.Hash, certificate header.Certif
 		r.runtime.CountDrop("certificate_without_header")
 		return
 	}
-	r.publishCandidate(candidate{record: ledger.Record{Header: record.Header, Certificate: bytes.Clone(certificate)}})
+	r.publishCandidate(admission.Candidate{Record: ledger.Record{Header: record.Header, Certificate: bytes.Clone(certificate)}})
 }
 
 // PublishJointCertificate stores and gossips the joint certificate of a certified record,
 // which the caller has verified. It does nothing if the header already has one.
 func (r *Replica) PublishJointCertificate(record ledger.Record, joint header.Certificate) {
 	record.JointCertificate = joint
-	r.publishCandidate(candidate{record: dispersalproto.SelectProvableFields(record)})
+	r.publishCandidate(admission.Candidate{Record: dispersalproto.SelectProvableFields(record)})
 }
 
-func (r *Replica) publishCandidate(c candidate) {
-	c.origin = originLocal
+func (r *Replica) publishCandidate(c admission.Candidate) {
+	c.Origin = admission.OriginLocal
 	if _, _, err := r.storeCandidate(c); err != nil {
 		r.runtime.Logger.Warn("record not published", "error", err)
 	}

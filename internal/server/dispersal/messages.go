@@ -1,6 +1,7 @@
 package dispersal
 
 import (
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
@@ -17,6 +18,9 @@ const (
 	RowsAssigned     = dispersalproto.RowsAssigned
 	LightRetention   = blocklimit.LightRetention
 )
+
+// RefusalError is admission.RefusalError.
+type RefusalError = admission.RefusalError
 
 // RowFlags is dispersalproto.RowFlags.
 type RowFlags = dispersalproto.RowFlags

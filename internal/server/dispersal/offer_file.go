@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/server/headersync"
 )
 
 func (r *Replica) getOfferPath() string {
@@ -25,8 +26,8 @@ func (r *Replica) loadHighestOffer() error {
 	}
 	offers, err := decodeCertifiedOffers(data)
 	for index := 0; err == nil && index < len(offers); index++ {
-		if err = offers[index].verifySignatures(r.runtime.Network); err == nil {
-			r.admission.certifiedOffers.addOffer(offers[index])
+		if err = offers[index].Verify(r.runtime.Network); err == nil {
+			r.admission.CertifiedOffers.Add(offers[index])
 		}
 	}
 	return err
@@ -34,16 +35,16 @@ func (r *Replica) loadHighestOffer() error {
 
 // runOfferWriter stores the highest offer while it is above the head, and repeats a failed write.
 func (r *Replica) runOfferWriter() {
-	table, savedHeight := &r.admission.certifiedOffers, uint64(0)
-	for timing.WaitForSignalOrTimeout(r.ctx, table.highestChanged, tipInterval) {
-		offer := table.getHighestOffer()
-		if offer.header.Height <= max(savedHeight, r.ledger.Head()) {
+	table, savedHeight := &r.admission.CertifiedOffers, uint64(0)
+	for timing.WaitForSignalOrTimeout(r.ctx, table.HighestChanged, headersync.TipInterval) {
+		offer := table.GetHighest()
+		if offer.Header.Height <= max(savedHeight, r.ledger.Head()) {
 			continue
 		}
 		if err := atomicfile.Write(r.getOfferPath(), encodeCertifiedOffers(offer), 0o600); err != nil {
-			r.runtime.Logger.Warn("cannot save the highest offer", "height", offer.header.Height, "error", err)
+			r.runtime.Logger.Warn("cannot save the highest offer", "height", offer.Header.Height, "error", err)
 		} else {
-			savedHeight = offer.header.Height
+			savedHeight = offer.Header.Height
 		}
 	}
 }

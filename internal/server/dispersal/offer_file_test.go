@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/admission"
 )
 
 func TestHeightLimitOfACertifiedOfferSurvivesARestartOfAllServers(t *testing.T) {
@@ -21,7 +22,7 @@ func TestHeightLimitOfACertifiedOfferSurvivesARestartOfAllServers(t *testing.T) 
 		for _, n := range stopped {
 			n.stop()
 		}
-		invalid := certifiedOffer{header: c.signHeader(2*lost.Height, 0), certificate: c.certifyHeader(lost).Certificate}
+		invalid := admission.CertifiedOffer{Header: c.signHeader(2*lost.Height, 0), Certificate: c.certifyHeader(lost).Certificate}
 		requireNoError(t, os.WriteFile(stopped[0].getOfferPath(), encodeCertifiedOffers(invalid), 0o600))
 		for index, n := range stopped {
 			c.startNode(ids[index], n.runtime.DataDirectory)

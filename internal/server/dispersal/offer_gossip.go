@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -39,23 +40,40 @@ type offerVerifier struct {
 	deferredSlot *semaphore.Weighted
 }
 
-func encodeCertifiedOffers(offers ...certifiedOffer) []byte {
-	return wire.AppendList([]byte{dispersalproto.Version}, offers, func(offer certifiedOffer, dst []byte) []byte {
-		return wire.AppendVariable(offer.header.Append(dst), offer.certificate)
+func newOfferVerifier() *offerVerifier {
+	return &offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst), deferredSlot: semaphore.NewWeighted(1)}
+}
+
+func encodeCertifiedOffers(offers ...admission.CertifiedOffer) []byte {
+	return wire.AppendList([]byte{dispersalproto.Version}, offers, func(offer admission.CertifiedOffer, dst []byte) []byte {
+		return wire.AppendVariable(offer.Header.Append(dst), offer.Certificate)
 	})
 }
 
-func decodeCertifiedOffers(payload []byte) ([]certifiedOffer, error) {
+func decodeCertifiedOffers(payload []byte) ([]admission.CertifiedOffer, error) {
 	reader := dispersalproto.NewReader(payload)
-	offers := wire.ReadList(reader, header.MinSize, func(reader *wire.Reader) certifiedOffer {
-		return certifiedOffer{header: header.Read(reader), certificate: reader.ReadVariable(header.MaxJointCertificateSize)}
+	offers := wire.ReadList(reader, header.MinSize, func(reader *wire.Reader) admission.CertifiedOffer {
+		return admission.CertifiedOffer{Header: header.Read(reader), Certificate: reader.ReadVariable(header.MaxJointCertificateSize)}
 	})
 	return offers, reader.Finish()
 }
 
 // WasCertified reports whether a light node has returned a certificate of the header that this server's ledger lacks.
 func (r *Replica) WasCertified(hash header.Hash) bool {
-	return r.admission.certifiedOffers.hasOffer(hash)
+	return r.admission.CertifiedOffers.Has(hash)
+}
+
+// CountCertifiedOffers returns the number of hashes for which WasCertified is true.
+func (r *Replica) CountCertifiedOffers() int { return r.admission.CertifiedOffers.Count() }
+
+// OfferLostHeader is OfferHeader for a header of which light nodes may retain cells. It may have any height.
+func (r *Replica) OfferLostHeader(blockHeader header.Header) error {
+	return r.admitOffer(admission.Candidate{Record: ledger.Record{Header: blockHeader}, Origin: admission.OriginLocal, FromLightNode: true})
+}
+
+// ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.
+func (r *Replica) ExemptRecoveredBlock(blockHeader header.Header) {
+	r.admission.Blocks.ExemptRecoveredBlock(blockHeader)
 }
 
 // OfferCertifiedHeader is OfferLostHeader with the header's joint certificate, which exempts it from the limits on headers that
@@ -65,15 +83,15 @@ func (r *Replica) OfferCertifiedHeader(blockHeader header.Header, certificate he
 	if !r.NeedsCertifiedOffer(blockHeader) {
 		return r.OfferLostHeader(blockHeader)
 	}
-	verifier := &r.admission.offerVerifier
+	verifier := r.offerVerifier
 	verifier.mutex.Lock()
 	if verifier.forgeryTokens.Tokens() < 1 {
 		verifier.mutex.Unlock()
 		return r.OfferLostHeader(blockHeader)
 	}
 	defer verifier.mutex.Unlock()
-	err := r.admitCertifiedOffer(certifiedOffer{header: blockHeader, certificate: certificate}, originLocal)
-	if ignoreRefusal(err) != nil {
+	err := r.admitCertifiedOffer(admission.CertifiedOffer{Header: blockHeader, Certificate: certificate}, admission.OriginLocal)
+	if admission.IgnoreRefusal(err) != nil {
 		verifier.forgeryTokens.Allow()
 	}
 	return err
@@ -82,13 +100,13 @@ func (r *Replica) OfferCertifiedHeader(blockHeader header.Header, certificate he
 // AdmitDeferredOffers verifies the offers of one connection after those of earlier callers. It fails at the
 // first invalid one, so each connection of a forger delays the others once, by 1/forgedOfferRate seconds.
 func (r *Replica) AdmitDeferredOffers(ctx context.Context, offers iter.Seq2[header.Header, header.Certificate]) error {
-	slot := r.admission.offerVerifier.deferredSlot
+	slot := r.offerVerifier.deferredSlot
 	if err := slot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer slot.Release(1)
 	for blockHeader, certificate := range offers {
-		if err := ignoreRefusal(r.admitCertifiedOffer(certifiedOffer{header: blockHeader, certificate: certificate}, originLocal)); err != nil {
+		if err := admission.IgnoreRefusal(r.admitCertifiedOffer(admission.CertifiedOffer{Header: blockHeader, Certificate: certificate}, admission.OriginLocal)); err != nil {
 			timing.Sleep(r.ctx, time.Second/forgedOfferRate)
 			return err
 		}
@@ -99,7 +117,7 @@ func (r *Replica) AdmitDeferredOffers(ctx context.Context, offers iter.Seq2[head
 func (r *Replica) handleCertifiedOffers(_ roster.NodeID, payload []byte) error {
 	offers, err := decodeCertifiedOffers(payload)
 	for index := 0; err == nil && index < len(offers); index++ {
-		err = ignoreRefusal(r.admitCertifiedOffer(offers[index], originGossip))
+		err = admission.IgnoreRefusal(r.admitCertifiedOffer(offers[index], admission.OriginGossip))
 	}
 	return err
 }
@@ -109,39 +127,39 @@ func (r *Replica) NeedsCertifiedOffer(blockHeader header.Header) bool {
 	hash := blockHeader.Hash()
 	record, _ := r.ledger.Get(hash)
 	return record.Certificate == nil && !r.ledger.IsPruned(blockHeader.Height, hash) &&
-		r.admission.certifiedOffers.canAddOffer(blockHeader.Height, hash)
+		r.admission.CertifiedOffers.CanAdd(blockHeader.Height, hash)
 }
 
-func (r *Replica) admitCertifiedOffer(offer certifiedOffer, source origin) error {
-	if !r.NeedsCertifiedOffer(offer.header) {
+func (r *Replica) admitCertifiedOffer(offer admission.CertifiedOffer, source admission.Origin) error {
+	if !r.NeedsCertifiedOffer(offer.Header) {
 		return nil
 	}
-	if err := offer.verifySignatures(r.runtime.Network); err != nil {
+	if err := offer.Verify(r.runtime.Network); err != nil {
 		r.runtime.CountDrop("invalid_record")
-		return fmt.Errorf("offer at height %d: %w", offer.header.Height, err)
+		return fmt.Errorf("offer at height %d: %w", offer.Header.Height, err)
 	}
-	if !r.admission.certifiedOffers.addOffer(offer) {
+	if !r.admission.CertifiedOffers.Add(offer) {
 		return nil
 	}
-	if payload := encodeCertifiedOffers(offer); source == originLocal {
+	if payload := encodeCertifiedOffers(offer); source == admission.OriginLocal {
 		r.peers.SendControl(r.peers.ListConnected(), dispersalproto.KindCertifiedOffers, payload)
 	} else {
-		r.peers.SendGossip(offer.header.Hash(), dispersalproto.KindCertifiedOffers, payload)
+		r.peers.SendGossip(offer.Header.Hash(), dispersalproto.KindCertifiedOffers, payload)
 	}
-	return r.admitOffer(candidate{record: ledger.Record{Header: offer.header}, origin: source, fromLightNode: true})
+	return r.admitOffer(admission.Candidate{Record: ledger.Record{Header: offer.Header}, Origin: source, FromLightNode: true})
 }
 
 // maintainCertifiedOffers forgets the offers that are certified again or pruned, and repeats some of the others for peers
 // that missed them. It also reports their missing blocks, because other headers may have evicted their downloads.
 func (r *Replica) maintainCertifiedOffers() {
-	var repeated []certifiedOffer
-	for _, offer := range r.admission.certifiedOffers.listOffers() {
-		hash, age := offer.header.Hash(), time.Since(offer.receivedAt)
+	var repeated []admission.CertifiedOffer
+	for _, offer := range r.admission.CertifiedOffers.List() {
+		hash, age := offer.Header.Hash(), time.Since(offer.ReceivedAt)
 		record, found := r.ledger.Get(hash)
 		switch {
 		case age < missingOfferDelay:
 		case !found || record.Certificate != nil:
-			r.admission.certifiedOffers.removeOffer(hash)
+			r.admission.CertifiedOffers.Remove(hash)
 		case age < offerRepeatDuration:
 			repeated = append(repeated, offer)
 			if !record.Verified && !record.Rejected {

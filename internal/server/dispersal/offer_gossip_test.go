@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -49,7 +50,7 @@ func TestForgedCertificatesAreRefusedAndTheirVerificationsAreBounded(t *testing.
 			headertest.CertifyWithRelays(t, c.network, c.keys, lost.Hash(), c.network.RelayQuorum()-1),
 		}
 		for _, forged := range forgeries {
-			if relay.handleCertifiedOffers(peerset.Producer, encodeCertifiedOffers(certifiedOffer{header: lost, certificate: forged})) == nil {
+			if relay.handleCertifiedOffers(peerset.Producer, encodeCertifiedOffers(admission.CertifiedOffer{Header: lost, Certificate: forged})) == nil {
 				t.Errorf("certificate %x of a peer was accepted", forged)
 			}
 		}
@@ -69,15 +70,4 @@ func TestForgedCertificatesAreRefusedAndTheirVerificationsAreBounded(t *testing.
 		requireNoError(t, c.offerWithCertificate(relay, lost))
 		c.waitForCertifiedOffer(lost.Hash())
 	})
-}
-
-func TestFullTableOfCertifiedOffersKeepsTheGreatestHeights(t *testing.T) {
-	var table certifiedOfferTable
-	addOffer := func(height uint64) bool { return table.addOffer(certifiedOffer{header: header.Header{Height: height}}) }
-	for index := range uint64(maxCertifiedOfferCount) {
-		addOffer(2 + index)
-	}
-	if addOffer(1) || !addOffer(header.MaxHeight) || addOffer(2) || len(table.offers) != maxCertifiedOfferCount {
-		t.Errorf("the table has %d offers, expected the %d highest", len(table.offers), maxCertifiedOfferCount)
-	}
 }

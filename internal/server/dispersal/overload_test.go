@@ -126,7 +126,7 @@ func TestRateLimitsDoNotDelayCatchUp(t *testing.T) {
 	runLimitedCluster(t, func(t *testing.T, c *cluster) {
 		late := c.nodes[len(c.nodes)-1]
 		for variant := range 8 {
-			late.admission.blocks.AdmitBlock(c.signHeader(2, variant), smallBlockLength)
+			late.admission.Blocks.AdmitBlock(c.signHeader(2, variant), smallBlockLength)
 		}
 		block := c.disperseBlocks(1, 1, smallBlockLength)[0]
 		time.Sleep(linkDelay)
@@ -170,24 +170,6 @@ func proveFraud(t *testing.T, block testBlock) []byte {
 		t.Fatalf("Decode returned %v, expected a fraud proof", err)
 	}
 	return fraud.Proof
-}
-
-// The test runs in real time, because a goroutine that waits for a mutex stops a simulated clock.
-func TestNewHeaderDoesNotWaitForOldHeights(t *testing.T) {
-	c := newOfflineCluster(t, 6)
-	c.hub = transporttest.NewHub(c.network)
-	n := c.startNode(roster.NodeID{Role: roster.RoleRelay}, t.TempDir())
-	defer n.admission.lockHeader(c.signHeader(1, 0).Hash())() // as while its certificate is verified
-
-	result := make(chan error, 1)
-	payload := EncodeRecord(c.certifyHeader(c.signHeader(2, 0)))
-	go func() { result <- n.handleRecord(peerset.Producer, payload) }()
-	select {
-	case err := <-result:
-		requireNoError(t, err)
-	case <-time.After(20 * time.Second):
-		t.Error("the header's handler is blocked")
-	}
 }
 
 func TestLateBlockIsVerifiedDespiteEarlyRetriesAndReports(t *testing.T) {

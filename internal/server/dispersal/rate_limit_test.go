@@ -13,7 +13,7 @@ func TestQueuedBlockStaysOverTheRateLimitUntilItIsDecoded(t *testing.T) {
 	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
 		node, queued := c.nodes[0], c.newBlock(2, 1).header
-		limiter := node.admission.blocks
+		limiter := node.admission.Blocks
 		if !limiter.AdmitBlock(c.newBlock(1, blockLength).header, blockLength) || limiter.AdmitBlock(queued, 1) {
 			t.Fatal("expected the first block to be admitted and the second to be queued")
 		}

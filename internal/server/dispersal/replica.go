@@ -1,19 +1,18 @@
 // Package dispersal delivers each block, and the facts about it, to every
 // storage node and relay.
 //
-// A server's Replica connects the packages download, blockcache, blocklimit and
-// fraud to its ledger. The producer's side is package broadcast. Headers, certificates and fraud
-// proofs spread by gossip, and anti-entropy repairs what gossip misses.
+// A server's Replica connects the packages admission, headersync, download, blockcache
+// and fraud to its ledger, and gossips each new fact. The producer's side is package broadcast.
 // docs/formats/dispersal.md specifies the protocol and its limits.
 package dispersal
 
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,11 +22,13 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/server/fraud"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -67,8 +68,19 @@ type Events struct {
 	HasSigned func(height uint64, hash header.Hash) bool
 }
 
+// SyncStatus is the part of headersync.Syncer that the users of a Replica may call.
+type SyncStatus interface {
+	Ready() <-chan struct{}
+	IsCaughtUp() bool
+	GetPeerPrunedHeight() uint64
+	IsPrunedByPeers(height uint64) bool
+	GetNetworkPrunedHeight() uint64
+	IsRetainedByNetwork(ledger.Record) bool
+}
+
 // Replica is the part of dispersal that storage nodes and relays share.
 type Replica struct {
+	SyncStatus
 	runtime *service.Runtime
 	events  Events
 	ledger  *ledger.Ledger
@@ -76,28 +88,26 @@ type Replica struct {
 	source  readSource
 	metrics metrics
 
-	admission  *admission
+	admission  *admission.Controller
 	cache      *blockcache.Cache
 	downloads  *download.Table
 	fetches    *fetchTable
 	fraudPulls *fraud.Puller
 	fraudFiles *fraud.Files
-	syncState  *syncState
+	syncer     *headersync.Syncer
 
-	provisionalTokens *rate.Limiter                         // see startProvisionalDownload
-	fallbackProofs    sync.Map                              // the hashes whose fallback proof awaits its publication
-	renewalTokens     *rate.Limiter                         // see renewRetention
-	joinHeight        atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
-
-	storageRetention storageRetention
+	provisionalTokens *rate.Limiter // see startProvisionalDownload
+	fallbackProofs    sync.Map      // the hashes whose fallback proof awaits its publication
+	renewalTokens     *rate.Limiter // see renewRetention
+	offerVerifier     *offerVerifier
 
 	terms     *term.Server
 	witnesses *witness.Client
 	flushes   flushTable
+	runID     uint64 // random
 
 	tasks *taskgroup.Group
 	ctx   context.Context // that of tasks
-
 }
 
 // NewReplica opens the ledger and registers the handlers of dispersal and of
@@ -117,23 +127,26 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		return nil, err
 	}
 	r := &Replica{
-		runtime:   runtime,
-		events:    events,
-		ledger:    records,
-		peers:     peerset.New(runtime.Mesh, runtime.Network),
-		admission: newAdmission(runtime.Network, runtime.Self.Role, records),
-		cache:     blockcache.New(runtime.Self.Role, records, runtime.Network.Retention),
-		fetches:   newFetchTable(runtime),
-		tasks:     taskgroup.New(),
-		syncState: newSyncState(records.Head()),
+		runtime: runtime,
+		events:  events,
+		ledger:  records,
+		peers:   peerset.New(runtime.Mesh, runtime.Network),
+		cache:   blockcache.New(runtime.Self.Role, records, runtime.Network.Retention),
+		fetches: newFetchTable(runtime),
+		tasks:   taskgroup.New(),
 
+		runID:             rand.Uint64(),
+		offerVerifier:     newOfferVerifier(),
 		provisionalTokens: rate.NewLimiter(provisionalRate, blocklimit.HeaderBurst),
 		renewalTokens:     rate.NewLimiter(rate.Every(runtime.Network.MinBlockInterval), blocklimit.HeaderBurst),
 	}
-	r.storageRetention = storageRetention{reports: map[roster.NodeID]pruningReport{}}
+	var downtime time.Duration
 	if isRestart && runtime.Self.Role == roster.RoleRelay {
-		r.admission.downtimeCredit = newDowntimeCredit(runtime.Network, runtime.Now().Sub(records.FindNewestTimestamp()))
+		downtime = runtime.Now().Sub(records.FindNewestTimestamp())
 	}
+	r.admission = admission.New(runtime.Network, runtime.Self.Role, records, downtime, func() uint64 { return r.terms.GetFirstHeight() })
+	r.syncer = r.newSyncer()
+	r.SyncStatus = r.syncer
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
@@ -159,41 +172,27 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, r.handleRecord)
 	mesh.Handle(dispersalproto.KindFraudProof, dispersalproto.MaxBlockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
 	mesh.Handle(dispersalproto.KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
-	mesh.HandleRequest(dispersalproto.KindGetInventory, transport.RequestOptions{MaxSize: dispersalproto.HeightRangeSize}, r.serveInventory)
 	mesh.HandleRequest(dispersalproto.KindGetRecords, transport.RequestOptions{MaxSize: dispersalproto.MaxHashListSize}, r.serveRecords)
 	mesh.HandleRequest(witness.Kind, transport.RequestOptions{MaxSize: witness.MaxRequestSize}, r.serveWitnessRequest)
-	mesh.OnLinkChange(r.handleLinkChange)
 	retrieval.Serve(mesh, r.source)
-	inspection.ServeJoinHeight(mesh, r.joinHeight.Load)
 	inspection.ServeStatus(r.runtime, func() (uint64, uint64) { return r.ledger.Head(), r.ledger.PrunedHeight() })
-}
-
-func (r *Replica) handleLinkChange(peer roster.NodeID, connected bool) {
-	if connected {
-		timing.SendSignal(r.syncState.linkUp)
-	}
 }
 
 // Run synchronizes with peers until ctx ends, and then closes the Replica.
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(func() { r.fraudFiles.LoadRows(r.downloads.RestoreMisencoded) })
-	r.startTask(r.runSync)
+	r.syncer.Start()
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runOfferWriter)
-	r.startTask(r.trackJoinHeight)
 	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })
 	r.startTask(func() { blockcache.ReserveRemainingBuffers(r.ctx, r.runtime, r.downloads.HasReceivedData) })
 	<-ctx.Done()
 	return r.Close()
 }
 
-// runMaintenance compares tips with two peers and manages the memory of blocks.
+// runMaintenance repeats offers and manages the memory of blocks.
 func (r *Replica) runMaintenance() {
-	for timing.WaitForTick(r.ctx, tipInterval) {
-		for _, peer := range r.peers.SampleEachRole(1) {
-			r.startTask(func() { r.syncWithPeer(r.ctx, peer, dispersalproto.HeightRange{}, true) })
-		}
-		r.refreshStorageRetention()
+	for timing.WaitForTick(r.ctx, headersync.TipInterval) {
 		r.maintainCertifiedOffers()
 		r.cache.ExpireBlocks(time.Now())
 		r.downloads.Maintain(time.Now())
@@ -212,9 +211,6 @@ func (r *Replica) Close() error {
 
 // Ledger returns the node's records. Only the Replica may update them.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
-
-// Ready is closed once the ledger has caught up with the peers.
-func (r *Replica) Ready() <-chan struct{} { return r.syncState.ready }
 
 // startTask runs task on a goroutine that Close waits for. After Close it does nothing.
 func (r *Replica) startTask(task func()) { r.tasks.Go(task) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -37,8 +38,8 @@ func (r *Replica) renewRetention(record ledger.Record) error {
 
 // readmitHeader lets a header that expired without a certificate pass admission again if the producer
 // still disperses it or if it is now certified. Its tombstone only keeps servers from passing it on forever.
-func (r *Replica) readmitHeader(c candidate) {
-	if c.fromProducer || c.record.Certificate != nil {
-		r.ledger.RemoveTombstone(c.record.Header.Hash())
+func (r *Replica) readmitHeader(c admission.Candidate) {
+	if c.FromProducer || c.Record.Certificate != nil {
+		r.ledger.RemoveTombstone(c.Record.Header.Hash())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -51,7 +52,7 @@ func CheckRosterDigest(runtime *service.Runtime, verifyContent func() error) err
 // verifyNewestRecords substitutes for a missing or corrupt digest file.
 func (r *Replica) verifyNewestRecords() error {
 	network, head := r.runtime.Network, r.ledger.Head()
-	for _, record := range r.ledger.List(head-min(head, tipHeightCount), head, dispersalproto.MaxInventoryCount) {
+	for _, record := range r.ledger.List(head-min(head, headersync.TipHeightCount), head, dispersalproto.MaxInventoryCount) {
 		if record.Certificate == nil {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -15,17 +16,17 @@ func TestMaxBlockSizeAppliesOnlyToNewBlocks(t *testing.T) {
 		newRecord := func(height uint64) ledger.Record { return ledger.Record{Header: c.signHeader(height, 0)} }
 		for _, test := range []struct {
 			name      string
-			candidate candidate
+			candidate admission.Candidate
 			isRefused bool
 		}{
-			{"from the producer without a head", candidate{record: newRecord(1), origin: originData, fromProducer: true}, true},
-			{"offered without a head", candidate{record: newRecord(2), origin: originLocal}, false},
-			{"certified", candidate{record: c.certifyHeader(c.signHeader(4, 0)), origin: originSync}, false},
-			{"offered below the head", candidate{record: newRecord(3), origin: originLocal}, false},
-			{"from the producer at a skipped height", candidate{record: newRecord(1), origin: originData, fromProducer: true}, true},
-			{"forwarded above the head", candidate{record: newRecord(5), origin: originData}, true},
+			{"from the producer without a head", admission.Candidate{Record: newRecord(1), Origin: admission.OriginData, FromProducer: true}, true},
+			{"offered without a head", admission.Candidate{Record: newRecord(2), Origin: admission.OriginLocal}, false},
+			{"certified", admission.Candidate{Record: c.certifyHeader(c.signHeader(4, 0)), Origin: admission.OriginSync}, false},
+			{"offered below the head", admission.Candidate{Record: newRecord(3), Origin: admission.OriginLocal}, false},
+			{"from the producer at a skipped height", admission.Candidate{Record: newRecord(1), Origin: admission.OriginData, FromProducer: true}, true},
+			{"forwarded above the head", admission.Candidate{Record: newRecord(5), Origin: admission.OriginData}, true},
 		} {
-			_, _, err := c.nodes[0].admission.admitCandidate(test.candidate)
+			_, _, err := c.nodes[0].admission.Admit(test.candidate)
 			if isRefused := errors.As(err, new(*RefusalError)); isRefused != test.isRefused || !isRefused && err != nil {
 				t.Errorf("%s: error is %v, expected refusal %t", test.name, err, test.isRefused)
 			}
@@ -37,7 +38,7 @@ func TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged(t *testing.T) {
 	const blockLength = 10_000
 	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
-		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, blockLength).header, c.newBlock(2, 1).header
+		limiter, large, small := c.nodes[0].admission.Blocks, c.newBlock(1, blockLength).header, c.newBlock(2, 1).header
 		if isAdmitted, _ := limiter.AdmitData(large); !isAdmitted || !limiter.AdmitBlock(large, blockLength) {
 			t.Fatal("full buckets refused a block above burst_size")
 		}
@@ -56,7 +57,7 @@ func TestBlockAboveALoweredBurstSizeIsAdmittedAndCharged(t *testing.T) {
 func TestDataAboveALoweredBurstSizeLeavesADebt(t *testing.T) {
 	lowerLimit := func(network *roster.Network) { network.MaxBytesPerSecond, network.BurstSize = 1000, 1000 }
 	runConfiguredCluster(t, 6, lowerLimit, func(t *testing.T, c *cluster) {
-		limiter, large, small := c.nodes[0].admission.blocks, c.newBlock(1, 10_000).header, c.newBlock(2, 1).header
+		limiter, large, small := c.nodes[0].admission.Blocks, c.newBlock(1, 10_000).header, c.newBlock(2, 1).header
 		if isAdmitted, _ := limiter.AdmitData(large); !isAdmitted {
 			t.Fatal("a full bucket refused data above burst_size")
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -26,14 +27,14 @@ func TestRelaysSeePruningBehindTooManyExceptions(t *testing.T) {
 	runConfiguredCluster(t, 6, setShortRetention, func(t *testing.T, c *cluster) {
 		var older []ledger.Record
 		certificate := c.certifyHeader(c.signHeader(1, 0)).Certificate // Merge verifies nothing.
-		for height := range uint64(maxExceptionCount) {
+		for height := range uint64(headersync.MaxExceptionCount) {
 			older = append(older, ledger.Record{Header: c.signHeader(1+height/4, int(height)), Certificate: certificate})
 			for _, n := range c.nodes {
 				_, _, err := n.ledger.Merge(older[height], nil)
 				requireNoError(t, err)
 			}
 		}
-		block := c.commitBlock(maxExceptionCount/4+tipHeightCount+1, smallBlockLength)
+		block := c.commitBlock(headersync.MaxExceptionCount/4+headersync.TipHeightCount+1, smallBlockLength)
 		time.Sleep(c.network.Retention / 2)
 		for _, n := range c.nodes {
 			for _, record := range older {
@@ -43,7 +44,7 @@ func TestRelaysSeePruningBehindTooManyExceptions(t *testing.T) {
 				n.ledger.RenewRetention(block.hash)
 			}
 		}
-		time.Sleep(c.network.Retention/2 + 5*tipInterval)
+		time.Sleep(c.network.Retention/2 + 5*headersync.TipInterval)
 		requireNoError(t, checkRelaysRefuse(c.nodes[6:], block))
 	})
 }
@@ -51,7 +52,7 @@ func TestRelaysSeePruningBehindTooManyExceptions(t *testing.T) {
 func TestFalsePrunedHeightsHideNoRecentBlockAndNeedOverAThird(t *testing.T) {
 	for liarCount, delay := range map[int]time.Duration{2: 15 * time.Second, 6: 4 * time.Second} {
 		runConfiguredCluster(t, 6, setShortRetention, func(t *testing.T, c *cluster) {
-			time.Sleep(2 * tipInterval)
+			time.Sleep(2 * headersync.TipInterval)
 			block := c.commitBlock(1, smallBlockLength)
 			for _, n := range c.nodes[:liarCount] {
 				n.ledger.AdoptPrunedHeight(9, []uint64{1})
@@ -77,11 +78,11 @@ func TestPartitionedRelayRefusesABlockThatOnlyItRenewed(t *testing.T) {
 		time.Sleep(c.network.Retention / 2)
 		relay.ledger.RenewRetention(block.hash)
 		c.hub.Partition(c.network.ListNodes(roster.RoleStorage))
-		time.Sleep(c.network.Retention/2 + 5*tipInterval)
+		time.Sleep(c.network.Retention/2 + 5*headersync.TipInterval)
 		knownissuetest.ExpectFailure(t, checkRelaysRefuse(c.nodes[6:], block))
 		relay.ledger.RenewRetention(block.hash)
 		c.hub.Heal()
-		time.Sleep(3 * tipInterval)
+		time.Sleep(3 * headersync.TipInterval)
 		requireNoError(t, checkRelaysRefuse(c.nodes[6:], block))
 	})
 }
@@ -99,11 +100,11 @@ func TestRelaysSeePruningByAThirdWhileAThirdIsDown(t *testing.T) {
 				n.ledger.RenewRetention(block.hash)
 			}
 			requireNoError(t, checkRelaysRetain(c.nodes[storageCount:], block))
-			time.Sleep(c.network.Retention/2 + 3*tipInterval)
+			time.Sleep(c.network.Retention/2 + 3*headersync.TipInterval)
 			for _, relay := range c.nodes[storageCount:] {
-				relay.fetchAdmissionFloor(c.nodes[2].runtime.Self) // The first report otherwise comes from a random peer.
+				relay.syncer.FetchAdmissionFloor(c.nodes[2].runtime.Self) // The first report otherwise comes from a random peer.
 			}
-			time.Sleep(2 * tipInterval)
+			time.Sleep(2 * headersync.TipInterval)
 			requireNoError(t, checkRelaysRefuse(c.nodes[storageCount:], block))
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/blockcache"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -47,7 +48,7 @@ func TestPartitionedNodesCatchUpBeyondTheHeightWindow(t *testing.T) {
 
 func TestOldAndEmptyDisksCatchUpBeforeReady(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		const head, recordCount = 3 * pageHeightCount, 2 * tipHeightCount
+		const head, recordCount = 3 * headersync.PageHeightCount, 2 * headersync.TipHeightCount
 		c.commitHeaders(1, 2)
 		stopped, ids := c.excludeNodes(2)
 		stopped[0].stop()
@@ -108,21 +109,21 @@ func TestExpiredRecordsDoNotReturn(t *testing.T) {
 		wiped[0].stop()
 		wiped[1].stop()
 		time.Sleep(c.network.Retention * 3 / 4)
-		c.commitHeaders(2, 2*tipHeightCount)
-		latest := c.certifyHeader(c.signHeader(2*tipHeightCount, 0))
+		c.commitHeaders(2, 2*headersync.TipHeightCount)
+		latest := c.certifyHeader(c.signHeader(2*headersync.TipHeightCount, 0))
 		c.sender.SetLatestCertificate(latest.Header, latest.Certificate)
 		holder := c.startNode(ids[0], t.TempDir()) // Its retention window for height 1 starts now.
 		time.Sleep(c.network.Retention / 2)
 		c.startNode(ids[1], t.TempDir())
 		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(c.certifyHeader(expired.header)))
-		time.Sleep(5 * pageInterval)
+		time.Sleep(5 * headersync.PageInterval)
 		c.waitForNodes("only the holder has height 1", 0, func(n *testNode) bool { return expired.isCertifiedAt(n) == (n == holder) })
 	})
 }
 
 func TestLedgerReadErrorSuspendsAnswersUntilRecordsAreFetchedAgain(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		const recordCount = 3 * tipHeightCount
+		const recordCount = 3 * headersync.TipHeightCount
 		c.commitHeaders(1, recordCount)
 		stopped, ids := c.excludeNodes(1)
 		stopped[0].stop()

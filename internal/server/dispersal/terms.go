@@ -4,13 +4,12 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/term"
 )
 
 func (r *Replica) serveTerms() (err error) {
-	r.terms, err = term.NewServer(r.runtime, term.Ledger{IsCurrent: r.isCurrent, GetHead: r.ledger.Head, ListHeaders: r.listReportedHeaders})
-	r.admission.getTermHeight = func() uint64 { return r.terms.GetFirstHeight() }
+	r.terms, err = term.NewServer(r.runtime, term.Ledger{IsCurrent: r.syncer.IsCurrent, GetHead: r.ledger.Head, ListHeaders: r.listReportedHeaders})
 	return err
 }
 
@@ -33,15 +32,10 @@ func (r *Replica) IsAdmittedByTerm(blockHeader header.Header) bool {
 
 // fenceProducer refuses an uncertified header of a superseded producer process. The same header is admitted
 // from any other source, so that it can be verified and rejected.
-func (r *Replica) fenceProducer(c candidate) error {
-	if c.fromProducer && c.record.Certificate == nil && r.terms.CheckHeader(c.record.Header) != nil {
+func (r *Replica) fenceProducer(c admission.Candidate) error {
+	if c.FromProducer && c.Record.Certificate == nil && r.terms.CheckHeader(c.Record.Header) != nil {
 		r.runtime.CountDrop("header_term")
-		return &RefusalError{Height: c.record.Header.Height, Reason: "header_term"}
+		return &RefusalError{Height: c.Record.Header.Height, Reason: "header_term"}
 	}
 	return nil
-}
-
-// copyTerm reports whether this server has the term of peer, whose tip reported isCurrent.
-func (c *catchUp) copyTerm(peer roster.NodeID, isCurrent bool) bool {
-	return c.hasAnswered(peer) && !isCurrent || c.replica.terms.CopyState(c.ctx, peer, isCurrent) == nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -50,9 +51,9 @@ func (r *Replica) serveWitnessRequest(_ context.Context, from roster.NodeID, pay
 		return nil, fmt.Errorf("%s may not send this witness request", from)
 	}
 	generation, _ := r.ledger.GetGeneration()
-	wasCurrent := r.isCurrent()
-	record, added, err := r.storeCandidate(candidate{
-		record: ledger.Record{Header: request.Header, Certificate: request.Certificate}, origin: originGossip, fromProducer: isProducer,
+	wasCurrent := r.syncer.IsCurrent()
+	record, added, err := r.storeCandidate(admission.Candidate{
+		Record: ledger.Record{Header: request.Header, Certificate: request.Certificate}, Origin: admission.OriginGossip, FromProducer: isProducer,
 	})
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.Reason == "header_pruned" {
 		return nil, transport.WithCode(witness.CodePruned, err)
@@ -71,7 +72,7 @@ func (r *Replica) serveWitnessRequest(_ context.Context, from roster.NodeID, pay
 	case !r.IsAdmittedByTerm(record.Header):
 		return nil, fmt.Errorf("the latest term does not admit the header of term %d at height %d", record.Header.Term, record.Header.Height)
 	}
-	reply := witness.Reply{Incarnation: r.syncState.runID + generation, HasShards: isLate && r.source.GetHeldShards(record.Header) != 0}
+	reply := witness.Reply{Incarnation: r.runID + generation, HasShards: isLate && r.source.GetHeldShards(record.Header) != 0}
 	reply.IsDurable = r.startFlush(record.Header.Hash(), reply.Incarnation, isLate || added != 0).wait()
 	return reply.Encode(), nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -119,7 +120,7 @@ func TestServersRestartWithAThirdOfEachRoleDownWhileEnoughAreCurrent(t *testing.
 			storageCount, relayCount int
 			expected                 bool
 		}{{1, 4, true}, {4, 1, true}, {2, 2, false}} {
-			time.Sleep(syncTimeout)
+			time.Sleep(headersync.RequestTimeout)
 			groups := [][]*testNode{storage[:step.storageCount], relays[:step.relayCount]}
 			for _, n := range slices.Concat(groups...) {
 				n.stop()
@@ -129,7 +130,7 @@ func TestServersRestartWithAThirdOfEachRoleDownWhileEnoughAreCurrent(t *testing.
 					group[index] = c.startNode(n.runtime.Self, n.runtime.DataDirectory)
 				}
 			}
-			time.Sleep(2 * syncTimeout)
+			time.Sleep(2 * headersync.RequestTimeout)
 			if actual := storage[0].IsCaughtUp(); actual != step.expected || !relays[0].IsCaughtUp() {
 				t.Fatalf("after restarting %d storage nodes and %d relays, IsCaughtUp is %t and %t, expected %t and true",
 					step.storageCount, step.relayCount, actual, relays[0].IsCaughtUp(), step.expected)
@@ -140,7 +141,7 @@ func TestServersRestartWithAThirdOfEachRoleDownWhileEnoughAreCurrent(t *testing.
 
 func TestCatchUpFindsOldHeightsThatOnlyOnePeerHas(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		const head = 2 * tipHeightCount
+		const head = 2 * headersync.TipHeightCount
 		stopped, ids := c.excludeNodes(1)
 		stopped[0].stop()
 		for height := 1; height <= head; height++ {

@@ -176,6 +176,9 @@ func readPeerRecord(reader *wire.Reader) ledger.Record {
 	return SelectProvableFields(ledger.ReadRecord(reader))
 }
 
+// TransferableFlags are the facts that a record carries to a peer.
+const TransferableFlags = ledger.FlagHeader | ledger.FlagShardRoots | ledger.FlagCertified | ledger.FlagJointCertified | ledger.FlagRejectionCertified
+
 // SelectProvableFields clears the fields that a receiver cannot verify.
 func SelectProvableFields(record ledger.Record) ledger.Record {
 	return ledger.Record{

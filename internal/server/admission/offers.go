@@ -1,4 +1,4 @@
-package dispersal
+package admission
 
 import (
 	"math"
@@ -12,7 +12,7 @@ import (
 )
 
 // offerLimits bounds the headers that only light nodes know. After a loss of every ledger, those of
-// blocklimit.LightRetention arrive at once. It is guarded by admission.mutex.
+// blocklimit.LightRetention arrive at once. It is guarded by Controller.mutex.
 type offerLimits struct {
 	tokens *rate.Limiter
 	// distantCount more headers may exceed the height limit. Only a restart replenishes it, and a loss of every ledger implies one.
@@ -32,72 +32,62 @@ func newOfferLimits(network *roster.Network, records *ledger.Ledger) offerLimits
 }
 
 // isOffer reports whether c is a header without other facts that a light node offered, to this server or to a peer.
-func (c candidate) isOffer() bool {
-	isFromPeer := !c.fromProducer && (c.origin == originGossip || c.origin == originSync)
-	return c.record.Flags() == ledger.FlagHeader && (c.fromLightNode || isFromPeer)
+func (c Candidate) isOffer() bool {
+	isFromPeer := !c.FromProducer && (c.Origin == OriginGossip || c.Origin == OriginSync)
+	return c.Record.Flags() == ledger.FlagHeader && (c.FromLightNode || isFromPeer)
 }
 
 // exceedsHeightLimit exempts offers, because the head of restored or erased servers may be far below the lost blocks.
-func (a *admission) exceedsHeightLimit(c candidate) bool {
-	return c.record.Header.Height > a.getHeightLimit(c) && (!c.isOffer() || a.offers.distantCount == 0)
+func (a *Controller) exceedsHeightLimit(c Candidate) bool {
+	return c.Record.Header.Height > a.getHeightLimit(c) && (!c.isOffer() || a.offers.distantCount == 0)
 }
 
 // chargeDistantOffer is called for each new header, before it is stored.
-func (a *admission) chargeDistantOffer(c candidate) {
-	if c.isOffer() && a.offers.distantCount > 0 && c.record.Header.Height > a.getHeightLimit(c) {
+func (a *Controller) chargeDistantOffer(c Candidate) {
+	if c.isOffer() && a.offers.distantCount > 0 && c.Record.Header.Height > a.getHeightLimit(c) {
 		a.offers.distantCount--
 	}
 }
 
-// OfferLostHeader is OfferHeader for a header of which light nodes may retain cells. It may have any height.
-func (r *Replica) OfferLostHeader(blockHeader header.Header) error {
-	return r.admitOffer(candidate{record: ledger.Record{Header: blockHeader}, origin: originLocal, fromLightNode: true})
-}
-
-func (a *admission) readHeightLimit(source origin) uint64 {
+func (a *Controller) readHeightLimit(source Origin) uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.getHeightLimit(candidate{origin: source})
+	return a.getHeightLimit(Candidate{Origin: source})
 }
 
 // IsAboveHeightLimit reports whether only an offer can have height. A storage node must not vote there yet.
-func (r *Replica) IsAboveHeightLimit(height uint64) bool {
-	return height > r.admission.readHeightLimit(originData)
+func (a *Controller) IsAboveHeightLimit(height uint64) bool {
+	return height > a.readHeightLimit(OriginData)
 }
 
 // readReportedOfferLimit returns the highest offered height whose successor the other servers accept too. Their limits
 // resemble startHeightLimit only if they stopped with this server, and not if the head has since moved far from startHead.
-func (a *admission) readReportedOfferLimit() uint64 {
+func (a *Controller) readReportedOfferLimit() uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	limit := a.getHeightLimit(candidate{origin: originLocal})
+	limit := a.getHeightLimit(Candidate{Origin: OriginLocal})
 	if a.offers.startHead > 0 && a.ledger.Head() <= a.offers.startHead+header.HeightWindow {
 		return max(limit, a.offers.startHeightLimit-1)
 	}
 	return limit
 }
 
-// listReportedRecords lists the records from firstHeight on, except for offered headers that are so high that
-// servers would refuse their successor. The producer continues above the highest header that servers report.
-func (r *Replica) listReportedRecords(firstHeight uint64, limit int) []ledger.Record {
-	offerLimit, blockLimit := r.admission.readReportedOfferLimit(), r.admission.readHeightLimit(originData)
-	records := r.ledger.List(firstHeight, offerLimit, limit)
+// ListReportedRecords lists the records from firstHeight on, except for offered headers that are so high that
+// servers would refuse their successor. The producer continues above the highest header that servers report. hasSigned may be nil.
+func (a *Controller) ListReportedRecords(firstHeight uint64, limit int, hasSigned func(uint64, header.Hash) bool) []ledger.Record {
+	offerLimit, blockLimit := a.readReportedOfferLimit(), a.readHeightLimit(OriginData)
+	records := a.ledger.List(firstHeight, offerLimit, limit)
 	if len(records) >= limit {
 		return records
 	}
-	for _, summary := range r.ledger.ListSummaries(max(firstHeight, offerLimit+1), math.MaxUint64, math.MaxInt) {
+	for _, summary := range a.ledger.ListSummaries(max(firstHeight, offerLimit+1), math.MaxUint64, math.MaxInt) {
 		isReported := summary.Flags.Has(ledger.FlagCertified) || summary.Flags != ledger.FlagHeader && summary.Height <= blockLimit ||
-			r.events.HasSigned != nil && r.events.HasSigned(summary.Height, summary.Hash)
+			hasSigned != nil && hasSigned(summary.Height, summary.Hash)
 		if isReported && len(records) < limit {
-			if record, found := r.ledger.Get(summary.Hash); found {
+			if record, found := a.ledger.Get(summary.Hash); found {
 				records = append(records, record)
 			}
 		}
 	}
 	return records
-}
-
-// ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.
-func (r *Replica) ExemptRecoveredBlock(blockHeader header.Header) {
-	r.admission.blocks.ExemptRecoveredBlock(blockHeader)
 }

@@ -1,4 +1,4 @@
-package dispersal
+package headersync
 
 import (
 	"cmp"
@@ -11,8 +11,8 @@ import (
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-// maxExceptionCount bounds the records that a tip lists below its range.
-const maxExceptionCount = 256
+// MaxExceptionCount bounds the records that a tip lists below its range.
+const MaxExceptionCount = 256
 
 // prunedSet is the set of heights up to height, without exceptions. A block outlives
 // higher ones after a late certificate or receipt, and after a refill.
@@ -84,63 +84,63 @@ type peerConsensus struct {
 }
 
 // listTip returns the pruned height and the summaries of a tip whose range is heights. They also cover the records
-// below that range and the pruned height. If those exceed maxExceptionCount, it lowers the pruned height instead.
-func (r *Replica) listTip(heights dispersalproto.HeightRange) (prunedHeight uint64, summaries []ledger.Summary) {
-	prunedHeight = r.ledger.PrunedHeight()
-	summaries = r.ledger.ListSummaries(1, min(prunedHeight, max(heights.First, 1)-1), maxExceptionCount)
-	if len(summaries) == maxExceptionCount {
+// below that range and the pruned height. If those exceed MaxExceptionCount, it lowers the pruned height instead.
+func (s *Syncer) listTip(heights dispersalproto.HeightRange) (prunedHeight uint64, summaries []ledger.Summary) {
+	prunedHeight = s.Ledger.PrunedHeight()
+	summaries = s.Ledger.ListSummaries(1, min(prunedHeight, max(heights.First, 1)-1), MaxExceptionCount)
+	if len(summaries) == MaxExceptionCount {
 		prunedHeight, summaries = summaries[0].Height-1, nil
 	}
-	return prunedHeight, append(summaries, r.ledger.ListSummaries(heights.First, heights.Last, dispersalproto.MaxInventoryCount-len(summaries))...)
+	return prunedHeight, append(summaries, s.Ledger.ListSummaries(heights.First, heights.Last, dispersalproto.MaxInventoryCount-len(summaries))...)
 }
 
-func (r *Replica) recordTip(peer roster.NodeID, tip dispersalproto.Inventory) {
-	if r.runtime.Self.Role == roster.RoleRelay && peer.Role == roster.RoleStorage {
-		r.storageRetention.updateReport(peer, r.getPruningThreshold(), func(report *pruningReport) { report.tip = newPrunedSet(tip) })
+func (s *Syncer) recordTip(peer roster.NodeID, tip dispersalproto.Inventory) {
+	if s.Runtime.Self.Role == roster.RoleRelay && peer.Role == roster.RoleStorage {
+		s.storageRetention.updateReport(peer, s.getPruningThreshold(), func(report *pruningReport) { report.tip = newPrunedSet(tip) })
 	}
-	reports := &r.syncState.reports
+	reports := &s.reports
 	reports.mutex.Lock()
 	defer reports.mutex.Unlock()
-	if peer.Role != r.runtime.Self.Role {
+	if peer.Role != s.Runtime.Self.Role {
 		reports.otherRoleHeads[peer] = tip.Head
-		if heads := slices.Sorted(maps.Values(reports.otherRoleHeads)); len(heads) >= r.getConfirmationCount(peer.Role) {
-			reports.otherRoleHead = heads[len(heads)-r.getConfirmationCount(peer.Role)]
+		if heads := slices.Sorted(maps.Values(reports.otherRoleHeads)); len(heads) >= s.getConfirmationCount(peer.Role) {
+			reports.otherRoleHead = heads[len(heads)-s.getConfirmationCount(peer.Role)]
 		}
 		return
 	}
 	reports.prunedSets[peer] = newPrunedSet(tip)
 	sets := slices.Collect(maps.Values(reports.prunedSets))
 	reports.majority = combinePrunedSets(sets, len(sets)/2+1)
-	reports.confirmed = combinePrunedSets(sets, max(len(sets)/2+1, r.getConfirmationCount(peer.Role)))
-	r.ledger.SetRefillFloor(reports.majority.getPrefixEnd())
+	reports.confirmed = combinePrunedSets(sets, max(len(sets)/2+1, s.getConfirmationCount(peer.Role)))
+	s.Ledger.SetRefillFloor(reports.majority.getPrefixEnd())
 }
 
 // getConfirmationCount returns a number of servers of role that includes an honest one.
-func (r *Replica) getConfirmationCount(role roster.Role) int {
-	return (len(r.runtime.Network.ListNodes(role))+2)/3 + 1
+func (s *Syncer) getConfirmationCount(role roster.Role) int {
+	return (len(s.Runtime.Network.ListNodes(role))+2)/3 + 1
 }
 
-func (r *Replica) getPeerConsensus() peerConsensus {
-	r.syncState.reports.mutex.Lock()
-	defer r.syncState.reports.mutex.Unlock()
-	return r.syncState.reports.peerConsensus
+func (s *Syncer) getPeerConsensus() peerConsensus {
+	s.reports.mutex.Lock()
+	defer s.reports.mutex.Unlock()
+	return s.reports.peerConsensus
 }
 
 // adoptPrunedHeight stores the height that catch-up has skipped, so that the network still knows it after every disk was
 // replaced. If every block is pruned, no certificate bounds that height, so the other role's head does.
-func (r *Replica) adoptPrunedHeight() {
-	consensus := r.getPeerConsensus()
-	r.ledger.AdoptPrunedHeight(min(consensus.confirmed.height, max(r.ledger.Head(), consensus.otherRoleHead)), consensus.confirmed.exceptions)
+func (s *Syncer) adoptPrunedHeight() {
+	consensus := s.getPeerConsensus()
+	s.Ledger.AdoptPrunedHeight(min(consensus.confirmed.height, max(s.Ledger.Head(), consensus.otherRoleHead)), consensus.confirmed.exceptions)
 }
 
 // GetPeerPrunedHeight returns the median of the pruned heights that peers of
 // this node's role have reported, and at most the local head. The reports are
 // unverified: use the result to skip work, never to delete data.
-func (r *Replica) GetPeerPrunedHeight() uint64 {
-	return min(r.getPeerConsensus().majority.height, r.ledger.Head())
+func (s *Syncer) GetPeerPrunedHeight() uint64 {
+	return min(s.getPeerConsensus().majority.height, s.Ledger.Head())
 }
 
 // IsPrunedByPeers reports whether height is at most GetPeerPrunedHeight, and most of those peers have no certified block there.
-func (r *Replica) IsPrunedByPeers(height uint64) bool {
-	return height <= r.ledger.Head() && r.getPeerConsensus().majority.containsHeight(height)
+func (s *Syncer) IsPrunedByPeers(height uint64) bool {
+	return height <= s.Ledger.Head() && s.getPeerConsensus().majority.containsHeight(height)
 }

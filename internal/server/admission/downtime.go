@@ -1,4 +1,4 @@
-package dispersal
+package admission
 
 import (
 	"time"
@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxMissedProofCount leaves half of admission.decidedTokens to other headers.
+	// maxMissedProofCount leaves half of Controller.decidedTokens to other headers.
 	maxMissedProofCount = blocklimit.HeaderBurst / 2
 	// downtimeCreditLifetime after a start covers the first four repetitions of the peers' notices.
 	downtimeCreditLifetime = 30 * time.Second
@@ -37,6 +37,6 @@ func (c *downtimeCredit) admitProof(network *roster.Network, proofSize int) bool
 
 // admitFraudProof applies the rate limits to a received proof. It requires a.mutex.
 // The credit comes first, so that missed proofs leave the decoding tokens to new blocks.
-func (a *admission) admitFraudProof(c candidate) bool {
-	return !c.fromProducer && a.downtimeCredit.admitProof(a.network, len(c.fraudProof)) || a.blocks.AdmitBlock(c.record.Header, len(c.fraudProof))
+func (a *Controller) admitFraudProof(c Candidate) bool {
+	return !c.FromProducer && a.downtimeCredit.admitProof(a.network, len(c.FraudProof)) || a.Blocks.AdmitBlock(c.Record.Header, len(c.FraudProof))
 }

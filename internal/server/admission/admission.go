@@ -1,4 +1,6 @@
-package dispersal
+// Package admission verifies facts about headers before they enter the ledger, and bounds what a malicious
+// producer can make a server store, even with every storage node's signature.
+package admission
 
 import (
 	"cmp"
@@ -7,8 +9,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -20,32 +22,33 @@ import (
 )
 
 const (
-	// maxHeadersPerHeight applies separately to certified, rejected and
+	// MaxHeadersPerHeight applies separately to certified, rejected and
 	// undecided headers, so undecided ones never exclude the others.
-	maxHeadersPerHeight = 4
-	// reservedHeadersPerHeight further undecided headers are admitted if they
+	MaxHeadersPerHeight = 4
+	// ReservedHeadersPerHeight further undecided headers are admitted if they
 	// arrive with block data.
-	reservedHeadersPerHeight = 2
+	ReservedHeadersPerHeight = 2
 )
 
-// origin is the way in which a record reached this node.
-type origin uint8
+// Origin is the way in which a record reached this node.
+type Origin uint8
 
+// The values of Origin.
 const (
-	originGossip origin = iota // announced by a peer
-	originData                 // attached to block data
-	originSync                 // requested by anti-entropy, which paces itself
-	originLocal                // passed to an exported method
+	OriginGossip Origin = iota // announced by a peer
+	OriginData                 // attached to block data
+	OriginSync                 // requested by anti-entropy, which paces itself
+	OriginLocal                // passed to an exported method
 )
 
-// candidate is a set of unverified facts about one header.
-type candidate struct {
-	record       ledger.Record
-	fraudProof   []byte
-	origin       origin
-	fromProducer bool
-	// fromLightNode is set by Replica.OfferLostHeader, and for a certifiedOffer.
-	fromLightNode bool
+// Candidate is a set of unverified facts about one header.
+type Candidate struct {
+	Record       ledger.Record
+	FraudProof   []byte
+	Origin       Origin
+	FromProducer bool
+	// FromLightNode marks a header that a light node has offered, with or without a CertifiedOffer.
+	FromLightNode bool
 }
 
 // RefusalError reports a header that exceeds one of this node's limits. Unlike
@@ -60,14 +63,14 @@ func (e *RefusalError) Error() string {
 	return fmt.Sprintf("header at height %d refused: %s", e.Height, e.Reason)
 }
 
-// admission verifies facts and bounds what a malicious producer can make this
-// node store, even with every storage node's signature.
-type admission struct {
+// Controller admits the facts of one ledger. It is safe for concurrent use.
+type Controller struct {
 	network *roster.Network
 	ledger  *ledger.Ledger
-	blocks  *blocklimit.Limiter
+	// Blocks limits the blocks of the admitted headers.
+	Blocks *blocklimit.Limiter
 
-	getTermHeight func() uint64 // the first height of the latest term; set by serveTerms
+	getTermHeight func() uint64 // the first height of the latest term
 
 	// mutex is not held during verification, so no header waits for that of another.
 	mutex         sync.Mutex
@@ -82,67 +85,67 @@ type admission struct {
 	offers            offerLimits
 	downtimeCredit    downtimeCredit
 
-	certifiedOffers certifiedOfferTable
-	offerVerifier   offerVerifier
+	// CertifiedOffers pass every limit but the retention.
+	CertifiedOffers OfferTable
 }
 
-func newAdmission(network *roster.Network, role roster.Role, records *ledger.Ledger) *admission {
+// New returns the Controller of records. downtime is that of a restarted relay, or 0; see downtimeCredit.
+func New(network *roster.Network, role roster.Role, records *ledger.Ledger, downtime time.Duration, getTermHeight func() uint64) *Controller {
 	newBucket := func() *rate.Limiter {
 		return rate.NewLimiter(rate.Every(network.MinBlockInterval), blocklimit.HeaderBurst)
 	}
-	a := &admission{
+	a := &Controller{
 		network: network, ledger: records, relayHeads: make([]uint64, len(network.Relays)),
 		verifications:     make(map[header.Hash]chan struct{}),
 		firstHeaderTokens: newBucket(), dataTokens: newBucket(), decidedTokens: newBucket(), otherTokens: newBucket(),
-		offers: newOfferLimits(network, records), offerVerifier: offerVerifier{forgeryTokens: rate.NewLimiter(forgedOfferRate, forgedOfferBurst)},
+		offers: newOfferLimits(network, records), downtimeCredit: newDowntimeCredit(network, downtime), getTermHeight: getTermHeight,
 	}
-	a.offerVerifier.deferredSlot = semaphore.NewWeighted(1)
-	a.certifiedOffers.highestChanged = make(chan struct{}, 1)
-	a.blocks = blocklimit.New(network, role, records, a.certifiedOffers.hasOffer)
+	a.CertifiedOffers.HighestChanged = make(chan struct{}, 1)
+	a.Blocks = blocklimit.New(network, role, records, a.CertifiedOffers.Has)
 	return a
 }
 
-// admitCandidate verifies and stores the new facts of c. It returns the stored
+// Admit verifies and stores the new facts of c. It returns the stored
 // record and the facts that were added.
-func (a *admission) admitCandidate(c candidate) (ledger.Record, ledger.Flags, error) {
-	hash := c.record.Header.Hash()
-	c.record.Rejected = c.fraudProof != nil
-	if stored, missing := a.findMissingFacts(hash, c.record.Flags()); missing == 0 {
+func (a *Controller) Admit(c Candidate) (ledger.Record, ledger.Flags, error) {
+	hash := c.Record.Header.Hash()
+	c.Record.Rejected = c.FraudProof != nil
+	if stored, missing := a.FindMissingFacts(hash, c.Record.Flags()); missing == 0 {
 		return stored, 0, nil
 	}
 	defer a.lockHeader(hash)()
-	stored, missing := a.findMissingFacts(hash, c.record.Flags())
+	stored, missing := a.FindMissingFacts(hash, c.Record.Flags())
 	if missing == 0 {
 		return stored, 0, nil
 	}
 	if !missing.Has(ledger.FlagHeader) {
 		// Known fields are not verified again, so the stored values replace them.
-		c.record.Header, c.record.ShardRoots = stored.Header, cmp.Or(stored.ShardRoots, c.record.ShardRoots)
+		c.Record.Header, c.Record.ShardRoots = stored.Header, cmp.Or(stored.ShardRoots, c.Record.ShardRoots)
 		if stored.Certificate != nil {
-			c.record.Certificate = stored.Certificate
+			c.Record.Certificate = stored.Certificate
 		}
 		if stored.RejectionCertificate != nil {
-			c.record.RejectionCertificate = stored.RejectionCertificate
+			c.Record.RejectionCertificate = stored.RejectionCertificate
 		}
 		if stored.JointCertificate != nil {
-			c.record.JointCertificate = stored.JointCertificate
+			c.Record.JointCertificate = stored.JointCertificate
 		}
 	}
 	a.mutex.Lock()
 	_, reason := a.checkLimits(c, hash, missing)
 	a.mutex.Unlock()
 	if reason != "" {
-		return ledger.Record{}, 0, &RefusalError{Height: c.record.Header.Height, Reason: reason}
+		return ledger.Record{}, 0, &RefusalError{Height: c.Record.Header.Height, Reason: reason}
 	}
 	if err := a.verifyFacts(c, hash, missing); err != nil {
-		return ledger.Record{}, 0, fmt.Errorf("header at height %d: %w", c.record.Header.Height, err)
+		return ledger.Record{}, 0, fmt.Errorf("header at height %d: %w", c.Record.Header.Height, err)
 	}
 	return a.storeFacts(c, hash, missing)
 }
 
 // lockHeader serializes the admissions for one header, so that copies of a fact
 // that arrive on several links are verified once.
-func (a *admission) lockHeader(hash header.Hash) (unlock func()) {
+func (a *Controller) lockHeader(hash header.Hash) (unlock func()) {
 	done := make(chan struct{})
 	a.mutex.Lock()
 	previous := a.verifications[hash]
@@ -163,17 +166,17 @@ func (a *admission) lockHeader(hash header.Hash) (unlock func()) {
 
 // storeFacts charges and stores verified facts. It holds the mutex from the check of the
 // limits to the merge, so that concurrent headers of one height cannot take the same slot.
-func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Flags) (ledger.Record, ledger.Flags, error) {
+func (a *Controller) storeFacts(c Candidate, hash header.Hash, missing ledger.Flags) (ledger.Record, ledger.Flags, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	tokens, reason := a.checkLimits(c, hash, missing)
 	// Every light node downloads a fraud proof, so it counts like its block.
-	needsBlockTokens := missing.Has(ledger.FlagRejected) && c.origin == originGossip
+	needsBlockTokens := missing.Has(ledger.FlagRejected) && c.Origin == OriginGossip
 	if reason == "" && needsBlockTokens && !a.admitFraudProof(c) {
 		reason = "block_rate_limit"
 	}
 	if reason != "" {
-		return ledger.Record{}, 0, &RefusalError{Height: c.record.Header.Height, Reason: reason}
+		return ledger.Record{}, 0, &RefusalError{Height: c.Record.Header.Height, Reason: reason}
 	}
 	if tokens != nil {
 		tokens.Allow()
@@ -181,15 +184,16 @@ func (a *admission) storeFacts(c candidate, hash header.Hash, missing ledger.Fla
 	}
 	stored, added, err := a.mergeCandidate(c, hash, missing)
 	if err != nil {
-		err = &RefusalError{Height: c.record.Header.Height, Reason: "header_pruned"}
+		err = &RefusalError{Height: c.Record.Header.Height, Reason: "header_pruned"}
 	}
 	if added.Has(ledger.FlagHeader|ledger.FlagShardRoots) && !c.isOffer() {
-		a.blocks.ChargeHeader(stored.Header)
+		a.Blocks.ChargeHeader(stored.Header)
 	}
 	return stored, added, err
 }
 
-func (a *admission) findMissingFacts(hash header.Hash, offered ledger.Flags) (ledger.Record, ledger.Flags) {
+// FindMissingFacts returns the stored record of hash, and the offered facts that it lacks.
+func (a *Controller) FindMissingFacts(hash header.Hash, offered ledger.Flags) (ledger.Record, ledger.Flags) {
 	stored, found := a.ledger.Get(hash)
 	if found {
 		offered &^= stored.Flags()
@@ -197,49 +201,49 @@ func (a *admission) findMissingFacts(hash header.Hash, offered ledger.Flags) (le
 	return stored, offered
 }
 
-func (a *admission) verifyFacts(c candidate, hash header.Hash, missing ledger.Flags) error {
-	commitment := c.record.Header.Commitment
+func (a *Controller) verifyFacts(c Candidate, hash header.Hash, missing ledger.Flags) error {
+	commitment := c.Record.Header.Commitment
 	if missing.Has(ledger.FlagHeader) {
-		if err := c.record.Header.Verify(a.network); err != nil {
+		if err := c.Record.Header.Verify(a.network); err != nil {
 			return err
 		}
 	}
-	if missing.Has(ledger.FlagShardRoots) && c.record.ShardRoots.ComputeRowRoot() != commitment.RowRoot {
+	if missing.Has(ledger.FlagShardRoots) && c.Record.ShardRoots.ComputeRowRoot() != commitment.RowRoot {
 		return errors.New("shard roots do not hash to the row root")
 	}
-	if missing.Has(ledger.FlagCertified) && c.origin != originLocal {
-		if err := c.record.Certificate.VerifyStorageOnly(a.network, hash); err != nil {
+	if missing.Has(ledger.FlagCertified) && c.Origin != OriginLocal {
+		if err := c.Record.Certificate.VerifyStorageOnly(a.network, hash); err != nil {
 			return err
 		}
 	}
-	if missing.Has(ledger.FlagJointCertified) && c.origin != originLocal {
-		if err := c.record.JointCertificate.VerifyJoint(a.network, hash); err != nil {
+	if missing.Has(ledger.FlagJointCertified) && c.Origin != OriginLocal {
+		if err := c.Record.JointCertificate.VerifyJoint(a.network, hash); err != nil {
 			return err
 		}
 	}
 	if missing.Has(ledger.FlagRejectionCertified) {
-		if err := c.record.RejectionCertificate.Verify(a.network, hash); err != nil {
+		if err := c.Record.RejectionCertificate.Verify(a.network, hash); err != nil {
 			return err
 		}
 	}
 	if missing.Has(ledger.FlagRejected) {
-		return square.VerifyFraudProof(commitment, c.fraudProof)
+		return square.VerifyFraudProof(commitment, c.FraudProof)
 	}
 	return nil
 }
 
 // checkLimits returns the reason for a refusal, or else the bucket to charge
 // after verification, which is nil if the facts are free.
-func (a *admission) checkLimits(c candidate, hash header.Hash, missing ledger.Flags) (tokens *rate.Limiter, reason string) {
+func (a *Controller) checkLimits(c Candidate, hash header.Hash, missing ledger.Flags) (tokens *rate.Limiter, reason string) {
 	if !missing.Has(ledger.FlagHeader | ledger.FlagCertified) {
 		return nil, ""
 	}
-	height := c.record.Header.Height
+	height := c.Record.Header.Height
 	siblings := a.ledger.ListSummaries(height, height, dispersalproto.MaxInventoryCount)
 	switch {
 	case a.ledger.IsPruned(height, hash):
 		return nil, "header_pruned"
-	case a.certifiedOffers.hasOffer(hash):
+	case a.CertifiedOffers.Has(hash):
 		return nil, "" // Both quorums have applied the limits below.
 	case a.exceedsSizeLimit(c):
 		return nil, "header_size_limit"
@@ -268,10 +272,10 @@ func getDecision(flags ledger.Flags) ledger.Flags {
 	}
 }
 
-func isHeightFull(c candidate, siblings []ledger.Summary) bool {
-	decision, freeCount := getDecision(c.record.Flags()), maxHeadersPerHeight
-	if decision == 0 && c.origin == originData {
-		freeCount += reservedHeadersPerHeight
+func isHeightFull(c Candidate, siblings []ledger.Summary) bool {
+	decision, freeCount := getDecision(c.Record.Flags()), MaxHeadersPerHeight
+	if decision == 0 && c.Origin == OriginData {
+		freeCount += ReservedHeadersPerHeight
 	}
 	for _, sibling := range siblings {
 		// A rejection does not free the slot of an undecided header.
@@ -282,20 +286,20 @@ func isHeightFull(c candidate, siblings []ledger.Summary) bool {
 	return freeCount <= 0
 }
 
-func (a *admission) getHeightLimit(c candidate) uint64 {
+func (a *Controller) getHeightLimit(c Candidate) uint64 {
 	// The height of a returned joint certificate once was the head of half of the relays.
-	head, relayHead := a.ledger.Head(), max(a.getRelayMajorityHead(), a.certifiedOffers.getHighestOffer().header.Height)
+	head, relayHead := a.ledger.Head(), max(a.getRelayMajorityHead(), a.CertifiedOffers.GetHighest().Header.Height)
 	switch {
-	case c.record.JointCertificate != nil:
+	case c.Record.JointCertificate != nil:
 		return header.MaxHeight // Half of the relays have applied this limit, from a head that may be newer than this node's.
-	case c.record.Certificate != nil, head > 0 && c.origin != originLocal:
+	case c.Record.Certificate != nil, head > 0 && c.Origin != OriginLocal:
 		// Withheld and rejected blocks use up heights without advancing the head.
 		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow, a.offers.startHeightLimit)
-	case head == 0 && relayHead == 0 && !c.fromProducer:
+	case head == 0 && relayHead == 0 && !c.FromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
 	case head == 0 && relayHead == 0:
 		return max(a.ledger.FindHeightBelow(math.MaxUint64), a.getTermHeight()) + header.HeightWindow
-	case c.origin == originLocal:
+	case c.Origin == OriginLocal:
 		return max(head, relayHead) + header.HeightWindow/2 // The producer continues above offered headers.
 	default:
 		return max(head, relayHead) + header.HeightWindow
@@ -305,11 +309,12 @@ func (a *admission) getHeightLimit(c candidate) uint64 {
 // getRelayMajorityHead returns the highest head that more than half of the
 // relays report. A node whose own head is stale catches up through it, and
 // storage nodes cannot raise it.
-func (a *admission) getRelayMajorityHead() uint64 {
+func (a *Controller) getRelayMajorityHead() uint64 {
 	return slices.Sorted(slices.Values(a.relayHeads))[(len(a.relayHeads)-1)/2]
 }
 
-func (a *admission) setPeerHead(peer roster.NodeID, head uint64) {
+// SetPeerHead records the head in an inventory of peer.
+func (a *Controller) SetPeerHead(peer roster.NodeID, head uint64) {
 	if peer.Role == roster.RoleRelay {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -317,20 +322,28 @@ func (a *admission) setPeerHead(peer roster.NodeID, head uint64) {
 	}
 }
 
-func (a *admission) selectBucket(c candidate, isFirstAtHeight bool) *rate.Limiter {
-	height, head := c.record.Header.Height, a.ledger.Head()
+func (a *Controller) selectBucket(c Candidate, isFirstAtHeight bool) *rate.Limiter {
+	height, head := c.Record.Header.Height, a.ledger.Head()
 	switch {
-	case c.origin == originSync && c.record.Certificate != nil && height <= head:
+	case c.Origin == OriginSync && c.Record.Certificate != nil && height <= head:
 		return nil // History: its volume was limited when the head advanced.
 	case c.isOffer() && a.offers.tokens.Tokens() >= 1:
 		return a.offers.tokens
-	case getDecision(c.record.Flags()) != 0:
+	case getDecision(c.Record.Flags()) != 0:
 		return a.decidedTokens
 	case isFirstAtHeight && height+header.HeightWindow > head && height <= head+header.HeightWindow:
 		return a.firstHeaderTokens
-	case c.origin == originData:
+	case c.Origin == OriginData:
 		return a.dataTokens
 	default:
 		return a.otherTokens
 	}
+}
+
+// IgnoreRefusal returns nil for a *RefusalError, so that a link stays open when its peer sent a header over a local limit.
+func IgnoreRefusal(err error) error {
+	if errors.As(err, new(*RefusalError)) {
+		return nil
+	}
+	return err
 }

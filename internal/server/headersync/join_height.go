@@ -1,4 +1,4 @@
-package dispersal
+package headersync
 
 import (
 	"math"
@@ -13,27 +13,27 @@ import (
 // trackJoinHeight determines the head at which this server first caught up with an empty ledger. The retention windows
 // up to that height started late, so audits do not compare other servers' pruning with them.
 // For an existing ledger without a valid file, the head after this catch-up is only an upper bound.
-func (r *Replica) trackJoinHeight() {
-	path, isLedgerNew := filepath.Join(r.runtime.DataDirectory, "join-height"), r.admission.offers.startHead == 0
+func (s *Syncer) trackJoinHeight() {
+	path, isLedgerNew := filepath.Join(s.Runtime.DataDirectory, "join-height"), s.initialHead == 0
 	data, _ := os.ReadFile(path)
 	if isLedgerNew {
 		_ = os.Remove(path) // It describes an earlier ledger.
 	} else if stored, err := inspection.DecodeJoinHeight(data); err == nil {
-		r.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: math.MaxUint64})
-		if timing.WaitForSignal(r.ctx, r.Ready()) {
-			r.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: max(stored.Max, r.ledger.Head())})
+		s.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: math.MaxUint64})
+		if timing.WaitForSignal(s.Tasks.Context(), s.Ready()) {
+			s.joinHeight.Store(&inspection.JoinHeight{Min: stored.Min, Max: max(stored.Max, s.Ledger.Head())})
 		}
 		return
 	}
-	if !timing.WaitForSignal(r.ctx, r.Ready()) {
+	if !timing.WaitForSignal(s.Tasks.Context(), s.Ready()) {
 		return
 	}
-	joinHeight := inspection.JoinHeight{Max: r.ledger.Head()}
+	joinHeight := inspection.JoinHeight{Max: s.Ledger.Head()}
 	if isLedgerNew {
 		joinHeight.Min = joinHeight.Max
 	}
-	r.joinHeight.Store(&joinHeight)
+	s.joinHeight.Store(&joinHeight)
 	if err := atomicfile.Write(path, joinHeight.Encode(), 0o600); err != nil {
-		r.runtime.Logger.Warn("cannot save the join height", "path", path, "error", err)
+		s.Runtime.Logger.Warn("cannot save the join height", "path", path, "error", err)
 	}
 }
