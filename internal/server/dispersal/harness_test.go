@@ -75,12 +75,6 @@ func runConfiguredCluster(
 	})
 }
 
-// newOfflineCluster returns a cluster that only signs and certifies.
-func newOfflineCluster(t testing.TB, storageCount int) *cluster {
-	network, keys := rostertest.NewNetwork(t, storageCount, 6)
-	return &cluster{t: t, network: network, keys: keys}
-}
-
 type testNode struct {
 	*Replica
 	stop func()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/baltra/dasnet/internal/node/storage"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -75,6 +76,7 @@ func RunTest(t *testing.T, test func(*testing.T, *Cluster)) {
 	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Emulated links deliver their data even after both ends have closed.
 		c := NewCluster(t, 6)
 		c.StartNodes(c.ListNodes()...)
 		c.WaitUntilReady(c.Storage...)
