@@ -44,6 +44,11 @@ func (f *Fetcher) FindConflict(ctx context.Context, height uint64, hash header.H
 	return entry.Header, err
 }
 
+// FindCertifiedConflict is FindByHeight, but ignores the header with the given hash.
+func (f *Fetcher) FindCertifiedConflict(ctx context.Context, height uint64, hash header.Hash) (Entry, error) {
+	return f.findEntry(ctx, &lookup{request: request{kind: KindGetHeight, height: height}, excludedHash: hash})
+}
+
 func (f *Fetcher) findHash(ctx context.Context, hash header.Hash, acceptsUncertified bool) (Entry, error) {
 	entry, err := f.findEntry(ctx, &lookup{request: request{kind: KindGetEntry, hash: hash}, acceptsUncertified: acceptsUncertified})
 	if err != nil {

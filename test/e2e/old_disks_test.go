@@ -67,8 +67,9 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 		t.Fatalf("the second block has height %d, expected 2", receipt.Height)
 	}
 	startNodes(current)
-	waitUntil(t, "the gateway serves the first block", func() bool {
-		return fetchStatusCode(commitmentURL) == http.StatusOK
+	// The relays can serve the commitment alone, but may have been killed before they stored the certificate.
+	waitUntil(t, "a storage node with the certificate is ready, and the gateway serves the first block", func() bool {
+		return fetchStatusCode("http://"+current[0].HTTP+"/readyz") == http.StatusOK && fetchStatusCode(commitmentURL) == http.StatusOK
 	})
 	// A read by height needs the certificate, which only the logs of these nodes are sure to hold. The gateway does not.
 	for _, node := range current {

@@ -12,7 +12,7 @@ var serverKindNames = map[uint8]string{
 	39: "GetJointCertificate", 40: "GetHeight", 41: "ListCertified", 42: "GetEntry", 43: "GetLatest", 44: "GetHeldShards",
 	45: "ReadRootList", 46: "ReadShard", 47: "ReadCells",
 
-	48: "Vote", 49: "RelayVote", 50: "GetRelayVote", 56: "GetRejectionVote", 60: "LogCertificate",
+	48: "Vote", 49: "RelayVote", 50: "GetRelayVote", 56: "GetRejectionVote", 60: "LogCertificate", 61: "Witnessed", 62: "GetReservations",
 
 	64: "RecoveryCall", 65: "RecoveryReport", 66: "Scatter",
 

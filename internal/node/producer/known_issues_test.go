@@ -21,7 +21,7 @@ type lyingMesh struct{ transport.Mesh }
 
 func (m lyingMesh) HandleRequest(kind transport.Kind, options transport.RequestOptions, handler transport.RequestHandler) {
 	m.Mesh.HandleRequest(kind, options, func(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
-		if kind == term.KindGetStatus {
+		if kind == term.KindGetStatus || kind == term.KindGetReservations {
 			payload[1] = 0 // The caller no longer requires a current server.
 		}
 		reply, err := handler(ctx, from, payload)

@@ -3,15 +3,20 @@ package producer_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/storage"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/server/term"
 )
 
 func TestOldOrEmptyDiskContinuesAboveEveryHeader(t *testing.T) {
@@ -98,6 +103,30 @@ func TestOldDiskDoesNotReuseAReceiptThatWasSentAfterItsBackup(t *testing.T) {
 	}
 }
 
+func TestBackupOfABlockInFlightDoesNotReuseItsReceipt(t *testing.T) {
+	for name, key := range map[string]string{"WithoutKey": "", "WithKey": "key"} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(_ *testing.T, f *fixture) {
+				endOutage := f.startOutage()
+				var submission sync.WaitGroup
+				submission.Go(func() {
+					if key == "" {
+						f.submitData("block", http.StatusOK, 1)
+					} else {
+						f.submitWithKey("block", key, http.StatusOK, 1)
+					}
+				})
+				time.Sleep(100 * time.Millisecond)
+				oldDisk := f.copyDisk()
+				endOutage()
+				submission.Wait()
+				f.restartProducer(oldDisk)
+				f.submitData("block", http.StatusOK, 2)
+			})
+		})
+	}
+}
+
 func TestOldDiskDoesNotRenewAReceiptThatItsKeyHasReplaced(t *testing.T) {
 	runCustomTest(t, setup{configure: setRetention(2 * time.Minute)}, func(_ *testing.T, f *fixture) {
 		f.submitWithoutReceipt("block", "key")
@@ -163,15 +192,13 @@ func TestHeightAndKeySurviveOldDisksOfAThirdOfEachRoleAndOfTheProducer(t *testin
 }
 
 // 4 storage nodes and 3 relays could make a block available, and a later start quorum could miss all of them.
-func TestCertificateIsWithheldWithoutAWitnessQuorum(t *testing.T) {
-	runProducerTest(t, func(t *testing.T, f *fixture) {
+func TestBlockIsNotDispersedWithoutAWitnessQuorum(t *testing.T) {
+	runProducerTest(t, func(_ *testing.T, f *fixture) {
 		f.StopNodes(slices.Concat(f.Storage[4:], f.Relays[3:])...)
+		synctest.Wait()
 		hash := f.submitData("block", http.StatusServiceUnavailable, 1).Hash
-		f.RequireNoError(f.stop())
 		time.Sleep(20 * time.Second)
-		if f.IsCertified(storagetest.Block{Hash: hash}) {
-			t.Fatal("the certificate is published")
-		}
+		f.requireHeaderCount(1, 0)
 		f.startServers(f.Relays[3])
 		f.WaitForCertificate(storagetest.Block{Hash: hash})
 	})
@@ -287,5 +314,116 @@ func TestBlockMovesToANewHeightIfARecoveredBlockHasItsOwn(t *testing.T) {
 		f.submitWithKey("second", "key", http.StatusOK, 3)
 		f.restartProducer(f.t.TempDir())
 		f.submitWithKey("second", "key", http.StatusOK, 3)
+	})
+}
+
+func TestOldDiskDoesNotRenewAReceiptThatWasSentAndThenReplaced(t *testing.T) {
+	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(_ *testing.T, f *fixture) {
+		f.submitWithoutReceipt("block", "key")
+		time.Sleep(time.Second)
+		oldDisk := f.copyDisk()
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		time.Sleep(f.Network.Retention/4 + time.Second)
+		f.submitWithKey("block", "key", http.StatusOK, 2)
+		f.restartProducer(oldDisk)
+		f.submitWithKey("block", "key", http.StatusOK, 2)
+		f.restartProducer(f.copyDisk())
+		f.submitWithKey("block", "key", http.StatusOK, 2)
+	})
+}
+
+func TestRestoredCertificateGetsNoReceiptIfItsHeightWasReused(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"Running": false, "Restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(_ *testing.T, f *fixture) {
+				f.submitWithoutReceipt("block", "key")
+				time.Sleep(time.Second)
+				disk := f.copyDisk()
+				f.RequireNoError(f.stop())
+				f.eraseServers(f.listServers(0, 6)...)
+				f.restartProducer(t.TempDir())
+				f.waitUntilProducerIsReady()
+				f.submitData("other block", http.StatusOK, 1)
+				if f.restartProducer(disk); isRestarted {
+					f.restartProducer(f.copyDisk())
+				}
+				request := newKeyedSubmission("block", "key")
+				f.sendRequest(request, http.StatusServiceUnavailable)
+				f.submitWithKey("block", "key", http.StatusOK, 2)
+			})
+		})
+	}
+}
+
+func TestProducerRefusesADataDirectoryOfAnotherEpoch(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		directory := f.copyDisk()
+		f.RequireNoError(f.stop())
+		original, changed := f.Network, *f.Network
+		changed.Epoch++
+		f.Network = &changed
+		rostertest.RequireMismatch(t, f.startProcess(directory), "epoch")
+		f.Network = original
+	})
+}
+
+func TestHeightIsNotReusedIfOnlyAStorageQuorumCouldWrite(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		for _, node := range f.Storage[4:] {
+			for _, name := range []string{storage.SigningRecordFileName, term.FileName} {
+				f.RemovePath(name, node)
+				f.RequireNoError(os.Symlink(name, f.GetPath(node, name)))
+			}
+		}
+		f.submitData("second", http.StatusOK, 2)
+		f.RequireNoError(f.stop())
+		f.StopNodes(f.Storage[:2]...)
+		f.eraseServers(f.Storage[2:4]...)
+		f.restartProducer(t.TempDir())
+		f.waitUntilProducerIsReady()
+		f.submitData("third", http.StatusServiceUnavailable, 3)
+	})
+}
+
+// A late receipt has a mixed quorum. Then a third of the storage nodes lose the renewal with their disks.
+func TestKeyOfALateReceiptSurvivesOldDisksOfAThird(t *testing.T) {
+	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
+		for range 4 {
+			f.submitWithoutReceipt("block", "key")
+			time.Sleep(16 * time.Second)
+		}
+		synctest.Wait()
+		backups := []string{t.TempDir(), t.TempDir()}
+		for index, backup := range backups {
+			f.RequireNoError(os.CopyFS(backup, os.DirFS(f.GetPath(f.Storage[index]))))
+		}
+		f.StopNodes(f.Storage[4:]...)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+		f.RequireNoError(f.stop())
+		f.StopNodes(f.Storage[:2]...)
+		for index, backup := range backups {
+			f.RemovePath("", f.Storage[index])
+			f.RequireNoError(os.CopyFS(f.GetPath(f.Storage[index]), os.DirFS(backup)))
+		}
+		f.startServers(slices.Concat(f.Storage[:2], f.Storage[4:])...)
+		f.WaitUntilReady(f.Storage...)
+		f.restartProducer(t.TempDir())
+		f.waitUntilProducerIsReady()
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}
+
+// The block is certified while its producer is down, and the client retries after a quarter of the retention period.
+func TestKeyOfAnUnsentReceiptSurvivesTheLossOfTheDisk(t *testing.T) {
+	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
+		for range 4 {
+			f.submitWithoutReceipt("block", "key")
+			time.Sleep(16 * time.Second)
+		}
+		f.restartProducer(t.TempDir())
+		f.waitUntilProducerIsReady()
+		f.submitWithKey("block", "key", http.StatusOK, 1)
 	})
 }

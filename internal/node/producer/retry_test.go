@@ -95,11 +95,15 @@ func TestUnsentReceiptSurvivesRestarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runProducerTest(t, func(_ *testing.T, f *fixture) {
 				f.submitWithoutReceipt("block", key)
-				for _, expectedHeight := range []uint64{1, 2} {
-					f.restartProducer(f.copyDisk())
-					f.restartProducer(f.copyDisk())
-					f.submitData("block", http.StatusOK, expectedHeight)
+				f.restartProducer(f.copyDisk())
+				f.restartProducer(f.copyDisk())
+				if key == "" {
+					f.submitData("block", http.StatusOK, 1)
+				} else {
+					f.submitWithKey("block", key, http.StatusOK, 1)
 				}
+				f.restartProducer(f.copyDisk())
+				f.submitData("block", http.StatusOK, 2)
 			})
 		})
 	}

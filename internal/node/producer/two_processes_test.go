@@ -3,6 +3,7 @@ package producer_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/producer"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -165,4 +167,90 @@ func TestProcessThatCannotWorkReleasesItsServers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBlockedProcessesConvergeWhenServersReturnSlowly(t *testing.T) {
+	for _, processCount := range []int{2, 3} {
+		for _, interval := range []time.Duration{0, 4 * time.Second, 15 * time.Second} {
+			t.Run(fmt.Sprint(processCount, "/", interval), func(t *testing.T) {
+				runProducerTest(t, func(_ *testing.T, f *fixture) {
+					f.submitData("first", http.StatusOK, 1)
+					disk, startQuorum := f.copyDisk(), slices.Concat(f.Storage[:4], f.Relays[:5])
+					f.StopNodes(slices.Concat(f.Storage[4:], f.Relays[3:])...)
+					f.restartProducer(disk)
+					for range processCount - 1 {
+						time.Sleep(50 * time.Second)
+						f.RequireNoError(f.startProcess(f.copyDisk()))
+					}
+					time.Sleep(50 * time.Second)
+					f.StopNodes(slices.Concat(f.Storage[:4], f.Relays[:3])...)
+					for _, index := range rand.New(rand.NewPCG(uint64(processCount), uint64(interval))).Perm(len(startQuorum)) {
+						time.Sleep(interval)
+						f.StartNodes(startQuorum[index])
+					}
+					f.waitForProcess(90*time.Second, func() bool { return slices.ContainsFunc(f.processes[1:], (*process).isReady) })
+				})
+			})
+		}
+	}
+}
+
+func TestProcessThatCannotWorkReleasesItsServersWithinAMinute(t *testing.T) {
+	for name, blockProcess := range map[string]func(*fixture){
+		"Minority":  func(f *fixture) { f.mesh.BlockLinks(slices.Concat(f.Storage[3:], f.Relays)...) },
+		"Majority":  func(f *fixture) { f.mesh.BlockLinks(f.Storage[3:]...) },
+		"EmptyDisk": func(f *fixture) { f.StopNodes(f.listServers(4, 6)...); f.restartProducer(f.t.TempDir()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(_ *testing.T, f *fixture) {
+				f.submitData("first", http.StatusOK, 1)
+				disk := f.copyDisk()
+				blockProcess(f)
+				time.Sleep(time.Minute)
+				f.RequireNoError(f.startProcess(disk))
+				f.waitForProcess(time.Minute, f.isReady)
+			})
+		})
+	}
+}
+
+// The first process and a third of each role are cut off together.
+func TestReplacedProcessGetsNoCertificateAtAUsedHeight(t *testing.T) {
+	runCustomTest(t, setup{options: producer.Options{CertifyTimeout: time.Minute}}, func(t *testing.T, f *fixture) {
+		f.submitData("first", http.StatusOK, 1)
+		stalled, minority, majority := f.process, f.listServers(4, 6), f.listServers(0, 4)
+		disk := f.copyDisk()
+		stalled.mesh.BlockLinks(majority...)
+		f.Hub.Partition(append(minority, f.Producer), append(majority, f.Producer))
+		f.RequireNoError(f.startProcess(disk))
+		f.mesh.BlockLinks(minority...)
+		f.waitUntilProducerIsReady()
+		receipt := f.submitWithKey("second", "second", http.StatusOK, 2)
+		var submission sync.WaitGroup
+		submission.Go(func() {
+			f.sendRequestTo(stalled, newKeyedSubmission("stalled", "stalled"), http.StatusServiceUnavailable)
+		})
+		time.Sleep(5 * time.Second)
+		f.Hub.Heal()
+		submission.Wait()
+		for _, signed := range f.findHeaders(2) {
+			if signed.Hash() != receipt.Hash && f.IsCertified(storagetest.Block{Hash: signed.Hash()}) {
+				t.Errorf("header %s of term %d is certified at height 2, beside %s", signed.Hash(), signed.Term, receipt.Hash)
+			}
+		}
+	})
+}
+
+func TestProbesOfOneServerDoNotEndATerm(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		for index := range uint64(60) {
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, _ = f.GetRuntime(f.Storage[0]).Mesh.Request(ctx, f.Producer, 255, nil, 0)
+			cancel()
+			if index%10 == 0 {
+				f.submitData(fmt.Sprint(index), http.StatusOK, index/10+1)
+			}
+		}
+	})
 }

@@ -96,3 +96,19 @@ func TestPendingBlockOfVersion1KeepsItsHeaderAndItsKeys(t *testing.T) {
 		f.requireIdle()
 	})
 }
+
+func TestReservationsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.resetServers(f.encodeReservation(f.signVersion1(1, "block"), "key", true))
+		for index := range 6 {
+			f.eraseServers(f.listServers(index, index+1)...)
+			time.Sleep(5 * time.Second)
+		}
+		f.StopNodes(f.listServers(0, 6)...)
+		f.startServers(f.listServers(0, 6)...)
+		f.restartProducer(t.TempDir())
+		f.waitUntilProducerIsReady()
+		f.submitWithKey("other bytes", "key", http.StatusUnprocessableEntity, 0)
+		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}

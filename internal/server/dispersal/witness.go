@@ -37,7 +37,7 @@ type flush struct {
 	err         error // valid after done
 }
 
-// Witnesses returns the client with which a storage node finds the witnesses of a certificate.
+// Witnesses returns the client with which this server finds the witnesses of a certificate.
 func (r *Replica) Witnesses() *witness.Client { return r.witnesses }
 
 // serveWitnessRequest stores a header, and answers if this server's term admits it.
@@ -47,7 +47,7 @@ func (r *Replica) serveWitnessRequest(_ context.Context, from roster.NodeID, pay
 		return nil, err
 	}
 	isProducer, isLate := from.Role == roster.RoleProducer, request.Certificate != nil
-	if !isProducer && (from.Role != roster.RoleStorage || isLate) {
+	if isLate && !isProducer {
 		return nil, fmt.Errorf("%s may not send this witness request", from)
 	}
 	generation, _ := r.ledger.GetGeneration()

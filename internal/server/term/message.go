@@ -16,6 +16,8 @@ const (
 	KindGetStatus transport.Kind = 31 // statusRequest; the reply is a status
 	KindStore     transport.Kind = 37 // a Record from the producer; the reply, an incarnation, follows an fsync
 	KindGetReport transport.Kind = 38 // reportRequest from the producer; the reply is a report
+	// KindGetReservations is a request between servers with the fingerprints of the caller's reservations. The reply lists the others.
+	KindGetReservations transport.Kind = 62
 )
 
 // codeSuperseded refuses a KindStore or KindGetReport whose term is promised to another process, or is lower than a promised one.

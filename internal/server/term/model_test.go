@@ -43,7 +43,9 @@ type modelRules struct {
 	startStorageCount, startRelayCount, currentCount        int
 
 	skipsSecondRound, skipsFence, skipsCatchUp, ignoresAllocations bool
-	keepsDisks                                                     bool
+	// skipsRelayGate lets the votes of half of the relays make a block available, without witnesses.
+	skipsRelayGate bool
+	keepsDisks     bool
 	// terms has the term that each candidate claims.
 	terms []uint8
 }
@@ -234,10 +236,10 @@ func (m *model) visitAnswers(s modelState, index int, visit func(modelState, ste
 		next.servers[index].hasHeader, next.servers[index].headerAnswer = true, answeredInThisRun
 		visit(next, step{"server witnesses the header", index, 0})
 	}
-	if m.admitsHeader(&s, server) && index < roleSize {
+	if m.admitsHeader(&s, server) && (index < roleSize || m.skipsRelayGate) {
 		next := s
 		next.servers[index].hasHeader, next.servers[index].hasVoted = true, true
-		visit(next, step{"storage node votes", index, 0})
+		visit(next, step{"server votes", index, 0})
 	}
 	for candidateIndex, term := range m.terms {
 		next, id := s, uint8(candidateIndex+1)
@@ -319,12 +321,14 @@ func (m *model) visitNextPhase(s modelState, index int, visit func(modelState, s
 
 // findViolation returns "" for a safe state. An active candidate that has dropped the header may reuse its height and its key.
 func (m *model) findViolation(s *modelState) string {
-	// A certificate whose header is witnessed may be published, and get a receipt.
-	isAccepted := s.isWitnessed && s.selectServers(func(server modelServer) bool { return server.hasVoted }).countStorage() >= 2
+	// Any two votes may be published as a certificate, by a malicious aggregator or by signers that have restarted.
+	// Only the witnesses stand between it and a receipt or a joint certificate.
+	voters := s.selectServers(func(server modelServer) bool { return server.hasVoted })
+	isAccepted := voters.countStorage() >= 2 && (s.isWitnessed || m.skipsRelayGate && voters.countRelays() >= 2)
 	first, second := s.candidates[0], s.candidates[1]
 	switch {
 	case isAccepted && slices.Contains(s.candidates[:], modelCandidate{phase: phaseActive}):
-		return "a term has dropped a header that may have a receipt"
+		return "a term has dropped a header that may have a receipt or a verdict"
 	case m.isTermShared() && min(first.phase, second.phase) >= phaseAllocate:
 		return "two processes hold one term"
 	case first == modelCandidate{phase: phaseActive} && second == modelCandidate{phase: phaseActive, keepsHeader: true}:
@@ -456,6 +460,7 @@ func TestModelFindsTheViolationOfEachWeakenedRule(t *testing.T) {
 		"StartQuorumOneRelayShort":        func(r *modelRules) { r.startRelayCount-- },
 		"OneCurrentServerTooFew":          func(r *modelRules) { r.currentCount-- },
 		"NoSecondRound":                   func(r *modelRules) { r.skipsSecondRound = true },
+		"NoRelayGate":                     func(r *modelRules) { r.skipsRelayGate = true },
 		"NoFence":                         func(r *modelRules) { r.skipsFence = true },
 		"NoCatchUp":                       func(r *modelRules) { r.skipsCatchUp = true },
 	} {

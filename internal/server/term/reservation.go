@@ -20,11 +20,12 @@ const (
 	reservationDomain   = "dasnet/reservation/v1"
 	reservationSize     = 1 + 8 + len(header.Hash{}) + len(header.KeyDigest{}) + 8 + 1 + ed25519.SignatureSize
 	reservationSlotSize = 256
+	copiedFileName      = "copied-reservations-v1"
 	// maxReservationCount is the number of slots in the files of one server.
 	maxReservationCount = 2 * 5120
 )
 
-var reservationFileNames = []string{"reservations-v1", "copied-reservations-v1", "deliveries-v1"}
+var reservationFileNames = []string{"reservations-v1", copiedFileName, "deliveries-v1"}
 
 // Reservation binds an idempotency key to a header of version 1, which has no key digest. Commit 22014cf wrote these.
 type Reservation struct {

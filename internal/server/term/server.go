@@ -40,7 +40,7 @@ type Server struct {
 	runtime      *service.Runtime
 	ledger       Ledger
 	file         *stateFile
-	reservations []Reservation
+	reservations *reservationSet
 	incarnation  uint64
 
 	// mutex makes the check of a record and its merge atomic.
@@ -56,11 +56,12 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{runtime: runtime, ledger: ledger, file: file, reservations: loadReservations(runtime, file.getState()), incarnation: rand.Uint64()}
+	s := &Server{runtime: runtime, ledger: ledger, file: file, reservations: newReservationSet(runtime, file), incarnation: rand.Uint64()}
 	runtime.Mesh.Handle(KindRecord, 1+maxRecordSize, s.handleRecord)
 	runtime.Mesh.HandleRequest(KindGetStatus, transport.RequestOptions{MaxSize: statusRequestSize}, s.serveStatus)
 	runtime.Mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: 1 + maxRecordSize}, s.serveStore)
 	runtime.Mesh.HandleRequest(KindGetReport, transport.RequestOptions{MaxSize: maxReportRequestSize}, s.serveReport)
+	runtime.Mesh.HandleRequest(KindGetReservations, transport.RequestOptions{MaxSize: maxReservationRequestSize}, s.serveReservations)
 	runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
 		if connected && peer == producerID {
 			s.sendPromisedTerm()
@@ -98,7 +99,7 @@ func (s *Server) sendPromisedTerm() {
 	}
 }
 
-// CopyState returns nil once this server has the State of peer. With mustBeCurrent, it fails unless peer is current when it answers.
+// CopyState returns nil once this server has the State and the reservations of peer. With mustBeCurrent, it fails unless peer is current when it answers.
 func (s *Server) CopyState(ctx context.Context, peer roster.NodeID, mustBeCurrent bool) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -109,7 +110,7 @@ func (s *Server) CopyState(ctx context.Context, peer roster.NodeID, mustBeCurren
 	if state := s.file.getState(); previous.isSupersededBy(state.Claim) || previous.isSupersededBy(state.Allocation) {
 		_ = s.saveState() // The state is in memory, so a failed write is only an old disk for the next start.
 	}
-	return nil
+	return s.copyReservations(ctx, peer, mustBeCurrent)
 }
 
 // fetchStatus merges the State of peer in memory, and returns the highest height that peer reports.
@@ -231,8 +232,8 @@ func (s *Server) serveReport(_ context.Context, from roster.NodeID, payload []by
 		}
 		reply.entries = append(reply.entries, entry)
 	}
-	for _, reservation := range s.reservations {
-		if reservation.Height >= request.firstHeight && !isKnown(getFingerprint(reservation.Signature[:])) && len(reply.reservations) < maxReservationCount {
+	for _, reservation := range s.reservations.listReservations() {
+		if reservation.Height >= request.firstHeight && !isKnown(reservation.getFingerprint()) && len(reply.reservations) < maxReservationCount {
 			reply.reservations = append(reply.reservations, reservation)
 		}
 	}

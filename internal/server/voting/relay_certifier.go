@@ -25,9 +25,10 @@ type RelayCertifier struct {
 	peers    []roster.NodeID
 	votes    *relayVoteTable
 	repairer *repairer
+	gate     *witnessGate
 }
 
-// NewRelayCertifier registers the handlers of KindRelayVote and KindGetRelayVote on the runtime's mesh.
+// NewRelayCertifier registers the handlers of KindRelayVote, KindGetRelayVote and witness.KindWitnessed on the runtime's mesh.
 // The caller passes the Replica's events to HandleBlock and HandleCertificate, and calls Run.
 func NewRelayCertifier(runtime *service.Runtime, replica *dispersal.Replica) *RelayCertifier {
 	relays := runtime.Network.ListNodes(roster.RoleRelay)
@@ -37,7 +38,7 @@ func NewRelayCertifier(runtime *service.Runtime, replica *dispersal.Replica) *Re
 		peers:   slices.Delete(relays, runtime.Self.Index, runtime.Self.Index+1),
 		votes:   newRelayVoteTable(runtime.Network),
 	}
-	c.repairer = newRepairer(c)
+	c.repairer, c.gate = newRepairer(c), newWitnessGate(c)
 	runtime.Mesh.Handle(KindRelayVote, relayVoteMessageSize, c.handleVote)
 	return c
 }
@@ -80,10 +81,11 @@ func (c *RelayCertifier) signVote(hash header.Hash) RelayVoteMessage {
 func (c *RelayCertifier) Run(ctx context.Context) error {
 	var repair sync.WaitGroup
 	defer repair.Wait()
+	defer c.gate.confirmations.Wait()
 	repair.Go(func() { c.repairer.run(ctx) })
 	for timing.WaitForSignal(ctx, c.votes.hasScheduledTallies) {
 		for hash, tally := range c.votes.takeScheduledTallies() {
-			c.aggregateVotes(hash, tally)
+			c.aggregateVotes(ctx, hash, tally)
 		}
 	}
 	return nil
@@ -102,7 +104,7 @@ func (c *RelayCertifier) handleVote(from roster.NodeID, payload []byte) error {
 
 // aggregateVotes verifies the votes once this relay has the block or its storage certificate, so
 // invented hashes cost no pairing. If the storage certificate comes last, it costs one point addition.
-func (c *RelayCertifier) aggregateVotes(hash header.Hash, tally *relayTally) {
+func (c *RelayCertifier) aggregateVotes(ctx context.Context, hash header.Hash, tally *relayTally) {
 	record, _ := c.replica.Ledger().Get(hash)
 	if record.JointCertificate != nil || record.Certificate == nil && !record.Verified {
 		return
@@ -116,7 +118,7 @@ func (c *RelayCertifier) aggregateVotes(hash header.Hash, tally *relayTally) {
 			c.votes.excludeRelay(invalidIndex)
 		}
 	}
-	if record.Certificate == nil || !tally.aggregator.HasQuorum() {
+	if record.Certificate == nil || !tally.aggregator.HasQuorum() || !c.gate.admitRecord(ctx, record) {
 		return
 	}
 	joint, err := tally.aggregator.Join(record.Certificate)

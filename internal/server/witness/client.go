@@ -70,6 +70,18 @@ func (c *Client) Confirm(ctx context.Context, blockHeader header.Header, certifi
 	return c.newQuorum(blockHeader, certificate, true).Run(ctx)
 }
 
+// ConfirmAndAnnounce is Confirm for the producer. It tells the relays of a success, which saves each its own requests.
+func (c *Client) ConfirmAndAnnounce(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
+	if err := c.Confirm(ctx, blockHeader, certificate); err != nil {
+		return err
+	}
+	hash := blockHeader.Hash()
+	for _, relay := range c.network.ListNodes(roster.RoleRelay) {
+		c.mesh.Send(relay, KindWitnessed, transport.PriorityHigh, hash[:])
+	}
+	return nil
+}
+
 // ConfirmInMemory is Confirm, but also counts the servers that cannot write.
 func (c *Client) ConfirmInMemory(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
 	return c.newQuorum(blockHeader, certificate, false).Run(ctx)

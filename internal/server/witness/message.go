@@ -11,8 +11,12 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// Kind is a Request from the producer or a storage node. Its reply is a Reply.
-const Kind transport.Kind = 36
+const (
+	// Kind is a Request. Its reply is a Reply.
+	Kind transport.Kind = 36
+	// KindWitnessed is a message from the producer to a relay: the hash of a header that a witness quorum has.
+	KindWitnessed transport.Kind = 61
+)
 
 // Error codes of Kind.
 const (

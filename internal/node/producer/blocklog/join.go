@@ -25,6 +25,9 @@ func (l *Log) FindByKey(key header.KeyDigest) (found *Block) {
 	return found
 }
 
+// HasKeyInHeader reports whether the block's header has the digest of an idempotency key.
+func (b *Block) HasKeyInHeader() bool { return b.Term > 0 && b.key != (header.KeyDigest{}) }
+
 func (b *Block) isExpired() bool { return b.state != StatePending && time.Now().After(b.expiresAt) }
 
 // Join returns the block that a submission repeats, or nil. With a key, that is the key's block. Without one, it is a
@@ -55,7 +58,9 @@ func (l *Log) listUndelivered() (blocks []*Block) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, block := range l.blocks[l.searchLocked(l.files.oldDiskHeight.getHeight()+1):] {
-		if block.state < StateDelivered && !block.requiresKey && !block.isExpired() {
+		// The receipt of a block with a key raises no revision, so a disk cannot tell whether it was sent after a backup.
+		requiresKey := block.requiresKey || block.IsRestored && block.HasKeyInHeader()
+		if block.state < StateDelivered && !requiresKey && !block.isExpired() {
 			blocks = append(blocks, block)
 		}
 	}

@@ -237,8 +237,8 @@ func (l *Log) MarkCertified(certified header.Header, certificate header.Certific
 }
 
 // MarkDelivered durably records that the receipt of a certified block is sent. After an error it must not be sent.
-// isConnected reports whether the client still waits for it.
-func (l *Log) MarkDelivered(block *Block, isConnected func() bool) error {
+// It calls commit after the write, and undoes the write if commit fails.
+func (l *Log) MarkDelivered(block *Block, commit func() error) error {
 	block.fileMutex.Lock()
 	defer block.fileMutex.Unlock()
 	l.mutex.Lock()
@@ -248,8 +248,8 @@ func (l *Log) MarkDelivered(block *Block, isConnected func() bool) error {
 		return err
 	}
 	delivered.certifiedAt = time.Now()
-	if err = l.files.saveReceipt(block, delivered.encode(true)); err == nil && !isConnected() {
-		err = fmt.Errorf("the request ended before the receipt of height %d was sent: %w", block.Height, context.Canceled)
+	if err = l.files.saveReceipt(block, delivered.encode(true)); err == nil {
+		err = commit()
 	}
 	l.mutex.Lock()
 	if err = cmp.Or(err, block.err); err == nil {

@@ -28,8 +28,7 @@ type delivery struct {
 	upload *blocklog.Upload
 }
 
-// isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune
-// the block, and a backup of the disk may have been made while the block waited.
+// isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune the block.
 func (d *delivery) isLate() bool {
 	return !d.isNew || time.Since(d.block.SignedAt) > witness.GetReceiptMargin(d.runtime.Network)
 }
@@ -59,7 +58,7 @@ func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context
 	case waitForWitnesses != nil:
 		err = d.wrapConfirmationError(waitForWitnesses())
 	default:
-		err = d.wrapConfirmationError(d.witnesses.Confirm(ctx, current.Header, current.Certificate))
+		err = d.wrapConfirmationError(d.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate))
 	}
 	if err != nil {
 		return err
@@ -77,7 +76,7 @@ func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context
 // startEarlyConfirmation runs the two rounds of a mixed witness quorum beside the dispersal,
 // if the votes will probably be too few to witness the block. Otherwise wait is nil.
 func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() error, stop func()) {
-	if !d.isNew || !d.witnesses.ExpectsMixedQuorum() || d.checkStorageLinks() != nil {
+	if !d.isNew || !d.witnesses.ExpectsMixedQuorum() || d.witnesses.CheckLinks() != nil {
 		return nil, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -87,7 +86,7 @@ func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() erro
 		// A server that has the header long before the rows would search for the block.
 		for d.sender.IsQueued(d.block.Hash) && timing.Sleep(ctx, windowPollInterval) {
 		}
-		err = d.witnesses.Confirm(ctx, d.log.GetSnapshot(d.block).Header, nil)
+		err = d.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.block).Header, nil)
 	})
 	wait = func() error {
 		confirmation.Wait()
@@ -111,20 +110,33 @@ func (d *delivery) confirmLateReceipt(ctx context.Context, current blocklog.Snap
 		d.abandonHeight(d.block, cause)
 		return d.log.GetSnapshot(d.block).Err
 	}
-	if err == nil {
-		err = d.candidate.Revise(ctx)
-	}
 	return d.wrapConfirmationError(err)
+}
+
+// recordReceipt marks the receipt as sent. If only the block's bytes identify it, it then raises the revision of the
+// allocation. So every backup of the disk either has the mark or counts as old. requestCtx ends when the client disconnects.
+func (d *delivery) recordReceipt(ctx, requestCtx context.Context) error {
+	return d.log.MarkDelivered(d.block, func() error {
+		if !d.block.HasKeyInHeader() {
+			if err := d.candidate.Revise(ctx); err != nil {
+				return d.wrapConfirmationError(err)
+			}
+		}
+		if requestCtx.Err() != nil {
+			return fmt.Errorf("the request ended before the receipt of height %d was sent: %w", d.block.Height, context.Canceled)
+		}
+		return nil
+	})
 }
 
 // findConflict waits until the servers have answered whether another header is certified at the block's height.
 func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 	for {
-		entry, err := d.fetcher.FindByHeight(ctx, d.block.Height)
+		entry, err := d.fetcher.FindCertifiedConflict(ctx, d.block.Height, d.block.Hash)
 		switch {
-		case err == nil && entry.Header.Hash() != d.block.Hash:
+		case err == nil:
 			return fmt.Errorf("header %s is certified at its height", entry.Header.Hash()), nil
-		case err == nil, errors.Is(err, retrieval.ErrNotFound), errors.Is(err, retrieval.ErrNotCertified):
+		case errors.Is(err, retrieval.ErrPruned), errors.Is(err, retrieval.ErrNotFound), errors.Is(err, retrieval.ErrNotCertified):
 			return nil, nil
 		case !timing.Sleep(ctx, lookupRetryInterval):
 			return nil, errors.Join(d.witnesses.CheckLinks(), err)

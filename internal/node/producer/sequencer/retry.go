@@ -95,7 +95,7 @@ func (t *retryTable) removeDecided(listUndecided func() []*blocklog.Block) []*bl
 }
 
 // runRetries disperses pending blocks again until they are certified. It reads them from disk, so
-// waiting blocks hold no memory. It pauses while fewer than a quorum of storage nodes are connected.
+// waiting blocks hold no memory. It pauses while no witness quorum is connected.
 func (s *Sequencer) runRetries(ctx context.Context) {
 	for isHeld := true; isHeld; isHeld = timing.Sleep(ctx, retryPollInterval) {
 		var due []*blocklog.Block
@@ -106,7 +106,7 @@ func (s *Sequencer) runRetries(ctx context.Context) {
 				due = append(due, block)
 			}
 		}
-		if len(due) == 0 || s.checkStorageLinks() != nil {
+		if len(due) == 0 || s.witnesses.CheckLinks() != nil {
 			continue
 		}
 		var lookups sync.WaitGroup

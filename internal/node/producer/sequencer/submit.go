@@ -67,13 +67,14 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 	if s.log.GetSnapshot(block).State != blocklog.StateCertified || isNew { // Otherwise the servers may need its bytes again.
 		upload.Release()
 	}
-	err = (&delivery{Sequencer: s, block: block, isNew: isNew, upload: upload}).prepareReceipt(certifyCtx, submission.PrepareReply)
+	pending := &delivery{Sequencer: s, block: block, isNew: isNew, upload: upload}
+	err = pending.prepareReceipt(certifyCtx, submission.PrepareReply)
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
 		submission.Body, submission.SetReadDeadline = bytes.NewReader(lost.data), func(time.Time) error { return nil }
 		return s.Submit(certifyCtx, submission)
 	}
 	if err == nil {
-		err = s.log.MarkDelivered(block, func() bool { return ctx.Err() == nil })
+		err = pending.recordReceipt(certifyCtx, ctx)
 	}
 	if errors.Is(err, blocklog.ErrAbandoned) {
 		return nil, err
@@ -132,9 +133,9 @@ func (a *admission) admitUpload(ctx context.Context, timeout *time.Timer) (block
 	return block, isNew, err
 }
 
-// disperseNewBlock leaves the block to runRetries while its rows would reach too few storage nodes.
+// disperseNewBlock leaves the block to runRetries while no witness quorum is connected.
 func (a *admission) disperseNewBlock(block *blocklog.Block) {
-	if a.checkStorageLinks() != nil {
+	if a.witnesses.CheckLinks() != nil {
 		a.retries.scheduleRetry(block, 0, 0)
 		return
 	}
