@@ -376,14 +376,18 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     const page = await site.openPage(test);
     const node = await site.startNode(page, { onDemand: true });
     const published = await collectVerdicts(node);
-    // The worker's transactions wait for this one.
-    const blocker = await page.evaluateHandle(async () => {
-      const request = indexedDB.open("dasnet");
-      await new Promise((resolve) => (request.onsuccess = resolve));
-      const entries = request.result.transaction("entries", "readwrite").objectStore("entries");
+    const [worker] = page.workers();
+    assert.ok(worker);
+    // The transaction that writes a block's record stays open. Earlier writes must end, because sampling waits for them.
+    const blocker = await worker.evaluateHandle(() => {
       const state = { isActive: true };
-      const extendTransaction = () => void (state.isActive && (entries.count().onsuccess = extendTransaction));
-      extendTransaction();
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (value, key) {
+        const request = put.call(this, value, key);
+        const extendTransaction = () => void (state.isActive && (this.count().onsuccess = extendTransaction));
+        if (String(key).startsWith("block-")) extendTransaction();
+        return request;
+      };
       return state;
     });
     const wait = await node.evaluateHandle((node) => [node.waitForHeight(1)]);
