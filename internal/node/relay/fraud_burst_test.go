@@ -30,7 +30,7 @@ func discloseBurst(c *relaytest.Cluster, blockCount, validCount uint64) (blocks 
 func TestQueuedMisencodedBlockIsRejectedBeforeItsTokensAreDue(t *testing.T) {
 	for name, validCount := range map[string]uint64{"after mis-encoded blocks": 0, "after valid blocks": 15} {
 		t.Run(name, func(t *testing.T) {
-			relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+			runWithEachEvidence(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 				node := c.StartLightNode(light.Config{})
 				requireRejection(t, node, discloseBurst(c, 16, validCount)[15], anyEvidence, time.Second)
 			})
@@ -39,7 +39,7 @@ func TestQueuedMisencodedBlockIsRejectedBeforeItsTokensAreDue(t *testing.T) {
 }
 
 func TestAnnouncedBlocksAreRejectedInTimeIfTheirRowsArriveLaterInABurst(t *testing.T) {
-	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		const blockCount, minAnnouncedCount = 36, 17 // blockCount exceeds the queue of the rate limit.
 		node, subscriber := c.StartLightNode(light.Config{}), connectRawClient(t, c, 0)
 		var blocks []storagetest.Block

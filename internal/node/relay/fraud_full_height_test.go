@@ -37,6 +37,19 @@ func TestRejectedHeadersDoNotFillAHeight(t *testing.T) {
 	})
 }
 
+func TestProofsAreDeliveredAtAFullHeight(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		node := c.StartLightNode(light.Config{})
+		c.StopNodes(c.Storage[:3]...)
+		var last storagetest.Block
+		for variant := range 25 {
+			last = disperseHiddenRoot(c, 1, 1000+variant)
+			requireRejection(t, node, last, light.EvidenceFraudProof, time.Second)
+		}
+		requireRejection(t, c.StartLightNode(light.Config{}), last, light.EvidenceFraudProof, time.Second)
+	})
+}
+
 func fillHeightWithRejectedHeaders(c *relaytest.Cluster) {
 	for variant := range 6 {
 		disperseHiddenRoot(c, 1, 1000+variant)
@@ -110,11 +123,11 @@ func useSmallestBurst(c *relaytest.Cluster) {
 const creditedProofCount = 32
 
 // runWithEachEvidence runs test with a rejection quorum, and with only fraud proofs.
-func runWithEachEvidence(t *testing.T, test func(*testing.T, *relaytest.Cluster)) {
+func runWithEachEvidence(t *testing.T, configure func(*relaytest.Cluster), test func(*testing.T, *relaytest.Cluster)) {
 	for name, stoppedCount := range map[string]int{"certificates": 0, "proofs": 3} {
 		t.Run(name, func(t *testing.T) {
-			relaytest.RunCustomTest(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
-				c.StopNodes(c.Storage[:stoppedCount]...)
+			relaytest.RunCustomTest(t, configure, func(t *testing.T, c *relaytest.Cluster) {
+				c.StopNodes(c.Storage[len(c.Storage)-stoppedCount:]...)
 				test(t, c)
 			})
 		})
@@ -124,7 +137,7 @@ func runWithEachEvidence(t *testing.T, test func(*testing.T, *relaytest.Cluster)
 func TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce(t *testing.T) {
 	for _, rejectedCount := range []int{12, creditedProofCount} {
 		t.Run(fmt.Sprint(rejectedCount), func(t *testing.T) {
-			runWithEachEvidence(t, func(t *testing.T, c *relaytest.Cluster) {
+			runWithEachEvidence(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
 				c.RequireNoError(checkMissedRejections(t, c, rejectedCount, 3*time.Second))
 			})
 		})
@@ -132,7 +145,7 @@ func TestRestartedRelayLearnsTheRejectionsOfItsDowntimeAtOnce(t *testing.T) {
 }
 
 func TestReturningRelayLearnsMoreRejectionsThanOneBurst(t *testing.T) {
-	runWithEachEvidence(t, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, useSmallestBurst, func(t *testing.T, c *relaytest.Cluster) {
 		c.RequireNoError(checkMissedRejections(t, c, creditedProofCount+12, 35*time.Second))
 	})
 }

@@ -76,7 +76,7 @@ func TestMisencodedBlocksOverTheRateLimitAreRejectedInOrder(t *testing.T) {
 }
 
 func TestWithheldBlocksDoNotShieldAMisencodedBlock(t *testing.T) {
-	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node := c.StartLightNode(light.Config{})
 		for height := range uint64(24) {
 			withheld := c.NewBlock(height+1, 0)
@@ -90,7 +90,7 @@ func TestWithheldBlocksDoNotShieldAMisencodedBlock(t *testing.T) {
 }
 
 func TestLaterBlocksDoNotDelayTheRejectionOfAnAnnouncedHeader(t *testing.T) {
-	relaytest.RunCustomTest(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, useDefaultRateLimits, func(t *testing.T, c *relaytest.Cluster) {
 		node, subscriber := c.StartLightNode(light.Config{}), connectRawClient(t, c, 0)
 		announced := c.NewMisencodedBlock(1)
 		announceBlock(c, announced)

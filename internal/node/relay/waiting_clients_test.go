@@ -20,7 +20,7 @@ func TestRefusedNodeRejectsMisencodedBlocksWhileItsDialsFail(t *testing.T) {
 
 // checkRejectionsOfRefusedNode fails every dial from outageDuration before the first block on, unless that is 0.
 func checkRejectionsOfRefusedNode(t *testing.T, outageDuration time.Duration) {
-	relaytest.RunCustomTest(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
+	runWithEachEvidence(t, allowOneClient, func(t *testing.T, c *relaytest.Cluster) {
 		for relayIndex := range c.Relays {
 			waitForMessage[*lightproto.Hints](connectRawClient(t, c, relayIndex))
 		}
