@@ -37,13 +37,27 @@ The reservation also protected the height of an available block that had no rece
 The exemption cannot be avoided while votes precede witnesses: n - f nodes with votes and nobody else look the same whether or not the block was available. The gate also removed a known issue,
 the second certificate of a malicious producer that skipped its reservation. The producer cannot trust an aggregator's word, so with a short certificate it asks the witnesses again itself.
 
+That gate alone was wrong. A review with real processes got two available blocks at one height from honest nodes: restarted signers used the exemption, and relays joined their votes to the result.
+So relays now have a gate of their own, and the producer again disperses nothing without links to a witness quorum.
+
+| Evidence that a relay could take | Fault |
+|---|---|
+| r - g relay votes | Votes have no second round. The model finds the violation (`NoRelayGate`) |
+| Its own witness round | Every relay aggregates, so that is 64 times 430 requests per block |
+| The producer's announcement, and its own round after 1 to 2 s without one (chosen) | 64 more packets per block with a third down. Blocks in flight when the third fails wait two more round trips |
+
+A malicious relay can still join such a certificate, which reservations prevented. Closing that needs a round trip before every dispersal, or a light node that refuses a certificate with fewer than 2f + 1 signers.
+
 Making aggregators wait for 2f + 1 votes would need a timer for the case that they never come. They log the first certificate at n - f votes instead, and publish the larger one if it exists by then.
 
 ## What delivery records did
 
 They told an old disk that a receipt had been sent, so that a new submission of the same bytes did not join its block. With the key in the header, a new key always makes a new block.
-A submission without a key still joins an unsent receipt. For that, a receipt that goes to a retry or is over 10 s late first raises the allocation's revision, which a backup lacks.
-A backup made during the few seconds in which the newest block was in flight stays unrecognized. Closing that costs every block without a key a round trip.
+A submission without a key still joins an unsent receipt. For that, its receipt first raises the allocation's revision, which a backup lacks. At first only late receipts did,
+and a backup made while the block was in flight then gave its receipt to a new submission. Blocks with a key do not pay that round trip, so after a restart only their key joins them.
+
+Treating the reservation files of earlier releases as read-only was another mistake. A server with an empty disk counted as current without them, so a key could get a second receipt after the upgrade.
+A starting server copies them again.
 
 ## Links
 
@@ -53,7 +67,7 @@ does not converge: the earlier holder of each link redials after 100 ms and the 
 ## The model
 
 `internal/server/term/model_test.go` explores 3 storage nodes and 3 relays. Its first version had 20.6 million states for one election and took 169 s. Applying a complete quorum at once and
-stopping once the header is kept left 1.7 million, in 6 s. It finds a violation for each of six quorum sizes lowered by one and for each of four rules removed. Two elections have 39 million states
+stopping once the header is kept left 1.7 million, in 6 s. It finds a violation for each of six quorum sizes lowered by one and for each of five rules removed. Two elections have 39 million states
 without a disk loss, and too many with one, so those are sampled. Uniform random runs missed the violation of "ignore the earlier allocation" until the second candidate started at a random step.
 The model takes a catch-up as one step, and has no lying server.
 
