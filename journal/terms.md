@@ -90,6 +90,7 @@ With 200 storage nodes, 64 relays and blocks of 8 MiB:
 The round trips were measured on a small roster. The first column of the packet rows comes from a run that already had the faster dispersal, so the difference is mostly that of terms.
 The 21.5 s come from the released version on 1,000 machines and the 3.2 s from 200, so they include the dispersal's gains. In that burst the producer's machine waits 67% of the time, and the relays are the limit.
 The kernel's count on one loaded machine, with acknowledgments, is 523 packets per block, 1,113 with a third down, and 1,359 in a burst with a third down.
+All of these figures precede the gate on relays, with which the 1,113 became 1,217.
 
 With a third down, about 430 of the producer's messages are requests to witness, because a mixed quorum needs two rounds to nearly every running server. That part still grows with the roster.
 Those rounds first followed the certificate, which made a receipt take 4 round trips. Now they run beside the dispersal whenever the previous certificate was short.
