@@ -355,3 +355,13 @@ func TestReportedEntryGainsNoTimeByLosingCircuits(t *testing.T) {
 	s.advanceClock(step.EntryTimeout - 2*time.Second)
 	s.requireStatus(b, StatusAvailable)
 }
+
+func TestNodeDoesNotWaitForABusyRelayThatDisconnects(t *testing.T) {
+	s := newSteadySimulation(t, 21, 1)
+	entryIndex := s.getEntryIndex()
+	s.relays[entryIndex].busyUntil = s.clock.Add(20 * time.Second)
+	s.restartNode()
+	s.advanceClock(5 * time.Second)
+	s.killRelays(func(relayIndex int) bool { return relayIndex == entryIndex })
+	s.requirePromptVerdicts(1)
+}

@@ -205,3 +205,14 @@ func TestCircuitsCoverTheHeightAfterRejectedBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectionUnderAForgedHeaderRejectsNothing(t *testing.T) {
+	s := newSimulation(t, 6)
+	forged, standbyIndex := s.newUncertifiedBlock(1), s.connections.List()[1].RelayIndex
+	forged.Header.Signature[0] ^= 1
+	forged.hash = forged.Header.Hash()
+	s.deliverMessage(standbyIndex, s.newRejection(forged))
+	if s.requireStatus(forged, StatusUnknown); !s.connections.IsForger(standbyIndex) {
+		t.Error("the sender is not marked as a forger")
+	}
+}
