@@ -77,7 +77,7 @@ The library's plain Miller loop takes 453 us, against 435 with freshly computed 
 
 ## The split
 
-`Sampler` had 301 methods and 95 fields. It is now wiring for ten packages, and only `verdict` can change a status. The code grew from 5,622 to about 6,300 lines
+`Sampler` had 301 methods and 95 fields. It is now wiring for ten packages, and only `verdict` can change a status. The code grew from 5,622 to about 6,400 lines
 although it was meant to shrink. Watches, the overdue timer, the yield after a total loss, the renewal credit and the revisions went, about 350 lines, and evidence, weights and
 busy relays added as many. The rest is the boundaries: imports, constructors, accessors and their comments.
 
