@@ -77,7 +77,9 @@ type overloadedNetwork struct {
 func (n *overloadedNetwork) certifyBlocks(count, lagCount int, isDropped func(frame) bool) {
 	const pushDelay = 500 * time.Millisecond
 	for range count {
-		n.dropFrames(func(f frame) bool { return f.kind == relayproto.KindMiddleReplies || (isDropped != nil && isDropped(f)) })
+		n.dropFrames(func(f frame) bool {
+			return f.kind == relayproto.KindMiddleReplies || (isDropped != nil && isDropped(f))
+		})
 		n.blocks = append(n.blocks, n.cluster.CertifyBlock(uint64(len(n.blocks)+1)))
 		time.Sleep(pushDelay)
 		n.delayed = append(n.delayed, slices.DeleteFunc(n.stopDropping(), func(f frame) bool { return isDropped != nil && isDropped(f) })...)
