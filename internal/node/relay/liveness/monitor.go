@@ -72,10 +72,10 @@ type peerState struct {
 	load         int
 	weight       uint8
 
-	// firstHeardAt and heardAt are the times of the first and the last frame on the link. probedAt is 0 unless an answer is due.
-	firstHeardAt, heardAt, probedAt rounds.Time
-	isSilent                        bool
-	trailing                        trailingState
+	// firstHeardAt and heardAt are the times of the first and the last frame on the link. probeDeadline is 0 unless an answer is due.
+	firstHeardAt, heardAt, probeDeadline rounds.Time
+	isSilent                             bool
+	trailing                             trailingState
 	faultHistory
 }
 
@@ -254,8 +254,9 @@ func (m *Monitor) ProbeLatePeer(relayIndex int) {
 }
 
 func (m *Monitor) startProbe(relayIndex int) {
-	if state := &m.relays[relayIndex]; state.probedAt == 0 && state.incarnation != 0 && !state.isSilent {
-		state.probedAt = m.now
+	if state := &m.relays[relayIndex]; state.probeDeadline == 0 && state.incarnation != 0 && !state.isSilent {
+		// The stretch is that of now, because the failover from other dead peers would prolong it.
+		state.probeDeadline = m.now + m.StretchTimeout(probeTimeout, maxProbeTimeout)
 		m.links.QueueControl(relayIndex, relayproto.KindHeartbeat, rounds.WithNextStep, m.encodeHeartbeat(relayIndex, true))
 		m.links.Rounds.WriteFrames(relayIndex)
 	}
@@ -269,22 +270,21 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 		m.networkLoad.Store(int32(m.findNetworkLoad()))
 		for index := range m.relays {
 			if state := &m.relays[index]; m.links.ConsumeActivity(index) {
-				state.firstHeardAt, state.heardAt, state.probedAt = cmp.Or(state.firstHeardAt, now), now, 0
+				state.firstHeardAt, state.heardAt, state.probeDeadline = cmp.Or(state.firstHeardAt, now), now, 0
 			}
 		}
 		quorumHeardAt := m.FindQuorumValue(func(relayIndex int) rounds.Time { return m.relays[relayIndex].heardAt })
-		timeout := m.StretchTimeout(probeTimeout, maxProbeTimeout)
 		for index := range m.relays {
 			state := &m.relays[index]
 			if index != selfIndex && quorumHeardAt-state.heardAt > idleSilence {
 				m.startProbe(index)
 			}
 			state.expireFaults(now)
-			if state.probedAt != 0 && now-state.probedAt >= timeout {
+			if state.probeDeadline != 0 && now >= state.probeDeadline {
 				state.recordFault(now, 0)
-				state.probedAt, state.isSilent = 0, true
+				state.probeDeadline, state.isSilent = 0, true
 			}
-			hasDeadline = hasDeadline || state.probedAt != 0
+			hasDeadline = hasDeadline || state.probeDeadline != 0
 		}
 	})
 	return hasDeadline
