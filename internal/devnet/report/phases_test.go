@@ -84,6 +84,12 @@ func TestTrafficCountsAServerWhileItRuns(t *testing.T) {
 	}
 }
 
+func TestTrafficIsNotExtrapolatedBeyondTheLastSample(t *testing.T) {
+	builder, getTime := newLoad(1)
+	builder.Add(history.TrafficSeries{Time: getTime(0), Node: getRelayNode(0), Samples: newSamples(1, map[string]int64{"servers/sent/packets": 10})})
+	expectEqual(t, "packets per block", buildReport(t, builder).TrafficPerBlock[history.RoleRelay].SentPackets, 10)
+}
+
 func TestEventsAreDividedAmongTheTables(t *testing.T) {
 	builder, getTime := newLoad(2)
 	builder.Blocks[1].Size++

@@ -65,19 +65,20 @@ func isByteCounter(name string) bool   { return strings.HasSuffix(name, "/"+traf
 
 // measureTraffic returns, by role, the traffic of blockCount blocks during period.
 func (t trafficCounters) measureTraffic(period window, blockCount int) map[string]Traffic {
-	totals := map[string]map[string]float64{}
+	totals, maxCoverages := map[string]map[string]float64{}, map[string]float64{}
 	for node, counters := range t {
 		if totals[node.Role] == nil {
 			totals[node.Role] = map[string]float64{}
 		}
+		maxCoverages[node.Role] = max(maxCoverages[node.Role], counters.sumIncreases(counterCoverage, period))
 		for name := range counters {
 			totals[node.Role][name] += counters.sumIncreases(name, period)
 		}
 	}
 	byRole := map[string]Traffic{}
 	for role, sums := range totals {
-		// A server counts for the part of period in which it ran.
-		divisor := float64(blockCount) * computeRatio(sums[counterCoverage], float64(ToMilliseconds(period.getDuration())))
+		// A server counts for the time that it ran, against the one that ran longest. The samples may end before period does.
+		divisor := float64(blockCount) * computeRatio(sums[counterCoverage], maxCoverages[role])
 		if divisor == 0 {
 			continue
 		}
