@@ -34,7 +34,7 @@ The reservation also protected the height of an available block that had no rece
 | Relays need r - g votes for a joint certificate with fewer than 2f + 1 storage signers | A block certified during an outage never gets one while half of the relays are down |
 | The aggregator finds the witnesses beside the certificate log (chosen) | A certificate that restarted nodes recreate without a start quorum must be exempt, or two thirds of the storage nodes alone could not serve it |
 
-The exemption cannot be avoided while votes precede witnesses: n - f nodes with votes and nobody else look the same whether or not the block was available. The gate also removed a known issue,
+The exemption seemed unavoidable: n - f nodes with votes and nobody else look the same whether or not the block was available. The gate also removed a known issue,
 the second certificate of a malicious producer that skipped its reservation. The producer cannot trust an aggregator's word, so with a short certificate it asks the witnesses again itself.
 
 That gate alone was wrong. A review with real processes got two available blocks at one height from honest nodes: restarted signers used the exemption, and relays joined their votes to the result.
@@ -46,9 +46,12 @@ So relays now have a gate of their own, and the producer again disperses nothing
 | Its own witness round | Every relay aggregates, so that is 64 times 430 requests per block |
 | The producer's announcement, and its own round after 1 to 2 s without one (chosen) | 64 more packets per block with a third down. Blocks in flight when the third fails wait two more round trips |
 
-A malicious relay can still join such a certificate, which reservations prevented. Closing that needs a round trip before every dispersal, or a light node that refuses a certificate with fewer than 2f + 1 signers.
+The same review then read the first block by its height, after a second one had the receipt. So the exemption now covers only certificates in a log, and an aggregator logs one only after its witnesses.
+In exchange, a certificate that a malicious aggregator has not logged is recreated only beside two thirds of the relays or one more storage node, and a receipt with a third down takes 4 round trips again.
 
-Making aggregators wait for 2f + 1 votes would need a timer for the case that they never come. They log the first certificate at n - f votes instead, and publish the larger one if it exists by then.
+A malicious aggregator can still publish such a certificate, and a malicious relay can join it, which reservations prevented. Closing that needs a round trip before every dispersal, or a light node that refuses a certificate with fewer than 2f + 1 signers.
+
+Making aggregators wait for 2f + 1 votes would need a timer for the case that they never come. They ask for witnesses at n - f votes instead, and take the larger certificate if it comes first.
 
 ## What delivery records did
 
@@ -81,7 +84,7 @@ With 200 storage nodes, 64 relays and blocks of 8 MiB:
 | | Before | After | Target |
 |---|---|---|---|
 | Round trips until a receipt | 8 | 3.1 | 3 |
-| ... with a third of each role down, in simulated time | not measured | at most 3.25 | 5 |
+| ... with a third of each role down, in simulated time | not measured | 4 | 5 |
 | Round trips until a verdict, with the wallet's link | 4.25 | 3.3 to 3.4 | 3 |
 | Packets that the producer sends per block, on one-core machines | 1,592 | 362 | 800 |
 | ... with a third of the storage nodes down | 2,400 to 2,900 | 650 to 780 | 1,200 |
@@ -93,7 +96,7 @@ The kernel's count on one loaded machine, with acknowledgments, is 523 packets p
 All of these figures precede the gate on relays, with which the 1,113 became 1,217.
 
 With a third down, about 430 of the producer's messages are requests to witness, because a mixed quorum needs two rounds to nearly every running server. That part still grows with the roster.
-Those rounds first followed the certificate, which made a receipt take 4 round trips. Now they run beside the dispersal whenever the previous certificate was short.
+Those rounds run beside the dispersal whenever the previous certificate was short, which saves a round trip.
 
 A start after 5,400 blocks with keys takes 0.7 to 1.0 s, on the producer's own disk or on an empty one.
 

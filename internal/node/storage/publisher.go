@@ -120,38 +120,47 @@ func (p *publisher) publishCertificate(ctx context.Context, pending *publication
 	}
 }
 
-// prepareCertificate logs the certificate and, at the same time, finds the witnesses that its signers lack.
-// Usually further votes arrive meanwhile, and their certificate replaces it, so that the producer needs no request.
+// prepareCertificate logs the certificate only after its witnesses, because a restarted node publishes its log without them.
 func (p *publisher) prepareCertificate(ctx context.Context, pending *publication) (mayPublish bool) {
-	var confirmation sync.WaitGroup
-	defer confirmation.Wait()
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
+	if !p.waitForWitnesses(ctx, pending) || !p.replicateCertificate(ctx, pending.record) {
+		return false
+	}
 	pending.takeWitnessedCertificate()
-	record, witnesses, confirmed := pending.record, p.replica.Witnesses(), make(chan error, 1)
+	return true
+}
+
+// waitForWitnesses finds the witnesses that the certificate's signers lack.
+// Usually further votes arrive first, and their certificate replaces it, so that the producer needs no request.
+func (p *publisher) waitForWitnesses(ctx context.Context, pending *publication) (isWitnessed bool) {
+	pending.takeWitnessedCertificate()
+	record, witnesses := pending.record, p.replica.Witnesses()
 	earlyResult := p.earlyWitnesses.getResult(record.Header.Hash())
-	switch {
-	case !p.needsWitnesses(pending) || timing.IsClosed(earlyResult):
-		confirmed <- nil
-	case witnesses.CheckLinks() != nil || !p.replica.IsAdmittedByTerm(record.Header):
-		return false
-	default:
-		confirmation.Go(func() { confirmed <- witnesses.ConfirmInMemory(ctx, record.Header, record.Certificate) })
+	if !p.needsWitnesses(pending) || timing.IsClosed(earlyResult) {
+		return true
 	}
-	if !p.replicateCertificate(ctx, record) {
+	if witnesses.CheckLinks() != nil || !p.replica.IsAdmittedByTerm(record.Header) {
 		return false
 	}
+	var confirmation sync.WaitGroup
+	defer confirmation.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	confirmed := make(chan error, 1)
+	confirmHeader := witnesses.ConfirmInMemory
+	if p.hasRepeatedVotes() {
+		confirmHeader = witnesses.ConfirmBesideSigners
+	}
+	confirmation.Go(func() { confirmed <- confirmHeader(ctx, record.Header, record.Certificate) })
 	select {
 	case pending.record.Certificate = <-pending.witnessed:
 		return true
 	case <-earlyResult:
+		return true
 	case err := <-confirmed:
-		if err != nil {
-			return false
-		}
+		return err == nil
 	}
-	pending.takeWitnessedCertificate()
-	return true
 }
 
 func (p *publication) takeWitnessedCertificate() {
@@ -162,11 +171,18 @@ func (p *publication) takeWitnessedCertificate() {
 }
 
 // needsWitnesses is false for a certificate that a crash may have lost after its verdict, while there is no start quorum:
-// any two thirds of the storage nodes must be able to serve that block.
+// any two thirds of the storage nodes must be able to serve that block. A logged certificate had its witnesses, and a header
+// of term 0 its reservation.
 func (p *publisher) needsWitnesses(pending *publication) bool {
 	record := pending.record
-	mayBeLost := !p.replica.IsCaughtUp() && (pending.isLogged || time.Since(p.startTime) >= repeatVotesInterval)
+	isRecreated := record.Header.Term == 0 && p.hasRepeatedVotes()
+	mayBeLost := !p.replica.IsCaughtUp() && (pending.isLogged || isRecreated)
 	return !mayBeLost && !p.replica.WasCertified(record.Header.Hash()) && !witness.IsWitnessedBy(p.runtime.Network, record.Certificate)
+}
+
+// hasRepeatedVotes reports whether this node has waited so long for a start quorum that its peers repeat their votes.
+func (p *publisher) hasRepeatedVotes() bool {
+	return !p.replica.IsCaughtUp() && time.Since(p.startTime) >= repeatVotesInterval
 }
 
 // replicateCertificate asks the signers first, because they were running a moment ago.

@@ -10,8 +10,9 @@ import (
 // The disks are those after a malicious aggregator skipped the certificate logs and every server crashed before a commit.
 func TestUnloggedCertificateIsReadableAfterARestartWithAThirdOfEachRoleDown(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		cluster.StopNodes(cluster.Storage[4:]...) // Otherwise one of the other four may get the certificate before it votes.
 		block := cluster.CertifyBlock(1)
-		cluster.WaitForCustody(block, cluster.Storage...)
+		cluster.WaitForCustody(block, cluster.Storage[:4]...)
 		restartWithAThirdDown(cluster, "ledger", storage.CertificateLogFileName)
 		cluster.RequireNoError(checkCertificate(cluster, block))
 	})

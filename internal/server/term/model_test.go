@@ -321,7 +321,7 @@ func (m *model) visitNextPhase(s modelState, index int, visit func(modelState, s
 
 // findViolation returns "" for a safe state. An active candidate that has dropped the header may reuse its height and its key.
 func (m *model) findViolation(s *modelState) string {
-	// Any two votes may be published as a certificate, by a malicious aggregator or by signers that have restarted.
+	// Any two votes may be published as a certificate, by a malicious aggregator, at any time.
 	// Only the witnesses stand between it and a receipt or a joint certificate.
 	voters := s.selectServers(func(server modelServer) bool { return server.hasVoted })
 	isAccepted := voters.countStorage() >= 2 && (s.isWitnessed || m.skipsRelayGate && voters.countRelays() >= 2)

@@ -25,8 +25,7 @@ const (
 )
 
 // witnessGate withholds a joint certificate until a witness quorum has its header, so that no later producer uses the
-// height of an available block. The storage certificate does not prove that: its aggregator may be malicious, and
-// restarted storage nodes publish it for readers without witnesses.
+// height of an available block. The storage certificate does not prove that: its aggregator may be malicious.
 type witnessGate struct {
 	certifier     *RelayCertifier
 	confirmations sync.WaitGroup
@@ -50,7 +49,7 @@ func newWitnessGate(certifier *RelayCertifier) *witnessGate {
 }
 
 // admitRecord reports whether record's header is witnessed. If not, it schedules the header's tally once it is.
-// The producer of a header of version 1 has reserved its height on a witness quorum.
+// The producer of a header of term 0 has reserved its height on a witness quorum.
 func (g *witnessGate) admitRecord(ctx context.Context, record ledger.Record) bool {
 	hash := record.Header.Hash()
 	if record.Header.Term == 0 || witness.IsWitnessedBy(g.certifier.runtime.Network, record.Certificate) || g.certifier.replica.WasCertified(hash) {

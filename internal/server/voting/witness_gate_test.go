@@ -1,9 +1,11 @@
 package voting_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -33,29 +35,59 @@ func (c *relayCluster) publishAsMaliciousAggregator(block storagetest.Block) {
 	c.sendToRelays(c.Storage[0], dispersal.KindRecord, dispersal.EncodeRecord(record))
 }
 
-func TestJointCertificateWaitsForAWitnessQuorum(t *testing.T) {
-	for name, publishCertificate := range map[string]func(*relayCluster, storagetest.Block){
-		"MaliciousAggregator": (*relayCluster).publishAsMaliciousAggregator,
-		"SignersRestart": func(c *relayCluster, _ storagetest.Block) {
-			c.StopNodes(c.Storage[:4]...)
-			c.StartNodes(c.Storage[:4]...)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runRelayTest(t, 3, func(_ *testing.T, c *relayCluster) {
-				block := c.disperseWithoutWitnesses()
-				publishCertificate(c, block)
-				c.WaitForCertificate(block)
-				c.sendToRelays(c.Storage[0], witness.KindWitnessed, block.Hash[:])
-				time.Sleep(time.Minute)
-				c.expectJointHeights(c.Relays[:3])
+func TestRestartedSignersPublishNoCertificateWithoutAWitnessQuorum(t *testing.T) {
+	runRelayTest(t, 3, func(t *testing.T, c *relayCluster) {
+		block := c.disperseWithoutWitnesses()
+		c.StopNodes(c.Storage[:4]...)
+		c.StartNodes(c.Storage[:4]...)
+		if time.Sleep(time.Minute); c.IsCertified(block) {
+			t.Error("the certificate is published, expected none before a witness quorum has the header")
+		}
+		c.startRelays(c.Relays[3])
+		time.Sleep(time.Minute)
+		c.expectJointHeights(c.Relays[:4], 1)
+	})
+}
 
-				c.startRelays(c.Relays[3])
-				time.Sleep(time.Minute)
-				c.expectJointHeights(c.Relays[:4], 1)
-			})
-		})
-	}
+// The disks are also those after a malicious aggregator skipped the certificate logs.
+func TestSignersWithoutAStartQuorumPublishTheirCertificateBesideTwoThirdsOfTheRelays(t *testing.T) {
+	runRelayTest(t, 3, func(_ *testing.T, c *relayCluster) {
+		block := c.disperseWithoutWitnesses()
+		c.StopNodes(c.ListNodes()...)
+		c.StartNodes(c.Storage[:4]...)
+		c.startRelays(c.Relays[:4]...)
+		c.WaitForCertificate(block)
+	})
+}
+
+func TestJointCertificateWaitsForAWitnessQuorum(t *testing.T) {
+	runRelayTest(t, 3, func(_ *testing.T, c *relayCluster) {
+		block := c.disperseWithoutWitnesses()
+		c.publishAsMaliciousAggregator(block)
+		c.WaitForCertificate(block)
+		c.sendToRelays(c.Storage[0], witness.KindWitnessed, block.Hash[:])
+		time.Sleep(time.Minute)
+		c.expectJointHeights(c.Relays[:3])
+
+		c.startRelays(c.Relays[3])
+		time.Sleep(time.Minute)
+		c.expectJointHeights(c.Relays[:4], 1)
+	})
+}
+
+func TestMaliciousServersCertifyNoBlockWithoutAWitnessQuorum(t *testing.T) {
+	runRelayTest(t, 3, func(t *testing.T, c *relayCluster) {
+		block := c.disperseWithoutWitnesses()
+		c.publishAsMaliciousAggregator(block)
+		time.Sleep(time.Minute)
+		// Every relay receives the votes of all three, so a malicious one can make this certificate.
+		joint := headertest.CertifyJoint(t, c.Network, c.Keys, block.Hash)
+		var violation error
+		if c.IsCertified(block) || joint.VerifyJoint(c.Network, block.Hash) == nil {
+			violation = errors.New("readers or light nodes accept a certificate of 4 storage nodes and 3 relays, which are no witness quorum")
+		}
+		knownissuetest.ExpectFailure(t, violation)
+	})
 }
 
 func TestRelaysTakeTheProducersAnnouncementOfTheWitnesses(t *testing.T) {

@@ -87,6 +87,20 @@ func (c *Client) ConfirmInMemory(ctx context.Context, blockHeader header.Header,
 	return c.newQuorum(blockHeader, certificate, false).Run(ctx)
 }
 
+// ConfirmBesideSigners is ConfirmInMemory for a certificate whose signers have just repeated their votes from their disks.
+// It counts them without a request, which they would refuse until they are current. It suffices only for readers.
+func (c *Client) ConfirmBesideSigners(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
+	quorum := c.newQuorum(blockHeader, certificate, false)
+	signers, storeAt := quorum.Signers, quorum.StoreAt
+	quorum.StoreAt = func(ctx context.Context, node roster.NodeID) (uint64, error) {
+		if signers[node] {
+			return 0, nil
+		}
+		return storeAt(ctx, node)
+	}
+	return quorum.Run(ctx)
+}
+
 func (c *Client) newQuorum(blockHeader header.Header, certificate header.Certificate, mustBeDurable bool) Quorum {
 	payload, signers := Request{Header: blockHeader}.Encode(), listSigners(c.network, certificate)
 	preferred := slices.DeleteFunc(c.listServers(), func(node roster.NodeID) bool { return !c.isReachable(node) })
