@@ -41,7 +41,7 @@ Single runs at commit 9ad156d, on 32 cores that other work kept at a load averag
 | `irregular-blocks`, `join-rush`, `round-trips`, `wide-area-rate`, `large-burst` | Passed. A light node wrote 0.95 times per block |
 | `scarce-relays` | No block missed, 0.87 times the CPU time, and normal afterwards, but a p99 of 54 s while throttled |
 | `scarce-relays-burst` | No block missed, but a p99 of 42 s, and still 17 s long after the burst |
-| `padding` | Its first block took 4.9 s. It also showed a mistake in the report, which extrapolated traffic beyond the last sample: 1.44 times the bytes, where the tables add up to 1.30. The 1.55 above was 1.51 |
+| `padding` | Its first block took 4.9 s. It also showed a mistake in the report, which extrapolated traffic beyond the last sample: 1.44 times the bytes, where the tables add up to 1.30. The 1.55 above was 1.51. A second run, with that corrected and a load average of 54, passed with 1.25 and 1.6 s |
 
 The throttled runs say little. A throttle grants wall-clock time, and on a busy machine a relay waits for a core during its 2 or 3 ms. The measured speed also varied between
 0.61 and 0.75, while the relays' CPU time moved the other way. Run both on an idle machine, and check the reference of 12 µs there.
