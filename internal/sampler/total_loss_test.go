@@ -57,6 +57,21 @@ func TestSlowDialsPostponeOnlyTheStandbysAfterATotalLoss(t *testing.T) {
 	}
 }
 
+// In a large roster, one connection and eight paths are fewer than the third of the relays that must then vouch for a block.
+func TestNextBlockAfterATotalLossAndALostCircuitNeedsNoStandby(t *testing.T) {
+	s := newSteadySimulation(t, 64, 1)
+	s.killRelays(selectAll)
+	s.configureRelays(selectAll, func(relay *testRelay) { *relay = testRelay{greetingDelay: slowDialDuration} })
+	s.published = nil
+	s.advanceClock(5 * time.Second)
+	s.loseCircuits(func(circuit testCircuit) bool { return circuit.Class == 0 })
+	next := s.publishBlock(s.newBlock(13))
+	s.advanceClock(2 * time.Second)
+	if s.requireStatus(next, StatusAvailable); s.connections.CountOpen() == s.connections.TargetCount {
+		t.Errorf("all %d connections are open, expected postponed standbys", s.connections.TargetCount)
+	}
+}
+
 func TestOneBusyRelayGetsTheOffersAndUploadsAfterATotalLoss(t *testing.T) {
 	s := newSteadySimulation(t, 21, 1)
 	s.killRelays(selectAll)

@@ -128,9 +128,9 @@ func (t *Table) isRetained(b *Block) bool {
 
 // requestThroughOtherRelays repeats one class of a block that has all samples but is not known to be retained.
 // In a large roster, eight paths and the connections that do not lie are fewer than a third of the relays.
+// It does not wait for missing connections, which busy relays may postpone for a minute.
 func (t *Table) requestThroughOtherRelays(b *Block) {
-	targetCount := t.connections.TargetCount
-	needsThird := t.hasLostCircuit && connections.GetFaultLimit(len(t.Network.Relays)) >= targetCount && t.connections.CountOpen() == targetCount
+	needsThird := t.hasLostCircuit && connections.GetFaultLimit(len(t.Network.Relays)) >= t.connections.TargetCount
 	if !needsThird || t.IsPruned(b) || b.Height <= t.prunedHeight && !t.isRecent(b) && !t.isRenewalCandidate(b) {
 		return
 	}
