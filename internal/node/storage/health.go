@@ -42,7 +42,7 @@ func newHealth(runtime *service.Runtime, shards *shardstore.Store, record *signi
 			Name: "dasnet_storage_disk_healthy", Help: "0 from a failed write until a probe write succeeds, otherwise 1.",
 		}),
 		diskErrors: factory.NewCounter(prometheus.CounterOpts{
-			Name: "dasnet_storage_disk_errors_total", Help: "Failed writes of shards or of the signing record.",
+			Name: "dasnet_storage_disk_errors_total", Help: "Failed writes of shards, of the signing record or of the term.",
 		}),
 	}
 	h.diskHealthy.Set(1)
@@ -81,7 +81,7 @@ func (h *health) isDiskHealthy() bool { return h.getFailedSize() == 0 }
 // run probes a failed disk until it accepts writes again.
 func (h *health) run(ctx context.Context) error {
 	timing.RunPeriodically(ctx, probeInterval, func() {
-		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil {
+		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil && h.replica.PersistTerm() == nil {
 			h.runtime.Logger.Info("disk accepts writes again")
 			h.updateState(func() { h.failedSize = 0 })
 		}

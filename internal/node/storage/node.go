@@ -111,12 +111,13 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		return nil, err
 	}
 	n.replica, err = dispersal.NewReplica(runtime, n.shards, dispersal.Events{
-		OnHeader:      n.earlyWitnesses.handleHeader,
-		OnBlock:       n.handleBlock,
-		OnCertificate: n.handleCertificate,
-		OnFraud:       n.handleFraud,
-		OnMisencoded:  func(rejected header.Header) { n.rejector.HandleMisencoded(rejected) },
-		OnUnavailable: func(record ledger.Record) { n.recoverer.StartRecovery(record) },
+		OnHeader:           n.earlyWitnesses.handleHeader,
+		OnBlock:            n.handleBlock,
+		OnCertificate:      n.handleCertificate,
+		OnFraud:            n.handleFraud,
+		OnMisencoded:       func(rejected header.Header) { n.rejector.HandleMisencoded(rejected) },
+		OnUnavailable:      func(record ledger.Record) { n.recoverer.StartRecovery(record) },
+		OnTermWriteFailure: func(size int, err error) { n.health.reportWriteFailure(size, err) },
 		HasSigned: func(height uint64, hash header.Hash) bool {
 			return record.hasClaim(shardstore.Key{Height: height, Hash: hash})
 		},

@@ -64,6 +64,8 @@ type Events struct {
 	// OnUnavailable reports that no server supplied a known header's block. It
 	// repeats with backoff.
 	OnUnavailable func(ledger.Record)
+	// OnTermWriteFailure is term.Ledger.OnWriteFailure.
+	OnTermWriteFailure func(size int, err error)
 	// HasSigned reports whether this node has voted for a header. It must not block.
 	HasSigned func(height uint64, hash header.Hash) bool
 }

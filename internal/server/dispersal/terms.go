@@ -9,9 +9,14 @@ import (
 )
 
 func (r *Replica) serveTerms() (err error) {
-	r.terms, err = term.NewServer(r.runtime, term.Ledger{IsCurrent: r.syncer.IsCurrent, GetHead: r.ledger.Head, ListHeaders: r.listReportedHeaders})
+	r.terms, err = term.NewServer(r.runtime, term.Ledger{
+		IsCurrent: r.syncer.IsCurrent, GetHead: r.ledger.Head, ListHeaders: r.listReportedHeaders, OnWriteFailure: r.events.OnTermWriteFailure,
+	})
 	return err
 }
+
+// PersistTerm is term.Server.PersistState.
+func (r *Replica) PersistTerm() error { return r.terms.PersistState() }
 
 func (r *Replica) listReportedHeaders(firstHeight uint64, limit int) (headers []term.ReportedHeader) {
 	for _, record := range r.listReportedRecords(firstHeight, limit) {

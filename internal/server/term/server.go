@@ -33,6 +33,8 @@ type Ledger struct {
 	ListHeaders func(firstHeight uint64, limit int) []ReportedHeader
 	// GetHead returns the highest certified height.
 	GetHead func() uint64
+	// OnWriteFailure, if not nil, receives each failed write of the State in place of the log. size is the file's maximum, in bytes.
+	OnWriteFailure func(size int, err error)
 }
 
 // Server keeps the State of a storage node or relay. It is safe for concurrent use.
@@ -126,12 +128,19 @@ func (f *stateFile) fetchStatus(ctx context.Context, mesh transport.Mesh, peer r
 	return fetched.highestHeight, f.mergeRecords(fetched.state.Claim, fetched.state.Allocation)
 }
 
+// PersistState returns nil once the State is on disk. It does not call Ledger.OnWriteFailure.
+func (s *Server) PersistState() error { return s.file.saveState(s.file.getState()) }
+
 func (s *Server) saveState() error {
-	if err := s.file.saveState(s.file.getState()); err != nil {
+	switch err := s.PersistState(); {
+	case err == nil:
+		return nil
+	case s.ledger.OnWriteFailure != nil:
+		s.ledger.OnWriteFailure(maxStateSize, err)
+	default:
 		s.runtime.Logger.Warn("cannot write the term", "error", err)
-		return errWrite
 	}
-	return nil
+	return errWrite
 }
 
 // handleRecord takes the allocation that the producer sends on each new link. It stays in memory,
