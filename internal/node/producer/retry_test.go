@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -166,6 +167,20 @@ func TestRetriesAndRestartsRenewAnUnsentReceiptAndItsKeyAgesFromItsDelivery(t *t
 		time.Sleep(20 * time.Second)
 		f.restartProducer(t.TempDir())
 		f.submitWithKey("block", "key", http.StatusOK, 1)
+	})
+}
+
+// The rounds of a late receipt take more than a quarter of the retention period. The highest receipt never expires, so there are two.
+func TestReceiptDoesNotExpireWhileItsSubmissionWaits(t *testing.T) {
+	runCustomTest(t, setup{options: defaultOptions, configure: setRetention(20 * time.Second)}, func(_ *testing.T, f *fixture) {
+		f.StopNodes(f.Storage[4:]...)
+		f.mesh.SetDelay(700 * time.Millisecond)
+		var submissions sync.WaitGroup
+		for index := range uint64(2) {
+			submissions.Go(func() { f.submitWithKey("block", fmt.Sprint(index), http.StatusOK, index+1) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		submissions.Wait()
 	})
 }
 

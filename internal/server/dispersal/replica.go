@@ -135,6 +135,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		peers:   peerset.New(runtime.Mesh, runtime.Network),
 		cache:   blockcache.New(runtime.Self.Role, records, runtime.Network.Retention),
 		fetches: newFetchTable(runtime),
+		flushes: flushTable{flushLedger: records.Flush},
 		tasks:   taskgroup.New(),
 
 		runID:             rand.Uint64(),

@@ -19,12 +19,17 @@ import (
 const (
 	// flushTimeout is how long a stalled disk delays the certificate of a block that needs this server as a witness.
 	flushTimeout = 500 * time.Millisecond
+	// lateFlushTimeout replaces flushTimeout for a late receipt. Each such request starts a new
+	// flush, so a disk that is slower than this timeout never confirms one.
+	lateFlushTimeout = 10 * time.Second
 	// maxFlushCount exceeds the number of blocks in flight.
 	maxFlushCount = 2 * header.HeightWindow
 )
 
 // flushTable lets the requests of all aggregators and rounds for one header share a flush of the ledger.
 type flushTable struct {
+	flushLedger func(context.Context) error
+
 	mutex   sync.Mutex
 	flushes []*flush // oldest first
 }
@@ -32,7 +37,7 @@ type flushTable struct {
 type flush struct {
 	hash        header.Hash
 	incarnation uint64
-	deadline    time.Time
+	startTime   time.Time
 	done        chan struct{}
 	err         error // valid after done
 }
@@ -41,7 +46,7 @@ type flush struct {
 func (r *Replica) Witnesses() *witness.Client { return r.witnesses }
 
 // serveWitnessRequest stores a header, and answers if this server's term admits it.
-func (r *Replica) serveWitnessRequest(_ context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
+func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 	request, err := witness.DecodeRequest(payload)
 	if err != nil {
 		return nil, err
@@ -73,7 +78,11 @@ func (r *Replica) serveWitnessRequest(_ context.Context, from roster.NodeID, pay
 		return nil, fmt.Errorf("the latest term does not admit the header of term %d at height %d", record.Header.Term, record.Header.Height)
 	}
 	reply := witness.Reply{Incarnation: r.runID + generation, HasShards: isLate && r.source.GetHeldShards(record.Header) != 0}
-	reply.IsDurable = r.startFlush(record.Header.Hash(), reply.Incarnation, isLate || added != 0).wait()
+	timeout := flushTimeout
+	if isLate {
+		timeout = lateFlushTimeout
+	}
+	reply.IsDurable = r.startFlush(record.Header.Hash(), reply.Incarnation, isLate || added != 0).waitForResult(ctx, timeout)
 	return reply.Encode(), nil
 }
 
@@ -87,21 +96,22 @@ func (r *Replica) startFlush(hash header.Hash, incarnation uint64, isChanged boo
 			return earlier
 		}
 	}
-	started := &flush{hash: hash, incarnation: incarnation, deadline: time.Now().Add(flushTimeout), done: make(chan struct{})}
+	started := &flush{hash: hash, incarnation: incarnation, startTime: time.Now(), done: make(chan struct{})}
 	t.flushes = append(t.flushes[max(0, len(t.flushes)+1-maxFlushCount):], started)
 	r.startTask(func() {
 		defer close(started.done)
-		started.err = r.ledger.Flush(r.ctx)
+		started.err = t.flushLedger(r.ctx)
 	})
 	return started
 }
 
-// wait reports whether the flush succeeds by its deadline, or has succeeded since.
-func (f *flush) wait() bool {
-	if timeout := time.Until(f.deadline); timeout > 0 {
+// waitForResult reports whether the flush succeeds within timeout of its start, or has succeeded since.
+func (f *flush) waitForResult(ctx context.Context, timeout time.Duration) bool {
+	if remaining := timeout - time.Since(f.startTime); remaining > 0 {
 		select {
 		case <-f.done:
-		case <-time.After(timeout):
+		case <-ctx.Done():
+		case <-time.After(remaining):
 		}
 	}
 	return timing.IsClosed(f.done) && f.err == nil

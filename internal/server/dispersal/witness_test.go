@@ -93,6 +93,34 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 	})
 }
 
+// A third of the storage nodes are down, so the receipt needs every other one.
+func TestLateReceiptWaitsForASlowDisk(t *testing.T) {
+	for _, flushDuration := range []time.Duration{600 * time.Millisecond, 3 * time.Second} {
+		t.Run(flushDuration.String(), func(t *testing.T) {
+			runCluster(t, 6, func(t *testing.T, c *cluster) {
+				record := c.certifyHeader(c.commitBlock(1, 1000).header)
+				for _, n := range c.nodes[4:6] {
+					n.stop()
+				}
+				slow := c.nodes[0]
+				slow.flushes.mutex.Lock()
+				slow.flushes.flushLedger = func(ctx context.Context) error {
+					time.Sleep(flushDuration)
+					return slow.ledger.Flush(ctx)
+				}
+				slow.flushes.mutex.Unlock()
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				start, renewer := time.Now(), witness.NewRenewer(witness.NewClient(c.network, c.producer.Mesh, nil))
+				requireNoError(t, renewer.Renew(ctx, record.Header, record.Certificate, func() { t.Error("storage nodes lack shards") }))
+				if elapsed := time.Since(start); elapsed < flushDuration {
+					t.Errorf("the renewal ended after %v, before the flush of %v", elapsed, flushDuration)
+				}
+			})
+		})
+	}
+}
+
 func TestWitnessReplyChangesOnlyWithARestart(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		payload, server := witness.Request{Header: c.signHeader(1, 0)}.Encode(), c.nodes[0].runtime

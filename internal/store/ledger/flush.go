@@ -21,3 +21,21 @@ func (l *Ledger) Flush(ctx context.Context) error {
 	}
 	return errNotDurable
 }
+
+// serveFlushes answers first and every waiting Flush with one commit. With a commit
+// for each, the queue would grow without bound while updates arrive faster than commits.
+func (l *Ledger) serveFlushes(first chan<- bool) {
+	waiters := []chan<- bool{first}
+	for {
+		select {
+		case next := <-l.flushes:
+			waiters = append(waiters, next)
+		default:
+			isCommitted := l.commitUpdates(l.getCutoff())
+			for _, waiter := range waiters {
+				waiter <- isCommitted
+			}
+			return
+		}
+	}
+}

@@ -37,8 +37,8 @@ func (l *Ledger) runWriter() {
 			return
 		case <-l.wake:
 			l.commitUpdates(l.getCutoff())
-		case isCommitted := <-l.flushes:
-			isCommitted <- l.commitUpdates(l.getCutoff())
+		case first := <-l.flushes:
+			l.serveFlushes(first)
 		case <-tick.C:
 			tick.Reset(timing.GetTickDelay(commitInterval))
 			l.commitUpdates(l.getCutoff())

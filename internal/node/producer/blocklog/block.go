@@ -62,6 +62,8 @@ type Block struct {
 	lease *service.Lease // of a pending block
 	// expiresAt applies to every state but StatePending.
 	expiresAt time.Time
+	// waiterCount submissions wait for the receipt. See Log.AddWaiter.
+	waiterCount int
 	// requiresKey means that the receipt may have been sent from another disk, so no submission without a key joins the block.
 	requiresKey bool
 	hasFile     bool  // whether its block file may exist

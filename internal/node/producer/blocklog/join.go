@@ -18,7 +18,7 @@ func (l *Log) FindByKey(key header.KeyDigest) (found *Block) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, block := range l.blocks {
-		if slices.Contains(block.keys, key) && !block.isExpired() && (found == nil || found.state != StateDelivered || block.state == StateDelivered) {
+		if slices.Contains(block.keys, key) && !l.isExpired(block) && (found == nil || found.state != StateDelivered || block.state == StateDelivered) {
 			found = block
 		}
 	}
@@ -28,7 +28,23 @@ func (l *Log) FindByKey(key header.KeyDigest) (found *Block) {
 // HasKeyInHeader reports whether the block's header has the digest of an idempotency key.
 func (b *Block) HasKeyInHeader() bool { return b.Term > 0 && b.key != (header.KeyDigest{}) }
 
-func (b *Block) isExpired() bool { return b.state != StatePending && time.Now().After(b.expiresAt) }
+// isExpired requires l.mutex.
+func (l *Log) isExpired(block *Block) bool {
+	isAwaited := block.state == StateCertified && block.waiterCount > 0 && time.Since(block.certifiedAt) <= receiptAgeDivisor*l.maxReceiptAge
+	return block.state != StatePending && !isAwaited && time.Now().After(block.expiresAt)
+}
+
+// AddWaiter keeps the unsent receipt of block from expiring until removeWaiter is called, but not beyond the retention of the block.
+func (l *Log) AddWaiter(block *Block) (removeWaiter func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	block.waiterCount++
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		block.waiterCount--
+	}
+}
 
 // Join returns the block that a submission repeats, or nil. With a key, that is the key's block. Without one, it is a
 // block with the same bytes whose receipt was never sent. A missing block takes over the upload, and becomes pending.
@@ -60,7 +76,7 @@ func (l *Log) listUndelivered() (blocks []*Block) {
 	for _, block := range l.blocks[l.searchLocked(l.files.oldDiskHeight.getHeight()+1):] {
 		// The receipt of a block with a key raises no revision, so a disk cannot tell whether it was sent after a backup.
 		requiresKey := block.requiresKey || block.IsRestored && block.HasKeyInHeader()
-		if block.state < StateDelivered && !requiresKey && !block.isExpired() {
+		if block.state < StateDelivered && !requiresKey && !l.isExpired(block) {
 			blocks = append(blocks, block)
 		}
 	}

@@ -19,7 +19,10 @@ func (l *Log) Run(ctx context.Context) error {
 		isRunning = timing.Sleep(ctx, pruneInterval)
 		blocks := l.takeOutdatedBlocks()
 		for index, block := range blocks {
-			block.fileMutex.Lock()
+			if !block.fileMutex.TryLock() { // MarkDelivered holds it while it waits for servers.
+				l.markOutdated(blocks[index : index+1])
+				continue
+			}
 			err := l.updateFiles(block)
 			block.fileMutex.Unlock()
 			if err != nil {
@@ -55,7 +58,7 @@ func (l *Log) expireBlocksLocked() {
 	var expired []*Block
 	receiptCount := 0
 	for _, block := range slices.Backward(l.blocks) {
-		isJoinable := !block.isExpired() && (block.state != StateDelivered || len(block.keys) > 0)
+		isJoinable := !l.isExpired(block) && (block.state != StateDelivered || len(block.keys) > 0)
 		switch {
 		case block.state >= StateCertified && (receiptCount == 0 || isJoinable && receiptCount < maxReceiptCount):
 			receiptCount++

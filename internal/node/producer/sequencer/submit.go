@@ -61,6 +61,7 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 	if err != nil {
 		return nil, s.addTimeoutCause(err)
 	}
+	defer s.log.AddWaiter(block)()
 	if !isNew {
 		s.retries.endBackoff(block)
 	}
