@@ -13,7 +13,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/producer"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
-	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -88,9 +87,7 @@ func TestHeaderThatTheNextTermHasMissedIsNeverCertified(t *testing.T) {
 		f.RequireNoError(f.stop())
 		f.restartProducer(t.TempDir())
 		f.RequireNoError(f.stop())
-		missed := f.NewBlock(2, 0)
-		missed.Header = header.Header{Height: 2, Term: 1, Commitment: missed.Header.Commitment}.Sign(f.Network, f.Keys[f.Producer])
-		missed.Hash = missed.Header.Hash()
+		missed := f.newBlockInTerm(2, 1)
 		f.StopNodes(f.Relays[0])
 		f.StartCustomNode(f.Relays[0], func(*service.Runtime) []func(context.Context) error { return nil })
 		var rows []square.HalfRow
