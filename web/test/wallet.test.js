@@ -73,6 +73,8 @@ describe("the example wallet", { timeout: 5 * TIMEOUT_MS }, () => {
   it("shows a rejected block above the head after a reload, in the mode that was selected", async () => {
     const row = page.locator('tr:has(td:text-is("5")):has(.rejected)');
     await row.waitFor();
+    // The rejection arrives with a relay's greeting, before the samples of the head.
+    await page.locator('tr:has(td:text-is("4")):has(.available)').waitFor();
     await page.getByLabel("Save data").click();
     await page.getByText("Idle.").waitFor();
     await page.reload();

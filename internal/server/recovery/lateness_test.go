@@ -64,7 +64,14 @@ func TestLateUncertifiedBlockStartsNoRecovery(t *testing.T) {
 		if count := cluster.SumMetric("dasnet_recovery_pending_blocks", cluster.Storage...); count != 0 {
 			t.Errorf("%v recoveries are pending, expected 0", count)
 		}
-		repeatCall(cluster, block, 10*time.Second)
+		// A link that is this slow can time out, so only answered calls count.
+		for start, answerCount := time.Now(), 0; time.Since(start) < 10*time.Second || answerCount == 0; time.Sleep(200 * time.Millisecond) {
+			if _, err := sendCall(cluster, cluster.Storage[0], block.Header); err == nil {
+				answerCount++
+			} else if time.Since(start) > 2*time.Minute {
+				t.Fatalf("no call was answered within 2 minutes: %v", err)
+			}
+		}
 		requireNoCall(t, cluster, block)
 		cluster.Hub.SetConditions(transporttest.Conditions{})
 		cluster.WaitForCertificate(block)
