@@ -37,3 +37,8 @@ The limit is the CPU time over 32 cores, 230 s. Lane 1 and the longest shard, on
 - `time (COMMAND) >LOG` writes the times to the log too. The first version therefore lost every result. A step now counts as failed until it reports one.
 - Background jobs of a script ignore SIGINT, and their children inherit that, so each step resets it.
 - `npm ci` replaces directories that `go list ./...` and a release test traverse. It now ends before any lane starts.
+
+## On the idle machine
+
+With warm build caches on 32 cores, the first complete run took 337 s and 8,240 CPU seconds. The race and other variants were the longest lane, at 322 s.
+It found two races in tests, which no run on the busy machine had shown.
