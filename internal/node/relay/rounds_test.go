@@ -18,7 +18,7 @@ func (i *interceptor) countWrites(senderIndex, receiverIndex int) int {
 	}))
 }
 
-func TestBlockCostsTwoWritesPerPeerWithItsRenewalsAndHeartbeats(t *testing.T) {
+func TestBlockWithSlackCostsThreeWritesPerPeerWithItsRenewalsAndHeartbeats(t *testing.T) {
 	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		openAllPaths(t, c)
 		client := connectRawClient(t, c, 0)
@@ -26,9 +26,9 @@ func TestBlockCostsTwoWritesPerPeerWithItsRenewalsAndHeartbeats(t *testing.T) {
 		countWrites := func() int {
 			return links.countWrites(validPath.Middle, validPath.Entry) + links.countWrites(validPath.Entry, validPath.Middle)
 		}
-		// The entry of validPath is no middle, and so only pushes.
+		// The entry of validPath is no middle, and so only pushes. Both send a heartbeat after the delivery.
 		var renewal *clientCircuit
-		for height, expected := range []int{2, 3, 3, 3, 3} {
+		for height, expected := range []int{2, 5, 5, 5, 5} {
 			initialCount := countWrites()
 			if height > 0 {
 				c.DisperseBlock(c.NewBlock(uint64(height), 0))

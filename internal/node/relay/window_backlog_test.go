@@ -132,7 +132,7 @@ func TestBlocksOfABacklogShareTheirWrites(t *testing.T) {
 		client.writeCount.Store(0)
 		initialCount := links.countWrites(validPath.Middle, validPath.Entry)
 		links.injectFrames(links.stopDropping()...)
-		time.Sleep(time.Second)
+		time.Sleep(500 * time.Millisecond) // The heartbeat that follows a delivery leaves later.
 		for _, block := range blocks {
 			for _, circuit := range circuits {
 				client.requireOneReply(t, circuit, block, nil)
@@ -140,6 +140,10 @@ func TestBlocksOfABacklogShareTheirWrites(t *testing.T) {
 		}
 		if relayWrites, clientWrites := links.countWrites(validPath.Middle, validPath.Entry)-initialCount, client.writeCount.Load(); relayWrites > 2 || clientWrites > 2 {
 			t.Errorf("%d writes to a peer and %d to a subscriber, expected at most 2 each: one block, and then three together", relayWrites, clientWrites)
+		}
+		time.Sleep(500 * time.Millisecond)
+		if relayWrites, clientWrites := links.countWrites(validPath.Middle, validPath.Entry)-initialCount, client.writeCount.Load(); relayWrites > 3 || clientWrites > 2 {
+			t.Errorf("%d writes to a peer and %d to a subscriber, expected only one more heartbeat for all blocks", relayWrites, clientWrites)
 		}
 	})
 }

@@ -26,7 +26,7 @@ const (
 	RatingTimely Rating = iota
 	// RatingTrailing means that the receiver's pushes of consecutive blocks were late.
 	RatingTrailing
-	// RatingExcluded means that the sender routes no circuit through the receiver, after repeated faults.
+	// RatingExcluded means that the sender routes no circuit through the receiver, and asks it to dismiss its subscribers.
 	RatingExcluded
 )
 

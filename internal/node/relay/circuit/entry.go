@@ -100,6 +100,7 @@ func (e *entry) reportDelivery(now rounds.Time, height uint64) {
 	delay := e.Monitor.StretchTimeout(entryHop.minTimeout, entryHop.maxLag) - entryHop.minTimeout
 	if height > e.deliveredHeight && (e.deliveredHeight == e.reportedHeight || delay == 0) {
 		e.deliveredHeight, e.deliveredAt = height, now
+		e.Monitor.RecordDelivery()
 	}
 	if e.deliveredHeight > e.reportedHeight && now-e.deliveredAt >= delay {
 		e.reportedHeight = e.deliveredHeight

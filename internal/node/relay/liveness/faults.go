@@ -29,6 +29,8 @@ const (
 type faultHistory struct {
 	// cancelledUntil is the end of an exclusion that the limit has cancelled.
 	excludedUntil, cancelledUntil rounds.Time
+	// isReplaceable is set if the other relays had the slack for the peer's subscribers when it missed the deadline that excludes it.
+	isReplaceable bool
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
 	nextExclusion time.Duration
 	faultAt       rounds.Time
@@ -74,7 +76,7 @@ func (h *faultHistory) expireFaults(now rounds.Time) {
 		h.cancelledUntil = 0
 	}
 	if now >= h.excludedUntil {
-		h.excludedUntil = 0
+		h.excludedUntil, h.isReplaceable = 0, false
 	}
 }
 
@@ -87,7 +89,7 @@ func (p *peerState) recordFault(now rounds.Time, firstDuration time.Duration) {
 
 func (p *peerState) getRating(now rounds.Time) relayproto.Rating {
 	switch {
-	case p.incarnation != 0 && p.isExcludedAgain():
+	case p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable):
 		return relayproto.RatingExcluded
 	case p.trailing.count > 1 && now-p.trailing.trailedAt < trailingLifetime:
 		return relayproto.RatingTrailing
@@ -99,7 +101,10 @@ func (p *peerState) getRating(now rounds.Time) relayproto.Rating {
 func (m *Monitor) RecordMiss(relayIndex int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.relays[relayIndex].recordFault(m.now, firstExclusion)
+	if state := &m.relays[relayIndex]; state.isUp() {
+		state.isReplaceable = m.canReplace(state)
+		state.recordFault(m.now, firstExclusion)
+	}
 }
 
 // RecordPush notes the arrival of a peer's push.

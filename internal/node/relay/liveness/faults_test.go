@@ -124,3 +124,16 @@ func TestWeightFallsGraduallyAndLeavesNoShareAboveItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
+	const slowIndex = 1
+	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: relayproto.RatingTimely} {
+		m := newTestMonitor(60)
+		m.now = time.Second
+		m.networkLoad.Store(load)
+		m.RecordMiss(slowIndex)
+		if rating := m.relays[slowIndex].getRating(m.now); rating != expected {
+			t.Errorf("the rating at load %d is %d, expected %d", load, rating, expected)
+		}
+	}
+}

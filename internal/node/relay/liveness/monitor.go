@@ -46,10 +46,11 @@ type Monitor struct {
 	changeHandlers []func(relayIndex int, isUp bool)
 	dismissShare   func(share float64)
 
-	mutex  sync.Mutex
-	now    rounds.Time
-	relays []peerState // By relay index, including this relay.
-	weight float64
+	mutex    sync.Mutex
+	now      rounds.Time
+	relays   []peerState // By relay index, including this relay.
+	weight   float64
+	delivery deliveryCheck
 }
 
 // Table is an immutable view of the relays. Its slices are indexed by relay.
@@ -274,6 +275,7 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 			}
 		}
 		quorumHeardAt := m.FindQuorumValue(func(relayIndex int) rounds.Time { return m.relays[relayIndex].heardAt })
+		hasDeadline = m.checkDelivery(quorumHeardAt)
 		for index := range m.relays {
 			state := &m.relays[index]
 			if index != selfIndex && quorumHeardAt-state.heardAt > idleSilence {
