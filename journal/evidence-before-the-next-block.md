@@ -34,3 +34,6 @@ Both changes were measured together. Each has a test in simulated time that fail
 
 The runs above 5 s are those in which some relays were found down at 1.5 s and the others at 3.5 s. A node that fails over to one of the
 latter waits 2.5 s for the answer to its Subscribe. Without slack, an entry that fails after its last frame is still found only with the next block.
+
+`relays-cpu-throttled` failed in one of four runs afterwards, and in none of three before. Its block 6 took 2,675 ms, with a limit of 2 s, because two throttled relays were
+excluded only at block 7. One run before the change also had such a late exclusion, and took 1,845 ms. The cause of the late exclusion is not known.
