@@ -111,6 +111,10 @@ func checkBurstRejection(c *relaytest.Cluster, node *light.Node, blocks []storag
 	if count := len(blocks) - countEvidence(node, blocks)[""]; count < len(blocks) {
 		violation = fmt.Errorf("%d of %d blocks were rejected within %v", count, len(blocks), rejectionDeadline)
 	}
-	c.WaitForStatus(node, light.StatusRejected, blocks...)
+	// The deadline is for all blocks together, because their order varies.
+	time.Sleep(time.Minute)
+	if count := countEvidence(node, blocks)[""]; count > 0 {
+		c.RequireNoError(fmt.Errorf("%d of %d blocks were not rejected a minute later", count, len(blocks)))
+	}
 	return violation
 }
