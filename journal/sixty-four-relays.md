@@ -32,7 +32,7 @@ the light nodes on 94 more, and the reader with the clock on one.
 Predictions: without a fault, a p99 of 2.5 to 3 s; the burst in 9 to 12 s; the loss of the relays in 10 to 15 s, because the 43 that remain are then nearly saturated.
 With the new relay alone and the old light node, no collapse without a fault, but one after the burst.
 
-## Four runs of the main job
+## Five runs of the main job
 
 The worst block's p99 in seconds. Each run had other machines, so differences below about 30% may be noise.
 
@@ -43,7 +43,10 @@ The worst block's p99 in seconds. Each run had other machines, so differences be
 | 2. With terms and header version 2; renewals restart slowly, and a failover names its entry to one standby | 4.6 | 3.6 | 2.1 | 10.3 | 15.0 | 0 |
 | 3. Urgent work does not yield; load rises within one block; the next entry follows weights | 2.8 | 2.8 | 1.5 | 9.3 | 8.1 | 0 |
 | 4. 5102dea: the witness gate, and a probe's timeout fixed when it is sent | 2.3 | 2.3 | 1.6 | 8.1 | 7.8 | 0 |
+| 5. 565e4c0: [evidence before the next block](evidence-before-the-next-block.md) | 2.7 | 2.5 | 1.9 | 10.7 | 10.5 | 0 |
 | Target | 3 | 3 | 15 | 15 | 15 | 0 |
+
+The fifth run is slower than the fourth. Its change adds no packets here (7,561 against 7,616), and relays used 15% more CPU time without a fault, so I suspect slower machines. One run cannot tell.
 
 The predictions for the steady state and the burst were right. I did not run the new relay with the old light node, so that prediction is untested.
 [constant-rate.md](constant-rate.md), [slack.md](slack.md), [terms.md](terms.md) and [pipeline-by-credit.md](pipeline-by-credit.md) give what each change gains by itself on one machine.
