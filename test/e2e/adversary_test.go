@@ -115,7 +115,8 @@ func TestColludingMajorityDeceivesOneVictim(t *testing.T) {
 		]
 		block = [
 		  { behavior = "honest" },
-		  { behavior = "selective-disclosure", options = { audience = "victim", duration = "25s" } },
+		  # The attack must outlast the run, which ends 25 s later. Colluders serve everyone after it.
+		  { behavior = "selective-disclosure", options = { audience = "victim", duration = "2m" } },
 		  { behavior = "honest", gap = "20s" }, # The victim's circuits through the honest exit must time out first.
 		]`)
 	network := launchDevnet(t, t.TempDir(), withSmallNetwork("--scenario", path, "--light", "80")...)
