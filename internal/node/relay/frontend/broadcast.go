@@ -35,7 +35,10 @@ func (f *Frontend) Broadcast(evidence lightproto.Message) {
 		}
 	})
 	go func() {
-		f.spreadWrites(subscribed, subscriberSpread)
+		// Even a relay without subscribers lets entries go first, so that a node asks only its entry for a proof.
+		if f.spreadWrites(subscribed, subscriberSpread); len(subscribed) == 0 {
+			timing.Sleep(f.sessionContext, broadcastInterval)
+		}
 		spread := min(max(standbySpread, time.Duration(standbyCount)*time.Second/maxStandbyWriteRate), maxStandbySpread)
 		// The writes that are already scheduled come first, so that together they keep the rate.
 		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, maxStandbyWriteRate))
