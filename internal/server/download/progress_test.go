@@ -56,6 +56,27 @@ func TestBacklogPostponesAStallOnlyWithinItsLimit(t *testing.T) {
 	}
 }
 
+func TestResumedBroadcastPostponesTheNextRoundOnlyWithinItsLimit(t *testing.T) {
+	after := testStart.Add
+	for name, test := range map[string]struct {
+		rowCount int
+		others   activity
+		expected time.Duration
+	}{
+		"rows before the stall":   {1, activity{lastLowerRow: after(time.Second - time.Millisecond)}, time.Second + testTimeout},
+		"rows of a higher height": {1, activity{lastRow: after(2 * time.Second)}, time.Second + testTimeout},
+		"rows of a lower height":  {1, activity{lastLowerRow: after(2 * time.Second)}, 2*time.Second + 2*testTimeout},
+		"endless lower heights":   {1, activity{lastLowerRow: after(time.Hour)}, maxBacklogDelay},
+		"guaranteed rows":         {12, activity{lastLowerRow: after(time.Hour)}, time.Second + testTimeout},
+	} {
+		p := newTestProgress(test.rowCount)
+		p.beginRound(after(time.Second), testTimeout)
+		if actual := p.getRoundTime(test.others, testTimeout, false).Sub(testStart); actual != test.expected {
+			t.Errorf("%s: the second round is due after %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestWaitForMemoryRestartsTheBroadcastUnlessItsRowsWereEvicted(t *testing.T) {
 	p, later := newTestProgress(0), testStart.Add(time.Minute)
 	for _, expected := range []state{stateReceiving, stateStalled} {

@@ -147,7 +147,7 @@ func (d *Download) pullFromPeer(peer roster.NodeID) {
 		isComplete = isComplete || p.isDisputed && !p.isMisencoded() && holdings.Rows.Count() >= d.geometry.K
 	})
 	rowLimit := min(d.geometry.K/pullSpread, dispersalproto.MaxBodySize/d.geometry.EncodedHalfRowSize())
-	for hasDelivered := false; d.getProgress().canPull(isComplete, time.Now(), timeout); hasDelivered = true {
+	for hasDelivered := false; d.canPullNow(isComplete, timeout); hasDelivered = true {
 		if !hasDelivered {
 			d.addPaddingRows(holdings.PaddingProof, deliveryPull)
 		}
@@ -164,6 +164,11 @@ func (d *Download) pullFromPeer(peer roster.NodeID) {
 			return
 		}
 	}
+}
+
+func (d *Download) canPullNow(isPeerComplete bool, timeout time.Duration) bool {
+	p, now := d.getProgress(), time.Now()
+	return p.canPull(isPeerComplete, now, timeout) && !now.Before(p.getResumedStallTime(d.table.decoders.getActivity(d, p.start, now), timeout))
 }
 
 // pullRows fails unless peer returns exactly the rows of rowIndices, in order.

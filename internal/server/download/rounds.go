@@ -54,6 +54,7 @@ func (p *progress) getRoundTime(others activity, timeout time.Duration, isProbab
 	}
 	ceiling := min(max(r.last.Sub(p.lastData)/8, minPullCeiling), maxPullCeiling)
 	roundTime := selectLaterTime(r.last.Add(min(timeout<<min(max(r.idleCount-1, 0), 16), ceiling)), p.lastBroadcast.Add(timeout))
+	roundTime = selectLaterTime(roundTime, p.getResumedStallTime(others, timeout))
 	if r.idleCount == unavailableRoundCount && isProbablyLost {
 		roundTime = selectLaterTime(roundTime, p.lastData.Add(UnavailableDelay))
 	}

@@ -88,3 +88,12 @@ func (p *progress) getStallTime(others activity, timeout time.Duration) time.Tim
 	wait := selectLaterTime(others.lastRow, p.lastData).Sub(p.guaranteedTime) + timeout
 	return selectLaterTime(p.guaranteedTime.Add(min(wait, maxWait)), p.start.Add(timeout))
 }
+
+// getResumedStallTime returns when a broadcast that has resumed after this block's first round counts as stalled again,
+// or zero. The block's rows follow those of lower heights, so pulls before that time would duplicate them.
+func (p *progress) getResumedStallTime(others activity, timeout time.Duration) time.Time {
+	if !p.guaranteedTime.IsZero() || p.rounds.first.IsZero() || !others.lastLowerRow.After(p.rounds.first) {
+		return time.Time{}
+	}
+	return p.start.Add(min(others.lastLowerRow.Sub(p.start)+2*timeout, maxBacklogDelay))
+}
