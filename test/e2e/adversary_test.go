@@ -115,7 +115,7 @@ func TestColludingMajorityDeceivesOneVictim(t *testing.T) {
 		]
 		block = [
 		  { behavior = "honest" },
-		  # The attack must outlast the run, which ends 25 s later. Colluders serve everyone after it.
+		  # duration must exceed the run, which includes the 30 s rebuild timeout. At expiry, samples in flight bypass the audience filters.
 		  { behavior = "selective-disclosure", options = { audience = "victim", duration = "2m" } },
 		  { behavior = "honest", gap = "20s" }, # The victim's circuits through the honest exit must time out first.
 		]`)

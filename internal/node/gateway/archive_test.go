@@ -237,6 +237,7 @@ func TestChangedObjectIsNeverServedAndIsRepaired(t *testing.T) {
 		writable := newGateway(t, f.Cluster, HandlerConfig{source: f.startOnStore(f)})
 		writable(path)
 		writable(formatPath(t, f.Cluster, headers[1]))
+		synctest.Wait() // A reply does not wait for a copy that the archiver has started by itself.
 		files, _ := filepath.Glob(filepath.Join(string(f.Directory), "*", "*", "*"))
 		readObject := func(index int) []byte {
 			content, err := os.ReadFile(files[index])
