@@ -25,7 +25,7 @@ func TestCellsInVersion2RecordsAreProvenAndUploaded(t *testing.T) {
 		c.RequireNoError(err)
 		c.Keys[c.Producer], err = roster.LoadKey(filepath.Join(directory, "keys", "producer"))
 		c.RequireNoError(err)
-		members := slices.Concat(c.Network.Storage, c.Network.Relays, []roster.Member{released.Producer})
+		members := slices.Concat(c.Network.Storage, c.Network.Relays, released.Producers)
 		c.Network, err = roster.NewNetwork(roster.Parameters{Name: released.Name, ID: released.ID}, members)
 		c.RequireNoError(err)
 	}

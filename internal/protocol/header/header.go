@@ -76,9 +76,12 @@ func Sign(network *roster.Network, key *roster.PrivateKey, height uint64, commit
 	return Header{Height: height, Commitment: commitment}.Sign(network, key)
 }
 
-// Sign returns h with the NetworkID and Epoch of network, and signed with the producer's key.
+// Sign returns h with the NetworkID and Epoch of network and the ProducerIndex of key, and signed with key.
 func (h Header) Sign(network *roster.Network, key *roster.PrivateKey) Header {
 	h.NetworkID, h.Epoch = network.ID, network.Epoch
+	if signer, isMember := network.FindNode(key.IdentityKey()); isMember && signer.Role == roster.RoleProducer {
+		h.ProducerIndex = uint16(signer.Index)
+	}
 	copy(h.Signature[:], ed25519.Sign(key.Identity, h.appendPreimage(nil)))
 	return h
 }
@@ -122,10 +125,10 @@ func (h Header) Verify(network *roster.Network) error {
 		return fmt.Errorf("header height %d out of range [1, %d]", h.Height, MaxHeight)
 	case h.Commitment.BlockLength < 1 || h.Commitment.BlockLength > square.MaxBlockLength:
 		return fmt.Errorf("header block length %d out of range [1, %d]", h.Commitment.BlockLength, square.MaxBlockLength)
-	case h.Commitment.IsVersion1 && (h.Term != 0 || h.PayloadFormat != PayloadRaw || h.KeyDigest != KeyDigest{}):
-		return fmt.Errorf("header of version 1 at height %d has a term, payload format or key digest, which its signature does not cover", h.Height)
-	case h.ProducerIndex != 0:
-		return fmt.Errorf("header producer index %d out of range [0, 1)", h.ProducerIndex)
+	case int(h.ProducerIndex) >= len(network.Producers):
+		return fmt.Errorf("header producer index %d out of range [0, %d)", h.ProducerIndex, len(network.Producers))
+	case h.Commitment.IsVersion1 && (h.Term != 0 || h.ProducerIndex != 0 || h.PayloadFormat != PayloadRaw || h.KeyDigest != KeyDigest{}):
+		return fmt.Errorf("header of version 1 at height %d has a term, producer index, payload format or key digest, which its signature does not cover", h.Height)
 	case !h.hasValidSignature(network):
 		return fmt.Errorf("header at height %d has an invalid producer signature", h.Height)
 	}
@@ -149,7 +152,7 @@ func (h Header) CheckEpoch(network *roster.Network) error {
 func (h Header) hasValidSignature(network *roster.Network) bool {
 	preimage := h.appendPreimage(make([]byte, 0, maxPreimageSize))
 	return network.CheckSignature(preimage, h.Signature[:], func() bool {
-		return ed25519.Verify(network.Producer.IdentityKey, preimage, h.Signature[:])
+		return ed25519.Verify(network.Producers[h.ProducerIndex].IdentityKey, preimage, h.Signature[:])
 	})
 }
 

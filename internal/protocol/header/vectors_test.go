@@ -51,7 +51,7 @@ func TestEncodingsMatchCommittedVectors(t *testing.T) {
 		"header_v2":                   hex.EncodeToString(version2.Append(nil)),
 		"header_v2_hash":              version2.Hash(),
 		"header_v2_joint_certificate": hex.EncodeToString(headertest.CertifyJoint(t, f.network, f.keys, version2.Hash())),
-		"producer_key":                hex.EncodeToString(f.network.Producer.IdentityKey),
+		"producer_key":                hex.EncodeToString(f.network.Producers[0].IdentityKey),
 		"storage_keys":                encodeBLSKeys(f.network.Storage),
 		"relay_keys":                  encodeBLSKeys(f.network.Relays),
 		"header":                      hex.EncodeToString(f.header.Append(nil)),

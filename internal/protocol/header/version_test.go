@@ -40,7 +40,9 @@ func TestFieldsOfVersion2AreChecked(t *testing.T) {
 	f := newFixture(t)
 	for _, isVersion1 := range []bool{false, true} {
 		expectErrorText(t, f.signChangedHeader(isVersion1, func(h *header.Header) { h.LinkHash[31] = 1 }).Verify(f.network), "link hash")
-		expectErrorText(t, f.signChangedHeader(isVersion1, func(h *header.Header) { h.ProducerIndex = 1 }).Verify(f.network), "producer index 1")
+		unlisted := f.signChangedHeader(isVersion1, func(*header.Header) {})
+		unlisted.ProducerIndex = 1
+		expectErrorText(t, unlisted.Verify(f.network), "producer index 1")
 	}
 	for _, changeHeader := range []func(*header.Header){
 		func(h *header.Header) { h.Term = 1 },

@@ -39,7 +39,7 @@ func (n *Network) ComputeDigest() Digest {
 		storageCount: uint16(len(n.Storage)),
 		relayCount:   uint16(len(n.Relays)),
 		id:           shortHash(idHash[:]),
-		producerKey:  shortHash(n.Producer.IdentityKey),
+		producerKey:  summarizeProducerKeys(n.Producers),
 		storageKeys: hashKeys(n.Storage, func(member Member) []byte {
 			return slices.Concat(member.IdentityKey, member.BLSKey.Bytes())
 		}),
@@ -51,6 +51,14 @@ func (n *Network) ComputeDigest() Digest {
 		digest.relayBLSKeys = hashKeys(n.Relays, func(member Member) []byte { return member.BLSKey.Bytes() })
 	}
 	return digest
+}
+
+// summarizeProducerKeys returns the prefix of a single producer's key, which data directories record, and otherwise a hash.
+func summarizeProducerKeys(producers []Member) shortHash {
+	if len(producers) == 1 {
+		return shortHash(producers[0].IdentityKey)
+	}
+	return hashKeys(producers, func(member Member) []byte { return member.IdentityKey })
 }
 
 func hashKeys(members []Member, encodeKeys func(Member) []byte) shortHash {

@@ -24,7 +24,7 @@ func TestDigestNamesEachMismatchAfterEncoding(t *testing.T) {
 
 func TestDigestIgnoresAddressesLimitsAndAbsentRelayBLSKeys(t *testing.T) {
 	network, _ := rostertest.NewNetwork(t, 6, 6)
-	members := slices.Concat(network.Storage, network.Relays, []roster.Member{network.Producer})
+	members := slices.Concat(network.Storage, network.Relays, network.Producers)
 	members[0].Address = "moved.example:1"
 	members[6].LightURL = "wss://moved.example"
 	parameters := roster.Parameters{Name: "renamed", ID: network.ID, Retention: time.Hour, MaxBlockSize: 1 << 20}

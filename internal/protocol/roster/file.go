@@ -21,8 +21,8 @@ type versionRange struct{ oldest, current int }
 var (
 	// publicFileVersions applies to network and member files.
 	publicFileVersions = versionRange{oldest: 3, current: 4}
-	// networkFileVersions adds the version that only a file with a derived placeholder key needs.
-	networkFileVersions = versionRange{oldest: publicFileVersions.oldest, current: 5}
+	// networkFileVersions adds the versions that only some networks need; see Network.getFileVersion.
+	networkFileVersions = versionRange{oldest: publicFileVersions.oldest, current: 6}
 	keyFileVersions     = versionRange{oldest: 2, current: 3}
 )
 

@@ -18,10 +18,11 @@ import (
 
 // Supported roster sizes.
 const (
-	MinStorageCount = 6
-	MaxStorageCount = 1000
-	MinRelayCount   = 6
-	MaxRelayCount   = 1000
+	MaxProducerCount = 8
+	MinStorageCount  = 6
+	MaxStorageCount  = 1000
+	MinRelayCount    = 6
+	MaxRelayCount    = 1000
 )
 
 // Largest supported bursts. MaxBurstSize fits an int on 32-bit platforms.
@@ -70,8 +71,8 @@ type Network struct {
 	// of version 1, NoLegacyCommitments, or empty if the operators have not fixed that list.
 	LegacyCommitments string
 
-	Producer        Member
-	Storage, Relays []Member
+	// Any of the Producers may sign headers. Terms decide which one does; see docs/durability.md.
+	Producers, Storage, Relays []Member
 
 	nodesByIdentity map[string]NodeID
 	storageKeys     *bls.KeySet
@@ -81,7 +82,7 @@ type Network struct {
 
 // Parameters are the inputs of NewNetwork besides the members; see Network.
 // Name is required. Any other zero field selects its default: Epoch 1, and an
-// ID derived from Name and the producer's key.
+// ID derived from Name and the first producer's key.
 type Parameters struct {
 	Name                         string
 	ID                           [32]byte
@@ -115,7 +116,7 @@ func NewNetwork(parameters Parameters, members []Member) (*Network, error) {
 	}
 	if network.ID == [32]byte{} {
 		network.ID = sha256.Sum256(slices.Concat(
-			[]byte("dasnet/network/v1"), []byte(network.Producer.IdentityKey), []byte(network.Name)))
+			[]byte("dasnet/network/v1"), []byte(network.Producers[0].IdentityKey), []byte(network.Name)))
 	}
 	return network, nil
 }
@@ -157,12 +158,10 @@ func (n *Network) validateParameters() error {
 }
 
 func (n *Network) assignMembers(members []Member) error {
-	producerCount := 0
 	for index, member := range members {
 		switch member.Role {
 		case RoleProducer:
-			n.Producer = member
-			producerCount++
+			n.Producers = append(n.Producers, member)
 		case RoleStorage:
 			n.Storage = append(n.Storage, member)
 		case RoleRelay:
@@ -172,8 +171,8 @@ func (n *Network) assignMembers(members []Member) error {
 		}
 	}
 	switch {
-	case producerCount != 1:
-		return fmt.Errorf("%d producers, expected exactly 1", producerCount)
+	case len(n.Producers) < 1 || len(n.Producers) > MaxProducerCount:
+		return fmt.Errorf("%d producers, expected 1 to %d", len(n.Producers), MaxProducerCount)
 	case len(n.Storage) < MinStorageCount || len(n.Storage) > MaxStorageCount:
 		return fmt.Errorf("%d storage nodes, expected %d to %d", len(n.Storage), MinStorageCount, MaxStorageCount)
 	case len(n.Relays) < MinRelayCount || len(n.Relays) > MaxRelayCount:
@@ -236,7 +235,7 @@ func (n *Network) buildKeySet(role Role) (*bls.KeySet, error) {
 func (n *Network) listMembers(role Role) []Member {
 	switch role {
 	case RoleProducer:
-		return []Member{n.Producer}
+		return n.Producers
 	case RoleStorage:
 		return n.Storage
 	case RoleRelay:

@@ -25,6 +25,7 @@ type networkFile struct {
 	BurstSize         *tomlfile.Size     `toml:"burst_size"`
 	LegacyCommitments string             `toml:"legacy_commitments,omitempty"`
 	Producer          *memberTable       `toml:"producer"`
+	Standbys          []memberTable      `toml:"standby,omitempty"`
 	Storage           []memberTable      `toml:"storage"`
 	Relays            []memberTable      `toml:"relay"`
 }
@@ -118,7 +119,10 @@ func getOrDefault[T any](stated *T, defaultValue T) T {
 func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
 	tablesByRole := [...][]memberTable{RoleStorage: f.Storage, RoleRelay: f.Relays}
 	if f.Producer != nil {
-		tablesByRole[RoleProducer] = []memberTable{*f.Producer}
+		tablesByRole[RoleProducer] = append([]memberTable{*f.Producer}, f.Standbys...)
+	}
+	if len(f.Standbys) > 0 && f.Version < networkFileVersions.current {
+		return nil, fmt.Errorf("[[standby]] requires \"version = %d\"", networkFileVersions.current)
 	}
 	var members []Member
 	for role, tables := range tablesByRole {
@@ -136,16 +140,23 @@ func (f *networkFile) decodeMembers(decoders keyDecoders) ([]Member, error) {
 	return members, nil
 }
 
-// Encode returns n as a network file. Its version is 3 if n lacks relay keys, 5 if it has a derived placeholder key, and otherwise 4.
-func (n *Network) Encode() ([]byte, error) {
-	version := publicFileVersions.current
-	if n.relayKeys == nil {
-		version = publicFileVersions.oldest
-	} else if slices.ContainsFunc(n.Relays, Member.HasDerivedPlaceholder) {
-		version = networkFileVersions.current
+// getFileVersion returns the lowest version of the network file that can describe n.
+func (n *Network) getFileVersion() int {
+	switch {
+	case n.relayKeys == nil:
+		return publicFileVersions.oldest
+	case len(n.Producers) > 1:
+		return networkFileVersions.current
+	case slices.ContainsFunc(n.Relays, Member.HasDerivedPlaceholder):
+		return 5
 	}
+	return publicFileVersions.current
+}
+
+// Encode returns n as a network file.
+func (n *Network) Encode() ([]byte, error) {
 	return encodeFile("dasnet network file: public, and identical on every node.", networkFile{
-		Version:           version,
+		Version:           n.getFileVersion(),
 		Name:              n.Name,
 		ID:                newHexString(n.ID[:]),
 		Epoch:             n.Epoch,
@@ -156,7 +167,8 @@ func (n *Network) Encode() ([]byte, error) {
 		MaxBytesPerSecond: new(tomlfile.Size(n.MaxBytesPerSecond)),
 		BurstSize:         new(tomlfile.Size(n.BurstSize)),
 		LegacyCommitments: n.LegacyCommitments,
-		Producer:          new(newMemberTable(n.Producer)),
+		Producer:          new(newMemberTable(n.Producers[0])),
+		Standbys:          newMemberTables(n.Producers[1:]),
 		Storage:           newMemberTables(n.Storage),
 		Relays:            newMemberTables(n.Relays),
 	})

@@ -34,7 +34,7 @@ func (r Role) String() string {
 }
 
 // NodeID identifies a server by its role and its zero-based index among the
-// members of that role. The producer has index 0.
+// members of that role.
 type NodeID struct {
 	Role  Role
 	Index int

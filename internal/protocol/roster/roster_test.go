@@ -54,9 +54,9 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 	relay := network.Relays[2]
 	relayKey, relayProof := hex.EncodeToString(relay.BLSKey.Bytes()), hex.EncodeToString(relay.BLSKey.ProofBytes())
 	for _, edit := range []struct{ old, replacement, expected string }{
-		{"version = 4", "", `missing "version = 5"`},
-		{"version = 4", "version = 6\nnew_key = 1", "unsupported version 6"},
-		{"version = 4", "version = 1", "unsupported version 1, expected 3 to 5"},
+		{"version = 4", "", `missing "version = 6"`},
+		{"version = 4", "version = 7\nnew_key = 1", "unsupported version 7"},
+		{"version = 4", "version = 1", "unsupported version 1, expected 3 to 6"},
 		{"version = 4", strings.Repeat(" ", 8<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},

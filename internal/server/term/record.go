@@ -96,7 +96,7 @@ func (r Record) Sign(network *roster.Network, key *roster.PrivateKey) Record {
 }
 
 func (r Record) verifySignature(network *roster.Network) error {
-	if !ed25519.Verify(network.Producer.IdentityKey, r.encodePreimage(network), r.Signature[:]) {
+	if !ed25519.Verify(network.Producers[0].IdentityKey, r.encodePreimage(network), r.Signature[:]) {
 		return fmt.Errorf("the record of term %d has an invalid producer signature", r.Term)
 	}
 	return nil

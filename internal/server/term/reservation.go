@@ -40,7 +40,7 @@ type Reservation struct {
 }
 
 func (r Reservation) hasValidSignature(network *roster.Network) bool {
-	return ed25519.Verify(network.Producer.IdentityKey, r.appendBody(slices.Concat([]byte(reservationDomain), network.ID[:])), r.Signature[:])
+	return ed25519.Verify(network.Producers[0].IdentityKey, r.appendBody(slices.Concat([]byte(reservationDomain), network.ID[:])), r.Signature[:])
 }
 
 func (r Reservation) appendBody(dst []byte) []byte {

@@ -15,7 +15,7 @@ func ListMismatches(t testing.TB, network *roster.Network) map[string]*roster.Ne
 	t.Helper()
 	assemble := func(epoch uint32, servers ...[]roster.Member) *roster.Network {
 		parameters := roster.Parameters{Name: network.Name, ID: network.ID, Epoch: epoch}
-		assembled, err := roster.NewNetwork(parameters, append(slices.Concat(servers...), network.Producer))
+		assembled, err := roster.NewNetwork(parameters, append(slices.Concat(servers...), network.Producers...))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,9 +13,15 @@ import (
 // may overwrite addresses and parameters before it shares the network.
 func NewNetwork(t testing.TB, storageCount, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	t.Helper()
+	return NewNetworkWithProducers(t, 1, storageCount, relayCount)
+}
+
+// NewNetworkWithProducers is NewNetwork with producerCount producers.
+func NewNetworkWithProducers(t testing.TB, producerCount, storageCount, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
+	t.Helper()
 	keys := make(map[roster.NodeID]*roster.PrivateKey)
 	var members []roster.Member
-	counts := map[roster.Role]int{roster.RoleProducer: 1, roster.RoleStorage: storageCount, roster.RoleRelay: relayCount}
+	counts := map[roster.Role]int{roster.RoleProducer: producerCount, roster.RoleStorage: storageCount, roster.RoleRelay: relayCount}
 	for role, count := range counts {
 		for index := range count {
 			key, err := roster.GenerateKey(role)

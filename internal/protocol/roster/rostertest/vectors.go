@@ -15,7 +15,7 @@ func NewVectorNetwork(t testing.TB) (*roster.Network, map[roster.NodeID]*roster.
 	random, keys := NewNetwork(t, 6, 6)
 	producerKey := keys[roster.NodeID{Role: roster.RoleProducer}]
 	producerKey.Identity = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	members := []roster.Member{producerKey.NewMember(random.Producer.Address, "")}
+	members := []roster.Member{producerKey.NewMember(random.Producers[0].Address, "")}
 	for position, id := range random.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 		var err error
 		keys[id].BLS, err = bls.DecodePrivateKey(bytes.Repeat([]byte{byte(position + 1)}, bls.PrivateKeySize))
