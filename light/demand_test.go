@@ -10,7 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/light"
@@ -42,9 +42,9 @@ func TestFreshNodeJudgesOldBlocks(t *testing.T) {
 		honest := c.CertifyBlock(1)
 		withheld := c.NewBlock(2, 0)
 		shardRoots := withheld.Square.RootList().ShardRoots()
-		record := dispersal.EncodeRecord(ledger.Record{Header: withheld.Header, ShardRoots: &shardRoots})
+		record := dispersalproto.EncodeRecord(ledger.Record{Header: withheld.Header, ShardRoots: &shardRoots})
 		for _, relay := range c.Relays {
-			c.GetRuntime(c.Producer).Mesh.Send(relay, dispersal.KindRecord, transport.PriorityHigh, record)
+			c.GetRuntime(c.Producer).Mesh.Send(relay, dispersalproto.KindRecord, transport.PriorityHigh, record)
 		}
 		misencoded := disperseMisencodedBlock(c, 3)
 		c.CertifyBlocks(4, 14)

@@ -8,7 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -79,7 +79,7 @@ func (m *censoredMesh) Request(
 
 func (m *censoredMesh) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
 	m.Mesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
-		if kind != dispersal.KindRecord && m.isCensored(kind, payload) {
+		if kind != dispersalproto.KindRecord && m.isCensored(kind, payload) {
 			return nil
 		}
 		return handler(from, payload)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -19,11 +19,11 @@ func TestMeshCensorsOnlyServerMessagesAboutAttackedBlock(t *testing.T) {
 	otherHeader.Height, otherHeader.Signature[0] = 8, 9
 	for _, named := range []header.Header{attackedHeader, otherHeader} {
 		for kind, payload := range map[transport.Kind][]byte{
-			dispersal.KindRecord:         dispersal.EncodeRecord(ledger.Record{Header: named}),
-			dispersal.KindRows:           dispersal.EncodeRows(named, 0),
-			dispersal.KindFraudNotice:    dispersal.EncodeHash(named.Hash()),
-			voting.KindVote:              voting.VoteMessage{Header: named}.Encode(),
-			relayproto.KindMiddleReplies: (&relayproto.Replies{HeaderHash: named.Hash()}).Encode()[0],
+			dispersalproto.KindRecord:      dispersalproto.EncodeRecord(ledger.Record{Header: named}),
+			dispersalproto.KindRows:        dispersalproto.EncodeRows(named, 0),
+			dispersalproto.KindFraudNotice: dispersalproto.EncodeHash(named.Hash()),
+			voting.KindVote:                voting.VoteMessage{Header: named}.Encode(),
+			relayproto.KindMiddleReplies:   (&relayproto.Replies{HeaderHash: named.Hash()}).Encode()[0],
 		} {
 			expected := named == attackedHeader && kind != relayproto.KindMiddleReplies
 			if mesh.isCensored(kind, payload) != expected {

@@ -11,9 +11,10 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -26,7 +27,7 @@ const pollInterval = 20 * time.Millisecond
 type producer struct {
 	Config
 	runtime         *service.Runtime
-	sender          *dispersal.Sender
+	sender          *sender.Sender
 	storage, relays serverSet
 	// uncertified maps a header.Hash to its history.Submission until a certificate is seen.
 	uncertified sync.Map
@@ -39,8 +40,8 @@ func runProducer(ctx context.Context, runtime *service.Runtime, config Config) e
 		relays:  newServerSet(runtime.Network, config.Timeline, roster.RoleRelay),
 	}
 	runtime.Mesh = interceptedMesh{runtime.Mesh,
-		map[transport.Kind]middleware{dispersal.KindRecord: p.observeCertificates}}
-	p.sender = dispersal.NewSender(runtime, func(header.Header, header.Certificate) {})
+		map[transport.Kind]middleware{dispersalproto.KindRecord: p.observeCertificates}}
+	p.sender = sender.New(runtime, func(header.Header, header.Certificate) {})
 	return runtime.Run(ctx, p.waitForLinks, p.publishBlocks)
 }
 
@@ -93,7 +94,7 @@ func (p *producer) publishBlocks(ctx context.Context) error {
 // observeCertificates also sees the headers that did not pass through the Sender.
 func (p *producer) observeCertificates(next transport.MessageHandler) transport.MessageHandler {
 	return func(from roster.NodeID, payload []byte) error {
-		if record, err := dispersal.DecodeRecord(payload); err == nil {
+		if record, err := dispersalproto.DecodeRecord(payload); err == nil {
 			p.recordCertificate(record)
 		}
 		return next(from, payload)

@@ -11,7 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -93,18 +93,18 @@ func (p *publication) withholdBlock(ctx context.Context) error {
 	}
 	geometry := block.Square.Geometry()
 	withheld := p.SelectWithheldCells(geometry)
-	p.sendMessage(ctx, p.recipients, dispersal.KindRootList, dispersal.EncodeRootList(block.Header, block.Roots))
+	p.sendMessage(ctx, p.recipients, dispersalproto.KindRootList, dispersalproto.EncodeRootList(block.Header, block.Roots))
 	p.discloseRows(ctx, block.Header, block.ListRows(withheld))
-	for cells := range slices.Chunk(block.ListCells(withheld), dispersal.MaxBodySize/geometry.ProvenCellSize()) {
-		p.sendMessage(ctx, p.recipients, dispersal.KindCells, dispersal.EncodeCells(block.Header, cells...))
+	for cells := range slices.Chunk(block.ListCells(withheld), dispersalproto.MaxBodySize/geometry.ProvenCellSize()) {
+		p.sendMessage(ctx, p.recipients, dispersalproto.KindCells, dispersalproto.EncodeCells(block.Header, cells...))
 	}
 	if p.Release == "" || !timing.Sleep(ctx, time.Duration(p.Duration)) {
 		return nil
 	}
 	p.History.Record(history.Release{Header: history.Hash(block.Header.Hash())})
 	if p.Release == attack.ReleaseCell {
-		p.sendMessage(ctx, p.recipients, dispersal.KindCells,
-			dispersal.EncodeCells(block.Header, block.Square.ProveCell(withheld.FindFirst())))
+		p.sendMessage(ctx, p.recipients, dispersalproto.KindCells,
+			dispersalproto.EncodeCells(block.Header, block.Square.ProveCell(withheld.FindFirst())))
 	} else {
 		p.discloseRows(ctx, block.Header, block.ListRows(attack.CellSet{}))
 	}
@@ -119,7 +119,7 @@ func (p *publication) discloseBlock(ctx context.Context) error {
 	}
 	rows, includesRoots := p.SelectDisclosedRows(block.Encoding)
 	if includesRoots {
-		p.sendMessage(ctx, p.recipients, dispersal.KindRootList, dispersal.EncodeRootList(block.Header, block.Roots))
+		p.sendMessage(ctx, p.recipients, dispersalproto.KindRootList, dispersalproto.EncodeRootList(block.Header, block.Roots))
 	}
 	p.discloseRows(ctx, block.Header, rows)
 	return nil
@@ -137,14 +137,14 @@ func (p *publication) publishTwoBlocks(ctx context.Context) error {
 		}
 		rows, k := block.ListRows(attack.CellSet{}), block.Square.Geometry().K
 		p.discloseRows(ctx, block.Header, rows[:k-1])
-		lastRows[variant] = dispersal.EncodeRows(block.Header, 0, rows[k-1])
+		lastRows[variant] = dispersalproto.EncodeRows(block.Header, 0, rows[k-1])
 	}
 	for step := range lastRows {
 		timing.Sleep(ctx, equivocationStepDelay)
 		for _, servers := range []serverSet{p.storage, p.relays} {
 			boundary := int(min(max(float64(p.Split), 0), 1) * float64(len(servers.honest)))
-			p.sendMessage(ctx, servers.honest[:boundary], dispersal.KindRows, lastRows[step])
-			p.sendMessage(ctx, servers.honest[boundary:], dispersal.KindRows, lastRows[1-step])
+			p.sendMessage(ctx, servers.honest[:boundary], dispersalproto.KindRows, lastRows[step])
+			p.sendMessage(ctx, servers.honest[boundary:], dispersalproto.KindRows, lastRows[1-step])
 		}
 	}
 	return nil
@@ -174,7 +174,7 @@ func (p *publication) floodHeaders(ctx context.Context) error {
 			}
 			p.sendRows(ctx, servers, records[index].Header, 0, []square.HalfRow{block.Square.HalfRow(0)})
 		}
-		p.sendMessage(ctx, servers, dispersal.KindRecord, dispersal.EncodeRecord(records[index]))
+		p.sendMessage(ctx, servers, dispersalproto.KindRecord, dispersalproto.EncodeRecord(records[index]))
 	}
 	_, err = p.notifyServers(ctx, p.relays.colluding, records...)
 	return err

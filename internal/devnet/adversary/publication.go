@@ -16,7 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -162,7 +162,7 @@ func (p *publication) announceBlock(ctx context.Context, variant byte) (signedBl
 	if p.Audience == attack.AudienceHeaderToFew {
 		servers = p.relays.colluding
 	}
-	p.sendMessage(ctx, servers, dispersal.KindRecord, dispersal.EncodeRecord(block.Record))
+	p.sendMessage(ctx, servers, dispersalproto.KindRecord, dispersalproto.EncodeRecord(block.Record))
 	return block, nil
 }
 
@@ -179,10 +179,10 @@ func (p *producer) sendMessage(ctx context.Context, servers []roster.NodeID, kin
 }
 
 func (p *producer) sendRows(
-	ctx context.Context, servers []roster.NodeID, signed header.Header, flags dispersal.RowFlags, rows []square.HalfRow,
+	ctx context.Context, servers []roster.NodeID, signed header.Header, flags dispersalproto.RowFlags, rows []square.HalfRow,
 ) {
-	for batch := range slices.Chunk(rows, dispersal.MaxBodySize/signed.Commitment.Geometry().EncodedHalfRowSize()) {
-		p.sendMessage(ctx, servers, dispersal.KindRows, dispersal.EncodeRows(signed, flags, batch...))
+	for batch := range slices.Chunk(rows, dispersalproto.MaxBodySize/signed.Commitment.Geometry().EncodedHalfRowSize()) {
+		p.sendMessage(ctx, servers, dispersalproto.KindRows, dispersalproto.EncodeRows(signed, flags, batch...))
 	}
 }
 
@@ -191,7 +191,7 @@ func (p *producer) sendRows(
 func (p *publication) discloseRows(ctx context.Context, signed header.Header, rows []square.HalfRow) {
 	if forwarders := p.shuffleConnected(p.storage.honest); len(forwarders) > 0 {
 		for index := range min(len(rows), signed.Commitment.Geometry().K+1) {
-			p.sendRows(ctx, forwarders[index%len(forwarders):][:1], signed, dispersal.RowsAssigned, rows[index:][:1])
+			p.sendRows(ctx, forwarders[index%len(forwarders):][:1], signed, dispersalproto.RowsAssigned, rows[index:][:1])
 		}
 	}
 	p.sendRows(ctx, p.recipients, signed, 0, rows)

@@ -14,7 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/transport"
@@ -54,7 +54,7 @@ func newColludingRelay(runtime *service.Runtime, timeline *scenario.Timeline) *c
 		exceedsFaultLimit: slices.Index(relays.colluding, runtime.Self) >= timeline.Network.RelayCount/3,
 	}
 	runtime.Mesh = interceptedMesh{r.middle, map[transport.Kind]middleware{
-		dispersal.KindRecord:         r.observeRecords,
+		dispersalproto.KindRecord:    r.observeRecords,
 		voting.KindRelayVote:         r.voter.captureHandler,
 		relayproto.KindExitRequests:  r.exit.observeRequests,
 		relayproto.KindMiddleReplies: r.steering.filterReplies,
@@ -191,7 +191,7 @@ func (r *colludingRelay) expectPublication(hash header.Hash) <-chan struct{} {
 
 func (r *colludingRelay) observeRecords(next transport.MessageHandler) transport.MessageHandler {
 	return func(from roster.NodeID, payload []byte) error {
-		if record, err := dispersal.DecodeRecord(payload); err == nil {
+		if record, err := dispersalproto.DecodeRecord(payload); err == nil {
 			if published, found := r.unpublished.LoadAndDelete(record.Header.Hash()); found {
 				defer close(published.(chan struct{}))
 			}

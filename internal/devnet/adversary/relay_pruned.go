@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary/attack"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -31,7 +31,7 @@ type unprunedMesh struct{ transport.Mesh }
 func (m unprunedMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
 	const prunedHeightStart, prunedHeightEnd = 8, 16
 	reply, err := m.Mesh.Request(ctx, to, kind, payload, maxReplySize)
-	if kind == dispersal.KindGetInventory && len(reply) >= prunedHeightEnd {
+	if kind == dispersalproto.KindGetInventory && len(reply) >= prunedHeightEnd {
 		clear(reply[prunedHeightStart:prunedHeightEnd])
 	}
 	return reply, err

@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -26,7 +26,7 @@ func (f *fixture) newBlockInTerm(height, term uint64) storagetest.Block {
 func (f *fixture) publishCertificate(block storagetest.Block) {
 	record := ledger.Record{Header: block.Header, Certificate: headertest.Certify(f.t, f.Network, f.Keys, block.Hash)}
 	for _, node := range f.Storage {
-		f.GetRuntime(f.Relays[0]).Mesh.Send(node, dispersal.KindRecord, transport.PriorityHigh, dispersal.EncodeRecord(record))
+		f.GetRuntime(f.Relays[0]).Mesh.Send(node, dispersalproto.KindRecord, transport.PriorityHigh, dispersalproto.EncodeRecord(record))
 	}
 	f.WaitForCertificate(block)
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/producer"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
@@ -95,7 +95,7 @@ func TestHeaderThatTheNextTermHasMissedIsNeverCertified(t *testing.T) {
 			rows = append(rows, missed.Square.HalfRow(index))
 		}
 		for _, node := range f.Storage {
-			f.GetRuntime(f.Relays[0]).Mesh.Send(node, dispersal.KindRows, transport.PriorityLow, dispersal.EncodeRows(missed.Header, 0, rows...))
+			f.GetRuntime(f.Relays[0]).Mesh.Send(node, dispersalproto.KindRows, transport.PriorityLow, dispersalproto.EncodeRows(missed.Header, 0, rows...))
 		}
 		f.WaitForCustody(missed, f.Storage...) // Every storage node has verified it.
 		f.restartProducer(t.TempDir())

@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -26,14 +26,14 @@ func useDefaultRateLimits(c *relaytest.Cluster) {
 
 func announceBlock(c *relaytest.Cluster, block storagetest.Block) {
 	record := ledger.Record{Header: block.Header, ShardRoots: new(block.Square.RootList().ShardRoots())}
-	sendToServers(c, dispersal.KindRecord, dispersal.EncodeRecord(record))
+	sendToServers(c, dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 }
 
 // sendRows gives the first rowCount rows to one storage node, which must forward them. Nothing sends them again.
 func sendRows(c *relaytest.Cluster, block storagetest.Block, rowCount int) {
 	for rowIndex := range rowCount {
-		payload := dispersal.EncodeRows(block.Header, dispersal.RowsAssigned, block.Square.HalfRow(rowIndex))
-		c.GetRuntime(c.Producer).Mesh.Send(c.Storage[0], dispersal.KindRows, transport.PriorityLow, payload)
+		payload := dispersalproto.EncodeRows(block.Header, dispersalproto.RowsAssigned, block.Square.HalfRow(rowIndex))
+		c.GetRuntime(c.Producer).Mesh.Send(c.Storage[0], dispersalproto.KindRows, transport.PriorityLow, payload)
 	}
 }
 
@@ -126,7 +126,7 @@ func floodHeaders(c *relaytest.Cluster) {
 	for height := range uint64(header.HeightWindow) {
 		for variant := range 4 {
 			signed := header.Sign(c.Network, c.Keys[c.Producer], height+1, square.Commitment{BlockLength: 1 + variant})
-			sendToServers(c, dispersal.KindRecord, dispersal.EncodeRecord(ledger.Record{Header: signed}))
+			sendToServers(c, dispersalproto.KindRecord, dispersalproto.EncodeRecord(ledger.Record{Header: signed}))
 		}
 	}
 }

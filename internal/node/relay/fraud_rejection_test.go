@@ -11,7 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -31,7 +31,7 @@ func disperseHiddenRoot(c *relaytest.Cluster, height uint64, blockLength int) st
 	roots.Columns[3][0] ^= 1
 	signed := header.Sign(c.Network, c.Keys[c.Producer], height, roots.ComputeCommitment(extended.Geometry()))
 	for rowIndex := range extended.Geometry().K {
-		sendToServers(c, dispersal.KindRows, dispersal.EncodeRows(signed, 0, extended.HalfRow(rowIndex)))
+		sendToServers(c, dispersalproto.KindRows, dispersalproto.EncodeRows(signed, 0, extended.HalfRow(rowIndex)))
 	}
 	return storagetest.Block{Header: signed, Hash: signed.Hash()}
 }
@@ -130,7 +130,7 @@ func TestServersNeitherVoteAgainstAValidBlockNorForwardItsRejection(t *testing.T
 		for _, block := range []storagetest.Block{valid, withheld} {
 			forged := ledger.Record{Header: block.Header, RejectionCertificate: headertest.Reject(t, c.Network, c.Keys, block.Hash)}
 			time.Sleep(time.Second)
-			sendToServers(c, dispersal.KindRecord, dispersal.EncodeRecord(forged))
+			sendToServers(c, dispersalproto.KindRecord, dispersalproto.EncodeRecord(forged))
 			time.Sleep(10 * time.Second)
 			requireNoRejectionVote(t, c, block.Hash, slices.Concat(c.Storage, c.Relays[1:]))
 		}
@@ -145,7 +145,7 @@ func requireNoRejectionVote(t *testing.T, c *relaytest.Cluster, hash header.Hash
 	t.Helper()
 	for _, server := range servers {
 		vote, err := c.GetRuntime(c.Relays[0]).Mesh.Request(
-			t.Context(), server, voting.KindGetRejectionVote, dispersal.EncodeHash(hash), header.VoteSize)
+			t.Context(), server, voting.KindGetRejectionVote, dispersalproto.EncodeHash(hash), header.VoteSize)
 		if err != nil || len(vote) > 0 {
 			t.Fatalf("%s answered with %d bytes and error %v, expected an empty reply", server, len(vote), err)
 		}
@@ -156,7 +156,7 @@ func TestServersRefuseAJointCertificateAsARejection(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		standby, block := connectStandby(t, c, 0), c.NewBlock(1, 0)
 		relabelled := header.RejectionCertificate(headertest.CertifyJoint(t, c.Network, c.Keys, block.Hash))
-		sendToServers(c, dispersal.KindRecord, dispersal.EncodeRecord(ledger.Record{Header: block.Header, RejectionCertificate: relabelled}))
+		sendToServers(c, dispersalproto.KindRecord, dispersalproto.EncodeRecord(ledger.Record{Header: block.Header, RejectionCertificate: relabelled}))
 		time.Sleep(5 * time.Second)
 		if count := len(listReceived[*lightproto.Rejection](standby)); count > 0 {
 			t.Errorf("%d rejections were forwarded, expected none", count)

@@ -8,7 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -23,13 +23,13 @@ func TestEachCertifiedHeaderOfAHeightHasItsOwnDeadline(t *testing.T) {
 				client := connectRawClient(t, c, 0)
 				served, omitted := c.CertifyBlock(1), c.NewBlock(1, 1)
 				shardRoots := omitted.Square.RootList().ShardRoots()
-				payload := dispersal.EncodeRecord(ledger.Record{
+				payload := dispersalproto.EncodeRecord(ledger.Record{
 					Header: omitted.Header, ShardRoots: &shardRoots,
 					Certificate:      headertest.Certify(t, c.Network, c.Keys, omitted.Hash),
 					JointCertificate: headertest.CertifyJoint(t, c.Network, c.Keys, omitted.Hash),
 				})
 				for _, id := range c.Relays {
-					c.GetRuntime(c.Producer).Mesh.Send(id, dispersal.KindRecord, transport.PriorityHigh, payload)
+					c.GetRuntime(c.Producer).Mesh.Send(id, dispersalproto.KindRecord, transport.PriorityHigh, payload)
 				}
 				links.dropFrames(func(f frame) bool {
 					return f.kind == relayproto.KindMiddleStatuses ||

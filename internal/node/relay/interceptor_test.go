@@ -15,7 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -198,8 +198,8 @@ func (i *interceptor) forgeReply(block storagetest.Block) {
 // publishRecord sends a relay the header of block with certificate, which may be nil, and none of its data.
 func publishRecord(c *relaytest.Cluster, relayIndex int, block storagetest.Block, certificate header.Certificate) {
 	shardRoots := block.Square.RootList().ShardRoots()
-	payload := dispersal.EncodeRecord(ledger.Record{
+	payload := dispersalproto.EncodeRecord(ledger.Record{
 		Header: block.Header, ShardRoots: &shardRoots, Certificate: certificate,
 	})
-	c.GetRuntime(c.Producer).Mesh.Send(c.Relays[relayIndex], dispersal.KindRecord, transport.PriorityHigh, payload)
+	c.GetRuntime(c.Producer).Mesh.Send(c.Relays[relayIndex], dispersalproto.KindRecord, transport.PriorityHigh, payload)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// kindLogCertificate is a request between storage nodes: dispersal.EncodeRecord. The reply is empty.
+	// kindLogCertificate is a request between storage nodes: dispersalproto.EncodeRecord. The reply is empty.
 	kindLogCertificate transport.Kind = 60
 
 	replicationTimeout = 5 * time.Second
@@ -187,7 +187,7 @@ func (p *publisher) hasRepeatedVotes() bool {
 
 // replicateCertificate asks the signers first, because they were running a moment ago.
 func (p *publisher) replicateCertificate(ctx context.Context, record ledger.Record) (isReplicated bool) {
-	network, payload, startTime := p.runtime.Network, dispersal.EncodeRecord(record), time.Now()
+	network, payload, startTime := p.runtime.Network, dispersalproto.EncodeRecord(record), time.Now()
 	isNonSigner := func(node roster.NodeID) bool { return !record.Certificate.HasSigner(node.Index) }
 	replication := witness.Replication{
 		Nodes:     network.ListNodes(roster.RoleStorage),
@@ -210,7 +210,7 @@ func (p *publisher) serveLogRequest(ctx context.Context, from roster.NodeID, pay
 	if from.Role != roster.RoleStorage {
 		return nil, fmt.Errorf("certificate from %s, which is not a storage node", from)
 	}
-	record, err := dispersal.DecodeRecord(payload)
+	record, err := dispersalproto.DecodeRecord(payload)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +228,7 @@ func (p *publisher) logCertificate(ctx context.Context, record ledger.Record) er
 		return ctx.Err()
 	}
 	// The shared attempt may have been for another node's invalid certificate.
-	return p.appendOnce(ctx, string(dispersal.EncodeRecord(record)), record)
+	return p.appendOnce(ctx, string(dispersalproto.EncodeRecord(record)), record)
 }
 
 // appendOnce lets concurrent calls with one key share a verification and a write.

@@ -52,3 +52,25 @@ func TestNewHeaderDoesNotWaitForOldHeights(t *testing.T) {
 		t.Error("the admission of the header is blocked")
 	}
 }
+
+func TestOnlyVersion1HeaderOfAPeerMayExceedTheHeightLimit(t *testing.T) {
+	network, keys := rostertest.NewNetwork(t, 6, 6)
+	records, err := ledger.Open(t.TempDir(), ledger.Options{Retention: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer records.Close()
+	signHeader := func(height uint64, isVersion1 bool) header.Header {
+		return header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], height, square.Commitment{BlockLength: 1, IsVersion1: isVersion1})
+	}
+	a, head := New(network, roster.RoleRelay, records, 0, func() uint64 { return 1 }), signHeader(1, false)
+	if _, _, err := a.Admit(Candidate{Record: ledger.Record{Header: head, Certificate: headertest.Certify(t, network, keys, head.Hash())}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, isVersion1 := range []bool{false, true} {
+		_, _, err := a.Admit(Candidate{Record: ledger.Record{Header: signHeader(100_000, isVersion1)}, Origin: OriginGossip})
+		if (err == nil) != isVersion1 {
+			t.Errorf("isVersion1 %t: error %v, expected a refusal only for version 2", isVersion1, err)
+		}
+	}
+}

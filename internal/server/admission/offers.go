@@ -32,8 +32,9 @@ func newOfferLimits(network *roster.Network, records *ledger.Ledger) offerLimits
 }
 
 // isOffer reports whether c is a header without other facts that a light node offered, to this server or to a peer.
+// A header of version 2 is offered only with its certificate, so a peer's bare one is not an offer.
 func (c Candidate) isOffer() bool {
-	isFromPeer := !c.FromProducer && (c.Origin == OriginGossip || c.Origin == OriginSync)
+	isFromPeer := c.Record.Header.Version() == 1 && !c.FromProducer && (c.Origin == OriginGossip || c.Origin == OriginSync)
 	return c.Record.Flags() == ledger.FlagHeader && (c.FromLightNode || isFromPeer)
 }
 

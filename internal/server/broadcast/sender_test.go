@@ -14,13 +14,14 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
+
+var producerID = roster.NodeID{Role: roster.RoleProducer}
 
 // recordingMesh delivers nothing. Every node is connected unless it is in disconnected.
 type recordingMesh struct {
@@ -58,7 +59,7 @@ type fixture struct {
 func runFixture(t *testing.T, storageCount, relayCount int, test func(*testing.T, *fixture)) {
 	network, keys := rostertest.NewNetwork(t, storageCount, relayCount)
 	synctest.Test(t, func(t *testing.T) {
-		runtime := servicetest.NewRuntime(t, transporttest.NewHub(network), network, keys[peerset.Producer], t.TempDir())
+		runtime := servicetest.NewRuntime(t, transporttest.NewHub(network), network, keys[producerID], t.TempDir())
 		mesh := &recordingMesh{Mesh: runtime.Mesh, disconnected: roster.NodeSet{}, sentBytes: map[roster.NodeID]int{}, rowCounts: map[uint64]int{}, rows: map[roster.NodeID][]int{}}
 		runtime.Mesh = mesh
 		test(t, &fixture{NewSender(runtime, func(header.Header, header.Certificate) {}), mesh, t, network, keys})
@@ -74,7 +75,7 @@ func (f *fixture) extendBlock(length int) *square.Square {
 }
 
 func (f *fixture) disperseBlock(height uint64, extended *square.Square, attempt int) header.Header {
-	signed := header.Sign(f.network, f.keys[peerset.Producer], height, extended.Commitment())
+	signed := header.Sign(f.network, f.keys[producerID], height, extended.Commitment())
 	f.Disperse(signed, extended, attempt)
 	return signed
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -22,7 +21,7 @@ func TestHeaderFloodIsBoundedAndDoesNotExcludeABlock(t *testing.T) {
 		first := c.commitBlock(1, smallBlockLength)
 		for height := uint64(2); height < 2*header.HeightWindow; height++ {
 			for variant, n := range c.nodes {
-				c.sendFromProducer(n, KindRecord, EncodeRecord(ledger.Record{Header: c.signHeader(height, variant)}))
+				c.sendFromProducer(n, dispersalproto.KindRecord, dispersalproto.EncodeRecord(ledger.Record{Header: c.signHeader(height, variant)}))
 			}
 		}
 		time.Sleep(3 * time.Second)
@@ -66,9 +65,9 @@ func TestHugeHeightIsRefusedEvenWithACertificate(t *testing.T) {
 		for _, height := range []uint64{1000, header.MaxHeight} {
 			record := c.certifyHeader(c.signHeader(height, 0))
 			for _, n := range c.nodes {
-				c.sendFromProducer(n, KindRecord, EncodeRecord(record))
+				c.sendFromProducer(n, dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 			}
-			if err := c.nodes[6].OfferHeader(record.Header); !errors.As(err, new(*RefusalError)) {
+			if err := c.nodes[6].OfferHeader(record.Header); !errors.As(err, new(*admission.RefusalError)) {
 				t.Errorf("OfferHeader at height %d returned %v, expected a refusal", height, err)
 			}
 		}
@@ -90,12 +89,12 @@ func TestInvalidFactsAreNotStored(t *testing.T) {
 			"certificate": {Header: valid, Certificate: c.certifyHeader(altered).Certificate},
 			"form":        {Header: valid, Certificate: headertest.CertifyJoint(t, c.network, c.keys, valid.Hash())},
 		} {
-			if err := n.handleRecord(peerset.Producer, EncodeRecord(record)); err == nil || n.countRecords() != 0 {
+			if err := n.handleRecord(producerID, dispersalproto.EncodeRecord(record)); err == nil || n.countRecords() != 0 {
 				t.Errorf("record with invalid %s: error %v, %d records stored", name, err, n.countRecords())
 			}
 		}
 		claimed := ledger.Record{Header: valid, Rejected: true, Verified: true}
-		requireNoError(t, n.handleRecord(peerset.Producer, claimed.Append([]byte{dispersalproto.Version})))
+		requireNoError(t, n.handleRecord(producerID, claimed.Append([]byte{dispersalproto.Version})))
 		if record, _ := n.ledger.Get(valid.Hash()); record.Flags() != ledger.FlagHeader {
 			t.Errorf("unproven flags were stored: %#x", record.Flags())
 		}
@@ -106,7 +105,7 @@ func TestInvalidRowsAreNeitherForwardedNorCounted(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block, forged := c.newBlock(1, smallBlockLength), c.newBlock(2, smallBlockLength)
 		forged.header = block.header
-		c.sendFromProducer(c.nodes[0], KindRows, forged.encodeRows(RowsAssigned, 0, 16))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindRows, forged.encodeRows(dispersalproto.RowsAssigned, 0, 16))
 		synctest.Wait()
 		if c.nodes[0].downloads.Get(block.hash).EncodeRows(1) != nil {
 			t.Fatal("an invalid row was stored")
@@ -125,7 +124,7 @@ func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
 		for height := range uint64(8) {
 			largest := c.signHeader(height+2, 0)
 			invalidCell := make([]byte, largest.Commitment.Geometry().ProvenCellSize())
-			c.sendFromProducer(target, KindCells, append(EncodeCells(largest), invalidCell...))
+			c.sendFromProducer(target, dispersalproto.KindCells, append(dispersalproto.EncodeCells(largest), invalidCell...))
 		}
 		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool { return c.readMetric(n, "decoder_bytes") <= dispersalproto.WindowSize })
 		block := c.newBlock(1, smallBlockLength)

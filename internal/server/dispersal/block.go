@@ -40,7 +40,7 @@ func (r *Replica) announceBlock(block *blockcache.Block) error {
 	}
 	r.reportBlock(record, block.Square())
 	if !block.IsHistorical {
-		r.peers.SendGossip(block.Hash, dispersalproto.KindBlockNotice, EncodeHash(block.Hash))
+		r.peers.SendGossip(block.Hash, dispersalproto.KindBlockNotice, dispersalproto.EncodeHash(block.Hash))
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -103,7 +103,7 @@ func TestScatteredRowsArePulledWithoutTheProducer(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block := c.newBlock(1, smallBlockLength)
 		for index, n := range c.nodes[:8] {
-			c.sendFromProducer(n, KindRows, block.encodeRows(0, 4*index, 2))
+			c.sendFromProducer(n, dispersalproto.KindRows, block.encodeRows(0, 4*index, 2))
 		}
 		c.waitForNodes("verified", 10*time.Second, block.isVerifiedBy)
 	})
@@ -117,14 +117,14 @@ func TestWithheldBlockIsUnavailableUntilOneMoreCellIsReleased(t *testing.T) {
 		c.commitBlock(2, smallBlockLength)
 		time.Sleep(30 * time.Second)
 		c.waitForNodes("still unavailable", 0, block.isUnavailableAt)
-		c.sendFromProducer(c.nodes[0], KindCells, EncodeCells(block.header, block.extended.ProveCell(3, 5)))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindCells, dispersalproto.EncodeCells(block.header, block.extended.ProveCell(3, 5)))
 		c.waitForNodes("verified", 2*time.Second, block.isVerifiedBy)
 	})
 }
 
 func TestRepeatedAttemptReachesNodesThatMissedTheBroadcast(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		c.hub.Partition([]roster.NodeID{peerset.Producer})
+		c.hub.Partition([]roster.NodeID{producerID})
 		block := c.newBlock(1, largeBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.hub.Heal()
@@ -134,7 +134,7 @@ func TestRepeatedAttemptReachesNodesThatMissedTheBroadcast(t *testing.T) {
 		c.sender.Disperse(block.header, block.extended, 2)
 		c.requireTrafficWithinBudget(largeBlockLength)
 
-		c.hub.Partition([]roster.NodeID{peerset.Producer})
+		c.hub.Partition([]roster.NodeID{producerID})
 		c.nodes[0].PublishCertificate(block.hash, c.certifyHeader(block.header).Certificate)
 		c.hub.Heal()
 		c.sender.Disperse(block.header, block.extended, 3)

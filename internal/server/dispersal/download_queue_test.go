@@ -7,7 +7,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -17,8 +16,8 @@ import (
 func (c *cluster) queueCorruptBlocks(n *testNode) (blocks []testBlock) {
 	for height := range uint64(5) {
 		block := c.newCorruptBlock(height+1, 30, 20)
-		c.sendFromProducer(n, KindRecord, EncodeRecord(ledger.Record{Header: block.header, ShardRoots: new(block.extended.RootList().ShardRoots())}))
-		c.sendFromProducer(n, KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+		c.sendFromProducer(n, dispersalproto.KindRecord, dispersalproto.EncodeRecord(ledger.Record{Header: block.header, ShardRoots: new(block.extended.RootList().ShardRoots())}))
+		c.sendFromProducer(n, dispersalproto.KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
 		blocks = append(blocks, block)
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -32,12 +31,12 @@ func limitBurstToOneBlock(network *roster.Network) {
 func TestQueuedBlocksAreRejectedAfterTheirDecodersWereEvicted(t *testing.T) {
 	runConfiguredCluster(t, 6, limitBurstToOneBlock, func(t *testing.T, c *cluster) {
 		target := c.nodes[0]
-		c.hub.Partition([]roster.NodeID{peerset.Producer, target.runtime.Self})
+		c.hub.Partition([]roster.NodeID{producerID, target.runtime.Self})
 		c.nodes = c.nodes[:1]
 		blocks := c.queueCorruptBlocks(target)
 		for variant := range dispersalproto.WindowSize / square.MaxBlockLength { // Their decoders take the whole budget.
 			withheld := c.signHeader(6, variant)
-			c.sendFromProducer(target, KindCells, append(dispersalproto.BlockPrefix{Header: withheld}.Encode(), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
+			c.sendFromProducer(target, dispersalproto.KindCells, append(dispersalproto.BlockPrefix{Header: withheld}.Encode(), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
 		}
 		synctest.Wait()
 		if servicetest.CountDrops(t, target.runtime, "decoder_evicted") == 0 {

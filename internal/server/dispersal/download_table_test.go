@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -20,7 +21,7 @@ func (c *cluster) sendUndecodableCells(block testBlock) {
 			}
 		}
 	}
-	c.sendFromProducer(c.nodes[0], KindCells, EncodeCells(block.header, cells...))
+	c.sendFromProducer(c.nodes[0], dispersalproto.KindCells, dispersalproto.EncodeCells(block.header, cells...))
 }
 
 func TestCellThatIsReleasedAfterTenMinutesRepairsItsBlock(t *testing.T) {
@@ -30,7 +31,7 @@ func TestCellThatIsReleasedAfterTenMinutesRepairsItsBlock(t *testing.T) {
 		c.commitBlock(2, smallBlockLength)
 		time.Sleep(10 * time.Minute)
 		c.waitForNodes("unavailable", 0, block.isUnavailableAt)
-		c.sendFromProducer(c.nodes[0], KindCells, EncodeCells(block.header, block.extended.ProveCell(3, 5)))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindCells, dispersalproto.EncodeCells(block.header, block.extended.ProveCell(3, 5)))
 		c.waitForNodes("verified", 2*time.Second, block.isVerifiedBy)
 	})
 }

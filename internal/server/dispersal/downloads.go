@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -32,7 +31,7 @@ func (r *Replica) newDownloadTable() *download.Table {
 
 // admitPush stores the header of pushed data and starts its download.
 func (r *Replica) admitPush(from roster.NodeID, prefix dispersalproto.BlockPrefix) (*download.Download, error) {
-	record, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: prefix.Header}, Origin: admission.OriginData, FromProducer: from == peerset.Producer})
+	record, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: prefix.Header}, Origin: admission.OriginData, FromProducer: from.Role == roster.RoleProducer})
 	switch {
 	case err != nil:
 		return r.startProvisionalDownload(prefix.Header, err)
@@ -46,7 +45,7 @@ func (r *Replica) admitPush(from roster.NodeID, prefix dispersalproto.BlockPrefi
 // Otherwise a few other headers would keep a mis-encoded block from being rejected. The ledger gets the header only with
 // a fraud proof or a certificate, which have their own slots. It returns nil for any other error, and over its rate limit.
 func (r *Replica) startProvisionalDownload(blockHeader header.Header, admissionError error) (*download.Download, error) {
-	refusal, isRefused := errors.AsType[*RefusalError](admissionError)
+	refusal, isRefused := errors.AsType[*admission.RefusalError](admissionError)
 	if !isRefused || refusal.Reason != "header_count_limit" || r.provisionalTokens.Tokens() < 1 {
 		return nil, admission.IgnoreRefusal(admissionError)
 	}

@@ -28,7 +28,7 @@ func (r *Replica) announceFraud(hash header.Hash, source admission.Origin) {
 		storageCount = len(r.peers.Storage)
 	}
 	recipients := append(r.peers.SampleConnected(r.peers.Relays, len(r.peers.Relays)), r.peers.SampleConnected(r.peers.Storage, storageCount)...)
-	r.peers.SendControl(recipients, dispersalproto.KindFraudNotice, EncodeHash(hash))
+	r.peers.SendControl(recipients, dispersalproto.KindFraudNotice, dispersalproto.EncodeHash(hash))
 }
 
 func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
@@ -39,8 +39,8 @@ func (r *Replica) handleFraudProof(from roster.NodeID, payload []byte) error {
 	if len(message.Body) == 0 {
 		return errors.New("fraud proof is empty")
 	}
-	_, _, err = r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: message.Header}, FraudProof: message.Body, FromProducer: from == peerset.Producer})
-	if errors.As(err, new(*RefusalError)) && from != peerset.Producer { // Other announcers' copies would be refused too.
+	_, _, err = r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: message.Header}, FraudProof: message.Body, FromProducer: from.Role == roster.RoleProducer})
+	if errors.As(err, new(*admission.RefusalError)) && from.Role != roster.RoleProducer { // Other announcers' copies would be refused too.
 		r.fraudPulls.SuspendPull(message.Header.Hash())
 	}
 	return admission.IgnoreRefusal(err)
@@ -108,9 +108,9 @@ func (r *Replica) AnnounceUnlisted(peer roster.NodeID, hash header.Hash) (isUnli
 		return false
 	}
 	if record, _ := r.ledger.Get(hash); record.RejectionCertificate != nil {
-		r.peers.SendControl([]roster.NodeID{peer}, KindRecord, EncodeRecord(record))
+		r.peers.SendControl([]roster.NodeID{peer}, dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 	} else {
-		r.peers.SendControl([]roster.NodeID{peer}, dispersalproto.KindFraudNotice, EncodeHash(hash))
+		r.peers.SendControl([]roster.NodeID{peer}, dispersalproto.KindFraudNotice, dispersalproto.EncodeHash(hash))
 	}
 	return true
 }

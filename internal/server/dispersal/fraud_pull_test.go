@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -20,7 +19,7 @@ func (c *cluster) newLargeProof(height uint64) (testBlock, []byte) {
 	block := c.newBlock(height, largeBlockLength)
 	commitment := block.header.Commitment
 	commitment.ColumnRoot[0] ^= 1
-	block.header = header.Sign(c.network, c.keys[peerset.Producer], height, commitment)
+	block.header = header.Sign(c.network, c.keys[producerID], height, commitment)
 	block.hash = block.header.Hash()
 	decoder, err := square.NewDecoder(commitment)
 	requireNoError(c.t, err)
@@ -40,7 +39,7 @@ func (c *cluster) announceProof(announcers []*testNode, target *testNode, block 
 	for _, n := range announcers {
 		_, _, err := n.ledger.Merge(ledger.Record{Header: block.header}, proof)
 		requireNoError(c.t, err)
-		n.runtime.Mesh.Send(target.runtime.Self, dispersalproto.KindFraudNotice, transport.PriorityHigh, EncodeHash(block.hash))
+		n.runtime.Mesh.Send(target.runtime.Self, dispersalproto.KindFraudNotice, transport.PriorityHigh, dispersalproto.EncodeHash(block.hash))
 	}
 }
 

@@ -32,7 +32,7 @@ func TestWrongCellInEachQuadrantIsRejectedEverywhere(t *testing.T) {
 
 			block = c.newCorruptBlock(uint64(2*index+2), cell[0], cell[1])
 			for rowIndex := range block.extended.Geometry().Width() {
-				c.sendFromProducer(c.nodes[0], KindRows, block.encodeRows(0, rowIndex, 1))
+				c.sendFromProducer(c.nodes[0], dispersalproto.KindRows, block.encodeRows(0, rowIndex, 1))
 				time.Sleep(time.Millisecond)
 			}
 			c.waitForNodes("rejected without the root list", time.Second, block.isRejectedBy)
@@ -46,12 +46,12 @@ func TestFallbackProofSpreadsOnlyIfNoNodeGetsTheRootList(t *testing.T) {
 		for index, sendsRootList := range []bool{false, true} {
 			block := c.newCorruptBlock(uint64(index+1), 30, 20)
 			for _, n := range c.nodes[:2] {
-				c.sendFromProducer(n, KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+				c.sendFromProducer(n, dispersalproto.KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
 			}
 			time.Sleep(time.Millisecond)
 			if sendsRootList {
-				c.sendFromProducer(c.nodes[2], KindRootList, EncodeRootList(block.header, block.extended.RootList()))
-				c.sendFromProducer(c.nodes[2], KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
+				c.sendFromProducer(c.nodes[2], dispersalproto.KindRootList, dispersalproto.EncodeRootList(block.header, block.extended.RootList()))
+				c.sendFromProducer(c.nodes[2], dispersalproto.KindRows, block.encodeRows(0, 0, block.extended.Geometry().K))
 			}
 			c.waitForNodes("rejected", time.Second, block.isRejectedBy)
 			c.waitForNodes("expected kind of proof", 0, func(n *testNode) bool {
@@ -125,7 +125,7 @@ func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
 		c.waitForNodes("rejected", time.Second, corrupt.isRejectedBy)
 		time.Sleep(time.Second)
 		for index := range 200 {
-			c.sendFromProducer(target, dispersalproto.KindFraudNotice, EncodeHash(header.Hash{byte(index)}))
+			c.sendFromProducer(target, dispersalproto.KindFraudNotice, dispersalproto.EncodeHash(header.Hash{byte(index)}))
 		}
 		synctest.Wait()
 		if count := servicetest.CountDrops(t, target.runtime, "fraud_notice_limit"); count != 200-32 {
@@ -138,7 +138,7 @@ func TestForgedFraudProofsAndNoticesRejectNothing(t *testing.T) {
 			record, _ := n.ledger.Get(honest.hash)
 			return !record.Rejected
 		})
-		c.sendFromProducer(target, KindFraudNotice, EncodeHash(header.Hash{200}))
+		c.sendFromProducer(target, dispersalproto.KindFraudNotice, dispersalproto.EncodeHash(header.Hash{200}))
 		synctest.Wait()
 		if count := servicetest.CountDrops(t, target.runtime, "fraud_notice_limit"); count != 200-32 {
 			t.Error("a notice was dropped after the earlier pulls should have ended")

@@ -21,7 +21,7 @@ func (r *Replica) storeCandidate(c admission.Candidate) (ledger.Record, ledger.F
 	}
 	r.readmitHeader(c)
 	record, added, err := r.admission.Admit(c)
-	if refusal, refused := errors.AsType[*RefusalError](err); refused {
+	if refusal, refused := errors.AsType[*admission.RefusalError](err); refused {
 		r.runtime.CountDrop(refusal.Reason)
 	} else if err != nil {
 		r.runtime.CountDrop("invalid_record")
@@ -64,37 +64,37 @@ func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source 
 	if !added.Has(ledger.FlagShardRoots) && source != admission.OriginLocal {
 		record.ShardRoots = nil
 	}
-	switch payload := EncodeRecord(record); {
+	switch payload := dispersalproto.EncodeRecord(record); {
 	case source == admission.OriginLocal && added.Has(ledger.FlagCertified):
-		r.peers.SendControl(slices.Concat([]roster.NodeID{peerset.Producer}, r.peers.Relays, r.peers.Storage), KindRecord, payload)
+		r.peers.SendControl(slices.Concat(r.peers.Producers, r.peers.Relays, r.peers.Storage), dispersalproto.KindRecord, payload)
 	case source == admission.OriginLocal && added.Has(ledger.FlagHeader):
-		r.peers.SendControl(r.peers.ListConnected(), KindRecord, payload)
+		r.peers.SendControl(r.peers.ListConnected(), dispersalproto.KindRecord, payload)
 	case source == admission.OriginLocal && added.Has(ledger.FlagRejectionCertified): // Light nodes wait for every relay.
-		r.peers.SendControl(slices.Concat(r.peers.Relays, r.peers.SampleConnected(r.peers.Storage, peerset.GossipFanout)), KindRecord, payload)
+		r.peers.SendControl(slices.Concat(r.peers.Relays, r.peers.SampleConnected(r.peers.Storage, peerset.GossipFanout)), dispersalproto.KindRecord, payload)
 	case added.Has(ledger.FlagRejectionCertified): // A rejection has a deadline.
-		r.peers.SendControl(r.peers.SampleEachRole(peerset.GossipFanout), KindRecord, payload)
+		r.peers.SendControl(r.peers.SampleEachRole(peerset.GossipFanout), dispersalproto.KindRecord, payload)
 	case added.Has(dispersalproto.TransferableFlags):
-		r.peers.SendGossip(record.Header.Hash(), KindRecord, payload)
+		r.peers.SendGossip(record.Header.Hash(), dispersalproto.KindRecord, payload)
 	}
 }
 
 func (r *Replica) handleRecord(from roster.NodeID, payload []byte) error {
-	announced, err := DecodeRecord(payload)
+	announced, err := dispersalproto.DecodeRecord(payload)
 	if err != nil {
 		return err
 	}
-	record, added, err := r.storeCandidate(admission.Candidate{Record: announced, Origin: admission.OriginGossip, FromProducer: from == peerset.Producer})
-	isAttempt := from == peerset.Producer && announced.Certificate == nil
+	record, added, err := r.storeCandidate(admission.Candidate{Record: announced, Origin: admission.OriginGossip, FromProducer: from.Role == roster.RoleProducer})
+	isAttempt := from.Role == roster.RoleProducer && announced.Certificate == nil
 	// Only a certificate returns the credit of other blocks, and these may never get one.
 	if isAttempt && r.runtime.Self.Role == roster.RoleStorage && (err != nil || record.Verified || record.Rejected) {
-		r.runtime.Mesh.Send(from, dispersalproto.KindBlockCredit, transport.PriorityHigh, EncodeHash(announced.Header.Hash()))
+		r.runtime.Mesh.Send(from, dispersalproto.KindBlockCredit, transport.PriorityHigh, dispersalproto.EncodeHash(announced.Header.Hash()))
 	}
 	if err != nil {
 		return admission.IgnoreRefusal(err)
 	}
 	switch {
 	case isAttempt && record.Certificate != nil: // The producer missed the certificate.
-		r.runtime.Mesh.Send(from, KindRecord, transport.PriorityHigh, EncodeRecord(record))
+		r.runtime.Mesh.Send(from, dispersalproto.KindRecord, transport.PriorityHigh, dispersalproto.EncodeRecord(record))
 	case isAttempt || added.Has(ledger.FlagHeader|ledger.FlagCertified) && !record.Verified:
 		if d := r.downloads.Start(record); d != nil {
 			d.ResetBackoff()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
@@ -30,7 +30,7 @@ func TestGossipAndAntiEntropyBetweenRelaysNeedNoWrites(t *testing.T) {
 		record := c.certifyHeader(c.signHeader(1, 0))
 		for _, n := range c.nodes {
 			n.RestoreHeader(record.Header)
-			requireNoError(t, n.handleRecord(peerset.Producer, EncodeRecord(record)))
+			requireNoError(t, n.handleRecord(producerID, dispersalproto.EncodeRecord(record)))
 		}
 		if writeCount := runRounds() - initialCount; writeCount != roundCount*6*5 {
 			t.Errorf("%d writes, expected only the %d of the rounds", writeCount, roundCount*6*5)

@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
-	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
@@ -26,6 +27,8 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
+
+var producerID = roster.NodeID{Role: roster.RoleProducer}
 
 const (
 	smallBlockLength = 10_000    // K = 16
@@ -41,7 +44,7 @@ type cluster struct {
 	keys     map[roster.NodeID]*roster.PrivateKey
 	hub      *transporttest.Hub
 	producer *service.Runtime
-	sender   *Sender
+	sender   *sender.Sender
 	// certified receives the headers that the Sender reports.
 	certified chan header.Header
 	// nodes are the running servers, initially the storage nodes first.
@@ -64,8 +67,8 @@ func runConfiguredCluster(
 			c.hub.SetConditions(transporttest.Conditions{})
 			time.Sleep(time.Minute)
 		})
-		c.producer = servicetest.NewRuntime(t, c.hub, network, keys[peerset.Producer], t.TempDir())
-		c.sender = NewSender(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
+		c.producer = servicetest.NewRuntime(t, c.hub, network, keys[producerID], t.TempDir())
+		c.sender = sender.New(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
 		c.producer.Mesh.(service.ManagedMesh).Start()
 		for _, id := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 			c.startNode(id, t.TempDir())
@@ -92,7 +95,7 @@ type filteredMesh struct {
 
 func (m filteredMesh) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
 	m.ManagedMesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
-		if kind == KindFraudNotice && m.node.ignoresFraudNotices.Load() {
+		if kind == dispersalproto.KindFraudNotice && m.node.ignoresFraudNotices.Load() {
 			return nil
 		}
 		return handler(from, payload)
@@ -174,7 +177,7 @@ func generateBytes(length int, seed byte) []byte {
 }
 
 func (c *cluster) signSquare(height uint64, extended *square.Square) testBlock {
-	signed := header.Sign(c.network, c.keys[peerset.Producer], height, extended.Commitment())
+	signed := header.Sign(c.network, c.keys[producerID], height, extended.Commitment())
 	return testBlock{data: extended.AppendBlock(nil), extended: extended, header: signed, hash: signed.Hash()}
 }
 
@@ -186,7 +189,7 @@ func (c *cluster) newBlock(height uint64, length int) testBlock {
 
 // signHeader returns a header without a block. Each variant has another hash.
 func (c *cluster) signHeader(height uint64, variant int) header.Header {
-	return header.Sign(c.network, c.keys[peerset.Producer], height, square.Commitment{BlockLength: square.MaxBlockLength - variant})
+	return header.Sign(c.network, c.keys[producerID], height, square.Commitment{BlockLength: square.MaxBlockLength - variant})
 }
 
 func (c *cluster) certifyHeader(blockHeader header.Header) ledger.Record {
@@ -211,12 +214,12 @@ func (c *cluster) commitBlock(height uint64, length int) testBlock {
 	return block
 }
 
-func (b testBlock) encodeRows(flags RowFlags, firstRow, rowCount int) []byte {
+func (b testBlock) encodeRows(flags dispersalproto.RowFlags, firstRow, rowCount int) []byte {
 	rows := make([]square.HalfRow, rowCount)
 	for offset := range rows {
 		rows[offset] = b.extended.HalfRow(firstRow + offset)
 	}
-	return EncodeRows(b.header, flags, rows...)
+	return dispersalproto.EncodeRows(b.header, flags, rows...)
 }
 
 func (b testBlock) isVerifiedBy(n *testNode) bool {

@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
@@ -27,8 +28,8 @@ func (c *cluster) restartWithDisks(getDirectory func(index int) string) {
 	if err := os.CopyFS(dataDirectory, os.DirFS(c.producer.DataDirectory)); err != nil {
 		c.t.Fatal(err)
 	}
-	c.producer = servicetest.NewRuntime(c.t, c.hub, c.network, c.keys[peerset.Producer], dataDirectory)
-	c.sender = NewSender(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
+	c.producer = servicetest.NewRuntime(c.t, c.hub, c.network, c.keys[producerID], dataDirectory)
+	c.sender = sender.New(c.producer, func(blockHeader header.Header, _ header.Certificate) { c.certified <- blockHeader })
 	c.sender.SetLatestCertificate(latest.Header, latest.Certificate)
 	for index, n := range stopped {
 		c.startNode(n.runtime.Self, getDirectory(index))
@@ -50,7 +51,7 @@ func TestJointCertificateOfTheProducerAdvancesAnOldHead(t *testing.T) {
 				c.restartWithDisks(func(int) string { return t.TempDir() })
 				record := c.certifyHeader(c.signHeader(jointHeight, 0))
 				record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
-				c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+				c.sendFromProducer(c.nodes[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 				c.sender.SetLatestCertificate(record.Header, record.Certificate)
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 				defer cancel()
@@ -74,7 +75,7 @@ func TestEmptyServerGetsNoPrunedJointCertificateFromTheProducer(t *testing.T) {
 	runConfiguredCluster(t, 6, func(network *roster.Network) { network.Retention = 20 * time.Second }, func(t *testing.T, c *cluster) {
 		record := c.certifyHeader(c.signHeader(8, 0))
 		record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
-		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 		c.sender.SetLatestCertificate(record.Header, record.Certificate)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
@@ -97,7 +98,7 @@ func TestJointCertificateAdvancesAnOldHeadAfterAnIdleRetentionPeriod(t *testing.
 		for _, height := range []uint64{jointHeight, jointHeight + 1} {
 			record := c.certifyHeader(c.signHeader(height, 0))
 			record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
-			c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+			c.sendFromProducer(c.nodes[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 			c.sender.SetLatestCertificate(record.Header, record.Certificate)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*c.network.Retention)
 			requireNoError(t, c.sender.RefreshJointCertificate(ctx))

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/admission"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/download"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -27,7 +28,7 @@ const (
 	// A relay verifies this many invalid certificates of all light nodes, per second and at once.
 	forgedOfferRate, forgedOfferBurst = 32, 64
 	// offerRepeatDuration is the longest time for which a light node holds cells by default.
-	offerRepeatDuration = 2 * LightRetention
+	offerRepeatDuration = 2 * blocklimit.LightRetention
 	// missingOfferDelay leaves a download the time to find the block of an offer, or to report it as unavailable.
 	missingOfferDelay = 2 * download.UnavailableDelay
 )

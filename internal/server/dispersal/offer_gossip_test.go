@@ -7,7 +7,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/server/admission"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -50,7 +49,7 @@ func TestForgedCertificatesAreRefusedAndTheirVerificationsAreBounded(t *testing.
 			headertest.CertifyWithRelays(t, c.network, c.keys, lost.Hash(), c.network.RelayQuorum()-1),
 		}
 		for _, forged := range forgeries {
-			if relay.handleCertifiedOffers(peerset.Producer, encodeCertifiedOffers(admission.CertifiedOffer{Header: lost, Certificate: forged})) == nil {
+			if relay.handleCertifiedOffers(producerID, encodeCertifiedOffers(admission.CertifiedOffer{Header: lost, Certificate: forged})) == nil {
 				t.Errorf("certificate %x of a peer was accepted", forged)
 			}
 		}

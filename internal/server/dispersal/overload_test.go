@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
@@ -179,7 +178,7 @@ func TestLateBlockIsVerifiedDespiteEarlyRetriesAndReports(t *testing.T) {
 		for attempt := range 4 {
 			c.sender.Disperse(block.header, block.extended, attempt)
 			report := dispersalproto.EncodeRowSelection(block.hash, new(dispersalproto.RowSet))
-			c.nodes[attempt].runtime.Mesh.Send(peerset.Producer, dispersalproto.KindStallReport, transport.PriorityHigh, report)
+			c.nodes[attempt].runtime.Mesh.Send(producerID, dispersalproto.KindStallReport, transport.PriorityHigh, report)
 			time.Sleep(linkDelay)
 		}
 		c.waitForNodes("verified", 20*time.Second, block.isVerifiedBy)

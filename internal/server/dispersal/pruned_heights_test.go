@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/headersync"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -21,7 +20,7 @@ func TestEmptyDiskFetchesRecordsBelowThePrunedHeightBeforeReady(t *testing.T) {
 				mergeRecord := func(height int) {
 					record := ledger.Record{ShardRoots: new(square.ShardRoots)}
 					commitment := square.Commitment{BlockLength: smallBlockLength, RowRoot: record.ShardRoots.ComputeRowRoot()}
-					record.Header = header.Sign(c.network, c.keys[peerset.Producer], uint64(height), commitment)
+					record.Header = header.Sign(c.network, c.keys[producerID], uint64(height), commitment)
 					record.Certificate = c.certifyHeader(record.Header).Certificate
 					for _, n := range c.nodes {
 						_, _, err := n.ledger.Merge(record, nil)

@@ -172,7 +172,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 }
 
 func (r *Replica) registerHandlers(mesh transport.Mesh) {
-	mesh.Handle(KindRecord, 1+ledger.MaxRecordSize, r.handleRecord)
+	mesh.Handle(dispersalproto.KindRecord, 1+ledger.MaxRecordSize, r.handleRecord)
 	mesh.Handle(dispersalproto.KindFraudProof, dispersalproto.MaxBlockPrefixSize+square.MaxFraudProofSize, r.handleFraudProof)
 	mesh.Handle(dispersalproto.KindCertifiedOffers, maxCertifiedOffersSize, r.handleCertifiedOffers)
 	mesh.HandleRequest(dispersalproto.KindGetRecords, transport.RequestOptions{MaxSize: dispersalproto.MaxHashListSize}, r.serveRecords)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/admission"
 )
 
 // Servers that were restored from a backup have a head below the lost blocks.
@@ -15,7 +16,7 @@ func TestLostBlockAboveTheHeadAndALoweredMaxBlockSizeIsAdmitted(t *testing.T) {
 		c.commitBlock(1, smallBlockLength)
 		relay, lost := c.nodes[6], c.newBlock(3, smallBlockLength+1)
 		requireNoError(t, relay.OfferHeader(c.newBlock(2, smallBlockLength).header))
-		if err := relay.OfferHeader(lost.header); !errors.As(err, new(*RefusalError)) {
+		if err := relay.OfferHeader(lost.header); !errors.As(err, new(*admission.RefusalError)) {
 			t.Errorf("the header that no light node offered returned %v, expected a refusal", err)
 		}
 		requireNoError(t, c.offerWithCertificate(relay, lost.header))

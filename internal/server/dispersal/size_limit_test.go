@@ -27,7 +27,7 @@ func TestMaxBlockSizeAppliesOnlyToNewBlocks(t *testing.T) {
 			{"forwarded above the head", admission.Candidate{Record: newRecord(5), Origin: admission.OriginData}, true},
 		} {
 			_, _, err := c.nodes[0].admission.Admit(test.candidate)
-			if isRefused := errors.As(err, new(*RefusalError)); isRefused != test.isRefused || !isRefused && err != nil {
+			if isRefused := errors.As(err, new(*admission.RefusalError)); isRefused != test.isRefused || !isRefused && err != nil {
 				t.Errorf("%s: error is %v, expected refusal %t", test.name, err, test.isRefused)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 func TestServersWithAStaleHeadAcceptAJointCertificateAtAnyHeight(t *testing.T) {
@@ -13,7 +14,7 @@ func TestServersWithAStaleHeadAcceptAJointCertificateAtAnyHeight(t *testing.T) {
 		const actualHead = 10_000
 		record := c.certifyHeader(c.signHeader(actualHead, 0))
 		record.JointCertificate = headertest.CertifyJoint(t, c.network, c.keys, record.Header.Hash())
-		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(record))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 		c.waitForNodes("actual head", 10*time.Second, func(n *testNode) bool { return n.ledger.Head() == actualHead })
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/blockcache"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -115,7 +116,7 @@ func TestExpiredRecordsDoNotReturn(t *testing.T) {
 		holder := c.startNode(ids[0], t.TempDir()) // Its retention window for height 1 starts now.
 		time.Sleep(c.network.Retention / 2)
 		c.startNode(ids[1], t.TempDir())
-		c.sendFromProducer(c.nodes[0], KindRecord, EncodeRecord(c.certifyHeader(expired.header)))
+		c.sendFromProducer(c.nodes[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(c.certifyHeader(expired.header)))
 		time.Sleep(5 * headersync.PageInterval)
 		c.waitForNodes("only the holder has height 1", 0, func(n *testNode) bool { return expired.isCertifiedAt(n) == (n == holder) })
 	})

@@ -40,7 +40,7 @@ func (r *Replica) IsAdmittedByTerm(blockHeader header.Header) bool {
 func (r *Replica) fenceProducer(c admission.Candidate) error {
 	if c.FromProducer && c.Record.Certificate == nil && r.terms.CheckHeader(c.Record.Header) != nil {
 		r.runtime.CountDrop("header_term")
-		return &RefusalError{Height: c.Record.Header.Height, Reason: "header_term"}
+		return &admission.RefusalError{Height: c.Record.Header.Height, Reason: "header_term"}
 	}
 	return nil
 }

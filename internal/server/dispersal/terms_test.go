@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/term"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -55,7 +56,7 @@ func TestTermFencesTheProducerButNotTheVerificationOfAnOlderHeader(t *testing.T)
 			}
 		}
 		for _, n := range c.nodes[1:] {
-			c.nodes[0].runtime.Mesh.Send(n.runtime.Self, KindRows, transport.PriorityLow, block.encodeRows(0, 0, block.extended.Geometry().K))
+			c.nodes[0].runtime.Mesh.Send(n.runtime.Self, dispersalproto.KindRows, transport.PriorityLow, block.encodeRows(0, 0, block.extended.Geometry().K))
 		}
 		c.waitForNodes("verified", 10*time.Second, block.isVerifiedBy)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -72,7 +73,7 @@ func TestServersWithAnOldHeadAcceptTheProducersNextHeight(t *testing.T) {
 		c.commitBlock(2, smallBlockLength)
 		latest, block := c.certifyHeader(c.signHeader(100_000, 0)), c.newBlockOfTerm(1, 100_001)
 		for _, n := range c.nodes {
-			c.sendFromProducer(n, KindRecord, EncodeRecord(latest))
+			c.sendFromProducer(n, dispersalproto.KindRecord, dispersalproto.EncodeRecord(latest))
 		}
 		c.startTerm(1, block.header.Height)
 		c.sender.Disperse(block.header, block.extended, 0)

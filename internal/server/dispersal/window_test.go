@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/peerset"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
@@ -20,13 +20,13 @@ import (
 // isolateNodes leaves the producer with the first count storage nodes, so that few nodes decode large blocks.
 func (c *cluster) isolateNodes(count int) {
 	c.nodes = c.nodes[:count]
-	c.hub.Partition(append(c.network.ListNodes(roster.RoleStorage)[:count], peerset.Producer))
+	c.hub.Partition(append(c.network.ListNodes(roster.RoleStorage)[:count], producerID))
 }
 
 // sendRowRange sends the rows from firstRow to endRow - 1 over one link.
 func (b testBlock) sendRowRange(from *service.Runtime, to *testNode, firstRow, endRow int) {
 	for rowIndex := firstRow; rowIndex < endRow; rowIndex++ {
-		from.Mesh.Send(to.runtime.Self, KindRows, transport.PriorityLow, b.encodeRows(0, rowIndex, 1))
+		from.Mesh.Send(to.runtime.Self, dispersalproto.KindRows, transport.PriorityLow, b.encodeRows(0, rowIndex, 1))
 	}
 }
 

@@ -60,7 +60,7 @@ func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, p
 	record, added, err := r.storeCandidate(admission.Candidate{
 		Record: ledger.Record{Header: request.Header, Certificate: request.Certificate}, Origin: admission.OriginGossip, FromProducer: isProducer,
 	})
-	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.Reason == "header_pruned" {
+	if refusal, isRefused := errors.AsType[*admission.RefusalError](err); isRefused && refusal.Reason == "header_pruned" {
 		return nil, transport.WithCode(witness.CodePruned, err)
 	} else if err == nil && isProducer {
 		err = r.renewRetention(record)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -14,13 +13,13 @@ import (
 // It is enough work to last until the rows of the next block arrive.
 const maxRelayBacklog = dispersalproto.WindowSize / 2
 
-// relayCredit is what a relay has told the producer on the current link, which starts with credit.
+// relayCredit is what a relay has told each producer on the current link, which starts with credit.
 type relayCredit struct {
 	mutex       sync.Mutex
-	isWithdrawn bool
+	isWithdrawn [roster.MaxProducerCount]bool
 }
 
-// UpdateCredit tells the producer when a relay's backlog crosses maxRelayBacklog. Call it after each new
+// UpdateCredit tells the producers when a relay's backlog crosses maxRelayBacklog. Call it after each new
 // storage certificate. A relay that keeps up sends nothing, and the certificate returns a storage node's credit.
 func (t *Table) UpdateCredit() {
 	if !t.servesSamples() {
@@ -28,9 +27,12 @@ func (t *Table) UpdateCredit() {
 	}
 	t.credit.mutex.Lock()
 	defer t.credit.mutex.Unlock()
-	if hasCredit := t.hasCredit(); hasCredit == t.credit.isWithdrawn &&
-		t.Runtime.Mesh.Send(peerset.Producer, dispersalproto.KindRelayCredit, transport.PriorityHigh, dispersalproto.EncodeRelayCredit(hasCredit)) {
-		t.credit.isWithdrawn = !hasCredit
+	hasCredit := t.hasCredit()
+	for _, producer := range t.Peers.Producers {
+		if hasCredit == t.credit.isWithdrawn[producer.Index] &&
+			t.Runtime.Mesh.Send(producer, dispersalproto.KindRelayCredit, transport.PriorityHigh, dispersalproto.EncodeRelayCredit(hasCredit)) {
+			t.credit.isWithdrawn[producer.Index] = !hasCredit
+		}
 	}
 }
 
@@ -50,9 +52,9 @@ func (t *Table) hasCredit() bool {
 }
 
 func (t *Table) handleLinkChange(peer roster.NodeID, _ bool) {
-	if peer == peerset.Producer {
+	if peer.Role == roster.RoleProducer {
 		t.credit.mutex.Lock()
 		defer t.credit.mutex.Unlock()
-		t.credit.isWithdrawn = false
+		t.credit.isWithdrawn[peer.Index] = false
 	}
 }

@@ -9,10 +9,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/broadcast"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -58,7 +56,7 @@ func (d *Download) runPullRound() {
 	d.withLock(func(p *progress) { current, hasHolders = p.beginRound(now, timeout), len(d.sources.knownHolders) > 0 })
 	p := d.getProgress()
 	if current.isReportDue && t.Runtime.Self.Role == roster.RoleStorage && record.Certificate == nil {
-		t.Runtime.Mesh.Send(peerset.Producer, dispersalproto.KindStallReport, transport.PriorityHigh, dispersalproto.EncodeRowSelection(d.hash, &p.heldRows))
+		t.Peers.SendControl(t.Peers.Producers, dispersalproto.KindStallReport, dispersalproto.EncodeRowSelection(d.hash, &p.heldRows))
 	}
 	probeCount := probesPerRole
 	if current.isUnavailable { // Anti-entropy also finds a peer that obtains the block.

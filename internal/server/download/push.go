@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/broadcast"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -72,7 +71,7 @@ func (d *Download) forwardRows(from roster.NodeID, prefix dispersalproto.BlockPr
 	runtime, recipients := d.table.Runtime, d.table.Peers.ListConnected()
 	slices.Reverse(recipients)
 	var announcement []byte
-	if prefix.Flags&dispersalproto.RowsAnnounced != 0 && from == peerset.Producer {
+	if prefix.Flags&dispersalproto.RowsAnnounced != 0 && from.Role == roster.RoleProducer {
 		if record, found := d.table.Ledger.Get(d.hash); found {
 			announcement = dispersalproto.EncodeRecord(record)
 		}

@@ -229,7 +229,7 @@ func (t *Table) hasRejectionCertificate(hash header.Hash) bool {
 func (t *Table) servesSamples() bool { return t.Runtime.Self.Role == roster.RoleRelay }
 
 func (t *Table) handleBlockNotice(from roster.NodeID, hash header.Hash) {
-	if d := t.Get(hash); d != nil && from != peerset.Producer {
+	if d := t.Get(hash); d != nil && from.Role != roster.RoleProducer {
 		d.AddHolder(from)
 	}
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
+var producerID = roster.NodeID{Role: roster.RoleProducer}
+
 const linkCount = 4
 
 // fixture is one relay's Table, and the links of a producer and of linkCount storage nodes that only send.
@@ -61,7 +63,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		})
 		defer f.Tasks.Close()
 		runtime.Mesh.(service.ManagedMesh).Start()
-		for _, id := range append(network.ListNodes(roster.RoleStorage)[:linkCount], peerset.Producer) {
+		for _, id := range append(network.ListNodes(roster.RoleStorage)[:linkCount], producerID) {
 			mesh := hub.Join(id)
 			mesh.Handle(dispersalproto.KindRelayCredit, dispersalproto.RelayCreditSize, func(_ roster.NodeID, payload []byte) error {
 				hasCredit, err := dispersalproto.DecodeRelayCredit(payload)

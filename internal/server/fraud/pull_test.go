@@ -5,9 +5,10 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
+
+var producerID = roster.NodeID{Role: roster.RoleProducer}
 
 func TestOverlappingNoticesDoNotRetainACancelledPull(t *testing.T) {
 	table, hash := NewPuller(newConfig(t)), header.Hash{1}
@@ -29,9 +30,9 @@ func TestOverlappingNoticesDoNotRetainACancelledPull(t *testing.T) {
 func TestNoticeBeyondTheLimitIsCountedAndARepeatedOneIsNot(t *testing.T) {
 	puller := NewPuller(newConfig(t))
 	for index := range maxFraudNoticesPerPeer + 1 {
-		puller.addNotice(t.Context(), peerset.Producer, header.Hash{byte(index)})
+		puller.addNotice(t.Context(), producerID, header.Hash{byte(index)})
 	}
-	puller.addNotice(t.Context(), peerset.Producer, header.Hash{})
+	puller.addNotice(t.Context(), producerID, header.Hash{})
 	if count := servicetest.CountDrops(t, puller.Runtime, "fraud_notice_limit"); count != 1 {
 		t.Errorf("%d drops were counted, expected 1", count)
 	}

@@ -16,12 +16,9 @@ import (
 // GossipFanout is the number of storage nodes, and of relays, to which a node forwards a new fact.
 const GossipFanout = 3
 
-// Producer is the node ID of the producer.
-var Producer = roster.NodeID{Role: roster.RoleProducer}
-
-// Set holds the storage nodes and relays other than this node. It is immutable.
+// Set holds the producers, and the storage nodes and relays other than this node. It is immutable.
 type Set struct {
-	Storage, Relays []roster.NodeID
+	Producers, Storage, Relays []roster.NodeID
 
 	mesh transport.Mesh
 	// gossipSeed hides from the producer which peers a header hash selects.
@@ -34,6 +31,7 @@ func New(mesh transport.Mesh, network *roster.Network) Set {
 	return Set{
 		mesh:       mesh,
 		gossipSeed: maphash.MakeSeed(),
+		Producers:  network.ListNodes(roster.RoleProducer),
 		Storage:    slices.DeleteFunc(network.ListNodes(roster.RoleStorage), isSelf),
 		Relays:     slices.DeleteFunc(network.ListNodes(roster.RoleRelay), isSelf),
 	}

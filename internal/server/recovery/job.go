@@ -9,7 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 )
 
 const (
@@ -77,7 +77,7 @@ func (j *job) scheduleRetry(state State) {
 	for range j.failureCount {
 		delay = min(3*delay, maxRetryDelay)
 	}
-	if time.Since(j.startTime) < dispersal.LightRetention {
+	if time.Since(j.startTime) < blocklimit.LightRetention {
 		delay = min(delay, maxRetainedRetryDelay)
 	}
 	j.failureCount++

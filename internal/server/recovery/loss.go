@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -61,7 +62,7 @@ func isBlockLost(ctx context.Context, runtime *service.Runtime, replica *dispers
 	// reported available. Unreachable ones do not count, because late relays and crashed ones are often a majority.
 	wasAvailable := record.JointCertificate != nil || replica.WasCertified(hash) || classifyHeader(replica, record) == classOffered
 	nonSignerCount = len(network.Relays) - network.RelayQuorum()
-	return wasAvailable && replica.Ledger().GetAge(record) < dispersal.LightRetention &&
+	return wasAvailable && replica.Ledger().GetAge(record) < blocklimit.LightRetention &&
 		hasLackingServers(ctx, runtime, hash, roster.RoleRelay, nonSignerCount+1, holdingDenied)
 }
 

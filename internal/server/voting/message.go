@@ -13,7 +13,7 @@ import (
 const (
 	KindVote         transport.Kind = 48 // VoteMessage, from a storage node to an aggregator
 	KindRelayVote    transport.Kind = 49 // RelayVoteMessage, from a relay to every relay
-	KindGetRelayVote transport.Kind = 50 // a request between relays: dispersal.EncodeHash; the reply is a vote or empty
+	KindGetRelayVote transport.Kind = 50 // a request between relays: dispersalproto.EncodeHash; the reply is a vote or empty
 
 	KindGetRejectionVote transport.Kind = 56 // like KindGetRelayVote, from a relay to any server
 )

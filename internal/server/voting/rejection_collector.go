@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -160,7 +161,7 @@ func (c *RejectionCollector) requestVote(ctx context.Context, hash header.Hash, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, rejectionVoteTimeout)
 	defer cancel()
-	reply, err := c.runtime.Mesh.Request(ctx, voter, KindGetRejectionVote, dispersal.EncodeHash(hash), header.VoteSize)
+	reply, err := c.runtime.Mesh.Request(ctx, voter, KindGetRejectionVote, dispersalproto.EncodeHash(hash), header.VoteSize)
 	if err != nil || len(reply) != header.VoteSize {
 		return header.Vote{}, false
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -82,14 +83,14 @@ func (v *RejectionVoter) serveVote(_ context.Context, from roster.NodeID, payloa
 	return nil, nil
 }
 
-var voteRequestOptions = transport.RequestOptions{MaxSize: len(dispersal.EncodeHash(header.Hash{}))}
+var voteRequestOptions = transport.RequestOptions{MaxSize: len(dispersalproto.EncodeHash(header.Hash{}))}
 
 // admitVoteRequest decodes a relay's request for a vote, and charges it to that relay's element of limits.
 func admitVoteRequest(from roster.NodeID, payload []byte, limits []*rate.Limiter) (header.Hash, error) {
 	if from.Role != roster.RoleRelay {
 		return header.Hash{}, fmt.Errorf("vote request from %s, which is not a relay", from)
 	}
-	hash, err := dispersal.DecodeHash(payload)
+	hash, err := dispersalproto.DecodeHash(payload)
 	if err == nil && !limits[from.Index].Allow() {
 		err = transport.ErrBusy
 	}

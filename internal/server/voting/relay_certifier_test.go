@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/square"
@@ -108,7 +109,7 @@ func (c *relayCluster) sendToRelays(from roster.NodeID, kind transport.Kind, pay
 func (c *relayCluster) forgeStorageCertificate(height uint64) ledger.Record {
 	block := c.NewBlock(height, 0)
 	record := ledger.Record{Header: block.Header, Certificate: headertest.Certify(c.t, c.Network, c.Keys, block.Hash)}
-	c.sendToRelays(c.Storage[0], dispersal.KindRecord, dispersal.EncodeRecord(record))
+	c.sendToRelays(c.Storage[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 	return record
 }
 
@@ -146,7 +147,7 @@ func TestWithheldBlockNeedsVotesOfHalfTheRelays(t *testing.T) {
 		c.relays[c.Relays[1]].Vote(record.Header)
 		time.Sleep(deliveryTime)
 		record.JointCertificate = headertest.CertifyWithRelays(c.t, c.Network, c.Keys, record.Header.Hash(), 2)
-		c.sendToRelays(c.Storage[0], dispersal.KindRecord, dispersal.EncodeRecord(record))
+		c.sendToRelays(c.Storage[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 		time.Sleep(time.Minute)
 		c.expectJointHeights(c.Relays)
 
@@ -266,7 +267,7 @@ func TestFetchOfOldBlockCausesNoVote(t *testing.T) {
 
 func TestOnlyRelaysGetVotesOnRequestAndAtALimitedRate(t *testing.T) {
 	runRelayTest(t, 6, func(t *testing.T, c *relayCluster) {
-		payload := dispersal.EncodeHash(c.CertifyBlock(1).Hash)
+		payload := dispersalproto.EncodeHash(c.CertifyBlock(1).Hash)
 		requestVote := func(requester transport.Requester) error {
 			_, err := requester.Request(t.Context(), c.Relays[0], voting.KindGetRelayVote, payload, header.VoteSize)
 			return err

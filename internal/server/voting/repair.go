@@ -11,7 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -105,7 +105,7 @@ func (r *repairer) collectVotes(ctx context.Context, record ledger.Record) (dela
 func (r *repairer) requestVotes(ctx context.Context, hash header.Hash) {
 	ctx, cancel := context.WithTimeout(ctx, voteRequestTimeout)
 	defer cancel()
-	payload := dispersal.EncodeHash(hash)
+	payload := dispersalproto.EncodeHash(hash)
 	var requests sync.WaitGroup
 	for _, peer := range r.peers {
 		requests.Go(func() {

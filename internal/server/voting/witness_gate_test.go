@@ -8,7 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -32,7 +32,7 @@ func (c *relayCluster) disperseWithoutWitnesses() storagetest.Block {
 
 func (c *relayCluster) publishAsMaliciousAggregator(block storagetest.Block) {
 	record := ledger.Record{Header: block.Header, Certificate: headertest.Certify(c.t, c.Network, c.Keys, block.Hash)}
-	c.sendToRelays(c.Storage[0], dispersal.KindRecord, dispersal.EncodeRecord(record))
+	c.sendToRelays(c.Storage[0], dispersalproto.KindRecord, dispersalproto.EncodeRecord(record))
 }
 
 func TestRestartedSignersPublishNoCertificateWithoutAWitnessQuorum(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -46,7 +47,7 @@ type Sequencer struct {
 	fetcher        *retrieval.Fetcher
 	certifyTimeout time.Duration
 
-	sender         *dispersal.Sender
+	sender         *sender.Sender
 	candidate      *term.Candidate
 	witnesses      *witness.Client
 	renewer        *witness.Renewer
@@ -89,7 +90,7 @@ func New(runtime *service.Runtime, log *blocklog.Log, fetcher *retrieval.Fetcher
 	if s.candidate, err = term.NewCandidate(runtime); err != nil {
 		return nil, err
 	}
-	s.renewer, s.sender = witness.NewRenewer(s.witnesses), dispersal.NewSender(runtime, s.handleCertificate)
+	s.renewer, s.sender = witness.NewRenewer(s.witnesses), sender.New(runtime, s.handleCertificate)
 	// Servers that all lost their disks accept the next height only after a certificate near it.
 	s.sender.SetLatestCertificate(newest.Header, newest.Certificate)
 	var lastSignedAt time.Time

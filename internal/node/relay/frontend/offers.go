@@ -8,7 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
-	"github.com/baltra/dasnet/internal/server/dispersal"
+	"github.com/baltra/dasnet/internal/server/admission"
 )
 
 // maxDeferredOfferCount is the number of offers that a light node sends at once.
@@ -30,7 +30,7 @@ func (f *Frontend) handleOffer(c *client, offer *lightproto.Offer) error {
 		return nil
 	}
 	err := f.replica.OfferCertifiedHeader(offer.Header, offer.Certificate)
-	if errors.As(err, new(*dispersal.RefusalError)) {
+	if errors.As(err, new(*admission.RefusalError)) {
 		f.runtime.CountDrop("offer_refused")
 	} else if err != nil {
 		return err

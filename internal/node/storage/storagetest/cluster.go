@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/node/storage"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -40,7 +41,7 @@ type Cluster struct {
 	t         testing.TB
 	directory string
 	running   map[roster.NodeID]runningNode
-	sender    *dispersal.Sender
+	sender    *sender.Sender
 	renewer   *witness.Renewer
 	lastRelay *dispersal.Replica
 
@@ -148,7 +149,7 @@ func (c *Cluster) createTasks(runtime *service.Runtime) []func(context.Context) 
 		return []func(context.Context) error{replica.Run, pool.Run}
 	default:
 		c.renewer = witness.NewRenewer(witness.NewClient(c.Network, runtime.Mesh, nil))
-		c.sender = dispersal.NewSender(runtime, func(blockHeader header.Header, certificate header.Certificate) {
+		c.sender = sender.New(runtime, func(blockHeader header.Header, certificate header.Certificate) {
 			c.lock.Lock()
 			defer c.lock.Unlock()
 			c.certificates[blockHeader.Hash()] = certificate

@@ -1,4 +1,4 @@
-package dispersal
+package sender
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -35,7 +36,7 @@ const (
 func loadJointRecord(runtime *service.Runtime) (record ledger.Record) {
 	content, err := os.ReadFile(filepath.Join(runtime.DataDirectory, jointRecordFileName))
 	if err == nil {
-		record, err = DecodeRecord(content)
+		record, err = dispersalproto.DecodeRecord(content)
 	}
 	if network, hash := runtime.Network, record.Header.Hash(); err == nil {
 		err = cmp.Or(record.Header.Verify(network), record.Certificate.VerifyStorageOnly(network, hash), record.JointCertificate.VerifyJoint(network, hash))
@@ -97,7 +98,7 @@ func (s *Sender) updateJointRecord(ctx context.Context, fetcher *retrieval.Fetch
 	if record.JointCertificate, err = fetcher.WaitForJointCertificate(ctx, record.Header.Hash()); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(filepath.Join(s.runtime.DataDirectory, jointRecordFileName), EncodeRecord(record), 0o600); err != nil {
+	if err := atomicfile.Write(filepath.Join(s.runtime.DataDirectory, jointRecordFileName), dispersalproto.EncodeRecord(record), 0o600); err != nil {
 		return err
 	}
 	storedAt := time.Now()

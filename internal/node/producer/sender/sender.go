@@ -1,4 +1,6 @@
-package dispersal
+// Package sender disperses a producer's blocks, and keeps the certificates with which servers that
+// lost their disks accept its next height.
+package sender
 
 import (
 	"sync"
@@ -8,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/broadcast"
+	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/transport"
@@ -23,8 +26,8 @@ type Sender struct {
 	jointStoredAt time.Time
 }
 
-// NewSender is broadcast.NewSender.
-func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
+// New is broadcast.NewSender.
+func New(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
 	s := &Sender{
 		Sender: broadcast.NewSender(runtime, onCertificate), runtime: runtime,
 		jointRecord: loadJointRecord(runtime), jointStoredAt: loadJointTime(runtime),
@@ -39,9 +42,9 @@ func (s *Sender) sendLatestCertificates(peer roster.NodeID, connected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if connected && s.canSendJointRecordLocked() {
-		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(s.jointRecord))
+		s.runtime.Mesh.Send(peer, dispersalproto.KindRecord, transport.PriorityHigh, dispersalproto.EncodeRecord(s.jointRecord))
 	}
 	if latest := s.GetLatestCertificate(); connected && latest.Certificate != nil {
-		s.runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, EncodeRecord(latest))
+		s.runtime.Mesh.Send(peer, dispersalproto.KindRecord, transport.PriorityHigh, dispersalproto.EncodeRecord(latest))
 	}
 }
