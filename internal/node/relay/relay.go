@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"path/filepath"
+	goruntime "runtime"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/memorylimit"
@@ -78,6 +79,7 @@ type Relay struct {
 	evidence    *evidence.Broadcaster
 	rejections  *voting.RejectionCollector
 	becameReady chan struct{}
+	yield       func()
 }
 
 // Run runs a relay until ctx ends.
@@ -102,7 +104,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)
 	}
-	r := &Relay{runtime: runtime, shards: shards, becameReady: make(chan struct{}, 1)}
+	r := &Relay{runtime: runtime, shards: shards, becameReady: make(chan struct{}, 1), yield: goruntime.Gosched}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
 		OnHeader:           r.handleRecord,
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
@@ -192,7 +194,8 @@ type task = func(context.Context) error
 func (r *Relay) listTasks(acceptClients task) []task {
 	tasks := []task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run, r.evidence.Run, acceptClients}
 	for _, run := range []func(context.Context){
-		r.rounds.Run, r.monitor.Run, r.history.Run, r.hops.Run,
+		r.rounds.Run, r.history.Run, r.hops.Run,
+		func(ctx context.Context) { r.monitor.Run(ctx, r.yield) },
 		func(ctx context.Context) { r.uploads.Run(ctx, r.frontend) },
 		func(ctx context.Context) { timing.RunPeriodically(ctx, healthInterval, r.updateHealth) },
 	} {

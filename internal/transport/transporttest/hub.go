@@ -20,6 +20,9 @@ const convergenceTimeout = 30 * time.Second
 // Hub is the in-memory network of one roster. Its methods, and Start and Close
 // of its meshes, return once all resulting link events have been delivered.
 type Hub struct {
+	// NewPipe, if set before any mesh starts, replaces net.Pipe. Its pipes may fail, so the Hub then waits for no link.
+	NewPipe func(source, target roster.NodeID) (client, server net.Conn)
+
 	network   *roster.Network
 	keys      map[roster.NodeID]*roster.PrivateKey
 	emulators map[roster.NodeID]*netem.Emulator
@@ -146,6 +149,10 @@ func (h *Hub) newDialFunc(source roster.NodeID) transport.DialFunc {
 			if getAddress(target) != address || h.sides[source] != h.sides[target] {
 				continue
 			}
+			if h.NewPipe != nil {
+				client, server := h.NewPipe(source, target)
+				return mesh.listener.Connect(address, client, server)
+			}
 			conn, err := mesh.listener.Dial(ctx, network, address)
 			if err != nil {
 				return nil, err
@@ -159,6 +166,9 @@ func (h *Hub) newDialFunc(source roster.NodeID) transport.DialFunc {
 }
 
 func (h *Hub) waitForLinks() {
+	if h.NewPipe != nil {
+		return
+	}
 	deadline := time.Now().Add(convergenceTimeout)
 	for err := h.checkLinks(); err != nil; err = h.checkLinks() {
 		if time.Now().After(deadline) {

@@ -21,12 +21,17 @@ func NewListener() *Listener { return &Listener{backlog: make(chan net.Conn, bac
 
 // Dial is a transport.DialFunc that connects to l, whatever the address.
 func (l *Listener) Dial(_ context.Context, _, address string) (net.Conn, error) {
+	client, server := net.Pipe()
+	return l.Connect(address, client, server)
+}
+
+// Connect is Dial with the two ends of the caller's pipe. It returns client.
+func (l *Listener) Connect(address string, client, server net.Conn) (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closed || len(l.backlog) == backlogLength {
 		return nil, fmt.Errorf("dial %s: connection refused", address)
 	}
-	client, server := net.Pipe()
 	l.backlog <- server
 	return client, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,7 +32,7 @@ type loadMeter struct {
 	percentage   atomic.Uint32
 }
 
-func (l *loadMeter) run(ctx context.Context) {
+func (l *loadMeter) run(ctx context.Context, yield func()) {
 	var fastAverage, slowAverage float64
 	timer := time.NewTimer(sampleInterval)
 	defer timer.Stop()
@@ -46,7 +45,7 @@ func (l *loadMeter) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		wokenAt := time.Now()
-		runtime.Gosched()
+		yield()
 		sample := 0.0
 		if time.Since(wokenAt) > maxYieldDelay || wokenAt.Sub(startedAt) > interval+maxTimerDelay || l.isBacklogged.Load() {
 			sample = relayproto.FullLoad

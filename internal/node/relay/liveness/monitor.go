@@ -123,8 +123,8 @@ func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
 // OnDismissal sets the handler that sends a share of the subscribers to other entries. Call it before the mesh starts.
 func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismissShare = handler }
 
-// Run measures the relay's load until ctx ends.
-func (m *Monitor) Run(ctx context.Context) { m.meter.run(ctx) }
+// Run measures the relay's load until ctx ends. yield returns once the other runnable work has had its turn.
+func (m *Monitor) Run(ctx context.Context, yield func()) { m.meter.run(ctx, yield) }
 
 // Incarnation returns that of this relay.
 func (m *Monitor) Incarnation() onion.Incarnation { return m.incarnation }

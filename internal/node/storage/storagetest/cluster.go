@@ -26,7 +26,7 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
-// RelayCount is the number of relays in every Cluster.
+// RelayCount is the number of relays in a Cluster of NewCluster.
 const RelayCount = 6
 
 // Cluster is a network whose nodes a test starts, stops and damages.
@@ -60,7 +60,13 @@ type runningNode struct {
 // NewCluster returns a Cluster with no node running. Its nodes stop when the test ends.
 func NewCluster(t testing.TB, storageCount int) *Cluster {
 	t.Helper()
-	network, keys := rostertest.NewNetwork(t, storageCount, RelayCount)
+	return NewSizedCluster(t, storageCount, RelayCount)
+}
+
+// NewSizedCluster is NewCluster with relayCount relays. Only StartCustomNode can start those beyond RelayCount.
+func NewSizedCluster(t testing.TB, storageCount, relayCount int) *Cluster {
+	t.Helper()
+	network, keys := rostertest.NewNetwork(t, storageCount, relayCount)
 	c := &Cluster{
 		Network: network, Keys: keys, Hub: transporttest.NewHub(network),
 		Producer: roster.NodeID{Role: roster.RoleProducer},

@@ -1,0 +1,283 @@
+package relay_test
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/baltra/dasnet/internal/node/relay"
+	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/node/storage/storagetest"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
+	"github.com/baltra/dasnet/light"
+)
+
+var (
+	modelScript     = flag.String("model.script", "", "phases of TestModelOfSeparateMachines, such as 8,burst,2,kill,4; it is skipped without them")
+	modelRelayCount = flag.Int("model.relays", 64, "number of relays in the model")
+	modelLightCount = flag.Int("model.light", 2500, "number of light nodes that represent 50,000")
+	modelCostFactor = flag.Float64("model.cost", 1, "factor of all machines' costs")
+	modelFaultDelay = flag.Duration("model.delay", 300*time.Millisecond, "time from a block's submission to a kill or a partition")
+)
+
+const (
+	referenceLightCount, referenceBlockSize = 50_000, 8 << 20
+	modelInterval                           = 4 * time.Second
+	// speedDeviation is the standard deviation of the logarithm of the machines' speeds.
+	speedDeviation = 0.27
+)
+
+// model is the reference load on one-core relays, in simulated time. Few light nodes and small blocks represent it.
+type model struct {
+	*storagetest.Cluster
+	t         *testing.T
+	relays    []*relay.Relay
+	machines  []*relaytest.Machine
+	failing   []int
+	blockSize int
+	startedAt time.Time
+
+	mutex       sync.Mutex
+	submittedAt []time.Time
+	labels      []string
+	latencies   map[uint64][]time.Duration
+	eventCounts map[string]int
+}
+
+// TestModelOfSeparateMachines is a measurement. It prints each block's latency, and fails only if a verdict is missing.
+func TestModelOfSeparateMachines(t *testing.T) {
+	if *modelScript == "" {
+		t.Skip("set -model.script")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		m := &model{Cluster: storagetest.NewSizedCluster(t, 6, *modelRelayCount), t: t, latencies: map[uint64][]time.Duration{}, eventCounts: map[string]int{}}
+		m.startNodes()
+		ctx, cancel := context.WithCancel(t.Context())
+		var reporter sync.WaitGroup
+		reporter.Go(func() { m.reportSeconds(ctx) })
+		for phase := range strings.SplitSeq(*modelScript, ",") {
+			m.runPhase(phase)
+		}
+		for deadline := time.Now().Add(time.Minute); !m.hasAllVerdicts() && time.Now().Before(deadline); {
+			time.Sleep(time.Second)
+		}
+		cancel()
+		reporter.Wait()
+		m.reportBlocks()
+	})
+}
+
+func (m *model) startNodes() {
+	weight := float64(referenceLightCount) / float64(*modelLightCount)
+	m.blockSize = 1 << int(math.Log2(referenceBlockSize/weight))
+	getReplySize := func(blockSize int) float64 {
+		geometry, _, err := square.ExtendCells(make([]byte, blockSize))
+		m.RequireNoError(err)
+		return float64(onion.GetExitReplySize(geometry))
+	}
+	byteFactor := weight * getReplySize(referenceBlockSize) / getReplySize(m.blockSize)
+	machines := map[roster.NodeID]*relaytest.Machine{}
+	for _, node := range m.ListNodes() {
+		machines[node] = &relaytest.Machine{Delay: 60 * time.Millisecond}
+	}
+	m.Hub.NewPipe = func(source, target roster.NodeID) (net.Conn, net.Conn) {
+		return relaytest.NewPipe(machines[source], machines[target], relaytest.PipeScale{WriteFactor: 1, ByteFactor: byteFactor, HasBlockingWrites: true})
+	}
+	lightScale, lightMachine := relaytest.PipeScale{WriteFactor: weight, ByteFactor: byteFactor, RequestByteCost: 300 * time.Nanosecond}, &relaytest.Machine{}
+	dialers := map[string]func() (net.Conn, error){}
+	for _, node := range m.Relays {
+		machines[node].Delay = time.Millisecond
+	}
+	m.StartNodes(m.Network.ListNodes(roster.RoleProducer, roster.RoleStorage)...)
+	for _, node := range m.Relays {
+		listener, machine := transporttest.NewListener(), machines[node]
+		lightURL, err := url.Parse(m.Network.Relays[node.Index].LightURL)
+		m.RequireNoError(err)
+		dialers[lightURL.Host] = func() (net.Conn, error) {
+			client, server := relaytest.NewPipe(lightMachine, machine, lightScale)
+			return listener.Connect(lightURL.Host, client, server)
+		}
+		m.StartCustomNode(node, func(runtime *service.Runtime) []func(context.Context) error {
+			started, err := relay.NewWithLimits(runtime, func(limits *relay.Limits) {
+				for _, size := range []*int{&limits.WindowSize, &limits.RoundSize, &limits.BundledSize, &limits.PendingSize} {
+					*size = int(float64(*size) / byteFactor)
+				}
+			})
+			m.RequireNoError(err)
+			started.SetYield(machine.Yield)
+			m.relays, m.machines = append(m.relays, started), append(m.machines, machine)
+			return started.ListTasks(listener)
+		})
+	}
+	m.WaitUntilReady(m.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)...)
+	network := m.Network.WithSharedSignatureChecks()
+	for index := range *modelLightCount {
+		node, err := light.Start(light.Config{
+			Network: network, Logger: slog.New(eventCounter{m}), OnVerdict: m.recordVerdict,
+			Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dialers[address]() },
+		})
+		m.RequireNoError(err)
+		m.t.Cleanup(node.Close)
+		if index%(*modelLightCount/50) == 0 {
+			time.Sleep(90 * time.Millisecond)
+		}
+	}
+	time.Sleep(12*time.Second + rand.N(modelInterval).Truncate(time.Millisecond))
+	random := rand.New(rand.NewPCG(1, 2))
+	for rank, index := range random.Perm(len(m.machines)) {
+		quantile := math.Sqrt2 * math.Erfinv(2*(float64(rank)+0.5)/float64(len(m.machines))-1)
+		m.machines[index].SetCostFactor(*modelCostFactor * math.Exp(speedDeviation*quantile))
+	}
+	m.failing, m.startedAt = random.Perm(len(m.machines))[:len(m.machines)/3], time.Now()
+}
+
+// runPhase takes a number of blocks, "idle", "burst", or "kill", "partition" or "heal" during one block.
+func (m *model) runPhase(phase string) {
+	applyFault := func(apply func(*relaytest.Machine)) {
+		m.submitBlock(phase)
+		time.Sleep(*modelFaultDelay)
+		for _, index := range m.failing {
+			apply(m.machines[index])
+		}
+		time.Sleep(modelInterval - *modelFaultDelay)
+	}
+	switch phase {
+	case "idle":
+		time.Sleep(2 * modelInterval)
+	case "burst":
+		for range 5 {
+			m.submitBlock(phase)
+			time.Sleep(250 * time.Millisecond)
+		}
+		time.Sleep(modelInterval)
+	case "kill":
+		applyFault((*relaytest.Machine).Kill)
+	case "partition", "heal":
+		applyFault(func(machine *relaytest.Machine) { machine.SetBlocked(phase == "partition") })
+	default:
+		var blockCount int
+		_, err := fmt.Sscan(phase, &blockCount)
+		m.RequireNoError(err)
+		for range blockCount {
+			m.submitBlock("")
+			time.Sleep(modelInterval)
+		}
+	}
+}
+
+func (m *model) submitBlock(label string) {
+	data := make([]byte, m.blockSize)
+	_, _ = cryptorand.Read(data) // crypto/rand.Read never returns an error.
+	extended, err := square.Extend(data)
+	m.RequireNoError(err)
+	m.mutex.Lock()
+	m.submittedAt, m.labels = append(m.submittedAt, time.Now()), append(m.labels, label)
+	height := uint64(len(m.submittedAt))
+	m.eventCounts[fmt.Sprintf("BLOCK %d %s", height, label)]++
+	m.mutex.Unlock()
+	m.DisperseBlock(m.SignSquare(height, extended))
+}
+
+func (m *model) recordVerdict(verdict light.Verdict) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if verdict.Status == light.StatusAvailable {
+		m.latencies[verdict.Height] = append(m.latencies[verdict.Height], time.Since(m.submittedAt[verdict.Height-1]))
+		m.eventCounts["verdict"]++
+	}
+}
+
+func (m *model) hasAllVerdicts() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	count := 0
+	for _, latencies := range m.latencies {
+		count += len(latencies)
+	}
+	return count == *modelLightCount*len(m.submittedAt)
+}
+
+// reportSeconds prints the least, the median and the highest value among the relays that the script never fails.
+func (m *model) reportSeconds(ctx context.Context) {
+	const period = 500 * time.Millisecond
+	busyTimes, writeCounts := make([]time.Duration, len(m.machines)), make([]int64, len(m.machines))
+	for time.Sleep(period - time.Microsecond); ctx.Err() == nil; time.Sleep(period) {
+		var columns [5][]int
+		for index, machine := range m.machines {
+			busyTime, writeCount, monitor := machine.GetBusyTime(), machine.WriteCount.Load(), m.relays[index].GetMonitor()
+			for column, value := range []int{
+				int(100 * (busyTime - busyTimes[index]) / period), int(writeCount - writeCounts[index]), int(monitor.GetStretch()),
+				monitor.GetTable().DownRelays.Count(), int(monitor.GetTable().Weights[index]),
+			} {
+				if !slices.Contains(m.failing, index) {
+					columns[column] = append(columns[column], value)
+				}
+			}
+			busyTimes[index], writeCounts[index] = busyTime, writeCount
+		}
+		line := fmt.Sprintf("%5.1f", time.Since(m.startedAt).Seconds())
+		for column, name := range []string{"busy", "writes", "stretch", "down", "weight"} {
+			values := slices.Sorted(slices.Values(columns[column]))
+			line += fmt.Sprintf(" %s %d/%d/%d", name, values[0], values[len(values)/2], values[len(values)-1])
+		}
+		m.mutex.Lock()
+		for _, event := range slices.Sorted(maps.Keys(m.eventCounts)) {
+			line += fmt.Sprintf("; %s: %d", event, m.eventCounts[event])
+		}
+		clear(m.eventCounts)
+		m.mutex.Unlock()
+		fmt.Println(line)
+	}
+}
+
+func (m *model) reportBlocks() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, label := range m.labels {
+		latencies := slices.Sorted(slices.Values(m.latencies[uint64(index+1)]))
+		if len(latencies) != *modelLightCount {
+			m.t.Errorf("block %d has %d verdicts, expected %d", index+1, len(latencies), *modelLightCount)
+			continue
+		}
+		getPercentile := func(percent int) float64 { return latencies[(len(latencies)-1)*percent/100].Seconds() }
+		fmt.Printf("block %2d %-9s p50 %5.2f p90 %5.2f p99 %5.2f max %5.2f\n", index+1, label, getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100))
+	}
+}
+
+// eventCounter is a slog.Handler that counts the light nodes' records by message and reason.
+type eventCounter struct{ *model }
+
+func (c eventCounter) Enabled(context.Context, slog.Level) bool { return true }
+func (c eventCounter) WithAttrs([]slog.Attr) slog.Handler       { return c }
+func (c eventCounter) WithGroup(string) slog.Handler            { return c }
+
+func (c eventCounter) Handle(_ context.Context, record slog.Record) error {
+	event := record.Message
+	for attribute := range record.Attrs {
+		if attribute.Key == "reason" {
+			event += " (" + attribute.Value.String() + ")"
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.eventCounts[event]++
+	return nil
+}
