@@ -95,6 +95,9 @@ type Election struct {
 	Signed []header.Header
 	// CheckStartQuorum returns nil if the servers that have reported are a start quorum.
 	CheckStartQuorum func(hasReported func(roster.NodeID) bool) error
+	// FilterHeaders, if set, returns the reported headers that may keep their heights. The heights of the others stay unused.
+	// It must keep every header that has a certificate.
+	FilterHeaders func(context.Context, []ReportedHeader) ([]ReportedHeader, error)
 	// BeforeAllocation receives the outcome before it is stored anywhere.
 	BeforeAllocation func(Outcome)
 }
@@ -124,7 +127,7 @@ func (c *Candidate) Elect(ctx context.Context, election Election) (context.Conte
 	if err := c.fetchReports(ctx, claim, getFirstAllocatedHeight(election.LastHeight), learned, election.CheckStartQuorum); err != nil {
 		return nil, Outcome{}, fmt.Errorf("learn the headers before term %d: %w", claim.Term, err)
 	}
-	outcome, err := c.allocateHeights(claim, election, learned)
+	outcome, err := c.allocateHeights(ctx, claim, election, learned)
 	if err != nil {
 		return nil, Outcome{}, err
 	}
@@ -149,7 +152,7 @@ func getFirstAllocatedHeight(lastHeight uint64) uint64 {
 	return lastHeight - min(lastHeight, HistoryLength) + 1
 }
 
-func (c *Candidate) allocateHeights(claim Record, election Election, learned *history) (Outcome, error) {
+func (c *Candidate) allocateHeights(ctx context.Context, claim Record, election Election, learned *history) (Outcome, error) {
 	state, lastHeight, terms := c.file.getState(), election.LastHeight, maps.Clone(election.Terms)
 	addTerm := func(height, term uint64) {
 		lastHeight, terms[height] = max(lastHeight, height), append(slices.Clip(terms[height]), term)
@@ -157,12 +160,20 @@ func (c *Candidate) allocateHeights(claim Record, election Election, learned *hi
 	outcome := Outcome{Headers: learned.listHeaders(), Reservations: slices.Collect(maps.Values(learned.reservations))}
 	highestTerm := state.Allocation.Term
 	for _, reported := range outcome.Headers {
-		addTerm(reported.Header.Height, reported.Header.Term)
-		highestTerm = max(highestTerm, reported.Header.Term)
+		lastHeight, highestTerm = max(lastHeight, reported.Header.Height), max(highestTerm, reported.Header.Term)
 	}
 	if highestTerm >= claim.Term { // Every server may have lost the term, and light nodes have returned its headers.
 		_ = c.file.mergeRecords(Record{Term: highestTerm, ProcessID: c.processID}.Sign(c.runtime.Network, c.runtime.Key))
 		return Outcome{}, ErrSuperseded
+	}
+	if election.FilterHeaders != nil {
+		var err error
+		if outcome.Headers, err = election.FilterHeaders(ctx, outcome.Headers); err != nil {
+			return Outcome{}, fmt.Errorf("check the headers before term %d: %w", claim.Term, err)
+		}
+	}
+	for _, reported := range outcome.Headers {
+		addTerm(reported.Header.Height, reported.Header.Term)
 	}
 	for _, reservation := range outcome.Reservations {
 		addTerm(reservation.Height, 0)

@@ -22,7 +22,7 @@ func (l *Log) AdoptKeys(outcome term.Outcome) {
 			lifetime = l.maxReceiptAge + witness.GetReceiptMargin(network) - reported.Age
 		}
 		if signed := reported.Header; signed.KeyDigest != (header.KeyDigest{}) && lifetime > 0 && l.findLocked(GetID(signed)) == nil {
-			l.insertMissingLocked(&Block{ID: GetID(signed), Term: signed.Term, key: signed.KeyDigest, receipt: receipt{header: signed}}, lifetime)
+			l.insertMissingLocked(&Block{ID: GetID(signed), Term: signed.Term, Format: signed.PayloadFormat, key: signed.KeyDigest, receipt: receipt{header: signed}}, lifetime)
 		}
 	}
 	l.adoptReservationsLocked(outcome.Reservations)

@@ -41,7 +41,8 @@ const (
 type Block struct {
 	ID
 	// Term is 0 if the header has version 1.
-	Term uint64
+	Term   uint64
+	Format header.PayloadFormat
 	// IsRestored means that an earlier process signed the block.
 	IsRestored bool
 	// SignedAt is when this process signed or restored the block, or else the time of its file.

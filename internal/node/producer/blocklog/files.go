@@ -25,6 +25,7 @@ const (
 
 	uploadPrefix  = "upload-"
 	blockSuffix   = ".block"
+	blobsSuffix   = ".blobs" // replaces blockSuffix for header.PayloadBlobs
 	keyListSuffix = ".keys"
 )
 
@@ -122,7 +123,7 @@ func (f *files) loadReceipts() (blocks []*Block, err error) {
 		}
 		decoded, isDelivered, err := decodeReceipt(content)
 		if id := GetID(decoded.header); err == nil && entry.Name() == id.formatName() {
-			block := &Block{ID: id, Term: decoded.header.Term, key: decoded.header.KeyDigest, state: StateCertified, receipt: decoded, savedReceipt: content}
+			block := &Block{ID: id, Term: decoded.header.Term, Format: decoded.header.PayloadFormat, key: decoded.header.KeyDigest, state: StateCertified, receipt: decoded, savedReceipt: content}
 			if isDelivered {
 				block.state = StateDelivered
 			}
@@ -146,13 +147,17 @@ func (f *files) getBlockPath(block *Block) string {
 	} else if block.key != (header.KeyDigest{}) {
 		name += fmt.Sprintf("-%x", block.key[:])
 	}
+	if block.Format == header.PayloadBlobs {
+		return filepath.Join(f.pendingDirectory, name+blobsSuffix)
+	}
 	return filepath.Join(f.pendingDirectory, name+blockSuffix)
 }
 
 // parseBlockName returns nil for the name of any other file.
 func parseBlockName(name string) *Block {
-	name, hasSuffix := strings.CutSuffix(name, blockSuffix)
-	fields := append(strings.Split(name, "-"), "", "", "")
+	suffix := filepath.Ext(name)
+	format, hasSuffix := map[string]header.PayloadFormat{blockSuffix: header.PayloadRaw, blobsSuffix: header.PayloadBlobs}[suffix]
+	fields := append(strings.Split(strings.TrimSuffix(name, suffix), "-"), "", "", "")
 	height, heightErr := strconv.ParseUint(fields[0], 10, 64)
 	hash, hashErr := header.ParseHash(fields[1])
 	key, keyErr := hex.DecodeString(fields[2])
@@ -160,7 +165,7 @@ func parseBlockName(name string) *Block {
 	if !hasSuffix || errors.Join(heightErr, hashErr, keyErr, termErr) != nil {
 		return nil
 	}
-	block := &Block{ID: ID{height, hash}, Term: term, state: StatePending, hasFile: true}
+	block := &Block{ID: ID{height, hash}, Term: term, Format: format, state: StatePending, hasFile: true}
 	copy(block.key[:], key)
 	return block
 }

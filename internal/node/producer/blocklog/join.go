@@ -94,7 +94,7 @@ func (l *Log) renewLocked(block *Block) {
 }
 
 func (l *Log) hasBytes(block *Block, upload *Upload) bool {
-	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) {
+	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) || block.Format != upload.Format {
 		return false
 	}
 	return l.buildHeader(block, upload.getCommitment(block.Term)).Hash() == block.Hash
@@ -105,7 +105,7 @@ func (l *Log) buildHeader(block *Block, commitment square.Commitment) header.Hea
 	network := l.runtime.Network
 	unsigned := header.Header{NetworkID: network.ID, Epoch: network.Epoch, Height: block.Height, Commitment: commitment, Term: block.Term}
 	if block.Term > 0 {
-		unsigned.KeyDigest = block.key
+		unsigned.PayloadFormat, unsigned.KeyDigest = block.Format, block.key
 	}
 	return unsigned
 }

@@ -206,7 +206,7 @@ func (l *Log) leaseBytes(ctx context.Context, lease *service.Lease, size int) er
 func (l *Log) Append(upload *Upload, term uint64, key header.KeyDigest) (*Block, error) {
 	l.mutex.Lock()
 	l.lastHeight++
-	block := &Block{ID: ID{Height: l.lastHeight}, Term: term, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
+	block := &Block{ID: ID{Height: l.lastHeight}, Term: term, Format: upload.Format, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
 	l.mutex.Unlock()
 	unsigned := l.buildHeader(block, upload.Commitment)
 	block.Hash = unsigned.Hash()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -29,6 +30,7 @@ type Source struct {
 type Upload struct {
 	// Commitment is that of a new header. The caller sets it before it passes the Upload to the Log.
 	Commitment square.Commitment
+	Format     header.PayloadFormat
 
 	log                *Log
 	lease              *service.Lease

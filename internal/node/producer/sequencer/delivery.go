@@ -24,8 +24,8 @@ type delivery struct {
 	*Sequencer
 	block *blocklog.Block
 	isNew bool // whether this submission created the block
-	// upload is released, unless the block was certified when the submission joined it.
-	upload *blocklog.Upload
+	// getBytes returns the block, or nil. A raw submission has it only if the block was certified when it joined.
+	getBytes func() []byte
 }
 
 // isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune the block.
@@ -146,7 +146,7 @@ func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 
 // disperseAgain has no effect without the block's bytes. The next retry has them.
 func (d *delivery) disperseAgain(certified header.Header) {
-	if extended, err := certified.Commitment.Extend(d.upload.Data()); err == nil {
+	if extended, err := certified.Commitment.Extend(d.getBytes()); err == nil {
 		d.runtime.Logger.Warn("dispersing a certified block again, because storage nodes lack it", "height", certified.Height)
 		d.sender.Disperse(certified, extended, 1)
 		extended.Release()

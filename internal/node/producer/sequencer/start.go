@@ -14,6 +14,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -105,8 +106,10 @@ func (s *Sequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
 
 func (s *Sequencer) runElection(ctx context.Context, latest retrieval.Latest) (*tenure, error) {
 	localHeight, blocks := s.log.GetLastHeight(), s.log.ListBlocks(blocklog.StateMissing, blocklog.StateDelivered)
+	inherited := &inheritedBlobBlocks{Sequencer: s}
 	election := term.Election{
 		LastHeight: max(localHeight, s.getNetworkHeight(latest)), Terms: map[uint64][]uint64{}, CheckStartQuorum: s.checkStartQuorumForDisk,
+		FilterHeaders: inherited.filterHeaders,
 		BeforeAllocation: func(outcome term.Outcome) {
 			if networkHeight := outcome.Allocation.GetFirstHeight() - 1; outcome.IsDiskOld || networkHeight > localHeight {
 				s.runtime.Logger.Warn("the data directory is behind the network", "local_height", localHeight, "network_height", networkHeight)
@@ -115,7 +118,10 @@ func (s *Sequencer) runElection(ctx context.Context, latest retrieval.Latest) (*
 		},
 	}
 	for _, block := range blocks {
-		election.Terms[block.Height] = append(election.Terms[block.Height], block.Term)
+		// No retry can supply a missing block of blobs, so it keeps its height only if filterHeaders admits it.
+		if block.Format == header.PayloadRaw || s.log.GetSnapshot(block).State != blocklog.StateMissing {
+			election.Terms[block.Height] = append(election.Terms[block.Height], block.Term)
+		}
 		if signed := s.log.GetSnapshot(block).Header; signed.Height > 0 {
 			election.Signed = append(election.Signed, signed)
 		}
@@ -128,6 +134,7 @@ func (s *Sequencer) runElection(ctx context.Context, latest retrieval.Latest) (*
 	allocation := outcome.Allocation
 	s.logHeightError(s.adoptHeights(allocation.GetFirstHeight()-1, latest))
 	s.log.AdoptKeys(outcome)
+	inherited.storeDownloads(ctx)
 	for _, block := range blocks {
 		if !allocation.Admits(block.Height, block.Term) {
 			s.abandonHeight(block, fmt.Errorf("its height no longer belongs to term %d", block.Term))

@@ -68,7 +68,7 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 	if s.log.GetSnapshot(block).State != blocklog.StateCertified || isNew { // Otherwise the servers may need its bytes again.
 		upload.Release()
 	}
-	pending := &delivery{Sequencer: s, block: block, isNew: isNew, upload: upload}
+	pending := &delivery{Sequencer: s, block: block, isNew: isNew, getBytes: upload.Data}
 	err = pending.prepareReceipt(certifyCtx, submission.PrepareReply)
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
 		submission.Body, submission.SetReadDeadline = bytes.NewReader(lost.data), func(time.Time) error { return nil }

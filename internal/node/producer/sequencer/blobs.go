@@ -1,0 +1,103 @@
+package sequencer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/protocol/header"
+)
+
+var errTermEnded = fmt.Errorf("%w: no height was assigned, because the producer has lost its term", ErrTimeout)
+
+// Term is the period in which the process may assign heights. During a Term, the log has every
+// block of an earlier one that has or may get a certificate.
+type Term struct{ tenure *tenure }
+
+// Context ends with the term.
+func (t Term) Context() context.Context { return t.tenure.ctx }
+
+// WaitForTerm returns the current term, or the next one.
+func (s *Sequencer) WaitForTerm(ctx context.Context) (Term, error) {
+	current, err := (&admission{Sequencer: s}).waitForTenure(ctx)
+	return Term{current}, s.addTimeoutCause(err)
+}
+
+// ExplainQueueTimeout returns the error of a submission that has timed out without a height.
+func (s *Sequencer) ExplainQueueTimeout() error { return s.addTimeoutCause(errQueued) }
+
+// AppendBlobBlock adds a block of blobs in term, and starts its dispersal. It waits behind the earlier raw blocks until the rate limits
+// admit a block of requiredLength bytes, and only then calls seal with the length that they admit. seal returns the
+// parts of the block, or none, in which case both results are nil. After an error the block has no height.
+func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(admittedLength int) [][]byte) (*blocklog.Block, error) {
+	ctx, a := term.Context(), &admission{Sequencer: s}
+	queued, _ := s.pacer.enqueueBlock(requiredLength, math.MaxInt64)
+	defer s.pacer.dequeueBlock(queued)
+	if !queued.waitUntilFirst(ctx) || a.waitForWindow(ctx) != nil || !timing.Sleep(ctx, s.pacer.getTokenDelay(requiredLength)) {
+		return nil, errTermEnded
+	}
+	parts := seal(max(requiredLength, int(s.pacer.byteTokens.Tokens())))
+	if len(parts) == 0 {
+		return nil, nil
+	}
+	var err error
+	if a.upload, err = s.log.ReceiveBlobBlock(ctx, parts...); err != nil {
+		return nil, err
+	}
+	defer a.upload.Release()
+	defer a.releaseSquare()
+	// A key makes every later term adopt the block. It is random, so no raw submission can name it.
+	a.key = header.HashKey(rand.Text())
+	if err := a.extendUpload(ctx); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	if err := a.upload.WaitForSync(); err != nil {
+		return nil, err
+	}
+	if err := s.pacer.takeTokens(ctx, len(a.upload.Data())); err != nil {
+		return nil, err
+	}
+	block, err := a.appendBlock(term.tenure)
+	if err != nil {
+		return nil, err
+	} else if block == nil {
+		return nil, errTermEnded
+	}
+	s.runtime.ObserveStage("persist", time.Since(start))
+	a.disperseNewBlock(block)
+	return block, nil
+}
+
+// ConfirmBlobBlock returns nil once the receipts of a block's blobs may be sent. prepareReply is as in Submission.
+// An abandoned block does not move to a new height, because its blobs would then follow later ones of their namespaces.
+func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block, prepareReply func(context.Context, header.Header) error) error {
+	defer s.log.AddWaiter(block)()
+	if s.log.GetSnapshot(block).State < blocklog.StateDelivered {
+		if _, err := s.WaitForTerm(ctx); err != nil {
+			return err
+		}
+	}
+	s.retries.endBackoff(block)
+	// runRetries resolves only the blocks that have a file.
+	for delay := time.Duration(0); s.log.GetSnapshot(block).State == blocklog.StateMissing && timing.Sleep(ctx, delay); delay = lookupRetryInterval {
+		s.resolveFromNetwork(ctx, block)
+	}
+	pending := &delivery{Sequencer: s, block: block, isNew: !block.IsRestored, getBytes: func() []byte {
+		data, _ := s.fetcher.FetchBlock(ctx, s.log.GetSnapshot(block).Header)
+		return data
+	}}
+	err := pending.prepareReceipt(ctx, prepareReply)
+	if err == nil {
+		err = s.log.MarkDelivered(block, func() error { return nil })
+	}
+	if errors.Is(err, blocklog.ErrAbandoned) {
+		return err
+	}
+	return s.addTimeoutCause(err)
+}
