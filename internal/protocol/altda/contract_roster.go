@@ -1,8 +1,6 @@
 package altda
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"slices"
 
@@ -24,14 +22,10 @@ func NewContractRoster(network *roster.Network) (ContractRoster, error) {
 	if err := network.RequireRelayKeys(); err != nil {
 		return ContractRoster{}, err
 	}
-	preimage := binary.BigEndian.AppendUint32(append([]byte("dasnet/roster/v1"), network.ID[:]...), network.Epoch)
-	preimage = binary.BigEndian.AppendUint16(preimage, uint16(len(network.Storage)))
-	hash := sha256.Sum256(binary.BigEndian.AppendUint16(preimage, uint16(len(network.Relays))))
+	hash := network.ComputeRosterHash()
 	var keys []string
 	for _, member := range slices.Concat(network.Storage, network.Relays) {
-		key := member.BLSKey.EncodeEIP2537()
-		hash = sha256.Sum256(slices.Concat(hash[:], key))
-		keys = append(keys, hex.EncodeToString(key))
+		keys = append(keys, hex.EncodeToString(member.BLSKey.EncodeEIP2537()))
 	}
 	return ContractRoster{
 		RosterHash: hex.EncodeToString(hash[:]), NetworkID: hex.EncodeToString(network.ID[:]), Epoch: network.Epoch,

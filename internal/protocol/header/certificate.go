@@ -96,6 +96,10 @@ func (c Certificate) Verify(network *roster.Network, hash Hash) error {
 // VerifyStorageOnly is Verify, except that it refuses a certificate with relay signers,
 // which a reader without the relays' keys could not verify.
 func (c Certificate) VerifyStorageOnly(network *roster.Network, hash Hash) error {
+	return c.verifyStorageQuorum(network, hash, encodeVoteMessage(hash))
+}
+
+func (c Certificate) verifyStorageQuorum(network *roster.Network, hash Hash, message []byte) error {
 	fields, err := c.decode(network)
 	if err != nil {
 		return err
@@ -103,7 +107,7 @@ func (c Certificate) VerifyStorageOnly(network *roster.Network, hash Hash) error
 	if fields.relaySigners != nil {
 		return errHasRelaySigners
 	}
-	return fields.verify(network, hash, encodeVoteMessage(hash))
+	return fields.verify(network, hash, message)
 }
 
 var errHasRelaySigners = errors.New("certificate has relay signers, expected a storage certificate")
@@ -143,7 +147,7 @@ func (f certificateFields) verify(network *roster.Network, hash Hash, message []
 		return key.Verify(message, f.signature)
 	})
 	if !isValid {
-		return fmt.Errorf("certificate signature is invalid for header %s", hash)
+		return fmt.Errorf("certificate signature is invalid for hash %s", hash)
 	}
 	return nil
 }

@@ -76,9 +76,9 @@ func Sign(network *roster.Network, key *roster.PrivateKey, height uint64, commit
 	return Header{Height: height, Commitment: commitment}.Sign(network, key)
 }
 
-// Sign returns h with the NetworkID and Epoch of network and the ProducerIndex of key, and signed with key.
+// Sign returns h with the NetworkID, Epoch and LinkHash of network and the ProducerIndex of key, and signed with key.
 func (h Header) Sign(network *roster.Network, key *roster.PrivateKey) Header {
-	h.NetworkID, h.Epoch = network.ID, network.Epoch
+	h.NetworkID, h.Epoch, h.LinkHash = network.ID, network.Epoch, network.LinkHash
 	if signer, isMember := network.FindNode(key.IdentityKey()); isMember && signer.Role == roster.RoleProducer {
 		h.ProducerIndex = uint16(signer.Index)
 	}
@@ -135,16 +135,20 @@ func (h Header) Verify(network *roster.Network) error {
 	return nil
 }
 
-// CheckEpoch returns an error unless the NetworkID, Epoch and LinkHash of h name the roster of network.
-// A network file describes a root epoch.
+// CheckEpoch returns an error unless the NetworkID, Epoch and LinkHash of h name the roster of network, and its
+// Height is not below network.FirstHeight. Only an epoch.Chain knows the height at which an epoch ends.
 func (h Header) CheckEpoch(network *roster.Network) error {
 	switch {
 	case h.NetworkID != network.ID:
 		return fmt.Errorf("header has network ID %x, expected %x", h.NetworkID, network.ID)
 	case h.Epoch != network.Epoch:
 		return fmt.Errorf("header has epoch %d, expected %d", h.Epoch, network.Epoch)
-	case h.LinkHash != [32]byte{}:
-		return fmt.Errorf("header has link hash %x, expected zero in the root epoch %d", h.LinkHash, network.Epoch)
+	case h.LinkHash != network.LinkHash:
+		return fmt.Errorf("header has link hash %x, expected %x in epoch %d", h.LinkHash, network.LinkHash, network.Epoch)
+	case h.Commitment.IsVersion1 && h.LinkHash != [32]byte{}:
+		return fmt.Errorf("header has version 1, which is valid only in the root epoch, and epoch %d", h.Epoch)
+	case h.Height < network.FirstHeight:
+		return fmt.Errorf("header has height %d, and epoch %d starts at height %d", h.Height, network.Epoch, network.FirstHeight)
 	}
 	return nil
 }

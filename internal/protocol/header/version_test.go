@@ -39,7 +39,9 @@ func TestVersionSelectsSizeAndGeometry(t *testing.T) {
 func TestFieldsOfVersion2AreChecked(t *testing.T) {
 	f := newFixture(t)
 	for _, isVersion1 := range []bool{false, true} {
-		expectErrorText(t, f.signChangedHeader(isVersion1, func(h *header.Header) { h.LinkHash[31] = 1 }).Verify(f.network), "link hash")
+		linked := f.signChangedHeader(isVersion1, func(*header.Header) {})
+		linked.LinkHash[31] = 1
+		expectErrorText(t, linked.Verify(f.network), "link hash")
 		unlisted := f.signChangedHeader(isVersion1, func(*header.Header) {})
 		unlisted.ProducerIndex = 1
 		expectErrorText(t, unlisted.Verify(f.network), "producer index 1")

@@ -69,6 +69,9 @@ func hashKeys(members []Member, encodeKeys func(Member) []byte) shortHash {
 	return shortHash(hash.Sum(nil))
 }
 
+// GetEpoch returns the epoch of the summarized network.
+func (d Digest) GetEpoch() uint32 { return d.epoch }
+
 func (d *Digest) listHashes() []*shortHash {
 	return []*shortHash{&d.id, &d.producerKey, &d.storageKeys, &d.relayKeys, &d.relayBLSKeys}
 }

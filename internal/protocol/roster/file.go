@@ -12,8 +12,8 @@ import (
 	"github.com/baltra/dasnet/internal/base/tomlfile"
 )
 
-// maxFileSize is several times the largest roster encoded as UTF-16.
-const maxFileSize = 8 << 20
+// maxFileSize admits a roster of 400 members with over 1,500 links.
+const maxFileSize = 64 << 20
 
 // versionRange is the format version that is written, and the oldest one that is read.
 type versionRange struct{ oldest, current int }

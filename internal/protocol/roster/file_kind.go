@@ -14,7 +14,7 @@ const (
 	inspectedLength = 8 << 10
 )
 
-var secretLinePattern = regexp.MustCompile(`(?m)^\s*identity_secret\s*=`)
+var secretLinePattern = regexp.MustCompile(`(?m)^\s*(identity|bls)_secret\s*=`)
 
 // readTextPrefix returns the start of a regular file, or nil. It removes zero bytes, so that ASCII text is found in UTF-16 too.
 func readTextPrefix(path string) []byte {

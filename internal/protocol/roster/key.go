@@ -30,7 +30,7 @@ type PrivateKey struct {
 type keyFile struct {
 	Version  int       `toml:"version"`
 	Role     string    `toml:"role"`
-	Identity hexString `toml:"identity_secret"`
+	Identity hexString `toml:"identity_secret,omitzero"`
 	Onion    hexString `toml:"onion_secret,omitzero"`
 	Link     hexString `toml:"link_secret,omitzero"`
 	BLS      hexString `toml:"bls_secret,omitzero"`
@@ -96,8 +96,10 @@ func (k *PrivateKey) Save(path string) error {
 
 // LoadKey reads the key file at path. Except on Windows, which has no mode bits,
 // it refuses a file that grants any access to its group or to others.
-func LoadKey(path string) (*PrivateKey, error) {
-	key, err := loadFile("key file", path, parseKey)
+func LoadKey(path string) (*PrivateKey, error) { return loadSecretFile(path, parseKey) }
+
+func loadSecretFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+	key, err := loadFile("key file", path, parse)
 	if err != nil {
 		return nil, err
 	}

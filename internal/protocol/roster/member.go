@@ -163,3 +163,9 @@ func normalizeLightURL(lightURL string) (string, error) {
 	address, err := normalizeAddress(net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])))
 	return address + strings.TrimSuffix(parsed.Path, "/"), err
 }
+
+// GetNormalizedAddress returns the same string for all spellings of the Address of a valid m.
+func (m Member) GetNormalizedAddress() string {
+	address, _ := normalizeAddress(m.Address)
+	return address
+}

@@ -125,24 +125,11 @@ func parseMember(data []byte) (Member, error) {
 	return member, member.Validate()
 }
 
-// LoadMembers loads the member file at each of paths. A directory stands for
-// its files named *.pub, in name order.
+// LoadMembers is LoadMemberFiles for callers that ignore administrators.
 func LoadMembers(paths []string) ([]Member, error) {
-	var members []Member
-	for _, path := range paths {
-		filePaths, err := listMemberFiles(path)
-		if err != nil {
-			return nil, err
-		}
-		for _, filePath := range filePaths {
-			member, err := LoadMember(filePath)
-			if err != nil {
-				return nil, err
-			}
-			members = append(members, member)
-		}
-	}
-	return members, nil
+	files, err := LoadMemberFiles(paths)
+	members, _ := SplitMemberFiles(files)
+	return members, err
 }
 
 // misnamedMemberPattern matches the names that a file transfer may give to a *.pub file.

@@ -50,8 +50,8 @@ var (
 	legacyCommitmentsPattern = regexp.MustCompile(`^(|` + NoLegacyCommitments + `|[0-9a-f]{64})$`)
 )
 
-// Network is a validated roster with its parameters. Only NewNetwork,
-// ParseNetwork and LoadNetwork return a usable one. It is immutable and may be
+// Network is a validated roster with its parameters. It describes one epoch. Only this
+// package's functions return a usable one. It is immutable and may be
 // shared between goroutines and nodes.
 type Network struct {
 	Name         string
@@ -73,6 +73,14 @@ type Network struct {
 
 	// Any of the Producers may sign headers. Terms decide which one does; see docs/durability.md.
 	Producers, Storage, Relays []Member
+
+	// Administrators approve the next epoch. Without them, none can follow.
+	Administrators Administrators
+	// LinkHash and FirstHeight come from the link that leads to this epoch. Both are zero in the root epoch.
+	LinkHash    [32]byte
+	FirstHeight uint64
+	// EncodedLinks are the unverified links that a network file lists after its root epoch; see epoch.NewChain.
+	EncodedLinks [][]byte
 
 	nodesByIdentity map[string]NodeID
 	storageKeys     *bls.KeySet

@@ -8,26 +8,35 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/crypto/bls"
 )
 
 // networkFile is the TOML form of a Network; see docs/formats/network-file.md.
 // The rate limits are pointers because their defaults depend on Version.
 type networkFile struct {
-	Version           int                `toml:"version"`
-	Name              string             `toml:"name"`
-	ID                hexString          `toml:"id"`
-	Epoch             uint32             `toml:"epoch"`
-	MaxBlockSize      tomlfile.Size      `toml:"max_block_size"`
-	Retention         tomlfile.Duration  `toml:"retention"`
-	MinBlockInterval  *tomlfile.Duration `toml:"min_block_interval"`
-	BurstBlockCount   *int               `toml:"burst_block_count"`
-	MaxBytesPerSecond *tomlfile.Size     `toml:"max_bytes_per_second"`
-	BurstSize         *tomlfile.Size     `toml:"burst_size"`
-	LegacyCommitments string             `toml:"legacy_commitments,omitempty"`
-	Producer          *memberTable       `toml:"producer"`
-	Standbys          []memberTable      `toml:"standby,omitempty"`
-	Storage           []memberTable      `toml:"storage"`
-	Relays            []memberTable      `toml:"relay"`
+	Version           int                  `toml:"version"`
+	Name              string               `toml:"name"`
+	ID                hexString            `toml:"id"`
+	Epoch             uint32               `toml:"epoch"`
+	MaxBlockSize      tomlfile.Size        `toml:"max_block_size"`
+	Retention         tomlfile.Duration    `toml:"retention"`
+	MinBlockInterval  *tomlfile.Duration   `toml:"min_block_interval"`
+	BurstBlockCount   *int                 `toml:"burst_block_count"`
+	MaxBytesPerSecond *tomlfile.Size       `toml:"max_bytes_per_second"`
+	BurstSize         *tomlfile.Size       `toml:"burst_size"`
+	LegacyCommitments string               `toml:"legacy_commitments,omitempty"`
+	Threshold         int                  `toml:"administrator_threshold,omitempty"`
+	Administrators    []administratorTable `toml:"administrator,omitempty"`
+	Producer          *memberTable         `toml:"producer"`
+	Standbys          []memberTable        `toml:"standby,omitempty"`
+	Storage           []memberTable        `toml:"storage"`
+	Relays            []memberTable        `toml:"relay"`
+	Links             []linkTable          `toml:"link,omitempty"`
+}
+
+// linkTable is the TOML form of an encoded link.
+type linkTable struct {
+	Data hexString `toml:"data"`
 }
 
 // LoadNetwork reads and validates the network file at path.
@@ -78,7 +87,32 @@ func parseNetwork(data []byte, decoders keyDecoders) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return network, nil
+	return file.addSuccessionFields(network, decoders)
+}
+
+// addSuccessionFields returns network with the administrators and the links of f.
+func (f *networkFile) addSuccessionFields(network *Network, decoders keyDecoders) (*Network, error) {
+	if f.Threshold == 0 && len(f.Administrators) == 0 && len(f.Links) == 0 {
+		return network, nil
+	}
+	if f.Version < networkFileVersions.current {
+		return nil, fmt.Errorf("[[administrator]] and [[link]] require \"version = %d\"", networkFileVersions.current)
+	}
+	keys := make([]*bls.PublicKey, len(f.Administrators))
+	for index, table := range f.Administrators {
+		var err error
+		if keys[index], err = decoders.decodeBLSKey(table.BLSKey.Bytes(), table.BLSProof.Bytes()); err != nil {
+			return nil, fmt.Errorf("administrator-%d: bls_key, bls_proof: %w", index, err)
+		}
+	}
+	administrators, err := NewAdministrators(keys, f.Threshold)
+	if err != nil {
+		return nil, err
+	}
+	for _, link := range f.Links {
+		network.EncodedLinks = append(network.EncodedLinks, link.Data.Bytes())
+	}
+	return network.WithAdministrators(administrators)
 }
 
 // refuseRelayKeys keeps keys with unverified proofs of possession out of a network of version 3.
@@ -145,7 +179,7 @@ func (n *Network) getFileVersion() int {
 	switch {
 	case n.relayKeys == nil:
 		return publicFileVersions.oldest
-	case len(n.Producers) > 1:
+	case len(n.Producers) > 1, len(n.Administrators.Keys) > 0:
 		return networkFileVersions.current
 	case slices.ContainsFunc(n.Relays, Member.HasDerivedPlaceholder):
 		return 5
@@ -153,8 +187,19 @@ func (n *Network) getFileVersion() int {
 	return publicFileVersions.current
 }
 
-// Encode returns n as a network file.
+// Encode returns n, which must be a root epoch, and its EncodedLinks as a network file.
 func (n *Network) Encode() ([]byte, error) {
+	if n.LinkHash != [32]byte{} {
+		return nil, fmt.Errorf("epoch %d follows a link, and a network file starts with the root epoch", n.Epoch)
+	}
+	var administrators []administratorTable
+	for _, key := range n.Administrators.Keys {
+		administrators = append(administrators, newAdministratorTable(key))
+	}
+	var links []linkTable
+	for _, link := range n.EncodedLinks {
+		links = append(links, linkTable{newHexString(link)})
+	}
 	return encodeFile("dasnet network file: public, and identical on every node.", networkFile{
 		Version:           n.getFileVersion(),
 		Name:              n.Name,
@@ -167,6 +212,9 @@ func (n *Network) Encode() ([]byte, error) {
 		MaxBytesPerSecond: new(tomlfile.Size(n.MaxBytesPerSecond)),
 		BurstSize:         new(tomlfile.Size(n.BurstSize)),
 		LegacyCommitments: n.LegacyCommitments,
+		Threshold:         n.Administrators.Threshold,
+		Administrators:    administrators,
+		Links:             links,
 		Producer:          new(newMemberTable(n.Producers[0])),
 		Standbys:          newMemberTables(n.Producers[1:]),
 		Storage:           newMemberTables(n.Storage),

@@ -57,7 +57,7 @@ func TestMalformedNetworkFileErrorNamesCause(t *testing.T) {
 		{"version = 4", "", `missing "version = 6"`},
 		{"version = 4", "version = 7\nnew_key = 1", "unsupported version 7"},
 		{"version = 4", "version = 1", "unsupported version 1, expected 3 to 6"},
-		{"version = 4", strings.Repeat(" ", 8<<20), "exceeds the limit"},
+		{"version = 4", strings.Repeat(" ", 64<<20), "exceeds the limit"},
 		{"retention =", "retension =", `unknown key "retension"`},
 		{"'7d'", "'0s'", "retention 0s is below"},
 		{"'7d'", "7", `invalid duration "7"`},

@@ -17,6 +17,8 @@ type sharedChecks struct {
 	results map[signedMessage]func() bool
 	// order lists the keys of results, oldest first.
 	order []signedMessage
+	// successors maps the hash of a verified link to a func() (*Network, error).
+	successors sync.Map
 }
 
 // WithSharedSignatureChecks returns a copy of n whose users share the results of CheckSignature.
@@ -54,4 +56,9 @@ func (c *sharedChecks) registerCheck(key signedMessage, verify func() bool) (get
 	c.order = append(c.order, key)
 	c.results[key] = sync.OnceValue(verify)
 	return c.results[key]
+}
+
+func (c *sharedChecks) registerSuccessor(linkHash [32]byte, decode func() (*Network, error)) (getNetwork func() (*Network, error)) {
+	registered, _ := c.successors.LoadOrStore(linkHash, sync.OnceValues(decode))
+	return registered.(func() (*Network, error))
 }
