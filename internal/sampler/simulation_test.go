@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -91,6 +92,9 @@ type simulation struct {
 func newTestNetwork(t testing.TB, relayCount int) (*roster.Network, map[roster.NodeID]*roster.PrivateKey) {
 	network, keys := rostertest.NewNetwork(t, 6, relayCount)
 	network.MinBlockInterval = roster.DefaultMinBlockInterval
+	for relayIndex := range network.Relays { // The identity keys determine the node's ranks, which must depend only on the seed.
+		network.Relays[relayIndex].IdentityKey = bytes.Repeat([]byte{byte(relayIndex), byte(relayIndex >> 8)}, 16)
+	}
 	return network, keys
 }
 

@@ -76,6 +76,7 @@ var constructors = map[messageType]func() Message{
 	typeUpload:            func() Message { return new(Upload) },
 	typeSubscribe:         func() Message { return new(Subscribe) },
 	typeGetRecord:         func() Message { return new(GetRecord) },
+	typeNextEpoch:         func() Message { return new(NextEpoch) },
 	typePrepare:           func() Message { return new(Prepare) },
 }
 

@@ -40,6 +40,7 @@ func listTestMessages() []Message {
 		&Offer{Header: signed, Certificate: []byte{2}},
 		&CertificateAges{Ages: []CertificateAge{{Height: 9, Age: time.Second}}},
 		&GetAges{},
+		&NextEpoch{Summary: []byte{1, 2}},
 		&GetMissingHeights{},
 		&Monitor{EntryIndex: 3},
 		&EntryDown{EntryIndex: 3, DownRelays: wire.Bitmap{8}},

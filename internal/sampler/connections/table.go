@@ -106,7 +106,7 @@ type Table struct {
 func New(environment *step.Environment, stored *store.Store, hooks Hooks) *Table {
 	relayCount := len(environment.Network.Relays)
 	t := &Table{Environment: environment, hooks: hooks, store: stored, forgedAt: map[int]time.Time{}}
-	t.RelayRanks, t.TargetCount = t.Secret.DeriveRelayRanks(relayCount), GetTargetCount(relayCount)
+	t.RelayRanks, t.TargetCount = t.Secret.DeriveRelayRanks(environment.Network.Relays), GetTargetCount(relayCount)
 	t.CloseAll()
 	return t
 }

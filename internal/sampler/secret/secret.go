@@ -2,6 +2,7 @@
 package secret
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/retained"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -65,9 +67,20 @@ func (s Secret) derivePermutation(label string, input []byte, length int) []int 
 	return permutation
 }
 
-// DeriveRelayRanks returns the rank of each relay. The node prefers low ranks.
-func (s Secret) DeriveRelayRanks(relayCount int) []int {
-	return s.derivePermutation("entries", nil, relayCount)
+// DeriveRelayRanks returns the rank of each relay. The node prefers low ranks. The order of two relays
+// depends only on their identity keys, so a relay that joins or leaves changes at most one preferred relay.
+func (s Secret) DeriveRelayRanks(relays []roster.Member) []int {
+	deriver, scores, order := s.newDeriver(), make([]uint64, len(relays)), make([]int, len(relays))
+	for relayIndex := range relays {
+		key := deriver.deriveKey("relay rank", relays[relayIndex].IdentityKey)
+		scores[relayIndex], order[relayIndex] = binary.BigEndian.Uint64(key[:]), relayIndex
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	ranks := make([]int, len(relays))
+	for rank, relayIndex := range order {
+		ranks[relayIndex] = rank
+	}
+	return ranks
 }
 
 // NewExitGenerator returns the random source of the exits to which the node first uploads its cells of a block.

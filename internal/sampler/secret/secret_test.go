@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -48,6 +49,30 @@ func TestChoicesAreUniformAndIndependent(t *testing.T) {
 		return newSecret(trial).DeriveCellIndex(sampled, 5)%64*64 + newSecret(trial).DeriveCellIndex(sampled, 13)%64
 	})
 	requireUniform(t, "retained shards", square.ShardCount, func(trial uint64) int { return newSecret(trial).DeriveRetentionOrder(header.Hash{})[6] })
+	relays := newRelays(64)
+	requireUniform(t, "relay ranks", len(relays), func(trial uint64) int { return newSecret(trial).DeriveRelayRanks(relays)[5] })
+}
+
+func newRelays(count int) []roster.Member {
+	relays := make([]roster.Member, count)
+	for index := range relays {
+		relays[index].IdentityKey = []byte{byte(index)}
+	}
+	return relays
+}
+
+func TestRemovedRelayChangesNoOtherOrder(t *testing.T) {
+	relays := newRelays(64)
+	before, after := Secret{1}.DeriveRelayRanks(relays), Secret{1}.DeriveRelayRanks(relays[1:])
+	for index, rank := range after {
+		expected := before[index+1]
+		if expected > before[0] {
+			expected--
+		}
+		if rank != expected {
+			t.Errorf("relay %d has rank %d, expected %d", index+1, rank, expected)
+		}
+	}
 }
 
 func TestSubscriptionRevealsOnlyTheSeedsOfItsGroups(t *testing.T) {

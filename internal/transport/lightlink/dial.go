@@ -41,6 +41,11 @@ func NewDialer(network *roster.Network, dial DialFunc) (*Dialer, error) {
 	}, nil
 }
 
+// WithNetwork returns a Dialer for another epoch, which shares the traffic counters of d.
+func (d *Dialer) WithNetwork(network *roster.Network) *Dialer {
+	return &Dialer{network: network, preamble: preamble{cipherID: d.preamble.cipherID, digest: network.ComputeDigest()}, sockets: d.sockets, random: d.random}
+}
+
 // Dial opens one connection with a new Dialer.
 func Dial(ctx context.Context, network *roster.Network, relayIndex int, dial DialFunc) (Conn, error) {
 	dialer, err := NewDialer(network, dial)
@@ -83,17 +88,11 @@ func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member, isStandby 
 	if err != nil {
 		return nil, err
 	}
-	target, err := url.Parse(relay.LightURL)
-	if err != nil {
-		return nil, err
-	}
-	query := target.Query()
-	query.Set(helloParameter, hex.EncodeToString(hello))
+	parameters := url.Values{helloParameter: {hex.EncodeToString(hello)}}
 	if isStandby {
-		query.Set(standbyParameter, "1")
+		parameters.Set(standbyParameter, "1")
 	}
-	target.RawQuery = query.Encode()
-	socket, err := d.sockets.dialSocket(ctx, target)
+	socket, err := d.dialSocket(ctx, relay, parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +112,15 @@ func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member, isStandby 
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return conn, nil
+}
+
+func (d *Dialer) dialSocket(ctx context.Context, relay *roster.Member, parameters url.Values) (socket, error) {
+	target, err := url.Parse(relay.LightURL)
+	if err != nil {
+		return nil, err
+	}
+	target.RawQuery = parameters.Encode() // A light URL has no query of its own.
+	return d.sockets.dialSocket(ctx, target)
 }
 
 func (d *Dialer) beginHandshake(linkKey [32]byte) (state *noise.HandshakeState, hello []byte, err error) {
@@ -158,6 +166,8 @@ func (d *Dialer) decodeRefusal(answer []byte) error {
 		}
 	case statusInvalidHello:
 		refusal = &MismatchError{errors.New("the relay has another link key than the network file")}
+	case statusNoEpoch:
+		refusal = &MismatchError{errors.New("the relay serves no epoch: it is retired, or not ready")}
 	case statusBusy:
 		refusal = &BusyError{min(time.Duration(reader.ReadUint8())*time.Second, maxRetryDelay)}
 	case statusVersionMismatch:

@@ -3,8 +3,12 @@
 package lightlink
 
 import (
+	"cmp"
 	"encoding/hex"
 	"net/http"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"github.com/flynn/noise"
@@ -13,7 +17,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// HandlerOptions holds the optional parameters of NewHandler.
+// HandlerOptions holds the optional parameters of a Handler.
 type HandlerOptions struct {
 	// IdleTimeout, unless it is 0, ends a Read once the light node has sent no message for that long.
 	// Without it, a connection that a NAT has dropped holds its memory until the relay writes to it.
@@ -22,85 +26,162 @@ type HandlerOptions struct {
 	CountDrop func(reason string)
 	// WaitForTurn, if set, precedes the public-key operations of each handshake. A result above 0 refuses the light node for that long.
 	WaitForTurn func(remoteAddress string, isStandby bool) (retryDelay time.Duration)
+	// ListLinks, if set, returns the encoded links that follow afterEpoch, in order. The handler does not modify them.
+	ListLinks func(afterEpoch uint32) [][]byte
 }
 
-type handler struct {
-	HandlerOptions
-	networkID [32]byte
-	digest    roster.Digest
-	linkKey   noise.DHKey
-	serve     func(Conn)
+// Handler is a relay's endpoint for light nodes. It serves any number of epochs, and the digest in a hello selects one.
+type Handler struct {
+	options HandlerOptions
+
+	mutex     sync.RWMutex
+	endpoints []*endpoint // In ascending order of epoch.
+}
+
+// endpoint is the relay in one epoch.
+type endpoint struct {
+	network *roster.Network
+	digest  roster.Digest
+	linkKey noise.DHKey
+	serve   func(Conn)
 }
 
 // hello is a light node's first message.
 type hello struct {
 	preamble
 	noiseMessage []byte
+	endpoint     *endpoint
 }
 
-// NewHandler returns a relay's endpoint for light nodes. After each handshake
-// it calls serve, and closes the connection when serve returns. serve runs on a
-// new goroutine that outlives ServeHTTP, which frees the HTTP server's buffers;
-// limit, close and await connections there. key must be a relay's key.
-func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn), options HandlerOptions) http.Handler {
+// NewEmptyHandler returns a Handler without an epoch.
+func NewEmptyHandler(options HandlerOptions) *Handler {
 	if options.CountDrop == nil {
 		options.CountDrop = func(string) {}
 	}
-	return &handler{
-		HandlerOptions: options,
-		networkID:      network.ID,
-		digest:         network.ComputeDigest(),
-		linkKey:        noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
-		serve:          serve,
+	return &Handler{options: options}
+}
+
+// NewHandler returns a Handler with one epoch; see AddEpoch.
+func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn), options HandlerOptions) *Handler {
+	h := NewEmptyHandler(options)
+	h.AddEpoch(network, key, serve)
+	return h
+}
+
+// AddEpoch accepts the light nodes of network until removeEpoch is called. After each handshake
+// it calls serve, and closes the connection when serve returns. serve runs on a
+// new goroutine that outlives ServeHTTP, which frees the HTTP server's buffers;
+// limit, close and await connections there. key must be a relay's key.
+func (h *Handler) AddEpoch(network *roster.Network, key *roster.PrivateKey, serve func(Conn)) (removeEpoch func()) {
+	added := &endpoint{
+		network: network, digest: network.ComputeDigest(), serve: serve,
+		linkKey: noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.endpoints = append(h.endpoints, added)
+	slices.SortFunc(h.endpoints, func(a, b *endpoint) int { return cmp.Compare(a.network.Epoch, b.network.Epoch) })
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.endpoints = slices.DeleteFunc(h.endpoints, func(e *endpoint) bool { return e == added })
 	}
 }
 
-func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	query := request.URL.Query()
-	hello, refusal := h.parseHello(query.Get(helloParameter))
-	if hello == nil {
-		h.CountDrop("client_mismatch")
-		sendRefusal(writer, request, refusal)
+// findEndpoint returns the endpoint with digest, or nil and the answer that refuses the light node.
+func (h *Handler) findEndpoint(digest roster.Digest) (found *endpoint, refusal []byte) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, e := range h.endpoints {
+		if e.digest.Compare(digest, "the light node") == nil {
+			return e, nil
+		}
+	}
+	if len(h.endpoints) == 0 {
+		return nil, []byte{statusNoEpoch}
+	}
+	return nil, h.endpoints[len(h.endpoints)-1].digest.Append([]byte{statusNetworkMismatch})
+}
+
+// waitForTurn returns the answer that refuses a light node for which the relay has no time, or nil.
+func (h *Handler) waitForTurn(request *http.Request, isStandby bool) (refusal []byte) {
+	if h.options.WaitForTurn == nil {
+		return nil
+	}
+	retryDelay := h.options.WaitForTurn(request.RemoteAddr, isStandby)
+	if retryDelay <= 0 {
+		return nil
+	}
+	h.options.CountDrop("handshake_rate")
+	return []byte{statusBusy, byte(min(retryDelay, maxRetryDelay) / time.Second)}
+}
+
+// serveLinks sends the links that follow the epoch in encoded, and an empty message.
+func (h *Handler) serveLinks(writer http.ResponseWriter, request *http.Request, encoded string) {
+	epoch, err := strconv.ParseUint(encoded, 10, 32)
+	if err != nil {
+		h.options.CountDrop("client_protocol_error")
+		http.Error(writer, linksParameter+" is not an epoch", http.StatusBadRequest)
 		return
 	}
-	if h.WaitForTurn != nil {
-		if retryDelay := h.WaitForTurn(request.RemoteAddr, query.Has(standbyParameter)); retryDelay > 0 {
-			h.CountDrop("handshake_rate")
-			sendRefusal(writer, request, []byte{statusBusy, byte(min(retryDelay, maxRetryDelay) / time.Second)})
-			return
-		}
+	var links [][]byte
+	if h.options.ListLinks != nil {
+		links = h.options.ListLinks(uint32(epoch))
+	}
+	if len(links) > 0 && h.waitForTurn(request, false) != nil {
+		http.Error(writer, "the relay is busy", http.StatusServiceUnavailable)
+		return
+	}
+	sendMessages(writer, request, slices.Concat(links[:min(len(links), MaxLinkCount)], [][]byte{nil})...)
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	if query.Has(linksParameter) {
+		h.serveLinks(writer, request, query.Get(linksParameter))
+		return
+	}
+	hello, refusal := h.parseHello(query.Get(helloParameter))
+	if hello == nil {
+		h.options.CountDrop("client_mismatch")
+		sendMessages(writer, request, refusal)
+		return
+	}
+	if refusal := h.waitForTurn(request, query.Has(standbyParameter)); refusal != nil {
+		sendMessages(writer, request, refusal)
+		return
 	}
 	socket, response, err := acceptSocket(writer, request)
 	if err != nil {
-		h.CountDrop("client_protocol_error")
+		h.options.CountDrop("client_protocol_error")
 		return
 	}
-	socket.countDrop = h.CountDrop
+	socket.countDrop = h.options.CountDrop
 	conn := &encryptedConn{
 		socket:        socket,
-		countDrop:     h.CountDrop,
+		countDrop:     h.options.CountDrop,
 		remoteAddress: request.RemoteAddr,
 		maxReadSize:   MaxUplinkSize,
 		maxWriteSize:  MaxDownlinkSize,
 	}
-	answer, err := h.answerHello(conn, hello)
+	answer, err := answerHello(conn, hello)
 	if err != nil {
-		h.CountDrop("client_mismatch")
+		h.options.CountDrop("client_mismatch")
 		answer = []byte{statusInvalidHello}
 	}
-	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.stream.startTimeout(h.IdleTimeout) != nil {
+	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.stream.startTimeout(h.options.IdleTimeout) != nil {
 		socket.close()
 		return
 	}
 	go func() {
 		defer socket.close()
-		h.serve(conn)
+		hello.endpoint.serve(conn)
 	}()
 }
 
 // parseHello compares the version and the network file, with no public-key operation. It returns
 // either the hello, or nil and the answer that refuses it.
-func (h *handler) parseHello(encoded string) (parsed *hello, refusal []byte) {
+func (h *Handler) parseHello(encoded string) (parsed *hello, refusal []byte) {
 	data, err := hex.DecodeString(encoded)
 	if err != nil || len(data) == 0 {
 		return nil, []byte{statusInvalidHello}
@@ -116,19 +197,19 @@ func (h *handler) parseHello(encoded string) (parsed *hello, refusal []byte) {
 	if reader.Err() != nil || len(parsed.noiseMessage) != noiseMessageSize {
 		return nil, []byte{statusInvalidHello}
 	}
-	if h.digest.Compare(parsed.digest, "the light node") != nil {
-		return nil, h.digest.Append([]byte{statusNetworkMismatch})
+	if parsed.endpoint, refusal = h.findEndpoint(parsed.digest); refusal != nil {
+		return nil, refusal
 	}
 	return parsed, nil
 }
 
 // answerHello verifies hello and sets the ciphers of conn.
-func (h *handler) answerHello(conn *encryptedConn, hello *hello) (answer []byte, err error) {
-	config, err := hello.newNoiseConfig(h.networkID)
+func answerHello(conn *encryptedConn, hello *hello) (answer []byte, err error) {
+	config, err := hello.newNoiseConfig(hello.endpoint.network.ID)
 	if err != nil {
 		return nil, err
 	}
-	config.StaticKeypair = h.linkKey
+	config.StaticKeypair = hello.endpoint.linkKey
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, err
@@ -140,11 +221,17 @@ func (h *handler) answerHello(conn *encryptedConn, hello *hello) (answer []byte,
 	return answer, err
 }
 
-// sendRefusal answers in a WebSocket message, because a browser hides the response to a failed upgrade.
-func sendRefusal(writer http.ResponseWriter, request *http.Request, answer []byte) {
+// sendMessages answers in WebSocket messages, because a browser hides the response to a failed upgrade. It closes the connection.
+func sendMessages(writer http.ResponseWriter, request *http.Request, messages ...[]byte) {
 	socket, response, err := acceptSocket(writer, request)
-	if err == nil {
-		_ = socket.writeMessageAfter(response, answer)
-		socket.close()
+	if err != nil {
+		return
+	}
+	defer socket.close()
+	for _, message := range messages {
+		if socket.writeMessageAfter(response, message) != nil {
+			return
+		}
+		response = nil
 	}
 }

@@ -24,6 +24,8 @@ const (
 	helloParameter = "hello"
 	// standbyParameter is present if the light node already has a connection, so that this one can wait.
 	standbyParameter = "standby"
+	// linksParameter replaces the hello in a request for the links that follow an epoch.
+	linksParameter = "links_after"
 )
 
 // The first byte of the relay's answer is a status.
@@ -33,6 +35,7 @@ const (
 	statusInvalidHello    = 2
 	statusVersionMismatch = 3 // The relay's version byte follows. Every later version must keep this answer.
 	statusBusy            = 4 // The retry delay in seconds (1 byte) follows.
+	statusNoEpoch         = 5
 )
 
 // preamble is the cleartext start of a hello. The Noise prologue authenticates it.

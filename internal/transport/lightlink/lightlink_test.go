@@ -68,7 +68,7 @@ func (r *testRelay) Accept() (net.Conn, error) {
 	return countingConn{Conn: conn, relay: r}, err
 }
 
-func startRelay(t testing.TB, listener net.Listener, dial DialFunc, modifiers ...func(*handler)) *testRelay {
+func startRelay(t testing.TB, listener net.Listener, dial DialFunc, modifiers ...func(*Handler)) *testRelay {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	network.Relays[0].LightURL = "ws://" + listener.Addr().String()
 	dialer, err := NewDialer(network, dial)
@@ -82,7 +82,7 @@ func startRelay(t testing.TB, listener net.Listener, dial DialFunc, modifiers ..
 	options := HandlerOptions{IdleTimeout: testIdleTimeout, CountDrop: relay.recordDrop}
 	server := &http.Server{Handler: NewHandler(network, keys[roster.NodeID{Role: roster.RoleRelay}], serve, options)}
 	for _, modifyHandler := range modifiers {
-		modifyHandler(server.Handler.(*handler))
+		modifyHandler(server.Handler.(*Handler))
 	}
 	go func() { _ = server.Serve(relay) }()
 	t.Cleanup(func() { _ = server.Close() })
@@ -95,7 +95,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func startTCPRelay(t testing.TB, modifiers ...func(*handler)) *testRelay {
+func startTCPRelay(t testing.TB, modifiers ...func(*Handler)) *testRelay {
 	return startRelay(t, listenOnLoopback(t), nil, modifiers...)
 }
 

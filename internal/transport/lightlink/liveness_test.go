@@ -55,7 +55,7 @@ func TestRelayFreesConnectionAfterIdleTimeout(t *testing.T) {
 func TestZeroIdleTimeoutKeepsSilentConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := transporttest.NewListener()
-		client, server := startRelay(t, listener, listener.Dial, func(h *handler) { h.IdleTimeout = 0 }).connect(t)
+		client, server := startRelay(t, listener, listener.Dial, func(h *Handler) { h.options.IdleTimeout = 0 }).connect(t)
 		time.AfterFunc(time.Hour, func() { _ = client.Write(nil) })
 		_, err := server.Read()
 		requireError(t, err, nil)

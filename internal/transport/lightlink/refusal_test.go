@@ -48,7 +48,7 @@ func TestDialNamesTheDifferenceBetweenNetworkFiles(t *testing.T) {
 }
 
 func TestDialRefusesWrongKeyOrIndex(t *testing.T) {
-	relay := startTCPRelay(t, func(h *handler) { h.linkKey = getVectorLinkKey(t) })
+	relay := startTCPRelay(t, func(h *Handler) { h.endpoints[0].linkKey = getVectorLinkKey(t) })
 	_, err := relay.dialer.Dial(t.Context(), 0)
 	requireMismatch(t, err, "another link key")
 	_, err = relay.dialer.Dial(t.Context(), 6)
@@ -59,8 +59,8 @@ func TestDialRefusesWrongKeyOrIndex(t *testing.T) {
 }
 
 func TestBusyRelayTellsStandbysWhenToReturn(t *testing.T) {
-	relay := startTCPRelay(t, func(h *handler) {
-		h.WaitForTurn = func(_ string, isStandby bool) time.Duration {
+	relay := startTCPRelay(t, func(h *Handler) {
+		h.options.WaitForTurn = func(_ string, isStandby bool) time.Duration {
 			if isStandby {
 				return 7 * time.Second
 			}
@@ -85,7 +85,7 @@ func TestDialDecodesRefusals(t *testing.T) {
 	requireMismatch(t, readAnswer(statusVersionMismatch, protocolVersion+1), "a newer light link version")
 	equalDigest := append([]byte{statusNetworkMismatch}, vectorDigest...)
 	for _, answer := range [][]byte{
-		equalDigest, equalDigest[:9], {statusVersionMismatch}, {statusVersionMismatch, protocolVersion}, {statusInvalidHello, 0}, {statusBusy}, {5},
+		equalDigest, equalDigest[:9], {statusVersionMismatch}, {statusVersionMismatch, protocolVersion}, {statusInvalidHello, 0}, {statusBusy}, {6},
 	} {
 		requireErrorText(t, readAnswer(answer...), "invalid answer")
 	}
@@ -116,7 +116,7 @@ func TestRelayRefusesMissingOrMalformedHello(t *testing.T) {
 func TestUpdateIsRequiredOnlyOnceMostRelaysAreNewer(t *testing.T) {
 	relay := startTCPRelay(t)
 	newer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		sendRefusal(writer, request, []byte{statusVersionMismatch, protocolVersion + 1})
+		sendMessages(writer, request, []byte{statusVersionMismatch, protocolVersion + 1})
 	}))
 	defer newer.Close()
 	for index := range relay.network.Relays[1:] {

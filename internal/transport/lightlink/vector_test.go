@@ -135,7 +135,7 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	relay := &handler{networkID: [32]byte(repeatByte(1)), digest: getVectorDigest(), linkKey: getVectorLinkKey(f)}
+	relay := &Handler{endpoints: []*endpoint{{network: &roster.Network{ID: [32]byte(repeatByte(1))}, digest: getVectorDigest(), linkKey: getVectorLinkKey(f)}}}
 	valid := make(map[string]bool)
 	for _, vector := range vectors {
 		valid[vector.hello] = true
@@ -147,7 +147,7 @@ func FuzzReadHello(f *testing.F) {
 		encoded := hex.EncodeToString(hello)
 		isAccepted := false
 		if parsed, _ := relay.parseHello(encoded); parsed != nil {
-			_, err := relay.answerHello(new(encryptedConn), parsed)
+			_, err := answerHello(new(encryptedConn), parsed)
 			isAccepted = err == nil
 		}
 		if isAccepted != valid[encoded] {

@@ -49,6 +49,7 @@ type Frontend struct {
 
 	isReady                       atomic.Bool
 	oldestHeight, deliveredHeight atomic.Uint64
+	nextEpoch                     atomic.Pointer[lightproto.NextEpoch]
 
 	sessionContext context.Context
 	endSessions    context.CancelFunc
@@ -69,14 +70,36 @@ func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.
 // Serve calls serveClient, which ends in ServeClient, for each connection of listener.
 // Once ctx has ended, it closes all connections and waits for their sessions.
 func (f *Frontend) Serve(ctx context.Context, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	defer listener.Close()
+	return f.runSessions(func() error { return serveClients(ctx, f.runtime, listener, serveClient) })
+}
+
+// ServePort is Serve for the connections of port that name this Frontend's epoch.
+func (f *Frontend) ServePort(ctx context.Context, port *lightlink.Handler, serveClient func(lightlink.Conn)) error {
+	return f.runSessions(func() error {
+		removeEpoch := addEpoch(port, f.runtime, serveClient)
+		defer removeEpoch()
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func (f *Frontend) runSessions(acceptClients func() error) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.outboxLimit.Run(f.sessionContext, f.clients.listOutboxes) })
 	tasks.Go(func() { f.monitors.run(f.sessionContext) })
 	defer tasks.Wait()
-	defer listener.Close()
 	defer f.clients.closeAll()
 	defer f.endSessions()
-	return serveClients(ctx, f.runtime, listener, serveClient)
+	return acceptClients()
+}
+
+// AnnounceLink sends the summary of the link that ends this Frontend's epoch on every connection, and in every later greeting.
+// Only the first call has an effect.
+func (f *Frontend) AnnounceLink(summary []byte) {
+	if message := (&lightproto.NextEpoch{Summary: summary}); f.nextEpoch.CompareAndSwap(nil, message) {
+		f.Broadcast(message)
+	}
 }
 
 // SetMaxClientCount applies Options.MaxClientCount.

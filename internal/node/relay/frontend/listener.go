@@ -125,13 +125,23 @@ func getListenAddress(lightURL string, options Options) (string, error) {
 	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort)), nil
 }
 
-func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	handshakes := newHandshakeQueue(goruntime.GOMAXPROCS(0))
-	serveCounted := func(conn lightlink.Conn) { serveClient(countingConn{conn, &runtime.LightTraffic}) }
-	handler := lightlink.NewHandler(runtime.Network, runtime.Key, serveCounted, lightlink.HandlerOptions{
-		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: runtime.CountDrop, WaitForTurn: handshakes.waitForTurn,
+// NewPort returns the handler of a process's port for light nodes, on which the Frontend of each epoch calls ServePort.
+// listLinks is lightlink.HandlerOptions.ListLinks.
+func NewPort(countDrop func(reason string), listLinks func(afterEpoch uint32) [][]byte) *lightlink.Handler {
+	return lightlink.NewEmptyHandler(lightlink.HandlerOptions{
+		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: countDrop, ListLinks: listLinks,
+		WaitForTurn: newHandshakeQueue(goruntime.GOMAXPROCS(0)).waitForTurn,
 	})
-	return service.RunHTTPServer(ctx, runtime.NewServer(handler), listener)
+}
+
+func addEpoch(port *lightlink.Handler, runtime *service.Runtime, serveClient func(lightlink.Conn)) (removeEpoch func()) {
+	return port.AddEpoch(runtime.Network, runtime.Key, func(conn lightlink.Conn) { serveClient(countingConn{conn, &runtime.LightTraffic}) })
+}
+
+func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
+	port := NewPort(runtime.CountDrop, nil)
+	addEpoch(port, runtime, serveClient)
+	return service.RunHTTPServer(ctx, runtime.NewServer(port), listener)
 }
 
 // countingConn adds a light node's messages to counter.

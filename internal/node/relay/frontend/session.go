@@ -51,6 +51,9 @@ func (f *Frontend) ServeClient(conn lightlink.Conn) {
 		return
 	}
 	defer f.endSession(c)
+	if nextEpoch := f.nextEpoch.Load(); nextEpoch != nil {
+		c.queueMessages(nextEpoch)
+	}
 	// The greeting reads the evidence from the ledger, so a restart loses none.
 	c.queueMessages(f.catalog.ListRecentEvidence()...)
 	f.answerPoll(c, header.MaxHeight)
