@@ -44,6 +44,21 @@ func TestWritesPerBlockDoNotDependOnLateness(t *testing.T) {
 			s.publishBlocks(4)
 			s.endDelay()
 		},
+		"every other block withheld": func(s *simulation) {
+			for range 2 {
+				withheld := s.publishBlock(s.newUncertifiedBlock(s.getNextHeight()))
+				s.skippedHeights = append(s.skippedHeights, withheld.Header.Height)
+				s.advanceClock(blockInterval)
+				s.publishBlocks(1)
+			}
+		},
+		"every other block withheld with a storage certificate": func(s *simulation) {
+			for range 2 { // No relay reports these heights unused.
+				s.publishBlock(s.newUncertifiedBlock(s.getNextHeight()))
+				s.advanceClock(blockInterval)
+				s.publishBlocks(1)
+			}
+		},
 		"withheld": func(s *simulation) {
 			for range 4 {
 				s.publishBlock(s.newUncertifiedBlock(s.getNextHeight()))

@@ -162,7 +162,7 @@ func (s *Sampler) handleHead(height uint64) {
 
 func (s *Sampler) handleCertificate(b *verdict.Block) {
 	s.circuits.HandleCertificate(b)
-	s.backlog.OpenHeight(b.Height, s.environment.Now)
+	s.backlog.OpenHeight(b.Height, true)
 }
 
 func (s *Sampler) handleVerdict(b *verdict.Block) {

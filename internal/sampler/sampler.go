@@ -181,6 +181,7 @@ func (s *Sampler) advanceParts() {
 		s.uploader.Advance()
 		s.circuits.Advance()
 	}
+	s.backlog.AttachQueries()
 }
 
 func (s *Sampler) takeOutput() Output {

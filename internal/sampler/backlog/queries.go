@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,8 +14,14 @@ import (
 	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
-// maxUnusedQueryCount bounds the unused heights for which the node asks per step.RepairDelay.
-const maxUnusedQueryCount = 16
+const (
+	// maxUnusedQueryCount bounds the unused heights for which the node asks per maxQueryDelay.
+	maxUnusedQueryCount = 16
+	// maxQueryDelay and the wait for the next keepalive add up to step.RepairDelay.
+	maxQueryDelay = step.RepairDelay - connections.PollInterval
+	// entryQueryTimeout is how long a query to the entry occupies the window of a catch-up.
+	entryQueryTimeout = 3 * step.RetryInterval
+)
 
 // query is the schedule on which the node asks for a header that it lacks.
 type query struct {
@@ -24,62 +31,81 @@ type query struct {
 	unusedReporters []int
 }
 
-// advanceQuery returns the connection to ask now: twice the entry, which may hide a header, and then each in turn.
-func (t *Tracker) advanceQuery(q *query) *connections.Connection {
-	q.queryAt = t.Now.Add(step.ComputeBackoff(step.RetryInterval, step.RepairDelay, q.queryCount))
-	q.queryCount++
-	if all := t.connections.List(); q.queryCount > 2 && all[q.queryCount%len(all)].IsOpen() {
-		return all[q.queryCount%len(all)]
-	}
-	return t.connections.Entry()
+// openHeight is a followed height without a final verdict. Only its first query to the entry has a write of its own.
+// The others travel with keepalives, so a withheld block does not raise the node's rate of writes.
+type openHeight struct {
+	query
+	// needsEntryQuery is set until the entry is asked, unless it would announce a block at the height by itself.
+	needsEntryQuery bool
+	entryQueriedAt  time.Time
+	// askedRelays are asked again only from queryAt on.
+	askedRelays []int
 }
 
-// queryOpenHeights asks for the certified headers that the node lacks. A rejected height gets one query, because
-// another header may have been certified there. Once every connection has been asked about any other height,
-// it is unused, or it waits behind the rest of the backlog for its next queries.
+func (t *Tracker) recordQuery(open *openHeight, c *connections.Connection) {
+	open.queryAt = t.Now.Add(step.ComputeBackoff(step.RetryInterval, maxQueryDelay, open.queryCount))
+	open.queryCount++
+	open.askedRelays = append(step.RemoveElement(open.askedRelays, c.RelayIndex), c.RelayIndex)
+}
+
+// queryOpenHeights asks the entry for the certified headers that the node lacks, and closes the heights that need no
+// further query. The entry is asked even about a rejected height, because another header may have been certified there.
 func (t *Tracker) queryOpenHeights() {
-	if len(t.queued) > step.Lookahead || slices.ContainsFunc(t.queued, t.blocks.IsOldHeight) {
-		t.openQueuedHeights(t.Now)
-	} else {
-		t.openQueuedHeights(t.Now.Add(step.RetryInterval)) // The entry is about to announce blocks that were certified out of order.
-	}
-	t.queryUnusedHeights()
-	due := map[*connections.Connection][]uint64{}
-	var unanswered []uint64
+	t.openQueuedHeights(len(t.queued) > step.Lookahead || slices.ContainsFunc(t.queued, t.blocks.IsOldHeight))
+	var due []uint64
 	for height, open := range t.openHeights {
 		switch {
-		case !t.HasPassed(open.queryAt) || t.isSampling(height):
-			continue
-		case open.queryCount > 0 && t.blocks.GetHeightStatus(height) == verdict.StatusRejected:
-		case open.queryCount < 2+t.connections.TargetCount:
-			c := t.advanceQuery(open)
-			due[c] = append(due[c], height)
-			continue
-		case t.isReportedUnusedByAll(open):
+		case t.isSampling(height):
+		case open.needsEntryQuery:
+			open.needsEntryQuery, open.entryQueriedAt, due = false, t.Now, append(due, height)
+			t.recordQuery(open, t.connections.Entry())
+		case t.blocks.GetHeightStatus(height) == verdict.StatusRejected:
+			delete(t.openHeights, height)
+		case t.isReportedUnusedByAll(&open.query):
 			t.unusedHeights[height] = true
-		default:
-			unanswered = append(unanswered, height)
+			delete(t.openHeights, height)
+		case t.HasPassed(open.queryAt.Add(connections.PollInterval)): // The network is idle, so keepalives are rare.
+			t.connections.PollNextStandby()
 		}
-		delete(t.openHeights, height)
 	}
-	slices.Sort(unanswered)
-	t.queued = slices.Insert(t.queued, 0, unanswered...)
+	t.queryHeights(t.connections.Entry(), due...)
+}
+
+// AttachQueries adds the queries that are due to the writes of this step. It must follow the keepalives.
+func (t *Tracker) AttachQueries() {
 	for _, c := range t.connections.List() {
-		t.queryHeights(c, due[c]...)
+		if !c.IsWriting() {
+			continue
+		}
+		var due []uint64
+		for height, open := range t.openHeights {
+			isDue := t.HasPassed(open.queryAt) || !slices.Contains(open.askedRelays, c.RelayIndex)
+			if isDue && t.LacksDecidedHeader(height) {
+				due = append(due, height)
+			}
+		}
+		slices.SortFunc(due, func(a, b uint64) int {
+			return cmp.Or(t.openHeights[a].queryAt.Compare(t.openHeights[b].queryAt), cmp.Compare(b, a))
+		})
+		due = due[:min(len(due), MaxActiveHeightCount)]
+		for _, height := range due {
+			t.recordQuery(t.openHeights[height], c)
+		}
+		t.queryHeights(c, append(due, t.takeUnusedHeights()...)...)
 	}
 }
 
-// queryUnusedHeights asks the entry about the newest unused heights whose certificate it would not announce.
+// takeUnusedHeights returns, once per maxQueryDelay, the newest unused heights whose certificate the entry would not announce.
 // The others wait for the next rebalance.
-func (t *Tracker) queryUnusedHeights() {
+func (t *Tracker) takeUnusedHeights() []uint64 {
 	if len(t.unusedHeights) == 0 || !t.HasPassed(t.unusedQueryAt) {
-		return
+		return nil
 	}
-	t.unusedQueryAt = t.Now.Add(step.RepairDelay)
+	t.unusedQueryAt = t.Now.Add(maxQueryDelay)
 	heights := slices.DeleteFunc(slices.Sorted(maps.Keys(t.unusedHeights)), func(height uint64) bool {
 		return !t.isUnused(height) || t.openHeights[height] != nil || height+header.HeightWindow >= t.blocks.Head()
 	})
-	t.queryHeights(t.connections.Entry(), heights[max(0, len(heights)-maxUnusedQueryCount):]...)
+	return heights[max(0, len(heights)-maxUnusedQueryCount):]
 }
 
 // queryHeights sends one query for each run of consecutive heights, newest first.

@@ -106,6 +106,16 @@ func (t *Tracker) BeginStep() (shouldConnect bool) {
 	return !t.IsIdle()
 }
 
+// advanceQuery returns the connection to ask now: twice the entry, which may hide a header, and then each in turn.
+func (t *Tracker) advanceQuery(q *query) *connections.Connection {
+	q.queryAt = t.Now.Add(step.ComputeBackoff(step.RetryInterval, step.RepairDelay, q.queryCount))
+	q.queryCount++
+	if all := t.connections.List(); q.queryCount > 2 && all[q.queryCount%len(all)].IsOpen() {
+		return all[q.queryCount%len(all)]
+	}
+	return t.connections.Entry()
+}
+
 // queryRequests sends the queries that are due, the longest overdue first, while the quota lasts.
 func (t *Tracker) queryRequests() {
 	due := slices.DeleteFunc(slices.Clone(t.requests), func(r *request) bool {

@@ -112,7 +112,7 @@ func (t *Tracker) HandleAges(c *connections.Connection, ages []lightproto.Certif
 	if previous, lowest := t.firstHeight, max(lowest, t.minHeight, prunedHeight+1); lowest < previous && t.isStartCheckActive() {
 		t.firstHeight, t.checkedHeight, t.availableThrough = lowest, lowest, 0
 		t.queueHeights(lowest, previous-1)
-		t.openQueuedHeights(t.Now)
+		t.openQueuedHeights(true)
 		t.updateAvailableThrough()
 		t.saveProgress()
 	}

@@ -34,7 +34,7 @@ type Tracker struct {
 	firstHeight, availableThrough uint64
 	// queued holds the heights that wait to be opened. The last one is next.
 	queued      []uint64
-	openHeights map[uint64]*query
+	openHeights map[uint64]*openHeight
 	// unusedHeights holds the heights that all connections have reported unused. They may still be certified.
 	unusedHeights map[uint64]bool
 	unusedQueryAt time.Time
@@ -62,7 +62,7 @@ type entryState struct {
 func New(environment *step.Environment, stored *store.Store, table *connections.Table, blocks *verdict.Table, manager *failover.Manager) *Tracker {
 	return &Tracker{
 		Environment: environment, store: stored, connections: table, blocks: blocks, failover: manager,
-		openHeights: map[uint64]*query{}, unusedHeights: map[uint64]bool{}, lackedHeights: map[int]onion.HeightRange{},
+		openHeights: map[uint64]*openHeight{}, unusedHeights: map[uint64]bool{}, lackedHeights: map[int]onion.HeightRange{},
 	}
 }
 
@@ -91,9 +91,6 @@ func (t *Tracker) Advance() {
 func (t *Tracker) ScheduleTicks() {
 	if len(t.blocks.Pending())+len(t.queued)+len(t.openHeights)+len(t.requests) > 0 {
 		t.ScheduleTick(t.Now.Add(step.RetryInterval), t.entry.requestRetryAt)
-	}
-	for _, open := range t.openHeights {
-		t.ScheduleTick(open.queryAt)
 	}
 }
 
@@ -148,9 +145,9 @@ func (t *Tracker) RestartQueries() {
 		t.startFollowing(missedCount)
 	}
 	t.shouldSkip, t.catchUpAt, t.queued = false, cmp.Or(t.catchUpAt, t.Now), nil
-	maps.DeleteFunc(t.openHeights, func(height uint64, _ *query) bool { return !t.isSampling(height) })
+	maps.DeleteFunc(t.openHeights, func(height uint64, _ *openHeight) bool { return !t.isSampling(height) })
 	t.queueHeights(t.availableThrough+1, head)
-	t.openQueuedHeights(t.Now)
+	t.openQueuedHeights(true)
 }
 
 // HandleHead queues the heights that a certified block skips. It precedes the advance of the head to height.
@@ -211,15 +208,16 @@ func (t *Tracker) raiseFirstHeight(firstHeight uint64) {
 	t.firstHeight = firstHeight
 	t.queued = slices.DeleteFunc(t.queued, func(height uint64) bool { return height < firstHeight })
 	maps.DeleteFunc(t.unusedHeights, func(height uint64, _ bool) bool { return height < firstHeight })
-	maps.DeleteFunc(t.openHeights, func(height uint64, _ *query) bool { return height < firstHeight })
+	maps.DeleteFunc(t.openHeights, func(height uint64, _ *openHeight) bool { return height < firstHeight })
 	t.updateAvailableThrough()
 	t.saveProgress()
 }
 
-// OpenHeight makes the node ask about a followed height from queryAt on, while it has no block to sample there.
-func (t *Tracker) OpenHeight(height uint64, queryAt time.Time) {
+// OpenHeight makes the node ask about a followed height while it has no block to sample there.
+// needsEntryQuery is false if the entry would announce such a block without being asked.
+func (t *Tracker) OpenHeight(height uint64, needsEntryQuery bool) {
 	if t.IsFollowed(height) && t.openHeights[height] == nil && !t.isAvailable(height) {
-		t.openHeights[height] = &query{queryAt: queryAt}
+		t.openHeights[height] = &openHeight{query: query{queryAt: t.Now}, needsEntryQuery: needsEntryQuery}
 	}
 }
 

@@ -61,11 +61,18 @@ func (t *Tracker) RecordReply(b *verdict.Block, delay time.Duration) (isCongeste
 	return true
 }
 
-// listActiveHeights returns the open heights that are not waiting in a backoff, in any order.
+// isActive reports whether the entry owes the samples or the header of an open height, which is not waiting in a backoff.
+func (t *Tracker) isActive(height uint64, open *openHeight) bool {
+	if t.isSampling(height) {
+		return t.blocks.HasBlock(height, func(b *verdict.Block) bool { return b.IsAwaitingSamples() && b.RetryAt.IsZero() })
+	}
+	return open.needsEntryQuery || !t.HasPassed(open.entryQueriedAt.Add(entryQueryTimeout))
+}
+
+// listActiveHeights returns the open heights for which isActive is true, in any order.
 func (t *Tracker) listActiveHeights() (heights []uint64) {
-	isActive := func(b *verdict.Block) bool { return b.IsAwaitingSamples() && b.RetryAt.IsZero() }
 	for height, open := range t.openHeights {
-		if t.blocks.HasBlock(height, isActive) || !t.isSampling(height) && open.queryCount <= 2 {
+		if t.isActive(height, open) {
 			heights = append(heights, height)
 		}
 	}
@@ -73,7 +80,7 @@ func (t *Tracker) listActiveHeights() (heights []uint64) {
 }
 
 // openQueuedHeights opens the newest queued heights, at most a circuit's worth at a time, while they fit in the window.
-func (t *Tracker) openQueuedHeights(queryAt time.Time) {
+func (t *Tracker) openQueuedHeights(needsEntryQuery bool) {
 	for batchSize := min(t.WindowSize(), onion.SpanLength); len(t.queued) > 0; {
 		active := t.listActiveHeights()
 		oldCount := step.CountElements(active, func(height uint64) bool { // One that is reported unused takes no bandwidth.
@@ -84,7 +91,7 @@ func (t *Tracker) openQueuedHeights(queryAt time.Time) {
 		}
 		remainingCount := max(0, len(t.queued)-batchSize)
 		for _, height := range t.queued[remainingCount:] {
-			t.OpenHeight(height, queryAt)
+			t.OpenHeight(height, needsEntryQuery)
 		}
 		t.queued = t.queued[:remainingCount]
 	}
