@@ -65,8 +65,8 @@ func (s *Sampler) handleMessage(c *connections.Connection, message lightproto.Me
 		s.circuits.PostponeRenewals(step.RepairDelay) // Spare keys cost the relays over twice as much as the uploads.
 		s.uploader.HandleCall(c, typed)
 	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
-		hasRejected, err := s.fraud.HandleMessage(c, message)
-		if _, isPart := message.(*lightproto.FraudPart); hasRejected || !isPart {
+		hasRejected, isNewNotice, err := s.fraud.HandleMessage(c, message)
+		if hasRejected || isNewNotice || c == s.connections.Entry() {
 			s.failover.RecordFraudReport(c, hasRejected)
 		}
 		return err

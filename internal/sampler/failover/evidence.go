@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -19,6 +20,8 @@ const (
 	trailPollDelay, trailPollInterval = time.Second, 4 * connections.PollInterval
 	// maxTrailDuration bounds how long standbys that claim to be late themselves can keep the node at an entry.
 	maxTrailDuration = 30 * time.Second
+	// maxSuccessorPollCount bounds the standbys that the node polls before it leaves an entry that does not answer.
+	maxSuccessorPollCount = 2
 	// circuitGracePeriod is how long an entry has to serve new circuits, before its standbys' deliveries count against it.
 	circuitGracePeriod = 4500 * time.Millisecond
 )
@@ -28,10 +31,12 @@ type evidence struct {
 	// From monitorAt on, monitorWriteCount more Monitors may have a write of their own. The others wait for a keepalive.
 	monitorAt         time.Time
 	monitorWriteCount int
-	// concealedAt is when a standby proved a fraud that the entry has not reported.
-	concealedAt time.Time
+	// concealedAt is when a standby reported a fraud that the entry has not, and fraudReportedAt when the entry last reported any.
+	concealedAt, fraudReportedAt time.Time
 	// accusedAt is when a report or a concealed fraud made the node poll the entry. Its answer ends that.
 	accusedAt time.Time
+	// successorPollCount counts the polls of possible next entries since then.
+	successorPollCount int
 	// reportedAt is the time of a Status that lists the entry as down.
 	reportedAt time.Time
 	// trailedAt is when the entry first owed the samples of trailed although a standby had delivered it.
@@ -84,7 +89,7 @@ func (m *Manager) HandleStatus(c *connections.Connection) {
 	switch e := &m.entry; {
 	case !m.connections.HasEntry():
 	case c == e.Connection:
-		e.accusedAt = time.Time{}
+		e.accusedAt, e.successorPollCount = time.Time{}, 0
 	case m.reportsDown(c, e.candidate):
 		e.reportedAt = cmp.Or(e.reportedAt, m.Now)
 		if e.Head < m.blocks.Head() || m.HasPassed(e.StatusAt.Add(step.EntryTimeout)) {
@@ -93,12 +98,29 @@ func (m *Manager) HandleStatus(c *connections.Connection) {
 	}
 }
 
-// RecordFraudReport follows any evidence against a block from c. isVerified is set if that has rejected the block.
+// RecordFraudReport follows any evidence against a block from the entry, and from a standby c only what the node needs. isVerified is set if
+// that has rejected the block. A proof may take seconds, so each standby can also have the entry polled by a notice, once per step.RebalanceInterval.
 func (m *Manager) RecordFraudReport(c *connections.Connection, isVerified bool) {
-	if c == m.connections.Entry() {
-		m.entry.concealedAt = time.Time{}
-	} else if isVerified && m.connections.HasEntry() {
-		m.entry.concealedAt = cmp.Or(m.entry.concealedAt, m.Now)
+	e, index := &m.entry, slices.IndexFunc(m.candidates, func(other *candidate) bool { return other.Connection == c })
+	switch {
+	case !m.connections.HasEntry():
+	case c == e.Connection:
+		e.concealedAt, e.fraudReportedAt = time.Time{}, m.Now
+	case !e.concealedAt.IsZero() || !e.accusedAt.IsZero():
+	case isVerified:
+		e.concealedAt = m.Now
+	case index >= 0 && m.HasPassed(m.candidates[index].nextNoticeAt) && m.HasPassed(e.fraudReportedAt.Add(reportLifetime)):
+		e.concealedAt, m.candidates[index].nextNoticeAt = m.Now, m.Now.Add(step.RebalanceInterval)
+	}
+}
+
+// pollSuccessor lets a standby that is as silent as the accused entry lose its rank before the node moves there.
+func (m *Manager) pollSuccessor() {
+	e := &m.entry
+	c := m.findBestCandidate(func(c *candidate) bool { return c != e.candidate && m.HasPassed(c.refusedUntil) })
+	if c != nil && e.successorPollCount < maxSuccessorPollCount && c.StatusAt.Before(e.accusedAt) && !m.connections.OwesStatusFor(c.Connection, 0) {
+		e.successorPollCount++
+		m.connections.Poll(c.Connection)
 	}
 }
 
@@ -156,7 +178,7 @@ func (m *Manager) hasTimedOut(start time.Time, timeout time.Duration) bool {
 func (m *Manager) judgeEntry() (reason string) {
 	e := &m.entry
 	e.judgeAt = time.Time{}
-	if m.hasTimedOut(e.concealedAt, step.EntryTimeout) {
+	if m.hasTimedOut(e.concealedAt, step.AnswerTimeout) {
 		e.concealedAt = time.Time{}
 		m.accuseEntry()
 	}
@@ -167,6 +189,9 @@ func (m *Manager) judgeEntry() (reason string) {
 		if m.blocks.HasBlock(head, (*verdict.Block).IsAwaitingSamples) && (e.Head < head || !e.accusedAt.IsZero()) && m.IsEntryReportedDown() {
 			return "a standby reports it down, and it has not delivered the newest block"
 		}
+	}
+	if m.hasTimedOut(e.accusedAt, m.getEntryTimeout()-(maxSuccessorPollCount+1)*step.AnswerTimeout) {
+		m.pollSuccessor()
 	}
 	// A block that no entry delivers must not drain the budget for the next one.
 	if m.hasTimedOut(e.accusedAt, m.getEntryTimeout()) && m.HasSpareBudget() && !m.hooks.IsCongested(e.accusedAt) {

@@ -50,6 +50,8 @@ type candidate struct {
 	// isMonitor is set while the relay holds a Monitor for the present entry. After a report it gets none before rearmAt.
 	isMonitor bool
 	rearmAt   time.Time
+	// From nextNoticeAt on, a notice of this relay that the node has not verified makes it poll the entry.
+	nextNoticeAt time.Time
 	// minWeight is the share of the highest weight below which the node avoids this relay. It is uniform in [0, 1).
 	minWeight float64
 }
@@ -64,10 +66,7 @@ type subscription struct {
 	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
 	incarnations []onion.Incarnation
 	isDown       []bool
-	// doubtedAt is when the hints began to have over a third of the relays down, or zero.
-	doubtedAt time.Time
-	// isUnverifiable is set if the node then lacked standbys that could contradict them.
-	isUnverifiable bool
+	hintCheck
 	evidence
 }
 
@@ -119,11 +118,6 @@ func (m *Manager) IsDown(relayIndex int) bool { return m.entry.isDown[relayIndex
 // RoundTrip returns how long the entry took to accept the node. That is part of every delay, even on an idle link.
 func (m *Manager) RoundTrip() time.Duration { return m.entry.roundTrip }
 
-// IsVerifyingHints reports whether the node must open no circuit, because standbys may be about to contradict the hints.
-func (m *Manager) IsVerifyingHints() bool {
-	return !m.HasPassed(m.entry.doubtedAt.Add(step.AnswerTimeout))
-}
-
 // Advance leaves an entry that has failed, and subscribes if the node has none.
 func (m *Manager) Advance() {
 	switch e := &m.entry; {
@@ -139,6 +133,7 @@ func (m *Manager) Advance() {
 		e.refusedUntil = m.AddJitter(step.RetryInterval)
 		m.Leave("it reports over a third of the relays down")
 	default:
+		m.verifyHints()
 		if reason := m.judgeEntry(); reason != "" {
 			m.leaveEntry(reason, true)
 		}
@@ -158,7 +153,7 @@ func (m *Manager) ScheduleTicks() {
 	} else if e.isExhausted {
 		m.ScheduleTick(m.Now.Add(step.AnswerTimeout))
 	}
-	m.ScheduleTick(e.answerDueAt, e.answerDueAt.Add(m.GetReadDelay()), e.doubtedAt.Add(step.AnswerTimeout), e.monitorAt, e.judgeAt)
+	m.ScheduleTick(e.answerDueAt, e.answerDueAt.Add(m.GetReadDelay()), e.roundEndsAt, e.monitorAt, e.judgeAt)
 }
 
 // getEntryTimeout doubles with every third entry that has failed recently, so a node stops moving when all are slow.
@@ -168,16 +163,21 @@ func (m *Manager) getEntryTimeout() time.Duration {
 }
 
 // chooseEntry returns nil if every open connection has refused the node, or if it must wait for a reserved slot.
-func (m *Manager) chooseEntry() (best *candidate) {
+func (m *Manager) chooseEntry() *candidate {
+	return m.findBestCandidate(func(c *candidate) bool { return m.HasPassed(c.refusedUntil) && (m.reserved == nil || c == m.reserved) })
+}
+
+// findBestCandidate returns the eligible candidate that the node prefers as its entry, or nil.
+func (m *Manager) findBestCandidate(isEligible func(*candidate) bool) (best *candidate) {
 	isSlow := m.newSlowPredicate()
 	getMajorPenalty := func(c *candidate) int {
 		return step.EncodePenalties(m.connections.IsSilentFor(c.Connection, step.EntryTimeout), c.hasExcessiveHints)
 	}
 	getMinorPenalty := func(c *candidate) int {
-		return step.EncodePenalties(m.isReportedDown(c), m.connections.IsSilentFor(c.Connection, step.AnswerTimeout), isSlow(c))
+		return step.EncodePenalties(m.isReportedDown(c), m.connections.IsSilentFor(c.Connection, step.AnswerTimeout), m.listsTooManyDown(c), isSlow(c))
 	}
 	for _, c := range m.candidates {
-		if !m.HasPassed(c.refusedUntil) || m.reserved != nil && c != m.reserved {
+		if !isEligible(c) {
 			continue
 		}
 		if best == nil || cmp.Or(
@@ -234,13 +234,11 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 		}
 	}
 	if !e.hasExcessiveHints {
-		e.doubtedAt = time.Time{}
+		e.hintCheck = hintCheck{}
 	} else if e.doubtedAt.IsZero() {
-		// The entry pays for these polls, so it cannot use up the node's quotas at the standbys, which requests for fraud proofs need.
-		e.doubtedAt, e.isUnverifiable = m.Now, m.connections.IsBootstrapping()
-		if m.ChargeEntry(LostCircuitCost); !e.isExhausted {
-			m.connections.PollAll()
-		}
+		// The entry pays for the polls of the check, so it cannot use up the node's quotas at the standbys, which requests for fraud proofs need.
+		e.hintCheck = hintCheck{doubtedAt: m.Now, isUnverifiable: m.connections.IsBootstrapping()}
+		m.ChargeEntry(LostCircuitCost)
 	}
 	return isNewEntry, nil
 }
@@ -255,12 +253,6 @@ func (m *Manager) LimitDownRelays(maxCount int, isClaimedDown func(relayIndex in
 		}
 	}
 	return isDown
-}
-
-// contradictsHints keeps an entry from choosing the node's paths by claiming that over a third of the relays are down.
-func (m *Manager) contradictsHints(c *candidate) bool {
-	isAnswered := !m.connections.OwesStatusFor(c.Connection, 0) && !c.StatusAt.Before(m.entry.doubtedAt)
-	return isAnswered && c.Head >= m.blocks.Head() && !c.hasExcessiveHints && c.DownRelays.Count() <= connections.GetFaultLimit(len(m.Network.Relays))
 }
 
 // HandleRefusal follows a refusal of the entry.

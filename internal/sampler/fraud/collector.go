@@ -54,8 +54,9 @@ func (c *Collector) RemoveConnection(connection *connections.Connection) {
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool { return s.connection == connection })
 }
 
-// HandleMessage reports whether message has rejected a block. It fails if the message is unrequested or false, and the caller then closes connection.
-func (c *Collector) HandleMessage(connection *connections.Connection, message lightproto.Message) (hasRejected bool, err error) {
+// HandleMessage reports whether message has rejected a block, or offers a proof that the node needs.
+// It fails if the message is unrequested or false, and the caller then closes connection.
+func (c *Collector) HandleMessage(connection *connections.Connection, message lightproto.Message) (hasRejected, isNewNotice bool, err error) {
 	s := c.getSource(connection)
 	var notice *lightproto.FraudNotice
 	switch typed := message.(type) {
@@ -72,14 +73,14 @@ func (c *Collector) HandleMessage(connection *connections.Connection, message li
 	}
 	if err != nil {
 		c.connections.RecordForgery(connection)
-		return false, err
+		return false, false, err
 	}
 	if notice != nil && notice.ProofSize > 0 {
 		if isNeeded, _ := c.needsEvidence(s, notice.Height, notice.HeaderHash); isNeeded && s.addOffer(c.newOffer(s, notice)) {
-			err = c.connections.ChargeNotice(connection)
+			isNewNotice, err = true, c.connections.ChargeNotice(connection)
 		}
 	}
-	return hasRejected, err
+	return hasRejected, isNewNotice, err
 }
 
 // needsEvidence is false for a header beyond the limits while s has no quota for it.

@@ -1,0 +1,112 @@
+package sampler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/step"
+)
+
+// selectRanks selects the relays whose rank is below count. The entry has rank 0, and the node moves to the next.
+func (s *simulation) selectRanks(count int) func(relayIndex int) bool {
+	return func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex] < count }
+}
+
+// claimHalfAreDown makes the selected relays list half of the roster as down, in statuses and in hints.
+func (s *simulation) claimHalfAreDown(isLying func(relayIndex int) bool) {
+	var down []int
+	for relayIndex, rank := range s.connections.RelayRanks {
+		if rank >= len(s.relays)/2 {
+			down = append(down, relayIndex)
+		}
+	}
+	s.configureRelays(isLying, func(relay *testRelay) {
+		relay.alterMessage = func(message lightproto.Message) lightproto.Message {
+			switch typed := message.(type) {
+			case *lightproto.Status:
+				typed.DownRelays = wire.NewBitmap(len(s.relays), down)
+			case *lightproto.Hints:
+				for _, relayIndex := range down {
+					typed.Incarnations[relayIndex] = 0
+				}
+			}
+			return message
+		}
+	})
+}
+
+func TestFalseHintsCostFewPollsAndOneFailover(t *testing.T) {
+	for liarCount, maxPollCount := range map[int]int{1: 1, 2: 4, 4: 4, 11: 11} {
+		s := newSteadySimulation(t, 64, 1)
+		isLying := s.selectRanks(liarCount)
+		s.claimHalfAreDown(isLying)
+		s.advanceClock(time.Millisecond)
+		initialPollCount := s.pollCount
+		s.opened = nil
+		s.deliverMessage(s.getEntryIndex(), s.newHints())
+		s.settleEvents()
+		if pollCount := s.pollCount - initialPollCount; isLying(s.getEntryIndex()) || pollCount > maxPollCount {
+			t.Errorf("%d liars: entry %d after %d polls, expected an honest one after at most %d", liarCount, s.getEntryIndex(), pollCount, maxPollCount)
+		}
+		if slices.ContainsFunc(s.opened, func(c testCircuit) bool { return isLying(c.Entry) }) {
+			t.Errorf("%d liars: a circuit was opened through one of them", liarCount)
+		}
+		s.requirePromptVerdicts(1)
+	}
+}
+
+func TestSilentStandbysDoNotEndTheCheckOfFalseHints(t *testing.T) {
+	s := newSteadySimulation(t, 64, 1)
+	entryIndex := s.getEntryIndex()
+	s.configureRelays(s.selectRanks(s.connections.TargetCount-1), func(relay *testRelay) { relay.alterMessage = dropAll })
+	s.claimHalfAreDown(s.selectRanks(1))
+	s.advanceClock(time.Millisecond)
+	s.deliverMessage(entryIndex, s.newHints())
+	s.opened = nil
+	s.loseCircuits(func(testCircuit) bool { return true })
+	s.advanceClock(2 * step.AnswerTimeout)
+	if s.getEntryIndex() == entryIndex || slices.ContainsFunc(s.opened, func(c testCircuit) bool { return c.Entry == entryIndex }) {
+		t.Errorf("entry %d and %d circuits, expected no circuit through the lying entry %d", s.getEntryIndex(), len(s.opened), entryIndex)
+	}
+}
+
+// The first notice is that of a colluder, which delays the download from the honest standbys.
+func TestSilentEntriesAreLeftBeforeTheFraudIsProven(t *testing.T) {
+	for silentCount := 1; silentCount <= 3; silentCount++ {
+		t.Run(fmt.Sprint(silentCount, " silent relays"), func(t *testing.T) {
+			s := newSteadySimulation(t, 64, 1)
+			s.configureRelays(s.selectRanks(silentCount), func(relay *testRelay) { relay.alterMessage = dropAll })
+			misencoded, fraud := s.newFraud(13)
+			s.deliverMessage(slices.Index(s.connections.RelayRanks, s.connections.TargetCount-1), fraud.NewNotice())
+			s.advanceClock(time.Second)
+			s.publishFraud(fraud)
+			s.advanceClock(2 * time.Second)
+			s.requireStatus(s.publishBlock(s.newBlock(14)), StatusAvailable)
+			s.advanceClock(time.Second)
+			s.requireStatus(misencoded, StatusRejected)
+		})
+	}
+}
+
+func TestFalseNoticesCauseFewWritesAndNoFailover(t *testing.T) {
+	const blockCount, maxWritesPerBlock = 45, 1.2
+	s := newSteadySimulation(t, 64, 1)
+	entryIndex, initialWriteCount := s.getEntryIndex(), s.writeCount
+	for blockIndex := range blockCount {
+		for rank := 1; rank < s.connections.TargetCount; rank += 3 {
+			notice := &lightproto.FraudNotice{Height: s.getNextHeight(), HeaderHash: header.Hash{byte(blockIndex), byte(rank)}, ProofSize: 1000}
+			s.deliverMessage(slices.Index(s.connections.RelayRanks, rank), notice)
+			s.advanceClock(blockInterval / 4)
+		}
+		s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+	}
+	writesPerBlock := float64(s.writeCount-initialWriteCount) / blockCount
+	if s.requireEntry(entryIndex); writesPerBlock > maxWritesPerBlock {
+		t.Errorf("%.2f writes per block, expected at most %v", writesPerBlock, maxWritesPerBlock)
+	}
+}

@@ -1,0 +1,57 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/step"
+)
+
+// roundGrowth is the ratio between the numbers of polls in two consecutive rounds of a hintCheck.
+const roundGrowth = 3
+
+// hintCheck keeps an entry from choosing the node's paths by claiming that over a third of the relays are down. One standby that
+// disagrees suffices, so the node polls them in growing rounds, and first those to which it would move; see journal/attacks-create-no-work.md.
+type hintCheck struct {
+	// doubtedAt is when the hints began to make that claim, or zero.
+	doubtedAt time.Time
+	// isUnverifiable is set if the node then lacked standbys that could contradict them.
+	isUnverifiable bool
+	// polled holds the standbys of all rounds. The node waits for those of the last one, from index roundStart on, until roundEndsAt.
+	polled      []*candidate
+	roundStart  int
+	roundEndsAt time.Time
+}
+
+// IsVerifyingHints reports whether the node must open no circuit, because standbys may be about to contradict the hints.
+func (m *Manager) IsVerifyingHints() bool { return !m.HasPassed(m.entry.roundEndsAt) }
+
+// verifyHints starts the next round once the last has ended, until every standby has been polled.
+func (m *Manager) verifyHints() {
+	e := &m.entry
+	lastRound := e.polled[e.roundStart:]
+	owesStatus := func(c *candidate) bool { return m.connections.OwesStatusFor(c.Connection, 0) }
+	if e.doubtedAt.IsZero() || m.IsVerifyingHints() && slices.ContainsFunc(lastRound, owesStatus) {
+		return
+	}
+	roundStart := len(e.polled)
+	for range max(1, roundGrowth*len(lastRound)) {
+		c := m.findBestCandidate(func(c *candidate) bool { return c != e.candidate && !slices.Contains(e.polled, c) })
+		if c == nil {
+			return
+		}
+		m.connections.PollOnce(c.Connection)
+		e.polled, e.roundStart, e.roundEndsAt = append(e.polled, c), roundStart, m.Now.Add(step.AnswerTimeout)
+	}
+}
+
+func (m *Manager) contradictsHints(c *candidate) bool {
+	isAnswered := !m.connections.OwesStatusFor(c.Connection, 0) && !c.StatusAt.Before(m.entry.doubtedAt)
+	return isAnswered && c.Head >= m.blocks.Head() && !c.hasExcessiveHints && !m.listsTooManyDown(c)
+}
+
+// listsTooManyDown reports whether the last report of c has over a third of the relays down.
+func (m *Manager) listsTooManyDown(c *candidate) bool {
+	return c.DownRelays.Count() > connections.GetFaultLimit(len(m.Network.Relays))
+}
