@@ -15,16 +15,14 @@ import (
 
 // decideVerdict is the only source of StatusAvailable.
 func (t *Table) decideVerdict(b *Block) {
-	if !b.IsAwaitingSamples() || !b.HasAllSamples() {
+	if !b.IsAwaitingSamples() || !b.HasAllSamples() || t.IsPruned(b) {
 		return
 	}
-	if !t.isRetained(b) {
-		t.requestThroughOtherRelays(b)
+	if missingCount := t.countMissingVouchers(b); missingCount > 0 {
+		t.requestThroughOtherRelays(b, missingCount)
 		return
 	}
-	if t.liveHeight == 0 && !b.isOld {
-		t.liveHeight = b.Height
-	}
+	t.recordLiveBlock(b)
 	t.finishBlock(b, StatusAvailable)
 }
 

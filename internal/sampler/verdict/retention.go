@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,25 @@ type retentionEvidence struct {
 	liveHeight uint64
 	// hasLostCircuit is false while every path is a first random draw, which colluders cannot influence.
 	hasLostCircuit bool
+}
+
+// liveAnchor is the highest recent block that was found available. Higher blocks are younger, so they are
+// live until its liveTimeout ends on either clock, even if the node has lost all connections meanwhile.
+type liveAnchor struct {
+	height                   uint64
+	expiresAt, wallExpiresAt time.Time
+}
+
+// recordLiveBlock precedes the verdict "available" on b.
+func (t *Table) recordLiveBlock(b *Block) {
+	if b.isOld {
+		return
+	}
+	t.liveHeight = cmp.Or(t.liveHeight, b.Height)
+	if b.Height > t.anchor.height {
+		expiresAt := b.StartedAt.Add(liveTimeout)
+		t.anchor = liveAnchor{b.Height, expiresAt, t.WallTime.Add(expiresAt.Sub(t.Now))}
+	}
 }
 
 // ClearEvidence follows the end of the last connection.
@@ -72,7 +92,10 @@ func (t *Table) isRecent(b *Block) bool {
 }
 
 // isLive reports whether b is too young to be pruned. The servers' retention may be shorter than the node's, so that ends with liveTimeout.
-func (t *Table) isLive(b *Block) bool { return t.isRecent(b) && t.isLiveHeight(b.Height) }
+func (t *Table) isLive(b *Block) bool {
+	followsAnchor := b.Height > t.anchor.height && !t.HasPassed(t.anchor.expiresAt) && t.WallTime.Before(t.anchor.wallExpiresAt)
+	return t.isRecent(b) && (followsAnchor || t.isLiveHeight(b.Height))
+}
 
 // MayBeRenewed reports whether the block at height may have outlived a higher one, after a late receipt or a refill:
 // most relays have a record at or below height although they have pruned past it, and they have not reported it absent.
@@ -106,12 +129,12 @@ func (t *Table) IsPruned(b *Block) bool {
 	return b.Height <= t.expiredHeight && t.hasLostCircuit && !t.isLive(b) && !t.isRenewalCandidate(b)
 }
 
-// isRetained requires a set of relays that includes an honest one, of those that forwarded the block's samples, which an
-// honest relay does only within retention, and those that report it unpruned. TargetCount relays suffice only if they
-// are a random draw: all connections, or first paths. After a retry colluders may have chosen them, so over a third must.
-func (t *Table) isRetained(b *Block) bool {
+// countMissingVouchers returns how many more relays must vouch that b is retained. They must include an honest one, of those that forwarded the
+// block's samples, which an honest relay does only within retention, and those that report it unpruned. TargetCount relays suffice
+// only if they are a random draw: all connections, or first paths. After a retry colluders may have chosen them, so over a third must.
+func (t *Table) countMissingVouchers(b *Block) int {
 	if t.isLive(b) {
-		return true
+		return 0
 	}
 	relayIndices, relayCount := slices.Clone(b.servingRelays), len(t.Network.Relays)
 	for _, c := range t.connections.List() {
@@ -123,19 +146,21 @@ func (t *Table) isRetained(b *Block) bool {
 	if reportCount := len(relayIndices) - len(b.servingRelays); t.hasLostCircuit && reportCount < requiredCount {
 		requiredCount = connections.GetFaultLimit(relayCount) + 1
 	}
-	return !t.IsPruned(b) && wire.NewBitmap(relayCount, relayIndices).Count() >= requiredCount
+	return max(0, requiredCount-wire.NewBitmap(relayCount, relayIndices).Count())
 }
 
-// requestThroughOtherRelays repeats one class of a block that has all samples but is not known to be retained.
+// requestThroughOtherRelays repeats as many classes of a block that has all samples as can add missingCount relays, two on each path.
 // In a large roster, eight paths and the connections that do not lie are fewer than a third of the relays.
 // It does not wait for missing connections, which busy relays may postpone for a minute.
-func (t *Table) requestThroughOtherRelays(b *Block) {
+func (t *Table) requestThroughOtherRelays(b *Block, missingCount int) {
 	needsThird := t.hasLostCircuit && connections.GetFaultLimit(len(t.Network.Relays)) >= t.connections.TargetCount
-	if !needsThird || t.IsPruned(b) || b.Height <= t.prunedHeight && !t.isRecent(b) && !t.isRenewalCandidate(b) {
+	if !needsThird || b.Height <= t.prunedHeight && !t.isRecent(b) && !t.isRenewalCandidate(b) {
 		return
 	}
-	class := onion.Class(b.Height % onion.ClassCount)
 	b.lacksServingRelays = true
-	b.verifiedShards &^= class.ShardMask()
-	t.hooks.HandleResampling(b, class)
+	for offset := range uint64(min((missingCount+1)/2, onion.ClassCount)) {
+		class := onion.Class((b.Height + offset) % onion.ClassCount)
+		b.verifiedShards &^= class.ShardMask()
+		t.hooks.HandleResampling(b, class)
+	}
 }

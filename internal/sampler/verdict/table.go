@@ -61,6 +61,7 @@ type Table struct {
 	pending        []*Block
 	head           uint64
 	headAdvancedAt time.Time // From the wall clock.
+	anchor         liveAnchor
 	retentionEvidence
 }
 
@@ -86,7 +87,7 @@ func (t *Table) EstimateHead() uint64 {
 
 // LowerHead follows the discovery that the network uses heights again, from the certified height on.
 func (t *Table) LowerHead(height uint64) {
-	t.head, t.headAdvancedAt, t.liveHeight = height, t.WallTime, 0
+	t.head, t.headAdvancedAt, t.liveHeight, t.anchor = height, t.WallTime, 0, liveAnchor{}
 }
 
 // IsOldHeight reports whether relays no longer serve height from memory.
