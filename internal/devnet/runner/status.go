@@ -22,6 +22,7 @@ import (
 // The read-only routes of a host's status port.
 const (
 	routeClock       = "/v1/clock"
+	routeStart       = "/v1/start"
 	routeBlocks      = "/v1/blocks"
 	routeConnections = "/v1/connections"
 )
@@ -94,6 +95,8 @@ func (r *runner) startStatusServer() (stop func(), err error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+routeClock, newJSONHandler(func() (any, error) { return history.Now(), nil }))
+	agreedStart := r.Start.Time
+	mux.Handle("GET "+routeStart, newJSONHandler(func() (any, error) { return agreedStart, nil }))
 	mux.Handle("GET "+routeBlocks, newJSONHandler(func() (any, error) { return r.listBlocks(), nil }))
 	mux.Handle("GET "+routeConnections, newJSONHandler(func() (any, error) { return scenario.LoadConnections(r.HistoryDirectory) }))
 	if !r.Plan.IsDistributed() && r.host.IsLoopback() {
@@ -132,13 +135,14 @@ func (r *runner) recordClockProbe(ctx context.Context) (isAnswered bool) {
 }
 
 // waitForReaderHost keeps this host's nodes up for the final rebuilds and reads,
-// until the reader host has closed its status port.
+// until the reader host has closed its status port or begun another run on it.
 func (r *runner) waitForReaderHost(ctx context.Context) {
 	lastReply := time.Now()
 	plan.Poll(ctx, r.getPollInterval(), func() bool {
-		_, err := fetchStatus[int64](ctx, r.Plan, r.Plan.ReaderHost, routeClock)
+		readerStart, err := fetchStatus[time.Time](ctx, r.Plan, r.Plan.ReaderHost, routeStart)
 		if err == nil {
 			lastReply = time.Now()
+			return !readerStart.Equal(r.Start.Time)
 		}
 		// A server with many idle connections closes some, so only a failed dial shows that it has ended.
 		operation, isNetworkError := errors.AsType[*net.OpError](err)
