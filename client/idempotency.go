@@ -21,6 +21,7 @@ type idempotencyContextKey struct{}
 //
 // The producer keeps the keys on its disk: those of every pending block, and those of its newest
 // 4,096 receipts for a quarter of the network's retention period from the block's certificate.
+// The key of a blob belongs to its namespace, and lasts for at most 1,024 blocks of blobs.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, idempotencyContextKey{}, key)
 }
@@ -43,13 +44,14 @@ type retryKeys struct {
 }
 
 type retryKey struct {
+	path        string
 	blockLength int
 	blockHash   [sha256.Size]byte
 	key         string
 }
 
-func (r *retryKeys) storeKey(block []byte, key string) {
-	entry := retryKey{len(block), sha256.Sum256(block), key}
+func (r *retryKeys) storeKey(path string, block []byte, key string) {
+	entry := retryKey{path, len(block), sha256.Sum256(block), key}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.entries) == maxRetryKeyCount {
@@ -59,12 +61,12 @@ func (r *retryKeys) storeKey(block []byte, key string) {
 }
 
 // takeKey removes and returns the key of block, or "". It hashes block only if a failed one had its length.
-func (r *retryKeys) takeKey(block []byte) string {
+func (r *retryKeys) takeKey(path string, block []byte) string {
 	getHash := sync.OnceValue(func() [sha256.Size]byte { return sha256.Sum256(block) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, entry := range r.entries {
-		if entry.blockLength == len(block) && entry.blockHash == getHash() {
+		if entry.path == path && entry.blockLength == len(block) && entry.blockHash == getHash() {
 			r.entries = slices.Delete(r.entries, index, index+1)
 			return entry.key
 		}

@@ -18,7 +18,10 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-const maxReplySize = 4 << 10
+const (
+	maxReplySize = 4 << 10
+	blocksPath   = "/blocks"
+)
 
 // SubmitterOptions configures a Submitter. The zero value is valid.
 type SubmitterOptions struct {
@@ -31,7 +34,7 @@ type SubmitterOptions struct {
 	HTTPClient *http.Client
 }
 
-// Submitter posts blocks to a producer. It is safe for concurrent use.
+// Submitter posts blocks and blobs to a producer. It is safe for concurrent use.
 type Submitter struct {
 	endpoint    string
 	credentials *url.Userinfo // removed from endpoint, which errors print
@@ -39,18 +42,21 @@ type Submitter struct {
 	retryKeys   retryKeys
 }
 
-// Receipt is the producer's statement of where a block is. To check it without
+// Receipt is the producer's statement of where a block or a blob is. To check it without
 // trusting the producer, call [Reader.FindByHash] or [Reader.GetByHash].
 type Receipt struct {
 	Height     uint64 `json:"height"`
 	HeaderHash Hash   `json:"header_hash"`
+	// Offset and Length locate a blob in the block. They are 0 in the receipt of a whole block.
+	Offset int `json:"offset,omitzero"`
+	Length int `json:"length,omitzero"`
 	// Header is the signed header, or zero if a proxy removed it from the reply.
 	Header Header `json:"-"`
 }
 
 // SubmitError is a refusal or a timeout reported by the producer.
 type SubmitError struct {
-	// StatusCode is the HTTP status. After 503 the same bytes may be submitted again.
+	// StatusCode is the HTTP status. After 429 or 503 the same bytes may be submitted again.
 	StatusCode int
 	Message    string
 	// RetryAfter is how long the producer asks the caller to wait before it submits again, or 0.
@@ -80,7 +86,7 @@ func NewSubmitter(producerURL string, options SubmitterOptions) (*Submitter, err
 	}
 	submitter := &Submitter{credentials: base.User, options: options}
 	base.User = nil
-	submitter.endpoint = base.JoinPath("v1", "blocks").String()
+	submitter.endpoint = base.JoinPath("v1").String()
 	return submitter, nil
 }
 
@@ -110,10 +116,15 @@ func parseProducerURL(text string) (*url.URL, error) {
 // bytes are a new block. A Submitter remembers the keys of its latest 1,024
 // failed calls, and [WithIdempotencyKey] says how long the producer does.
 func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
-	key := getIdempotencyKey(ctx, s.retryKeys.takeKey(block))
-	receipt, err := s.SubmitStream(WithIdempotencyKey(ctx, key), bytes.NewReader(block), int64(len(block)))
+	return s.postBytes(ctx, blocksPath, block)
+}
+
+// postBytes repeats the key of a failed call with the same path and data.
+func (s *Submitter) postBytes(ctx context.Context, path string, data []byte) (Receipt, error) {
+	key := getIdempotencyKey(ctx, s.retryKeys.takeKey(path, data))
+	receipt, err := s.postStream(WithIdempotencyKey(ctx, key), path, bytes.NewReader(data), int64(len(data)))
 	if err != nil && !isKeyConflict(err) {
-		s.retryKeys.storeKey(block, key)
+		s.retryKeys.storeKey(path, data, key)
 	}
 	return receipt, err
 }
@@ -123,7 +134,12 @@ func (s *Submitter) Submit(ctx context.Context, block []byte) (Receipt, error) {
 // A body that is an [io.Closer] is closed, at the latest when ctx ends, even during a Read.
 // The call waits for a Read that is in progress.
 func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int64) (Receipt, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, body)
+	return s.postStream(ctx, blocksPath, body, length)
+}
+
+// postStream takes a path relative to endpoint.
+func (s *Submitter) postStream(ctx context.Context, path string, body io.Reader, length int64) (Receipt, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint+path, body)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -151,7 +167,7 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 		return Receipt{}, fmt.Errorf("read the producer's reply: %w", err)
 	}
 	if response.StatusCode == http.StatusNotFound {
-		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", s.endpoint)
+		return Receipt{}, fmt.Errorf("POST %s answered 404: the URL is not a producer's HTTP address", s.endpoint+path)
 	}
 	return parseSubmitReply(response.StatusCode, response.Header, content)
 }

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	// Route is the http.ServeMux pattern for the result of NewHandler.
+	// Route is the http.ServeMux pattern that serves Alt-DA commitments.
 	Route       = routePrefix + "{commitment}"
 	routePrefix = "GET /get/"
 )
@@ -81,7 +82,7 @@ type handler struct {
 	cache                   *blockCache
 }
 
-// NewHandler returns the handler of Route, which the caller adds to server.
+// NewHandler returns the handler of Route and BlobRoute, which the caller adds to server under these patterns.
 func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler, error) {
 	h, err := newHandler(config, server.CountDrop)
 	if err != nil {
@@ -100,7 +101,8 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})
 	server.Metrics.MustRegister(durations, h.invalidCount)
-	return promhttp.InstrumentHandlerDuration(durations, h), nil
+	routes := map[string]http.Handler{Route: promhttp.InstrumentHandlerDuration(durations, h), BlobRoute: http.HandlerFunc(h.serveBlobs)}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { routes[request.Pattern].ServeHTTP(writer, request) }), nil
 }
 
 func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, error) {
@@ -206,10 +208,16 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 		h.recordServedBlock(ctx, altda.GetBlockID(reference.entry.Header))
 	}
 	setBlockHeaders(writer.Header())
-	writer.Header().Set("Content-Length", strconv.Itoa(len(block)))
+	h.sendBody(ctx, writer, lease, block)
+	return nil
+}
+
+// sendBody completes a reply with status 200. lease covers body.
+func (h *handler) sendBody(ctx context.Context, writer http.ResponseWriter, lease *service.Lease, body []byte) {
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	service.LimitUnsentBytes(ctx)
 	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
-	for chunk := range slices.Chunk(block, service.ProgressUnit) {
+	for chunk := range slices.Chunk(body, service.ProgressUnit) {
 		if _, err := writer.Write(chunk); err != nil {
 			h.countDrop("read_interrupted")
 			break
@@ -217,7 +225,6 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 		transfer.RecordProgress(len(chunk))
 	}
 	_ = transfer.Finish() // The client detects a failed write from Content-Length.
-	return nil
 }
 
 func setBlockHeaders(fields http.Header) {
@@ -225,7 +232,7 @@ func setBlockHeaders(fields http.Header) {
 	fields.Set("X-Content-Type-Options", "nosniff")
 }
 
-// readBlock grows lease to the length of the block.
+// readBlock returns the committed bytes, and grows lease to their length.
 func (h *handler) readBlock(ctx context.Context, reference blockReference, lease *service.Lease) ([]byte, error) {
 	if !h.requests.TryAcquire(1) {
 		return nil, errTooManyReads
@@ -238,12 +245,18 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 			return nil, err
 		}
 	}
-	length := entry.Header.Commitment.BlockLength
-	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if err := lease.Resize(queueCtx, length); err != nil {
-		return nil, fmt.Errorf("overloaded: wait for buffer memory: %w", err)
+	blockLength := entry.Header.Commitment.BlockLength
+	length := cmp.Or(reference.length, blockLength)
+	if err := resizeLease(ctx, lease, length); err != nil {
+		return nil, err
 	}
+	if length < blockLength {
+		return h.readRange(ctx, entry, reference.offset, length)
+	}
+	return h.getBlock(ctx, entry)
+}
+
+func (h *handler) getBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
 	return h.cache.getBlock(ctx, entry.Header.Hash(), func() ([]byte, error) { return h.loadBlock(ctx, entry) })
 }
 
@@ -259,10 +272,11 @@ func (h *handler) loadBlock(ctx context.Context, entry retrieval.Entry) ([]byte,
 	return h.source.readBlock(ctx, entry)
 }
 
-// blockReference is a commitment that is not invalid. Exactly one field is set.
+// blockReference is a commitment that is not invalid. It has either entry and a range, or legacyID.
 type blockReference struct {
-	entry    retrieval.Entry
-	legacyID altda.BlockID
+	entry          retrieval.Entry
+	offset, length int
+	legacyID       altda.BlockID
 }
 
 // verifyCommitment contacts no server.
@@ -270,9 +284,9 @@ func (h *handler) verifyCommitment(commitment []byte) (blockReference, error) {
 	if id, isLegacy := altda.DecodeLegacy(commitment); isLegacy {
 		return blockReference{legacyID: id}, h.legacyList.Check(id)
 	}
-	certified, err := altda.Verify(h.Network, commitment)
-	if err != nil {
+	if _, err := altda.Verify(h.Network, commitment); err != nil {
 		return blockReference{}, err
 	}
-	return blockReference{entry: retrieval.Entry{Header: certified, Certificate: altda.GetCertificate(commitment)}}, nil
+	decoded, err := altda.Decode(commitment)
+	return blockReference{entry: retrieval.Entry{Header: decoded.Header, Certificate: decoded.Certificate}, offset: decoded.Offset, length: decoded.Length}, err
 }

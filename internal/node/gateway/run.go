@@ -36,7 +36,7 @@ type Options struct {
 	IgnoreLostBelow uint64
 }
 
-// Run serves Route, metrics and health routes on config.HTTPAddress until ctx ends. It
+// Run serves the read routes, metrics and health routes on config.HTTPAddress until ctx ends. It
 // reads from storage nodes and relays, and needs no key.
 func Run(ctx context.Context, config service.Config, options Options) error {
 	network, logger := config.Network, config.Logger
@@ -78,6 +78,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 		return err
 	}
 	server.Mux.Handle(Route, reads)
+	server.Mux.Handle(BlobRoute, allowAnyOrigin(reads))
 	setConnected := func(isConnected bool) {
 		if isConnected {
 			handlerConfig.rosterCheck.isConfirmed.Store(true)

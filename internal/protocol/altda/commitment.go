@@ -5,6 +5,7 @@ package altda
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -16,10 +17,13 @@ import (
 const (
 	// prefix is Alt-DA's generic commitment type, dasnet's layer byte and the version.
 	prefix = "\x01\x64\x02"
+	// rangePrefix begins a commitment to a range of a block. Its offset and length follow.
+	rangePrefix = "\x01\x64\x03"
+	rangeSize   = 4 + 4
 
 	// MaxSize is the length in bytes of a commitment of the largest roster.
 	// A commitment omits the producer's signature, which every voter has verified.
-	MaxSize = len(prefix) + header.MaxSize - ed25519.SignatureSize + header.MaxJointCertificateSize
+	MaxSize = len(rangePrefix) + rangeSize + header.MaxSize - ed25519.SignatureSize + header.MaxJointCertificateSize
 )
 
 // ErrInvalid marks a commitment that refers to no data, for every verifier and at any time.
@@ -34,13 +38,20 @@ func Encode(h header.Header, joint header.Certificate) []byte {
 	return append(h.AppendBody([]byte(prefix)), joint...)
 }
 
+// EncodeRange is Encode for length bytes of the block from offset.
+func EncodeRange(h header.Header, joint header.Certificate, offset, length int) []byte {
+	commitment := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(rangePrefix), uint32(offset)), uint32(length))
+	return append(h.AppendBody(commitment), joint...)
+}
+
 // Verify returns the header in commitment, with a zero Signature. Its result depends only on the
 // ID, the epoch and the BLS keys of network, and not on a limit that operators may change.
 func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 	if err := network.RequireRelayKeys(); err != nil {
 		return header.Header{}, err
 	}
-	h, joint, err := decodeCommitment(commitment)
+	decoded, err := Decode(commitment)
+	h, joint := decoded.Header, decoded.Certificate
 	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch && joint.IsWellFormedJoint() {
 		// Calling it invalid would change an answer that the earlier roster may have given.
 		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and only the roster of epoch %d is known",
@@ -57,29 +68,49 @@ func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
 
 // IsWellFormed reports whether some network file could make commitment valid.
 func IsWellFormed(commitment []byte) bool {
-	_, joint, err := decodeCommitment(commitment)
-	return err == nil && joint.IsWellFormedJoint()
+	decoded, err := Decode(commitment)
+	return err == nil && decoded.Certificate.IsWellFormedJoint()
 }
 
-// GetCertificate returns the joint certificate in a commitment whose header is well-formed.
+// GetCertificate returns the joint certificate in a well-formed commitment.
 func GetCertificate(commitment []byte) header.Certificate {
-	_, joint, _ := decodeCommitment(commitment)
-	return joint
+	decoded, _ := Decode(commitment)
+	return decoded.Certificate
 }
 
-func decodeCommitment(commitment []byte) (header.Header, header.Certificate, error) {
-	if !bytes.HasPrefix(commitment, []byte(prefix)) {
-		return header.Header{}, nil, fmt.Errorf("type, layer and version bytes are 0x%.3x, expected %#x", commitment, prefix)
+// Commitment is the content of an encoded commitment.
+type Commitment struct {
+	// Header has a zero Signature.
+	Header      header.Header
+	Certificate header.Certificate
+	// Offset and Length are the committed bytes, which are the whole block in version 2.
+	Offset, Length int
+}
+
+// Decode parses a commitment of version 2 or 3. The result is not authenticated until Verify succeeds.
+func Decode(commitment []byte) (Commitment, error) {
+	hasRange := bytes.HasPrefix(commitment, []byte(rangePrefix))
+	if !hasRange && !bytes.HasPrefix(commitment, []byte(prefix)) {
+		return Commitment{}, fmt.Errorf("type, layer and version bytes are 0x%.3x, expected %#x or %#x", commitment, prefix, rangePrefix)
 	}
 	if len(commitment) > MaxSize {
-		return header.Header{}, nil, fmt.Errorf("length exceeds %d bytes", MaxSize)
+		return Commitment{}, fmt.Errorf("length exceeds %d bytes", MaxSize)
 	}
 	reader := wire.NewReader(commitment[len(prefix):])
+	var offset, length int64
+	if hasRange {
+		offset, length = int64(reader.ReadUint32()), int64(reader.ReadUint32())
+	}
 	h, joint := header.ReadBody(reader), reader.ReadRemaining()
 	if err := reader.Finish(); err != nil {
-		return header.Header{}, nil, fmt.Errorf("decode header: %w", err)
+		return Commitment{}, fmt.Errorf("decode header: %w", err)
 	}
-	return h, joint, nil
+	if blockLength := int64(h.Commitment.BlockLength); !hasRange {
+		length = blockLength
+	} else if length == 0 || offset+length > blockLength {
+		return Commitment{}, fmt.Errorf("range with offset %d and length %d is empty or outside the block of %d bytes", offset, length, blockLength)
+	}
+	return Commitment{h, joint, int(offset), int(length)}, nil
 }
 
 func verifyCertificate(network *roster.Network, h header.Header, joint header.Certificate) error {

@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// heightWaitTimeout bounds the wait for a future block. It exceeds the 30 s after which retrieval.Fetcher.Follow skips a height.
+const heightWaitTimeout = 40 * time.Second
+
+var errUnusedHeight = errors.New("the height has no certified block, although greater ones have had one for 30 s")
+
+// deriveCacheKey returns the key of a value other than a block in the blockCache.
+func deriveCacheKey(fields ...any) header.Hash { return sha256.Sum256(fmt.Appendln(nil, fields...)) }
+
+// findSelectedEntry shares each lookup between concurrent requests.
+func (h *handler) findSelectedEntry(ctx context.Context, selector blockSelector) (retrieval.Entry, error) {
+	encoded, err := h.cache.getBlock(ctx, deriveCacheKey("entry", selector), func() ([]byte, error) {
+		entry, err := h.lookUpEntry(ctx, selector)
+		return append(entry.Header.Append(nil), entry.Certificate...), err
+	})
+	if err != nil {
+		return retrieval.Entry{}, err
+	}
+	reader := wire.NewReader(encoded)
+	entry := retrieval.Entry{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
+	if entry.Header.Verify(h.Network) != nil { // No hash covers the signature, so it can be damaged in a valid archive object.
+		entry.Header.Signature = header.Header{}.Signature
+	}
+	return entry, reader.Finish()
+}
+
+// lookUpEntry asks the servers first for a height, because the archive also has the blocks that a restore has replaced.
+func (h *handler) lookUpEntry(ctx context.Context, selector blockSelector) (entry retrieval.Entry, err error) {
+	if selector.hash != (header.Hash{}) {
+		return h.source.findEntry(ctx, altda.BlockID{Height: selector.height, Hash: selector.hash})
+	}
+	if selector.isAwaited {
+		entry, err = h.waitForEntry(ctx, selector.height)
+	} else {
+		entry, err = h.Fetcher.FindByHeight(ctx, selector.height)
+	}
+	source, hasArchive := h.source.(*archiveSource)
+	if err == nil || !hasArchive {
+		return entry, err
+	}
+	id, archiveErr := readWithTimeout(ctx, source, func(ctx context.Context) (altda.BlockID, error) { return source.findArchivedID(ctx, selector.height) })
+	switch {
+	case archiveErr == nil:
+		return source.findEntry(ctx, id)
+	case errors.Is(archiveErr, fs.ErrNotExist):
+		return entry, err
+	}
+	return entry, fmt.Errorf("the archive: %w; the servers: %s", archiveErr, err.Error())
+}
+
+// waitForEntry uses a subscription to two servers, whereas the denial of a future height takes a request to each of them.
+func (h *handler) waitForEntry(ctx context.Context, height uint64) (retrieval.Entry, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
+	defer cancel()
+	for entry, err := range h.Fetcher.Follow(waitCtx, height) {
+		if waitCtx.Err() != nil {
+			break
+		}
+		if err != nil && !errors.Is(err, retrieval.ErrPruned) {
+			err = fmt.Errorf("height %d: %w", height, errUnusedHeight)
+		}
+		return entry, err
+	}
+	return h.Fetcher.FindByHeight(ctx, height)
+}
+
+// findArchivedID returns the only archived block of height.
+func (s *archiveSource) findArchivedID(ctx context.Context, height uint64) (id altda.BlockID, err error) {
+	for listed, err := range s.archive.ListBlocks(ctx, height, height) {
+		if err != nil {
+			return id, err
+		}
+		if id.Height != 0 {
+			return id, fmt.Errorf("height %d has the blocks %s and %s, so select one with header_hash", height, id.Hash, listed.Hash)
+		}
+		id = listed.BlockID
+	}
+	if id.Height == 0 {
+		return id, fs.ErrNotExist
+	}
+	return id, nil
+}
+
+// errNeedsBlock means that a range must be taken from its whole block.
+var errNeedsBlock = errors.New("the range needs its whole block")
+
+// fetchCells downloads only the proven cells of a range. It returns errNeedsBlock if their servers
+// are down, or if the gateway has an archive, whose objects can be verified only as a whole.
+func (h *handler) fetchCells(ctx context.Context, entry retrieval.Entry, offset, length int) ([]byte, error) {
+	if _, hasArchive := h.source.(*archiveSource); hasArchive {
+		return nil, errNeedsBlock
+	}
+	proven, err := h.Fetcher.FetchProvenCells(ctx, entry.Header, offset, length)
+	if errors.Is(err, retrieval.ErrUnavailable) {
+		return nil, errNeedsBlock
+	}
+	return proven, err
+}
+
+// readRange returns the verified bytes of a range within the block. The caller holds one of h.requests.
+func (h *handler) readRange(ctx context.Context, entry retrieval.Entry, offset, length int) ([]byte, error) {
+	return h.cache.getBlock(ctx, deriveCacheKey("range", entry.Header.Hash(), offset, length), func() ([]byte, error) {
+		proven, err := h.fetchCells(ctx, entry, offset, length)
+		if err == nil {
+			return retrieval.VerifyProvenRange(entry.Header.Commitment, offset, length, proven)
+		} else if !errors.Is(err, errNeedsBlock) {
+			return nil, err
+		}
+		block, err := h.getBlock(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		return slices.Clone(block[offset:][:length]), nil // A slow client must not keep the whole block in memory.
+	})
+}
+
+// proveRange returns the proven cells of a range within the block.
+func (h *handler) proveRange(ctx context.Context, entry retrieval.Entry, offset, length int) ([]byte, error) {
+	if !h.requests.TryAcquire(1) {
+		return nil, errTooManyReads
+	}
+	defer h.requests.Release(1)
+	if proven, err := h.fetchCells(ctx, entry, offset, length); !errors.Is(err, errNeedsBlock) {
+		return proven, err
+	}
+	commitment, hash := entry.Header.Commitment, entry.Header.Hash()
+	block, err := h.getBlock(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	encodedRoots, err := h.cache.getBlock(ctx, deriveCacheKey("roots", hash), func() ([]byte, error) { return h.computeRoots(ctx, commitment, block) })
+	if err != nil {
+		return nil, err
+	}
+	roots, err := square.DecodeRootList(commitment.Geometry(), encodedRoots)
+	if err != nil {
+		return nil, err
+	}
+	return retrieval.ProveRangeWithRoots(commitment.Geometry(), roots, block, offset, length)
+}
+
+func (h *handler) computeRoots(ctx context.Context, commitment square.Commitment, block []byte) ([]byte, error) {
+	if err := h.decodingBytes.Acquire(ctx, int64(len(block))); err != nil {
+		return nil, err
+	}
+	defer h.decodingBytes.Release(int64(len(block)))
+	extended, err := commitment.Extend(block)
+	if err != nil {
+		return nil, err
+	}
+	defer extended.Release()
+	return extended.RootList().Encode(), nil
+}
