@@ -25,6 +25,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
@@ -44,6 +45,8 @@ type setup struct {
 	configure func(*roster.Network)
 	// hasVotingRelays runs whole relays. Otherwise they only store and witness, and no block gets a joint certificate.
 	hasVotingRelays bool
+	// standbyCount further producers are in the roster. The fixture starts only producer 0.
+	standbyCount int
 }
 
 func setMaxBlockSize(size int) func(*roster.Network) {
@@ -79,7 +82,8 @@ func runCustomTest(t *testing.T, s setup, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Emulated links deliver their data even after both ends have closed.
 		s.options.CertifyTimeout = cmp.Or(s.options.CertifyTimeout, testCertifyTimeout)
-		f := &fixture{Cluster: storagetest.NewCluster(t, 6), t: t, setup: s}
+		network, keys := rostertest.NewNetworkWithProducers(t, 1+s.standbyCount, 6, storagetest.RelayCount)
+		f := &fixture{Cluster: storagetest.NewClusterOfNetwork(t, network, keys), t: t, setup: s}
 		if f.Network.MaxBlockSize = testMaxBlockSize; s.configure != nil {
 			s.configure(f.Network)
 		}
@@ -121,9 +125,13 @@ func (f *fixture) eraseServers(servers ...roster.NodeID) {
 
 // startProcess starts a producer beside any running one, and directs the requests to it.
 func (f *fixture) startProcess(dataDirectory string) error {
-	mesh := f.Hub.JoinProcess(f.Producer)
+	return f.startProcessOf(f.Producer, dataDirectory)
+}
+
+func (f *fixture) startProcessOf(id roster.NodeID, dataDirectory string) error {
+	mesh := f.Hub.JoinProcess(id)
 	logger := slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelInfo}))
-	runtime, err := service.OpenWithMesh(service.Config{Network: f.Network, Key: f.Keys[f.Producer], DataDirectory: dataDirectory, Logger: logger}, roster.RoleProducer, mesh)
+	runtime, err := service.OpenWithMesh(service.Config{Network: f.Network, Key: f.Keys[id], DataDirectory: dataDirectory, Logger: logger}, roster.RoleProducer, mesh)
 	f.RequireNoError(err)
 	tasks, err := producer.NewTasks(runtime, f.setup.options)
 	if err != nil {

@@ -87,7 +87,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 		return nil, err
 	}
 	api.RegisterRoutes(runtime, api.Config{Token: options.Token, Sequencer: blockSequencer, Log: log, Fetcher: fetcher, Reads: reads})
-	reportStatus(runtime, func() blocklog.Status {
+	reportStatus(runtime, blockSequencer.GetActivity, func() blocklog.Status {
 		status, _ := log.GetStatus()
 		return status
 	})
@@ -95,7 +95,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 }
 
 // reportStatus registers the producer's metrics and its handler of status requests.
-func reportStatus(runtime *service.Runtime, getStatus func() blocklog.Status) {
+func reportStatus(runtime *service.Runtime, getActivity func() sequencer.Activity, getStatus func() blocklog.Status) {
 	newGauge := func(name, help string, getValue func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
@@ -110,5 +110,15 @@ func reportStatus(runtime *service.Runtime, getStatus func() blocklog.Status) {
 			prometheus.CounterOpts{Name: "dasnet_producer_certified_blocks_total", Help: "Blocks certified since the process started."},
 			func() float64 { return float64(getStatus().CertifiedCount) }),
 	)
+	runtime.Metrics.MustRegister(newGauge("dasnet_producer_term", "Latest term that the producer knows.", func() float64 { return float64(getActivity().Term) }))
+	for _, state := range []string{sequencer.StateActive, sequencer.StateStandby, sequencer.StateWaiting} {
+		options := prometheus.GaugeOpts{Name: "dasnet_producer_state", Help: "1 for the producer's state, and 0 for the others.", ConstLabels: prometheus.Labels{"state": state}}
+		runtime.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
+			if getActivity().State == state {
+				return 1
+			}
+			return 0
+		}))
+	}
 	inspection.ServeStatus(runtime, func() (uint64, uint64) { return getStatus().CertifiedHeight, 0 })
 }

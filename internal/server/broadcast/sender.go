@@ -37,6 +37,9 @@ type Sender struct {
 	runtime       *service.Runtime
 	peers         peerset.Set
 	onCertificate func(header.Header, header.Certificate)
+	// OnOtherCertificate, if set before the mesh starts, makes the Sender record the certificates of other producers' blocks.
+	// It receives each verified header that raises the latest certificate above previousHeight.
+	OnOtherCertificate func(certified header.Header, previousHeight uint64)
 
 	mutex  sync.Mutex
 	window window
@@ -241,6 +244,7 @@ func (s *Sender) handleRecord(_ roster.NodeID, payload []byte) error {
 	var block *outgoingBlock
 	s.updateWindow(func(now time.Time) { // The mutex makes concurrent copies share one verification.
 		if block = s.window.findBlock(record.Header.Hash()); block == nil {
+			s.followCertificateLocked(record, now)
 			return
 		}
 		if err = record.Certificate.VerifyStorageOnly(s.runtime.Network, block.hash); err == nil {
@@ -251,4 +255,15 @@ func (s *Sender) handleRecord(_ roster.NodeID, payload []byte) error {
 		s.onCertificate(block.header, record.Certificate)
 	}
 	return err
+}
+
+// followCertificateLocked ignores an invalid record.
+func (s *Sender) followCertificateLocked(record ledger.Record, now time.Time) {
+	network, previousHeight := s.runtime.Network, s.latest.Header.Height
+	if s.OnOtherCertificate == nil || record.Header.Height <= previousHeight ||
+		record.Header.Verify(network) != nil || record.Certificate.VerifyStorageOnly(network, record.Header.Hash()) != nil {
+		return
+	}
+	s.recordCertificateLocked(record.Header, slices.Clone(record.Certificate), now)
+	s.OnOtherCertificate(record.Header, previousHeight)
 }

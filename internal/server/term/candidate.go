@@ -1,6 +1,7 @@
 package term
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,9 @@ type Candidate struct {
 	file         *stateFile
 	reservations []Reservation
 	processID    uint64
-	// isElecting is set while an election has a witness quorum's promise.
-	isElecting atomic.Bool
+	// isClaiming is set during Elect, and isElecting once that has a witness quorum's promise.
+	isClaiming, isElecting atomic.Bool
+	health                 health
 
 	mutex sync.Mutex
 	// ownAllocation is the latest one whose blocks and receipts this disk has.
@@ -46,7 +48,7 @@ type Candidate struct {
 	endTerm context.CancelCauseFunc
 }
 
-// NewCandidate loads the State and registers its handlers on runtime.Mesh. The caller must call Run.
+// NewCandidate loads the State and registers its handlers on runtime.Mesh. The caller must call Run and RunHealthChecks.
 func NewCandidate(runtime *service.Runtime) (*Candidate, error) {
 	file, err := openStateFile(runtime)
 	if err != nil {
@@ -55,13 +57,10 @@ func NewCandidate(runtime *service.Runtime) (*Candidate, error) {
 	state := file.getState()
 	c := &Candidate{runtime: runtime, file: file, reservations: loadReservations(runtime, state), processID: rand.Uint64(), ownAllocation: state.Allocation}
 	runtime.Mesh.Handle(KindRecord, 1+maxRecordSize, func(_ roster.NodeID, payload []byte) error {
-		record, err := decodeRecord(payload)
-		if err == nil {
-			err = file.mergeRecords(record)
-		}
-		c.endSupersededTerm()
-		return err
+		defer c.endSupersededTerm()
+		return file.mergeMessage(payload)
 	})
+	runtime.Mesh.HandleRequest(KindPing, transport.RequestOptions{}, c.servePing)
 	runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
 		if allocation, isHeld := c.getHeldAllocation(); connected && isHeld {
 			runtime.Mesh.Send(peer, KindRecord, transport.PriorityHigh, encodeRecord(allocation))
@@ -69,6 +68,9 @@ func NewCandidate(runtime *service.Runtime) (*Candidate, error) {
 	})
 	return c, nil
 }
+
+// GetState returns the latest claim and allocation that this process knows.
+func (c *Candidate) GetState() State { return c.file.getState() }
 
 func (c *Candidate) getHeldAllocation() (_ Record, isHeld bool) {
 	c.mutex.Lock()
@@ -87,6 +89,8 @@ func (c *Candidate) endSupersededTerm() {
 
 // Election holds the inputs of Elect.
 type Election struct {
+	// Vacancy is the result of FindVacancy. The election claims the term after it, even if a later one is known by now.
+	Vacancy *Vacancy
 	// LastHeight is a height that is known to be used. The term starts above it.
 	LastHeight uint64
 	// Terms holds, by height, the terms of the blocks on the producer's disk.
@@ -115,7 +119,9 @@ type Outcome struct {
 // Elect makes one attempt to win the next term. The returned context ends with ctx, or with
 // the cause ErrSuperseded. Call Elect again only after an error or after that context has ended.
 func (c *Candidate) Elect(ctx context.Context, election Election) (context.Context, Outcome, error) {
-	claim := Record{Term: c.file.getState().GetPromisedTerm() + 1, ProcessID: c.processID}.Sign(c.runtime.Network, c.runtime.Key)
+	c.isClaiming.Store(true)
+	defer c.isClaiming.Store(false)
+	claim := Record{Term: cmp.Or(election.Vacancy, &Vacancy{c.file.getState().GetPromisedTerm()}).Term + 1, ProcessID: c.processID}.Sign(c.runtime.Network, c.runtime.Key)
 	_ = c.file.mergeRecords(claim)
 	if err := c.storeRecord(ctx, claim); err != nil {
 		return nil, Outcome{}, fmt.Errorf("claim term %d: %w", claim.Term, err)
@@ -158,6 +164,9 @@ func (c *Candidate) allocateHeights(ctx context.Context, claim Record, election 
 		lastHeight, terms[height] = max(lastHeight, height), append(slices.Clip(terms[height]), term)
 	}
 	outcome := Outcome{Headers: learned.listHeaders(), Reservations: slices.Collect(maps.Values(learned.reservations))}
+	// No server has voted for a header above the limit, and a later term than the claim has no witness quorum.
+	termLimit := max(claim.Term, getTermLimit(c.runtime.Now()))
+	outcome.Headers = slices.DeleteFunc(outcome.Headers, func(r ReportedHeader) bool { return r.Header.Term > termLimit })
 	highestTerm := state.Allocation.Term
 	for _, reported := range outcome.Headers {
 		lastHeight, highestTerm = max(lastHeight, reported.Header.Height), max(highestTerm, reported.Header.Term)
@@ -179,7 +188,10 @@ func (c *Candidate) allocateHeights(ctx context.Context, claim Record, election 
 		addTerm(reservation.Height, 0)
 	}
 	// The previous process may have assigned heights up to its first one without publishing them.
-	lastHeight = max(lastHeight+1, state.Allocation.GetFirstHeight()) - 1
+	// Servers would refuse a height far above every header, which only a leaked key would allocate.
+	if firstHeight := state.Allocation.GetFirstHeight(); lastHeight == 0 || firstHeight <= lastHeight+header.HeightWindow/2 {
+		lastHeight = max(lastHeight+1, firstHeight) - 1
+	}
 	spans := state.Allocation.Allocate(claim.Term, getFirstAllocatedHeight(lastHeight), lastHeight, terms)
 	outcome.Allocation = Record{Term: claim.Term, Revision: 1, ProcessID: c.processID, Spans: spans}.Sign(c.runtime.Network, c.runtime.Key)
 	outcome.Headers = slices.DeleteFunc(outcome.Headers, func(r ReportedHeader) bool { return !outcome.Allocation.Admits(r.Header.Height, r.Header.Term) })

@@ -2,10 +2,12 @@ package term
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -79,4 +81,46 @@ func startCluster(t *testing.T) (candidate *Candidate, servers []*Server) {
 	})
 	synctest.Wait()
 	return candidate, servers
+}
+
+// A leaked key stores the record on every server that takes it.
+func TestExtremeRecordDoesNotBlockTheNextElection(t *testing.T) {
+	const lastHeight = 100
+	for name, createRecord := range map[string]func(termLimit uint64) Record{
+		"MaximumClaim": func(uint64) Record { return Record{Term: math.MaxUint64} },
+		"MaximumAllocation": func(uint64) Record {
+			return Record{Term: math.MaxUint64, Revision: 1, Spans: []Span{{1, math.MaxUint64}}}
+		},
+		"ClaimAtTheLimit": func(termLimit uint64) Record { return Record{Term: termLimit} },
+		"MaximumHeight": func(uint64) Record {
+			return Record{Term: 7, Revision: math.MaxUint64, Spans: []Span{{header.MaxHeight, 7}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				candidate, servers := startCluster(t)
+				network := candidate.runtime.Network
+				for _, server := range servers {
+					_ = server.storeRecord(producerID, createRecord(getTermLimit(time.Now())).Sign(network, candidate.runtime.Key))
+				}
+				election := Election{
+					LastHeight: lastHeight, Terms: map[uint64][]uint64{}, BeforeAllocation: func(Outcome) {},
+					CheckStartQuorum: func(hasReported func(roster.NodeID) bool) error {
+						return network.CheckStartQuorum(hasReported, roster.NodeSet{}.Has)
+					},
+				}
+				_, outcome, err := candidate.Elect(t.Context(), election)
+				if errors.Is(err, ErrSuperseded) {
+					time.Sleep(time.Millisecond)
+					_, outcome, err = candidate.Elect(t.Context(), election)
+				}
+				if firstHeight := outcome.Allocation.GetFirstHeight(); err != nil || firstHeight != lastHeight+1 {
+					t.Errorf("first height %d, error %v, expected height %d", firstHeight, err, lastHeight+1)
+				}
+				if servers[0].Admits(header.Header{Height: lastHeight + 1, Term: math.MaxUint64}) {
+					t.Error("the server would vote for a header with the maximum term")
+				}
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -16,6 +17,8 @@ const (
 	KindGetStatus transport.Kind = 31 // statusRequest; the reply is a status
 	KindStore     transport.Kind = 37 // a Record from the producer; the reply, an incarnation, follows an fsync
 	KindGetReport transport.Kind = 38 // reportRequest from the producer; the reply is a report
+	KindSurvey    transport.Kind = 27 // statusRequest from a producer; the reply is a surveyReply
+	KindPing      transport.Kind = 29 // an empty request between a producer and a server; the answer is codeActive or codeNotActive
 	// KindGetReservations is a request between servers with the fingerprints of the caller's reservations. The reply lists the others.
 	KindGetReservations transport.Kind = 62
 )
@@ -23,10 +26,17 @@ const (
 // codeSuperseded refuses a KindStore or KindGetReport whose term is promised to another process, or is lower than a promised one.
 const codeSuperseded transport.ErrorCode = 1
 
+// The answers to KindPing. Only a producer is ever active.
 const (
-	incarnationSize   = 8
-	statusRequestSize = 1 + 1 + 2*8
-	maxStatusSize     = 8 + maxStateSize
+	codeActive transport.ErrorCode = 1 + iota
+	codeNotActive
+)
+
+const (
+	incarnationSize    = 8
+	statusRequestSize  = 1 + 1 + 2*8
+	maxStatusSize      = 8 + maxStateSize
+	maxSurveyReplySize = 1 + maxStateSize
 
 	maxReportedCount     = 2 * HistoryLength
 	maxFingerprintCount  = 2 * (maxReportedCount + maxReservationCount)
@@ -70,6 +80,28 @@ func decodeStatus(reply []byte) (status, error) {
 	reader := wire.NewReader(reply)
 	decoded := status{reader.ReadUint64(), readState(reader)}
 	return decoded, reader.Finish()
+}
+
+type surveyReply struct {
+	// incumbent is the active producer that the server reaches, or zero.
+	incumbent roster.NodeID
+	state     State
+}
+
+func (r surveyReply) encode() []byte {
+	if r.incumbent.Role != roster.RoleProducer {
+		return r.state.appendTo([]byte{0})
+	}
+	return r.state.appendTo([]byte{byte(1 + r.incumbent.Index)})
+}
+
+func decodeSurveyReply(content []byte) (reply surveyReply, err error) {
+	reader := wire.NewReader(content)
+	if value := int(reader.ReadUint8()); value > 0 {
+		reply.incumbent = roster.NodeID{Role: roster.RoleProducer, Index: value - 1}
+	}
+	reply.state = readState(reader)
+	return reply, reader.Finish()
 }
 
 // fingerprint is the start of a header's hash or of a reservation's signature.

@@ -3,16 +3,18 @@
 // A starting process claims the next term from a witness quorum, learns the recent headers of a start quorum, and stores
 // an allocation that assigns each height to one term. Servers vote for and witness only the headers that the
 // allocation admits, so a process that was replaced gets no receipt that its successor does not know.
-// docs/durability.md has the argument, and docs/formats/terms.md the formats.
+// A standby claims a term only after storage nodes have found no active producer. docs/durability.md has the argument, and docs/formats/terms.md the formats.
 package term
 
 import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -32,6 +34,12 @@ const (
 	spanSize      = 8 + 8
 	maxRecordSize = 3*8 + 4 + (HistoryLength+1)*spanSize + ed25519.SignatureSize
 )
+
+var errTermLimit = errors.New("the term is ahead of the clock")
+
+// getTermLimit returns the highest valid term at now: the Unix time in milliseconds. Honest terms rise by one and
+// stay far below it. Whatever term a leaked key signs is thus either ignored, or has a valid successor a moment later.
+func getTermLimit(now time.Time) uint64 { return uint64(max(now.UnixMilli(), 0)) }
 
 // Span assigns the heights from FirstHeight up to the next Span to one term.
 type Span struct{ FirstHeight, Term uint64 }
@@ -89,14 +97,18 @@ func (r Record) Allocate(newTerm, firstHeight, lastHeight uint64, terms map[uint
 	return append(spans, Span{lastHeight + 1, newTerm})
 }
 
-// Sign returns r with the signature of the producer's key.
+// Sign returns r with the signature of a producer's key.
 func (r Record) Sign(network *roster.Network, key *roster.PrivateKey) Record {
 	copy(r.Signature[:], ed25519.Sign(key.Identity, r.encodePreimage(network)))
 	return r
 }
 
+// verifySignature accepts the key of any producer.
 func (r Record) verifySignature(network *roster.Network) error {
-	if !ed25519.Verify(network.Producers[0].IdentityKey, r.encodePreimage(network), r.Signature[:]) {
+	preimage := r.encodePreimage(network)
+	if !slices.ContainsFunc(network.Producers, func(producer roster.Member) bool {
+		return ed25519.Verify(producer.IdentityKey, preimage, r.Signature[:])
+	}) {
 		return fmt.Errorf("the record of term %d has an invalid producer signature", r.Term)
 	}
 	return nil

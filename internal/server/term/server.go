@@ -18,8 +18,6 @@ import (
 const statusTimeout = 10 * time.Second
 
 var (
-	producerID = roster.NodeID{Role: roster.RoleProducer}
-
 	errNotCurrent = errors.New("the server has not learned the headers and the term of a start quorum")
 	// errWrite replaces an error whose text contains a local path.
 	errWrite = errors.New("cannot write the term")
@@ -64,9 +62,11 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	runtime.Mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: 1 + maxRecordSize}, s.serveStore)
 	runtime.Mesh.HandleRequest(KindGetReport, transport.RequestOptions{MaxSize: maxReportRequestSize}, s.serveReport)
 	runtime.Mesh.HandleRequest(KindGetReservations, transport.RequestOptions{MaxSize: maxReservationRequestSize}, s.serveReservations)
+	runtime.Mesh.HandleRequest(KindSurvey, transport.RequestOptions{MaxSize: statusRequestSize}, s.serveSurvey)
+	runtime.Mesh.HandleRequest(KindPing, transport.RequestOptions{}, func(context.Context, roster.NodeID, []byte) ([]byte, error) { return nil, errNotActive })
 	runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
-		if connected && peer == producerID {
-			s.sendPromisedTerm()
+		if connected && peer.Role == roster.RoleProducer {
+			s.sendPromisedTerm(peer)
 		}
 	})
 	return s, nil
@@ -75,29 +75,31 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 // Admits reports whether this server may cast a first vote for blockHeader, or witness it. The header must be in
 // the ledger before the call, so that the report of any promise that the call does not see includes it.
 func (s *Server) Admits(blockHeader header.Header) bool {
-	return s.file.getState().Admits(blockHeader.Height, blockHeader.Term)
+	return blockHeader.Term <= getTermLimit(s.runtime.Now()) && s.file.getState().Admits(blockHeader.Height, blockHeader.Term)
 }
 
 // CheckHeader fences the sender of a new header: it returns an error unless Admits holds, and then tells the
-// linked producer process of the later term.
+// linked producers of the later term.
 func (s *Server) CheckHeader(blockHeader header.Header) error {
 	if s.Admits(blockHeader) {
 		return nil
 	}
-	s.sendPromisedTerm()
+	s.sendPromisedTerm(s.runtime.Network.ListNodes(roster.RoleProducer)...)
 	return fmt.Errorf("term %d may not use height %d in term %d", blockHeader.Term, blockHeader.Height, s.file.getState().GetPromisedTerm())
 }
 
 // GetFirstHeight returns the height from which the producer of the latest allocation continues, or 0.
 func (s *Server) GetFirstHeight() uint64 { return s.file.getState().Allocation.GetFirstHeight() }
 
-func (s *Server) sendPromisedTerm() {
+func (s *Server) sendPromisedTerm(producers ...roster.NodeID) {
 	state := s.file.getState()
 	if record := state.Claim; state.GetPromisedTerm() > 0 {
 		if record.Term < state.Allocation.Term {
 			record = state.Allocation
 		}
-		s.runtime.Mesh.Send(producerID, KindRecord, transport.PriorityHigh, encodeRecord(record))
+		for _, producer := range producers {
+			s.runtime.Mesh.Send(producer, KindRecord, transport.PriorityHigh, encodeRecord(record))
+		}
 	}
 }
 
@@ -146,11 +148,10 @@ func (s *Server) saveState() error {
 // handleRecord takes the allocation that the producer sends on each new link. It stays in memory,
 // because a witness quorum already has it on disk.
 func (s *Server) handleRecord(from roster.NodeID, payload []byte) error {
-	record, err := decodeRecord(payload)
-	if err != nil || from != producerID {
-		return err
+	if from.Role != roster.RoleProducer {
+		return nil
 	}
-	return s.file.mergeRecords(record)
+	return s.file.mergeMessage(payload)
 }
 
 func (s *Server) serveStatus(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
@@ -181,13 +182,13 @@ func (s *Server) serveStore(_ context.Context, from roster.NodeID, payload []byt
 
 // storeRecord returns nil once record is granted and durable.
 func (s *Server) storeRecord(from roster.NodeID, record Record) error {
-	if from != producerID {
-		return fmt.Errorf("term request from %s, which is not the producer", from)
+	if from.Role != roster.RoleProducer {
+		return fmt.Errorf("term request from %s, which is not a producer", from)
 	}
 	if err := s.checkCurrent(); err != nil {
 		return err
 	}
-	if err := s.grantRecord(record); err != nil {
+	if err := s.grantRecord(from, record); err != nil {
 		return err
 	}
 	return s.saveState()
@@ -201,13 +202,13 @@ func (s *Server) checkCurrent() error {
 	return nil
 }
 
-func (s *Server) grantRecord(record Record) error {
+func (s *Server) grantRecord(from roster.NodeID, record Record) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	promised, isClaim := s.file.getState().GetPromisedTerm(), record.Revision == 0
-	isRepeated := record.Term == s.granted.Term && record.ProcessID == s.granted.ProcessID
+	isRepeated := record.Term == s.granted.Term && record.Signature == s.granted.Signature
 	if record.Term < promised || isClaim && record.Term == promised && !isRepeated {
-		s.sendPromisedTerm()
+		s.sendPromisedTerm(from)
 		return transport.WithCode(codeSuperseded, fmt.Errorf("term %d is refused, because term %d is promised", record.Term, promised))
 	}
 	if err := s.file.mergeRecords(record); err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -66,6 +67,7 @@ func readState(reader *wire.Reader) State { return State{readRecord(reader), rea
 // stateFile is a State that only advances, and its file. It is safe for concurrent use.
 type stateFile struct {
 	network *roster.Network
+	now     func() time.Time
 	path    string
 
 	// writeMutex is taken before mutex, which no write holds.
@@ -78,7 +80,7 @@ type stateFile struct {
 
 // openStateFile ignores a corrupt file, which is as safe as an old disk.
 func openStateFile(runtime *service.Runtime) (*stateFile, error) {
-	f := &stateFile{network: runtime.Network, path: filepath.Join(runtime.DataDirectory, FileName)}
+	f := &stateFile{network: runtime.Network, now: runtime.Now, path: filepath.Join(runtime.DataDirectory, FileName)}
 	content, err := os.ReadFile(f.path)
 	reader := wire.NewCheckedReader(content)
 	if err != nil || reader.Len() == 0 {
@@ -107,6 +109,9 @@ func (f *stateFile) mergeRecords(records ...Record) error {
 		if !f.getState().isSupersededBy(record) {
 			continue
 		}
+		if record.Term > getTermLimit(f.now()) {
+			return fmt.Errorf("term %d: %w", record.Term, errTermLimit)
+		}
 		if err := record.verifySignature(f.network); err != nil {
 			return err
 		}
@@ -115,6 +120,18 @@ func (f *stateFile) mergeRecords(records ...Record) error {
 		f.mutex.Unlock()
 	}
 	return nil
+}
+
+// mergeMessage merges the payload of a KindRecord. A term above the limit closes no link, because clocks differ.
+func (f *stateFile) mergeMessage(payload []byte) error {
+	record, err := decodeRecord(payload)
+	if err == nil {
+		err = f.mergeRecords(record)
+	}
+	if errors.Is(err, errTermLimit) {
+		return nil
+	}
+	return err
 }
 
 // saveState returns nil once the file has state or a later one.

@@ -17,6 +17,8 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
+var producerID = roster.NodeID{Role: roster.RoleProducer}
+
 func TestAllocationKeepsAdmittedHeadersAndLeavesOtherHeightsUnused(t *testing.T) {
 	previous := Record{Term: 3, Spans: []Span{{1, 1}, {3, unusedTerm}, {4, 3}}}
 	next := Record{Term: 5, Spans: previous.Allocate(5, 2, 8, map[uint64][]uint64{2: {1}, 3: {1}, 4: {1, 3}, 5: {3}, 7: {3, 4}, 8: {2}})}
@@ -139,11 +141,13 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add(status{7, state}.encode())
 	f.Add(reportRequest{claim: state.Claim, fingerprints: []fingerprint{1}}.encode())
 	f.Add(report{state, []reportEntry{entry, {fingerprint: 1}}, []Reservation{{Height: 1, Time: time.UnixMilli(1)}}}.encode())
+	f.Add(surveyReply{producerID, state}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeRecord, encodeRecord)
 		requireRoundTrip(t, data, decodeStatusRequest, statusRequest.encode)
 		requireRoundTrip(t, data, decodeStatus, status.encode)
 		requireRoundTrip(t, data, decodeReportRequest, reportRequest.encode)
+		requireRoundTrip(t, data, decodeSurveyReply, surveyReply.encode)
 		_, _ = decodeReport(data) // A header of height 0 is encoded as absent.
 	})
 }

@@ -65,6 +65,7 @@ func RegisterRoutes(runtime *service.Runtime, config Config) {
 	} {
 		runtime.Mux.Handle(pattern, s.wrapHandler(handler))
 	}
+	runtime.Mux.HandleFunc("GET /activez", s.handleActivity)
 }
 
 func (s *server) wrapHandler(handler handlerFunc) http.HandlerFunc {

@@ -44,6 +44,7 @@ var errorClasses = []errorClass{
 	{blocklog.ErrAbandoned, http.StatusServiceUnavailable, "abandoned", false},
 	{blocklog.ErrDisk, http.StatusServiceUnavailable, "disk", true},
 	{blocklog.ErrOverloaded, http.StatusServiceUnavailable, "overloaded", true},
+	{sequencer.ErrStandby, http.StatusServiceUnavailable, "standby", false},
 	{sequencer.ErrRateLimit, http.StatusServiceUnavailable, "rate_limit", true},
 	{sequencer.ErrTimeout, http.StatusServiceUnavailable, "timeout", true},
 	{sequencer.ErrUnconfirmed, http.StatusServiceUnavailable, "unconfirmed", true},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -18,10 +19,10 @@ const (
 	discardStallTimeout = 3 * time.Second
 )
 
-// discardRefusedBody reads the rest of a request that refusal rejects for good. Closing the connection instead would
+// discardRefusedBody reads the rest of a request that this producer would refuse again. Closing the connection instead would
 // reset it, and a client that is still sending would report a broken pipe and retry.
 func discardRefusedBody(writer http.ResponseWriter, request *http.Request, refusal error) {
-	isPermanent := errors.Is(refusal, blocklog.ErrTooLarge) || errors.Is(refusal, errInvalid)
+	isPermanent := errors.Is(refusal, blocklog.ErrTooLarge) || errors.Is(refusal, errInvalid) || errors.Is(refusal, sequencer.ErrStandby)
 	isAwaitingReply := request.Header.Get("Expect") != "" && request.ContentLength > 0
 	if !isPermanent || isAwaitingReply || request.ContentLength == 0 || request.ContentLength > maxDiscardedLength {
 		return

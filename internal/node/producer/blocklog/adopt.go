@@ -22,10 +22,19 @@ func (l *Log) AdoptKeys(outcome term.Outcome) {
 			lifetime = l.maxReceiptAge + witness.GetReceiptMargin(network) - reported.Age
 		}
 		if signed := reported.Header; signed.KeyDigest != (header.KeyDigest{}) && lifetime > 0 && l.findLocked(GetID(signed)) == nil {
-			l.insertMissingLocked(&Block{ID: GetID(signed), Term: signed.Term, Format: signed.PayloadFormat, key: signed.KeyDigest, receipt: receipt{header: signed}}, lifetime)
+			block := &Block{ID: GetID(signed), Term: signed.Term, Format: signed.PayloadFormat, key: signed.KeyDigest, receipt: receipt{header: signed}}
+			l.markIfForeign(block)
+			l.insertMissingLocked(block, lifetime)
 		}
 	}
 	l.adoptReservationsLocked(outcome.Reservations)
+}
+
+// markIfForeign sets block.foreign from block.header, before the block is inserted.
+func (l *Log) markIfForeign(block *Block) {
+	if signed := block.header; int(signed.ProducerIndex) != l.runtime.Self.Index || signed.Epoch != l.runtime.Network.Epoch {
+		block.foreign = &signed
+	}
 }
 
 func (l *Log) insertMissingLocked(block *Block, lifetime time.Duration) {

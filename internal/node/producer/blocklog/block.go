@@ -49,7 +49,9 @@ type Block struct {
 	SignedAt time.Time
 
 	// key is the header's KeyDigest, or for version 1 the key in the name of the file.
-	key     header.KeyDigest
+	key header.KeyDigest
+	// foreign is the header if another key or epoch has signed it, and otherwise nil. This producer cannot sign it again.
+	foreign *header.Header
 	decided chan struct{} // closed when the state first exceeds StatePending
 
 	// fileMutex serializes the updates of the block's files. It is acquired before Log.mutex.

@@ -140,8 +140,12 @@ func (f *files) loadReceipts() (blocks []*Block, err error) {
 }
 
 // getBlockPath names every field of the header that the bytes do not determine, so one rename makes them all durable.
+// The file of a foreign block is deleted at a start, like an upload, and the next election learns its header again.
 func (f *files) getBlockPath(block *Block) string {
 	name := block.formatName()
+	if block.foreign != nil {
+		return filepath.Join(f.pendingDirectory, uploadPrefix+name)
+	}
 	if block.Term > 0 {
 		name += fmt.Sprintf("-%x-%d", block.key[:], block.Term)
 	} else if block.key != (header.KeyDigest{}) {

@@ -100,12 +100,17 @@ func (l *Log) hasBytes(block *Block, upload *Upload) bool {
 	return l.buildHeader(block, upload.getCommitment(block.Term)).Hash() == block.Hash
 }
 
-// buildHeader returns the unsigned header that block has if commitment is that of its bytes.
+// buildHeader returns, without a valid signature, the header that block has if commitment is that of its bytes.
 func (l *Log) buildHeader(block *Block, commitment square.Commitment) header.Header {
+	if block.foreign != nil {
+		changed := *block.foreign
+		changed.Commitment = commitment
+		return changed
+	}
 	network := l.runtime.Network
 	unsigned := header.Header{NetworkID: network.ID, Epoch: network.Epoch, Height: block.Height, Commitment: commitment, Term: block.Term}
 	if block.Term > 0 {
-		unsigned.PayloadFormat, unsigned.KeyDigest = block.Format, block.key
+		unsigned.ProducerIndex, unsigned.PayloadFormat, unsigned.KeyDigest = uint16(l.runtime.Self.Index), block.Format, block.key
 	}
 	return unsigned
 }

@@ -93,6 +93,7 @@ func Open(runtime *service.Runtime, maxPendingBytes int) (*Log, error) {
 	}
 	for _, block := range certified {
 		block.IsRestored, block.SignedAt, block.expiresAt = true, block.certifiedAt, block.certifiedAt.Add(l.maxReceiptAge)
+		l.markIfForeign(block)
 		l.insertLocked(block)
 		l.renewLocked(block) // The time of its latest retry is not on disk.
 	}

@@ -130,7 +130,16 @@ func (p *pacer) takeTokens(ctx context.Context, blockLength int) error {
 		return errQueued
 	}
 	// Both buckets are charged at the time of the signature, as those of the servers are.
-	p.blockTokens.Reserve()
-	p.byteTokens.ReserveN(time.Now(), blockLength)
+	p.chargeBlock(blockLength)
 	return nil
+}
+
+// chargeBlock takes the tokens of a block, as far as the buckets have them.
+func (p *pacer) chargeBlock(blockLength int) {
+	if p.blockTokens.Tokens() > 0 {
+		p.blockTokens.Reserve()
+	}
+	if p.byteTokens.Tokens() > 0 {
+		p.byteTokens.ReserveN(time.Now(), blockLength)
+	}
 }

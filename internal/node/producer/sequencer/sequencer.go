@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -56,13 +57,15 @@ type Sequencer struct {
 	// appendFailures carries an error after which it is unknown whether a height is bound on disk. The producer then stops.
 	appendFailures chan error
 	retries        retryTable
+	// incumbent is the active producer while this one is a standby, and otherwise nil.
+	incumbent atomic.Pointer[roster.NodeID]
 
 	// mutex is held from the check of the term until a height is assigned in it.
 	mutex sync.Mutex
 	// tenure is nil while the process holds no term.
 	tenure *tenure
-	// tenureStarted is closed and replaced when tenure is set.
-	tenureStarted chan struct{}
+	// tenureChanged is closed and replaced when tenure or incumbent is set.
+	tenureChanged chan struct{}
 }
 
 // tenure is the period in which the process holds one term.
@@ -77,7 +80,7 @@ func New(runtime *service.Runtime, log *blocklog.Log, fetcher *retrieval.Fetcher
 	s := &Sequencer{
 		runtime: runtime, log: log, fetcher: fetcher, certifyTimeout: certifyTimeout,
 		witnesses: witness.NewClient(runtime.Network, runtime.Mesh, nil), pacer: newPacer(runtime.Network),
-		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), appendFailures: make(chan error, 1), tenureStarted: make(chan struct{}),
+		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), appendFailures: make(chan error, 1), tenureChanged: make(chan struct{}),
 	}
 	var newest blocklog.Snapshot
 	for _, block := range log.ListBlocks(blocklog.StateCertified, blocklog.StateDelivered) {
@@ -91,6 +94,9 @@ func New(runtime *service.Runtime, log *blocklog.Log, fetcher *retrieval.Fetcher
 		return nil, err
 	}
 	s.renewer, s.sender = witness.NewRenewer(s.witnesses), sender.New(runtime, s.handleCertificate)
+	if len(runtime.Network.Producers) > 1 {
+		s.sender.OnOtherCertificate = s.followCertificate
+	}
 	// Servers that all lost their disks accept the next height only after a certificate near it.
 	s.sender.SetLatestCertificate(newest.Header, newest.Certificate)
 	var lastSignedAt time.Time
@@ -122,7 +128,7 @@ func (s *Sequencer) ListTasks() []func(context.Context) error {
 			return err
 		}
 	}
-	return []func(context.Context) error{stopOnAppendFailure, s.runTerms, s.candidate.Run, s.renewer.Run, s.sender.RefreshJointCertificate}
+	return []func(context.Context) error{stopOnAppendFailure, s.runTerms, s.candidate.Run, s.candidate.RunHealthChecks, s.renewer.Run, s.sender.RefreshJointCertificate}
 }
 
 // handleCertificate takes a verified certificate. It does not block.
@@ -134,12 +140,12 @@ func (s *Sequencer) handleCertificate(certified header.Header, certificate heade
 	}
 }
 
-// getTenure returns the current tenure, or else a channel that is closed when the next one starts.
+// getTenure returns the current tenure, or else a channel that is closed when that may have changed.
 func (s *Sequencer) getTenure() (*tenure, <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.tenure == nil || s.tenure.ctx.Err() != nil {
-		return nil, s.tenureStarted
+		return nil, s.tenureChanged
 	}
 	return s.tenure, nil
 }
@@ -148,10 +154,9 @@ func (s *Sequencer) getTenure() (*tenure, <-chan struct{}) {
 func (s *Sequencer) setTenure(next *tenure) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.tenure = next; next != nil {
-		close(s.tenureStarted)
-		s.tenureStarted = make(chan struct{})
-	}
+	s.tenure = next
+	close(s.tenureChanged)
+	s.tenureChanged = make(chan struct{})
 }
 
 func (s *Sequencer) checkStorageLinks() error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,6 +24,8 @@ const (
 	electionInterval = 100 * time.Millisecond
 	// offerTimeout is about twice the time in which a light node redials a relay that has become ready and offers its headers.
 	offerTimeout = 6 * time.Second
+	// offerTimeoutStep is added for each lower index, so that the first producer starts a new network.
+	offerTimeoutStep = 2 * time.Second
 
 	heightPollInterval = 500 * time.Millisecond
 	heightPollTimeout  = time.Second
@@ -49,7 +50,7 @@ func (s *Sequencer) runTerms(ctx context.Context) error {
 		tasks.Go(func() { s.runRetries(current.ctx) })
 		tasks.Go(func() { s.pollNetworkHeight(current.ctx) })
 		for isHeld := true; isHeld; isHeld = timing.Sleep(current.ctx, retryPollInterval) {
-			s.setReadiness(s.checkStorageLinks()) // Any two quorums intersect, so a replaced process is not ready.
+			s.setReadiness(s.checkWorking()) // Any two quorums intersect, so a replaced process is not ready.
 		}
 		s.setTenure(nil)
 		s.setReadiness(context.Cause(current.ctx))
@@ -59,6 +60,14 @@ func (s *Sequencer) runTerms(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkWorking lets a producer without standbys stay ready while it lacks only witnesses.
+func (s *Sequencer) checkWorking() error {
+	if err := s.checkStorageLinks(); err != nil || len(s.runtime.Network.Producers) == 1 {
+		return err
+	}
+	return s.candidate.CheckActive()
 }
 
 func (s *Sequencer) setReadiness(cause error) {
@@ -71,10 +80,18 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var offerDeadline time.Time
 	for delay := time.Duration(0); timing.Sleep(ctx, delay); delay = electionInterval/2 + rand.N(electionInterval) {
-		latest, err := s.findLatest(ctx)
+		vacancy, err := s.findVacancy(ctx)
+		if active, isActive := errors.AsType[*term.IncumbentError](err); isActive {
+			vacancy, err = s.runStandby(ctx, active.Incumbent)
+			offerDeadline = time.Now() // The incumbent has waited.
+		}
+		var latest retrieval.Latest
+		if err == nil {
+			latest, err = s.findLatest(ctx)
+		}
 		// A network whose disks were all erased looks like a new one until light nodes have returned.
 		if err == nil && s.log.GetLastHeight() == 0 && s.getNetworkHeight(latest) == 0 {
-			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout)); time.Now().Before(offerDeadline) {
+			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout+time.Duration(s.runtime.Self.Index)*offerTimeoutStep)); time.Now().Before(offerDeadline) {
 				s.setReadiness(errAwaitingOffers)
 				timing.Sleep(ctx, min(heightPollInterval, time.Until(offerDeadline)))
 				continue
@@ -82,7 +99,7 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 		}
 		if err == nil {
 			var current *tenure
-			if current, err = s.runElection(ctx, latest); err == nil {
+			if current, err = s.runElection(ctx, vacancy, latest); err == nil {
 				return current
 			}
 		}
@@ -94,9 +111,6 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 
 // findLatest precedes each election, so that a process without a start quorum supersedes no term.
 func (s *Sequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
-	if err := s.witnesses.CheckLinks(); err != nil {
-		return retrieval.Latest{}, err
-	}
 	latest, err := s.fetcher.FindLatestWithQuorum(ctx, s.checkStartQuorumForDisk)
 	if err != nil {
 		return latest, err
@@ -104,15 +118,17 @@ func (s *Sequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
 	return latest, s.checkReportedHeads(latest)
 }
 
-func (s *Sequencer) runElection(ctx context.Context, latest retrieval.Latest) (*tenure, error) {
+func (s *Sequencer) runElection(ctx context.Context, vacancy *term.Vacancy, latest retrieval.Latest) (*tenure, error) {
 	localHeight, blocks := s.log.GetLastHeight(), s.log.ListBlocks(blocklog.StateMissing, blocklog.StateDelivered)
 	inherited := &inheritedBlobBlocks{Sequencer: s}
 	election := term.Election{
 		LastHeight: max(localHeight, s.getNetworkHeight(latest)), Terms: map[uint64][]uint64{}, CheckStartQuorum: s.checkStartQuorumForDisk,
-		FilterHeaders: inherited.filterHeaders,
+		FilterHeaders: inherited.filterHeaders, Vacancy: vacancy,
 		BeforeAllocation: func(outcome term.Outcome) {
 			if networkHeight := outcome.Allocation.GetFirstHeight() - 1; outcome.IsDiskOld || networkHeight > localHeight {
-				s.runtime.Logger.Warn("the data directory is behind the network", "local_height", localHeight, "network_height", networkHeight)
+				if len(s.runtime.Network.Producers) == 1 {
+					s.runtime.Logger.Warn("the data directory is behind the network", "local_height", localHeight, "network_height", networkHeight)
+				}
 				s.logHeightError(s.log.MarkDiskOld())
 			}
 		},
@@ -135,11 +151,7 @@ func (s *Sequencer) runElection(ctx context.Context, latest retrieval.Latest) (*
 	s.logHeightError(s.adoptHeights(allocation.GetFirstHeight()-1, latest))
 	s.log.AdoptKeys(outcome)
 	inherited.storeDownloads(ctx)
-	for _, block := range blocks {
-		if !allocation.Admits(block.Height, block.Term) {
-			s.abandonHeight(block, fmt.Errorf("its height no longer belongs to term %d", block.Term))
-		}
-	}
+	s.abandonExcludedBlocks(allocation)
 	status, _ := s.log.GetStatus()
 	s.runtime.Logger.Info("accepting blocks", "term", allocation.Term, "next_height", allocation.GetFirstHeight(), "pending_blocks", status.PendingCount)
 	return &tenure{term: allocation.Term, ctx: termCtx}, nil

@@ -46,6 +46,9 @@ type admission struct {
 // Submit receives a block and returns nil once its receipt may be sent. ctx ends when the client disconnects.
 // With an error, the block is nil unless the submission has a height that a retry would join.
 func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklog.Block, error) {
+	if err := s.CheckStandby(); err != nil {
+		return nil, err
+	}
 	start := time.Now()
 	upload, err := s.log.ReceiveUpload(ctx, submission.Source)
 	if err != nil {
@@ -147,11 +150,14 @@ func (a *admission) disperseNewBlock(block *blocklog.Block) {
 // waitForTenure releases the square if it must wait.
 func (a *admission) waitForTenure(ctx context.Context) (*tenure, error) {
 	for {
-		current, started := a.getTenure()
+		current, changed := a.getTenure()
 		if current != nil {
 			return current, nil
 		}
-		if a.releaseSquare(); !timing.WaitForSignal(ctx, started) {
+		if err := a.CheckStandby(); err != nil {
+			return nil, err
+		}
+		if a.releaseSquare(); !timing.WaitForSignal(ctx, changed) {
 			return nil, errQueued
 		}
 	}

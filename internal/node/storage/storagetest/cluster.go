@@ -67,6 +67,11 @@ func NewCluster(t testing.TB, storageCount int) *Cluster {
 func NewSizedCluster(t testing.TB, storageCount, relayCount int) *Cluster {
 	t.Helper()
 	network, keys := rostertest.NewNetwork(t, storageCount, relayCount)
+	return NewClusterOfNetwork(t, network, keys)
+}
+
+// NewClusterOfNetwork is NewSizedCluster for a given network.
+func NewClusterOfNetwork(t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey) *Cluster {
 	c := &Cluster{
 		Network: network, Keys: keys, Hub: transporttest.NewHub(network),
 		Producer: roster.NodeID{Role: roster.RoleProducer},

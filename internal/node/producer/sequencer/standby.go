@@ -1,0 +1,141 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/term"
+)
+
+const surveyInterval = 500 * time.Millisecond
+
+// ErrStandby refuses a submission while another producer is active.
+var ErrStandby = errors.New("this producer is a standby")
+
+// The values of Activity.State.
+const (
+	StateActive  = "active"
+	StateStandby = "standby"
+	// StateWaiting means that the producer can neither work nor find another one that does.
+	StateWaiting = "waiting"
+)
+
+// Activity is the producer's part in the failover. It is also the JSON reply of /activez.
+type Activity struct {
+	State string `json:"state"`
+	Epoch uint32 `json:"epoch"`
+	// Term is the latest that the producer knows.
+	Term uint64 `json:"term"`
+	// Cause says why the producer is not active.
+	Cause string `json:"cause,omitempty"`
+}
+
+// GetActivity does not block.
+func (s *Sequencer) GetActivity() Activity {
+	activity := Activity{State: StateActive, Epoch: s.runtime.Network.Epoch, Term: s.candidate.GetState().GetPromisedTerm()}
+	if err := s.CheckStandby(); err != nil {
+		activity.State, activity.Cause = StateStandby, err.Error()
+	} else if err := s.candidate.CheckActive(); err != nil {
+		activity.State, activity.Cause = StateWaiting, cmp.Or(s.runtime.GetUnreadyCause(), err).Error()
+	}
+	return activity
+}
+
+// CheckStandby returns an error that wraps ErrStandby while another producer is active.
+func (s *Sequencer) CheckStandby() error {
+	if incumbent := s.incumbent.Load(); incumbent != nil {
+		return fmt.Errorf("%w: submit to %s", ErrStandby, incumbent)
+	}
+	return nil
+}
+
+// findVacancy is term.Candidate.FindVacancy for a producer that could work.
+func (s *Sequencer) findVacancy(ctx context.Context) (*term.Vacancy, error) {
+	if err := s.witnesses.CheckLinks(); err != nil {
+		return nil, err
+	}
+	vacancy, err := s.candidate.FindVacancy(ctx)
+	if err == nil {
+		err = s.candidate.CheckDisk()
+	}
+	return vacancy, err
+}
+
+// runStandby follows incumbent and its successors, and returns the first other result of findVacancy.
+// Meanwhile it completes the blocks of its own earlier terms that the incumbent has kept.
+func (s *Sequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*term.Vacancy, error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.incumbent.Store(nil)
+	var appliedTerm uint64
+	for isFirst := true; ; isFirst = false {
+		if previous := s.incumbent.Swap(new(incumbent)); previous == nil || *previous != incumbent {
+			s.runtime.Logger.Info("standing by", "active", incumbent.String())
+			s.setTenure(nil)
+		}
+		s.setReadiness(s.candidate.CheckDisk())
+		if allocation := s.candidate.GetState().Allocation; allocation.Term > appliedTerm {
+			s.abandonExcludedBlocks(allocation)
+			appliedTerm = allocation.Term
+		}
+		if isFirst {
+			tasks.Go(func() { s.runRetries(ctx) })
+			tasks.Go(func() { s.recordHead(ctx) })
+		}
+		if !timing.Sleep(ctx, surveyInterval) {
+			return nil, ctx.Err()
+		}
+		vacancy, err := s.findVacancy(ctx)
+		active, isActive := errors.AsType[*term.IncumbentError](err)
+		if !isActive {
+			return vacancy, err
+		}
+		incumbent = active.Incumbent
+	}
+}
+
+// recordHead keeps the certified height on a standby's disk, with which it needs no larger start quorum than the incumbent.
+func (s *Sequencer) recordHead(ctx context.Context) {
+	for hasAnswer := false; timing.Sleep(ctx, surveyInterval); {
+		if !hasAnswer { // An idle network sends no certificate.
+			latest, err := s.fetcher.FindLatest(ctx)
+			hasAnswer = err == nil && s.adoptHeights(s.getNetworkHead(latest), latest) == nil
+		}
+		height := s.sender.GetLatestCertificate().Header.Height
+		_ = s.log.RaiseHeights(height, height) // CheckDisk reports a failure.
+	}
+}
+
+// followCertificate charges the blocks of another producer to the pacer, because the servers' buckets outlast a term.
+// It runs on a link's reader goroutine.
+func (s *Sequencer) followCertificate(certified header.Header, previousHeight uint64) {
+	if s.incumbent.Load() == nil {
+		return
+	}
+	blockCount := uint64(1)
+	if previousHeight > 0 { // A certificate may overtake that of a lower height.
+		blockCount = min(certified.Height-previousHeight, roster.MaxBurstBlockCount)
+	}
+	for range blockCount {
+		s.pacer.chargeBlock(certified.Commitment.BlockLength)
+	}
+}
+
+// abandonExcludedBlocks abandons the blocks whose heights allocation gives to another term.
+func (s *Sequencer) abandonExcludedBlocks(allocation term.Record) {
+	for _, block := range s.log.ListBlocks(blocklog.StateMissing, blocklog.StateCertified) {
+		if !allocation.Admits(block.Height, block.Term) {
+			s.abandonHeight(block, fmt.Errorf("its height no longer belongs to term %d", block.Term))
+		}
+	}
+}
