@@ -57,3 +57,20 @@ func TestOnlyHeightsWithoutAnyCertificateAreReportedUnused(t *testing.T) {
 		}
 	})
 }
+
+func TestAnswersToOneLinkMessageShareAWrite(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlock(1)
+		client := connectStandby(t, c, 0)
+		time.Sleep(answerDelay)
+		initialWriteCount := client.writeCount.Load()
+		client.exchangeMessages(&lightproto.GetAges{}, &lightproto.Poll{Head: 1}, &lightproto.GetHeaders{Heights: firstSpan})
+		writeCount := client.writeCount.Load() - initialWriteCount
+		answerCounts := [...]int{
+			len(listReceived[*lightproto.CertificateAges](client)), len(listReceived[*lightproto.Status](client)) - 1, len(listReceived[*lightproto.Announcement](client)),
+		}
+		if writeCount != 1 || answerCounts != [...]int{1, 1, 1} {
+			t.Errorf("%v answers in %d writes, expected one of each in one write", answerCounts, writeCount)
+		}
+	})
+}

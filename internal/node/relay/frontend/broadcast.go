@@ -16,6 +16,8 @@ const (
 	// A relay with more standbys than maxStandbyWriteRate per second allows takes up to maxStandbySpread. Each light node
 	// has 11 standbys, so these writes are most of the cost of a series of mis-encoded blocks, which then share them.
 	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
+	// Without earlier writes to share, the rate is isolatedRateFactor times as high, so that they end before the next block.
+	isolatedRateFactor = 2
 	// It writes to at least minBroadcastWriteCount connections per broadcastInterval.
 	minBroadcastWriteCount, broadcastInterval = 64, 50 * time.Millisecond
 )
@@ -39,7 +41,11 @@ func (f *Frontend) Broadcast(evidence lightproto.Message) {
 		if f.spreadWrites(subscribed, subscriberSpread); len(subscribed) == 0 {
 			timing.Sleep(f.sessionContext, broadcastInterval)
 		}
-		spread := min(max(standbySpread, time.Duration(standbyCount)*time.Second/maxStandbyWriteRate), maxStandbySpread)
+		spread := time.Duration(standbyCount) * time.Second / maxStandbyWriteRate
+		if len(standby) == standbyCount {
+			spread /= isolatedRateFactor
+		}
+		spread = min(max(standbySpread, spread), maxStandbySpread)
 		// The writes that are already scheduled come first, so that together they keep the rate.
 		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, maxStandbyWriteRate))
 		if delay == 0 || timing.Sleep(f.sessionContext, delay) {

@@ -63,3 +63,24 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 		})
 	}
 }
+
+func TestIsolatedFraudReachesManyStandbysBeforeTheNextBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const standbyCount, maxDelay = 8600, 2200 * time.Millisecond
+		f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context()}, outbox.NewLimit(nil)
+		conns := make([]noticeConn, standbyCount)
+		for index := range conns {
+			f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
+		}
+		f.Broadcast(&lightproto.FraudNotice{Height: 1, ProofSize: 1})
+		time.Sleep(maxDelay)
+		synctest.Wait()
+		for index := range conns {
+			if conns[index].writeCount != 1 {
+				t.Errorf("standby %d has had %d writes after %v, expected 1", index, conns[index].writeCount, maxDelay)
+				break
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -153,5 +153,5 @@ func (f *Frontend) answerPoll(c *client, clientHead uint64) {
 			c.outbox.Enqueue(announcement)
 		}
 	}
-	c.sendAnswer(status)
+	c.queueAnswers(status)
 }

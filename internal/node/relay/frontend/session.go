@@ -28,11 +28,16 @@ const (
 	fraudBytesPerUnit = 512
 )
 
+// maxUnflushedAnswerCount announcements about fill a write.
+const maxUnflushedAnswerCount = 40
+
 // client is the state of one light node's connection. It never holds the node's address.
 type client struct {
 	outbox               *outbox.Outbox
 	connectedAt          time.Time
 	liveQuota, workQuota *rate.Limiter
+	// answerCount counts the queued messages that answer the present link message.
+	answerCount int
 	// deferredOffers is nil until the session's goroutine defers an offer.
 	deferredOffers *deferredOffers
 	// isFlushScheduled is set while a broadcast has yet to flush a standby's outbox.
@@ -57,6 +62,7 @@ func (f *Frontend) ServeClient(conn lightlink.Conn) {
 	// The greeting reads the evidence from the ledger, so a restart loses none.
 	c.queueMessages(f.catalog.ListRecentEvidence()...)
 	f.answerPoll(c, header.MaxHeight)
+	c.flushAnswers()
 	for {
 		data, err := conn.Read()
 		if err != nil || f.handleData(c, data) != nil {
@@ -78,20 +84,31 @@ func (c *client) queueMessages(messages ...lightproto.Message) {
 	}
 }
 
-// sendAnswer writes on the session's goroutine, so a node's requests are read no faster than it reads the answers.
-func (c *client) sendAnswer(messages ...lightproto.Message) {
+// queueAnswers lets the answers to one link message share a write.
+func (c *client) queueAnswers(messages ...lightproto.Message) {
 	c.queueMessages(messages...)
-	c.outbox.Flush()
+	if c.answerCount += len(messages); c.answerCount >= maxUnflushedAnswerCount {
+		c.flushAnswers()
+	}
+}
+
+// flushAnswers writes on the session's goroutine, so a node's requests are read no faster than it reads the answers.
+func (c *client) flushAnswers() {
+	if c.answerCount > 0 {
+		c.answerCount = 0
+		c.outbox.Flush()
+	}
 }
 
 func (f *Frontend) handleData(c *client, data []byte) error {
-	err := f.consumeQuota(c.workQuota, 1)
+	err := f.consumeQuota(c, c.workQuota, 1)
 	if err == nil {
 		err = lightproto.Decode(data, func(message lightproto.Message) error { return f.handleMessage(c, message) })
 	}
 	if err != nil && f.sessionContext.Err() == nil {
 		f.runtime.CountDrop("client_protocol_error")
 	}
+	c.flushAnswers()
 	return err
 }
 
@@ -123,13 +140,13 @@ func (f *Frontend) handleMessage(c *client, message lightproto.Message) error {
 	case *lightproto.Monitor:
 		return f.handleMonitor(c, typed.EntryIndex)
 	case *lightproto.GetHeaders:
-		c.sendAnswer(f.catalog.DescribeHeights(typed.Heights, f.getKnownHeights())...)
+		c.queueAnswers(f.catalog.DescribeHeights(typed.Heights, f.getKnownHeights())...)
 	case *lightproto.GetRecord:
 		if record, found := f.replica.Ledger().Get(typed.HeaderHash); found {
-			c.sendAnswer(f.catalog.DescribeRecords(record)...)
+			c.queueAnswers(f.catalog.DescribeRecords(record)...)
 		}
 	case *lightproto.GetAges:
-		c.sendAnswer(f.catalog.GetCertificateAges())
+		c.queueAnswers(f.catalog.GetCertificateAges())
 	case *lightproto.GetMissingHeights:
 		f.queueMissingHeightsQuery(c)
 	case *lightproto.GetFraudParts:
@@ -149,7 +166,7 @@ func (f *Frontend) chargeMessage(c *client, message lightproto.Message) error {
 			cost += int(min(typed.Heights.Last, head)-typed.Heights.First) * onion.ShardsPerClass
 		}
 		if typed.Heights.Last > head {
-			if err := f.consumeQuota(c.liveQuota, 1); err != nil {
+			if err := f.consumeQuota(c, c.liveQuota, 1); err != nil {
 				return err
 			}
 		}
@@ -163,14 +180,15 @@ func (f *Frontend) chargeMessage(c *client, message lightproto.Message) error {
 		*lightproto.GetHeaders, *lightproto.GetRecord, *lightproto.GetAges, *lightproto.GetMissingHeights:
 		cost = queryCost
 	}
-	return f.consumeQuota(c.workQuota, cost)
+	return f.consumeQuota(c, c.workQuota, cost)
 }
 
-func (f *Frontend) consumeQuota(quota *rate.Limiter, cost int) error {
+func (f *Frontend) consumeQuota(c *client, quota *rate.Limiter, cost int) error {
 	if quota.AllowN(time.Now(), cost) {
 		return nil
 	}
 	f.runtime.CountDrop("client_throttled")
+	c.flushAnswers()
 	return quota.WaitN(f.sessionContext, cost)
 }
 
@@ -186,5 +204,5 @@ func (f *Frontend) sendFraudParts(c *client, request *lightproto.GetFraudParts) 
 		chargedSize += len(part.Data)
 	}
 	c.outbox.StartFlush()
-	return f.consumeQuota(c.workQuota, chargedSize/fraudBytesPerUnit)
+	return f.consumeQuota(c, c.workQuota, chargedSize/fraudBytesPerUnit)
 }
