@@ -31,6 +31,8 @@ type dialState struct {
 	dialAt          time.Time
 	// These describe the dials since the last greeting.
 	failureCount, outdatedCount int
+	// isOutage is set if a full table of connections ended before them. A failed dial then suggests that the next would fail too.
+	isOutage bool
 	// busyRelays have had no time for a dial, and waitEndsAt is MaxDialDelay after the first wait, since the node began to bootstrap.
 	busyRelays []int
 	waitEndsAt time.Time
@@ -182,7 +184,7 @@ func (t *Table) handleGreeting(c *Connection) {
 		t.Poll(c)
 	}
 	t.failureCount, t.outdatedCount, t.busyRelays = 0, 0, step.RemoveElement(t.busyRelays, c.RelayIndex)
-	t.greetedAt, t.lastDialDuration = t.Now, t.Now.Sub(c.dialedAt)
+	t.greetedAt, t.lastDialDuration, t.isOutage = t.Now, t.Now.Sub(c.dialedAt), false
 	t.fastestDialDuration = min(t.fastestDialDuration, t.lastDialDuration)
 	if t.isBootstrapping && openCount == t.TargetCount {
 		t.isBootstrapping, t.redialCount, t.redialAt, t.busyRelays = false, 0, time.Time{}, nil
@@ -207,6 +209,8 @@ func (t *Table) Close(c *Connection) {
 	t.actions.Messages = slices.DeleteFunc(t.actions.Messages, func(message Message) bool { return message.RelayIndex == c.RelayIndex })
 	if !c.isOpen {
 		t.failureCount++
+	} else {
+		t.isOutage = len(t.connections) == 0 && len(t.closedAt) >= t.TargetCount
 	}
 	if !t.isBootstrapping && 3*t.CountOpen() <= t.TargetCount {
 		t.isBootstrapping, t.waitEndsAt = true, time.Time{}
@@ -216,6 +220,8 @@ func (t *Table) Close(c *Connection) {
 		t.waitingConnection = nil
 	case t.IsRefused() && !c.isOpen:
 		t.scheduleAttempt()
+	case t.isOutage && !c.isOpen:
+		t.dialAt = t.AddJitter(step.ComputeBackoff(step.AnswerTimeout, step.RetryInterval, t.failureCount))
 	case t.isBootstrapping:
 		t.dialAt = t.AddJitter(step.ComputeBackoff(step.AnswerTimeout/8, step.RetryInterval, t.failureCount))
 	case t.HasPassed(t.dialAt):
