@@ -103,12 +103,13 @@ func (injector *Injector) Apply(event scenario.Event) {
 	}
 }
 
-// updateRules gives every endpoint its rules. Nodes with the same link and the
-// same side in every partition share one rule map.
+// updateRules gives every endpoint its rules. Nodes with the same link, region and
+// side in every partition share one rule map.
 func (injector *Injector) updateRules() {
 	type class struct {
-		link  scenario.Link
-		sides string
+		link   scenario.Link
+		region int
+		sides  string
 	}
 	rulesByClass := map[class]netem.Rules{}
 	for node, endpoint := range injector.endpoints {
@@ -116,7 +117,7 @@ func (injector *Injector) updateRules() {
 		for _, partition := range injector.partitions {
 			sides, _ = binary.Append(sides, binary.BigEndian, []bool{partition.Nodes.Contains(node), partition.Peers.Contains(node)})
 		}
-		key := class{injector.links[node], string(sides)}
+		key := class{injector.links[node], injector.timeline.RoundTrips.GetRegion(node), string(sides)}
 		if _, found := rulesByClass[key]; !found {
 			rulesByClass[key] = injector.computeRules(node)
 		}
@@ -140,7 +141,8 @@ func (injector *Injector) computeRules(node scenario.Node) netem.Rules {
 func (injector *Injector) computeDirection(sender, receiver scenario.Node) netem.Direction {
 	senderLink, receiverLink := injector.links[sender], injector.links[receiver]
 	return netem.Direction{
-		Delay:  time.Duration(senderLink.Delay + receiverLink.Delay),
+		Delay:  time.Duration(senderLink.Delay+receiverLink.Delay) + injector.timeline.RoundTrips.GetDelay(sender, receiver),
+		Loss:   float64(1 - (1-senderLink.Loss)*(1-receiverLink.Loss)),
 		Jitter: time.Duration(senderLink.Jitter + receiverLink.Jitter),
 		Blocked: slices.ContainsFunc(injector.partitions, func(partition scenario.Event) bool {
 			return partition.Nodes.Contains(sender) && partition.Peers.Contains(receiver) ||
@@ -157,7 +159,7 @@ func AffectsServer(timeline *scenario.Timeline, server scenario.Node) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(timeline.Events, func(event scenario.Event) bool {
+	return len(timeline.RoundTrips) > 0 || slices.ContainsFunc(timeline.Events, func(event scenario.Event) bool {
 		switch {
 		case event.External:
 			return false
@@ -172,7 +174,8 @@ func AffectsServer(timeline *scenario.Timeline, server scenario.Node) bool {
 
 // AffectsLinks reports whether the timeline delays, limits or blocks any link.
 func AffectsLinks(timeline *scenario.Timeline) bool {
-	return slices.ContainsFunc(timeline.Groups, func(group scenario.Group) bool { return group.Link != scenario.Link{} }) ||
+	return len(timeline.RoundTrips) > 0 ||
+		slices.ContainsFunc(timeline.Groups, func(group scenario.Group) bool { return group.Link != scenario.Link{} }) ||
 		slices.ContainsFunc(timeline.Events, func(event scenario.Event) bool {
 			return !event.External && (event.Action == scenario.ActionPartition || event.Action == scenario.ActionSetLink)
 		})

@@ -53,3 +53,28 @@ func TestEventsChangeLinksAndClocks(t *testing.T) {
 		t.Error("only an event on links between servers should affect a server")
 	}
 }
+
+func TestRegionsAndLossAddToAccessLinks(t *testing.T) {
+	parsed, err := scenario.Parse([]byte(`
+round_trips = [["2ms", "90ms", "140ms"], ["90ms", "2ms", "240ms"], ["140ms", "240ms", "2ms"]]
+group = [{ name = "phones", role = "light", delay = "10ms", loss = "25%" }, { name = "lossy", role = "relay", loss = 0.125 }]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	timeline, err := parsed.Compile("seed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	light := scenario.Node{Role: scenario.RoleLight, Index: 4}
+	rules := NewInjector(timeline, network, light).computeRules(light)
+	for relayIndex, delayMilliseconds := range []time.Duration{55, 11, 130, 55} {
+		expected := netem.Direction{Delay: delayMilliseconds * time.Millisecond, Loss: 0.34375}
+		if actual := rules.Targets[network.Relays[relayIndex].Address]; actual != (netem.Link{Send: expected, Receive: expected}) {
+			t.Errorf("the link to relay %d is %+v, expected %+v in both directions", relayIndex, actual, expected)
+		}
+	}
+	if regionsOnly := (&scenario.Timeline{RoundTrips: timeline.RoundTrips}); !AffectsLinks(regionsOnly) || !AffectsServer(regionsOnly, scenario.Node{Role: scenario.RoleStorage}) {
+		t.Error("round trips between regions should affect every server's links")
+	}
+}

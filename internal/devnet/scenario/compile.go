@@ -35,6 +35,7 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 		Require:    scenario.Require,
 		Limits:     scenario.Limits,
 		RateLimits: scenario.RateLimits,
+		RoundTrips: scenario.RoundTrips,
 		Settle:     scenario.Settle,
 
 		MaxClientCount: scenario.MaxClientCount,
@@ -85,6 +86,7 @@ func (scenario *Scenario) validateSettings() error {
 		checkDuration("limits.verdict_p99", scenario.Limits.GetVerdictP99()),
 		checkDuration("limits.verdict_max", scenario.Limits.VerdictMax),
 		checkCountLimits(scenario.Limits.Counts),
+		scenario.RoundTrips.validate(),
 	)
 }
 

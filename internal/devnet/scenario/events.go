@@ -43,7 +43,7 @@ var actionRules = map[Action]actionRule{
 	ActionChurn:          {keys: []string{"duration", "fraction", "downtime", "disk"}},
 	ActionPartition:      {keys: []string{"duration", "peers", "one_way"}, undo: ActionHeal},
 	ActionHeal:           {fixedGroup: "all"},
-	ActionSetLink:        {keys: []string{"duration", "delay", "jitter", "bandwidth"}, undo: ActionResetLink},
+	ActionSetLink:        {keys: []string{"duration", "delay", "jitter", "loss", "bandwidth"}, undo: ActionResetLink},
 	ActionResetLink:      {},
 	ActionClockOffset:    {keys: []string{"duration", "offset"}, undo: ActionClockOffset},
 	ActionChangeAddress:  {roles: []Role{RoleLight}},
@@ -59,7 +59,7 @@ func (spec EventSpec) validateKeys(rule actionRule) error {
 		"duration": spec.Duration != 0, "peers": len(spec.Peers) > 0, "one_way": spec.OneWay,
 		"disk": spec.Disk != "", "disk_age": spec.DiskAge != 0, "fraction": spec.Fraction != 0,
 		"downtime": spec.Downtime != 0, "offset": spec.Offset != 0, "unrecoverable": spec.Unrecoverable,
-		"delay": spec.Delay != 0, "jitter": spec.Jitter != 0, "bandwidth": spec.Bandwidth != 0, "scaled": spec.IsScaled,
+		"delay": spec.Delay != 0, "jitter": spec.Jitter != 0, "loss": spec.Loss != 0, "bandwidth": spec.Bandwidth != 0, "scaled": spec.IsScaled,
 	}
 	for _, key := range slices.Sorted(maps.Keys(present)) {
 		if present[key] && !slices.Contains(rule.keys, key) {

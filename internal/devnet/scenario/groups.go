@@ -8,6 +8,9 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/custody"
 )
 
+// maxLoss is the highest packet loss of a link. TCP barely works beyond it.
+const maxLoss = 0.3
+
 // predefinedGroups are the group names that need no [[group]] table.
 var predefinedGroups = map[string][]Role{
 	"producer": {RoleProducer},
@@ -52,6 +55,7 @@ func (link Link) validate() error {
 	return errors.Join(
 		checkDuration("delay", link.Delay),
 		checkDuration("jitter", link.Jitter),
+		checkRange("loss", link.Loss, 0, maxLoss),
 		checkRange("bandwidth", link.Bandwidth, 0, 1e15),
 	)
 }

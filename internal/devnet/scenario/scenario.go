@@ -40,6 +40,7 @@ type Scenario struct {
 	Limits     Limits          `toml:"limits"`
 	Network    Network         `toml:"network"`
 	RateLimits RateLimits      `toml:"rate_limits"`
+	RoundTrips RoundTrips      `toml:"round_trips"`
 	Groups     []GroupSpec     `toml:"group"`
 	Blocks     []BlockSpec     `toml:"block"`
 	Events     []EventSpec     `toml:"event"`
@@ -80,10 +81,11 @@ type Limits struct {
 // GetVerdictP99 returns the latency limit of the blocks that have none of their own, or 0.
 func (limits Limits) GetVerdictP99() Duration { return *cmp.Or(limits.VerdictP99, new(Duration)) }
 
-// Link describes a node's access link. Delay and Jitter apply in each direction.
+// Link describes a node's access link. Each field applies in each direction.
 type Link struct {
 	Delay     Duration  `toml:"delay" json:"delay,omitempty"`
 	Jitter    Duration  `toml:"jitter" json:"jitter,omitempty"`
+	Loss      Fraction  `toml:"loss" json:"loss,omitempty"`
 	Bandwidth Bandwidth `toml:"bandwidth" json:"bandwidth,omitempty"`
 }
 

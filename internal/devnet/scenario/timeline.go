@@ -186,6 +186,7 @@ type Timeline struct {
 	Require    []history.Check `json:"require,omitempty"`
 	Limits     Limits          `json:"limits,omitzero"`
 	RateLimits RateLimits      `json:"rate_limits,omitzero"`
+	RoundTrips RoundTrips      `json:"round_trips,omitempty"`
 	Groups     []Group         `json:"groups,omitempty"`
 	Blocks     []Block         `json:"blocks,omitempty"`
 	Events     []Event         `json:"events,omitempty"`

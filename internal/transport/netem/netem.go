@@ -1,6 +1,5 @@
-// Package netem emulates delay, jitter, bandwidth and partitions on stream
-// connections in user space, for the devnet. It does not model packet loss or
-// congestion control.
+// Package netem emulates delay, jitter, packet loss, bandwidth and partitions on stream
+// connections in user space, for the devnet. It does not model congestion control.
 //
 // Link rules apply to the connections that a node dials, in both directions.
 // Either server of a pair may be the dialer, so both need mirrored rules.
@@ -42,6 +41,8 @@ type Direction struct {
 	Delay time.Duration `json:"delay_ns,omitzero"`
 	// Jitter is the upper bound of a uniform extra delay. Data is never reordered.
 	Jitter time.Duration `json:"jitter_ns,omitzero"`
+	// Loss is the probability that a packet is lost, below 1. Its retransmission delays all later data too.
+	Loss float64 `json:"loss,omitzero"`
 	// BitsPerSecond limits each connection by itself. 0 means unlimited.
 	BitsPerSecond int64 `json:"bits_per_second,omitzero"`
 	// Blocked holds back data, the end of the stream and dials until it is cleared.

@@ -113,6 +113,29 @@ func TestJitterVariesTheDelayWithinItsBound(t *testing.T) {
 	})
 }
 
+func TestLostPacketsArriveTwoRoundTripsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay, transferCount = 50 * time.Millisecond, 2000
+		client, server := connectPipe(t, newEmulatorWithRules(netem.Rules{Default: netem.Link{Send: netem.Direction{Delay: delay, Loss: 0.1}}}), netem.NewEmulator())
+		// The bounds are over six standard deviations from the means of 200 and 1,303.
+		for _, test := range []struct{ size, minLateCount, maxLateCount int }{{100, 110, 290}, {14_000, 1160, 1440}} {
+			lateCount := 0
+			for range transferCount {
+				start := time.Now()
+				transferBytes(t, client, server, test.size)
+				if lateness := time.Since(start) - delay; lateness%(4*delay) != 0 {
+					t.Fatalf("%d bytes were %v late, expected a multiple of two round trips", test.size, lateness)
+				} else if lateness > 0 {
+					lateCount++
+				}
+			}
+			if lateCount < test.minLateCount || lateCount > test.maxLateCount {
+				t.Errorf("%d of %d transfers of %d bytes were late, expected %d to %d", lateCount, transferCount, test.size, test.minLateCount, test.maxLateCount)
+			}
+		}
+	})
+}
+
 func TestBandwidthIsSharedPerNodeOrLimitedPerConnection(t *testing.T) {
 	const rate = 8e6
 	for name, test := range map[string]struct {

@@ -19,7 +19,25 @@ const (
 	// schedulingLead is how early a segment reserves bandwidth, so that late
 	// timers leave no gaps.
 	schedulingLead = 10 * time.Millisecond
+	// packetSize is the TCP payload of an Ethernet frame.
+	packetSize = 1448
+	// minRetransmissionDelay is the least timeout of TCP's tail loss probe.
+	minRetransmissionDelay = 10 * time.Millisecond
 )
+
+// drawTransitTime returns the time from the transmission of byteCount bytes to the arrival of the last one.
+// Each loss of a packet costs two round trips, as with a tail loss probe.
+func (d Direction) drawTransitTime(byteCount int) time.Duration {
+	worstLossCount := 0
+	for offset := 0; d.Loss > 0 && offset < byteCount; offset += packetSize {
+		lossCount := 0
+		for rand.Float64() < d.Loss {
+			lossCount++
+		}
+		worstLossCount = max(worstLossCount, lossCount)
+	}
+	return d.Delay + rand.N(max(d.Jitter, 0)+1) + time.Duration(worstLossCount)*max(4*d.Delay, minRetransmissionDelay)
+}
 
 // segment is data in transit, or the end of the stream if err is set.
 type segment struct {
@@ -119,7 +137,7 @@ func (q *delayQueue) scheduleSegments(rules *ruleSet) (arrived bool, retryAt tim
 		q.transmittedAt = getLater(
 			q.nodeTransmitter.reserve(now, len(next.data), current.nodeBitsPerSecond),
 			q.linkTransmitter.reserve(now, len(next.data), current.BitsPerSecond))
-		next.arrival = q.transmittedAt.Add(current.Delay + rand.N(max(current.Jitter, 0)+1))
+		next.arrival = q.transmittedAt.Add(current.drawTransitTime(len(next.data)))
 		q.unsentBytes -= len(next.data)
 		q.broadcastChange()
 	}
