@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"encoding/json"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -18,5 +20,17 @@ func TestInvalidRoundTripsAndLossAreRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v, expected %q", text, err, expected)
 		}
+	}
+}
+
+func TestRoundTripsAndLossSurviveThePlanFile(t *testing.T) {
+	expected := Timeline{RoundTrips: RoundTrips{{1e6, 9e7}, {9e7, 1e6}}, Groups: []Group{{Link: Link{Loss: 1.0 / 300}}}}
+	encoded, err := json.Marshal(expected)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var decoded Timeline
+	if err := json.Unmarshal(encoded, &decoded); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 	}
 }

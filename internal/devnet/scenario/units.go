@@ -38,6 +38,11 @@ func (bandwidth *Bandwidth) UnmarshalText(text []byte) error {
 // Fraction is a ratio, written as a number or as a string such as "1/3" or "30%".
 type Fraction float64
 
+// MarshalText implements encoding.TextMarshaler.
+func (fraction Fraction) MarshalText() ([]byte, error) {
+	return fmt.Append(nil, float64(fraction)), nil
+}
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (fraction *Fraction) UnmarshalText(text []byte) error {
 	numeratorText, denominatorText, found := strings.Cut(strings.Replace(string(text), "%", "/100", 1), "/")
