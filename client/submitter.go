@@ -32,6 +32,9 @@ type SubmitterOptions struct {
 	AllowPlaintextToken bool
 	// HTTPClient sends the requests. Nil selects http.DefaultClient.
 	HTTPClient *http.Client
+	// StandbyURLs are those of the network's other producers. A submission then goes to the active producer,
+	// and follows a failover with the same Idempotency-Key. A stream is read into memory first.
+	StandbyURLs []string
 }
 
 // Submitter posts blocks and blobs to a producer. It is safe for concurrent use.
@@ -40,6 +43,7 @@ type Submitter struct {
 	credentials *url.Userinfo // removed from endpoint, which errors print
 	options     SubmitterOptions
 	retryKeys   retryKeys
+	group       *producerGroup // nil without StandbyURLs
 }
 
 // Receipt is the producer's statement of where a block or a blob is. To check it without
@@ -78,15 +82,20 @@ func NewSubmitter(producerURL string, options SubmitterOptions) (*Submitter, err
 		return nil, fmt.Errorf("invalid producer URL: %w", err)
 	}
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	submitter := &Submitter{credentials: base.User, options: options}
 	if (options.Token != "" || base.User != nil) && !options.AllowPlaintextToken {
 		if isPlaintextRemote(base) {
 			return nil, fmt.Errorf("%w: use an https URL, or set AllowPlaintextToken on a trusted network", ErrPlaintextToken)
 		}
-		options.HTTPClient = addTokenGuard(*options.HTTPClient)
+		submitter.options.HTTPClient = addTokenGuard(*options.HTTPClient)
 	}
-	submitter := &Submitter{credentials: base.User, options: options}
 	base.User = nil
 	submitter.endpoint = base.JoinPath("v1").String()
+	if len(options.StandbyURLs) > 0 {
+		if submitter.group, err = newProducerGroup(submitter, options); err != nil {
+			return nil, err
+		}
+	}
 	return submitter, nil
 }
 
@@ -139,6 +148,18 @@ func (s *Submitter) SubmitStream(ctx context.Context, body io.Reader, length int
 
 // postStream takes a path relative to endpoint.
 func (s *Submitter) postStream(ctx context.Context, path string, body io.Reader, length int64) (Receipt, error) {
+	if s.group == nil {
+		return s.sendSubmission(ctx, path, body, length)
+	}
+	data, err := readWholeBody(ctx, body, length)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return s.group.postData(ctx, path, data)
+}
+
+// sendSubmission makes one request to endpoint.
+func (s *Submitter) sendSubmission(ctx context.Context, path string, body io.Reader, length int64) (Receipt, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint+path, body)
 	if err != nil {
 		return Receipt{}, err

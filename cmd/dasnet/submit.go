@@ -20,7 +20,8 @@ import (
 )
 
 func newSubmitCommand() *cobra.Command {
-	var producerURL, tokenFile, idempotencyKey string
+	var producerURLs []string
+	var tokenFile, idempotencyKey string
 	var timeout time.Duration
 	var allowPlaintextToken bool
 	command := &cobra.Command{
@@ -33,7 +34,7 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			submitter, err := client.NewSubmitter(producerURL, client.SubmitterOptions{Token: token, AllowPlaintextToken: allowPlaintextToken})
+			submitter, err := client.NewSubmitter(producerURLs[0], client.SubmitterOptions{StandbyURLs: producerURLs[1:], Token: token, AllowPlaintextToken: allowPlaintextToken})
 			if errors.Is(err, client.ErrPlaintextToken) {
 				return fmt.Errorf("%w: use an https URL, or add --allow-plaintext-token on a trusted network", client.ErrPlaintextToken)
 			} else if err != nil {
@@ -59,7 +60,7 @@ func newSubmitCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&producerURL, "producer", "", "`URL` of the producer's HTTP API (required)")
+	command.Flags().StringArrayVar(&producerURLs, "producer", nil, "`URL` of the producer's HTTP API (required); repeat it for each standby")
 	registerDurationFlag(command, &timeout, "timeout",
 		"limit for the upload and the certification together; with 0, only 2m without progress end it")
 	command.Flags().StringVar(&idempotencyKey, "idempotency-key", "",
