@@ -15,7 +15,7 @@ func newProducerCommand() *cobra.Command {
 	options := producer.Options{CertifyTimeout: producer.DefaultCertifyTimeout}
 	var tokenFile string
 	maxPending := tomlfile.Size(producer.DefaultMaxPendingBytes)
-	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks",
+	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks", service.Open,
 		func(ctx context.Context, runtime *service.Runtime) (err error) {
 			if options.Token, err = producer.LoadToken(tokenFile); err != nil {
 				return err

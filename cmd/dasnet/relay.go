@@ -13,8 +13,8 @@ import (
 
 func newRelayCommand() *cobra.Command {
 	var options relay.Options
-	command := newServerCommand(roster.RoleRelay, "Run a relay, which carries light nodes' anonymous samples",
-		func(ctx context.Context, runtime *service.Runtime) error { return relay.Run(ctx, runtime, options) })
+	command := newServerCommand(roster.RoleRelay, "Run a relay, which carries light nodes' anonymous samples", service.OpenHost,
+		func(ctx context.Context, host *service.Host) error { return relay.RunHost(ctx, host, options) })
 	flags := command.Flags()
 	flags.StringVar(&options.LightListenAddress, "light-listen", "", "`HOST:PORT` for light nodes (default: that of this relay's light URL in the network file)")
 	flags.StringVar(&options.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `FILE`, to serve wss://")

@@ -22,13 +22,16 @@ type nodeFlags struct {
 // serverFlags holds the flags that the producer, storage and relay commands share.
 type serverFlags struct {
 	nodeFlags
-	keyFile, listenAddress string
-	profiling              bool
+	keyFiles      []string
+	listenAddress string
+	profiling     bool
 }
 
 // newServerCommand returns the command named after role, with the shared flags.
-// It opens the runtime, calls run and closes the runtime.
-func newServerCommand(role roster.Role, summary string, run func(context.Context, *service.Runtime) error) *cobra.Command {
+// It opens the server, calls run and closes the server.
+func newServerCommand[Server interface{ Close() }](
+	role roster.Role, summary string, open func(service.Config, roster.Role) (Server, error), run func(context.Context, Server) error,
+) *cobra.Command {
 	var flags serverFlags
 	command := &cobra.Command{
 		Use:   role.String() + " --network FILE --key FILE --data-dir DIR",
@@ -39,12 +42,12 @@ func newServerCommand(role roster.Role, summary string, run func(context.Context
 			if err != nil {
 				return err
 			}
-			runtime, err := service.Open(config, role)
+			server, err := open(config, role)
 			if err != nil {
 				return err
 			}
-			defer runtime.Close()
-			return run(command.Context(), runtime)
+			defer server.Close()
+			return run(command.Context(), server)
 		},
 	}
 	flags.register(command)
@@ -69,7 +72,7 @@ func (f *nodeFlags) registerWithoutDataDirectory(command *cobra.Command) {
 func (f *serverFlags) register(command *cobra.Command) {
 	f.nodeFlags.register(command)
 	flags := command.Flags()
-	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` written by dasnet keygen (required)")
+	flags.StringArrayVar(&f.keyFiles, "key", nil, "private key `FILE` written by dasnet keygen (required); repeat it for a key that a later epoch lists")
 	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` for server links (default: this node's address in the network file)")
 	flags.BoolVar(&f.profiling, "pprof", false, "serve unauthenticated profiles at /debug/pprof/ on the HTTP address")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
@@ -105,6 +108,12 @@ func (f *serverFlags) loadConfig() (config service.Config, err error) {
 		return config, err
 	}
 	config.ListenAddress, config.Profiling, config.Version = f.listenAddress, f.profiling, buildinfo.GetVersion()
-	config.Key, err = roster.LoadKey(f.keyFile)
-	return config, err
+	keys := make([]*roster.PrivateKey, len(f.keyFiles))
+	for index, path := range f.keyFiles {
+		if keys[index], err = roster.LoadKey(path); err != nil {
+			return config, err
+		}
+	}
+	config.Key, config.OtherKeys = keys[0], keys[1:]
+	return config, nil
 }

@@ -23,8 +23,6 @@ const (
 
 // pendingHandshakes holds the unauthenticated connections, oldest first.
 type pendingHandshakes struct {
-	limit int
-
 	mutex sync.Mutex
 	conns []pendingConn
 }
@@ -34,13 +32,13 @@ type pendingConn struct {
 	source netsource.Source
 }
 
-// add registers conn. At the limit it closes the oldest connection of the source
+// add registers conn. Above limit it closes the oldest connection of the source
 // that has the most, so silent connections cannot lock out members.
-func (p *pendingHandshakes) add(conn net.Conn) {
+func (p *pendingHandshakes) add(conn net.Conn, limit int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.conns = append(p.conns, pendingConn{conn: conn, source: netsource.FromAddress(conn.RemoteAddr())})
-	if len(p.conns) <= p.limit {
+	if len(p.conns) <= limit {
 		return
 	}
 	counts := make(map[netsource.Source]int)
@@ -64,29 +62,29 @@ func (p *pendingHandshakes) removeLocked(conn net.Conn) {
 	p.conns = slices.DeleteFunc(p.conns, func(pending pendingConn) bool { return pending.conn == conn })
 }
 
-func (n *Node) acceptConnections() {
-	handshakes := &pendingHandshakes{limit: len(n.peers) + extraHandshakeCount}
-	limiter := rate.NewLimiter(handshakesPerSecond, handshakes.limit)
-	for limiter.Wait(n.ctx) == nil {
-		conn, err := n.config.Listener.Accept()
+func (p *Port) acceptConnections(listener net.Listener) {
+	handshakes := new(pendingHandshakes)
+	limiter := rate.NewLimiter(handshakesPerSecond, p.countPeers()+extraHandshakeCount)
+	for limiter.Wait(p.ctx) == nil {
+		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			n.config.Logger.Warn("accept failed", "error", err)
+			p.logger.Warn("accept failed", "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		handshakes.add(conn)
-		n.endpoint.goroutines.Go(func() {
-			s, err := n.credentials.acceptSession(n.ctx, conn)
+		handshakes.add(conn, p.countPeers()+extraHandshakeCount)
+		p.endpoint.goroutines.Go(func() {
+			s, err := p.acceptSession(conn)
 			handshakes.remove(conn)
 			if err != nil {
 				// The error is not logged: it can hold a client's address.
-				n.endpoint.countDrop("handshake_failed")
+				p.countDrop("handshake_failed")
 				return
 			}
-			n.serveSession(s)
+			p.serveSession(s)
 		})
 	}
 }
@@ -94,7 +92,7 @@ func (n *Node) acceptConnections() {
 func (n *Node) serveSession(s *session) {
 	switch p := n.peers[s.peer]; {
 	case s.isAnonymous():
-		n.anonymous.runLink(newLink(n.ctx, s, &n.endpoint, n.anonymous.pool))
+		n.port.anonymous.runLink(newLink(n.ctx, s, &n.endpoint, n.port.anonymous.pool))
 	case p == nil:
 		n.config.Logger.Warn("another process uses this node's key")
 		n.endpoint.countDrop("link_refused")

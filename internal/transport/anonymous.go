@@ -12,19 +12,33 @@ const (
 	maxAnonymousLinksPerSource = 64
 )
 
+// anonymousLimits are the quotas of one class of anonymous links.
+type anonymousLimits struct {
+	linkCount, sourceLinkCount int
+	requests                   requestLimits
+}
+
+var (
+	readerLimits = anonymousLimits{maxAnonymousLinks, maxAnonymousLinksPerSource, anonymousRequestLimits}
+	// A client of RequestPort sends one request, which may be large, and disconnects.
+	portClientLimits = anonymousLimits{32, 16, requestLimits{handlerCount: 2, pendingCount: 32, linkPendingCount: 1, replyBytes: 16 << 20}}
+)
+
 // anonymousLinks enforces the quotas of anonymous readers. It evicts idle or
 // slow links instead of refusing new ones, so holding connections open denies
 // nobody service.
 type anonymousLinks struct {
-	pool *requestPool
+	limits anonymousLimits
+	pool   *requestPool
 
 	mutex   sync.Mutex
 	sources map[*link]netsource.Source
 }
 
-func newAnonymousLinks() *anonymousLinks {
+func newAnonymousLinks(limits anonymousLimits) *anonymousLinks {
 	a := &anonymousLinks{
-		pool:    newRequestPool(anonymousRequestLimits),
+		limits:  limits,
+		pool:    newRequestPool(limits.requests),
 		sources: make(map[*link]netsource.Source),
 	}
 	a.pool.reclaimReplyBytes = a.evictSlowReaders
@@ -53,9 +67,9 @@ func (a *anonymousLinks) addLink(added *link) {
 			sameSource = append(sameSource, l)
 		}
 	}
-	if len(sameSource) >= maxAnonymousLinksPerSource {
+	if len(sameSource) >= a.limits.sourceLinkCount {
 		a.evictLink(findLeastRecentlyUsed(sameSource), "anonymous_link_quota")
-	} else if len(all) >= maxAnonymousLinks {
+	} else if len(all) >= a.limits.linkCount {
 		a.evictLink(findLeastRecentlyUsed(all), "anonymous_link_quota")
 	}
 	a.sources[added] = addedSource

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -32,7 +31,9 @@ const (
 
 // credentials are the local inputs of a handshake.
 type credentials struct {
+	// network is nil for portEpoch.
 	network *roster.Network
+	epoch   helloEpoch
 	digest  roster.Digest
 	// key is nil for an anonymous reader.
 	key ed25519.PrivateKey
@@ -42,7 +43,7 @@ type credentials struct {
 }
 
 func newCredentials(network *roster.Network, key ed25519.PrivateKey) credentials {
-	return credentials{network: network, digest: network.ComputeDigest(), key: key, incarnation: rand.Uint64()}
+	return credentials{network: network, epoch: getHelloEpoch(network), digest: network.ComputeDigest(), key: key, incarnation: rand.Uint64()}
 }
 
 // session is an encrypted connection. The handshake is Noise NN, after which
@@ -52,6 +53,7 @@ type session struct {
 	records         *recordReader
 	sendCipher      *noise.CipherState
 	receiveCipher   *noise.CipherState
+	epoch           helloEpoch
 	peer            roster.NodeID
 	peerIncarnation uint64
 	windowSize      int64
@@ -65,27 +67,29 @@ func (c credentials) dialSession(ctx context.Context, dial DialFunc, target rost
 	if !ok {
 		return nil, fmt.Errorf("node %v is not in the roster", target)
 	}
+	return c.dialAddress(ctx, dial, member.Address, target)
+}
+
+func (c credentials) dialAddress(ctx context.Context, dial DialFunc, address string, target roster.NodeID) (*session, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := dial(dialContext, "tcp", member.Address)
+	conn, err := dial(dialContext, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return c.openSession(ctx, conn, true, func(s *session, state *noise.HandshakeState) error {
+	return openSession(ctx, conn, true, func(s *session, state *noise.HandshakeState) error {
 		return c.initiateHandshake(s, state, target)
 	})
 }
 
 // acceptSession authenticates an inbound connection.
-func (c credentials) acceptSession(ctx context.Context, conn net.Conn) (*session, error) {
-	return c.openSession(ctx, conn, false, c.answerHandshake)
+func (p *Port) acceptSession(conn net.Conn) (*session, error) {
+	return openSession(p.ctx, conn, false, p.answerHandshake)
 }
 
 // openSession runs exchange on conn, and closes conn if it fails.
-func (c credentials) openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
-	s := &session{
-		conn: conn, records: newRecordReader(conn), windowSize: computeWindowSize(c.network), isInbound: !initiator, createdAt: time.Now(),
-	}
+func openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
+	s := &session{conn: conn, records: newRecordReader(conn), isInbound: !initiator, createdAt: time.Now()}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noisecipher.AESGCM,
@@ -121,7 +125,7 @@ func (s *session) runHandshakeStep(ctx context.Context, step func() error) error
 }
 
 func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, target roster.NodeID) error {
-	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), []byte{protocolVersion})
+	hello, _, _, err := state.WriteMessage(make([]byte, recordPrefixSize), encodeHello(c.epoch))
 	if err != nil {
 		return err
 	}
@@ -135,6 +139,9 @@ func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, 
 	if _, s.sendCipher, s.receiveCipher, err = state.ReadMessage(nil, answer); err != nil {
 		return err
 	}
+	if s.epoch = c.epoch; s.epoch == portEpoch {
+		return nil
+	}
 	if err := c.readIdentity(s, listenerLabel, state.ChannelBinding()); err != nil {
 		return err
 	}
@@ -144,7 +151,7 @@ func (c credentials) initiateHandshake(s *session, state *noise.HandshakeState, 
 	return c.writeIdentity(s, nil, dialerLabel, state.ChannelBinding())
 }
 
-func (c credentials) answerHandshake(s *session, state *noise.HandshakeState) error {
+func (p *Port) answerHandshake(s *session, state *noise.HandshakeState) error {
 	message, err := s.records.readRecord(maxHandshakeRecordSize)
 	if err != nil {
 		return err
@@ -153,14 +160,24 @@ func (c credentials) answerHandshake(s *session, state *noise.HandshakeState) er
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(hello, []byte{protocolVersion}) {
-		return fmt.Errorf("hello is %x, expected protocol version %d", hello, protocolVersion)
+	if s.epoch, err = decodeHello(hello); err != nil {
+		return err
 	}
 	var answer []byte
 	if answer, s.receiveCipher, s.sendCipher, err = state.WriteMessage(make([]byte, recordPrefixSize), nil); err != nil {
 		return err
 	}
-	if err := c.writeIdentity(s, setRecordLength(answer), listenerLabel, state.ChannelBinding()); err != nil {
+	answer = setRecordLength(answer)
+	if s.epoch == portEpoch {
+		_, err := s.conn.Write(answer)
+		return err
+	}
+	c := p.findCredentials(s.epoch)
+	if c.key == nil {
+		refusal := c.digest.Append(make([]byte, recordPrefixSize, maxHandshakeRecordSize))
+		return cmp.Or(s.writeHandshakeRecord(answer, refusal), fmt.Errorf("no node runs epoch %d", s.epoch))
+	}
+	if err := c.writeIdentity(s, answer, listenerLabel, state.ChannelBinding()); err != nil {
 		return err
 	}
 	return c.readIdentity(s, dialerLabel, state.ChannelBinding())
@@ -175,6 +192,10 @@ func (c credentials) writeIdentity(s *session, preceding []byte, label string, h
 		record = binary.BigEndian.AppendUint64(record, c.incarnation)
 		record = append(record, ed25519.Sign(c.key, slices.Concat([]byte(label), handshakeHash))...)
 	}
+	return s.writeHandshakeRecord(preceding, record)
+}
+
+func (s *session) writeHandshakeRecord(preceding, record []byte) error {
 	record, err := sealRecord(s.sendCipher, record)
 	if err != nil {
 		return err
@@ -193,11 +214,14 @@ func (c credentials) readIdentity(s *session, label string, handshakeHash []byte
 	if len(identity) > 0 {
 		reader := wire.NewReader(identity)
 		digest := roster.ReadDigest(reader)
-		identity = reader.ReadRemaining()
+		if identity = reader.ReadRemaining(); len(identity) == 0 && reader.Err() == nil {
+			return c.explainRefusal(digest)
+		}
 		if err := cmp.Or(reader.Err(), c.digest.Compare(digest, "the peer")); err != nil {
 			return err
 		}
 	}
+	s.windowSize = computeWindowSize(c.network)
 	s.peer, s.peerIncarnation, err = verifyIdentity(c.network, identity, slices.Concat([]byte(label), handshakeHash))
 	return err
 }

@@ -50,17 +50,21 @@ type endpoint struct {
 	countDrop     func(reason string)
 	isYielding    atomic.Bool // see Mesh.SetYielding
 	budget        *sendBudget
-	traffic       traffic.Counter
-	goroutines    sync.WaitGroup
+	*counters
+	goroutines sync.WaitGroup
 	// Writers have their own pool, so that a control frame waits for no handler.
 	writers, bulkHandlers workerPool
+}
 
+// counters are the totals that the endpoints of a Port share.
+type counters struct {
+	traffic         traffic.Counter
 	relayWriteCount atomic.Uint64
 }
 
-// initialize prepares e for the links of a node with role, until ctx ends.
-func (e *endpoint) initialize(ctx context.Context, network *roster.Network, role roster.Role, countDrop func(reason string)) {
-	e.role, e.countDrop, e.budget = role, countDrop, newSendBudget(role, countPeers(network))
+// initialize prepares e for the links of a node with role to peerCount members, until ctx ends.
+func (e *endpoint) initialize(ctx context.Context, peerCount int, role roster.Role, totals *counters, countDrop func(reason string)) {
+	e.role, e.counters, e.countDrop, e.budget = role, totals, countDrop, newSendBudget(role, peerCount)
 	for _, pool := range []*workerPool{&e.writers, &e.bulkHandlers} {
 		pool.goroutines, pool.done, pool.wakeSignal = &e.goroutines, ctx.Done(), make(chan struct{})
 	}

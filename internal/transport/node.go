@@ -21,7 +21,9 @@ type Config struct {
 	Network *roster.Network
 	// Key must belong to a member of Network.
 	Key *roster.PrivateKey
-	// Listener accepts links. Node.Close closes it.
+	// Port passes inbound connections to the Node. If it is nil, the Node has a Port of its own
+	// on Listener, which Node.Close closes.
+	Port     *Port
 	Listener net.Listener
 	// Dial defaults to TCP.
 	Dial DialFunc
@@ -41,8 +43,7 @@ type Node struct {
 	// peers is immutable after NewNode.
 	peers       map[roster.NodeID]*peer
 	dialSlots   chan struct{}
-	memberPool  *requestPool
-	anonymous   *anonymousLinks
+	port        *Port
 	mismatchLog rate.Sometimes
 	redialLimit rate.Sometimes
 
@@ -61,7 +62,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	if config.Dial == nil {
-		config.Dial = dialTCP
+		config.Dial = DialTCP
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -77,11 +78,13 @@ func NewNode(config Config) (*Node, error) {
 		redialLimit: rate.Sometimes{Interval: minRedialInterval},
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 		peers:       make(map[roster.NodeID]*peer),
-		memberPool:  newRequestPool(memberRequestLimits),
-		anonymous:   newAnonymousLinks(),
+		port:        config.Port,
+	}
+	if n.port == nil {
+		n.port = NewPort(config.Network, config.Logger, config.CountDrop)
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	n.endpoint.initialize(n.ctx, config.Network, self.Role, config.CountDrop)
+	n.endpoint.initialize(n.ctx, countPeers(config.Network), self.Role, &n.port.counters, config.CountDrop)
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
 			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}
@@ -96,19 +99,25 @@ func countPeers(network *roster.Network) int { return len(network.Storage) + len
 // Start begins to accept and dial links. Later calls have no effect.
 func (n *Node) Start() {
 	n.startOnce.Do(func() {
-		n.endpoint.goroutines.Go(n.acceptConnections)
+		if n.port.addNode(n); n.config.Port == nil {
+			n.port.Serve(n.config.Listener)
+		}
 		for _, p := range n.peers {
 			n.endpoint.goroutines.Go(func() { n.maintainLink(p) })
 		}
 	})
 }
 
-// Close closes the listener and all links, and waits for running handlers. It
+// Close closes all links, and waits for running handlers. It
 // is idempotent, and must not be called from a handler.
 func (n *Node) Close() {
 	n.startOnce.Do(func() {})
+	n.port.removeNode(n)
 	n.cancel(errShutdown)
-	_ = n.config.Listener.Close()
+	if n.config.Port == nil {
+		_ = n.config.Listener.Close()
+		n.port.Close()
+	}
 	n.endpoint.goroutines.Wait()
 }
 
@@ -184,7 +193,7 @@ func (n *Node) getLink(id roster.NodeID) *link {
 	return nil
 }
 
-// Statistics describes a Node's links. Byte totals exclude handshakes.
+// Statistics describes a Node's links. The totals are those of its Port, and exclude handshakes.
 type Statistics struct {
 	SentBytes, ReceivedBytes uint64
 	// Traffic keeps counting. Its kinds are those of messages and requests, and 0 for all other frames.
@@ -217,13 +226,7 @@ func (l *link) countWrite(size int) {
 
 // GetStatistics returns the current values.
 func (n *Node) GetStatistics() Statistics {
-	statistics := Statistics{
-		SentBytes:          n.endpoint.traffic.Sent.GetByteCount(),
-		ReceivedBytes:      n.endpoint.traffic.Received.GetByteCount(),
-		Traffic:            &n.endpoint.traffic,
-		RelayWriteCount:    n.endpoint.relayWriteCount.Load(),
-		AnonymousLinkCount: n.anonymous.countLinks(),
-	}
+	statistics := n.port.GetStatistics()
 	var mismatches []error
 	for _, p := range n.peers {
 		if l := p.link.Load(); l.isOpen() {

@@ -113,10 +113,12 @@ func (n *Node) maintainLink(p *peer) {
 // handleMismatch waits for the longest backoff. The peer dials by itself if it restarts with another file.
 func (n *Node) handleMismatch(p *peer, err error) {
 	p.mismatch.Store(new(fmt.Errorf("connect to %v: %w", p.id, err)))
-	n.mismatchLog.Do(func() {
-		n.config.Logger.Error("a peer has another network file; compare them with `dasnet network show`",
-			"peer", p.id.String(), "error", err)
-	})
+	if !errors.Is(err, ErrEpochEnded) {
+		n.mismatchLog.Do(func() {
+			n.config.Logger.Error("a peer has another network file; compare them with `dasnet network show`",
+				"peer", p.id.String(), "error", err)
+		})
+	}
 	timing.Sleep(n.ctx, maxBackoff)
 }
 
@@ -215,7 +217,7 @@ func (n *Node) installLink(p *peer, s *session) error {
 			return err
 		}
 	}
-	l, finished := newLink(n.ctx, s, &n.endpoint, n.memberPool), make(chan struct{})
+	l, finished := newLink(n.ctx, s, &n.endpoint, n.port.memberPool), make(chan struct{})
 	p.finished = finished
 	p.link.Store(l)
 	timing.SendSignal(p.changeSignal)

@@ -55,7 +55,7 @@ func (a *dialAttempt) isExpired() bool {
 // NewReader returns a Reader for network. A nil dial selects TCP.
 func NewReader(network *roster.Network, dial DialFunc) *Reader {
 	if dial == nil {
-		dial = dialTCP
+		dial = DialTCP
 	}
 	r := &Reader{
 		credentials: newCredentials(network, nil),
@@ -63,7 +63,7 @@ func NewReader(network *roster.Network, dial DialFunc) *Reader {
 		attempts:    make(map[roster.NodeID]*dialAttempt),
 	}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	r.endpoint.initialize(r.ctx, network, roster.RoleAnonymous, func(string) {})
+	r.endpoint.initialize(r.ctx, countPeers(network), roster.RoleAnonymous, new(counters), func(string) {})
 	return r
 }
 

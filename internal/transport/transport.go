@@ -21,7 +21,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // Kind selects the handler of a message or request. The owning packages
 // declare the constants: 0-15 transport, 16-47 dispersal and retrieval, 48-63
-// storage, 64-79 recovery, 80-111 relay, 112-119 inspection.
+// storage, 64-79 recovery, 80-111 relay, 112-119 inspection, 120-127 epochs.
 type Kind uint8
 
 // Priority selects one of a link's two send queues, and how long a frame may wait for another to share a write.
@@ -137,8 +137,8 @@ type Mesh interface {
 	OnLinkChange(subscriber func(peer roster.NodeID, connected bool))
 }
 
-// dialTCP is the default DialFunc. Links send their own keepalives.
-func dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+// DialTCP is the default DialFunc. Links send their own keepalives.
+func DialTCP(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	return dialer.DialContext(ctx, network, address)
 }

@@ -37,7 +37,7 @@ func newDetachedLink(ctx context.Context, conn net.Conn) *link {
 	s := &session{conn: conn, peer: roster.NodeID{Role: roster.RoleStorage}, sendCipher: noise.UnsafeNewCipherState(noisecipher.AESGCM, [32]byte{}, 0)}
 	s.windowSize, s.records = minWindowSize, newRecordReader(conn)
 	shared := new(endpoint)
-	shared.initialize(ctx, &roster.Network{Storage: make([]roster.Member, 1)}, roster.RoleStorage, func(string) {})
+	shared.initialize(ctx, 1, roster.RoleStorage, new(counters), func(string) {})
 	l := newLink(ctx, s, shared, newRequestPool(memberRequestLimits))
 	l.writer.stop()
 	l.bulk.handler.stop()
@@ -154,12 +154,13 @@ func (c *remoteConn) Close() error {
 }
 
 func TestHandshakeFloodEvictsOnlyItsOwnSource(t *testing.T) {
-	handshakes, member := &pendingHandshakes{limit: 8}, &remoteConn{address: "192.0.2.1"}
-	handshakes.add(member)
+	const limit = 8
+	handshakes, member := new(pendingHandshakes), &remoteConn{address: "192.0.2.1"}
+	handshakes.add(member, limit)
 	for range 100 {
-		handshakes.add(&remoteConn{address: "192.0.2.2"})
+		handshakes.add(&remoteConn{address: "192.0.2.2"}, limit)
 	}
-	if member.isClosed || len(handshakes.conns) != handshakes.limit {
+	if member.isClosed || len(handshakes.conns) != limit {
 		t.Errorf("%d handshakes are pending, and the other source's is closed: %t", len(handshakes.conns), member.isClosed)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/adversary"
 	"github.com/baltra/dasnet/internal/devnet/conditions"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/node/producer"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/storage"
@@ -34,7 +35,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node := plan.FromNodeID(self)
 	if !conditions.AffectsServer(config.Plan.Timeline, node) {
-		return runRole(ctx, config)
+		return runRole(ctx, config, node)
 	}
 	injector := conditions.NewInjector(config.Plan.Timeline, config.Service.Network, node)
 	endpoint := injector.GetEndpoint(node)
@@ -45,26 +46,32 @@ func Run(ctx context.Context, config Config) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return followEvents(ctx) })
-	group.Go(func() error { return runRole(ctx, config) })
+	group.Go(func() error { return runRole(ctx, config, node) })
 	return group.Wait()
 }
 
-func runRole(ctx context.Context, config Config) error {
-	runtime, err := service.Open(config.Service, config.Service.Key.Role)
+func runRole(ctx context.Context, config Config, node scenario.Node) error {
+	role := config.Service.Key.Role
+	if isMalicious := config.Plan.Timeline.IsMalicious(node); isMalicious || role == roster.RoleProducer {
+		runtime, err := service.Open(config.Service, role)
+		if err != nil {
+			return err
+		}
+		defer runtime.Close()
+		if isMalicious {
+			return runAdversary(ctx, runtime, config)
+		}
+		return producer.Run(ctx, runtime, producer.Options{})
+	}
+	host, err := service.OpenHost(config.Service, role)
 	if err != nil {
 		return err
 	}
-	defer runtime.Close()
-	switch {
-	case config.Plan.Timeline.IsMalicious(plan.FromNodeID(runtime.Self)):
-		return runAdversary(ctx, runtime, config)
-	case runtime.Self.Role == roster.RoleProducer:
-		return producer.Run(ctx, runtime, producer.Options{})
-	case runtime.Self.Role == roster.RoleStorage:
-		return storage.Run(ctx, runtime, storage.Options{})
-	default:
-		return relay.Run(ctx, runtime, config.Relay)
+	defer host.Close()
+	if role == roster.RoleStorage {
+		return storage.RunHost(ctx, host, storage.Options{})
 	}
+	return relay.RunHost(ctx, host, config.Relay)
 }
 
 func runAdversary(ctx context.Context, runtime *service.Runtime, config Config) (err error) {

@@ -75,21 +75,12 @@ type Relay struct {
 	hops    *circuit.Hops
 	uploads *upload.Router
 
-	frontend    *frontend.Frontend
-	evidence    *evidence.Broadcaster
-	rejections  *voting.RejectionCollector
-	becameReady chan struct{}
-	yield       func()
-}
-
-// Run runs a relay until ctx ends.
-func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
-	relay, err := New(runtime)
-	if err != nil {
-		return err
-	}
-	// A refused connection costs less than a handshake, and after an outage every light node is dialing.
-	return relay.serveAfter(ctx, relay.becameReady, options, relay.ServeClient)
+	frontend   *frontend.Frontend
+	evidence   *evidence.Broadcaster
+	rejections *voting.RejectionCollector
+	// onReady is called whenever the relay is found ready.
+	onReady func()
+	yield   func()
 }
 
 // New opens the relay's data and registers its handlers on runtime.Mesh.
@@ -104,7 +95,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)
 	}
-	r := &Relay{runtime: runtime, shards: shards, becameReady: make(chan struct{}, 1), yield: goruntime.Gosched}
+	r := &Relay{runtime: runtime, shards: shards, onReady: func() {}, yield: goruntime.Gosched}
 	r.replica, err = dispersal.NewReplica(runtime, shards, dispersal.Events{
 		OnHeader:           r.handleRecord,
 		OnCertificate:      func(record ledger.Record) { r.voter.HandleCertificate(record) },
@@ -158,31 +149,6 @@ func (r *Relay) reportDownRelays() {
 	r.frontend.UpdateDownRelays(func() wire.Bitmap { return r.monitor.GetTable().DownRelays })
 }
 
-// Serve runs the relay until ctx ends, and calls serveClient for each light node's connection, also before the relay is ready.
-func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lightlink.Conn)) error {
-	start := make(chan struct{}, 1)
-	timing.SendSignal(start)
-	return r.serveAfter(ctx, start, options, serveClient)
-}
-
-func (r *Relay) serveAfter(ctx context.Context, start chan struct{}, options Options, serveClient func(lightlink.Conn)) error {
-	listen, err := frontend.PrepareListener(r.runtime, options)
-	if err != nil {
-		return err
-	}
-	r.frontend.SetMaxClientCount(options.MaxClientCount)
-	return r.runtime.Run(ctx, r.listTasks(func(ctx context.Context) error {
-		if !timing.WaitForSignal(ctx, start) {
-			return nil
-		}
-		listener, err := listen()
-		if err != nil {
-			return err
-		}
-		return r.frontend.Serve(ctx, listener, serveClient)
-	})...)
-}
-
 // ListTasks returns the tasks that Run runs, for a caller that owns the mesh and the listener.
 func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 	return r.listTasks(func(ctx context.Context) error { return r.frontend.Serve(ctx, listener, r.ServeClient) })
@@ -192,7 +158,7 @@ func (r *Relay) ListTasks(listener net.Listener) []func(context.Context) error {
 type task = func(context.Context) error
 
 func (r *Relay) listTasks(acceptClients task) []task {
-	tasks := []task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run, r.evidence.Run, acceptClients}
+	tasks := []task{r.shards.Run, r.replica.Run, r.voter.Run, r.rejections.Run, r.pool.Run, r.evidence.Run, r.announceLink, acceptClients}
 	for _, run := range []func(context.Context){
 		r.rounds.Run, r.history.Run, r.hops.Run,
 		func(ctx context.Context) { r.monitor.Run(ctx, r.yield) },
@@ -202,6 +168,20 @@ func (r *Relay) listTasks(acceptClients task) []task {
 		tasks = append(tasks, func(ctx context.Context) error { run(ctx); return nil })
 	}
 	return tasks
+}
+
+// announceLink tells the light nodes of the link that ends this epoch.
+func (r *Relay) announceLink(ctx context.Context) error {
+	for {
+		chain, changed := r.runtime.Chain.Get()
+		if links := chain.ListLinks(r.runtime.Network.Epoch); len(links) > 0 {
+			r.frontend.AnnounceLink(links[0].Summary())
+			return nil
+		}
+		if !timing.WaitForSignal(ctx, changed) {
+			return nil
+		}
+	}
 }
 
 // ServeClient serves one light node until its connection ends.
@@ -232,6 +212,6 @@ func (r *Relay) updateHealth() {
 	r.frontend.SetReady(isReady)
 	r.runtime.SetReady(isReady)
 	if isReady {
-		timing.SendSignal(r.becameReady)
+		r.onReady()
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/server/transition"
 	"github.com/baltra/dasnet/internal/server/voting"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -65,7 +66,12 @@ type node struct {
 	writes         writeLimiter
 }
 
-// Run runs a storage node until ctx is cancelled. The caller closes runtime.
+// RunHost runs a storage node in each epoch that lists it, until ctx is cancelled. The caller closes host.
+func RunHost(ctx context.Context, host *service.Host, options Options) error {
+	return transition.Run(ctx, host, func(runtime *service.Runtime) ([]service.Task, error) { return NewTasks(runtime, options) })
+}
+
+// Run runs a storage node in one epoch until ctx is cancelled. The caller closes runtime.
 func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	tasks, err := NewTasks(runtime, options)
 	if err != nil {

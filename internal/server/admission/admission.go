@@ -28,6 +28,8 @@ const (
 	// ReservedHeadersPerHeight further undecided headers are admitted if they
 	// arrive with block data.
 	ReservedHeadersPerHeight = 2
+	// maxUncertifiedStartCount bounds the heights that the producer can use up before the first certificate of an epoch that follows a link.
+	maxUncertifiedStartCount = 4096
 )
 
 // Origin is the way in which a record reached this node.
@@ -295,6 +297,9 @@ func (a *Controller) getHeightLimit(c Candidate) uint64 {
 	case c.Record.Certificate != nil, head > 0 && c.Origin != OriginLocal:
 		// Withheld and rejected blocks use up heights without advancing the head.
 		return max(header.GetHeightLimit(a.network, head, a.ledger.HeadAge()), relayHead+header.HeightWindow, a.offers.startHeightLimit)
+	case head == 0 && relayHead == 0 && a.network.FirstHeight > 0:
+		// A link fixes where its epoch starts. Lost blocks are offered with their certificates.
+		return min(max(a.ledger.FindHeightBelow(math.MaxUint64), a.getTermHeight(), a.network.FirstHeight), a.network.FirstHeight+maxUncertifiedStartCount) + header.HeightWindow
 	case head == 0 && relayHead == 0 && !c.FromProducer:
 		return header.MaxHeight // Every disk may have been wiped: light nodes offer any height.
 	case head == 0 && relayHead == 0:

@@ -35,6 +35,7 @@ func (r *Replica) storeCandidate(c admission.Candidate) (ledger.Record, ledger.F
 	}
 	if added.Has(ledger.FlagCertified) {
 		r.downloads.UpdateCredit()
+		r.reportStart(record)
 	}
 	if added.Has(ledger.FlagRejected) {
 		r.downloads.Cancel(record.Header.Hash())

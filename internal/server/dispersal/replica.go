@@ -7,6 +7,7 @@
 package dispersal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/admission"
+	"github.com/baltra/dasnet/internal/server/agreement"
 	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
@@ -104,6 +106,7 @@ type Replica struct {
 	offerVerifier     *offerVerifier
 
 	terms     *term.Server
+	agreement *agreement.Server
 	witnesses *witness.Client
 	flushes   flushTable
 	runID     uint64 // random
@@ -153,7 +156,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	if err := r.checkRoster(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
-	if err := r.serveTerms(); err != nil {
+	if err := cmp.Or(r.serveTerms(), r.joinAgreement(ledgerDirectory, shards.GetDirectory())); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
 	r.witnesses = witness.NewClient(runtime.Network, runtime.Mesh, r.serveWitnessRequest)
@@ -185,6 +188,9 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(func() { r.fraudFiles.LoadRows(r.downloads.RestoreMisencoded) })
 	r.syncer.Start()
+	if r.runtime.Self.Role == roster.RoleStorage {
+		r.startTask(func() { r.agreement.Run(r.ctx) })
+	}
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runOfferWriter)
 	r.startTask(func() { r.runtime.RunWatchdog(r.ctx, func() { r.ledger.Oldest() }) })

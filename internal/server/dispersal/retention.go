@@ -2,9 +2,11 @@ package dispersal
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/server/admission"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -27,6 +29,9 @@ func (r *Replica) isFileRetained(key shardstore.Key, retention time.Duration) bo
 func (r *Replica) renewRetention(record ledger.Record) error {
 	if record.Certificate == nil || r.ledger.GetAge(record) <= witness.GetReceiptMargin(r.runtime.Network) {
 		return nil
+	}
+	if r.runtime.Epoch.IsClosedFor(service.GetRenewalPeriod(r.runtime.Network)) {
+		return transport.WithCode(witness.CodePruned, fmt.Errorf("epoch %d has ended and renews no retention", r.runtime.Network.Epoch))
 	}
 	if !r.renewalTokens.Allow() {
 		r.runtime.CountDrop("renewal_rate_limit")

@@ -25,7 +25,10 @@ func (r *Replica) newSyncer() *headersync.Syncer {
 		},
 		OnSummary: r.reconcileSummary,
 		CopyTerm: func(ctx context.Context, peer roster.NodeID, isCurrent bool) error {
-			return r.terms.CopyState(ctx, peer, isCurrent)
+			if err := r.terms.CopyState(ctx, peer, isCurrent); err != nil {
+				return err
+			}
+			return r.agreement.CopyState(ctx, peer, isCurrent)
 		},
 		OnReady: func() { SaveRosterDigest(r.runtime) },
 	})

@@ -30,17 +30,25 @@ func (r *Replica) listReportedHeaders(firstHeight uint64, limit int) (headers []
 }
 
 // IsAdmittedByTerm reports whether this server may cast a first vote for a header in its ledger, or witness it.
-// No term stops the recovery of a block that was available.
+// The end of the epoch restricts it like a term. Neither stops the recovery of a block that was available.
 func (r *Replica) IsAdmittedByTerm(blockHeader header.Header) bool {
-	return r.terms.Admits(blockHeader) || r.WasCertified(blockHeader.Hash())
+	return r.terms.Admits(blockHeader) && r.isAdmittedByEpoch(blockHeader) || r.WasCertified(blockHeader.Hash())
 }
 
-// fenceProducer refuses an uncertified header of a superseded producer process. The same header is admitted
-// from any other source, so that it can be verified and rejected.
+// fenceProducer refuses an uncertified header of a superseded producer process, or beyond the end of the epoch.
+// The same header is admitted from any other source, so that it can be verified and rejected.
 func (r *Replica) fenceProducer(c admission.Candidate) error {
-	if c.FromProducer && c.Record.Certificate == nil && r.terms.CheckHeader(c.Record.Header) != nil {
-		r.runtime.CountDrop("header_term")
-		return &admission.RefusalError{Height: c.Record.Header.Height, Reason: "header_term"}
+	var reason string
+	switch {
+	case !c.FromProducer || c.Record.Certificate != nil:
+		return nil
+	case r.terms.CheckHeader(c.Record.Header) != nil:
+		reason = "header_term"
+	case !r.isAdmittedByEpoch(c.Record.Header):
+		reason = "header_epoch"
+	default:
+		return nil
 	}
-	return nil
+	r.runtime.CountDrop(reason)
+	return &admission.RefusalError{Height: c.Record.Header.Height, Reason: reason}
 }

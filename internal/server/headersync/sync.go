@@ -46,7 +46,7 @@ const (
 // record starts a new retention window, so without the peers' pruned height
 // nodes with empty disks would pass expired records on indefinitely.
 func (s *Syncer) getSyncFloor() uint64 {
-	return max(s.Ledger.GetAdmissionFloor(), s.GetPeerPrunedHeight())
+	return max(s.Ledger.GetAdmissionFloor(), s.GetPeerPrunedHeight(), max(s.Runtime.Network.FirstHeight, 1)-1)
 }
 
 // runSync catches up, closes Ready, and then compares history with peers forever.

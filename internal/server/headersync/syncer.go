@@ -31,7 +31,7 @@ type Config struct {
 	StoreRecord func(ledger.Record) error
 	// OnSummary reports each entry of an inventory of peer, after its record was fetched. head is the higher of the two heads.
 	OnSummary func(peer roster.NodeID, summary ledger.Summary, head uint64)
-	// CopyTerm fetches the term of peer, whose tip reported isCurrent.
+	// CopyTerm fetches the term of peer and its promises about the end of the epoch. isCurrent is from its tip.
 	CopyTerm func(ctx context.Context, peer roster.NodeID, isCurrent bool) error
 	// OnReady follows the first catch-up.
 	OnReady func()

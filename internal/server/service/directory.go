@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -67,15 +68,39 @@ type directoryMarker struct {
 // Claim marks an unmarked directory as the data of owner, such as "storage-7"
 // or "light", in network. It fails if the directory is marked otherwise.
 func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
+	return markedDirectory{l.path}.claim(network, owner)
+}
+
+// markedDirectory is a locked directory, or one below it.
+type markedDirectory struct{ path string }
+
+// IsClaimed reports whether the directory at path has a marker.
+func IsClaimed(path string) bool {
+	_, err := os.Stat(markedDirectory{path}.getMarkerPath())
+	return err == nil
+}
+
+// claimDirectory is DirectoryLock.Claim, and creates the directory durably if needed.
+func claimDirectory(path string, network *roster.Network, owner string) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		parent := filepath.Dir(path)
+		if err := cmp.Or(os.MkdirAll(path, 0o700), atomicfile.SyncDirectory(parent), atomicfile.SyncDirectory(filepath.Dir(parent))); err != nil {
+			return fmt.Errorf("create data directory: %w", err)
+		}
+	}
+	return cmp.Or(atomicfile.RemoveTemporaryFiles(path), markedDirectory{path}.claim(network, owner))
+}
+
+func (d markedDirectory) claim(network *roster.Network, owner string) error {
 	expected := directoryMarker{
 		Version:     directoryVersion,
 		NetworkName: network.Name,
 		NetworkID:   hex.EncodeToString(network.ID[:]),
 		Owner:       owner,
 	}
-	data, err := os.ReadFile(l.getMarkerPath())
+	data, err := os.ReadFile(d.getMarkerPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return l.writeMarker(expected)
+		return d.writeMarker(expected)
 	}
 	if err != nil {
 		return err
@@ -85,33 +110,33 @@ func (l *DirectoryLock) Claim(network *roster.Network, owner string) error {
 	isIncomplete := len(actual.NetworkID) != len(expected.NetworkID) || actual.Owner == ""
 	switch {
 	case err != nil, actual.Version == 0, actual.Version == expected.Version && isIncomplete:
-		return l.repairMarker(data, expected)
+		return d.repairMarker(data, expected)
 	case actual.Version != expected.Version:
-		return fmt.Errorf("data directory %s has format version %d, expected %d", l.path, actual.Version, expected.Version)
+		return fmt.Errorf("data directory %s has format version %d, expected %d", d.path, actual.Version, expected.Version)
 	case actual.NetworkID != expected.NetworkID:
 		return fmt.Errorf("data directory %s belongs to network %q (ID %s), not to network %q (ID %s); "+
 			"if it does belong to this network, %s is damaged: delete that file and start again",
-			l.path, actual.NetworkName, actual.NetworkID, expected.NetworkName, expected.NetworkID, l.getMarkerPath())
+			d.path, actual.NetworkName, actual.NetworkID, expected.NetworkName, expected.NetworkID, d.getMarkerPath())
 	case actual.Owner != expected.Owner:
-		return fmt.Errorf("data directory %s belongs to node %s, not to node %s", l.path, actual.Owner, expected.Owner)
+		return fmt.Errorf("data directory %s belongs to node %s, not to node %s", d.path, actual.Owner, expected.Owner)
 	}
 	return nil
 }
 
-func (l *DirectoryLock) getMarkerPath() string { return filepath.Join(l.path, markerFileName) }
+func (d markedDirectory) getMarkerPath() string { return filepath.Join(d.path, markerFileName) }
 
-func (l *DirectoryLock) writeMarker(marker directoryMarker) error {
+func (d markedDirectory) writeMarker(marker directoryMarker) error {
 	data, err := json.Marshal(marker)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(l.getMarkerPath(), append(data, '\n'), 0o600)
+	return atomicfile.Write(d.getMarkerPath(), append(data, '\n'), 0o600)
 }
 
 // repairMarker replaces a corrupt marker if that cannot adopt another node's data: corruptData
 // still names the expected network and owner, or the directory holds no data.
-func (l *DirectoryLock) repairMarker(corruptData []byte, expected directoryMarker) error {
-	files, err := os.ReadDir(l.path)
+func (d markedDirectory) repairMarker(corruptData []byte, expected directoryMarker) error {
+	files, err := os.ReadDir(d.path)
 	if err != nil {
 		return err
 	}
@@ -121,9 +146,9 @@ func (l *DirectoryLock) repairMarker(corruptData []byte, expected directoryMarke
 	namesNetwork := bytes.Contains(corruptData, []byte(expected.NetworkID))
 	namesOwner := bytes.Contains(corruptData, []byte(strconv.Quote(expected.Owner)))
 	if !hasData || namesNetwork && namesOwner {
-		return l.writeMarker(expected)
+		return d.writeMarker(expected)
 	}
 	return fmt.Errorf("data directory marker %s is malformed: if the directory belongs to node %s of network %q, "+
 		"delete that file and start again; otherwise use another --data-dir",
-		l.getMarkerPath(), expected.Owner, expected.NetworkName)
+		d.getMarkerPath(), expected.Owner, expected.NetworkName)
 }

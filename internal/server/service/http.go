@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,11 +11,10 @@ import (
 	"net/http/pprof"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 )
 
 const (
@@ -24,7 +22,6 @@ const (
 	DefaultHTTPAddress = "127.0.0.1:0"
 
 	maxAPIConnectionCount = 2048
-	metricsWriteTimeout   = 30 * time.Second
 )
 
 // HTTPServer serves /metrics, /healthz, /readyz and the routes added to Mux.
@@ -37,12 +34,9 @@ type HTTPServer struct {
 	server   *http.Server
 	drops    *prometheus.CounterVec
 	tasks    []func(context.Context)
-	ready    atomic.Bool
-	// unreadyCause is what /readyz reports while ready is false. It may be nil or point to nil.
-	unreadyCause atomic.Pointer[error]
-	// checkRoster, if set, overrides ready with its error.
-	checkRoster func() error
-	watchdog    watchdog
+	health   atomic.Pointer[health]
+	// getFallback, if set, returns the routes and metrics that are served beside Mux and Metrics. They may be nil.
+	getFallback func() (*http.ServeMux, prometheus.Gatherer)
 }
 
 // NewHTTPServer binds address. An empty address selects DefaultHTTPAddress and
@@ -54,39 +48,58 @@ func NewHTTPServer(address string) (*HTTPServer, error) {
 	}
 	address = net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
 	s := &HTTPServer{Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry()}
+	s.health.Store(new(health))
 	registerBuildInfo(s.Metrics)
 	s.drops = registerDropCounter(s.Metrics)
 	s.listener, err = Listen(address, maxAPIConnectionCount, s.CountDrop)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", address, err)
 	}
-	s.server = newCountingServer(http.HandlerFunc(s.routeRequest), slog.Default(), s.CountDrop)
+	s.server = newCountingServer(s, slog.Default(), s.CountDrop)
 	s.Metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ready", Help: "1 if /readyz answers 200, otherwise 0."}, s.getReadyMetric),
 	)
-	metrics := promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{DisableCompression: true})
-	s.Mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(metricsWriteTimeout))
-		metrics.ServeHTTP(writer, request)
-	})
-	s.Mux.HandleFunc("GET /healthz", s.serveHealth)
-	s.Mux.HandleFunc("GET /readyz", s.serveReadiness)
+	registerStatusRoutes(s.Mux, prometheus.GathererFunc(s.gatherMetrics), s.health.Load)
 	return s, nil
 }
 
-func (s *HTTPServer) routeRequest(writer http.ResponseWriter, request *http.Request) {
-	if s.Mux.ServeHTTP(writer, request); request.Pattern == "" {
+func (s *HTTPServer) gatherMetrics() ([]*dto.MetricFamily, error) {
+	if s.getFallback != nil {
+		if _, other := s.getFallback(); other != nil {
+			return prometheus.Gatherers{s.Metrics, other}.Gather()
+		}
+	}
+	return s.Metrics.Gather()
+}
+
+// ServeHTTP passes request to its route.
+func (s *HTTPServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if s.selectMux(request).ServeHTTP(writer, request); request.Pattern == "" {
 		s.CountDrop("unknown_route")
 	}
+}
+
+// selectMux returns Mux, unless only the fallback has a route for request.
+func (s *HTTPServer) selectMux(request *http.Request) *http.ServeMux {
+	hasRoute := func(mux *http.ServeMux) bool {
+		_, pattern := mux.Handler(request)
+		return pattern != ""
+	}
+	if s.getFallback != nil && !hasRoute(s.Mux) {
+		if other, _ := s.getFallback(); other != nil && hasRoute(other) {
+			return other
+		}
+	}
+	return s.Mux
 }
 
 // Address returns the bound host:port.
 func (s *HTTPServer) Address() string { return s.listener.Addr().String() }
 
 // SetReady sets whether /readyz answers 200 or, as initially, 503.
-func (s *HTTPServer) SetReady(ready bool) { s.ready.Store(ready) }
+func (s *HTTPServer) SetReady(ready bool) { s.health.Load().ready.Store(ready) }
 
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
 func (s *HTTPServer) CountDrop(reason string) { s.drops.WithLabelValues(reason).Inc() }
@@ -137,49 +150,8 @@ func WriteError(writer http.ResponseWriter, statusCode int, err error) {
 	WriteJSON(writer, statusCode, map[string]string{"error": err.Error()})
 }
 
-func (s *HTTPServer) serveHealth(writer http.ResponseWriter, _ *http.Request) {
-	writeCheckResult(writer, s.watchdog.checkProbe(livenessTimeout))
-}
-
-func writeCheckResult(writer http.ResponseWriter, err error) {
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = fmt.Fprintln(writer, "ok")
-}
-
-func (s *HTTPServer) checkReadiness() error {
-	if err := s.watchdog.checkProbe(readinessTimeout); err != nil {
-		return fmt.Errorf("not ready: %w", err)
-	}
-	if s.checkRoster != nil {
-		if err := s.checkRoster(); err != nil {
-			return fmt.Errorf("not ready: %w", err)
-		}
-	}
-	if s.ready.Load() {
-		return nil
-	}
-	if cause := s.getUnreadyCause(); cause != nil {
-		return fmt.Errorf("not ready: %w", cause)
-	}
-	return errors.New("not ready")
-}
-
-func (s *HTTPServer) getUnreadyCause() error {
-	if cause := s.unreadyCause.Load(); cause != nil {
-		return *cause
-	}
-	return nil
-}
-
-func (s *HTTPServer) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	writeCheckResult(writer, s.checkReadiness())
-}
-
 func (s *HTTPServer) getReadyMetric() float64 {
-	if s.checkReadiness() == nil {
+	if s.health.Load().checkReadiness() == nil {
 		return 1
 	}
 	return 0

@@ -13,9 +13,6 @@ func (s *HTTPServer) TruncateRequestTargets(prefix string, maxLength int) {
 	s.listener = truncatingListener{s.listener, prefix, maxLength}
 }
 
-// HTTPServer returns the server behind Mux.
-func (r *Runtime) HTTPServer() *HTTPServer { return r.httpServer }
-
 type truncatingListener struct {
 	net.Listener
 	prefix    string

@@ -18,26 +18,34 @@ const (
 	maxFailedPathCheckCount = 3
 )
 
-// RequirePath makes Run fail if the file or directory at path is deleted or replaced,
-// because writes to its open files would still succeed. Call it before Run.
-func (r *Runtime) RequirePath(path string) error {
+// requiredPaths holds open files that must stay at their paths.
+type requiredPaths []*os.File
+
+func (p *requiredPaths) addPath(path string) error {
 	file, err := os.Open(path) // The descriptor prevents the reuse of the inode number.
 	if err == nil {
-		r.requiredFiles = append(r.requiredFiles, file)
+		*p = append(*p, file)
 	}
 	return err
 }
 
-func (r *Runtime) watchRequiredPaths(ctx context.Context) error {
+// watchPaths fails if a path is deleted or replaced before ctx ends.
+func (p requiredPaths) watchPaths(ctx context.Context, dataDirectory string) error {
 	for failedCount := 0; timing.WaitForTick(ctx, pathCheckInterval); {
-		if index := slices.IndexFunc(r.requiredFiles, isUnlinked); index < 0 {
+		if index := slices.IndexFunc(p, isUnlinked); index < 0 {
 			failedCount = 0
 		} else if failedCount++; failedCount == maxFailedPathCheckCount {
 			return fmt.Errorf("%s was deleted or replaced while the server was running: start the server again when no other process modifies %s",
-				r.requiredFiles[index].Name(), r.DataDirectory)
+				p[index].Name(), dataDirectory)
 		}
 	}
 	return nil
+}
+
+func (p requiredPaths) close() {
+	for _, file := range p {
+		_ = file.Close()
+	}
 }
 
 // isUnlinked reports whether the path of file is absent or names another file. Other errors are inconclusive.

@@ -50,14 +50,14 @@ func TestOnlyAnUnlinkedPathStopsAServer(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			runtime, path := new(Runtime), filepath.Join(t.TempDir(), "ledger")
-			defer runtime.Close()
+			defer runtime.requiredPaths.close()
 			if err := errors.Join(os.Mkdir(path, 0o700), runtime.RequirePath(path), os.Rename(path, path+".saved")); err != nil {
 				t.Fatal(err)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			result := make(chan error, 1)
-			go func() { result <- runtime.watchRequiredPaths(ctx) }()
+			go func() { result <- runtime.requiredPaths.watchPaths(ctx, runtime.DataDirectory) }()
 			if err := test.replacePath(path, path+".saved"); err != nil {
 				t.Error(err)
 			}

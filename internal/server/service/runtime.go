@@ -1,51 +1,15 @@
-// Package service provides what every node process needs besides its role: a
-// locked data directory, the mesh, logs, metrics and health routes.
 package service
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
-	"os"
-	"time"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
-
-// Config holds the parameters of a server. Open fills in the defaults.
-type Config struct {
-	Network *roster.Network
-	Key     *roster.PrivateKey
-	// DataDirectory is created if absent.
-	DataDirectory string
-	// ListenAddress accepts server links. It defaults to the roster address.
-	ListenAddress string
-	// HTTPAddress is passed to NewHTTPServer. In a Runtime it is the bound address.
-	HTTPAddress string
-	// Profiling serves /debug/pprof/; see HTTPServer.EnableProfiling.
-	Profiling bool
-	// Logger defaults to discarding.
-	Logger *slog.Logger
-	// Dial opens server links. nil selects TCP.
-	Dial transport.DialFunc
-	// WrapListener, if set, decorates the listener of server links.
-	WrapListener func(net.Listener) net.Listener
-	// Reloader collects what the role reloads on SIGHUP. The caller delivers the signal.
-	Reloader *Reloader
-	// Now is the wall clock for retention. It defaults to time.Now.
-	Now func() time.Time
-	// Version is the program's version, which status requests return.
-	Version string
-}
 
 // ManagedMesh is a mesh whose lifetime a Runtime controls.
 type ManagedMesh interface {
@@ -55,173 +19,150 @@ type ManagedMesh interface {
 	GetStatistics() transport.Statistics
 }
 
-// Runtime is an opened server. A role registers its handlers, routes and
-// metrics, then calls Run.
+// Runtime is a server in one epoch. A role registers its handlers, routes and metrics, and returns its tasks.
 type Runtime struct {
 	Config
-	Self roster.NodeID
+	*Host
+	Epoch Epoch
+	Self  roster.NodeID
 	// Mesh may be replaced by a wrapper before the role uses it.
 	Mesh    transport.Mesh
 	Mux     *http.ServeMux
 	Metrics *prometheus.Registry
-	// LightTraffic counts a relay's links to light nodes, for the trace.
-	LightTraffic traffic.Counter
 
-	lock        *DirectoryLock
-	httpServer  *HTTPServer
-	managedMesh ManagedMesh
-	stages      *prometheus.HistogramVec
-	trace       trace
-
-	requiredFiles []*os.File // see RequirePath
+	managedMesh   ManagedMesh
+	health        *health
+	requiredPaths requiredPaths
+	ownsHost      bool
 }
 
-// Open checks that config.Key belongs to a member with the given role, locks
-// the data directory and binds the ports. It sets the process's garbage
-// collection target unless GOGC is set. The caller must call Close.
+// Open returns a Runtime that has a Host of its own, for a process that stays in one epoch: the latest one
+// that lists config.Key. The caller must call Close. Package transition runs a process that follows the chain.
 func Open(config Config, role roster.Role) (*Runtime, error) {
-	configureCollector(role)
-	r, err := OpenWithMesh(config, role, nil)
-	if err == nil {
-		r.httpServer.WatchDisk(r.DataDirectory)
-	}
-	return r, err
-}
-
-// OpenWithMesh is Open with a mesh that the caller built, and without disk metrics. A nil mesh selects TCP.
-func OpenWithMesh(config Config, role roster.Role, mesh ManagedMesh) (*Runtime, error) {
-	if config.Key.Role != role {
-		return nil, fmt.Errorf("the key has role %v, expected role %v", config.Key.Role, role)
-	}
-	self, err := config.Network.IdentifyKey(config.Key)
+	h, err := OpenHost(config, role)
 	if err != nil {
 		return nil, err
 	}
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("node", self.String())
-	config.Reloader = cmp.Or(config.Reloader, new(Reloader))
-	if config.Now == nil {
-		config.Now = time.Now
+	return h.openOnlyRuntime(nil)
+}
+
+// OpenWithMesh is Open with a mesh that the caller built, and without disk metrics.
+func OpenWithMesh(config Config, role roster.Role, mesh ManagedMesh) (*Runtime, error) {
+	h, err := NewHost(config, role)
+	if err != nil {
+		return nil, err
 	}
-	r := &Runtime{Config: config, Self: self, managedMesh: mesh}
-	if err := r.acquireResources(); err != nil {
+	return h.openOnlyRuntime(mesh)
+}
+
+func (h *Host) openOnlyRuntime(mesh ManagedMesh) (*Runtime, error) {
+	chain, _ := h.Chain.Get()
+	network := chain.Latest()
+	for _, candidate := range chain.Networks() {
+		if h.FindKey(candidate) != nil {
+			network = candidate
+		}
+	}
+	r := &Runtime{Host: h, Mux: h.Mux, Metrics: h.Metrics, managedMesh: mesh, health: h.httpServer.health.Load(), ownsHost: true}
+	err := r.initialize(network)
+	if err == nil && mesh == nil {
+		err = h.BindAddresses(network)
+	}
+	if err != nil {
 		r.Close()
 		return nil, err
 	}
+	h.SetActive(r)
 	return r, nil
 }
 
-func (r *Runtime) acquireResources() (err error) {
-	if r.lock, err = LockDirectory(r.DataDirectory); err != nil {
+// OpenRuntime returns the Runtime of an epoch for which FindKey has a result. The caller must call Close.
+func (h *Host) OpenRuntime(network *roster.Network) (*Runtime, error) {
+	r := &Runtime{Host: h, Mux: http.NewServeMux(), Metrics: prometheus.NewRegistry(), health: new(health)}
+	if err := r.initialize(network); err != nil {
+		r.Close()
+		return nil, err
+	}
+	registerStatusRoutes(r.Mux, r.Metrics, func() *health { return r.health })
+	h.runtimes.Store(network.Epoch, r)
+	return r, nil
+}
+
+func (r *Runtime) initialize(network *roster.Network) (err error) {
+	r.Config = r.Host.Config
+	r.Network, r.DataDirectory, r.Epoch = network, r.GetEpochDirectory(network), Epoch{number: network.Epoch, chain: r.Chain}
+	if key := r.FindKey(network); key != nil {
+		r.Key = key
+	}
+	if r.Self, err = network.IdentifyKey(r.Key); err != nil {
 		return err
 	}
-	if err := r.RequirePath(r.lock.file.Path()); err != nil {
+	if r.Logger = r.Logger.With("node", r.Self.String()); !r.Epoch.isRoot() {
+		r.Logger = r.Logger.With("epoch", network.Epoch)
+	}
+	if err := claimDirectory(r.DataDirectory, network, r.Self.String()); err != nil {
 		return err
 	}
-	if err := r.lock.Claim(r.Network, r.Self.String()); err != nil {
-		return err
-	}
-	if r.httpServer, err = NewHTTPServer(r.HTTPAddress); err != nil {
-		return err
-	}
-	if r.Profiling {
-		r.httpServer.EnableProfiling()
-	}
-	r.HTTPAddress, r.Mux, r.Metrics = r.httpServer.Address(), r.httpServer.Mux, r.httpServer.Metrics
-	r.httpServer.SetLogger(r.Logger)
-	r.stages = registerStageHistogram(r.Metrics)
-	r.Mux.Handle("GET "+TraceRoute, &r.trace)
 	if r.managedMesh == nil {
-		if r.managedMesh, err = r.openTCPMesh(); err != nil {
+		node, err := transport.NewNode(transport.Config{
+			Network: network, Key: r.Key, Port: r.Port, Dial: r.newMemberDial(network), Logger: r.Logger, CountDrop: r.CountDrop,
+		})
+		if err != nil {
 			return err
 		}
+		r.managedMesh = node
 	}
-	r.Mesh = r.managedMesh
-	r.httpServer.checkRoster = func() error { return r.managedMesh.GetStatistics().RosterError }
+	r.Mesh, r.health.checkRoster = r.managedMesh, r.CheckRoster
 	registerMeshMetrics(r.Metrics, r.managedMesh)
-	registerQuorumMargins(r.Metrics, r.Network, r.managedMesh)
+	registerQuorumMargins(r.Metrics, network, r.managedMesh)
 	return nil
 }
 
-func (r *Runtime) openTCPMesh() (ManagedMesh, error) {
-	member, _ := r.Network.GetMember(r.Self)
-	r.ListenAddress = cmp.Or(r.ListenAddress, member.Address)
-	// Links send their own keepalives.
-	listenConfig := net.ListenConfig{KeepAlive: -1}
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", r.ListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("cannot accept server links on %s: %w", r.ListenAddress, err)
-	}
-	if r.WrapListener != nil {
-		listener = r.WrapListener(listener)
-	}
-	node, err := transport.NewNode(transport.Config{
-		Network: r.Network, Key: r.Key, Listener: listener, Dial: r.Dial, Logger: r.Logger, CountDrop: r.CountDrop,
-	})
-	if err != nil {
-		_ = listener.Close()
-		return nil, err
-	}
-	return node, nil
-}
+// CheckRoster returns transport.Statistics.RosterError.
+func (r *Runtime) CheckRoster() error { return r.managedMesh.GetStatistics().RosterError }
 
-// SetReady sets whether /readyz answers 200. A new Runtime is not ready.
-func (r *Runtime) SetReady(ready bool) { r.httpServer.SetReady(ready) }
+// SetReady sets whether /readyz answers 200 while this Runtime is active. A new Runtime is not ready.
+func (r *Runtime) SetReady(ready bool) { r.health.ready.Store(ready) }
 
-// IsReady reports whether /readyz answers 200.
-func (r *Runtime) IsReady() bool { return r.httpServer.checkReadiness() == nil }
+// IsReady reports whether /readyz answers 200 while this Runtime is active.
+func (r *Runtime) IsReady() bool { return r.health.checkReadiness() == nil }
 
 // SetUnreadyCause sets the error that /readyz reports while the server is not ready. nil clears it.
-func (r *Runtime) SetUnreadyCause(cause error) { r.httpServer.unreadyCause.Store(&cause) }
+func (r *Runtime) SetUnreadyCause(cause error) { r.health.unreadyCause.Store(&cause) }
 
 // GetUnreadyCause returns the latest argument of SetUnreadyCause.
-func (r *Runtime) GetUnreadyCause() error { return r.httpServer.getUnreadyCause() }
+func (r *Runtime) GetUnreadyCause() error { return r.health.getUnreadyCause() }
 
-// CountDrop increments dasnet_dropped_total. reason must be a constant.
-func (r *Runtime) CountDrop(reason string) { r.httpServer.CountDrop(reason) }
+// RequirePath makes Run fail if the file or directory at path is deleted or replaced,
+// because writes to its open files would still succeed. Call it before Run.
+func (r *Runtime) RequirePath(path string) error { return r.requiredPaths.addPath(path) }
 
-// InitializeDropCount exports dasnet_dropped_total for reason from 0, so that an alert sees its first increase.
-func (r *Runtime) InitializeDropCount(reason string) { r.httpServer.drops.WithLabelValues(reason) }
+// StartMesh lets the mesh dial and accept links. Run calls it too.
+func (r *Runtime) StartMesh() { r.managedMesh.Start() }
 
-// ObserveStage adds duration to dasnet_stage_seconds. stage must be a constant.
-func (r *Runtime) ObserveStage(stage string, duration time.Duration) {
-	r.stages.WithLabelValues(stage).Observe(duration.Seconds())
-}
-
-// Run starts the mesh, the HTTP server and tasks. When ctx ends or a task
+// Run starts the mesh and tasks, and the Host if the Runtime has its own. When ctx ends or a task
 // fails, it stops them all, waits for tasks and mesh handlers, and returns the
 // failure or nil. A task that returns nil stops nothing. Call Run at most once.
-func (r *Runtime) Run(ctx context.Context, tasks ...func(context.Context) error) error {
+func (r *Runtime) Run(ctx context.Context, tasks ...Task) error {
 	defer r.managedMesh.Close()
-	r.managedMesh.Start()
-	r.Logger.Info("server started", "network", r.Network.Name, "listen", r.ListenAddress, "http", r.HTTPAddress)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.httpServer.Run(groupContext) })
-	group.Go(func() error { return r.sampleTraffic(groupContext) })
-	group.Go(func() error { return r.watchRequiredPaths(groupContext) })
-	for _, task := range tasks {
-		group.Go(func() error {
-			if err := task(groupContext); err != nil && !errors.Is(err, groupContext.Err()) {
-				return err
-			}
-			return nil
-		})
+	r.StartMesh()
+	tasks = append(slices.Clip(tasks), func(ctx context.Context) error { return r.requiredPaths.watchPaths(ctx, r.DataDirectory) })
+	if !r.ownsHost {
+		return runTasks(ctx, tasks)
 	}
-	return group.Wait()
+	defer r.Port.Close()
+	r.AcceptLinks()
+	return r.Host.Run(ctx, tasks...)
 }
 
-// Close releases the ports and the data directory. It is idempotent.
+// Close closes the mesh, and the Host if the Runtime has its own. It is idempotent.
 func (r *Runtime) Close() {
+	r.runtimes.CompareAndDelete(r.Epoch.number, r)
 	if r.managedMesh != nil {
 		r.managedMesh.Close()
 	}
-	if r.httpServer != nil {
-		r.httpServer.Close()
-	}
-	for _, file := range r.requiredFiles {
-		_ = file.Close()
-	}
-	if r.lock != nil {
-		_ = r.lock.Close()
+	r.requiredPaths.close()
+	if r.ownsHost {
+		r.Host.Close()
 	}
 }

@@ -31,9 +31,9 @@ func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return newCountingServer(handler, logger, func(string) {})
 }
 
-// NewServer is the package's NewServer, with the runtime's logger and drop counter.
-func (r *Runtime) NewServer(handler http.Handler) *http.Server {
-	return newCountingServer(handler, r.Logger, r.CountDrop)
+// NewServer is the package's NewServer, with the host's logger and drop counter.
+func (h *Host) NewServer(handler http.Handler) *http.Server {
+	return newCountingServer(handler, h.Logger, h.CountDrop)
 }
 
 func newCountingServer(handler http.Handler, logger *slog.Logger, countDrop func(reason string)) *http.Server {

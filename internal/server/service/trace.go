@@ -49,21 +49,21 @@ type trace struct {
 
 // RecordStage notes the time at which the block at height first reached stage on this server, for the
 // devnet's report. stage must be a constant. A repeated call changes nothing and does not allocate.
-func (r *Runtime) RecordStage(stage string, height uint64) {
-	r.trace.addEvent(TraceEvent{Stage: stage, Height: height})
+func (h *Host) RecordStage(stage string, height uint64) {
+	h.trace.addEvent(TraceEvent{Stage: stage, Height: height})
 }
 
 // sampleTraffic runs until ctx ends.
-func (r *Runtime) sampleTraffic(ctx context.Context) error {
+func (h *Host) sampleTraffic(ctx context.Context) error {
 	timing.RunPeriodically(ctx, trafficSampleInterval, func() {
-		statistics := r.managedMesh.GetStatistics()
+		statistics := h.Port.GetStatistics()
 		event := TraceEvent{Traffic: map[string]uint64{}}
 		statistics.Traffic.AddTotals(event.Traffic, LinkServers)
-		r.LightTraffic.AddTotals(event.Traffic, LinkLight)
-		if r.Self.Role == roster.RoleRelay {
-			event.RelayWriteCount, event.RelayLinkCount = statistics.RelayWriteCount, statistics.RelayLinkCount
+		h.LightTraffic.AddTotals(event.Traffic, LinkLight)
+		if active := h.active.Load(); active != nil && h.Role == roster.RoleRelay {
+			event.RelayWriteCount, event.RelayLinkCount = statistics.RelayWriteCount, active.managedMesh.GetStatistics().RelayLinkCount
 		}
-		r.trace.addEvent(event)
+		h.trace.addEvent(event)
 	})
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestTraceServesEachStageOnceAndStaysBounded(t *testing.T) {
-	runtime := new(Runtime)
+	runtime := new(Host)
 	fetchEvents := func(after int) (events []TraceEvent) {
 		response := httptest.NewRecorder()
 		target := TraceRoute + "?after=" + strconv.Itoa(after)

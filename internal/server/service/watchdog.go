@@ -32,8 +32,8 @@ func (w *watchdog) checkProbe(timeout time.Duration) error {
 // Call it at most once.
 func (r *Runtime) RunWatchdog(ctx context.Context, probe func()) {
 	for timing.WaitForTick(ctx, watchdogInterval) {
-		r.httpServer.watchdog.probeStart.Store(new(time.Now()))
+		r.health.watchdog.probeStart.Store(new(time.Now()))
 		probe()
-		r.httpServer.watchdog.probeStart.Store(nil)
+		r.health.watchdog.probeStart.Store(nil)
 	}
 }

@@ -26,7 +26,7 @@ func TestBlockedServerIsNeitherReadyNorHealthy(t *testing.T) {
 			}
 		}
 		unblocked := make(chan struct{})
-		go (&Runtime{httpServer: server}).RunWatchdog(t.Context(), func() { <-unblocked })
+		go (&Runtime{health: server.health.Load()}).RunWatchdog(t.Context(), func() { <-unblocked })
 		time.Sleep(readinessTimeout / 2)
 		requireStatuses(http.StatusOK, http.StatusOK)
 		time.Sleep(readinessTimeout)

@@ -99,6 +99,9 @@ func Open(directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
+// GetDirectory returns the directory of Open.
+func (s *Store) GetDirectory() string { return s.directory }
+
 func (s *Store) getFileLock(key Key) *sync.RWMutex {
 	return &s.fileLocks[int(key.Hash[0])%len(s.fileLocks)]
 }

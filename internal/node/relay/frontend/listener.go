@@ -42,25 +42,27 @@ func (o Options) getMaxClientCount() int {
 	return cmp.Or(o.MaxClientCount, DefaultClientsPerCore*goruntime.GOMAXPROCS(0))
 }
 
-// PrepareListener checks options and that their address is free, and returns the function that listens on it.
-func PrepareListener(runtime *service.Runtime, options Options) (func() (net.Listener, error), error) {
-	address, err := getListenAddress(runtime.Network.Relays[runtime.Self.Index].LightURL, options)
-	if err != nil {
-		return nil, err
-	}
+// PrepareListener checks options, and returns the function that listens on a result of GetListenAddress.
+func PrepareListener(host *service.Host, options Options) (_ func(address string) (net.Listener, error), err error) {
 	if options.MaxClientCount < 0 {
 		return nil, fmt.Errorf("maximum client count %d is negative", options.MaxClientCount)
 	}
 	var tlsConfig *tls.Config
 	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		tlsConfig, err = loadTLSConfig(runtime, options.TLSCertificateFile, options.TLSKeyFile)
+		tlsConfig, err = loadTLSConfig(host, options.TLSCertificateFile, options.TLSKeyFile)
 		if err != nil {
 			return nil, err
 		}
 	}
 	maxConnectionCount := connectionsPerClient * options.getMaxClientCount()
-	listen := func() (net.Listener, error) {
-		listener, err := service.Listen(address, maxConnectionCount, runtime.CountDrop)
+	listen := host.Listen
+	if listen == nil {
+		listen = func(address string) (net.Listener, error) {
+			return service.Listen(address, maxConnectionCount, host.CountDrop)
+		}
+	}
+	return func(address string) (net.Listener, error) {
+		listener, err := listen(address)
 		if err != nil {
 			return nil, fmt.Errorf("listen for light nodes: %w", err)
 		}
@@ -68,21 +70,16 @@ func PrepareListener(runtime *service.Runtime, options Options) (func() (net.Lis
 			listener = tls.NewListener(listener, tlsConfig)
 		}
 		return listener, nil
-	}
-	probe, err := listen()
-	if err != nil {
-		return nil, err
-	}
-	return listen, probe.Close()
+	}, nil
 }
 
-// loadTLSConfig returns a configuration whose certificate is read again on each reload of runtime.
-func loadTLSConfig(runtime *service.Runtime, certificateFile, keyFile string) (*tls.Config, error) {
-	expiry := promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
+// loadTLSConfig returns a configuration whose certificate is read again on each reload.
+func loadTLSConfig(host *service.Host, certificateFile, keyFile string) (*tls.Config, error) {
+	expiry := promauto.With(host.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "dasnet_relay_tls_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which the TLS certificate in use expires.",
 	})
-	lifetime := promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
+	lifetime := promauto.With(host.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "dasnet_relay_tls_certificate_lifetime_seconds",
 		Help: "Length of the validity period of the TLS certificate in use.",
 	})
@@ -100,14 +97,15 @@ func loadTLSConfig(runtime *service.Runtime, certificateFile, keyFile string) (*
 	if err := loadCertificate(); err != nil {
 		return nil, err
 	}
-	runtime.Reloader.Register("TLS certificate", loadCertificate)
+	host.Reloader.Register("TLS certificate", loadCertificate)
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
 	}, nil
 }
 
-func getListenAddress(lightURL string, options Options) (string, error) {
+// GetListenAddress returns the address at which a relay serves lightURL.
+func GetListenAddress(lightURL string, options Options) (string, error) {
 	if options.LightListenAddress != "" {
 		return options.LightListenAddress, nil
 	}

@@ -31,12 +31,11 @@ func startLightListener(t *testing.T, options Options) (runtime *service.Runtime
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	key := keys[roster.NodeID{Role: roster.RoleRelay}]
 	runtime = servicetest.NewRuntime(t, transporttest.NewHub(network), network, key, t.TempDir())
-	options.LightListenAddress = "127.0.0.1:0"
-	listen, err := PrepareListener(runtime, options)
+	listen, err := PrepareListener(runtime.Host, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := listen()
+	listener, err := listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
