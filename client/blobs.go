@@ -57,7 +57,7 @@ func (r *Reader) GetBlobs(ctx context.Context, height uint64, namespace string) 
 
 // ReadBlobs is [Reader.GetBlobs] for a known header. Like [Reader.ReadRange], it downloads little more than the block's index and the blobs.
 func (r *Reader) ReadBlobs(ctx context.Context, certified CertifiedHeader, namespace string) (BlobList, error) {
-	if err := errors.Join(CheckNamespace(namespace), verifyProvenHeader(r.network, certified)); err != nil {
+	if err := errors.Join(CheckNamespace(namespace), r.verifyInEpoch(ctx, certified.Header, certified.verifyProvenInEpoch)); err != nil {
 		return BlobList{}, err
 	}
 	return r.fetchBlobs(ctx, certified, namespace)
@@ -95,7 +95,11 @@ func readBlobs(certified CertifiedHeader, namespace string, prove retrieval.Rang
 // VerifyBlobs checks offline that list has exactly the blobs of list.Namespace in a certified block, and returns that
 // block's header. The caller compares list.Height and list.Namespace with those that it expects.
 func VerifyBlobs(network *Network, list BlobList) (CertifiedHeader, error) {
-	certified, err := retrieval.VerifyBlobs(list, func(entry retrieval.Entry) error { return verifyProvenHeader(network, CertifiedHeader(entry)) })
+	return verifyBlobs(list, func(certified CertifiedHeader) error { return verifyProvenHeader(network, certified) })
+}
+
+func verifyBlobs(list BlobList, verifyHeader func(CertifiedHeader) error) (CertifiedHeader, error) {
+	certified, err := retrieval.VerifyBlobs(list, func(entry retrieval.Entry) error { return verifyHeader(CertifiedHeader(entry)) })
 	if err != nil {
 		return CertifiedHeader{}, fmt.Errorf("invalid list of blobs: %w", err)
 	}

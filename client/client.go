@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -20,7 +21,8 @@ import (
 
 type (
 	// Network is a parsed network file: the parameters (Name, MaxBlockSize,
-	// Retention) and the members (Producer, Storage, Relays).
+	// Retention) and the members (Producers, Storage, Relays) of its first epoch, and
+	// the links to later epochs. Offline checks need the link to a header's epoch; see [Reader.GetNetwork].
 	Network = roster.Network
 	// NodeID identifies a server by its Role and its Index in the network file.
 	NodeID = roster.NodeID
@@ -55,15 +57,41 @@ var (
 	// ErrNotCertified means that the header has no certificate yet. It matches
 	// ErrUnavailable too.
 	ErrNotCertified = retrieval.ErrNotCertified
+	// ErrUnknownEpoch means that a header names an epoch to which no known link leads.
+	ErrUnknownEpoch = epoch.ErrUnknownEpoch
 	// ErrBadEncoding means that the header provably commits to no valid block.
 	ErrBadEncoding = errors.New("block is encoded incorrectly")
 )
 
 // LoadNetwork reads and validates the network file at path.
-func LoadNetwork(path string) (*Network, error) { return roster.LoadNetwork(path) }
+func LoadNetwork(path string) (*Network, error) {
+	chain, err := epoch.LoadChain(path)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Root(), nil
+}
 
 // ParseNetwork validates the content of a network file.
-func ParseNetwork(content []byte) (*Network, error) { return roster.ParseNetwork(content) }
+func ParseNetwork(content []byte) (*Network, error) {
+	network, err := roster.ParseNetwork(content)
+	if err == nil {
+		_, err = epoch.NewChain(network)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+// findHeaderNetwork returns the epoch of h among those in the network file of root.
+func findHeaderNetwork(root *Network, h Header) (*Network, error) {
+	network, err := epoch.NewTracker(root).Get().GetHeaderNetwork(h)
+	if errors.Is(err, ErrUnknownEpoch) {
+		err = fmt.Errorf("%w; \"dasnet network update\" adds the missing links to a network file", err)
+	}
+	return network, err
+}
 
 // ParseHash parses a hexadecimal header hash.
 func ParseHash(text string) (Hash, error) { return header.ParseHash(text) }
@@ -77,6 +105,14 @@ type CertifiedHeader struct {
 
 // Verify checks the producer's signature and the certificate offline.
 func (c CertifiedHeader) Verify(network *Network) error {
+	network, err := findHeaderNetwork(network, c.Header)
+	if err != nil {
+		return err
+	}
+	return c.verifyInEpoch(network)
+}
+
+func (c CertifiedHeader) verifyInEpoch(network *Network) error {
 	if err := c.Header.Verify(network); err != nil {
 		return err
 	}

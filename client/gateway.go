@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -32,7 +33,7 @@ type GatewayOptions struct {
 // GatewayReader reads blobs over HTTP from a gateway, which also serves its archive and many more readers than a
 // server does. It verifies every reply, so a gateway can deny a block but not change, add or omit a blob. It is safe for concurrent use.
 type GatewayReader struct {
-	network    *Network
+	chain      *epoch.Tracker
 	base       *url.URL
 	httpClient *http.Client
 }
@@ -43,7 +44,7 @@ func NewGatewayReader(network *Network, gatewayURL string, options GatewayOption
 	if err != nil {
 		return nil, fmt.Errorf("invalid gateway URL: %w", err)
 	}
-	return &GatewayReader{network, base, cmp.Or(options.HTTPClient, http.DefaultClient)}, nil
+	return &GatewayReader{epoch.NewTracker(network), base, cmp.Or(options.HTTPClient, http.DefaultClient)}, nil
 }
 
 // GetBlobs is [Reader.GetBlobs]. ErrNotFound and ErrPruned are only the gateway's claims.
@@ -101,7 +102,7 @@ func (g *GatewayReader) requestBlobs(ctx context.Context, height uint64, namespa
 	if list.Height != height || list.Namespace != namespace {
 		return BlobList{}, fmt.Errorf("the gateway answered for height %d and namespace %.40q, expected %d and %q", list.Height, list.Namespace, height, namespace)
 	}
-	if _, err := VerifyBlobs(g.network, list); err != nil {
+	if _, err := verifyBlobs(list, func(certified CertifiedHeader) error { return g.verifyHeader(ctx, certified) }); err != nil {
 		return BlobList{}, err
 	}
 	return list, nil

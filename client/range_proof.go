@@ -28,7 +28,7 @@ type ProvenRange struct {
 // ProveRange returns a proof that contains length bytes from offset of a certified
 // block. Anyone with the network file can check it offline with [VerifyRangeProof].
 func (r *Reader) ProveRange(ctx context.Context, certified CertifiedHeader, offset, length int) ([]byte, error) {
-	if err := certified.Verify(r.network); err != nil {
+	if err := r.verifyInEpoch(ctx, certified.Header, certified.verifyInEpoch); err != nil {
 		return nil, err
 	}
 	cells, err := convertFraudError(r.fetcher.FetchProvenRange(ctx, certified.Header, offset, length))
@@ -51,15 +51,20 @@ func ProveBlockRange(network *Network, block Block, offset, length int) ([]byte,
 	return encodeRangeProof(block.CertifiedHeader, offset, length, cells), nil
 }
 
-// verifyProvenHeader accepts a zero Signature, because every voter of the certificate has verified the real one.
-func verifyProvenHeader(network *Network, certified CertifiedHeader) error {
-	if certified.Header.Signature != (Header{}).Signature {
-		return certified.Verify(network)
-	}
-	if err := certified.Header.CheckEpoch(network); err != nil {
+func verifyProvenHeader(root *Network, certified CertifiedHeader) error {
+	network, err := findHeaderNetwork(root, certified.Header)
+	if err != nil {
 		return err
 	}
-	return certified.Certificate.Verify(network, certified.Header.Hash())
+	return certified.verifyProvenInEpoch(network)
+}
+
+// verifyProvenInEpoch accepts a zero Signature, because every voter of the certificate has verified the real one.
+func (c CertifiedHeader) verifyProvenInEpoch(network *Network) error {
+	if c.Header.Signature != (Header{}).Signature {
+		return c.verifyInEpoch(network)
+	}
+	return c.Certificate.Verify(network, c.Header.Hash())
 }
 
 func encodeRangeProof(certified CertifiedHeader, offset, length int, cells []byte) []byte {

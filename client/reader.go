@@ -7,14 +7,14 @@ import (
 	"iter"
 	"net"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/square"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 // ReaderOptions configures a Reader. The zero value is valid.
 type ReaderOptions struct {
-	// Nodes restricts requests to these storage nodes and relays. Nil allows all.
+	// Nodes restricts requests to these storage nodes and relays of the first epoch. Nil allows all.
 	Nodes []NodeID
 	// Dial opens connections, for example through a proxy. Nil dials directly.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -23,20 +23,29 @@ type ReaderOptions struct {
 // Reader reads verified headers and blocks from storage nodes and relays. It is
 // safe for concurrent use and keeps its connections until Close. A call tries
 // every server that could help, then returns ErrUnavailable instead of waiting.
-type Reader struct {
-	network   *Network
-	transport *transport.Reader
-	fetcher   *retrieval.Fetcher
-}
+// It follows changes of the members, and reads each block from the servers of its epoch.
+type Reader struct{ fetcher *retrieval.ChainFetcher }
 
 // NewReader returns a Reader that connects on demand.
 func NewReader(network *Network, options ReaderOptions) *Reader {
-	connections := transport.NewReader(network, options.Dial)
-	return &Reader{network, connections, retrieval.NewFetcher(connections, network, retrieval.Options{Nodes: options.Nodes})}
+	return &Reader{retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(network), Dial: options.Dial, Nodes: options.Nodes})}
 }
 
 // Close closes the Reader's connections.
-func (r *Reader) Close() { r.transport.Close() }
+func (r *Reader) Close() { r.fetcher.Close() }
+
+// GetNetwork returns the Reader's network file with the links that it has found since. Offline checks of its results need
+// those. A program that saves the result of Network.Encode can still start after every server of its first file has left.
+func (r *Reader) GetNetwork() *Network { return r.fetcher.Chain.Get().ExportRoot() }
+
+// verifyInEpoch passes the epoch of h to verify.
+func (r *Reader) verifyInEpoch(ctx context.Context, h Header, verify func(*Network) error) error {
+	network, err := r.fetcher.FindHeaderNetwork(ctx, h)
+	if err != nil {
+		return err
+	}
+	return verify(network)
+}
 
 // WithProgress returns a context under which block and range reads call report,
 // on the calling goroutine, whenever a request for a part of the data ends.
@@ -103,7 +112,7 @@ func (r *Reader) getBlock(ctx context.Context, certified CertifiedHeader) (Block
 
 // ReadBlock rebuilds the block of h and checks its whole encoding.
 func (r *Reader) ReadBlock(ctx context.Context, h Header) ([]byte, error) {
-	if err := h.Verify(r.network); err != nil {
+	if err := r.verifyInEpoch(ctx, h, h.Verify); err != nil {
 		return nil, err
 	}
 	return convertFraudError(r.fetcher.FetchBlock(ctx, h))
@@ -113,7 +122,7 @@ func (r *Reader) ReadBlock(ctx context.Context, h Header) ([]byte, error) {
 // Merkle proofs. It downloads little more than the range, unless every server
 // that holds the range is down and the whole block must be rebuilt.
 func (r *Reader) ReadRange(ctx context.Context, h Header, offset, length int) ([]byte, error) {
-	if err := h.Verify(r.network); err != nil {
+	if err := r.verifyInEpoch(ctx, h, h.Verify); err != nil {
 		return nil, err
 	}
 	return convertFraudError(r.fetcher.FetchRange(ctx, h, offset, length))

@@ -8,12 +8,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/progress"
-	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/archiver/completeness"
 	"github.com/baltra/dasnet/internal/store/archive"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 func newArchiveCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 			"It prints each missing or damaged height, and then exits with status 1. It writes nothing.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			network, err := roster.LoadNetwork(networkFile)
+			network, err := client.LoadNetwork(networkFile)
 			if err != nil {
 				return err
 			}
@@ -45,11 +45,11 @@ func newArchiveVerifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Archive = archive.New(store, network)
+			chain := epoch.NewTracker(network)
+			config.Archive = archive.New(store, chain)
 			if !isOffline {
-				reader := transport.NewReader(network, nil)
-				defer reader.Close()
-				config.Fetcher = retrieval.NewFetcher(reader, network, retrieval.Options{})
+				config.Fetcher = retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: chain})
+				defer config.Fetcher.Close()
 			}
 			return verifyArchive(command.Context(), config, command.OutOrStdout(), progress.NewLine(command.ErrOrStderr()))
 		},

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -21,7 +22,7 @@ func writeArchive(t *testing.T) (*archive.Archive, []header.Header) {
 	cluster := retrievaltest.NewCluster(t, 6)
 	networkFile, err := cluster.Network.Encode()
 	err = errors.Join(err, os.WriteFile("network.toml", networkFile, 0o600))
-	target, headers := archive.New(archive.Directory("archive"), cluster.Network), []header.Header{}
+	target, headers := archive.New(archive.Directory("archive"), epoch.NewTracker(cluster.Network)), []header.Header{}
 	for index, height := range []uint64{1, 2, 5, 5} {
 		data := fmt.Append(nil, "block number ", index)
 		h := cluster.AddBlock(height, data)

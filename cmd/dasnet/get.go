@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/progress"
 	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
@@ -90,17 +91,21 @@ func (f getFlags) readData(ctx context.Context, store archive.Store, line *progr
 	if err != nil {
 		return nil, nil, err
 	}
-	reader := client.NewReader(network, client.ReaderOptions{})
-	defer reader.Close()
 	line.SetText("looking up the header")
+	chain := epoch.NewTracker(network)
+	if store != nil {
+		_ = archive.New(store, chain).LoadLinks(ctx) // The read of a block reports the failure, if it needs a link.
+	}
+	reader := client.NewReader(chain.Get().ExportRoot(), client.ReaderOptions{})
+	defer reader.Close()
 	if store == nil {
-		return f.readFromServers(ctx, network, reader, selected, line)
+		return f.readFromServers(ctx, reader, selected, line)
 	}
-	block, archiveErr := readArchivedBlock(ctx, archive.New(store, network), reader, selected)
+	block, archiveErr := readArchivedBlock(ctx, archive.New(store, chain), reader, selected)
 	if archiveErr == nil {
-		return f.selectRange(network, block)
+		return f.selectRange(chain.Get(), block)
 	}
-	if data, proof, err = f.readFromServers(ctx, network, reader, selected, line); err != nil {
+	if data, proof, err = f.readFromServers(ctx, reader, selected, line); err != nil {
 		err = fmt.Errorf("the archive: %w; the servers: %w", archiveErr, err)
 	}
 	return data, proof, err
@@ -129,7 +134,7 @@ func (f getFlags) getRange(blockLength int) (offset, length int) {
 }
 
 func (f getFlags) readFromServers(
-	ctx context.Context, network *client.Network, reader *client.Reader, selected altda.BlockID, line *progress.Line,
+	ctx context.Context, reader *client.Reader, selected altda.BlockID, line *progress.Line,
 ) (data, proof []byte, err error) {
 	certified, err := findHeader(ctx, reader, selected)
 	if err != nil {
@@ -145,7 +150,7 @@ func (f getFlags) readFromServers(
 		if proof, err = reader.ProveRange(ctx, certified, offset, length); err != nil {
 			return nil, nil, err
 		}
-		proven, err := client.VerifyRangeProof(network, proof)
+		proven, err := client.VerifyRangeProof(reader.GetNetwork(), proof)
 		return proven.Data, proof, err
 	case f.offset == 0 && !f.hasLength:
 		data, err = reader.ReadBlock(ctx, certified.Header)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -56,17 +57,17 @@ func findArchivedBlock(ctx context.Context, source *archive.Archive, selected al
 }
 
 // selectRange is readFromServers for an archived block.
-func (f getFlags) selectRange(network *client.Network, block archive.Block) (data, proof []byte, err error) {
+func (f getFlags) selectRange(chain *epoch.Chain, block archive.Block) (data, proof []byte, err error) {
 	offset, length := f.getRange(len(block.Data))
 	if length > len(block.Data)-offset {
 		return nil, nil, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", offset, length, len(block.Data))
 	}
 	if f.proofFile != "" {
-		if block.Header.Verify(network) != nil { // No hash covers the signature, so it can be damaged in a valid object.
+		if chain.VerifyHeader(block.Header) != nil { // No hash covers the signature, so it can be damaged in a valid object.
 			block.Header.Signature = client.Header{}.Signature
 		}
 		certified := client.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
-		proof, err = client.ProveBlockRange(network, client.Block{CertifiedHeader: certified, Data: block.Data}, offset, length)
+		proof, err = client.ProveBlockRange(chain.ExportRoot(), client.Block{CertifiedHeader: certified, Data: block.Data}, offset, length)
 	}
 	return block.Data[offset:][:length], proof, err
 }

@@ -17,9 +17,9 @@ const (
 // Follow yields one result per height from firstHeight on, in order: the
 // certified entry, or ErrNotFound or ErrNotCertified with only the entry's
 // height set. Its last result is ctx's error.
-func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
+func (c *ChainFetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		nextHeight, subscription := max(firstHeight, 1), f.Subscribe()
+		nextHeight, subscription := max(firstHeight, 1), c.Subscribe()
 		for ctx.Err() == nil {
 			// A failed request is equivalent to an empty reply.
 			listing, _ := subscription.WaitForEntries(ctx, nextHeight-1)
@@ -28,7 +28,7 @@ func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entr
 				for ; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {
 					entry, err := listed, error(nil)
 					if nextHeight < listed.Header.Height {
-						entry, err = f.waitForHeight(ctx, nextHeight, gapDeadline)
+						entry, err = c.waitForHeight(ctx, nextHeight, gapDeadline)
 					}
 					if ctx.Err() == nil && !yield(entry, err) {
 						return
@@ -41,9 +41,9 @@ func (f *Fetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2[Entr
 }
 
 // waitForHeight polls height until it is certified or pruned, or until deadline has passed and a quorum denies a certificate.
-func (f *Fetcher) waitForHeight(ctx context.Context, height uint64, deadline time.Time) (Entry, error) {
+func (c *ChainFetcher) waitForHeight(ctx context.Context, height uint64, deadline time.Time) (Entry, error) {
 	for {
-		entry, err := f.FindByHeight(ctx, height)
+		entry, err := c.findInEpoch(ctx, c.Chain.Get().GetNetworkAt(height), height)
 		isDenied := errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotCertified)
 		if err == nil || ctx.Err() != nil || errors.Is(err, ErrPruned) || isDenied && time.Now().After(deadline) {
 			entry.Header.Height = height

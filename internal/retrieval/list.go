@@ -3,7 +3,6 @@ package retrieval
 import (
 	"cmp"
 	"context"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -46,24 +45,6 @@ func (f *Fetcher) ListRetained(ctx context.Context, firstHeight uint64) (Listing
 	}
 	listing.Entries = listing.Entries[:count]
 	return listing, err
-}
-
-// IterateRetained yields the results of ListRetained for the heights [first, last]. If the loop continues after an error, it repeats the request.
-func (f *Fetcher) IterateRetained(ctx context.Context, first, last uint64) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
-		for height := first; height <= last; {
-			listing, err := f.ListRetained(ctx, height)
-			if err == nil && len(listing.Entries) == 0 || err != nil && !yield(Entry{}, err) {
-				return
-			}
-			for _, entry := range listing.Entries {
-				if entry.Header.Height > last || !yield(entry, nil) {
-					return
-				}
-				height = entry.Header.Height + 1
-			}
-		}
-	}
 }
 
 // mergeLists waits for serverCount replies, or shortly beyond a quorum. It fails only without any. A watch also ends

@@ -123,7 +123,7 @@ func TestFollowYieldsEveryHeightInOrder(t *testing.T) {
 			err    error
 		}
 		var actual []result
-		for entry, err := range cluster.NewFetcher().Follow(ctx, 0) {
+		for entry, err := range cluster.NewChainFetcher().Follow(ctx, 0) {
 			actual = append(actual, result{entry.Header.Height, classifyError(err)})
 		}
 		expected := []result{{1, retrieval.ErrPruned}, {2, nil}, {3, nil}, {4, nil}, {5, retrieval.ErrNotFound}, {6, nil}, {0, context.DeadlineExceeded}}
@@ -143,7 +143,7 @@ func TestUncertifiedHeadersDoNotHideCertifiedOne(t *testing.T) {
 		expected := cluster.AddBlock(lastHeight, []byte("certified"))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		for entry, err := range cluster.NewFetcher().Follow(ctx, 1) {
+		for entry, err := range cluster.NewChainFetcher().Follow(ctx, 1) {
 			if err == nil && entry.Header == expected {
 				return
 			}

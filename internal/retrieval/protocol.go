@@ -31,6 +31,8 @@ const (
 
 	// KindWatchCertified is KindListCertified with a reply that waits for a new block. See headWatcher.
 	KindWatchCertified transport.Kind = 115
+	// KindGetEpochStatus asks for an EpochStatus.
+	KindGetEpochStatus transport.Kind = 116
 )
 
 const (

@@ -18,9 +18,9 @@ const (
 	rotationInterval = 15 * time.Second
 )
 
-// Subscription learns of new certified headers from two servers, which answer when they have one. It stays with them,
+// subscription learns of new certified headers from two servers, which answer when they have one. It stays with them,
 // because a server keeps few links to readers and would otherwise spend its time on handshakes. It is not safe for concurrent use.
-type Subscription struct {
+type subscription struct {
 	fetcher *Fetcher
 	// nodes holds the watched servers, the oldest first.
 	nodes     []roster.NodeID
@@ -31,18 +31,16 @@ type Subscription struct {
 	nextRequestAt time.Time
 }
 
-// Subscribe returns a Subscription. It holds no resources between calls.
-func (f *Fetcher) Subscribe() *Subscription { return &Subscription{fetcher: f, rotatedAt: time.Now()} }
+// subscribe returns a subscription. It holds no resources between calls.
+func (f *Fetcher) subscribe() *subscription { return &subscription{fetcher: f, rotatedAt: time.Now()} }
 
-// WaitForEntries is ListCertified from height on, but it waits up to about watchTimeout for an entry above height.
-func (s *Subscription) WaitForEntries(ctx context.Context, height uint64) (Listing, error) {
+// waitForEntries is ListCertified from height on, but it waits up to about watchTimeout for an entry above height.
+func (s *subscription) waitForEntries(ctx context.Context, height uint64) (Listing, error) {
 	if !timing.Sleep(ctx, time.Until(s.nextRequestAt)) {
 		return Listing{}, ctx.Err()
 	}
 	s.nextRequestAt = time.Now().Add(followInterval)
-	s.selectNodes()
-	restricted := *s.fetcher
-	restricted.nodes = s.nodes
+	restricted := s.getRestrictedFetcher()
 	listing, err := restricted.mergeLists(ctx, request{kind: KindWatchCertified, height: height}, len(s.nodes), s.newest)
 	if count := len(listing.Entries); count > 0 {
 		if s.newest = listing.Entries[count-1]; s.newest.Header.Height > height {
@@ -52,9 +50,17 @@ func (s *Subscription) WaitForEntries(ctx context.Context, height uint64) (Listi
 	return listing, err
 }
 
+// getRestrictedFetcher returns a Fetcher that asks only the watched servers.
+func (s *subscription) getRestrictedFetcher() *Fetcher {
+	s.selectNodes()
+	restricted := *s.fetcher
+	restricted.nodes = s.nodes
+	return &restricted
+}
+
 // selectNodes replaces the servers that have failed, and the oldest one after rotationInterval. Keeping
 // the faster one instead would gather all readers at a few servers.
-func (s *Subscription) selectNodes() {
+func (s *subscription) selectNodes() {
 	s.nodes = slices.DeleteFunc(s.nodes, s.fetcher.health.isSuspect)
 	previous := s.nodes
 	if len(s.nodes) == subscribedCount {

@@ -25,7 +25,7 @@ func (r *recordingRequester) Request(ctx context.Context, to roster.NodeID, kind
 }
 
 // followBlocks adds blocks at the given interval, and returns the longest delay with which Follow yields one.
-func followBlocks(t *testing.T, cluster *retrievaltest.Cluster, fetcher *retrieval.Fetcher, blockCount uint64, interval time.Duration) (maxDelay time.Duration) {
+func followBlocks(t *testing.T, cluster *retrievaltest.Cluster, fetcher *retrieval.ChainFetcher, blockCount uint64, interval time.Duration) (maxDelay time.Duration) {
 	start := time.Now()
 	go func() {
 		for height := uint64(1); height <= blockCount; height++ {
@@ -48,7 +48,7 @@ func TestFollowerIsNotifiedAndStaysWithFewServers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockCount = 20
 		requester := &recordingRequester{Cluster: retrievaltest.NewCluster(t, 24)}
-		fetcher := retrieval.NewFetcher(requester, requester.Network, retrieval.Options{})
+		fetcher := retrievaltest.NewChainFetcher(requester.Network, requester)
 		maxDelay, contactedCount := followBlocks(t, requester.Cluster, fetcher, blockCount, 1930*time.Millisecond), 0
 		for range requester.contacted.Range {
 			contactedCount++
@@ -68,7 +68,7 @@ func TestSubscriptionLeavesServersThatFail(t *testing.T) {
 					requester.SetFault(fault, node.(roster.NodeID))
 				}
 			})
-			fetcher := retrieval.NewFetcher(requester, requester.Network, retrieval.Options{})
+			fetcher := retrievaltest.NewChainFetcher(requester.Network, requester)
 			if maxDelay := followBlocks(t, requester.Cluster, fetcher, 10, time.Second); maxDelay > 6*time.Second {
 				t.Errorf("%s servers delayed a block by %v, expected at most 6s", fault, maxDelay)
 			}
@@ -79,7 +79,7 @@ func TestSubscriptionLeavesServersThatFail(t *testing.T) {
 func TestSubscriptionLeavesServersThatWithholdABlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requester := &recordingRequester{Cluster: retrievaltest.NewCluster(t, 6)}
-		subscription := retrieval.NewFetcher(requester, requester.Network, retrieval.Options{}).Subscribe()
+		subscription := retrievaltest.NewChainFetcher(requester.Network, requester).Subscribe()
 		_, _ = subscription.WaitForEntries(t.Context(), 0)
 		for node := range requester.contacted.Range {
 			requester.SetFault(retrievaltest.FaultOldDisk, node.(roster.NodeID))

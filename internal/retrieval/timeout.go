@@ -30,7 +30,7 @@ func (f *Fetcher) getTimeout(kind transport.Kind, maxReplySize int) time.Duratio
 	switch {
 	case kind == KindWatchCertified:
 		return baseTimeout + watchTimeout
-	case kind < KindReadRootList:
+	case kind < KindReadRootList, kind == KindGetEpochStatus:
 		return baseTimeout
 	case kind == KindReadRootList, f.isServer:
 		return baseTimeout + getTransferDuration(maxReplySize)

@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/crypto/bls"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -68,7 +69,7 @@ func (f contractFixture) signCommitment(h header.Header, storageSignerCount, rel
 // requireAgreement requires that both verifiers find the expected validity, and return the same header.
 func (f contractFixture) requireAgreement(commitment []byte, isValid bool) {
 	f.t.Helper()
-	h, goErr := altda.Verify(f.network, commitment)
+	h, goErr := altda.Verify(epoch.NewTracker(f.network).Get(), commitment)
 	actual, contractErr := f.verifyCommitment(commitment)
 	if (goErr == nil) != isValid || (contractErr == nil) != isValid || !isValid && !strings.Contains(contractErr.Error(), "reverted") {
 		f.t.Fatalf("commitment %x: Go error is %v and contract error is %v, expected validity %t", commitment, goErr, contractErr, isValid)

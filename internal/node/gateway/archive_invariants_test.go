@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/store/archive"
@@ -146,7 +147,7 @@ func flipLastBit(content []byte) []byte {
 func TestStoreThatChangesEveryObjectIsRefusedAtTheStart(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		source := f.newSource(false)
-		source.archive = archive.New(alteringStore{f, func(_ string, content []byte) []byte { return flipLastBit(content) }}, f.Network)
+		source.archive = archive.New(alteringStore{f, func(_ string, content []byte) []byte { return flipLastBit(content) }}, source.fetcher.Chain)
 		if err := startArchive(t.Context(), source, f.metrics, nil); err == nil || !strings.Contains(err.Error(), "bytes that were written") {
 			t.Errorf("error is %v, expected one about the written bytes", err)
 		}
@@ -292,7 +293,7 @@ func TestBlocksThatAnotherGatewayArchivedAreNotLost(t *testing.T) {
 		f.addBlock(2)
 		f.runFollower(3 * time.Second)
 		f.PruneThrough(2)
-		requireNoError(t, archive.New(f, f.Network).WriteProgress(t.Context(), archive.Progress{NextHeight: 1}))
+		requireNoError(t, archive.New(f, epoch.NewTracker(f.Network)).WriteProgress(t.Context(), archive.Progress{NextHeight: 1}))
 		if progress := f.runFollower(time.Minute); progress != "{3 []}" || f.countErrors() != 0 {
 			t.Errorf("progress is %s with %v errors, expected {3 []} and none", progress, f.countErrors())
 		}
@@ -338,7 +339,7 @@ func TestReplyNamesTheFailureOfTheArchive(t *testing.T) {
 		for expected, store := range map[string]archive.Store{
 			"the archive lacks": f, "store unavailable": &damagedStore{Store: f, keyPart: "-", readErr: archive.ErrUnavailable},
 		} {
-			source.archive = archive.New(store, f.Network)
+			source.archive = archive.New(store, source.fetcher.Chain)
 			if reason := f.newGateway(source)(path).Header().Get("Dasnet-Error"); !strings.Contains(reason, expected) {
 				t.Errorf("reason is %q, expected %q", reason, expected)
 			}

@@ -63,7 +63,7 @@ func (f *archiveFixture) WriteObject(ctx context.Context, key string, content []
 }
 
 func (f *archiveFixture) newSource(isReadOnly bool) *archiveSource {
-	config := HandlerConfig{Network: f.Network, Fetcher: f.NewFetcher(), Logger: slog.New(slog.DiscardHandler)}
+	config := HandlerConfig{Network: f.Network, Fetcher: f.NewChainFetcher(), Logger: slog.New(slog.DiscardHandler)}
 	config.rosterCheck = &rosterCheck{fetcher: config.Fetcher}
 	f.metrics = prometheus.NewRegistry()
 	return newArchiveSource(config, Options{Archive: f, IsArchiveReadOnly: isReadOnly}, f.metrics)
@@ -84,7 +84,7 @@ func (f *archiveFixture) startSource(source *archiveSource) (stop func()) {
 
 func (f *archiveFixture) startOnStore(store archive.Store) *archiveSource {
 	source := f.newSource(false)
-	source.archive = archive.New(store, f.Network)
+	source.archive = archive.New(store, source.fetcher.Chain)
 	f.startSource(source)
 	return source
 }
@@ -95,7 +95,7 @@ func (f *archiveFixture) runArchiver(store archive.Store, duration time.Duration
 	defer cancel()
 	source := f.newSource(false)
 	started, err := archiver.Open(ctx, archiver.Config{
-		Network: f.Network, Fetcher: source.fetcher, Archive: archive.New(store, f.Network),
+		Fetcher: source.fetcher, Archive: archive.New(store, source.fetcher.Chain),
 		Logger: source.config.Logger, Reporter: source.reporter, Metrics: f.metrics,
 	})
 	requireNoError(f.t, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -57,11 +58,11 @@ func TestReadOnlyGatewayStartsWithoutARosterObjectOrPermissionToList(t *testing.
 	store, err := s3store.New("s3://bucket", s3store.Options{Endpoint: server.URL})
 	requireNoError(t, err)
 	source := f.newSource(true)
-	source.archive = archive.New(store, f.Network)
+	source.archive = archive.New(store, source.fetcher.Chain)
 	if startArchive(t.Context(), source, prometheus.NewRegistry(), nil) == nil {
 		t.Error("the gateway started although the server refuses every object")
 	}
-	requireNoError(t, archive.New(f, f.Network).WriteProgress(t.Context(), archive.Progress{NextHeight: 1}))
+	requireNoError(t, archive.New(f, epoch.NewTracker(f.Network)).WriteProgress(t.Context(), archive.Progress{NextHeight: 1}))
 	requireNoError(t, startArchive(t.Context(), source, prometheus.NewRegistry(), nil))
 	if source.rosterCheck.isConfirmed.Load() {
 		t.Error("an archive without a roster object confirmed the keys")

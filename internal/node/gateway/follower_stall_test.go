@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -41,7 +42,7 @@ func TestHungOperationBelowTheHeadKeepsCountingErrors(t *testing.T) {
 		"write of a retry": func(f *archiveFixture) archive.Store {
 			f.removeObject(0)
 			progress := archive.Progress{NextHeight: 2, Gaps: archive.Gaps{{First: 1, Last: 1, State: archive.StateCertified}}}
-			requireNoError(f.t, archive.New(f, f.Network).WriteProgress(f.t.Context(), progress))
+			requireNoError(f.t, archive.New(f, epoch.NewTracker(f.Network)).WriteProgress(f.t.Context(), progress))
 			return stalledWriteStore{f}
 		},
 		"read of a scrub": func(f *archiveFixture) archive.Store { return stalledStore{f} },

@@ -22,6 +22,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -53,8 +54,9 @@ var errTooManyReads = fmt.Errorf("overloaded: %d reads are in progress", maxRequ
 
 // HandlerConfig holds the inputs of NewHandler.
 type HandlerConfig struct {
+	// Network is the root epoch of Fetcher.Chain.
 	Network *roster.Network
-	Fetcher *retrieval.Fetcher
+	Fetcher *retrieval.ChainFetcher
 	Logger  *slog.Logger
 	// LegacyCommitmentsFile is the path of the list that Network pins, if any.
 	LegacyCommitmentsFile string
@@ -82,7 +84,7 @@ type handler struct {
 	cache                   *blockCache
 }
 
-// NewHandler returns the handler of Route and BlobRoute, which the caller adds to server under these patterns.
+// NewHandler returns the handler of Route, BlobRoute and LinkRoute, which the caller adds to server under these patterns.
 func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler, error) {
 	h, err := newHandler(config, server.CountDrop)
 	if err != nil {
@@ -101,8 +103,12 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 		Name: "dasnet_gateway_request_duration_seconds", Help: "Duration of Alt-DA reads by HTTP status.",
 	}, []string{"code"})
 	server.Metrics.MustRegister(durations, h.invalidCount)
-	routes := map[string]http.Handler{Route: promhttp.InstrumentHandlerDuration(durations, h), BlobRoute: http.HandlerFunc(h.serveBlobs)}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { routes[request.Pattern].ServeHTTP(writer, request) }), nil
+	routes := map[string]http.Handler{
+		Route: promhttp.InstrumentHandlerDuration(durations, h), BlobRoute: http.HandlerFunc(h.serveBlobs), LinkRoute: http.HandlerFunc(h.serveLink),
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		routes[request.Pattern].ServeHTTP(writer, request)
+	}), nil
 }
 
 func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, error) {
@@ -186,13 +192,13 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	if layer, isOther := findOtherLayer(commitment); isOther && (h.OtherLayers.Servers[layer] != nil || !h.OtherLayers.IsDiscarded) {
 		return h.forwardRequest(writer, request, layer, len(commitment))
 	}
-	reference, err := h.verifyCommitment(commitment)
+	reference, err := h.verifyCommitment(ctx, commitment)
 	switch {
 	case errors.Is(err, altda.ErrInvalid) && claim != claimValidityHash:
 		if cause := h.confirmInvalidity(ctx, commitment, claim); cause != nil { // Operators check a legacy list by this text.
 			err = fmt.Errorf("the commitment is invalid under this network file but may be valid under another: %w", cause)
 		}
-	case errors.Is(err, altda.ErrEarlierEpoch) && claim == claimValidityHash: // The hash binds the rollup to one epoch.
+	case errors.Is(err, altda.ErrEarlierEpoch) && claim == claimValidityHash: // The hash binds the rollup to its root epoch.
 		err = fmt.Errorf("%w: %w", altda.ErrInvalid, err)
 	}
 	if err != nil {
@@ -279,12 +285,16 @@ type blockReference struct {
 	legacyID       altda.BlockID
 }
 
-// verifyCommitment contacts no server.
-func (h *handler) verifyCommitment(commitment []byte) (blockReference, error) {
+// verifyCommitment contacts servers only for a commitment of an unknown epoch.
+func (h *handler) verifyCommitment(ctx context.Context, commitment []byte) (blockReference, error) {
 	if id, isLegacy := altda.DecodeLegacy(commitment); isLegacy {
 		return blockReference{legacyID: id}, h.legacyList.Check(id)
 	}
-	if _, err := altda.Verify(h.Network, commitment); err != nil {
+	_, err := altda.Verify(h.Fetcher.Chain.Get(), commitment)
+	if errors.Is(err, epoch.ErrUnknownEpoch) {
+		err = h.verifyUnknownEpoch(ctx, commitment)
+	}
+	if err != nil {
 		return blockReference{}, err
 	}
 	decoded, err := altda.Decode(commitment)

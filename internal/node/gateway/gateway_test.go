@@ -29,7 +29,7 @@ import (
 type getFunc func(path string) *httptest.ResponseRecorder
 
 func newTestHandler(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConfig) *handler {
-	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewFetcher(), slog.New(slog.DiscardHandler)
+	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewChainFetcher(), slog.New(slog.DiscardHandler)
 	h, err := newHandler(config, func(string) {})
 	if err != nil {
 		t.Fatal(err)

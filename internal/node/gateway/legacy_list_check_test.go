@@ -20,7 +20,7 @@ func TestOmittedLegacyCommitmentIsReportedWhenItsLookupFails(t *testing.T) {
 				f.SetFault(retrievaltest.FaultCrashed, f.Servers...)
 			}
 			source := f.newSource(true)
-			source.archive = archive.New(&damagedStore{Store: f, keyPart: "-", readErr: archive.ErrUnavailable}, f.Network)
+			source.archive = archive.New(&damagedStore{Store: f, keyPart: "-", readErr: archive.ErrUnavailable}, source.fetcher.Chain)
 			reply := f.newGateway(source)(omittedPath)
 			const expected = "invalid under this network file"
 			if reason := reply.Header().Get("Dasnet-Error"); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reason, expected) {

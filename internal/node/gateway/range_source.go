@@ -16,7 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 )
 
-// heightWaitTimeout bounds the wait for a future block. It exceeds the 30 s after which retrieval.Fetcher.Follow skips a height.
+// heightWaitTimeout bounds the wait for a future block. It exceeds the 30 s after which retrieval.ChainFetcher.Follow skips a height.
 const heightWaitTimeout = 40 * time.Second
 
 var errUnusedHeight = errors.New("the height has no certified block, although greater ones have had one for 30 s")
@@ -35,7 +35,7 @@ func (h *handler) findSelectedEntry(ctx context.Context, selector blockSelector)
 	}
 	reader := wire.NewReader(encoded)
 	entry := retrieval.Entry{Header: header.Read(reader), Certificate: reader.ReadRemaining()}
-	if entry.Header.Verify(h.Network) != nil { // No hash covers the signature, so it can be damaged in a valid archive object.
+	if h.Fetcher.Chain.Get().VerifyHeader(entry.Header) != nil { // No hash covers the signature, so it can be damaged in a valid archive object.
 		entry.Header.Signature = header.Header{}.Signature
 	}
 	return entry, reader.Finish()

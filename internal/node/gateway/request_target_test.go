@@ -14,7 +14,7 @@ import (
 
 // startHTTPGateway serves Route on loopback until the test ends, and returns the base URL.
 func startHTTPGateway(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConfig) string {
-	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewFetcher(), slog.New(slog.DiscardHandler)
+	config.Network, config.Fetcher, config.Logger = cluster.Network, cluster.NewChainFetcher(), slog.New(slog.DiscardHandler)
 	server, err := service.NewHTTPServer("")
 	requireNoError(t, err)
 	reads, err := NewHandler(server, config)

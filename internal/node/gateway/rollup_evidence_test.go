@@ -61,7 +61,7 @@ func TestFailedLookupDoesNotDiscardAnOmittedLegacyCommitment(t *testing.T) {
 		f.PruneThrough(2)
 		for _, readErr := range []error{archive.ErrUnavailable, syscall.EIO} {
 			source := f.newSource(true)
-			source.archive = archive.New(&damagedStore{Store: f, keyPart: "-", readErr: readErr}, f.Network)
+			source.archive = archive.New(&damagedStore{Store: f, keyPart: "-", readErr: readErr}, source.fetcher.Chain)
 			f.newGateway(source).requireReply(t, omittedPath, http.StatusServiceUnavailable, "")
 		}
 		get := f.newGateway(f.newSource(true))

@@ -18,7 +18,7 @@ import (
 func TestFailedWriteOfTheRollupRecordIsRetriedWithoutARequest(t *testing.T) {
 	cluster, directory := retrievaltest.NewCluster(t, 6), filepath.Join(t.TempDir(), "state")
 	config := HandlerConfig{
-		Network: cluster.Network, Fetcher: cluster.NewFetcher(), Logger: slog.New(slog.DiscardHandler),
+		Network: cluster.Network, Fetcher: cluster.NewChainFetcher(), Logger: slog.New(slog.DiscardHandler),
 		RollupRecordFile: filepath.Join(directory, "rollup"),
 	}
 	requireNoError(t, os.WriteFile(directory, nil, 0o600)) // Writes fail with ENOTDIR.

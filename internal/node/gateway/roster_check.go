@@ -17,7 +17,7 @@ import (
 // rosterCheck records whether a server or the archive has confirmed the keys of the network file. Under
 // other keys a valid commitment fails verification, and op-node would derive another chain without it.
 type rosterCheck struct {
-	fetcher     *retrieval.Fetcher
+	fetcher     *retrieval.ChainFetcher
 	isConfirmed atomic.Bool
 	// servedBlock is the last block that a commitment of version 2 has yielded.
 	servedBlock atomic.Pointer[altda.BlockID]

@@ -82,7 +82,7 @@ func TestValidityHashOfTheClientSelectsTheNetworkFile(t *testing.T) {
 	hash, err := altda.ComputeValidityHash(cluster.Network)
 	requireNoError(t, err)
 	newClient := func(network *roster.Network) getFunc {
-		h, err := newHandler(HandlerConfig{Network: network, Fetcher: cluster.NewFetcher(), Logger: slog.New(slog.DiscardHandler)}, func(string) {})
+		h, err := newHandler(HandlerConfig{Network: network, Fetcher: cluster.NewChainFetcher(), Logger: slog.New(slog.DiscardHandler)}, func(string) {})
 		requireNoError(t, err)
 		return func(path string) *httptest.ResponseRecorder {
 			recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)

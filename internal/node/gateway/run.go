@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -12,11 +13,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/archiver"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/archive"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 // Options configures a gateway. The zero value is valid.
@@ -46,9 +47,8 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	}
 	defer server.Close()
 	server.SetLogger(logger)
-	reader := transport.NewReader(network, nil)
-	defer reader.Close()
-	fetcher := retrieval.NewFetcher(reader, network, retrieval.Options{})
+	fetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(network)})
+	defer fetcher.Close()
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: options.RollupRecordFile, OtherLayers: options.OtherLayers, rosterCheck: &rosterCheck{fetcher: fetcher},
@@ -63,6 +63,9 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if options.RollupRecordFile != "" {
+		keepLocalLinks(ctx, filepath.Dir(options.RollupRecordFile), handlerConfig, &group)
+	}
 	if options.Archive != nil {
 		source := newArchiveSource(handlerConfig, options, server.Metrics)
 		if err := startArchive(ctx, source, server.Metrics, &group); err != nil {
@@ -79,6 +82,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	}
 	server.Mux.Handle(Route, reads)
 	server.Mux.Handle(BlobRoute, allowAnyOrigin(reads))
+	server.Mux.Handle(LinkRoute, allowAnyOrigin(reads))
 	setConnected := func(isConnected bool) {
 		if isConnected {
 			handlerConfig.rosterCheck.isConfirmed.Store(true)
@@ -100,6 +104,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 		if err != nil {
 			return err
 		}
+		source.loadLinks(startCtx)
 		if source.options.IsArchiveReadOnly {
 			if _, err := source.archive.ReadProgress(startCtx); !errors.Is(err, archive.ErrCorrupt) {
 				return err
@@ -107,7 +112,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 			return nil
 		}
 		started, err := archiver.Open(startCtx, archiver.Config{
-			Network: source.config.Network, Fetcher: source.fetcher, Archive: source.archive, Logger: source.config.Logger,
+			Fetcher: source.fetcher, Archive: source.archive, Logger: source.config.Logger,
 			Reporter: source.reporter, Metrics: metrics, IgnoreLostBelow: source.options.IgnoreLostBelow,
 		})
 		if err != nil {
@@ -135,7 +140,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 
 // updateReadiness reports a connection while any caught-up server answers. Reads can
 // succeed without a quorum, so requiring one would turn away good requests.
-func updateReadiness(ctx context.Context, fetcher *retrieval.Fetcher, setConnected func(bool), logger *slog.Logger) {
+func updateReadiness(ctx context.Context, fetcher *retrieval.ChainFetcher, setConnected func(bool), logger *slog.Logger) {
 	const probeInterval = 2 * time.Second
 	for wasReady := true; ctx.Err() == nil; {
 		err := fetcher.CheckConnectivity(ctx)

@@ -33,10 +33,12 @@ type blockSource interface {
 	readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error)
 	// readRollupRecord returns the height in the archive's archive.RollupRecord, or 0.
 	readRollupRecord(ctx context.Context) uint64
+	// loadLinks extends the chain by the archive's links.
+	loadLinks(ctx context.Context)
 }
 
 // networkSource reads from storage nodes and relays.
-type networkSource struct{ fetcher *retrieval.Fetcher }
+type networkSource struct{ fetcher *retrieval.ChainFetcher }
 
 func (s networkSource) findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error) {
 	entry, err := s.fetcher.FindByHash(ctx, id.Hash)
@@ -66,7 +68,7 @@ type archiveSource struct {
 
 func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.Registerer) *archiveSource {
 	return &archiveSource{
-		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Network),
+		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Fetcher.Chain),
 		config: config, options: options, reporter: archiver.NewReporter(config.Logger, metrics), rosterCheck: config.rosterCheck,
 	}
 }

@@ -31,7 +31,7 @@ func (s stalledStore) OpenObject(ctx context.Context, key string) (io.ReadCloser
 func TestStalledArchiveDoesNotBlockReadsFromTheNetwork(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		source := f.newSource(true)
-		source.archive = archive.New(stalledStore{f}, f.Network)
+		source.archive = archive.New(stalledStore{f}, source.fetcher.Chain)
 		get, path, start := newGateway(t, f.Cluster, HandlerConfig{source: source}), formatPath(t, f.Cluster, f.addBlock(1)), time.Now()
 		for range 20 {
 			get.requireReply(t, path, http.StatusOK, formatBlock(1))

@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -194,7 +195,7 @@ func TestPutWithoutRelaysFailsWithAnEmptyBodyAndItsRetryJoins(t *testing.T) {
 		f.startServers(f.Relays...)
 		time.Sleep(10 * time.Second)
 		commitment := f.sendRequest(newRequest(http.MethodPost, "/put", strings.NewReader("batch")), http.StatusOK).recorder.Body.Bytes()
-		if certified, err := altda.Verify(f.Network, commitment); err != nil || certified.Height != 1 {
+		if certified, err := altda.Verify(epoch.NewTracker(f.Network).Get(), commitment); err != nil || certified.Height != 1 {
 			t.Errorf("commitment has height %d and error %v, expected height 1", certified.Height, err)
 		}
 	})

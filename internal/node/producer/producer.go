@@ -16,9 +16,12 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer/api"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/service"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // Defaults of Options.
@@ -79,8 +82,11 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 	if err != nil {
 		return nil, err
 	}
+	readFetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{
+		Chain: epoch.NewTracker(runtime.Network), GetRequester: func(*roster.Network) transport.Requester { return runtime.Mesh },
+	})
 	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
-		Network: runtime.Network, Fetcher: fetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+		Network: runtime.Network, Fetcher: readFetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: options.Token != "",
 	})
 	if err != nil {

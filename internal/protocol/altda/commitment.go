@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -44,21 +45,36 @@ func EncodeRange(h header.Header, joint header.Certificate, offset, length int) 
 	return append(h.AppendBody(commitment), joint...)
 }
 
-// Verify returns the header in commitment, with a zero Signature. Its result depends only on the
-// ID, the epoch and the BLS keys of network, and not on a limit that operators may change.
-func Verify(network *roster.Network, commitment []byte) (header.Header, error) {
-	if err := network.RequireRelayKeys(); err != nil {
+// Verify returns the header in commitment, with a zero Signature. Its result depends on the IDs and the BLS keys of chain,
+// and not on a limit that operators may change. A longer chain changes it only from epoch.ErrUnknownEpoch, or to epoch.ErrEpochEnded.
+func Verify(chain *epoch.Chain, commitment []byte) (header.Header, error) {
+	root := chain.Root()
+	if err := root.RequireRelayKeys(); err != nil {
 		return header.Header{}, err
 	}
 	decoded, err := Decode(commitment)
-	h, joint := decoded.Header, decoded.Certificate
-	if err == nil && h.NetworkID == network.ID && h.Epoch >= 1 && h.Epoch < network.Epoch && joint.IsWellFormedJoint() {
-		// Calling it invalid would change an answer that the earlier roster may have given.
-		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and only the roster of epoch %d is known",
-			ErrEarlierEpoch, h.Epoch, network.Epoch)
+	if err != nil {
+		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err == nil {
+	h, joint := decoded.Header, decoded.Certificate
+	network, err := chain.GetHeaderNetwork(h)
+	switch {
+	case err == nil:
 		err = verifyCertificate(network, h, joint)
+	case !joint.IsWellFormedJoint():
+		err = errors.New("certificate is not a joint certificate of any roster")
+	case errors.Is(err, epoch.ErrUnknownEpoch):
+		return header.Header{}, err
+	case errors.Is(err, epoch.ErrEpochEnded):
+		// A verifier without the next link accepts this certificate, so no other one may call it invalid.
+		endedErr := err
+		ended, _ := chain.GetNetwork(h.Epoch)
+		if err = verifyCertificate(ended, h, joint); err == nil {
+			return header.Header{}, fmt.Errorf("retired keys have signed the commitment: %w", endedErr)
+		}
+	case h.NetworkID == root.ID && h.Epoch >= 1 && h.Epoch < root.Epoch:
+		// Calling it invalid would change an answer that the earlier roster may have given.
+		return header.Header{}, fmt.Errorf("%w: it has epoch %d, and the network file starts with epoch %d", ErrEarlierEpoch, h.Epoch, root.Epoch)
 	}
 	if err != nil {
 		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -115,9 +131,6 @@ func Decode(commitment []byte) (Commitment, error) {
 
 func verifyCertificate(network *roster.Network, h header.Header, joint header.Certificate) error {
 	expectedSize := 1 + header.VoteSize + wire.GetBitmapSize(len(network.Storage)) + wire.GetBitmapSize(len(network.Relays))
-	if err := h.CheckEpoch(network); err != nil {
-		return err
-	}
 	if len(joint) != expectedSize {
 		return fmt.Errorf("certificate has %d bytes, expected a joint certificate of %d", len(joint), expectedSize)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -30,7 +31,7 @@ func FuzzVerify(f *testing.F) {
 		for offset := range min(len(mask), len(valid)) {
 			commitment[offset] ^= valid[offset]
 		}
-		actual, err := altda.Verify(network, commitment)
+		actual, err := altda.Verify(epoch.NewTracker(network).Get(), commitment)
 		if isValid := bytes.Equal(commitment, valid); isValid && actual != expected || isValid == errors.Is(err, altda.ErrInvalid) {
 			t.Errorf("Verify(%x) returned height %d and error %v, expected validity %t", commitment, actual.Height, err, isValid)
 		}

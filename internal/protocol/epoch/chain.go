@@ -36,15 +36,26 @@ func NewChain(root *roster.Network) (*Chain, error) {
 	if root.LinkHash != [32]byte{} {
 		return nil, fmt.Errorf("epoch %d follows a link, expected a root epoch", root.Epoch)
 	}
+	chain, err := readFileLinks(root)
+	if err != nil {
+		return nil, err
+	}
+	return chain, nil
+}
+
+// readFileLinks returns the chain up to the first invalid link of root.EncodedLinks, and that link's error.
+func readFileLinks(root *roster.Network) (*Chain, error) {
 	chain := &Chain{networks: []*roster.Network{root}}
 	for index, encoded := range root.EncodedLinks {
+		var extended *Chain
 		link, err := DecodeLink(encoded)
 		if err == nil {
-			chain, err = chain.Extend(link)
+			extended, err = chain.Extend(link)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("[[link]] %d: %w", index+1, err)
+			return chain, fmt.Errorf("[[link]] %d: %w", index+1, err)
 		}
+		chain = extended
 	}
 	return chain, nil
 }
@@ -63,13 +74,16 @@ func LoadChain(path string) (*Chain, error) {
 }
 
 // EncodeFile returns the network file that has the root epoch and every link of c.
-func (c *Chain) EncodeFile() ([]byte, error) {
+func (c *Chain) EncodeFile() ([]byte, error) { return c.ExportRoot().Encode() }
+
+// ExportRoot returns a copy of the root epoch whose EncodedLinks are those of c.
+func (c *Chain) ExportRoot() *roster.Network {
 	root := *c.Root()
 	root.EncodedLinks = nil
 	for _, link := range c.links {
 		root.EncodedLinks = append(root.EncodedLinks, link.Encode())
 	}
-	return root.Encode()
+	return &root
 }
 
 // Extend verifies link and returns the chain that ends with it. It returns c itself if c has that link already.
@@ -168,6 +182,21 @@ func (c *Chain) FindMember(identityKey ed25519.PublicKey) (roster.Member, bool) 
 		}
 	}
 	return roster.Member{}, false
+}
+
+// ResolveAddress returns the current address of the member that has address in network, an epoch of c. It fails for a lost member.
+func (c *Chain) ResolveAddress(network *roster.Network, address string) (string, error) {
+	for _, listed := range network.ListMembers() {
+		if listed.Address != address {
+			continue
+		}
+		if c.IsLost(listed.IdentityKey) {
+			return "", fmt.Errorf("a link names the %s at %s as lost", listed.Role, address)
+		}
+		member, _ := c.FindMember(listed.IdentityKey)
+		return member.Address, nil
+	}
+	return address, nil
 }
 
 // IsLost reports whether a link names the member with identityKey as lost.

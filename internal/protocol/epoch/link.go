@@ -107,7 +107,7 @@ func (l *Link) verify(previous *roster.Network) (*roster.Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode roster: %w", err)
 	}
-	return next, l.Proposal.checkHashes(next)
+	return next, l.Proposal.checkHashes(previous, next)
 }
 
 // SignLink returns the final vote for p and firstHeight of the outgoing storage node that owns key.

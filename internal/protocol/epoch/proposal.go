@@ -61,13 +61,16 @@ type Proposal struct {
 	Lost                           []ed25519.PublicKey
 
 	approval approval
-	// body encodes CreatedAt, LeadHeights and Lost, and ends with encodedNetwork.
+	// previousRosterHash binds a root epoch's keys, which no link hash does.
+	previousRosterHash [32]byte
+	// body encodes previousRosterHash, CreatedAt, LeadHeights and Lost, and ends with encodedNetwork.
 	body, encodedNetwork []byte
 	bodyHash             [32]byte
 }
 
 func newProposal(previous *roster.Network, change Change) (*Proposal, error) {
-	body := binary.BigEndian.AppendUint64(nil, uint64(change.CreatedAt.Unix()))
+	previousRosterHash := previous.ComputeRosterHash()
+	body := binary.BigEndian.AppendUint64(previousRosterHash[:], uint64(change.CreatedAt.Unix()))
 	body = binary.BigEndian.AppendUint16(body, uint16(change.LeadHeights))
 	body = wire.AppendList(body, change.Lost, func(key ed25519.PublicKey, dst []byte) []byte { return append(dst, key...) })
 	proposal := &Proposal{
@@ -84,6 +87,7 @@ func (p *Proposal) setBody(body []byte) error {
 	}
 	reader := wire.NewReader(body)
 	p.body, p.bodyHash = body, sha256.Sum256(body)
+	p.previousRosterHash = reader.ReadHash()
 	p.CreatedAt = time.Unix(int64(min(reader.ReadUint64(), math.MaxInt64>>1)), 0).UTC()
 	p.LeadHeights = int(reader.ReadUint16())
 	reader.Fail(checkLeadHeights(p.LeadHeights))
@@ -179,11 +183,13 @@ func (p *Proposal) checkPosition(previous *roster.Network) error {
 	return nil
 }
 
-// checkHashes returns an error unless next, the network in the body of p, has the hashes that p states.
-func (p *Proposal) checkHashes(next *roster.Network) error {
-	if next.ComputeRosterHash() != p.RosterHash || next.Administrators.ComputeHash() != p.AdministratorsHash {
-		return fmt.Errorf("the keys of epoch %d do not have the stated roster hash and administrators hash; "+
-			"the network file may differ from that of the proposal", p.Epoch)
+// checkHashes returns an error unless previous and next, the network in the body of p, have the hashes that p states.
+func (p *Proposal) checkHashes(previous, next *roster.Network) error {
+	switch {
+	case previous.ComputeRosterHash() != p.previousRosterHash:
+		return fmt.Errorf("%w: the proposal follows other keys than the local file has in epoch %d", roster.ErrMismatch, previous.Epoch)
+	case next.ComputeRosterHash() != p.RosterHash || next.Administrators.ComputeHash() != p.AdministratorsHash:
+		return fmt.Errorf("the keys of epoch %d do not have the stated roster hash and administrators hash", p.Epoch)
 	}
 	return nil
 }

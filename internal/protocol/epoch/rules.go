@@ -54,7 +54,7 @@ func (c *Chain) CheckChange(p *Proposal, lowestRetainedHeight uint64) (*Change, 
 		return nil, fmt.Errorf("roster of epoch %d: %w", p.Epoch, err)
 	}
 	change := &Change{Network: next, Lost: p.Lost, CreatedAt: p.CreatedAt, LeadHeights: p.LeadHeights}
-	if err := cmp.Or(p.checkHashes(next), c.checkLostMembers(change), c.checkKeyContinuity(next)); err != nil {
+	if err := cmp.Or(p.checkHashes(c.Latest(), next), c.checkLostMembers(change), c.checkKeyContinuity(next)); err != nil {
 		return nil, err
 	}
 	for _, network := range c.networks {

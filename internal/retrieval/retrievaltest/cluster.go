@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -56,12 +57,13 @@ type Cluster struct {
 	t      testing.TB
 	meshes map[roster.NodeID]handlerMesh
 
-	mutex      sync.Mutex
-	faults     map[roster.NodeID]Fault
-	entries    []retrieval.Entry
-	squares    map[header.Hash]*square.Square
-	bounds     retrieval.Bounds
-	lostHeader header.Header
+	mutex       sync.Mutex
+	faults      map[roster.NodeID]Fault
+	entries     []retrieval.Entry
+	squares     map[header.Hash]*square.Square
+	bounds      retrieval.Bounds
+	lostHeader  header.Header
+	epochStatus retrieval.EpochStatus
 }
 
 // handlerMesh collects the handlers that retrieval.Serve registers.
@@ -84,6 +86,10 @@ func (m handlerMesh) HandleRequest(kind transport.Kind, options transport.Reques
 // NewCluster returns a Cluster without blocks or faults.
 func NewCluster(t testing.TB, storageCount int) *Cluster {
 	network, keys := rostertest.NewNetwork(t, storageCount, roster.MinRelayCount)
+	return newCluster(t, network, keys)
+}
+
+func newCluster(t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey) *Cluster {
 	c := &Cluster{
 		Network: network, Keys: keys, t: t,
 		Storage: network.ListNodes(roster.RoleStorage), Servers: network.ListNodes(roster.RoleStorage, roster.RoleRelay),
@@ -92,6 +98,7 @@ func NewCluster(t testing.TB, storageCount int) *Cluster {
 	for _, node := range c.Servers {
 		c.meshes[node] = handlerMesh{handlers: map[transport.Kind]transport.RequestHandler{}}
 		retrieval.Serve(c.meshes[node], source{c, node})
+		retrieval.ServeEpochStatus(c.meshes[node], source{c, node}.getEpochStatus)
 	}
 	return c
 }
@@ -99,6 +106,23 @@ func NewCluster(t testing.TB, storageCount int) *Cluster {
 // NewFetcher returns a Fetcher that has not yet observed any server.
 func (c *Cluster) NewFetcher() *retrieval.Fetcher {
 	return retrieval.NewFetcher(c, c.Network, retrieval.Options{})
+}
+
+// NewChainFetcher is NewFetcher for a network whose root epoch is that of c.
+func (c *Cluster) NewChainFetcher() *retrieval.ChainFetcher { return NewChainFetcher(c.Network, c) }
+
+// NewChainFetcher returns a ChainFetcher that knows root, and sends the requests of every epoch to requester.
+func NewChainFetcher(root *roster.Network, requester transport.Requester) *retrieval.ChainFetcher {
+	return retrieval.NewChainFetcher(retrieval.ChainConfig{
+		Chain: epoch.NewTracker(root), GetRequester: func(*roster.Network) transport.Requester { return requester },
+	})
+}
+
+// UpdateEpochStatus changes what the servers report about other epochs.
+func (c *Cluster) UpdateEpochStatus(update func(status *retrieval.EpochStatus)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.epochStatus)
 }
 
 // GenerateData returns length pseudo-random bytes that seed determines.

@@ -31,6 +31,18 @@ func (s source) GetBounds() (retrieval.Bounds, error) {
 	return bounds, nil
 }
 
+func (s source) getEpochStatus() retrieval.EpochStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.faults[s.node] {
+	case FaultEmptyDisk:
+		return retrieval.EpochStatus{IsUndecided: true}
+	case FaultOldDisk:
+		return retrieval.EpochStatus{}
+	}
+	return s.epochStatus
+}
+
 func (s source) isLost(entry retrieval.Entry) bool {
 	fault := s.faults[s.node]
 	return fault == FaultEmptyDisk || fault == FaultOldDisk && entry.Header == s.lostHeader

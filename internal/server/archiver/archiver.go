@@ -40,8 +40,8 @@ const (
 
 // Config holds the inputs of Open.
 type Config struct {
-	Network  *roster.Network
-	Fetcher  *retrieval.Fetcher
+	// Fetcher and Archive share one epoch.Tracker.
+	Fetcher  *retrieval.ChainFetcher
 	Archive  *archive.Archive
 	Logger   *slog.Logger
 	Reporter *Reporter
@@ -105,6 +105,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	// Stores limit the writes to one key, and a versioned bucket keeps each of them. A crash only repeats the checks of one interval.
 	for timing.Sleep(ctx, a.scaleRetention(8, 5*time.Second, 5*time.Minute)) {
 		a.saveProgress(ctx, &saved)
+		a.Reporter.ReportError(a.runOperation(ctx, "write the links", archive.RetryTimeout, a.Archive.SaveLinks))
 	}
 	const shutdownTimeout = 3 * time.Second
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -113,9 +114,11 @@ func (a *Archiver) Run(ctx context.Context) {
 	a.tasks.Wait()
 }
 
+func (a *Archiver) getLatestNetwork() *roster.Network { return a.Fetcher.Chain.Get().Latest() }
+
 // scaleRetention returns the retention period divided by divisor, within the given limits.
 func (a *Archiver) scaleRetention(divisor int, minimum, maximum time.Duration) time.Duration {
-	return min(max(a.Network.Retention/time.Duration(divisor), minimum), maximum)
+	return min(max(a.getLatestNetwork().Retention/time.Duration(divisor), minimum), maximum)
 }
 
 // saveProgress writes the progress if it differs from *saved, and then updates *saved.

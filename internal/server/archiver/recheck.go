@@ -26,6 +26,7 @@ const (
 // the archive or of the servers. A sweep reads no block, so it is far faster than a scrub.
 func (a *Archiver) runSweeps(ctx context.Context) {
 	for ctx.Err() == nil {
+		a.Reporter.ReportError(a.runOperation(ctx, "check the links", archive.RetryTimeout, a.Archive.RepairLinks))
 		endHeight := a.tracker.getUntriedHeight()
 		var checks errgroup.Group
 		checks.SetLimit(sweepConcurrency)
@@ -76,11 +77,11 @@ func (a *Archiver) auditHeights(ctx context.Context, endHeight uint64) {
 // blocks that are pruned next, so a restart needs no stored position.
 func (a *Archiver) runScrubs(ctx context.Context) {
 	for ctx.Err() == nil {
-		nextStart := time.Now().Add(a.Network.Retention / ScrubsPerRetention)
+		nextStart := time.Now().Add(a.getLatestNetwork().Retention / ScrubsPerRetention)
 		for entry := range a.iterateRetained(ctx, a.tracker.getUntriedHeight()) {
 			waitWhile(ctx, func() bool { return len(a.unreadWrites) > 0 || a.hasBacklog() }) // First reads precede repeated ones.
 			a.scrubObject(ctx, entry)
-			timing.Sleep(ctx, max(a.Network.MinBlockInterval/ScrubsPerRetention, minScrubDelay))
+			timing.Sleep(ctx, max(a.getLatestNetwork().MinBlockInterval/ScrubsPerRetention, minScrubDelay))
 		}
 		timing.Sleep(ctx, max(time.Until(nextStart), retryInterval))
 	}

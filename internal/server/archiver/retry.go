@@ -58,10 +58,14 @@ func (a *Archiver) retryGap(ctx context.Context, gap archive.Gap) (lastHeight ui
 		a.settlePrunedHeights(ctx, pruned)
 	}
 	// The time is truncated, so that a repeated denial rarely changes the progress.
-	deniedAt := time.Now().Truncate(a.Network.Retention / 4).Unix()
+	deniedAt := time.Now().Truncate(a.getRetention(gap.First) / 4).Unix()
 	denied := archive.Gap{First: max(gap.First, pruned.Last+1), Last: lastHeight, State: archive.StateUncertified, DeniedAt: deniedAt}
 	a.tracker.changeState(denied, archive.StateSkipped, archive.StateUncertified)
 	return lastHeight
+}
+
+func (a *Archiver) getRetention(height uint64) time.Duration {
+	return a.Fetcher.Chain.Get().GetNetworkAt(height).Retention
 }
 
 // settlePrunedHeights gives the heights of gap their final state. Another gateway may have archived them.
@@ -77,7 +81,7 @@ func (a *Archiver) settlePrunedHeights(ctx context.Context, gap archive.Gap) {
 	}
 	a.requests.discardRequests(gap.First, gap.Last)
 	// A block that was certified after the denial would still be retained.
-	if gap.State == archive.StateUncertified && time.Since(time.Unix(gap.DeniedAt, 0)) < a.Network.Retention {
+	if gap.State == archive.StateUncertified && time.Since(time.Unix(gap.DeniedAt, 0)) < a.getRetention(gap.First) {
 		a.tracker.changeState(archive.Gap{First: gap.First, Last: gap.Last, State: archive.StateUnused}, gap.State)
 		return
 	}

@@ -11,9 +11,11 @@ import (
 	"io"
 	"net/http/httputil"
 	"regexp"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -34,14 +36,18 @@ var chunkFramingPattern = regexp.MustCompile(`^[0-9a-f]+;chunk-signature=`)
 // Archive is one network's part of a Store. It is safe for concurrent use.
 // Reading an absent object returns an error that wraps fs.ErrNotExist.
 type Archive struct {
-	store          Store
+	store Store
+	chain *epoch.Tracker
+	// network is the root epoch of chain.
 	network        *roster.Network
 	extendingBytes *semaphore.Weighted
+	// savedEpoch is the epoch up to which every link has had a valid object.
+	savedEpoch atomic.Uint32
 }
 
-// New returns the Archive of network in store.
-func New(store Store, network *roster.Network) *Archive {
-	return &Archive{store, network, semaphore.NewWeighted(maxExtendingBytes)}
+// New returns the Archive of a network in store. chain receives the links that the Archive reads.
+func New(store Store, chain *epoch.Tracker) *Archive {
+	return &Archive{store: store, chain: chain, network: chain.Get().Root(), extendingBytes: semaphore.NewWeighted(maxExtendingBytes)}
 }
 
 // readObject passes the content of an object to decode, whose error becomes ErrCorrupt unless the transfer has failed.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
 
@@ -49,7 +50,7 @@ func TestGapsMatchAnArrayOfStates(t *testing.T) {
 }
 
 func TestProgressOfBothVersionsIsRead(t *testing.T) {
-	a := New(Directory(t.TempDir()), retrievaltest.NewCluster(t, 6).Network)
+	a := New(Directory(t.TempDir()), epoch.NewTracker(retrievaltest.NewCluster(t, 6).Network))
 	requireProgress := func(expected Progress) {
 		t.Helper()
 		if actual, err := a.ReadProgress(t.Context()); err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
@@ -70,7 +71,7 @@ func TestProgressOfBothVersionsIsRead(t *testing.T) {
 
 func TestObjectWithTheChunkFramingOfAnEarlierReleaseIsReadableButNotConfirmed(t *testing.T) {
 	cluster, data := retrievaltest.NewCluster(t, 6), retrievaltest.GenerateData(1, 150_000)
-	a, h := New(Directory(t.TempDir()), cluster.Network), cluster.AddBlock(1, data)
+	a, h := New(Directory(t.TempDir()), epoch.NewTracker(cluster.Network)), cluster.AddBlock(1, data)
 	certificate := cluster.CertifyHeader(h)
 	object := NewObject(h, certificate, data)
 	var framed []byte
@@ -87,7 +88,7 @@ func TestObjectWithTheChunkFramingOfAnEarlierReleaseIsReadableButNotConfirmed(t 
 }
 
 func TestListingSpansPagesAndDirectoriesAndOmitsOtherFiles(t *testing.T) {
-	a := New(pagedStore{Directory(t.TempDir())}, retrievaltest.NewCluster(t, 6).Network)
+	a := New(pagedStore{Directory(t.TempDir())}, epoch.NewTracker(retrievaltest.NewCluster(t, 6).Network))
 	ids := []altda.BlockID{{Height: 1}, {Height: 9_999}, {Height: 10_000}, {Height: 10_000, Hash: [32]byte{1}}, {Height: 1 << 40}}
 	requireNoError(t, a.WriteProgress(t.Context(), Progress{}))
 	for _, id := range ids {

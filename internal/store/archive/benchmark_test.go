@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
@@ -13,7 +14,7 @@ import (
 func BenchmarkListDirectory(b *testing.B) {
 	const objectCount = 100_000
 	directory := b.TempDir()
-	a := New(Directory(directory), &roster.Network{})
+	a := New(Directory(directory), epoch.NewTracker(&roster.Network{}))
 	for height := uint64(1); height <= objectCount; height++ {
 		path := filepath.Join(directory, a.formatBlockKey(altda.BlockID{Height: height}))
 		requireNoError(b, os.MkdirAll(filepath.Dir(path), 0o700))

@@ -50,8 +50,11 @@ func (a *Archive) formatBlockKey(id altda.BlockID) string {
 	return a.formatHeightPrefix(id.Height) + "-" + id.Hash.String()
 }
 
-// WriteBlock stores object.
+// WriteBlock stores object, after the links under which a reader verifies it.
 func (a *Archive) WriteBlock(ctx context.Context, object Object) error {
+	if err := a.SaveLinks(ctx); err != nil {
+		return err
+	}
 	return a.store.WriteObject(ctx, a.formatBlockKey(object.id), object.content)
 }
 
@@ -126,7 +129,7 @@ func (a *Archive) readBlock(ctx context.Context, id altda.BlockID, checks blockC
 			return err
 		}
 		if checks&verifiesCertificate != 0 {
-			err = block.Certificate.Verify(a.network, id.Hash)
+			err = a.verifyCertificate(ctx, block)
 		}
 		if err != nil || checks&verifiesData == 0 {
 			return err
@@ -168,6 +171,14 @@ func readRemainder(start []byte, reader io.Reader, length int) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("its block exceeds the header's %d bytes", length)
+}
+
+func (a *Archive) verifyCertificate(ctx context.Context, block Block) error {
+	network, err := a.findHeaderNetwork(ctx, block.Header)
+	if err != nil {
+		return err
+	}
+	return block.Certificate.Verify(network, block.Header.Hash())
 }
 
 func (a *Archive) verifyData(ctx context.Context, block Block) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -24,7 +25,7 @@ func (a *Archive) GetRollupRecord() *RollupRecord {
 
 // NewRollupRecordFile returns the record in the file at path, which need not exist.
 func NewRollupRecordFile(path string, network *roster.Network) *RollupRecord {
-	return &RollupRecord{New(Directory(filepath.Dir(path)), network), filepath.Base(path)}
+	return &RollupRecord{New(Directory(filepath.Dir(path)), epoch.NewTracker(network)), filepath.Base(path)}
 }
 
 // WriteHeight replaces the record, unless ReadHeight returns a height in [1, height].

@@ -46,7 +46,7 @@ var (
 type Config struct {
 	Archive *archive.Archive
 	// Fetcher may be nil, in which case no server is asked.
-	Fetcher *retrieval.Fetcher
+	Fetcher *retrieval.ChainFetcher
 	// FirstHeight defaults to 1, and LastHeight to the head.
 	FirstHeight, LastHeight uint64
 	// IsQuick reads no listed object.
@@ -79,8 +79,8 @@ type verifier struct {
 	progress archive.Progress
 	// retained holds the blocks of the servers for which no object has been found.
 	retained map[altda.BlockID]struct{}
-	// prunedHeight is the height up to which the servers cannot deny a block.
-	prunedHeight uint64
+	// pruned holds one range per epoch, in which the servers cannot deny a block.
+	pruned []archive.Gap
 	// absent marks the heights without any object as archive.StateSkipped.
 	absent archive.Gaps
 
@@ -90,7 +90,7 @@ type verifier struct {
 
 // Verify returns an error if it cannot decide.
 func Verify(ctx context.Context, config Config) (Report, error) {
-	v := &verifier{Config: config, retained: map[altda.BlockID]struct{}{}, prunedHeight: header.MaxHeight}
+	v := &verifier{Config: config, retained: map[altda.BlockID]struct{}{}, pruned: []archive.Gap{{Last: header.MaxHeight}}}
 	v.report.FirstHeight, v.report.LastHeight = max(config.FirstHeight, 1), config.LastHeight
 	if v.LastHeight != 0 && v.LastHeight < v.FirstHeight {
 		return Report{}, fmt.Errorf("the last height %d is below the first height %d", v.LastHeight, v.FirstHeight)
@@ -123,6 +123,9 @@ func (v *verifier) readRecords(ctx context.Context) (hasProgress bool, _ error) 
 	if _, err := v.Archive.CheckRoster(ctx); errors.Is(err, roster.ErrMismatch) {
 		return false, err
 	}
+	if err := archive.Retry(ctx, archive.RetryTimeout, func() error { return v.Archive.LoadLinks(ctx) }); err != nil {
+		return false, err
+	}
 	err := archive.Retry(ctx, archive.RetryTimeout, func() (err error) {
 		v.progress, err = v.Archive.ReadProgress(ctx)
 		return err
@@ -150,11 +153,15 @@ func (v *verifier) listRetained(ctx context.Context) error {
 		}
 		retained[altda.GetBlockID(entry.Header)] = struct{}{}
 	}
-	listing, err := v.Fetcher.ListRetained(ctx, header.MaxHeight)
-	if err != nil || !listing.HasQuorum {
-		return cmp.Or(err, errors.New("no storage quorum answered"))
+	var pruned []archive.Gap
+	for _, network := range v.Fetcher.Chain.Get().Networks() {
+		prunedHeight, err := v.Fetcher.FindPrunedHeight(ctx, network)
+		if err != nil {
+			return err
+		}
+		pruned = append(pruned, archive.Gap{First: network.FirstHeight, Last: prunedHeight})
 	}
-	v.report.LastHeight, v.retained, v.prunedHeight = lastHeight, retained, listing.PrunedHeight
+	v.report.LastHeight, v.retained, v.pruned = lastHeight, retained, pruned
 	return nil
 }
 
@@ -244,9 +251,11 @@ func (v *verifier) classifyAbsentHeights() {
 	var missing archive.Gaps
 	for _, gap := range v.absent {
 		v.report.UnusedCount += gap.CountHeights()
-		for part := range v.progress.Gaps.Split(gap.First, min(gap.Last, v.prunedHeight)) {
-			if part.State != archive.StateUnused {
-				missing.Set(archive.Gap{First: part.First, Last: part.Last, State: archive.StateLost})
+		for _, pruned := range v.pruned {
+			for part := range v.progress.Gaps.Split(max(gap.First, pruned.First), min(gap.Last, pruned.Last)) {
+				if part.State != archive.StateUnused {
+					missing.Set(archive.Gap{First: part.First, Last: part.Last, State: archive.StateLost})
+				}
 			}
 		}
 	}

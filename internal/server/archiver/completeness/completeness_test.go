@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -26,7 +27,7 @@ type fixture struct {
 func runTest(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: retrievaltest.NewCluster(t, 6), t: t, directory: t.TempDir()}
-		f.archive = archive.New(archive.Directory(f.directory), f.Network)
+		f.archive = archive.New(archive.Directory(f.directory), epoch.NewTracker(f.Network))
 		test(f)
 	})
 }
@@ -82,7 +83,7 @@ func TestEachKindOfGapIsNamed(t *testing.T) {
 		progress := archive.Progress{NextHeight: 7, Gaps: archive.Gaps{{First: 4, Last: 4, State: archive.StateUnused}}}
 		f.requireNoError(f.archive.WriteProgress(f.t.Context(), progress))
 
-		fetcher := f.NewFetcher()
+		fetcher := f.NewChainFetcher()
 		f.requireReport(Config{Fetcher: fetcher}, "1-10: 4 objects, 2 unused, 2-3 missing, 6-6 corrupt, 9-10 retained")
 		f.requireReport(Config{Fetcher: fetcher, IsQuick: true}, "1-10: 5 objects, 2 unused, 2-3 missing, 9-10 retained")
 		f.requireReport(Config{Fetcher: fetcher, FirstHeight: 7, LastHeight: 8}, "7-8: 1 objects, 1 unused")
@@ -100,7 +101,7 @@ func TestBlockThatIsBeingCopiedIsNoProblem(t *testing.T) {
 		f.addArchivedBlocks(2)
 		late := f.AddBlock(1, []byte("block"))
 		time.AfterFunc(time.Second, func() { f.writeObject(late, "block") })
-		f.requireReport(Config{Fetcher: f.NewFetcher()}, "1-2: 2 objects, 0 unused")
+		f.requireReport(Config{Fetcher: f.NewChainFetcher()}, "1-2: 2 objects, 0 unused")
 	})
 }
 
@@ -110,7 +111,7 @@ func TestDeletedTailIsMissing(t *testing.T) {
 		f.PruneThrough(2)
 		files, _ := filepath.Glob(filepath.Join(f.directory, "*", "*", "*"))
 		f.requireNoError(os.Remove(files[1]))
-		f.requireReport(Config{Fetcher: f.NewFetcher()}, "1-2: 1 objects, 0 unused, 2-2 missing")
+		f.requireReport(Config{Fetcher: f.NewChainFetcher()}, "1-2: 1 objects, 0 unused, 2-2 missing")
 		f.requireNoError(f.archive.WriteProgress(f.t.Context(), archive.Progress{NextHeight: 3}))
 		f.requireReport(Config{}, "1-2: 1 objects, 0 unused, 2-2 missing")
 	})
@@ -120,7 +121,7 @@ func TestWrongLocationOrNetworkFileIsAnError(t *testing.T) {
 	runTest(t, func(f *fixture) {
 		f.requireReport(Config{}, "no archive of this network")
 		f.requireNoError(f.archive.WriteRoster(f.t.Context()))
-		f.archive = archive.New(archive.Directory(f.directory), rostertest.ListMismatches(f.t, f.Network)["storage keys"])
+		f.archive = archive.New(archive.Directory(f.directory), epoch.NewTracker(rostertest.ListMismatches(f.t, f.Network)["storage keys"]))
 		f.requireReport(Config{}, "storage keys")
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -55,7 +56,7 @@ func TestVersionedBucketWithObjectLock(t *testing.T) {
 	requireNoError(t, store.client.SetObjectLockConfig(ctx, "locked", &mode, &validity, &unit))
 
 	cluster, data := retrievaltest.NewCluster(t, 6), retrievaltest.GenerateData(1, 200_000)
-	target := archive.New(store, cluster.Network)
+	target := archive.New(store, epoch.NewTracker(cluster.Network))
 	for _, height := range []uint64{1, 2, 2, 10_000} {
 		h := cluster.AddBlock(height, data)
 		object := archive.NewObject(h, cluster.CertifyHeader(h), data)
