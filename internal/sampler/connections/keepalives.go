@@ -14,6 +14,9 @@ const (
 	// The network is idle after minIdleTimeout, plus up to one keepalive interval, without a block.
 	// The random part keeps all nodes from sending their keepalives together.
 	minIdleTimeout = 4 * PollInterval
+	// Keepalives leave pollPhase after a multiple of pollResolution on the wall clock, so that one wake-up of a relay
+	// serves the polls of many nodes, between its ticks. pollResolution divides PollInterval.
+	pollResolution, pollPhase = 500 * time.Millisecond, 250 * time.Millisecond
 	// maxHalvingCount bounds the polls that failing standbys can cause.
 	maxHalvingCount = 2
 )
@@ -39,6 +42,11 @@ func (t *Table) getPollInterval() time.Duration {
 	return min(PollInterval, PollInterval*(MaxCount-1)/time.Duration(t.TargetCount-1)>>t.halvingCount)
 }
 
+// alignPoll returns the permitted time of a keepalive that is nearest to pollAt.
+func (t *Table) alignPoll(pollAt time.Time) time.Time {
+	return t.Now.Add(t.WallTime.Add(pollAt.Sub(t.Now)-pollPhase).Round(pollResolution).Sub(t.WallTime) + pollPhase)
+}
+
 func (t *Table) startKeepalives() {
 	t.idleTimeout = minIdleTimeout + t.DrawDuration(lightproto.KeepaliveInterval)
 	t.RecordBlock()
@@ -47,7 +55,7 @@ func (t *Table) startKeepalives() {
 // RecordBlock follows a new head or a rejection.
 func (t *Table) RecordBlock() {
 	if t.HasPassed(t.idleAt) { // All nodes learn of a block together, and must not poll together.
-		t.pollAt = t.Now.Add(t.DrawDuration(PollInterval))
+		t.pollAt = t.alignPoll(t.Now.Add(t.DrawDuration(PollInterval)))
 	}
 	t.idleAt = t.Now.Add(t.idleTimeout)
 }
@@ -81,7 +89,7 @@ func (t *Table) PollNextStandby() {
 	if t.pollAt.Sub(t.Now) > interval {
 		return
 	}
-	t.pollAt = step.SelectLater(t.pollAt, t.Now).Add(interval)
+	t.pollAt = t.alignPoll(step.SelectLater(t.pollAt, t.Now).Add(interval))
 	var next *Connection
 	for _, c := range t.connections {
 		if t.IsStandby(c) && c.askedAt.IsZero() && (next == nil || c.polledAt.Before(next.polledAt)) {
