@@ -107,8 +107,8 @@ func (s *Sampler) handleStatus(c *connections.Connection, status *lightproto.Sta
 	}
 	if wasBootstrapping && max(c.Head, s.blocks.Head()) > 0 {
 		s.circuits.PostponeRenewals(circuits.SpareKeyDelay)
-	} else if wasBootstrapping && !s.connections.IsBootstrapping() {
-		s.circuits.AddAllSpareKeys()
+	} else if wasBootstrapping {
+		s.circuits.AddInitialSpareKeys()
 	}
 	s.failover.HandleStatus(c)
 	s.backlog.HandleStatus(c, isGreeting)
