@@ -21,6 +21,7 @@ type Catalog struct {
 	proofs          proofCache
 	broadcasts      broadcastLog
 	head            atomic.Pointer[headAnnouncements]
+	tip             atomic.Pointer[tip]
 }
 
 type headAnnouncements struct {
@@ -90,8 +91,8 @@ func (c *Catalog) AnnounceHead(head uint64) []outbox.Message {
 // GetCertificateAges covers the newest header.HeightWindow heights. A joint certificate
 // restarts its record's retention, so the record's age is at most that of the certificate.
 func (c *Catalog) GetCertificateAges() *lightproto.CertificateAges {
-	message, head := new(lightproto.CertificateAges), c.ledger.JointHead()
-	for _, record := range ListCertified(c.ledger, max(head, header.HeightWindow)-header.HeightWindow+1, head) {
+	message := new(lightproto.CertificateAges)
+	for _, record := range c.getTip().listCertified() {
 		if age := max(0, c.ledger.GetAge(record)); age < lightproto.MaxCertificateAge {
 			message.Ages = append(message.Ages, lightproto.CertificateAge{Height: record.Header.Height, Age: age})
 		}

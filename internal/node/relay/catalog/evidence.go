@@ -60,8 +60,8 @@ func (c *Catalog) ListBroadcasts() []header.Hash {
 
 // ListRecentEvidence returns the evidence for a greeting, from header.HeightWindow heights below the head upward.
 func (c *Catalog) ListRecentEvidence() (messages []lightproto.Message) {
-	firstHeight := max(c.ledger.JointHead(), header.HeightWindow+1) - header.HeightWindow
-	summaries := c.ledger.ListSummaries(firstHeight, header.MaxHeight, maxListedRecordCount)
+	current := c.getTip()
+	firstHeight, summaries := current.firstHeight, slices.Clip(current.listSummaries())
 	for _, hash := range c.ListBroadcasts() {
 		if slices.ContainsFunc(summaries, func(listed ledger.Summary) bool { return listed.Hash == hash }) {
 			continue
