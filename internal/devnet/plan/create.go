@@ -78,6 +78,9 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 			plan.assignSwarms(hosts, nodeCount)
 			continue
 		}
+		if role == scenario.RoleProducer { // The submitter reaches only the HTTP ports of its own host.
+			hosts = hosts[:1]
+		}
 		for index := range nodeCount {
 			host := hosts[index%len(hosts)]
 			host.Servers = append(host.Servers, Server{Node: scenario.Node{Role: role, Index: index}})
@@ -127,8 +130,9 @@ func (host *Host) assignPorts(nextPort PortSource) (err error) {
 
 func (plan *Plan) writeNetwork() error {
 	sizes := plan.Timeline.Network
-	members := make([]roster.Member, 1+sizes.StorageCount+sizes.RelayCount)
-	offsets := map[scenario.Role]int{scenario.RoleStorage: 1, scenario.RoleRelay: 1 + sizes.StorageCount}
+	producerCount := sizes.CountNodes(scenario.RoleProducer)
+	members := make([]roster.Member, producerCount+sizes.StorageCount+sizes.RelayCount)
+	offsets := map[scenario.Role]int{scenario.RoleStorage: producerCount, scenario.RoleRelay: producerCount + sizes.StorageCount}
 	for _, host := range plan.Hosts {
 		for _, server := range host.Servers {
 			key, err := plan.loadOrCreateKey(server.Node)

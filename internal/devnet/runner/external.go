@@ -43,9 +43,11 @@ func (r *runner) fetchSubmissionTime(ctx context.Context, block report.Block) hi
 		HeaderHash  history.Hash `json:"header_hash"`
 		SubmittedAt time.Time    `json:"submitted_at"`
 	}
-	status, err := fetchJSON[blockStatus](ctx, r.findProducer().HTTP, fmt.Sprintf("/v1/blocks/%d", block.Height))
-	if err != nil || status.HeaderHash != block.HeaderHash {
-		return 0
+	for _, producer := range append(r.listStandbys(), r.findProducer()) {
+		status, err := fetchJSON[blockStatus](ctx, producer.HTTP, fmt.Sprintf("/v1/blocks/%d", block.Height))
+		if err == nil && status.HeaderHash == block.HeaderHash && !status.SubmittedAt.IsZero() {
+			return history.FromTime(status.SubmittedAt)
+		}
 	}
-	return history.FromTime(status.SubmittedAt)
+	return 0
 }

@@ -39,7 +39,12 @@ func (r *runner) startNetwork(ctx context.Context) error {
 		r.console.Printf("host %s: starting %s and %s at %v of the timeline", r.HostName,
 			english.Plural(len(r.servers), "server", ""), english.Plural(len(r.swarms), "swarm", ""), time.Since(r.Start.Time).Round(time.Second))
 	}
-	if err := r.startNodes(ctx, r.servers, "servers"); err != nil {
+	// Standbys start last, so producer 0 is the active one.
+	standbys := r.listStandbys()
+	if err := r.startNodes(ctx, slices.DeleteFunc(slices.Clone(r.servers), func(n *node) bool { return slices.Contains(standbys, n) }), "servers"); err != nil {
+		return err
+	}
+	if err := r.startNodes(ctx, standbys, "standbys"); err != nil {
 		return err
 	}
 	if err := r.startNodes(ctx, r.swarms, "swarms"); err != nil {
@@ -62,6 +67,9 @@ func (r *runner) startNetwork(ctx context.Context) error {
 		return err
 	}
 	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
+	for _, standby := range r.listStandbys() {
+		r.console.Printf("standby producer http://%s", standby.HTTP)
+	}
 	return nil
 }
 
@@ -80,6 +88,10 @@ func (r *runner) recordReadiness(ctx context.Context) {
 // findProducer requires the producer's host.
 func (r *runner) findProducer() *node {
 	return r.servers[slices.IndexFunc(r.servers, func(n *node) bool { return n.Role == history.RoleProducer })]
+}
+
+func (r *runner) listStandbys() []*node {
+	return slices.DeleteFunc(slices.Clone(r.servers), func(n *node) bool { return n.Role != history.RoleProducer || n.Index == 0 })
 }
 
 // startNodes waits until nodes are ready, or until an agreed start time is near.

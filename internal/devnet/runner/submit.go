@@ -42,8 +42,12 @@ func (r *runner) submitBlocks(ctx context.Context) {
 	if !r.isProducerHost() {
 		return
 	}
+	var standbyURLs []string
+	for _, standby := range r.listStandbys() {
+		standbyURLs = append(standbyURLs, standby.HTTP)
+	}
 	submitter, err := client.NewSubmitter(r.findProducer().HTTP, client.SubmitterOptions{
-		Token: os.Getenv(producer.TokenVariable), HTTPClient: httpClient,
+		Token: os.Getenv(producer.TokenVariable), HTTPClient: httpClient, StandbyURLs: standbyURLs,
 		AllowPlaintextToken: true, // The producer runs on this host, whatever its address.
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
@@ -52,6 +53,9 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 	if err := addTables("reader", scenario.Readers, timeline.addReads); err != nil {
 		return nil, err
 	}
+	if producers, _ := timeline.resolveGroups("producer"); timeline.Network.StandbyCount > 0 && slices.ContainsFunc(producers.ListNodes(), timeline.IsMalicious) {
+		return nil, errors.New("a scenario with a malicious producer cannot have standbys")
+	}
 	slices.SortStableFunc(timeline.Events, func(left, right Event) int { return cmp.Compare(left.At, right.At) })
 	slices.SortStableFunc(timeline.Reads, func(left, right Read) int { return cmp.Compare(left.At, right.At) })
 	return timeline, nil
@@ -75,6 +79,7 @@ func (scenario *Scenario) validateSettings() error {
 	}
 	network := scenario.Network
 	return errors.Join(
+		checkRange("standbys", network.StandbyCount, 0, roster.MaxProducerCount-1),
 		checkRange("storage", network.StorageCount, minServerCount, maxServerCount),
 		checkRange("relays", network.RelayCount, minServerCount, maxServerCount),
 		checkRange("light", network.LightCount, 0, maxLightCount),

@@ -49,6 +49,8 @@ type Scenario struct {
 
 // Network holds the sizes that command-line flags may override.
 type Network struct {
+	// StandbyCount producers run beside producer 0, on its host.
+	StandbyCount int      `toml:"standbys" json:"standbys,omitempty"`
 	StorageCount int      `toml:"storage" json:"storage"`
 	RelayCount   int      `toml:"relays" json:"relays"`
 	LightCount   int      `toml:"light" json:"light"`

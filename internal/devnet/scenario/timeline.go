@@ -246,7 +246,7 @@ func (timeline *Timeline) GetNATTimeout(node Node) (timeout Duration) {
 func (network Network) CountNodes(role Role) int {
 	switch role {
 	case RoleProducer:
-		return 1
+		return 1 + network.StandbyCount
 	case RoleStorage:
 		return network.StorageCount
 	case RoleRelay:
