@@ -31,8 +31,8 @@ type evidence struct {
 	// From monitorAt on, monitorWriteCount more Monitors may have a write of their own. The others wait for a keepalive.
 	monitorAt         time.Time
 	monitorWriteCount int
-	// concealedAt is when a standby reported a fraud that the entry has not, and fraudReportedAt when the entry last reported any.
-	concealedAt, fraudReportedAt time.Time
+	// concealedAt is when a standby reported a fraud that the entry has not.
+	concealedAt time.Time
 	// accusedAt is when a report or a concealed fraud made the node poll the entry. Its answer ends that.
 	accusedAt time.Time
 	// successorPollCount counts the polls of possible next entries since then.
@@ -98,18 +98,18 @@ func (m *Manager) HandleStatus(c *connections.Connection) {
 	}
 }
 
-// RecordFraudReport follows any evidence against a block from the entry, and from a standby c only what the node needs. isVerified is set if
+// RecordFraudReport follows any evidence against a block from the entry, and from a standby c only a rejection or a new notice. isVerified is set if
 // that has rejected the block. A proof may take seconds, so each standby can also have the entry polled by a notice, once per step.RebalanceInterval.
 func (m *Manager) RecordFraudReport(c *connections.Connection, isVerified bool) {
 	e, index := &m.entry, slices.IndexFunc(m.candidates, func(other *candidate) bool { return other.Connection == c })
 	switch {
 	case !m.connections.HasEntry():
 	case c == e.Connection:
-		e.concealedAt, e.fraudReportedAt = time.Time{}, m.Now
+		e.concealedAt = time.Time{}
 	case !e.concealedAt.IsZero() || !e.accusedAt.IsZero():
 	case isVerified:
 		e.concealedAt = m.Now
-	case index >= 0 && m.HasPassed(m.candidates[index].nextNoticeAt) && m.HasPassed(e.fraudReportedAt.Add(reportLifetime)):
+	case index >= 0 && m.HasPassed(m.candidates[index].nextNoticeAt):
 		e.concealedAt, m.candidates[index].nextNoticeAt = m.Now, m.Now.Add(step.RebalanceInterval)
 	}
 }

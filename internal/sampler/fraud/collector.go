@@ -54,7 +54,7 @@ func (c *Collector) RemoveConnection(connection *connections.Connection) {
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool { return s.connection == connection })
 }
 
-// HandleMessage reports whether message has rejected a block, or offers a proof that the node needs.
+// HandleMessage reports whether message has rejected a block, or offers a needed proof that the entry does not.
 // It fails if the message is unrequested or false, and the caller then closes connection.
 func (c *Collector) HandleMessage(connection *connections.Connection, message lightproto.Message) (hasRejected, isNewNotice bool, err error) {
 	s := c.getSource(connection)
@@ -77,10 +77,14 @@ func (c *Collector) HandleMessage(connection *connections.Connection, message li
 	}
 	if notice != nil && notice.ProofSize > 0 {
 		if isNeeded, _ := c.needsEvidence(s, notice.Height, notice.HeaderHash); isNeeded && s.addOffer(c.newOffer(s, notice)) {
-			isNewNotice, err = true, c.connections.ChargeNotice(connection)
+			isNewNotice, err = !c.isOfferedByEntry(notice.HeaderHash), c.connections.ChargeNotice(connection)
 		}
 	}
 	return hasRejected, isNewNotice, err
+}
+
+func (c *Collector) isOfferedByEntry(hash header.Hash) bool {
+	return slices.ContainsFunc(c.sources, func(s *source) bool { return s.connection == c.connections.Entry() && s.hasOffer(hash) })
 }
 
 // needsEvidence is false for a header beyond the limits while s has no quota for it.

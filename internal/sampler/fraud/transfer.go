@@ -138,9 +138,14 @@ type proofSource struct {
 	transfer       *proofTransfer
 }
 
+// hasOffer ignores deferred offers.
+func (p *proofSource) hasOffer(hash header.Hash) bool {
+	return p.findTransfer(hash) != nil || slices.ContainsFunc(p.offers, func(offer proofOffer) bool { return offer.hash == hash })
+}
+
 func (p *proofSource) addOffer(offer proofOffer) (isNew bool) {
 	isDuplicate := func(other proofOffer) bool { return other.hash == offer.hash }
-	if isNew = p.findTransfer(offer.hash) == nil && !slices.ContainsFunc(p.offers, isDuplicate); isNew {
+	if isNew = !p.hasOffer(offer.hash); isNew {
 		p.offers, p.deferredOffers = append(p.offers, offer), slices.DeleteFunc(p.deferredOffers, isDuplicate)
 	}
 	if len(p.offers) > maxProofOfferCount {
