@@ -8,7 +8,9 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/connections"
 	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
@@ -49,6 +51,7 @@ func TestFalseHintsCostFewPollsAndOneFailover(t *testing.T) {
 		initialPollCount := s.pollCount
 		s.opened = nil
 		s.deliverMessage(s.getEntryIndex(), s.newHints())
+		s.loseCircuits(func(c testCircuit) bool { return c.Class == 0 })
 		s.settleEvents()
 		if pollCount := s.pollCount - initialPollCount; isLying(s.getEntryIndex()) || pollCount > maxPollCount {
 			t.Errorf("%d liars: entry %d after %d polls, expected an honest one after at most %d", liarCount, s.getEntryIndex(), pollCount, maxPollCount)
@@ -58,6 +61,38 @@ func TestFalseHintsCostFewPollsAndOneFailover(t *testing.T) {
 		}
 		s.requirePromptVerdicts(1)
 	}
+}
+
+func TestFalseHintsCauseNoWorkUntilTheNodeNeedsAPath(t *testing.T) {
+	s := newSteadySimulation(t, 64, 1)
+	entryIndex, initialWriteCount := s.getEntryIndex(), s.writeCount
+	s.claimHalfAreDown(s.selectRanks(1))
+	s.deliverMessage(entryIndex, s.newHints())
+	s.opened = nil
+	s.advanceClock(3 * connections.PollInterval)
+	s.requireEntry(entryIndex)
+	downCount := step.CountElements(s.connections.RelayRanks, s.failover.IsDown)
+	if writeCount := s.writeCount - initialWriteCount; writeCount > 4 || downCount != connections.GetFaultLimit(len(s.relays)) {
+		t.Errorf("%d writes and %d avoided relays, expected at most 4 keepalives and a third of the roster", writeCount, downCount)
+	}
+	s.requirePromptVerdicts(13) // These include a renewal.
+	if s.getEntryIndex() == entryIndex || slices.ContainsFunc(s.opened, func(c testCircuit) bool { return c.Entry == entryIndex }) {
+		t.Errorf("entry %d after a renewal, expected another than %d, and no circuit through that", s.getEntryIndex(), entryIndex)
+	}
+}
+
+func TestFailoverAfterAWithheldBlockRequestsNoBlockAgain(t *testing.T) {
+	s := newSteadySimulation(t, 64, 1)
+	s.publishBlock(s.newUncertifiedBlock(13))
+	s.publishBlocks(2)
+	s.opened = nil
+	s.disconnectEntry()
+	if len(s.opened) == 0 || slices.ContainsFunc(s.opened, func(c testCircuit) bool { return c.Heights.First <= 15 }) {
+		t.Errorf("%d circuits, expected some, and only for heights above 15", len(s.opened))
+	}
+	late := s.published[12]
+	late.Certificate = headertest.CertifyJoint(t, s.Network, s.keys, late.hash)
+	s.requireStatus(s.publishBlock(late), StatusAvailable)
 }
 
 func TestSilentStandbysDoNotEndTheCheckOfFalseHints(t *testing.T) {

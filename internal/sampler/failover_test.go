@@ -150,6 +150,8 @@ func TestUnanimousHintsAreBelievedForHalfOfTheRoster(t *testing.T) {
 		s.advanceClock(time.Second)
 		entries[s.getEntryIndex()] = true
 		s.deliverMessage(s.getEntryIndex(), &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
+		s.loseCircuits(func(c testCircuit) bool { return c.Class == 0 }) // The node checks hints when it needs a path.
+		s.settleEvents()
 	}
 	if len(entries) != s.connections.TargetCount {
 		t.Errorf("the node tried %d entries, expected %d", len(entries), s.connections.TargetCount)

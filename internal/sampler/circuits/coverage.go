@@ -85,13 +85,14 @@ func (t *Table) setDueTime(b *verdict.Block) {
 }
 
 // listExpectedHeights returns, in ascending order, the heights at which a block may be certified next.
-// Concurrent blocks are certified in any order, so some lie below the head.
+// Concurrent blocks are certified in any order, so some lie below the head. Entries announce a header
+// without its certificate only once that is overdue, and new circuits for its height would also carry the later blocks again.
 func (t *Table) listExpectedHeights(dst []uint64, tip uint64) []uint64 {
 	if t.backlog.IsOnDemand() {
 		return dst
 	}
 	for height := max(t.blocks.Head(), step.Lookahead+1) - step.Lookahead; height < t.blocks.Head(); height++ {
-		if t.backlog.LacksDecidedHeader(height) {
+		if t.backlog.IsFollowed(height) && t.blocks.SelectBlock(height) == nil {
 			dst = append(dst, height)
 		}
 	}
@@ -193,7 +194,7 @@ func (t *Table) computeCost(plan plan, blocks []*verdict.Block) (cost, reserve i
 // executePlan opens the planned circuit, unless a retry delay, the entry's quota or the budget forbids it.
 func (t *Table) executePlan(plan plan) {
 	isUrgent := t.isUrgent(plan.HeightRange)
-	if !t.HasPassed(t.reopenAt[step.EncodePenalties(isUrgent)]) || t.failover.IsVerifyingHints() || !isUrgent && len(t.circuits) >= lightproto.MaxCircuitCount/2 {
+	if !t.HasPassed(t.reopenAt[step.EncodePenalties(isUrgent)]) || !isUrgent && len(t.circuits) >= lightproto.MaxCircuitCount/2 || !t.failover.ConfirmHints() {
 		return
 	}
 	blocks, shardMask := t.blocks.ListPending(plan.HeightRange), plan.class.ShardMask()

@@ -106,11 +106,10 @@ func (m *Manager) RecordFraudReport(c *connections.Connection, isVerified bool) 
 	case !m.connections.HasEntry():
 	case c == e.Connection:
 		e.concealedAt = time.Time{}
-	case !e.concealedAt.IsZero() || !e.accusedAt.IsZero():
 	case isVerified:
-		e.concealedAt = m.Now
+		e.concealedAt = cmp.Or(e.concealedAt, m.Now)
 	case index >= 0 && m.HasPassed(m.candidates[index].nextNoticeAt):
-		e.concealedAt, m.candidates[index].nextNoticeAt = m.Now, m.Now.Add(step.RebalanceInterval)
+		e.concealedAt, m.candidates[index].nextNoticeAt = cmp.Or(e.concealedAt, m.Now), m.Now.Add(step.RebalanceInterval)
 	}
 }
 

@@ -63,9 +63,9 @@ type subscription struct {
 	roundTrip                 time.Duration
 	health                    *rate.Limiter
 	isExhausted               bool
-	// incarnations is from the entry's hints. isDown holds the part of them that the node believes.
-	incarnations []onion.Incarnation
-	isDown       []bool
+	// incarnations is from the entry's hints. The node believes the part of them in isDownUnchecked, and that in isDown once it checks them.
+	incarnations            []onion.Incarnation
+	isDownUnchecked, isDown []bool
 	hintCheck
 	evidence
 }
@@ -113,7 +113,12 @@ func (m *Manager) RemoveConnection(c *connections.Connection) {
 func (m *Manager) Incarnations() []onion.Incarnation { return m.entry.incarnations }
 
 // IsDown reports whether the node believes the entry's hint that a relay is down.
-func (m *Manager) IsDown(relayIndex int) bool { return m.entry.isDown[relayIndex] }
+func (m *Manager) IsDown(relayIndex int) bool {
+	if m.entry.startedAt.IsZero() {
+		return m.entry.isDownUnchecked[relayIndex]
+	}
+	return m.entry.isDown[relayIndex]
+}
 
 // RoundTrip returns how long the entry took to accept the node. That is part of every delay, even on an idle link.
 func (m *Manager) RoundTrip() time.Duration { return m.entry.roundTrip }
@@ -129,7 +134,7 @@ func (m *Manager) Advance() {
 	case e.isExhausted:
 		m.leaveEntry("too many circuits failed", true)
 		m.connections.PollAll() // The standbys may have failed with the circuits.
-	case !e.doubtedAt.IsZero() && (e.isUnverifiable || slices.ContainsFunc(m.candidates, m.contradictsHints)):
+	case !e.startedAt.IsZero() && (e.isUnverifiable || slices.ContainsFunc(m.candidates, m.contradictsHints)):
 		e.refusedUntil = m.AddJitter(step.RetryInterval)
 		m.Leave("it reports over a third of the relays down")
 	default:
@@ -219,7 +224,8 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 		return false, fmt.Errorf("hints for %d relays, expected %d", len(hints.Incarnations), relayCount)
 	}
 	e.incarnations, m.weights = hints.Incarnations, slices.Clone(hints.Weights)
-	e.isDown = m.LimitDownRelays(relayCount/2, func(relayIndex int) bool { return hints.Incarnations[relayIndex] == 0 })
+	isClaimedDown := func(relayIndex int) bool { return hints.Incarnations[relayIndex] == 0 }
+	e.isDownUnchecked, e.isDown = m.LimitDownRelays(connections.GetFaultLimit(relayCount), isClaimedDown), m.LimitDownRelays(relayCount/2, isClaimedDown)
 	zeroCount := step.CountElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
 	e.hasExcessiveHints = zeroCount > connections.GetFaultLimit(relayCount)
 	if isNewEntry = !m.connections.HasEntry(); isNewEntry {
@@ -235,10 +241,13 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 	}
 	if !e.hasExcessiveHints {
 		e.hintCheck = hintCheck{}
-	} else if e.doubtedAt.IsZero() {
+	} else if !e.isDoubted {
 		// The entry pays for the polls of the check, so it cannot use up the node's quotas at the standbys, which requests for fraud proofs need.
-		e.hintCheck = hintCheck{doubtedAt: m.Now, isUnverifiable: m.connections.IsBootstrapping()}
+		e.isDoubted = true
 		m.ChargeEntry(LostCircuitCost)
+	}
+	if isNewEntry {
+		m.ConfirmHints()
 	}
 	return isNewEntry, nil
 }
