@@ -11,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/progress"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
-	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/archiver/completeness"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
@@ -48,7 +47,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 			chain := epoch.NewTracker(network)
 			config.Archive = archive.New(store, chain)
 			if !isOffline {
-				config.Fetcher = retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: chain})
+				config.Fetcher = newChainFetcher(chain)
 				defer config.Fetcher.Close()
 			}
 			return verifyArchive(command.Context(), config, command.OutOrStdout(), progress.NewLine(command.ErrOrStderr()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,9 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/inspection"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 const maxAuditBlockCount = 1024
@@ -25,15 +27,15 @@ func newAuditCommand() *cobra.Command {
 		Long: "Read a random cell, with its proof, from each custody shard that every storage node has of the newest\n" +
 			"block and of random others. Names each node that fails or is unreachable, and then exits with status 1.",
 	}
-	blockCount := command.Flags().Int("blocks", 16, fmt.Sprintf("`COUNT` of heights to audit, at most %d", maxAuditBlockCount))
+	blockCount := command.Flags().Int("blocks", 16, fmt.Sprintf("`COUNT` of heights to audit in each retained epoch, at most %d", maxAuditBlockCount))
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *blockCount < 1 || *blockCount > maxAuditBlockCount {
 			return fmt.Errorf("--blocks %d out of range [1, %d]", *blockCount, maxAuditBlockCount)
 		}
 		return nil
 	}
-	configureInspection(command, printAudit, func(inspector *inspection.Inspector, ctx context.Context) (inspection.AuditReport, error) {
-		return inspector.AuditStorage(ctx, *blockCount)
+	configureInspection(command, printAudit, func(ctx context.Context, fetcher *retrieval.ChainFetcher) (inspection.AuditReport, error) {
+		return inspection.AuditEpochs(ctx, fetcher, *blockCount)
 	})
 	return command
 }
@@ -43,8 +45,14 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status --network FILE",
 		Short: "List every member's reachability, version, head and recent votes",
 	}
-	configureInspection(command, printStatus, func(inspector *inspection.Inspector, ctx context.Context) (inspection.StatusReport, error) {
-		report, err := inspector.GetStatus(ctx)
+	epochNumber := command.Flags().Uint32("epoch", 0, "`NUMBER` of the epoch whose members are listed (default: the latest)")
+	configureInspection(command, printStatus, func(ctx context.Context, fetcher *retrieval.ChainFetcher) (inspection.StatusReport, error) {
+		chain := fetcher.Chain.Get()
+		network, isKnown := chain.GetNetwork(cmp.Or(*epochNumber, chain.Latest().Epoch))
+		if !isKnown {
+			return inspection.StatusReport{}, fmt.Errorf("--epoch %d out of range [%d, %d]", *epochNumber, chain.Root().Epoch, chain.Latest().Epoch)
+		}
+		report, err := inspection.NewEpochInspector(fetcher, network).GetStatus(ctx)
 		if report.OmitsRelayVotes {
 			fmt.Fprintln(command.ErrOrStderr(), "the relays' votes are unknown: a network file of version 3 has no keys that verify them")
 		}
@@ -55,20 +63,23 @@ func newStatusCommand() *cobra.Command {
 
 // configureInspection makes command print the report of createReport, and then return its error.
 func configureInspection[Report any](
-	command *cobra.Command, printTable func(io.Writer, Report), createReport func(*inspection.Inspector, context.Context) (Report, error),
+	command *cobra.Command, printTable func(io.Writer, Report), createReport func(context.Context, *retrieval.ChainFetcher) (Report, error),
 ) {
 	networkFile := command.Flags().String("network", "", "network `FILE` (required)")
 	isJSON := command.Flags().Bool("json", false, "print one JSON object instead of a table")
 	cobra.CheckErr(command.MarkFlagRequired("network"))
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		network, err := roster.LoadNetwork(*networkFile)
+		chain, err := epoch.LoadChain(*networkFile)
 		if err != nil {
 			return err
 		}
-		reader := transport.NewReader(network, nil)
-		defer reader.Close()
-		report, err := createReport(inspection.NewInspector(reader, network), command.Context())
+		fetcher := newChainFetcher(epoch.NewTracker(chain.Root()))
+		defer fetcher.Close()
+		if _, err := fetcher.Synchronize(command.Context()); errors.Is(err, epoch.ErrNoAdministrators) {
+			return err // After any other failure, the report names the members that caused it.
+		}
+		report, err := createReport(command.Context(), fetcher)
 		if cause := context.Cause(command.Context()); cause != nil {
 			return cause // The report would blame the members for the cancelled requests.
 		}
@@ -87,6 +98,9 @@ func printAudit(table io.Writer, report inspection.AuditReport) {
 		result := "passed"
 		if !node.HasPassed {
 			result = "FAILED: " + node.Error
+		}
+		if report.Nodes[0].Epoch != report.Nodes[len(report.Nodes)-1].Epoch {
+			node.Name += fmt.Sprint(" of epoch ", node.Epoch)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\n", node.Name, node.Address, node.ProvenShardCount, node.ProvenShardCount+node.FailedShardCount, result)
 	}

@@ -2,35 +2,33 @@ package main
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
-	"github.com/baltra/dasnet/internal/base/tomlfile"
-	"github.com/baltra/dasnet/internal/protocol/altda"
-	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/crypto/bls"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "network",
-		Short: "Assemble, upgrade and inspect network files",
+		Short: "Assemble and inspect network files, and change members, keys and limits",
 		Args:  cobra.NoArgs,
 		// Without RunE, cobra would answer an unknown subcommand with exit status 0.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newNetworkCreateCommand(), newNetworkUpgradeCommand(), newNetworkShowCommand(),
 		newNetworkVerifyCommand(), newNetworkMemberCommand(), newNetworkExportRosterCommand())
+	command.AddCommand(makeInterruptible(newNetworkProposeCommand()), newNetworkSignCommand(), makeInterruptible(newNetworkPublishCommand()),
+		makeInterruptible(newNetworkUpdateCommand()), makeInterruptible(newNetworkStatusCommand()))
 	return command
 }
 
@@ -42,27 +40,21 @@ type networkOutputFlags struct {
 
 type networkCreateFlags struct {
 	networkOutputFlags
-	isNew                                      bool
-	name, id                                   string
-	epoch                                      uint32
-	burstBlockCount                            int
-	maxBlockSize, maxBytesPerSecond, burstSize tomlfile.Size
-	retention, minBlockInterval                tomlfile.Duration
+	limitFlags
+	administratorFlags
+	isNew    bool
+	name, id string
+	epoch    uint32
 }
 
 func newNetworkCreateCommand() *cobra.Command {
-	options := networkCreateFlags{
-		maxBlockSize:      roster.DefaultMaxBlockSize,
-		maxBytesPerSecond: roster.DefaultMaxBytesPerSecond,
-		burstSize:         roster.DefaultBurstSize,
-		retention:         tomlfile.Duration(roster.DefaultRetention),
-		minBlockInterval:  tomlfile.Duration(roster.DefaultMinBlockInterval),
-	}
+	options := networkCreateFlags{limitFlags: defaultLimitFlags}
 	command := &cobra.Command{
 		Use:   "create --name NAME [--output FILE] MEMBER...",
 		Short: "Assemble a network file from operators' member files",
-		Long: `Assemble a network file from the member files of 1 producer, 6 to 1000 storage
-nodes and 6 to 1000 relays. Each MEMBER is a file written by "dasnet keygen", or
+		Long: `Assemble a network file from the member files of 1 to 8 producers, 6 to 1000 storage
+nodes, 6 to 1000 relays and up to 16 administrators, without whom no member or key
+can change. Each MEMBER is a file written by "dasnet keygen", or
 a directory whose *.pub files are read in name order. Nodes are numbered in the
 order given; the same inputs always give the same file. If --force replaces a
 file of the same name or ID, the keys must stay the same, and omitted flags keep
@@ -86,16 +78,11 @@ that file's values. Its addresses stay too, unless a member file was printed by
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.name, "name", "", "name of the network (required)")
-	flags.StringVar(&options.id, "id", "", "network ID in `hex` (default: derived from the name and the producer's key)")
+	flags.StringVar(&options.id, "id", "", "network ID in `hex` (default: derived from the name and the first producer's key)")
 	flags.BoolVar(&options.isNew, "new", false, "accept files of \"dasnet network member\" for a network that has never run")
-	flags.Uint32Var(&options.epoch, "epoch", 1, "number that every header repeats; fixed for the life of the network")
-	flags.Var(&options.maxBlockSize, "max-block-size", "largest block")
-	flags.Var(&options.retention, "retention", "how long storage nodes keep a block")
-	flags.Var(&options.minBlockInterval, "min-block-interval", "shortest sustained interval between blocks")
-	flags.Var(&options.maxBytesPerSecond, "max-bytes-per-second", "highest sustained rate of block data")
-	flags.IntVar(&options.burstBlockCount, "burst-block-count", roster.DefaultBurstBlockCount,
-		"most blocks admitted at once")
-	flags.Var(&options.burstSize, "burst-size", "most block data admitted at once; at least --max-block-size")
+	flags.Uint32Var(&options.epoch, "epoch", 1, "number of the first epoch")
+	options.registerLimitFlags(command)
+	options.registerThresholdFlag(command)
 	options.registerFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
@@ -103,10 +90,11 @@ that file's values. Its addresses stay too, unless a member file was printed by
 
 // assembleNetwork also returns a line for each member whose file disagrees with the replaced network file.
 func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths []string) (*roster.Network, []string, error) {
-	members, err := roster.LoadMembers(memberPaths)
+	files, err := roster.LoadMemberFiles(memberPaths)
 	if err != nil {
 		return nil, nil, err
 	}
+	members, administratorKeys := roster.SplitMemberFiles(files)
 	networkID, err := f.selectNetworkID()
 	if err != nil {
 		return nil, nil, err
@@ -118,15 +106,20 @@ func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths
 	reprintedPaths := roster.ListReprintedMemberFiles(memberPaths)
 	replaced := f.findReplacedNetwork(withDefaults)
 	if replaced == nil {
-		network, err := f.createNetwork(networkID, members)
+		network, err := f.createNetwork(networkID, members, administratorKeys)
 		return network, nil, cmp.Or(err, f.checkReprintedMembers(reprintedPaths))
 	}
-	f.inheritParameters(command, replaced)
+	f.inheritLimits(command, replaced)
+	inheritFlag(command, "epoch", &f.epoch, replaced.Epoch)
+	inheritFlag(command, thresholdFlag, &f.threshold, replaced.Administrators.Threshold)
+	if len(administratorKeys) == 0 {
+		administratorKeys = replaced.Administrators.Keys
+	}
 	addressReport, err := inheritAddresses(replaced, members, reprintedPaths)
 	if err != nil {
 		return nil, nil, err
 	}
-	network, err := f.createNetwork(networkID, members)
+	network, err := f.createNetwork(networkID, members, administratorKeys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -152,7 +145,7 @@ func (f *networkCreateFlags) selectNetworkID() (networkID [32]byte, err error) {
 	return networkID, nil
 }
 
-func (f *networkCreateFlags) createNetwork(networkID [32]byte, members []roster.Member) (*roster.Network, error) {
+func (f *networkCreateFlags) createNetwork(networkID [32]byte, members []roster.Member, administratorKeys []*bls.PublicKey) (*roster.Network, error) {
 	// roster.NewNetwork would replace a zero by the default.
 	if f.epoch == 0 || f.maxBlockSize == 0 || f.retention == 0 || f.minBlockInterval == 0 {
 		return nil, errors.New("--epoch, --max-block-size, --retention and --min-block-interval must be positive")
@@ -160,53 +153,39 @@ func (f *networkCreateFlags) createNetwork(networkID [32]byte, members []roster.
 	if f.maxBytesPerSecond == 0 || f.burstBlockCount == 0 || f.burstSize == 0 {
 		return nil, errors.New("--max-bytes-per-second, --burst-block-count and --burst-size must be positive")
 	}
-	parameters := roster.Parameters{
-		Name:              f.name,
-		ID:                networkID,
-		Epoch:             f.epoch,
-		MaxBlockSize:      int(f.maxBlockSize),
-		Retention:         time.Duration(f.retention),
-		MinBlockInterval:  time.Duration(f.minBlockInterval),
-		MaxBytesPerSecond: int64(f.maxBytesPerSecond),
-		BurstBlockCount:   f.burstBlockCount,
-		BurstSize:         int64(f.burstSize),
-	}
+	parameters := f.getLimits()
+	parameters.Name, parameters.ID, parameters.Epoch = f.name, networkID, f.epoch
 	network, err := roster.NewNetwork(parameters, members)
-	if err == nil {
-		network.KeepLegacyCommitments(f.outputPath)
+	if err != nil {
+		return nil, err
 	}
-	return network, err
+	network.KeepLegacyCommitments(f.outputPath)
+	return f.addAdministrators(network, administratorKeys)
+}
+
+type networkUpgradeFlags struct {
+	networkOutputFlags
+	administratorFlags
+	allowsMissing bool
 }
 
 func newNetworkUpgradeCommand() *cobra.Command {
-	var options networkOutputFlags
-	var allowsMissing bool
+	var options networkUpgradeFlags
 	command := &cobra.Command{
 		Use:   "upgrade [--output FILE] [--allow-missing] OLD_FILE MEMBER...",
-		Short: "Add the relays' BLS keys to a network file of version 3",
-		Long: `Convert a network file of version 3 to version 4. The network ID, the parameters
-and the node indices stay the same, so all data directories remain valid. Each
-relay's operator first regenerates its member file from the existing key with
-"dasnet network member". Each MEMBER is such a file, or a directory of *.pub files.`,
-		Example: "  dasnet network upgrade --output network-v4.toml network.toml relays/",
-		Args:    cobra.MinimumNArgs(2),
+		Short: "Add administrators, or the relays' BLS keys, to an earlier network file",
+		Long: `Add what an earlier network file lacks. The network ID, the parameters, the node
+indices and the validity hash stay the same, so all data directories and
+commitments remain valid. Each MEMBER is a member file, or a directory of *.pub files.
+
+A file without administrators takes those of "dasnet keygen --role administrator".
+A file of version 3 also needs the relays' BLS keys: each relay's operator first
+regenerates its member file from the existing key with "dasnet network member".`,
+		Example: `  dasnet network upgrade --output upgraded.toml network.toml administrators/
+  dasnet network upgrade --output upgraded.toml network-v3.toml relays/ administrators/`,
+		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, paths []string) error {
-			network, err := roster.LoadNetwork(paths[0])
-			if err != nil {
-				return err
-			}
-			members, err := roster.LoadMembers(paths[1:])
-			if err != nil {
-				return err
-			}
-			if allowsMissing {
-				placeholders, err := network.CreatePlaceholders(members)
-				if err != nil {
-					return err
-				}
-				members = append(members, placeholders...)
-			}
-			upgraded, err := network.Upgrade(members)
+			upgraded, err := options.upgradeNetwork(paths[0], paths[1:])
 			if err != nil {
 				return err
 			}
@@ -216,10 +195,45 @@ relay's operator first regenerates its member file from the existing key with
 			return options.writeNetwork(command.OutOrStdout(), upgraded)
 		},
 	}
-	command.Flags().BoolVar(&allowsMissing, "allow-missing", false,
+	command.Flags().BoolVar(&options.allowsMissing, "allow-missing", false,
 		"keep up to a third of the relays without a member file; they carry samples but never vote")
+	options.registerThresholdFlag(command)
 	options.registerFlags(command)
 	return command
+}
+
+func (f *networkUpgradeFlags) upgradeNetwork(networkPath string, memberPaths []string) (*roster.Network, error) {
+	network, err := roster.LoadNetwork(networkPath)
+	if err != nil {
+		return nil, err
+	}
+	files, err := roster.LoadMemberFiles(memberPaths)
+	if err != nil {
+		return nil, err
+	}
+	members, administratorKeys := roster.SplitMemberFiles(files)
+	if len(network.Administrators.Keys) > 0 {
+		return nil, fmt.Errorf("%s already has administrators; change this network with \"dasnet network propose\"", networkPath)
+	}
+	if network.RequireRelayKeys() == nil && len(administratorKeys) > 0 {
+		for _, member := range members {
+			if _, isListed := network.FindNode(member.IdentityKey); !isListed {
+				return nil, fmt.Errorf("the %s at %s is not in network %q; add it afterwards with \"dasnet network propose\"", member.Role, member.Address, network.Name)
+			}
+		}
+		return f.addAdministrators(network, administratorKeys)
+	}
+	if f.allowsMissing {
+		placeholders, err := network.CreatePlaceholders(members)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, placeholders...)
+	}
+	if network, err = network.Upgrade(members); err != nil {
+		return nil, err
+	}
+	return f.addAdministrators(network, administratorKeys)
 }
 
 func (f *networkOutputFlags) registerFlags(command *cobra.Command) {
@@ -233,7 +247,7 @@ func (f *networkOutputFlags) writeNetwork(output io.Writer, network *roster.Netw
 		return err
 	}
 	fmt.Fprintln(output, "wrote", f.outputPath)
-	return printNetworkSummary(output, network)
+	return printNetworkSummary(output, epoch.NewTracker(network).Get(), network)
 }
 
 func (f *networkOutputFlags) saveNetwork(network *roster.Network) error {
@@ -251,53 +265,6 @@ func (f *networkOutputFlags) saveNetwork(network *roster.Network) error {
 		return fmt.Errorf("%s already exists; pass --force to replace it", f.outputPath)
 	}
 	return err
-}
-
-func newNetworkShowCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "show FILE",
-		Short: "Print a network file's parameters, nodes and shard assignment",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			network, err := roster.LoadNetwork(paths[0])
-			if err != nil {
-				return err
-			}
-			return errors.Join(printNetworkSummary(command.OutOrStdout(), network), printNetworkNodes(command.OutOrStdout(), network))
-		},
-	}
-}
-
-func newNetworkVerifyCommand() *cobra.Command {
-	var keyPath string
-	command := &cobra.Command{
-		Use:   "verify FILE [--key FILE]",
-		Short: "Validate a network file, and check that it lists your key",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			network, err := roster.LoadNetwork(paths[0])
-			if err != nil {
-				return err
-			}
-			fmt.Fprintln(command.OutOrStdout(), paths[0], "is valid")
-			if keyPath == "" {
-				return nil
-			}
-			key, err := roster.LoadKey(keyPath)
-			if err != nil {
-				return err
-			}
-			id, err := network.IdentifyKey(key)
-			if err != nil {
-				return err
-			}
-			member, _ := network.GetMember(id)
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is the key of %s at %s\n", keyPath, id, member.Address)
-			return err
-		},
-	}
-	command.Flags().StringVar(&keyPath, "key", "", "private key `file` that the network must list")
-	return command
 }
 
 func newNetworkMemberCommand() *cobra.Command {
@@ -324,58 +291,4 @@ func newNetworkMemberCommand() *cobra.Command {
 	advertise.registerFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command
-}
-
-// printNetworkSummary includes a fingerprint of the canonical encoding, which
-// operators compare to confirm that their files have the same content.
-func printNetworkSummary(output io.Writer, network *roster.Network) error {
-	canonical, err := network.Encode()
-	if err != nil {
-		return err
-	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "name\t%s\nid\t%x\nepoch\t%d\n", network.Name, network.ID, network.Epoch)
-	fmt.Fprintf(table, "fingerprint\t%x\n", sha256.Sum256(canonical))
-	fmt.Fprintf(table, "max block size\t%s\n", tomlfile.Size(network.MaxBlockSize))
-	fmt.Fprintf(table, "retention\t%s\n", tomlfile.Duration(network.Retention))
-	fmt.Fprintf(table, "min block interval\t%s\n", tomlfile.Duration(network.MinBlockInterval))
-	fmt.Fprintf(table, "max bytes per second\t%s\n", tomlfile.Size(network.MaxBytesPerSecond))
-	fmt.Fprintf(table, "burst\t%d blocks, %s\n", network.BurstBlockCount, tomlfile.Size(network.BurstSize))
-	fmt.Fprintf(table, "legacy commitments\t%s\n", cmp.Or(network.LegacyCommitments, "not pinned"))
-	if validityHash, err := altda.ComputeValidityHash(network); err == nil {
-		fmt.Fprintf(table, "validity hash\t%s\n", validityHash)
-	}
-	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
-		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
-	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
-	if len(network.Relays) < roster.MinUnlinkableRelayCount {
-		fmt.Fprintf(table, "anonymity\treduced: with fewer than %d relays, one relay can link a light node's cells\n", roster.MinUnlinkableRelayCount)
-	}
-	for _, id := range network.ListNodes(roster.RoleRelay) {
-		if relay := network.Relays[id.Index]; relay.NonVoting {
-			secret := "the creator of this file may know its secret"
-			if relay.HasDerivedPlaceholder() {
-				secret = "nobody knows its secret"
-			}
-			fmt.Fprintf(table, "non-voting\t%s (%s), %s\n", id, relay.Address, secret)
-		}
-	}
-	return table.Flush()
-}
-
-func printNetworkNodes(output io.Writer, network *roster.Network) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nNODE\tIDENTITY KEY\tADDRESS\tLIGHT URL\tSHARDS")
-	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
-		member, _ := network.GetMember(id)
-		lightURL, shards := "-", "-"
-		switch id.Role {
-		case roster.RoleStorage:
-			shards = fmt.Sprint(custody.GetStorageShards(len(network.Storage), id.Index))
-		case roster.RoleRelay:
-			lightURL, shards = member.LightURL, fmt.Sprint(custody.GetRelayShards(len(network.Relays), id.Index))
-		}
-		fmt.Fprintf(table, "%s\t%.8x...\t%s\t%s\t%s\n", id, member.IdentityKey, member.Address, lightURL, shards)
-	}
-	return table.Flush()
 }

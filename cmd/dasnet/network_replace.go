@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spf13/cobra"
-
-	"github.com/baltra/dasnet/internal/base/tomlfile"
+	"github.com/baltra/dasnet/internal/protocol/epoch/draft"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -36,10 +34,10 @@ func (f *networkOutputFlags) checkReplacement(network *roster.Network) error {
 		return nil
 	}
 	if err := replaced.ComputeDigest().Compare(network.ComputeDigest(), "the new roster"); err != nil {
-		return fmt.Errorf("%w; every certified block would become invalid, so create a network with another name, "+
+		return fmt.Errorf("%w; every certified block would become invalid, so use \"dasnet network propose\", create a network with another name, "+
 			"or delete %s if its network has never certified a block", err, f.outputPath)
 	}
-	return nil
+	return checkSameAdministrators(f.outputPath, replaced, network)
 }
 
 // checkUneditedOutput fails if the output file describes the network of upgraded with other parameters or addresses.
@@ -69,7 +67,7 @@ func haveSameParameters(first, second *roster.Network) bool {
 func listMoves(replaced, network *roster.Network) (moves []string) {
 	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		member, _ := network.GetMember(id)
-		if listed, found := replaced.GetMember(id); found && listed.IdentityKey.Equal(member.IdentityKey) && formatAddresses(listed) != formatAddresses(member) {
+		if listed, found := replaced.GetMember(id); found && listed.IdentityKey.Equal(member.IdentityKey) && draft.FormatAddresses(listed) != draft.FormatAddresses(member) {
 			moves = append(moves, formatMove(id, listed, member))
 		}
 	}
@@ -77,14 +75,7 @@ func listMoves(replaced, network *roster.Network) (moves []string) {
 }
 
 func formatMove(id roster.NodeID, before, after roster.Member) string {
-	return fmt.Sprintf("%s from %s to %s", id, formatAddresses(before), formatAddresses(after))
-}
-
-func formatAddresses(member roster.Member) string {
-	if member.LightURL == "" {
-		return member.Address
-	}
-	return fmt.Sprintf("%s (%s)", member.Address, member.LightURL)
+	return fmt.Sprintf("%s from %s to %s", id, draft.FormatAddresses(before), draft.FormatAddresses(after))
 }
 
 // inheritAddresses gives each of members its addresses in replaced, unless its file is one of reprintedPaths.
@@ -98,11 +89,11 @@ func inheritAddresses(replaced *roster.Network, members []roster.Member, reprint
 		id, found := replaced.FindNode(member.IdentityKey)
 		listed, _ := replaced.GetMember(id)
 		switch {
-		case !found || formatAddresses(listed) == formatAddresses(member):
+		case !found || draft.FormatAddresses(listed) == draft.FormatAddresses(member):
 		case slices.ContainsFunc(reprinted, func(other roster.Member) bool { return other.IdentityKey.Equal(member.IdentityKey) }):
 			report = append(report, "moved "+formatMove(id, listed, member))
 		default:
-			report = append(report, fmt.Sprintf("kept %s at %s; its member file has %s", id, formatAddresses(listed), formatAddresses(member)))
+			report = append(report, fmt.Sprintf("kept %s at %s; its member file has %s", id, draft.FormatAddresses(listed), draft.FormatAddresses(member)))
 			members[index].Address, members[index].LightURL = listed.Address, listed.LightURL
 		}
 	}
@@ -125,21 +116,4 @@ func (f *networkCreateFlags) checkReprintedMembers(reprintedPaths []string) erro
 	}
 	return fmt.Errorf("%s was printed by \"dasnet network member\", and %s is not a file of this network; to move a server, "+
 		"edit its address in the current network file, or pass --new if this network has never run", reprintedPaths[0], f.outputPath)
-}
-
-// inheritParameters replaces the default of each omitted flag with its value in replaced.
-func (f *networkCreateFlags) inheritParameters(command *cobra.Command, replaced *roster.Network) {
-	inheritFlag(command, "epoch", &f.epoch, replaced.Epoch)
-	inheritFlag(command, "max-block-size", &f.maxBlockSize, tomlfile.Size(replaced.MaxBlockSize))
-	inheritFlag(command, "retention", &f.retention, tomlfile.Duration(replaced.Retention))
-	inheritFlag(command, "min-block-interval", &f.minBlockInterval, tomlfile.Duration(replaced.MinBlockInterval))
-	inheritFlag(command, "max-bytes-per-second", &f.maxBytesPerSecond, tomlfile.Size(replaced.MaxBytesPerSecond))
-	inheritFlag(command, "burst-block-count", &f.burstBlockCount, replaced.BurstBlockCount)
-	inheritFlag(command, "burst-size", &f.burstSize, tomlfile.Size(replaced.BurstSize))
-}
-
-func inheritFlag[T any](command *cobra.Command, name string, target *T, value T) {
-	if !command.Flags().Changed(name) {
-		*target = value
-	}
 }

@@ -7,12 +7,19 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
+
+// linkFetchTimeout bounds the delay that the search for links adds to a read from servers that do not answer.
+const linkFetchTimeout = 5 * time.Second
 
 // ChainConfig holds the inputs of NewChainFetcher.
 type ChainConfig struct {
@@ -24,7 +31,7 @@ type ChainConfig struct {
 	Nodes []roster.NodeID
 	// GetRequester, if it is set and its result is not nil, replaces the anonymous connections to the servers of network.
 	GetRequester func(network *roster.Network) transport.Requester
-	// FetchLinks returns an extension of chain from servers that no longer run its latest epoch. It may be nil.
+	// FetchLinks returns an extension of chain from servers that no longer run its latest epoch. Nil selects chainsync.Fetch.
 	FetchLinks func(ctx context.Context, chain *epoch.Chain) (*epoch.Chain, error)
 }
 
@@ -32,6 +39,7 @@ type ChainConfig struct {
 // as absent only after a storage quorum has denied an epoch that could have it. It is safe for concurrent use.
 type ChainFetcher struct {
 	ChainConfig
+	linkFetches singleflight.Group
 
 	mutex    sync.Mutex
 	fetchers map[*roster.Network]*Fetcher
@@ -44,7 +52,12 @@ type ChainFetcher struct {
 // NewChainFetcher returns a ChainFetcher that connects on demand.
 func NewChainFetcher(config ChainConfig) *ChainFetcher {
 	if config.Dial == nil {
-		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		config.Dial = transport.DialTCP
+	}
+	if config.FetchLinks == nil {
+		config.FetchLinks = func(ctx context.Context, chain *epoch.Chain) (*epoch.Chain, error) {
+			return chainsync.Fetch(ctx, config.Dial, chain)
+		}
 	}
 	return &ChainFetcher{ChainConfig: config, fetchers: map[*roster.Network]*Fetcher{}}
 }
@@ -125,14 +138,24 @@ func (c *ChainFetcher) Synchronize(ctx context.Context) (*epoch.Chain, error) {
 	}
 }
 
-// fetchLinks extends c.Chain if it can. A failure is equivalent to an absence of links.
+// fetchLinks extends c.Chain if it can. A failure is equivalent to an absence of links. Concurrent
+// calls share one attempt, which during an outage dials every server.
 func (c *ChainFetcher) fetchLinks(ctx context.Context) {
-	if c.FetchLinks == nil || c.Nodes != nil || ctx.Err() != nil {
+	chain := c.Chain.Get()
+	if len(chain.Root().Administrators.Keys) == 0 || c.Nodes != nil || ctx.Err() != nil {
 		return
 	}
-	chain := c.Chain.Get()
-	if extended, _ := c.FetchLinks(ctx, chain); extended != nil {
-		_ = c.Chain.Extend(extended.ListLinks(chain.Latest().Epoch)...)
+	select {
+	case <-ctx.Done():
+	case <-c.linkFetches.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkFetchTimeout)
+		defer cancel()
+		extended, err := c.FetchLinks(ctx, chain)
+		if extended != nil {
+			err = c.Chain.Extend(extended.ListLinks(chain.Latest().Epoch)...)
+		}
+		return nil, err
+	}):
 	}
 }
 

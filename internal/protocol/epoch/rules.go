@@ -131,7 +131,8 @@ func (c *Chain) checkCustody(retained *roster.Network, change *Change) error {
 		}
 		member, _ := c.FindMember(listed.IdentityKey)
 		_, isStaying := change.Network.FindNode(member.IdentityKey)
-		if owner, isTaken := nextOwners[member.GetNormalizedAddress()]; isTaken && !isStaying {
+		// One process can run two storage keys at one address.
+		if owner, isTaken := nextOwners[member.GetNormalizedAddress()]; isTaken && !isStaying && owner.Role != roster.RoleStorage {
 			return fmt.Errorf("a new %s has the address %s, at which storage-%d of epoch %d serves its shards until their retention ends; "+
 				"use another address, or name that node as lost", owner.Role, member.Address, index, retained.Epoch)
 		}

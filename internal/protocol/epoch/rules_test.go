@@ -21,7 +21,7 @@ func TestTransitionKeepsCustodyOfRetainedBlocks(t *testing.T) {
 	// Node 3 has retired, and node 4 is a member of both epochs.
 	retiredLoss := fixture.NewChange(t, epochtest.Edit{})
 	retiredLoss.Lost = []ed25519.PublicKey{root.Storage[3].IdentityKey}
-	reusedAddress := fixture.NewChange(t, epochtest.Edit{Add: []roster.Role{roster.RoleStorage}, EditMember: func(member *roster.Member, isNew bool) {
+	reusedAddress := fixture.NewChange(t, epochtest.Edit{Add: []roster.Role{roster.RoleRelay}, EditMember: func(member *roster.Member, isNew bool) {
 		if isNew {
 			member.Address = root.Storage[3].Address
 		}

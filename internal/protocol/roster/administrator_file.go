@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
@@ -9,6 +10,9 @@ import (
 
 // AdministratorRole is the role in an administrator's files. It is no Role, because an administrator runs no node.
 const AdministratorRole = "administrator"
+
+// ErrNotAdministrator is the error of LoadAdministratorKey for the key of a server.
+var ErrNotAdministrator = errors.New("it is not an administrator's key")
 
 // administratorTable is the TOML form of an administrator's public key.
 type administratorTable struct {
@@ -50,7 +54,7 @@ func LoadAdministratorKey(path string) (*bls.PrivateKey, error) {
 
 func checkAdministratorRole(role string) error {
 	if role != AdministratorRole {
-		return fmt.Errorf("role is %q, expected %q", role, AdministratorRole)
+		return fmt.Errorf("%w: its role is %q", ErrNotAdministrator, role)
 	}
 	return nil
 }

@@ -115,6 +115,7 @@ func (c *Cluster) NewChainFetcher() *retrieval.ChainFetcher { return NewChainFet
 func NewChainFetcher(root *roster.Network, requester transport.Requester) *retrieval.ChainFetcher {
 	return retrieval.NewChainFetcher(retrieval.ChainConfig{
 		Chain: epoch.NewTracker(root), GetRequester: func(*roster.Network) transport.Requester { return requester },
+		FetchLinks: func(_ context.Context, known *epoch.Chain) (*epoch.Chain, error) { return known, nil },
 	})
 }
 

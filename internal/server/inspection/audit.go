@@ -50,7 +50,7 @@ type NodeAudit struct {
 	Error string `json:"error,omitempty"`
 }
 
-// AuditStorage asks each storage node for a random cell of each of its custody shards, of the newest block and
+// AuditStorage asks each storage node that is not lost for a random cell of each of its custody shards, of the newest block and
 // of random others, up to blockCount in all. It always returns a report, and an error too if a node failed.
 func (i *Inspector) AuditStorage(ctx context.Context, blockCount int) (AuditReport, error) {
 	servers := i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
@@ -60,7 +60,9 @@ func (i *Inspector) AuditStorage(ctx context.Context, blockCount int) (AuditRepo
 	for _, entry := range entries {
 		report.Heights = append(report.Heights, entry.Header.Height)
 	}
-	storage := servers[:len(i.network.Storage)]
+	storage := slices.DeleteFunc(servers[:len(i.network.Storage)], func(status MemberStatus) bool {
+		return i.chain != nil && i.chain.IsLost(i.network.Storage[status.id.Index].IdentityKey)
+	})
 	checksByNode := mapConcurrently(storage, len(storage), func(status MemberStatus) []shardCheck {
 		checks := i.runChecks(ctx, i.createChecks(status, head, entries), shardCheck.hasNoError)
 		i.repeatRandomChecks(ctx, checks)

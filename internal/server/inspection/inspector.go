@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/transport"
@@ -22,16 +23,20 @@ const maxRequestCount = 16
 type Inspector struct {
 	network *roster.Network
 	fetcher *retrieval.Fetcher
+	// chain contains network. It may be nil.
+	chain *epoch.Chain
 }
 
 // NewInspector returns an Inspector that sends through requester.
 func NewInspector(requester transport.Requester, network *roster.Network) *Inspector {
-	return &Inspector{network, retrieval.NewFetcher(requester, network, retrieval.Options{})}
+	return &Inspector{network: network, fetcher: retrieval.NewFetcher(requester, network, retrieval.Options{})}
 }
 
 // Member identifies a roster member in a report.
 type Member struct {
+	// Name is that in Epoch.
 	Name    string `json:"name"`
+	Epoch   uint32 `json:"epoch"`
 	Address string `json:"address"`
 
 	id roster.NodeID
@@ -42,7 +47,10 @@ func (i *Inspector) queryMembers(ctx context.Context, roles ...roster.Role) []Me
 	nodes := i.network.ListNodes(roles...)
 	return mapConcurrently(nodes, len(nodes), func(id roster.NodeID) MemberStatus {
 		member, _ := i.network.GetMember(id)
-		status := MemberStatus{Member: Member{id.String(), member.Address, id}, IsReachable: true}
+		if i.chain != nil {
+			member, _ = i.chain.FindMember(member.IdentityKey)
+		}
+		status := MemberStatus{Member: Member{id.String(), i.network.Epoch, member.Address, id}, IsReachable: true}
 		reply, err := i.fetcher.Request(ctx, id, kindGetStatus, []byte{protocolVersion}, maxStatusSize)
 		if err == nil {
 			err = status.decodeReply(reply)
@@ -50,6 +58,7 @@ func (i *Inspector) queryMembers(ctx context.Context, roles ...roster.Role) []Me
 		if err != nil {
 			return MemberStatus{Member: status.Member, Error: describeError(err)}
 		}
+		status.PrunedHeight = max(status.PrunedHeight, max(i.network.FirstHeight, 1)-1) // Lower heights belong to other epochs.
 		return status
 	})
 }

@@ -3,6 +3,7 @@ package transition
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -23,9 +24,14 @@ const (
 	pollInterval, retiredPollInterval = 2 * time.Second, 30 * time.Second
 )
 
-// servePort answers anybody's requests for links, and passes proposals to the latest epoch.
+// servePort answers anybody's requests for links and identity keys, and passes proposals to the latest epoch.
 func (s *Supervisor) servePort() {
 	s.host.Port.HandleRequest(chainsync.KindGetUpdate, chainsync.ProgressSize, newUpdateHandler(s.host))
+	identityKeys := []ed25519.PublicKey{s.host.Key.IdentityKey()}
+	for _, key := range s.host.OtherKeys {
+		identityKeys = append(identityKeys, key.IdentityKey())
+	}
+	chainsync.ServeKeys(s.host.Port, identityKeys)
 	limiter := rate.NewLimiter(publishRate, publishRate)
 	s.host.Port.HandleRequest(chainsync.KindPublish, chainsync.MaxPublishSize, func(ctx context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 		if !limiter.Allow() {
