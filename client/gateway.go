@@ -61,8 +61,8 @@ func (g *GatewayReader) GetBlobsByHash(ctx context.Context, height uint64, hash 
 	return list, err
 }
 
-// FollowBlobs is [Reader.FollowBlobs]. A height that the gateway calls pruned or unused yields ErrPruned. A reply that
-// fails verification also yields an error, and a caller that must miss no blob then reads that height elsewhere.
+// FollowBlobs is [Reader.FollowBlobs]. Its ErrPruned, and its ErrNotFound of an unused height, are only the gateway's claims.
+// A reply that fails verification also yields an error. A caller that must miss no blob reads each such height elsewhere.
 func (g *GatewayReader) FollowBlobs(ctx context.Context, firstHeight uint64, namespace string) iter.Seq2[BlobList, error] {
 	return func(yield func(BlobList, error) bool) {
 		if err := CheckNamespace(namespace); err != nil {
@@ -129,13 +129,16 @@ func (g *GatewayReader) download(ctx context.Context, target *url.URL) ([]byte, 
 		return content.Bytes(), nil
 	}
 	var refusal struct {
-		Error string `json:"error"`
+		Error    string `json:"error"`
+		IsUnused bool   `json:"unused"`
 	}
 	isJSON := json.Unmarshal(content.Bytes(), &refusal) == nil
 	err = fmt.Errorf("the gateway answered %d: %.300q", response.StatusCode, cmp.Or(refusal.Error, string(bytes.TrimSpace(content.Bytes()))))
 	switch status := response.StatusCode; {
 	case status == http.StatusNotFound && isJSON:
 		return nil, fmt.Errorf("%w: %w", errFutureHeight, err)
+	case status == http.StatusGone && refusal.IsUnused:
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
 	case status == http.StatusGone && isJSON:
 		return nil, fmt.Errorf("%w: %w", ErrPruned, err)
 	case status == http.StatusTooManyRequests, status >= http.StatusInternalServerError:

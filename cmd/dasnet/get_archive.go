@@ -63,11 +63,15 @@ func (f getFlags) selectRange(chain *epoch.Chain, block archive.Block) (data, pr
 		return nil, nil, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", offset, length, len(block.Data))
 	}
 	if f.proofFile != "" {
-		if chain.VerifyHeader(block.Header) != nil { // No hash covers the signature, so it can be damaged in a valid object.
-			block.Header.Signature = client.Header{}.Signature
-		}
-		certified := client.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}
-		proof, err = client.ProveBlockRange(chain.ExportRoot(), client.Block{CertifiedHeader: certified, Data: block.Data}, offset, length)
+		proof, err = client.ProveBlockRange(chain.ExportRoot(), convertArchivedBlock(chain, block), offset, length)
 	}
 	return block.Data[offset:][:length], proof, err
+}
+
+// convertArchivedBlock clears an invalid signature. No hash covers it, so it can be damaged in a valid object.
+func convertArchivedBlock(chain *epoch.Chain, block archive.Block) client.Block {
+	if chain.VerifyHeader(block.Header) != nil {
+		block.Header.Signature = client.Header{}.Signature
+	}
+	return client.Block{CertifiedHeader: client.CertifiedHeader{Header: block.Header, Certificate: block.Certificate}, Data: block.Data}
 }

@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 
 	// Clients.
 	root.AddCommand(makeInterruptible(newSubmitCommand()), makeInterruptible(newGetCommand()), makeInterruptible(newVerifyCommand()))
-	root.AddCommand(newGatewayCommand(), newArchiveCommand())
+	root.AddCommand(newBlobCommand(), newGatewayCommand(), newArchiveCommand())
 
 	// Operator tools.
 	root.AddCommand(newKeygenCommand(), newNetworkCommand(), newStatusCommand(), newAuditCommand(), newVersionCommand())

@@ -13,21 +13,21 @@ import (
 
 func newProducerCommand() *cobra.Command {
 	options := producer.Options{CertifyTimeout: producer.DefaultCertifyTimeout}
-	var tokenFile string
 	maxPending := tomlfile.Size(producer.DefaultMaxPendingBytes)
 	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks", service.Open,
 		func(ctx context.Context, runtime *service.Runtime) (err error) {
-			if options.Token, err = producer.LoadToken(tokenFile); err != nil {
+			if options.Token, err = producer.LoadToken(options.TokenFile); err != nil {
 				return err
 			}
 			options.MaxPendingBytes = int(maxPending)
 			return producer.Run(ctx, runtime, options)
 		})
-	registerTokenFileFlag(command, &tokenFile)
+	registerTokenFileFlag(command, &options.TokenFile)
+	command.Flags().StringVar(&options.TenantsFile, "tenants-file", "", "TOML `FILE` with the tokens, namespaces and quotas of rollups; SIGHUP reloads it and --token-file")
 	registerLegacyCommitmentsFlag(command, &options.LegacyCommitmentsFile)
 	registerDurationFlag(command, &options.CertifyTimeout, "certify-timeout",
 		"time after which an uncertified submission gets 503; its dispersal continues")
-	command.Flags().Var(&maxPending, "max-pending", "total `SIZE` of uncertified blocks above which submissions get 503")
+	command.Flags().Var(&maxPending, "max-pending", "total `SIZE` of uncertified blocks, and that of queued blobs, above which submissions get 503")
 	return command
 }
 

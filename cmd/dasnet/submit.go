@@ -21,15 +21,20 @@ import (
 
 func newSubmitCommand() *cobra.Command {
 	var producerURLs []string
-	var tokenFile, idempotencyKey string
+	var tokenFile, idempotencyKey, namespace string
 	var timeout time.Duration
 	var allowPlaintextToken bool
 	command := &cobra.Command{
 		Use:   "submit --producer URL FILE",
-		Short: "Submit a block and print its height and header hash once it is certified",
-		Long:  "Submit FILE, or standard input if FILE is -, as one block. Print the producer's JSON reply once the block is certified.",
-		Args:  cobra.ExactArgs(1),
+		Short: "Submit a block or a blob and print its height and header hash once it is certified",
+		Long: "Submit FILE, or standard input if FILE is -, as one block, or with --namespace as a blob in a shared block.\n" +
+			"Print the producer's JSON reply once the block is certified.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			isBlob := command.Flags().Changed("namespace")
+			if err := client.CheckNamespace(namespace); isBlob && err != nil {
+				return err
+			}
 			token, err := producer.LoadToken(tokenFile)
 			if err != nil {
 				return err
@@ -49,7 +54,13 @@ func newSubmitCommand() *cobra.Command {
 			ctx, cancel := applyTimeoutFlag(client.WithIdempotencyKey(command.Context(), key), timeout)
 			defer cancel()
 			line := progress.NewLine(command.ErrOrStderr())
-			receipt, err := submitter.SubmitStream(ctx, copyToPipe(line.TrackUpload(file, "waiting for the certificate")), length)
+			body := copyToPipe(line.TrackUpload(file, "waiting for the certificate"))
+			var receipt client.Receipt
+			if isBlob {
+				receipt, err = submitter.SubmitBlobStream(ctx, namespace, body, length)
+			} else {
+				receipt, err = submitter.SubmitStream(ctx, body, length)
+			}
 			line.Clear()
 			if err == nil {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(receipt)
@@ -61,6 +72,7 @@ func newSubmitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringArrayVar(&producerURLs, "producer", nil, "`URL` of the producer's HTTP API (required); repeat it for each standby")
+	command.Flags().StringVar(&namespace, "namespace", "", "submit a blob to this `NAMESPACE` instead of a whole block")
 	registerDurationFlag(command, &timeout, "timeout",
 		"limit for the upload and the certification together; with 0, only 2m without progress end it")
 	command.Flags().StringVar(&idempotencyKey, "idempotency-key", "",
@@ -90,7 +102,7 @@ func isOutcomeUnknown(err error) bool {
 	if refusal, isRefusal := errors.AsType[*client.SubmitError](err); isRefusal {
 		return !slices.Contains([]int{
 			http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
-			http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,
+			http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusTooManyRequests,
 		}, refusal.StatusCode)
 	}
 	return err != nil

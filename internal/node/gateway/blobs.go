@@ -44,7 +44,9 @@ func (h *handler) writeReadError(writer http.ResponseWriter, err error) {
 	case errors.Is(err, errMalformedRequest):
 		h.countDrop("malformed_request")
 		service.WriteError(writer, http.StatusBadRequest, err)
-	case errors.Is(err, retrieval.ErrPruned), errors.Is(err, errUnusedHeight):
+	case errors.Is(err, errUnusedHeight):
+		service.WriteJSON(writer, http.StatusGone, map[string]any{"error": err.Error(), "unused": true})
+	case errors.Is(err, retrieval.ErrPruned):
 		service.WriteError(writer, http.StatusGone, err)
 	case errors.Is(err, retrieval.ErrNotFound):
 		service.WriteError(writer, http.StatusNotFound, err)

@@ -252,7 +252,7 @@ func TestFollowerWaitsForBlocksAndOutagesAndReportsAnUnusedHeight(t *testing.T) 
 		defer cancel()
 		var results []string
 		for list, err := range newBlobGateway(t, cluster, HandlerConfig{}).FollowBlobs(ctx, 1, "a") {
-			results = append(results, fmt.Sprint(list.Height, len(list.Blobs), errors.Is(err, client.ErrPruned), err == nil))
+			results = append(results, fmt.Sprint(list.Height, len(list.Blobs), errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPruned), err == nil))
 		}
 		if expected := []string{"1 1 false true", "2 1 false true", "3 0 true false", "4 1 false true", "0 0 false false"}; !slices.Equal(results, expected) {
 			t.Errorf("results are %q, expected %q", results, expected)

@@ -243,16 +243,22 @@ func (f *fixture) submitWithKey(data, key string, expectedStatus int, expectedHe
 	return result
 }
 
-// submitWithoutReceipt leaves a certified block with an unsent receipt, because it gets no joint certificate. key may be empty.
+// lostClientContext is that of a client whose disconnection the producer notices only when it is about to reply.
+type lostClientContext struct{ context.Context }
+
+func (lostClientContext) Err() error { return context.Canceled }
+
+// submitWithoutReceipt leaves a certified block with an unsent receipt, and returns after the certify timeout. key may be empty.
 func (f *fixture) submitWithoutReceipt(data, key string) {
 	f.t.Helper()
-	request := newRequest(http.MethodPost, "/put", strings.NewReader(data))
+	request := newSubmission(data).WithContext(lostClientContext{context.Background()})
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	if reason := f.sendRequest(request, http.StatusServiceUnavailable).recorder.Header().Get("Dasnet-Error"); !strings.Contains(reason, "joint certificate") {
-		f.t.Fatalf("reason is %q, expected the lack of a joint certificate", reason)
+	if reason := f.sendRequest(request, http.StatusServiceUnavailable).Error; !strings.Contains(reason, "ended before the receipt") {
+		f.t.Fatalf("reason is %q, expected the end of the request", reason)
 	}
+	time.Sleep(f.setup.options.CertifyTimeout)
 }
 
 // startOutage stops half of the storage nodes, so that blocks get a height but are not dispersed. The result ends it.

@@ -1,6 +1,6 @@
 // Package producer accepts blocks over HTTP, assigns their heights, signs their headers and disperses them until
-// storage nodes certify them. It connects three packages: api serves the routes, sequencer holds the term
-// and talks to the servers, and blocklog keeps the blocks, keys and receipts.
+// storage nodes certify them. It connects four packages: api serves the routes, packer puts blobs into blocks,
+// sequencer holds the term and talks to the servers, and blocklog keeps the blocks, keys and receipts.
 package producer
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/node/producer/api"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -39,13 +40,15 @@ func LoadToken(path string) (string, error) { return api.LoadToken(path) }
 
 // Options configures the producer. The zero value is valid on loopback.
 type Options struct {
-	// Token, if not empty, is required as a bearer token on every API route.
-	// It is mandatory if the HTTP address is not a loopback address.
+	// Token, if not empty, is the operator's bearer token. With it or one of the two files,
+	// every API route requires a token. That is mandatory if the HTTP address is not a loopback address.
 	Token string
+	// TokenFile replaces Token, and TenantsFile lists further tokens with their namespaces and quotas. Both are reloaded on SIGHUP.
+	TokenFile, TenantsFile string
 	// CertifyTimeout is the time from the end of an upload to the 503 reply.
 	CertifyTimeout time.Duration
 	// MaxPendingBytes bounds the total length of the blocks that are being
-	// received or await a certificate. Further submissions get 503.
+	// received or await a certificate, and separately that of the blobs without a block. Further submissions get 503.
 	MaxPendingBytes int
 	// LegacyCommitmentsFile is the path of the list that the network file pins, if any.
 	LegacyCommitmentsFile string
@@ -70,8 +73,12 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 	if minimum := blocklog.GetLeaseSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
 		return nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
 	}
-	if err := api.CheckListenAddress(runtime.HTTPAddress, options.Token); err != nil {
+	access, err := api.LoadAccess(api.AccessConfig{Token: options.Token, TokenFile: options.TokenFile, TenantsFile: options.TenantsFile})
+	if err = cmp.Or(err, api.CheckListenAddress(runtime.HTTPAddress, access.IsTokenRequired())); err != nil {
 		return nil, err
+	}
+	if options.TokenFile != "" || options.TenantsFile != "" {
+		runtime.Reloader.Register("tokens", access.Reload)
 	}
 	log, err := blocklog.Open(runtime, options.MaxPendingBytes)
 	if err != nil {
@@ -87,17 +94,25 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 	})
 	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
 		Network: runtime.Network, Fetcher: readFetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: options.Token != "",
+		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: access.IsTokenRequired(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	api.RegisterRoutes(runtime, api.Config{Token: options.Token, Sequencer: blockSequencer, Log: log, Fetcher: fetcher, Reads: reads})
+	blobPacker, err := packer.New(runtime, packer.Config{
+		Log: log, Sequencer: blockSequencer, Fetcher: readFetcher, CertifyTimeout: options.CertifyTimeout, MaxBytes: options.MaxPendingBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	api.RegisterRoutes(runtime, api.Config{
+		Access: access, Sequencer: blockSequencer, Packer: blobPacker, Log: log, Fetcher: fetcher, Reads: reads, CertifyTimeout: options.CertifyTimeout,
+	})
 	reportStatus(runtime, blockSequencer.GetActivity, func() blocklog.Status {
 		status, _ := log.GetStatus()
 		return status
 	})
-	return append(blockSequencer.ListTasks(), log.Run), nil
+	return append(blockSequencer.ListTasks(), log.Run, blobPacker.Run), nil
 }
 
 // reportStatus registers the producer's metrics and its handler of status requests.

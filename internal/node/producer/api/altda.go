@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,35 +9,71 @@ import (
 	"net/http"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/blob"
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-// handlePut answers with the block's Alt-DA commitment, which needs its joint certificate.
-func (s *server) handlePut(writer http.ResponseWriter, request *http.Request) (blocklog.ID, error) {
-	var commitment []byte
+// operatorFrameNamespace holds the frames that have no tenant.
+const operatorFrameNamespace = "alt-da"
+
+// handlePut packs a frame, and answers with the Alt-DA commitment to its range, which needs its block's joint certificate.
+// The operator's frame becomes a raw block if it leaves no room for an index.
+func (s *server) handlePut(writer http.ResponseWriter, request *http.Request, caller *tenant) (packer.Receipt, error) {
 	request = request.WithContext(request.Context()) // The server needs the original Body.
 	request.Body = io.NopCloser(altda.RefuseOversizedFrame(request.Body))
-	id, err := s.submitRequest(writer, request, func(ctx context.Context, certified header.Header) error {
-		joint, err := s.fetcher.WaitForJointCertificate(ctx, certified.Hash())
-		if err != nil {
-			network := s.runtime.Network
-			err = fmt.Errorf("%w: height %d needs the votes of %d of %d relays, and submitting the same bytes again joins it",
-				errRelayTimeout, certified.Height, network.RelayQuorum(), len(network.Relays))
-			if cause := network.CheckRelayQuorum(s.runtime.Mesh.IsConnected); cause != nil {
-				err = fmt.Errorf("%w (too few are connected: %w)", err, cause)
-			}
-			return err
+	var certified header.Header
+	var joint header.Certificate
+	prepareReply := func(ctx context.Context, blockHeader header.Header) (err error) {
+		certified = blockHeader
+		joint, err = s.waitForJointCertificate(ctx, blockHeader)
+		return err
+	}
+	// op-batcher ignores Retry-After, so its requests wait for the quota.
+	submission := blobRequest{Submission: packer.Submission{PrepareReply: prepareReply}, caller: caller, maxQuotaDelay: s.certifyTimeout / 2}
+	if caller != nil {
+		submission.Namespace = caller.Namespaces[0]
+		submission.maxLength = blob.GetMaxLength(submission.Namespace, s.runtime.Network.MaxBlockSize)
+	} else {
+		submission.Namespace, submission.maxLength = operatorFrameNamespace, s.runtime.Network.MaxBlockSize
+		submission.submitOversized = func(data []byte) (packer.Receipt, error) {
+			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(data)), int64(len(data))
+			return s.submitRequest(writer, request, prepareReply)
 		}
-		commitment = altda.Encode(certified, joint)
-		return nil
-	})
+	}
+	receipt, err := s.submitBlob(writer, request, submission)
 	if errors.Is(err, altda.ErrFrameTooLong) {
-		return id, fmt.Errorf("%w: %w", blocklog.ErrTooLarge, altda.ErrFrameTooLong)
+		return receipt, fmt.Errorf("%w: %w", blocklog.ErrTooLarge, altda.ErrFrameTooLong)
+	} else if err != nil {
+		return receipt, err
 	}
-	if err == nil {
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = writer.Write(commitment)
+	commitment := altda.Encode(certified, joint)
+	if receipt.Length > 0 {
+		commitment = altda.EncodeRange(certified, joint, receipt.Offset, receipt.Length)
 	}
-	return id, err
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = writer.Write(commitment)
+	return receipt, nil
+}
+
+// waitForJointCertificate lets the frames of a block share one poll, which another one continues if its request ends.
+func (s *server) waitForJointCertificate(ctx context.Context, certified header.Header) (header.Certificate, error) {
+	poll := func() (any, error) { return s.fetcher.WaitForJointCertificate(ctx, certified.Hash()) }
+	for ctx.Err() == nil {
+		select {
+		case result := <-s.jointPolls.DoChan(certified.Hash().String(), poll):
+			if result.Err == nil {
+				return result.Val.(header.Certificate), nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	network := s.runtime.Network
+	err := fmt.Errorf("%w: height %d needs the votes of %d of %d relays, and submitting the same bytes again joins it",
+		errRelayTimeout, certified.Height, network.RelayQuorum(), len(network.Relays))
+	if cause := network.CheckRelayQuorum(s.runtime.Mesh.IsConnected); cause != nil {
+		err = fmt.Errorf("%w (too few are connected: %w)", err, cause)
+	}
+	return nil, err
 }

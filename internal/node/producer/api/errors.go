@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/gateway"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -17,6 +18,7 @@ var (
 	errInvalid      = errors.New("invalid request")
 	errUnauthorized = errors.New("bearer token is missing or wrong")
 	errForbidden    = errors.New("request refused")
+	errNotPermitted = errors.New("the token does not permit this submission")
 	errNotFound     = errors.New("not found")
 	errRelayTimeout = errors.New("block got no joint certificate in time")
 )
@@ -37,6 +39,9 @@ var errorClasses = []errorClass{
 	{errInvalid, http.StatusBadRequest, "invalid", false},
 	{errUnauthorized, http.StatusUnauthorized, "unauthorized", false},
 	{errForbidden, http.StatusForbidden, "forbidden", false},
+	{errNotPermitted, http.StatusForbidden, "not_permitted", false},
+	{errQuota, http.StatusTooManyRequests, "quota", false},
+	{packer.ErrBacklog, http.StatusServiceUnavailable, "backlog", false},
 	{errNotFound, http.StatusNotFound, "not_found", false},
 	{blocklog.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large", false},
 	{blocklog.ErrBody, http.StatusBadRequest, "body", false},
@@ -60,31 +65,37 @@ func classifyError(err error) errorClass {
 	return errorClass{status: http.StatusServiceUnavailable, reason: "unavailable"}
 }
 
-func (s *server) writeError(writer http.ResponseWriter, request *http.Request, id blocklog.ID, err error) {
+func (s *server) writeError(writer http.ResponseWriter, request *http.Request, receipt packer.Receipt, err error) {
 	class := classifyError(err)
 	s.runtime.CountDrop(class.getDropReason())
 	if errors.Is(err, blocklog.ErrDisk) {
 		s.runtime.Logger.Error("refused a submission", "error", err)
 	}
 	switch class.status {
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		writer.Header().Set("Retry-After", strconv.Itoa(getRetrySeconds(err)))
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if errors.Is(err, packer.ErrBacklog) { // The tenant's idle connections would fill the port.
+		writer.Header().Set("Connection", "close")
 	}
 	if isAltDA := !strings.HasPrefix(request.URL.Path, "/v1/"); isAltDA {
 		gateway.WriteEmptyReply(writer, class.status, err)
 		return
 	}
 	service.WriteJSON(writer, class.status, struct {
-		blocklog.ID
+		packer.Receipt
 		Error string `json:"error"`
-	}{id, err.Error()})
+	}{receipt, err.Error()})
 }
 
 func getRetrySeconds(err error) int {
 	if limited, isLimited := errors.AsType[*sequencer.RateLimitError](err); isLimited {
 		return int(math.Ceil(limited.RetryDelay.Seconds()))
+	}
+	if exceeded, isExceeded := errors.AsType[*quotaError](err); isExceeded {
+		return int(math.Ceil(exceeded.retryDelay.Seconds()))
 	}
 	return 1
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -31,16 +30,16 @@ func LoadToken(path string) (string, error) {
 		source, token = "token file "+path, string(content)
 	}
 	token = strings.TrimSpace(token)
-	if path != "" && token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+	if path != "" && token == "" || !isPrintable(token) {
 		return "", fmt.Errorf("%s must hold one token of printable ASCII characters without spaces", source)
 	}
 	return token, nil
 }
 
-// CheckListenAddress refuses an HTTP address other than loopback without a token.
-func CheckListenAddress(address, token string) error {
-	if token == "" && !isLoopbackHost(address) {
-		return fmt.Errorf("HTTP address %q is not a loopback address, so a bearer token is required: use --token-file or %s", address, TokenVariable)
+// CheckListenAddress refuses an HTTP address other than loopback unless a token is required.
+func CheckListenAddress(address string, isTokenRequired bool) error {
+	if !isTokenRequired && !isLoopbackHost(address) {
+		return fmt.Errorf("HTTP address %q is not a loopback address, so a bearer token is required: use --token-file, --tenants-file or %s", address, TokenVariable)
 	}
 	return nil
 }
@@ -53,19 +52,22 @@ func isLoopbackHost(hostPort string) bool {
 	return err == nil && address.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
-// authorizeRequest refuses requests from other sites' pages, and requests
-// without the token. If no token is configured, it requires a loopback Host
-// header instead, which defeats DNS rebinding.
-func authorizeRequest(request *http.Request, token string) error {
+// authorizeRequest refuses requests from other sites' pages, and requests without a known token. If no token is
+// required, it requires a loopback Host header instead, which defeats DNS rebinding. The result is nil for the operator.
+func (a *Access) authorizeRequest(request *http.Request) (*tenant, error) {
 	switch {
 	case isCrossOrigin(request):
-		return fmt.Errorf("%w: cross-origin browser requests are not accepted", errForbidden)
-	case token == "" && !isLoopbackHost(request.Host):
-		return fmt.Errorf("%w: host %.100q is not a loopback address and no token is configured", errForbidden, request.Host)
-	case token != "" && !hasToken(request, token):
-		return errUnauthorized
+		return nil, fmt.Errorf("%w: cross-origin browser requests are not accepted", errForbidden)
+	case !a.IsTokenRequired() && !isLoopbackHost(request.Host):
+		return nil, fmt.Errorf("%w: host %.100q is not a loopback address and no token is configured", errForbidden, request.Host)
+	case !a.IsTokenRequired():
+		return nil, nil
 	}
-	return nil
+	caller, found := a.table.Load().callers[hashToken(getToken(request))]
+	if !found {
+		return nil, errUnauthorized
+	}
+	return caller, nil
 }
 
 // isCrossOrigin also covers GET requests, which http.CrossOriginProtection exempts.
@@ -77,13 +79,21 @@ func isCrossOrigin(request *http.Request) bool {
 	return origin != "" && origin != "http://"+request.Host && origin != "https://"+request.Host
 }
 
-// hasToken also accepts the token as a Basic password, because the OP Stack's
+// getToken also accepts the token as a Basic password, because the OP Stack's
 // client can send credentials only as part of its URL.
-func hasToken(request *http.Request, token string) bool {
-	_, presented, _ := request.BasicAuth()
+func getToken(request *http.Request) string {
 	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		presented = value
+		return value
 	}
-	actual, expected := sha256.Sum256([]byte(presented)), sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1
+	_, password, _ := request.BasicAuth()
+	return password
+}
+
+// tokenHash is what tokens are looked up by, so the duration of a lookup reveals nothing about them.
+type tokenHash [sha256.Size]byte
+
+func hashToken(token string) tokenHash { return sha256.Sum256([]byte(token)) }
+
+func isPrintable(token string) bool {
+	return !strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' })
 }

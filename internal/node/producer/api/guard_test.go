@@ -8,7 +8,7 @@ import (
 
 func TestPublicAddressRequiresToken(t *testing.T) {
 	for address, isLoopback := range map[string]bool{"127.0.0.1:1": true, "[::1]:1": true, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.1:1": false} {
-		if err := CheckListenAddress(address, ""); (err == nil) != isLoopback || CheckListenAddress(address, "secret") != nil {
+		if err := CheckListenAddress(address, false); (err == nil) != isLoopback || CheckListenAddress(address, true) != nil {
 			t.Errorf("address %s without a token: error is %v, isLoopback is %t", address, err, isLoopback)
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -22,7 +24,8 @@ const (
 // discardRefusedBody reads the rest of a request that this producer would refuse again. Closing the connection instead would
 // reset it, and a client that is still sending would report a broken pipe and retry.
 func discardRefusedBody(writer http.ResponseWriter, request *http.Request, refusal error) {
-	isPermanent := errors.Is(refusal, blocklog.ErrTooLarge) || errors.Is(refusal, errInvalid) || errors.Is(refusal, sequencer.ErrStandby)
+	isPermanent := slices.ContainsFunc([]error{blocklog.ErrTooLarge, errInvalid, errNotPermitted, errQuota, packer.ErrBacklog, sequencer.ErrStandby},
+		func(class error) bool { return errors.Is(refusal, class) })
 	isAwaitingReply := request.Header.Get("Expect") != "" && request.ContentLength > 0
 	if !isPermanent || isAwaitingReply || request.ContentLength == 0 || request.ContentLength > maxDiscardedLength {
 		return

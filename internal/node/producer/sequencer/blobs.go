@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -30,6 +29,15 @@ func (s *Sequencer) WaitForTerm(ctx context.Context) (Term, error) {
 
 // ExplainQueueTimeout returns the error of a submission that has timed out without a height.
 func (s *Sequencer) ExplainQueueTimeout() error { return s.addTimeoutCause(errQueued) }
+
+// ExplainBlobBlockTimeout returns the error of a submission that has timed out while another one confirmed its block.
+func (s *Sequencer) ExplainBlobBlockTimeout(block *blocklog.Block) error {
+	class := ErrUnconfirmed
+	if s.log.GetSnapshot(block).Certificate == nil {
+		class = ErrTimeout
+	}
+	return s.addTimeoutCause(fmt.Errorf("%w: submitting the same bytes again joins height %d", class, block.Height))
+}
 
 // AppendBlobBlock adds a block of blobs in term, and starts its dispersal. It waits behind the earlier raw blocks until the rate limits
 // admit a block of requiredLength bytes, and only then calls seal with the length that they admit. seal returns the
@@ -74,9 +82,9 @@ func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(adm
 	return block, nil
 }
 
-// ConfirmBlobBlock returns nil once the receipts of a block's blobs may be sent. prepareReply is as in Submission.
+// ConfirmBlobBlock returns nil once the receipts of a block's blobs may be sent.
 // An abandoned block does not move to a new height, because its blobs would then follow later ones of their namespaces.
-func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block, prepareReply func(context.Context, header.Header) error) error {
+func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block) error {
 	defer s.log.AddWaiter(block)()
 	if s.log.GetSnapshot(block).State < blocklog.StateDelivered {
 		if _, err := s.WaitForTerm(ctx); err != nil {
@@ -92,12 +100,9 @@ func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block,
 		data, _ := s.fetcher.FetchBlock(ctx, s.log.GetSnapshot(block).Header)
 		return data
 	}}
-	err := pending.prepareReceipt(ctx, prepareReply)
+	err := pending.prepareReceipt(ctx, nil)
 	if err == nil {
 		err = s.log.MarkDelivered(block, func() error { return nil })
-	}
-	if errors.Is(err, blocklog.ErrAbandoned) {
-		return err
 	}
 	return s.addTimeoutCause(err)
 }
