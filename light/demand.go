@@ -21,25 +21,25 @@ var (
 // RequestHeight starts sampling the block at height, anywhere in the network's retention, unless its verdict
 // is final. The node tries for one minute, and works on the latest 256 requests. The Wait methods call it.
 func (n *Node) RequestHeight(height uint64) {
-	n.updateSampler(func() { n.sampler.RequestHeight(time.Now(), height) })
+	n.updateSampler(func() { n.follower.RequestHeight(time.Now(), height) })
 }
 
 // RequestHeader is RequestHeight for the header with hash.
 func (n *Node) RequestHeader(hash Hash) {
-	n.updateSampler(func() { n.sampler.RequestHeader(time.Now(), hash) })
+	n.updateSampler(func() { n.follower.RequestHeader(time.Now(), hash) })
 }
 
 // SetOnDemand selects whether the node samples only requested blocks, which suits a metered link.
 // Without a request it then has no connection. The blocks that it skips stay unknown until they are requested.
 func (n *Node) SetOnDemand(isOnDemand bool) {
-	n.updateSkip(func() { n.sampler.SetOnDemand(isOnDemand) })
+	n.updateSkip(func() { n.follower.SetOnDemand(isOnDemand) })
 }
 
 // SkipBacklog makes the node continue at the newest block, and raises NodeStatus.FirstHeight to it. The blocks
 // that it missed stay unknown until they are requested. Call it before Resume, so that it does not begin to download them.
 // The skip survives a restart. A paused node stores it before the call returns, unless its store is in use or fails.
 // NodeStatus.Error then says so, and a kill loses the skip until a later Pause, Resume or Close has stored it.
-func (n *Node) SkipBacklog() { n.updateSkip(n.sampler.SkipBacklog) }
+func (n *Node) SkipBacklog() { n.updateSkip(n.follower.SkipBacklog) }
 
 // updateSkip is updateSampler for an update that changes the pending skip. A paused node has no next step, and
 // must not take the store's lock in the background, so it writes at once. Config.OnVerdict is not running then.
@@ -67,14 +67,14 @@ func (n *Node) updateSampler(update func()) {
 // WaitForHeight requests the block at height, and waits until its verdict is available or rejected. It returns
 // the unknown verdict and an error if ctx ends, if the node closes (ErrClosed), or if the block is pruned (ErrPruned).
 func (n *Node) WaitForHeight(ctx context.Context, height uint64) (Verdict, error) {
-	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.sampler.GetVerdict(height)) }
+	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.follower.GetVerdict(height)) }
 	return n.waitForVerdict(ctx, getVerdict, func() { n.RequestHeight(height) })
 }
 
 // WaitForHeader is WaitForHeight for the header with hash. Relays cannot tell a pruned header from
 // one that does not exist yet, so it returns ErrPruned only if the node still holds the header.
 func (n *Node) WaitForHeader(ctx context.Context, hash Hash) (Verdict, error) {
-	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.sampler.GetHeaderVerdict(hash)) }
+	getVerdict := func() Verdict { return n.maskUnwrittenVerdict(n.follower.GetHeaderVerdict(hash)) }
 	return n.waitForVerdict(ctx, getVerdict, func() { n.RequestHeader(hash) })
 }
 
@@ -86,7 +86,7 @@ func (n *Node) waitForVerdict(ctx context.Context, getVerdict func() Verdict, re
 	for err := ctx.Err(); ; {
 		n.stateMutex.Lock()
 		verdict := getVerdict()
-		isPruned := n.sampler.IsPruned(verdict.Height) && verdict.Reason != reasonUnwritten
+		isPruned := n.follower.IsPruned(verdict.Height) && verdict.Reason != reasonUnwritten
 		if n.stepEnded == nil {
 			n.stepEnded = make(chan struct{})
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/follower"
 	"github.com/baltra/dasnet/internal/sampler/verdict"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -53,6 +54,8 @@ const (
 
 	// DefaultRetention is the default of Config.Retention.
 	DefaultRetention = time.Hour
+	// DefaultTrustPeriod is the default of Config.TrustPeriod.
+	DefaultTrustPeriod = 180 * 24 * time.Hour
 )
 
 // LoadNetwork reads and validates the network file at path.
@@ -66,7 +69,15 @@ func ParseHash(text string) (Hash, error) { return header.ParseHash(text) }
 
 // Config holds the parameters of a Node. Only Network is required.
 type Config struct {
+	// Network is the root of trust. The node follows every later change of the network's members by itself.
 	Network *Network
+	// TrustPeriod is how long a node may be offline before it needs a current network file, because members that have
+	// retired meanwhile still have their keys. It does not apply to a network without administrators, whose members
+	// never change. The default is DefaultTrustPeriod.
+	TrustPeriod time.Duration
+	// NetworkCheckedAt is when Network was last known to be current, such as the time of the wallet's release. A later value
+	// renews the trust of a node that has been offline. By default the file counts as current when the Store first sees it.
+	NetworkCheckedAt time.Time
 	// Store keeps the node's secret, verdicts and retained cells. Use a persistent
 	// one, so that a restarted node asks for the same cells and catches up on the
 	// blocks that it missed. The default is NewMemoryStore().
@@ -83,7 +94,7 @@ type Config struct {
 	OnVerdict func(Verdict)
 	// Dial opens TCP connections to relays. The default uses the environment's HTTP proxy, if any. Browsers ignore it.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Now is the wall clock. No verdict depends on its accuracy. The default is time.Now.
+	// Now is the wall clock. An error of less than TrustPeriod affects no verdict. The default is time.Now.
 	Now func() time.Time
 	// Logger receives diagnostics. The default discards them.
 	Logger *slog.Logger
@@ -92,13 +103,14 @@ type Config struct {
 // Node is a running light node. Its methods are safe for concurrent use.
 type Node struct {
 	config     Config
-	dialer     *lightlink.Dialer
+	dialer     *lightlink.Dialer // Of the root epoch. It counts the traffic of all.
 	goroutines sync.WaitGroup
 	closed     chan struct{}
 
 	// stepMutex serializes each step of the sampler together with its actions.
 	stepMutex          sync.Mutex
-	links              map[int]*link // By relay index.
+	links              map[follower.Relay]*link
+	epochs             epochLinks
 	isPaused, isClosed bool
 	// unlockedStore is set from Pause until the store's lock has been acquired again.
 	unlockedStore lockedStore
@@ -107,7 +119,7 @@ type Node struct {
 
 	// stateMutex is not held during actions, so a slow Store or OnVerdict blocks no reader.
 	stateMutex  sync.Mutex
-	sampler     *sampler.Sampler
+	follower    *follower.Follower
 	subscribers map[chan Verdict]struct{}
 	timer       *time.Timer
 	// stepEnded is closed after the next step. It is nil while nobody waits.
@@ -131,6 +143,9 @@ func Start(config Config) (*Node, error) {
 	if config.Retention < 0 {
 		return nil, fmt.Errorf("retention %v is negative", config.Retention)
 	}
+	if config.TrustPeriod < 0 {
+		return nil, fmt.Errorf("trust period %v is negative", config.TrustPeriod)
+	}
 	if config.Store == nil {
 		config.Store = NewMemoryStore()
 	}
@@ -145,23 +160,25 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config:      config,
 		closed:      make(chan struct{}),
-		links:       map[int]*link{},
+		links:       map[follower.Relay]*link{},
 		subscribers: map[chan Verdict]struct{}{},
 	}
 	if n.dialer, err = lightlink.NewDialer(config.Network, config.Dial); err != nil {
 		return nil, err
 	}
-	n.sampler, err = sampler.New(sampler.Config{
-		Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
-		Retention: min(cmp.Or(config.Retention, DefaultRetention), config.Network.Retention),
-		Random:    rand.New(rand.NewChaCha8(generateSecret())),
+	n.follower, err = follower.New(follower.Config{
+		Config: sampler.Config{
+			Network: config.Network, Secret: secret, Store: config.Store, WallClock: config.Now, Logger: config.Logger,
+			Retention: cmp.Or(config.Retention, DefaultRetention), Random: rand.New(rand.NewChaCha8(generateSecret())),
+		},
+		TrustPeriod: cmp.Or(config.TrustPeriod, DefaultTrustPeriod), CheckedAt: config.NetworkCheckedAt,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("load light node store: %w", err)
+		return nil, err
 	}
-	n.sampler.SetOnDemand(config.OnDemand)
+	n.follower.SetOnDemand(config.OnDemand)
 	if config.SkipBacklog {
-		n.sampler.SkipBacklog()
+		n.follower.SkipBacklog()
 	}
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
@@ -218,8 +235,9 @@ func (n *Node) suspendSampler() {
 	}
 	n.isPaused = true
 	n.timer.Stop()
+	n.epochs.cancelFetches()
 	n.stateMutex.Lock()
-	output := n.sampler.Suspend()
+	output := n.follower.Suspend()
 	n.hasSkipSinceSuspend = n.hasSkipSinceSuspend && n.unlockedStore != nil
 	n.stateMutex.Unlock()
 	n.failedWrites.retryAt = time.Time{}
@@ -236,7 +254,7 @@ func (n *Node) handleTick() {
 func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	n.stepMutex.Lock()
 	defer n.stepMutex.Unlock()
-	if n.isPaused || (source != nil && n.links[source.relayIndex] != source) {
+	if n.isPaused || (source != nil && n.links[source.relay] != source) {
 		return
 	}
 	if !n.relockStore() {
@@ -246,10 +264,10 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	n.stateMutex.Lock()
 	now := time.Now()
 	handleEvent(now)
-	output := n.sampler.Advance(now)
+	output := n.follower.Advance(now)
 	n.clearResolvedFailure()
 	n.timer.Reset(output.TickDelay)
-	n.unwrittenVerdicts = output.ListUnwrittenVerdicts()
+	n.unwrittenVerdicts = output.UnwrittenVerdicts
 	n.stateMutex.Unlock()
 
 	n.performActions(output)
@@ -262,16 +280,28 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	}
 }
 
-func (n *Node) performActions(output sampler.Output) {
-	for _, relayIndex := range output.Disconnects {
-		n.links[relayIndex].close()
-		delete(n.links, relayIndex)
+func (n *Node) performLinkActions(actions follower.EpochActions) {
+	for _, relayIndex := range actions.Disconnects {
+		relay := follower.Relay{Epoch: actions.Epoch, Index: relayIndex}
+		n.links[relay].close()
+		delete(n.links, relay)
 	}
-	for _, dial := range output.Dials {
-		n.links[dial.RelayIndex] = n.startLink(dial.RelayIndex, dial.IsStandby)
+	for _, dial := range actions.Dials {
+		relay := follower.Relay{Epoch: actions.Epoch, Index: dial.RelayIndex}
+		n.links[relay] = n.startLink(relay, dial.IsStandby)
 	}
-	for _, message := range output.Messages {
-		n.links[message.RelayIndex].send(message.Data)
+	for _, message := range actions.Messages {
+		n.links[follower.Relay{Epoch: actions.Epoch, Index: message.RelayIndex}].send(message.Data)
+	}
+}
+
+func (n *Node) performActions(output follower.Output) {
+	n.epochs.setChain(output.Chain)
+	for _, actions := range output.Actions {
+		n.performLinkActions(actions)
+	}
+	for _, source := range output.LinkSources {
+		n.startFetch(source)
 	}
 	n.applyWrites(output.Writes)
 	n.stateMutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/sampler/follower"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -16,8 +17,8 @@ const maxQueuedMessageCount = 64
 
 // link is the connection to one relay.
 type link struct {
-	node       *Node
-	relayIndex int
+	node  *Node
+	relay follower.Relay
 
 	mutex      sync.Mutex
 	cancelDial context.CancelFunc // nil once the dial has ended.
@@ -26,16 +27,17 @@ type link struct {
 	outgoing   [][]byte // Includes the message being written.
 }
 
-func (n *Node) startLink(relayIndex int, isStandby bool) *link {
+func (n *Node) startLink(relay follower.Relay, isStandby bool) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{node: n, relayIndex: relayIndex, cancelDial: cancel}
-	dial := n.dialer.Dial
+	l := &link{node: n, relay: relay, cancelDial: cancel}
+	dialer := n.getDialer(relay.Epoch)
+	dial := dialer.Dial
 	if isStandby {
-		dial = n.dialer.DialStandby
+		dial = dialer.DialStandby
 	}
 	n.goroutines.Go(func() {
 		defer cancel()
-		conn, err := dial(ctx, relayIndex)
+		conn, err := dial(ctx, relay.Index)
 		if err != nil {
 			l.reportFailure(err)
 			return
@@ -80,21 +82,24 @@ func (l *link) awaitMessage() {
 func (l *link) handleMessage() error {
 	data, err := l.conn.Read()
 	if err == nil {
-		l.node.runStep(l, func(now time.Time) { l.node.sampler.HandleData(now, l.relayIndex, data) })
+		l.node.runStep(l, func(now time.Time) { l.node.follower.HandleData(now, l.relay, data) })
 	}
 	return err
 }
 
 func (l *link) reportFailure(err error) {
 	n := l.node
-	n.config.Logger.Debug("connection ended", "relay", l.relayIndex, "error", err)
+	n.config.Logger.Debug("connection ended", "epoch", l.relay.Epoch, "relay", l.relay.Index, "error", err)
 	l.close()
 	n.runStep(l, func(now time.Time) {
-		n.sampler.HandleDisconnect(now, l.relayIndex)
+		n.follower.HandleDisconnect(now, l.relay)
 		if busy, isBusy := errors.AsType[*lightlink.BusyError](err); isBusy {
-			n.sampler.HandleBusy(l.relayIndex, busy.RetryDelay)
+			n.follower.HandleBusy(l.relay, busy.RetryDelay)
 		}
-		n.recordLinkFailure(now, err)
+		if isMismatch(err) {
+			n.follower.HandleMismatch(l.relay)
+		}
+		n.recordLinkFailure(now, l.relay, err)
 	})
 }
 

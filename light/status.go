@@ -3,9 +3,11 @@ package light
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/follower"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -41,8 +43,10 @@ type NodeStatus struct {
 	DownloadBytes uint64 `json:"download_bytes"`
 	UploadBytes   uint64 `json:"upload_bytes"`
 	// Error says why the node cannot use its store or reach a relay. It is empty once the cause has ended.
-	// It starts with "update required" if most relays have a newer protocol version.
+	// It starts with "update required" if most relays have a newer protocol version, or if the node needs a newer network file.
 	Error string `json:"error"`
+	// Epoch is the version of the roster under which the node expects the next block.
+	Epoch uint32 `json:"epoch"`
 }
 
 // failureLog holds the causes that NodeStatus.Error reports, and when each may next be logged.
@@ -50,7 +54,9 @@ type failureLog struct {
 	storeError     error
 	storeWarningAt time.Time
 
+	// linkError concerns a relay of linkEpoch.
 	linkError        error
+	linkEpoch        uint32
 	linkFailureCount int // Since the node was last connected.
 	linkWarningAt    time.Time
 }
@@ -59,8 +65,9 @@ type failureLog struct {
 func (n *Node) GetStatus() NodeStatus {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	progress := n.sampler.GetProgress()
+	progress := n.follower.GetProgress()
 	status := NodeStatus{
+		Epoch:            progress.Epoch,
 		Head:             progress.Head,
 		FirstHeight:      progress.FirstHeight,
 		AvailableThrough: progress.AvailableThrough,
@@ -68,20 +75,22 @@ func (n *Node) GetStatus() NodeStatus {
 		Connected:        progress.Connected,
 		Connections:      progress.Connections,
 		Subscribed:       progress.Subscribed,
-		OnDemand:         n.sampler.IsOnDemand(),
+		OnDemand:         n.follower.IsOnDemand(),
 	}
 	n.maskUnwrittenHeights(&status)
 	if errors.Is(n.failures.storeError, errWriteStalled) { // The node reads from no connection.
 		status.Connected, status.Connections, status.Subscribed = false, 0, false
 	}
 	status.DownloadBytes, status.UploadBytes = n.dialer.GetTraffic()
-	if progress.IsRefused && n.failures.storeError == nil {
+	if err := n.follower.GetChainError(); err != nil && n.failures.storeError == nil {
+		status.Error = err.Error()
+	} else if progress.IsRefused && n.failures.storeError == nil {
 		status.Error = sampler.ReasonRelaysFull
 	} else if err := cmp.Or(n.failures.storeError, n.failures.linkError); err != nil {
 		status.Error = err.Error()
 	} else if progress.IsUnanswered {
 		status.Error = "the relays do not answer; the network may be down"
-	} else if err := n.sampler.GetReadError(); err != nil {
+	} else if err := n.follower.GetReadError(); err != nil {
 		status.Error = err.Error()
 	}
 	return status
@@ -94,24 +103,28 @@ func isMismatch(err error) bool {
 
 // recordLinkFailure prefers a required update, and then a mismatch, to other causes, because only the user
 // can resolve them. It requires stateMutex.
-func (n *Node) recordLinkFailure(now time.Time, err error) {
+func (n *Node) recordLinkFailure(now time.Time, relay follower.Relay, err error) {
 	failures := &n.failures
 	isOutdated := errors.Is(err, lightlink.ErrUpdateRequired)
 	if isOutdated {
-		n.sampler.HandleUpdateRequired()
+		n.follower.HandleUpdateRequired(relay)
 	}
-	if errors.Is(failures.linkError, lightlink.ErrUpdateRequired) {
+	if errors.Is(failures.linkError, lightlink.ErrUpdateRequired) || relay.Epoch != n.follower.GetCurrentEpoch() {
 		return
 	}
+	failures.linkEpoch = relay.Epoch
 	if isOutdated {
 		failures.linkError = err
 		n.config.Logger.Error("update required: most relays refuse this version of the light node", "error", err)
 		return
 	}
+	if n.epochs.mayLackAllRelays(failures.linkFailureCount) {
+		err = fmt.Errorf("%w; if every relay of epoch %d has been replaced, the node needs a newer network file", err, relay.Epoch)
+	}
 	if isMismatch(err) || !isMismatch(failures.linkError) {
 		failures.linkError = err
 	}
-	if n.sampler.GetProgress().Connections > 0 { // A failover is under way.
+	if n.follower.GetProgress().Connections > 0 { // A failover is under way.
 		return
 	}
 	failures.linkFailureCount++
@@ -124,7 +137,7 @@ func (n *Node) recordLinkFailure(now time.Time, err error) {
 
 // clearResolvedFailure forgets link failures once the node is connected or needs no connection. It requires stateMutex.
 func (n *Node) clearResolvedFailure() {
-	if n.failures.linkError != nil && (n.sampler.IsIdle() || n.sampler.GetProgress().Connected) {
+	if n.failures.linkError != nil && (n.follower.IsIdle() || n.follower.GetCurrentEpoch() != n.failures.linkEpoch || n.follower.GetProgress().Connected) {
 		n.failures.linkError = nil
 		n.failures.linkFailureCount = 0
 	}

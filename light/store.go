@@ -64,7 +64,7 @@ func (n *Node) relockStore() bool {
 	err := n.unlockedStore.acquireLock()
 	if err == nil {
 		n.stateMutex.Lock()
-		if err = n.sampler.ReloadStore(); err == nil {
+		if err = n.follower.ReloadStore(); err == nil {
 			n.discardObsoleteWrites()
 		}
 		n.stateMutex.Unlock()

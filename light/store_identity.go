@@ -65,7 +65,7 @@ func bindNetwork(store Store, network *Network) error {
 		return err
 	}
 	if slices.ContainsFunc(keys, func(key string) bool {
-		return !slices.Contains([]string{networkKey, secretKey, secretCopyKey, rosterKey}, key)
+		return !slices.Contains([]string{networkKey, secretKey, secretCopyKey, rosterKey, "trust"}, key)
 	}) {
 		return fmt.Errorf("%w; if the store belongs to network %q and no newer release wrote it, "+
 			"delete that key (a file in the store's directory) and start again", decodeError, network.Name)

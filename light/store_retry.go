@@ -69,7 +69,7 @@ func (n *Node) attemptWrite(write sampler.Write) {
 // discardObsoleteWrites protects the verdicts that another node has stored. It requires stepMutex and stateMutex.
 func (n *Node) discardObsoleteWrites() {
 	failed := &n.failedWrites
-	if failed.writes = slices.DeleteFunc(failed.writes, n.sampler.IsObsoleteWrite); len(failed.writes) == 0 {
+	if failed.writes = slices.DeleteFunc(failed.writes, n.follower.IsObsoleteWrite); len(failed.writes) == 0 {
 		failed.lastError = nil
 	}
 }
@@ -77,7 +77,7 @@ func (n *Node) discardObsoleteWrites() {
 // storeSkipOfPausedNode reloads the store first, because the skip's value names its contents. It requires stepMutex.
 func (n *Node) storeSkipOfPausedNode() {
 	n.stateMutex.Lock()
-	isDue := n.isPaused && !n.isClosed && n.hasSkipSinceSuspend && (n.sampler.HasSkip() || len(n.failedWrites.writes) > 0)
+	isDue := n.isPaused && !n.isClosed && n.hasSkipSinceSuspend && (n.follower.HasSkip() || len(n.failedWrites.writes) > 0)
 	n.hasSkipSinceSuspend = false
 	n.stateMutex.Unlock()
 	if !isDue {
@@ -98,7 +98,7 @@ func (n *Node) storeSkipOfPausedNode() {
 func (n *Node) queueSkipWrites() {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	n.failedWrites.queueWrites(n.sampler.TakeSkipWrites())
+	n.failedWrites.queueWrites(n.follower.TakeSkipWrites())
 }
 
 // flushFailedWrites repeats the failed writes of a suspended node, unless its store is in use. It requires stepMutex.

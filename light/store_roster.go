@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/follower"
 )
 
 const rosterKey = "roster"
@@ -28,7 +28,7 @@ func bindRoster(store Store, network *Network) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(keys, sampler.IsBlockKey) {
+		if slices.ContainsFunc(keys, follower.IsBlockKey) {
 			return fmt.Errorf("the store's verdicts rest on another epoch or other keys of network %q; "+
 				"use the earlier network file, or delete the whole store and start again", network.Name)
 		}

@@ -15,7 +15,7 @@ func (n *Node) maskUnwrittenVerdict(verdict Verdict) Verdict {
 // maskUnwrittenHeights makes status agree with maskUnwrittenVerdict. It requires stateMutex.
 func (n *Node) maskUnwrittenHeights(status *NodeStatus) {
 	for _, verdict := range n.unwrittenVerdicts {
-		if verdict.Height < max(status.FirstHeight, 1) || verdict.Height > status.Head || n.sampler.GetVerdict(verdict.Height) != verdict {
+		if verdict.Height < max(status.FirstHeight, 1) || verdict.Height > status.Head || n.follower.GetVerdict(verdict.Height) != verdict {
 			continue
 		}
 		status.AvailableThrough = min(status.AvailableThrough, verdict.Height-1)

@@ -10,14 +10,14 @@ const subscriptionCapacity = 1024
 func (n *Node) GetVerdict(height uint64) Verdict {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return n.maskUnwrittenVerdict(n.sampler.GetVerdict(height))
+	return n.maskUnwrittenVerdict(n.follower.GetVerdict(height))
 }
 
 // GetHeaderVerdict returns the current verdict on the header with hash. Its Height is 0 if the node lacks that header.
 func (n *Node) GetHeaderVerdict(hash Hash) Verdict {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return n.maskUnwrittenVerdict(n.sampler.GetHeaderVerdict(hash))
+	return n.maskUnwrittenVerdict(n.follower.GetHeaderVerdict(hash))
 }
 
 // IsPruned reports whether the node's relays say that height is past the network's retention.
@@ -25,7 +25,7 @@ func (n *Node) GetHeaderVerdict(hash Hash) Verdict {
 func (n *Node) IsPruned(height uint64) bool {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return n.sampler.IsPruned(height)
+	return n.follower.IsPruned(height)
 }
 
 // ListVerdicts returns the verdict on every header that the node holds, in ascending order of height.
@@ -33,7 +33,7 @@ func (n *Node) IsPruned(height uint64) bool {
 func (n *Node) ListVerdicts() []Verdict {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	verdicts := n.sampler.ListVerdicts()
+	verdicts := n.follower.ListVerdicts()
 	for index, verdict := range verdicts {
 		verdicts[index] = n.maskUnwrittenVerdict(verdict)
 	}

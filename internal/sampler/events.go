@@ -54,6 +54,10 @@ func (s *Sampler) handleMessage(c *connections.Connection, message lightproto.Me
 		return s.handleStatus(c, typed)
 	case *lightproto.Announcement:
 		return s.handleAnnouncement(c, typed)
+	case *lightproto.NextEpoch:
+		if s.handleNextEpoch != nil {
+			return s.handleNextEpoch(c.RelayIndex, typed.Summary)
+		}
 	case *lightproto.EntryDown:
 		s.failover.HandleEntryDown(c, typed)
 	case *lightproto.CertificateAges:

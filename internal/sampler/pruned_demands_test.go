@@ -16,7 +16,7 @@ func newPrunedDemandSimulation(t *testing.T) *simulation {
 	s.RequestHeight(s.clock, 7)
 	s.advanceClock(10 * time.Second)
 	if !s.IsPruned(7) {
-		t.Fatalf("reason = %q while the node is connected, expected %q", s.GetVerdict(7).Reason, reasonPruned)
+		t.Fatalf("reason = %q while the node is connected, expected %q", s.GetVerdict(7).Reason, ReasonPruned)
 	}
 	s.advanceClock(30 * time.Second)
 	return s
@@ -25,8 +25,8 @@ func newPrunedDemandSimulation(t *testing.T) *simulation {
 func TestOnDemandNodeReportsAPrunedHeightToInfrequentRequests(t *testing.T) {
 	s := newPrunedDemandSimulation(t)
 	s.RequestHeight(s.clock, 7)
-	if reason := s.GetVerdict(7).Reason; reason != reasonPruned {
-		t.Errorf("reason = %q at the second request, expected %q", reason, reasonPruned)
+	if reason := s.GetVerdict(7).Reason; reason != ReasonPruned {
+		t.Errorf("reason = %q at the second request, expected %q", reason, ReasonPruned)
 	}
 }
 

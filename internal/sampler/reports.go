@@ -13,6 +13,9 @@ const reportDelay = 2 * time.Second
 const (
 	// ReasonRelaysFull is the reason of an "unknown" verdict while no relay has capacity for the node.
 	ReasonRelaysFull = "the relays that the node has tried are full"
+	// ReasonPruned and ReasonTooOld are those of a block that the network, or the node, no longer holds.
+	ReasonPruned = "the block has been pruned: it is past the network's retention"
+	ReasonTooOld = "the height is before this node's first block or past its retention window"
 
 	reasonAvailable    = "both certificates and all 32 samples are valid"
 	reasonProof        = "a fraud proof shows that the block is encoded incorrectly"
@@ -22,9 +25,7 @@ const (
 	reasonNoHeader     = "the header has not been received"
 	reasonDisconnected = "not connected to a relay"
 	reasonNotRequested = "the node samples on demand, and this block is not requested"
-	reasonPruned       = "the block has been pruned: it is past the network's retention"
 	reasonUnconfirmed  = "too few relays have confirmed that the block is within retention"
-	reasonTooOld       = "the height is before this node's first block or past its retention window"
 )
 
 // Verdict is a light node's answer about one block.
@@ -46,9 +47,9 @@ func (s *Sampler) GetVerdict(height uint64) Verdict {
 	case b != nil:
 		return s.newVerdict(b)
 	case s.backlog.IsReportedPruned(height):
-		return Verdict{Height: height, Reason: reasonPruned}
+		return Verdict{Height: height, Reason: ReasonPruned}
 	case height < s.backlog.FirstHeight() && !s.backlog.IsHeightRequested(height):
-		return Verdict{Height: height, Reason: reasonTooOld}
+		return Verdict{Height: height, Reason: ReasonTooOld}
 	}
 	return Verdict{Height: height, Reason: s.explainUnknown(reasonNoHeader)}
 }
@@ -82,7 +83,7 @@ func (s *Sampler) newVerdict(b *verdict.Block) Verdict {
 	case v.Evidence == verdict.EvidenceFraudProof:
 		v.Reason = reasonProof
 	case s.backlog.IsReportedPruned(b.Height):
-		v.Reason = reasonPruned
+		v.Reason = ReasonPruned
 	case b.IsAwaitingSamples() && b.HasAllSamples():
 		v.Reason = reasonUnconfirmed
 	case b.Sampling != nil && !b.IsAwaitingSamples():

@@ -40,7 +40,7 @@ func TestFewColludersCannotMakeAPrunedBlockAvailable(t *testing.T) {
 		t.Fatalf("block %+v, expected the colluders to serve every sample, but no verdict", b)
 	}
 	s.advanceClock(time.Minute)
-	if verdict := s.GetVerdict(3); verdict.Status != StatusUnknown || verdict.Reason != reasonPruned {
+	if verdict := s.GetVerdict(3); verdict.Status != StatusUnknown || verdict.Reason != ReasonPruned {
 		t.Errorf("verdict = %+v, expected unknown because it is pruned", verdict)
 	}
 }

@@ -37,7 +37,7 @@ type (
 // GetConnectionCount returns the number of relays to which a light node stays connected.
 func GetConnectionCount(relayCount int) int { return connections.GetTargetCount(relayCount) }
 
-// Config holds the dependencies of a Sampler. Every field is required.
+// Config holds the dependencies of a Sampler. Every field but the last is required.
 type Config struct {
 	Network   *roster.Network
 	Secret    Secret
@@ -48,6 +48,8 @@ type Config struct {
 	// Random spreads timeouts and chooses paths, so it must be unpredictable outside tests.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// HandleNextEpoch, which may be nil, takes the summary of a link from a relay, and may call EndEpoch. An error closes the connection.
+	HandleNextEpoch func(relayIndex int, summary []byte) error
 }
 
 // Output lists the actions that the caller performs, in the order of the fields. A failed dial is reported with HandleDisconnect.
@@ -69,10 +71,11 @@ func (o *Output) ListUnwrittenVerdicts() []Verdict {
 
 // Sampler is one light node. It is not safe for concurrent use. Advance must follow each method that changes it.
 type Sampler struct {
-	environment step.Environment
-	wallClock   func() time.Time
-	rebalanceAt time.Time
-	verdicts    []Verdict
+	environment     step.Environment
+	wallClock       func() time.Time
+	handleNextEpoch func(relayIndex int, summary []byte) error
+	rebalanceAt     time.Time
+	verdicts        []Verdict
 
 	store       *store.Store
 	connections *connections.Table
@@ -86,7 +89,7 @@ type Sampler struct {
 
 // New returns a Sampler that continues from the contents of config.Store.
 func New(config Config) (*Sampler, error) {
-	s := &Sampler{wallClock: config.WallClock}
+	s := &Sampler{wallClock: config.WallClock, handleNextEpoch: config.HandleNextEpoch}
 	s.environment = step.Environment{Network: config.Network, Secret: config.Secret, Random: config.Random, Logger: config.Logger}
 	environment := &s.environment
 	s.store = store.New(environment, config.Store, config.Retention)

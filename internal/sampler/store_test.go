@@ -42,7 +42,7 @@ func TestStateStaysWithinTheRetentionWindow(t *testing.T) {
 			t.Errorf("%d %s, expected those of about 20 blocks", count, name)
 		}
 	}
-	if len(s.listCircuits()) > 2*onion.ClassCount || s.GetVerdict(50).Reason != reasonTooOld {
+	if len(s.listCircuits()) > 2*onion.ClassCount || s.GetVerdict(50).Reason != ReasonTooOld {
 		t.Errorf("%d circuits, pruned verdict %+v", len(s.listCircuits()), s.GetVerdict(50))
 	}
 	if s.restartNode(); s.GetProgress().AvailableThrough != 100 || len(s.verdicts) != 100 {

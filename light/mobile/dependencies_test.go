@@ -12,7 +12,7 @@ const modulePath = "github.com/baltra/dasnet/"
 // allowedTrees lists the package trees that a wallet may link, besides the standard library.
 var allowedTrees = strings.Fields(`
 	light
-	internal/base/atomicfile internal/crypto/bls internal/base/bufferpool internal/protocol/custody internal/protocol/header
+	internal/base/atomicfile internal/crypto/bls internal/base/bufferpool internal/protocol/custody internal/protocol/epoch internal/protocol/header
 	internal/transport/lightlink internal/protocol/lightproto internal/crypto/noisecipher internal/protocol/onion internal/base/parallel internal/protocol/retained
 	internal/protocol/roster internal/sampler internal/square internal/base/tomlfile internal/base/wire internal/base/timing internal/base/traffic
 	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/consensys/gnark-crypto

@@ -31,7 +31,9 @@ type requestTable struct {
 	requests   []*request
 	// connectedUntil lets requests that follow each other share their connections.
 	connectedUntil time.Time
-	queryQuota     *rate.Limiter // nil before the first request.
+	// idleConnectionCount connections remain after that.
+	idleConnectionCount int
+	queryQuota          *rate.Limiter // nil before the first request.
 	// prunedRequests ended because their height was pruned. They outlive the connections, because an on-demand node answers
 	// a repeated request before it has reconnected. They affect only a verdict's reason, and expire by the wall clock.
 	prunedRequests []request
@@ -61,7 +63,14 @@ func (t *Tracker) IsOnDemand() bool { return t.isOnDemand }
 func (t *Tracker) HasRequests() bool { return len(t.requests) > 0 }
 
 // IsIdle reports whether the node needs no connection, because it samples on demand and has no recent request.
-func (t *Tracker) IsIdle() bool { return t.isOnDemand && t.HasPassed(t.connectedUntil) }
+func (t *Tracker) IsIdle() bool { return t.getConnectionLimit() == 0 }
+
+func (t *Tracker) getConnectionLimit() int {
+	if t.isOnDemand && t.HasPassed(t.connectedUntil) {
+		return t.idleConnectionCount
+	}
+	return connections.MaxCount
+}
 
 // AddRequest makes the node sample height, or the header with hash if height is 0.
 func (t *Tracker) AddRequest(height uint64, hash header.Hash) {
@@ -102,6 +111,9 @@ func (t *Tracker) BeginStep() (shouldConnect bool) {
 	}
 	if !t.IsIdle() && t.followedSince.IsZero() {
 		t.followedSince = t.Now
+	}
+	if !t.IsIdle() {
+		t.connections.SetLimit(t.getConnectionLimit())
 	}
 	return !t.IsIdle()
 }

@@ -75,7 +75,9 @@ func (t *Tracker) startFollowing(reportedCount uint64) {
 	if delay >= lightproto.MaxCertificateAge || reportedCount+1 >= header.HeightWindow {
 		reportedCount = max(reportedCount, possibleCount)
 	}
-	findHeight := func(count uint64) uint64 { return max(max(t.blocks.Head(), count+1)-count, t.firstHeight) }
+	findHeight := func(count uint64) uint64 {
+		return max(max(t.blocks.Head(), count+1)-count, t.firstHeight, t.Network.FirstHeight)
+	}
 	t.checkedHeight, t.minHeight, t.queriedRelays = findHeight(reportedCount), findHeight(possibleCount), nil
 	t.raiseFirstHeight(t.checkedHeight)
 }
@@ -177,7 +179,7 @@ func (t *Tracker) confirmRollback() {
 	t.failover.Leave("the circuits are for heights above the head")
 	t.dropHeights()
 	t.blocks.LowerHead(suspicion.height)
-	t.firstHeight, t.availableThrough = firstHeights[halfCount], 0
+	t.firstHeight, t.availableThrough = max(firstHeights[halfCount], t.Network.FirstHeight), 0
 	clear(t.lackedHeights)
 	clear(t.unusedHeights)
 	t.saveProgress()

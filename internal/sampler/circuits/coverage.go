@@ -193,6 +193,11 @@ func (t *Table) computeCost(plan plan, blocks []*verdict.Block) (cost, reserve i
 
 // executePlan opens the planned circuit, unless a retry delay, the entry's quota or the budget forbids it.
 func (t *Table) executePlan(plan plan) {
+	if !t.IsValidHeight(plan.First) {
+		return
+	} else if !t.IsValidHeight(plan.Last) {
+		plan.Last = t.EndHeight - 1
+	}
 	isUrgent := t.isUrgent(plan.HeightRange)
 	if !t.HasPassed(t.reopenAt[step.EncodePenalties(isUrgent)]) || !isUrgent && len(t.circuits) >= lightproto.MaxCircuitCount/2 || !t.failover.ConfirmHints() {
 		return

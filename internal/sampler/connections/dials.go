@@ -74,7 +74,7 @@ func (t *Table) Advance() {
 		}
 		t.replaceStandby()
 	}
-	if len(t.connections) < t.TargetCount && t.HasPassed(t.dialAt) {
+	if len(t.connections) < t.limit && t.HasPassed(t.dialAt) {
 		t.dialNextRelay()
 	}
 }
@@ -133,7 +133,7 @@ func (t *Table) dialNextRelay() {
 
 // replaceStandby exchanges the least preferred standby for a new dial, if the table is full.
 func (t *Table) replaceStandby() {
-	if _, found := t.chooseDial(false); !found || len(t.connections) < t.TargetCount || !t.HasSpareBudget() {
+	if _, found := t.chooseDial(false); !found || len(t.connections) < t.limit || !t.HasSpareBudget() {
 		return
 	}
 	standbys := step.RemoveElement(slices.Clone(t.connections), t.entry)

@@ -91,6 +91,7 @@ type Table struct {
 	// RelayRanks is a secret permutation. The relays with a rank below TargetCount are the preferred ones.
 	RelayRanks  []int
 	TargetCount int
+	limit       int           // Of the connections; see SetLimit.
 	connections []*Connection // In the order of their dials.
 	entry       *Connection
 	isAccepted  bool
@@ -107,8 +108,22 @@ func New(environment *step.Environment, stored *store.Store, hooks Hooks) *Table
 	relayCount := len(environment.Network.Relays)
 	t := &Table{Environment: environment, hooks: hooks, store: stored, forgedAt: map[int]time.Time{}}
 	t.RelayRanks, t.TargetCount = t.Secret.DeriveRelayRanks(environment.Network.Relays), GetTargetCount(relayCount)
+	t.limit = t.TargetCount
 	t.CloseAll()
 	return t
+}
+
+// SetLimit closes the standbys beyond limit, and dials no more. Below TargetCount, the connections need not include an honest relay.
+func (t *Table) SetLimit(limit int) {
+	if limit = min(limit, t.TargetCount); limit > t.limit {
+		t.isBootstrapping, t.dialAt = true, t.Now
+	}
+	t.limit = limit
+	for _, c := range slices.Backward(t.connections) {
+		if len(t.connections) > limit && c != t.entry {
+			t.Close(c)
+		}
+	}
 }
 
 // List returns the connections and the dials in progress. The caller must not modify the slice.

@@ -20,6 +20,8 @@ type Environment struct {
 	Secret  secret.Secret
 	Random  *rand.Rand
 	Logger  *slog.Logger
+	// EndHeight is the first height of the next epoch, or 0 while the node knows none.
+	EndHeight uint64
 	// Now and WallTime are the two clocks' readings in the current step.
 	Now, WallTime time.Time
 	// tickAt is when the next step is due. After a late step, unread data may be as late until lateUntil.

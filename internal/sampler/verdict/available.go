@@ -30,7 +30,7 @@ func (t *Table) decideVerdict(b *Block) {
 func (t *Table) HandleAnnouncement(announcement *lightproto.Announcement, mustVerify bool) error {
 	hash, height, isCertified := announcement.Header.Hash(), announcement.Header.Height, len(announcement.Certificate) > 0
 	isNeeded, isNewHead := t.needsAnnouncement(height, hash, isCertified), isCertified && height > t.head
-	if !isNeeded && !isNewHead && !mustVerify {
+	if !isNeeded && !isNewHead && !mustVerify || !t.IsValidHeight(height) {
 		return nil
 	}
 	if err := t.verifyAnnouncement(announcement, hash); err != nil {

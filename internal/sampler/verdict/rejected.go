@@ -17,7 +17,7 @@ func (t *Table) NeedsEvidence(height uint64, hash header.Hash) (isNeeded, exceed
 	// A pending skip does not count, because a node without an entry must still learn of frauds.
 	isNeeded = !t.hooks.GetScope().IsOnDemand() && height >= t.hooks.GetScope().FirstHeight() || t.hooks.GetScope().IsRequested(height, hash)
 	// The servers' limit follows the storage certificates, and so may be ahead.
-	return isNeeded, height > t.getHeightLimit()+header.HeightWindow || len(t.blocksByHeight[height]) >= 2*MaxHeadersPerHeight
+	return isNeeded && t.IsValidHeight(height), height > t.getHeightLimit()+header.HeightWindow || len(t.blocksByHeight[height]) >= 2*MaxHeadersPerHeight
 }
 
 // RejectByProof rejects a header, or fails if the proof is invalid.
@@ -51,6 +51,9 @@ func (t *Table) RejectByCertificate(rejection *lightproto.Rejection) (isRejected
 
 // rejectHeader is the only source of StatusRejected.
 func (t *Table) rejectHeader(rejected header.Header, isCertified bool) {
+	if !t.IsValidHeight(rejected.Height) {
+		return
+	}
 	b := t.blocks[rejected.Hash()]
 	if b == nil {
 		b = t.addBlock(rejected.Hash(), rejected.Height)

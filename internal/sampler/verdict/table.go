@@ -78,11 +78,13 @@ func (t *Table) Head() uint64 { return t.head }
 
 // EstimateHead trusts the entry's pruned height until a block confirms the node's own head,
 // because a network that was idle for its whole retention has no certificate left to show.
+// Before an epoch's first block, it returns the height below that.
 func (t *Table) EstimateHead() uint64 {
+	head := max(t.head, max(t.Network.FirstHeight, 1)-1)
 	if t.connections.HasEntry() && t.liveHeight == 0 {
-		return max(t.head, t.connections.Entry().PrunedHeight)
+		return max(head, t.connections.Entry().PrunedHeight)
 	}
-	return t.head
+	return head
 }
 
 // LowerHead follows the discovery that the network uses heights again, from the certified height on.

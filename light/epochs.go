@@ -1,0 +1,84 @@
+package light
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/epoch"
+	"github.com/baltra/dasnet/internal/sampler"
+	"github.com/baltra/dasnet/internal/sampler/follower"
+	"github.com/baltra/dasnet/internal/transport/lightlink"
+)
+
+// epochLinks holds what the node's connections need from its chain of epochs. It requires stepMutex.
+type epochLinks struct {
+	chain   *epoch.Chain
+	dialers map[uint32]*lightlink.Dialer // By epoch.
+	// fetchContext ends the downloads of the links that follow chain. It is nil before the first.
+	fetchContext context.Context
+	endFetches   context.CancelFunc
+}
+
+func (e *epochLinks) setChain(chain *epoch.Chain) {
+	if chain != e.chain {
+		e.cancelFetches()
+		e.chain, e.dialers = chain, map[uint32]*lightlink.Dialer{}
+	}
+}
+
+func (e *epochLinks) cancelFetches() {
+	if e.fetchContext != nil {
+		e.endFetches()
+		e.fetchContext = nil
+	}
+}
+
+// mayLackAllRelays reports whether failureCount dials in a row suggest that the network has replaced the relays that the node knows.
+func (e *epochLinks) mayLackAllRelays(failureCount int) bool {
+	latest := e.chain.Latest()
+	return len(latest.Administrators.Keys) > 0 && failureCount >= 2*sampler.GetConnectionCount(len(latest.Relays))
+}
+
+// getDialer returns the Dialer of an epoch, which reaches each relay at its newest address. It requires stepMutex.
+func (n *Node) getDialer(epochNumber uint32) *lightlink.Dialer {
+	e := &n.epochs
+	if len(e.chain.Networks()) == 1 {
+		return n.dialer
+	}
+	if e.dialers[epochNumber] == nil {
+		network, _ := e.chain.GetNetwork(epochNumber)
+		moved := *network
+		for relayIndex, relay := range network.Relays {
+			if newest, _ := e.chain.FindMember(relay.IdentityKey); newest.LightURL != relay.LightURL && newest.LightURL != "" {
+				moved.Relays = slices.Clone(moved.Relays)
+				moved.Relays[relayIndex].LightURL = newest.LightURL
+			}
+		}
+		e.dialers[epochNumber] = n.dialer.WithNetwork(&moved)
+	}
+	return e.dialers[epochNumber]
+}
+
+// startFetch downloads the links that follow the node's chain from source. It requires stepMutex.
+func (n *Node) startFetch(source follower.Relay) {
+	e := &n.epochs
+	if e.fetchContext == nil {
+		e.fetchContext, e.endFetches = context.WithCancel(context.Background())
+	}
+	ctx, dialer, afterEpoch := e.fetchContext, n.getDialer(source.Epoch), e.chain.Latest().Epoch
+	n.goroutines.Go(func() {
+		var links [][]byte
+		err := dialer.FetchLinks(ctx, source.Index, afterEpoch, func(encoded []byte) error {
+			links = append(links, encoded)
+			_, err := epoch.DecodeLink(encoded)
+			return err
+		})
+		if len(links) > 0 {
+			n.runStep(nil, func(now time.Time) { err = n.follower.HandleLinks(now, links) })
+		}
+		if err != nil {
+			n.config.Logger.Debug("download of links failed", "epoch", source.Epoch, "relay", source.Index, "error", err)
+		}
+	})
+}
