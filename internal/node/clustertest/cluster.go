@@ -28,6 +28,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/transition"
 	"github.com/baltra/dasnet/internal/transport/chainsync"
+	"github.com/baltra/dasnet/internal/transport/netem"
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
@@ -47,6 +48,8 @@ type Cluster struct {
 	processes map[string]*Process // by identity key
 	blocks    blockTable
 
+	emulator *netem.Emulator
+
 	mutex     sync.Mutex
 	listeners map[string]*listener // by address
 }
@@ -64,7 +67,9 @@ func RunTest(t *testing.T, storageCount, relayCount int, editParameters func(*ro
 	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{t: t, directory: t.TempDir(), processes: map[string]*Process{}, listeners: map[string]*listener{}}
+		c := &Cluster{
+			t: t, directory: t.TempDir(), processes: map[string]*Process{}, listeners: map[string]*listener{}, emulator: netem.NewEmulator(),
+		}
 		network, keys := rostertest.NewNetwork(t, storageCount, relayCount)
 		if parameters := network.GetParameters(); editParameters != nil {
 			editParameters(&parameters)
@@ -136,6 +141,11 @@ func (c *Cluster) Dial(ctx context.Context, network, address string) (net.Conn, 
 	return nil, syscall.ECONNREFUSED
 }
 
+// SetDelay sets the one-way delay of all links between servers.
+func (c *Cluster) SetDelay(delay time.Duration) {
+	c.emulator.SetRules(netem.Rules{Default: netem.Link{Send: netem.Direction{Delay: delay}, Receive: netem.Direction{Delay: delay}}})
+}
+
 // GetDirectory returns the data directory of member.
 func (c *Cluster) GetDirectory(member roster.Member) string {
 	return filepath.Join(c.directory, fmt.Sprintf("%s-%x", member.Role, member.IdentityKey[:4]))
@@ -159,7 +169,7 @@ func (c *Cluster) Start(members ...roster.Member) {
 func (c *Cluster) startProcess(member roster.Member) *Process {
 	c.t.Helper()
 	config := service.Config{
-		Network: c.Chain.Root(), Key: c.GetKey(member), DataDirectory: c.GetDirectory(member), Dial: c.Dial, Listen: c.listen,
+		Network: c.Chain.Root(), Key: c.GetKey(member), DataDirectory: c.GetDirectory(member), Dial: c.emulator.WrapDial(c.Dial), Listen: c.listen,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	if c.Configure != nil {
