@@ -39,7 +39,7 @@ type Source interface {
 
 type server struct{ source Source }
 
-// Serve registers the read protocol's handlers on mesh. They deny a next epoch, unless ServeEpochStatus is called afterwards.
+// Serve registers the read protocol's handlers on mesh. The caller also calls ServeEpochStatus.
 func Serve(mesh transport.Mesh, source Source) {
 	s := server{source}
 	options := transport.RequestOptions{MaxSize: maxRequestSize, Public: true}
@@ -63,7 +63,6 @@ func Serve(mesh transport.Mesh, source Source) {
 	}
 	options.Wait = newHeadWatcher(source).waitForBlock
 	handleKind(KindWatchCertified, options)
-	ServeEpochStatus(mesh, func() EpochStatus { return EpochStatus{} })
 }
 
 func (s server) answerLookup(r request) ([]byte, error) {

@@ -89,7 +89,7 @@ func (p *Port) acceptSession(conn net.Conn) (*session, error) {
 
 // openSession runs exchange on conn, and closes conn if it fails.
 func openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
-	s := &session{conn: conn, records: newRecordReader(conn), isInbound: !initiator, createdAt: time.Now()}
+	s := &session{conn: conn, records: newRecordReader(conn), windowSize: minWindowSize, isInbound: !initiator, createdAt: time.Now()}
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noisecipher.AESGCM,

@@ -95,20 +95,16 @@ func (s *Server) Admits(height uint64) bool {
 	return current.admits(height)
 }
 
-// GetSuccessor returns the link that ends the epoch, or nil if none exists. It fails if this server cannot tell.
-func (s *Server) GetSuccessor() (*epoch.Link, error) {
+// GetSuccessor returns the link that ends the epoch, or nil. Without isDecided, a link may exist although this server lacks it.
+func (s *Server) GetSuccessor() (_ *epoch.Link, isDecided bool) {
 	wasCurrent := s.ledger.IsCurrent()
 	current, _ := s.getState()
 	chain, _ := s.runtime.Chain.Get()
-	switch links := chain.ListLinks(s.runtime.Network.Epoch); {
-	case len(links) > 0:
-		return links[0], nil
-	case !wasCurrent:
-		return nil, errNotCurrent
-	case current.fence > 0:
-		return nil, fmt.Errorf("the link that ends epoch %d is being decided", s.runtime.Network.Epoch)
+	if links := chain.ListLinks(s.runtime.Network.Epoch); len(links) > 0 {
+		return links[0], true
 	}
-	return nil, nil
+	// Without administrators no link is valid.
+	return nil, len(s.runtime.Network.Administrators.Keys) == 0 || wasCurrent && current.fence == 0
 }
 
 // CopyState returns nil once this server has the promises of peer, or the link. With mustBeCurrent, it fails unless peer is current when it answers.

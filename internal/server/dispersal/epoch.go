@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/agreement"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -38,6 +39,11 @@ func (r *Replica) getRetention() service.Retention {
 	// A renewed block outlives the higher ones.
 	hasBlocks := r.ledger.PrunedHeight() < head || slices.ContainsFunc(r.ledger.ListSummaries(1, head, math.MaxInt), ledger.Summary.IsCertifiedBlock)
 	return service.Retention{HasBlocks: hasBlocks, IsCaughtUp: wasCaughtUp}
+}
+
+func (r *Replica) getEpochStatus() retrieval.EpochStatus {
+	link, isDecided := r.agreement.GetSuccessor()
+	return retrieval.EpochStatus{Successor: link, IsUndecided: !isDecided, LowestRetainedEpoch: r.runtime.GetLowestRetainedNetwork().Epoch}
 }
 
 // isAdmittedByEpoch reports whether blockHeader may still be certified in this epoch, or already is.

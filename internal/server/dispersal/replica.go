@@ -181,6 +181,7 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 	mesh.HandleRequest(dispersalproto.KindGetRecords, transport.RequestOptions{MaxSize: dispersalproto.MaxHashListSize}, r.serveRecords)
 	mesh.HandleRequest(witness.Kind, transport.RequestOptions{MaxSize: witness.MaxRequestSize}, r.serveWitnessRequest)
 	retrieval.Serve(mesh, r.source)
+	retrieval.ServeEpochStatus(mesh, r.getEpochStatus)
 	inspection.ServeStatus(r.runtime, func() (uint64, uint64) { return r.ledger.Head(), r.ledger.PrunedHeight() })
 }
 

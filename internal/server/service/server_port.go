@@ -98,20 +98,16 @@ func (h *Host) AcceptLinks() {
 	h.pendingListeners = nil
 }
 
-// newMemberDial returns a Dial that reaches each member of network at its address in the latest epoch that lists it.
+// newMemberDial returns a Dial that reaches each member of network at its address in the latest epoch that lists it, unless it is lost.
 func (h *Host) newMemberDial(network *roster.Network) transport.DialFunc {
 	dial := h.Dial
 	if dial == nil {
 		dial = transport.DialTCP
 	}
-	members := map[string]roster.Member{}
-	for _, member := range network.ListMembers() {
-		members[member.Address] = member
-	}
-	return func(ctx context.Context, protocol, address string) (net.Conn, error) {
+	return func(ctx context.Context, protocol, address string) (_ net.Conn, err error) {
 		if chain, _ := h.Chain.Get(); chain.Latest().Epoch != network.Epoch {
-			if moved, found := chain.FindMember(members[address].IdentityKey); found {
-				address = moved.Address
+			if address, err = chain.ResolveAddress(network, address); err != nil {
+				return nil, err
 			}
 		}
 		return dial(ctx, protocol, address)
