@@ -14,13 +14,13 @@ import (
 func newProducerCommand() *cobra.Command {
 	options := producer.Options{CertifyTimeout: producer.DefaultCertifyTimeout}
 	maxPending := tomlfile.Size(producer.DefaultMaxPendingBytes)
-	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks", service.Open,
-		func(ctx context.Context, runtime *service.Runtime) (err error) {
+	command := newServerCommand(roster.RoleProducer, "Run the producer, which accepts and disperses blocks", service.OpenHost,
+		func(ctx context.Context, host *service.Host) (err error) {
 			if options.Token, err = producer.LoadToken(options.TokenFile); err != nil {
 				return err
 			}
 			options.MaxPendingBytes = int(maxPending)
-			return producer.Run(ctx, runtime, options)
+			return producer.RunHost(ctx, host, options)
 		})
 	registerTokenFileFlag(command, &options.TokenFile)
 	command.Flags().StringVar(&options.TenantsFile, "tenants-file", "", "TOML `FILE` with the tokens, namespaces and quotas of rollups; SIGHUP reloads it and --token-file")

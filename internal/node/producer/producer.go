@@ -17,12 +17,9 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
-	"github.com/baltra/dasnet/internal/protocol/epoch"
-	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/server/transition"
 )
 
 // Defaults of Options.
@@ -54,7 +51,16 @@ type Options struct {
 	LegacyCommitmentsFile string
 }
 
-// Run serves the producer's API on runtime until ctx ends.
+// RunHost serves the producer's API in every epoch that lists one of the keys of host, until ctx ends. The caller closes host.
+func RunHost(ctx context.Context, host *service.Host, options Options) error {
+	startEpoch, tasks, err := New(host, options)
+	if err != nil {
+		return err
+	}
+	return transition.Run(ctx, host, startEpoch, tasks...)
+}
+
+// Run is RunHost for a process that stays in the epoch of runtime.
 func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	tasks, err := NewTasks(runtime, options)
 	if err != nil {
@@ -63,64 +69,72 @@ func Run(ctx context.Context, runtime *service.Runtime, options Options) error {
 	return runtime.Run(ctx, tasks...)
 }
 
-// NewTasks opens the producer's files and registers its handlers, for a caller that starts the mesh itself and runs every task.
-func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context) error, error) {
+// NewTasks is New for a runtime with a Host of its own, which stays in one epoch. The caller must run every task.
+func NewTasks(runtime *service.Runtime, options Options) ([]service.Task, error) {
+	startEpoch, tasks, err := New(runtime.Host, options)
+	if err != nil {
+		return nil, err
+	}
+	epochTasks, err := startEpoch(runtime)
+	return append(tasks, epochTasks...), err
+}
+
+// New opens the producer's files and registers its routes. It returns the role of each epoch, and the tasks of the process.
+func New(host *service.Host, options Options) (transition.StartFunc, []service.Task, error) {
 	options.CertifyTimeout = cmp.Or(options.CertifyTimeout, DefaultCertifyTimeout)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	if options.CertifyTimeout < 0 {
-		return nil, fmt.Errorf("certify timeout %s is negative", options.CertifyTimeout)
+		return nil, nil, fmt.Errorf("certify timeout %s is negative", options.CertifyTimeout)
 	}
-	if minimum := blocklog.GetLeaseSize(runtime.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
-		return nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
+	if minimum := blocklog.GetLeaseSize(host.Network.MaxBlockSize); options.MaxPendingBytes < minimum {
+		return nil, nil, fmt.Errorf("pending limit of %d bytes is below the %d bytes that the largest block needs", options.MaxPendingBytes, minimum)
 	}
 	access, err := api.LoadAccess(api.AccessConfig{Token: options.Token, TokenFile: options.TokenFile, TenantsFile: options.TenantsFile})
-	if err = cmp.Or(err, api.CheckListenAddress(runtime.HTTPAddress, access.IsTokenRequired())); err != nil {
-		return nil, err
+	if err = cmp.Or(err, api.CheckListenAddress(host.HTTPAddress, access.IsTokenRequired())); err != nil {
+		return nil, nil, err
 	}
 	if options.TokenFile != "" || options.TenantsFile != "" {
-		runtime.Reloader.Register("tokens", access.Reload)
+		host.Reloader.Register("tokens", access.Reload)
 	}
-	log, err := blocklog.Open(runtime, options.MaxPendingBytes)
+	log, err := blocklog.Open(host, options.MaxPendingBytes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	fetcher := retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{})
-	blockSequencer, err := sequencer.New(runtime, log, fetcher, options.CertifyTimeout)
-	if err != nil {
-		return nil, err
-	}
-	readFetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{
-		Chain: epoch.NewTracker(runtime.Network), GetRequester: func(*roster.Network) transport.Requester { return runtime.Mesh },
-	})
-	reads, err := gateway.NewHandler(runtime.HTTPServer(), gateway.HandlerConfig{
-		Network: runtime.Network, Fetcher: readFetcher, Logger: runtime.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
-		RollupRecordFile: filepath.Join(runtime.DataDirectory, "rollup"), IsPasswordToken: access.IsTokenRequired(),
+	blockSequencer := sequencer.New(host, log, options.CertifyTimeout)
+	fetcher := blockSequencer.GetChainFetcher()
+	reads, err := gateway.NewHandler(host.HTTPServer(), gateway.HandlerConfig{
+		Network: host.Network, Fetcher: fetcher, Logger: host.Logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
+		RollupRecordFile: filepath.Join(host.DataDirectory, "rollup"), IsPasswordToken: access.IsTokenRequired(),
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	blobPacker, err := packer.New(runtime, packer.Config{
-		Log: log, Sequencer: blockSequencer, Fetcher: readFetcher, CertifyTimeout: options.CertifyTimeout, MaxBytes: options.MaxPendingBytes,
+	blobPacker, err := packer.New(host, packer.Config{
+		Log: log, Sequencer: blockSequencer, Fetcher: fetcher, CertifyTimeout: options.CertifyTimeout, MaxBytes: options.MaxPendingBytes,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	api.RegisterRoutes(runtime, api.Config{
+	api.RegisterRoutes(host, api.Config{
 		Access: access, Sequencer: blockSequencer, Packer: blobPacker, Log: log, Fetcher: fetcher, Reads: reads, CertifyTimeout: options.CertifyTimeout,
 	})
-	reportStatus(runtime, blockSequencer.GetActivity, func() blocklog.Status {
+	getStatus := func() blocklog.Status {
 		status, _ := log.GetStatus()
 		return status
-	})
-	return append(blockSequencer.ListTasks(), log.Run, blobPacker.Run), nil
+	}
+	registerMetrics(host, blockSequencer.GetActivity, getStatus)
+	startEpoch := func(runtime *service.Runtime) ([]service.Task, error) {
+		inspection.ServeStatus(runtime, func() (uint64, uint64) { return getStatus().CertifiedHeight, 0 })
+		return blockSequencer.StartEpoch(runtime)
+	}
+	return startEpoch, append(blockSequencer.ListTasks(), log.Run, blobPacker.Run), nil
 }
 
-// reportStatus registers the producer's metrics and its handler of status requests.
-func reportStatus(runtime *service.Runtime, getActivity func() sequencer.Activity, getStatus func() blocklog.Status) {
+func registerMetrics(host *service.Host, getActivity func() sequencer.Activity, getStatus func() blocklog.Status) {
 	newGauge := func(name, help string, getValue func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	runtime.Metrics.MustRegister(
+	host.Metrics.MustRegister(
 		newGauge("dasnet_producer_pending_blocks", "Blocks that have a height and no certificate.",
 			func() float64 { return float64(getStatus().PendingCount) }),
 		newGauge("dasnet_producer_pending_bytes", "Bytes counted against the pending limit.",
@@ -131,15 +145,14 @@ func reportStatus(runtime *service.Runtime, getActivity func() sequencer.Activit
 			prometheus.CounterOpts{Name: "dasnet_producer_certified_blocks_total", Help: "Blocks certified since the process started."},
 			func() float64 { return float64(getStatus().CertifiedCount) }),
 	)
-	runtime.Metrics.MustRegister(newGauge("dasnet_producer_term", "Latest term that the producer knows.", func() float64 { return float64(getActivity().Term) }))
+	host.Metrics.MustRegister(newGauge("dasnet_producer_term", "Latest term that the producer knows.", func() float64 { return float64(getActivity().Term) }))
 	for _, state := range []string{sequencer.StateActive, sequencer.StateStandby, sequencer.StateWaiting} {
 		options := prometheus.GaugeOpts{Name: "dasnet_producer_state", Help: "1 for the producer's state, and 0 for the others.", ConstLabels: prometheus.Labels{"state": state}}
-		runtime.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
+		host.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
 			if getActivity().State == state {
 				return 1
 			}
 			return 0
 		}))
 	}
-	inspection.ServeStatus(runtime, func() (uint64, uint64) { return getStatus().CertifiedHeight, 0 })
 }

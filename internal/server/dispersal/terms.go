@@ -32,6 +32,10 @@ func (r *Replica) listReportedHeaders(firstHeight uint64, limit int) (headers []
 // IsAdmittedByTerm reports whether this server may cast a first vote for a header in its ledger, or witness it.
 // The end of the epoch restricts it like a term. Neither stops the recovery of a block that was available.
 func (r *Replica) IsAdmittedByTerm(blockHeader header.Header) bool {
+	if r.terms.IsSealed() { // No allocation follows a seal, and the next epoch keeps exactly the certified blocks.
+		record, _ := r.ledger.Get(blockHeader.Hash())
+		return record.Certificate != nil || r.WasCertified(blockHeader.Hash())
+	}
 	return r.terms.Admits(blockHeader) && r.isAdmittedByEpoch(blockHeader) || r.WasCertified(blockHeader.Hash())
 }
 

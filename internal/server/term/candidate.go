@@ -122,6 +122,9 @@ func (c *Candidate) Elect(ctx context.Context, election Election) (context.Conte
 	c.isClaiming.Store(true)
 	defer c.isClaiming.Store(false)
 	claim := Record{Term: cmp.Or(election.Vacancy, &Vacancy{c.file.getState().GetPromisedTerm()}).Term + 1, ProcessID: c.processID}.Sign(c.runtime.Network, c.runtime.Key)
+	if c.file.getState().IsSealed() {
+		return nil, Outcome{}, ErrSuperseded
+	}
 	_ = c.file.mergeRecords(claim)
 	if err := c.storeRecord(ctx, claim); err != nil {
 		return nil, Outcome{}, fmt.Errorf("claim term %d: %w", claim.Term, err)
@@ -163,7 +166,7 @@ func (c *Candidate) allocateHeights(ctx context.Context, claim Record, election 
 	addTerm := func(height, term uint64) {
 		lastHeight, terms[height] = max(lastHeight, height), append(slices.Clip(terms[height]), term)
 	}
-	outcome := Outcome{Headers: learned.listHeaders(), Reservations: slices.Collect(maps.Values(learned.reservations))}
+	outcome := Outcome{Headers: learned.listHeaders(), Reservations: learned.listReservations()}
 	// No server has voted for a header above the limit, and a later term than the claim has no witness quorum.
 	termLimit := max(claim.Term, getTermLimit(c.runtime.Now()))
 	outcome.Headers = slices.DeleteFunc(outcome.Headers, func(r ReportedHeader) bool { return r.Header.Term > termLimit })
@@ -269,19 +272,28 @@ func (c *Candidate) fetchReports(ctx context.Context, claim Record, firstHeight 
 		}
 		return learned.addReport(node, received)
 	}
-	sample := c.sampleServers(roster.RoleStorage, prefetchCount)
+	collectReports(ctx, c.runtime.Network, c.sampleServers(roster.RoleStorage, prefetchCount), checkQuorum, fetchReport)
+	return refusals.explainError(checkQuorum(learned.hasReported))
+}
+
+// collectReports calls fetchReport for one of the preferred servers, and then for all until they pass checkQuorum or ctx ends.
+func collectReports(
+	ctx context.Context, network *roster.Network, preferred []roster.NodeID,
+	checkQuorum func(func(roster.NodeID) bool) error, fetchReport func(context.Context, roster.NodeID) error,
+) {
+	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	sample := preferred[:min(len(preferred), prefetchCount)]
 	prefetchCtx, cancelPrefetch := context.WithTimeout(ctx, prefetchTimeout)
 	defer cancelPrefetch()
 	witness.Replication{
 		Nodes: sample, Preferred: sample[:min(1, len(sample))], StoreAt: fetchReport,
 		IsSufficient: func(holders roster.NodeSet) bool { return len(holders) > 0 },
 	}.Run(prefetchCtx)
-	servers := c.runtime.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)
+	servers := network.ListNodes(roster.RoleStorage, roster.RoleRelay)
 	witness.Replication{
 		Nodes: servers, Preferred: servers, StoreAt: fetchReport,
 		IsSufficient: func(holders roster.NodeSet) bool { return checkQuorum(holders.Has) == nil },
 	}.Run(ctx)
-	return refusals.explainError(checkQuorum(learned.hasReported))
 }
 
 // PollHeight asks one storage node and one relay for their terms, and returns the highest height

@@ -103,6 +103,10 @@ func (k *knownHeader) getAge(faultCount int) time.Duration {
 	return k.storageAges[len(k.storageAges)-1-faultCount]
 }
 
+func (h *history) listReservations() []Reservation {
+	return slices.Collect(maps.Values(h.reservations))
+}
+
 // listHeaders returns the headers that some server has reported.
 func (h *history) listHeaders() (headers []ReportedHeader) {
 	for _, known := range h.headers {

@@ -21,6 +21,8 @@ const (
 	KindPing      transport.Kind = 29 // an empty request between a producer and a server; the answer is codeActive or codeNotActive
 	// KindGetReservations is a request between servers with the fingerprints of the caller's reservations. The reply lists the others.
 	KindGetReservations transport.Kind = 62
+	// KindSeal is KindGetReport for the final term, from a producer of a later epoch. It is open to anonymous readers.
+	KindSeal transport.Kind = 63
 )
 
 // codeSuperseded refuses a KindStore or KindGetReport whose term is promised to another process, or is lower than a promised one.

@@ -35,7 +35,7 @@ const (
 	maxRecordSize = 3*8 + 4 + (HistoryLength+1)*spanSize + ed25519.SignatureSize
 )
 
-var errTermLimit = errors.New("the term is ahead of the clock")
+var errPremature = errors.New("the term is ahead of the clock, or of the chain of epochs")
 
 // getTermLimit returns the highest valid term at now: the Unix time in milliseconds. Honest terms rise by one and
 // stay far below it. Whatever term a leaked key signs is thus either ignored, or has a valid successor a moment later.
@@ -103,10 +103,10 @@ func (r Record) Sign(network *roster.Network, key *roster.PrivateKey) Record {
 	return r
 }
 
-// verifySignature accepts the key of any producer.
-func (r Record) verifySignature(network *roster.Network) error {
+// verifySignature accepts the key of any of signers.
+func (r Record) verifySignature(network *roster.Network, signers []roster.Member) error {
 	preimage := r.encodePreimage(network)
-	if !slices.ContainsFunc(network.Producers, func(producer roster.Member) bool {
+	if !slices.ContainsFunc(signers, func(producer roster.Member) bool {
 		return ed25519.Verify(producer.IdentityKey, preimage, r.Signature[:])
 	}) {
 		return fmt.Errorf("the record of term %d has an invalid producer signature", r.Term)
@@ -114,8 +114,9 @@ func (r Record) verifySignature(network *roster.Network) error {
 	return nil
 }
 
+// encodePreimage names the epoch, because each has terms of its own.
 func (r Record) encodePreimage(network *roster.Network) []byte {
-	return r.appendBody(slices.Concat([]byte(signatureDomain), network.ID[:]))
+	return r.appendBody(slices.Concat([]byte(signatureDomain), network.ID[:], network.LinkHash[:]))
 }
 
 func (r Record) appendBody(dst []byte) []byte {

@@ -62,6 +62,7 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	runtime.Mesh.HandleRequest(KindStore, transport.RequestOptions{MaxSize: 1 + maxRecordSize}, s.serveStore)
 	runtime.Mesh.HandleRequest(KindGetReport, transport.RequestOptions{MaxSize: maxReportRequestSize}, s.serveReport)
 	runtime.Mesh.HandleRequest(KindGetReservations, transport.RequestOptions{MaxSize: maxReservationRequestSize}, s.serveReservations)
+	runtime.Mesh.HandleRequest(KindSeal, transport.RequestOptions{MaxSize: maxReportRequestSize, Public: true}, s.serveSeal)
 	runtime.Mesh.HandleRequest(KindSurvey, transport.RequestOptions{MaxSize: statusRequestSize}, s.serveSurvey)
 	runtime.Mesh.HandleRequest(KindPing, transport.RequestOptions{}, func(context.Context, roster.NodeID, []byte) ([]byte, error) { return nil, errNotActive })
 	runtime.Mesh.OnLinkChange(func(peer roster.NodeID, connected bool) {
@@ -229,6 +230,10 @@ func (s *Server) serveReport(_ context.Context, from roster.NodeID, payload []by
 	if err != nil {
 		return nil, err
 	}
+	return s.buildReport(request)
+}
+
+func (s *Server) buildReport(request reportRequest) ([]byte, error) {
 	slices.Sort(request.fingerprints)
 	isKnown := func(value fingerprint) bool {
 		_, found := slices.BinarySearch(request.fingerprints, value)

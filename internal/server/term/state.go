@@ -7,11 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -66,8 +64,7 @@ func readState(reader *wire.Reader) State { return State{readRecord(reader), rea
 
 // stateFile is a State that only advances, and its file. It is safe for concurrent use.
 type stateFile struct {
-	network *roster.Network
-	now     func() time.Time
+	runtime *service.Runtime
 	path    string
 
 	// writeMutex is taken before mutex, which no write holds.
@@ -80,7 +77,7 @@ type stateFile struct {
 
 // openStateFile ignores a corrupt file, which is as safe as an old disk.
 func openStateFile(runtime *service.Runtime) (*stateFile, error) {
-	f := &stateFile{network: runtime.Network, now: runtime.Now, path: filepath.Join(runtime.DataDirectory, FileName)}
+	f := &stateFile{runtime: runtime, path: filepath.Join(runtime.DataDirectory, FileName)}
 	content, err := os.ReadFile(f.path)
 	reader := wire.NewCheckedReader(content)
 	if err != nil || reader.Len() == 0 {
@@ -109,10 +106,7 @@ func (f *stateFile) mergeRecords(records ...Record) error {
 		if !f.getState().isSupersededBy(record) {
 			continue
 		}
-		if record.Term > getTermLimit(f.now()) {
-			return fmt.Errorf("term %d: %w", record.Term, errTermLimit)
-		}
-		if err := record.verifySignature(f.network); err != nil {
+		if err := f.verifyRecord(record); err != nil {
 			return err
 		}
 		f.mutex.Lock()
@@ -122,13 +116,28 @@ func (f *stateFile) mergeRecords(records ...Record) error {
 	return nil
 }
 
-// mergeMessage merges the payload of a KindRecord. A term above the limit closes no link, because clocks differ.
+// verifyRecord returns errPremature for a record that a later clock or a longer chain may make valid.
+func (f *stateFile) verifyRecord(record Record) error {
+	network := f.runtime.Network
+	if record.Term <= getTermLimit(f.runtime.Now()) {
+		return record.verifySignature(network, network.Producers)
+	}
+	chain, _ := f.runtime.Chain.Get()
+	for _, later := range chain.Networks() {
+		if later.Epoch > network.Epoch && record.Term == finalTerm && record.Revision == 0 && record.verifySignature(network, later.Producers) == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("term %d: %w", record.Term, errPremature)
+}
+
+// mergeMessage merges the payload of a KindRecord. A premature record closes no link, because clocks and chains differ.
 func (f *stateFile) mergeMessage(payload []byte) error {
 	record, err := decodeRecord(payload)
 	if err == nil {
 		err = f.mergeRecords(record)
 	}
-	if errors.Is(err, errTermLimit) {
+	if errors.Is(err, errPremature) {
 		return nil
 	}
 	return err

@@ -34,9 +34,9 @@ func (s *server) handlePut(writer http.ResponseWriter, request *http.Request, ca
 	submission := blobRequest{Submission: packer.Submission{PrepareReply: prepareReply}, caller: caller, maxQuotaDelay: s.certifyTimeout / 2}
 	if caller != nil {
 		submission.Namespace = caller.Namespaces[0]
-		submission.maxLength = blob.GetMaxLength(submission.Namespace, s.runtime.Network.MaxBlockSize)
+		submission.maxLength = blob.GetMaxLength(submission.Namespace, s.sequencer.GetNetwork().MaxBlockSize)
 	} else {
-		submission.Namespace, submission.maxLength = operatorFrameNamespace, s.runtime.Network.MaxBlockSize
+		submission.Namespace, submission.maxLength = operatorFrameNamespace, s.sequencer.GetNetwork().MaxBlockSize
 		submission.submitOversized = func(data []byte) (packer.Receipt, error) {
 			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(data)), int64(len(data))
 			return s.submitRequest(writer, request, prepareReply)
@@ -59,7 +59,7 @@ func (s *server) handlePut(writer http.ResponseWriter, request *http.Request, ca
 
 // waitForJointCertificate lets the frames of a block share one poll, which another one continues if its request ends.
 func (s *server) waitForJointCertificate(ctx context.Context, certified header.Header) (header.Certificate, error) {
-	poll := func() (any, error) { return s.fetcher.WaitForJointCertificate(ctx, certified.Hash()) }
+	poll := func() (any, error) { return s.sequencer.WaitForJointCertificate(ctx, certified) }
 	for ctx.Err() == nil {
 		select {
 		case result := <-s.jointPolls.DoChan(certified.Hash().String(), poll):
@@ -69,11 +69,6 @@ func (s *server) waitForJointCertificate(ctx context.Context, certified header.H
 		case <-ctx.Done():
 		}
 	}
-	network := s.runtime.Network
-	err := fmt.Errorf("%w: height %d needs the votes of %d of %d relays, and submitting the same bytes again joins it",
-		errRelayTimeout, certified.Height, network.RelayQuorum(), len(network.Relays))
-	if cause := network.CheckRelayQuorum(s.runtime.Mesh.IsConnected); cause != nil {
-		err = fmt.Errorf("%w (too few are connected: %w)", err, cause)
-	}
-	return nil, err
+	return nil, fmt.Errorf("%w: height %d needs %s, and submitting the same bytes again joins it",
+		errRelayTimeout, certified.Height, s.sequencer.DescribeRelayQuorum(certified))
 }

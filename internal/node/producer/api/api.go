@@ -28,19 +28,19 @@ type Config struct {
 	Sequencer *sequencer.Sequencer
 	Packer    *packer.Packer
 	Log       *blocklog.Log
-	Fetcher   *retrieval.Fetcher
+	Fetcher   *retrieval.ChainFetcher
 	// Reads serves the routes of package gateway.
 	Reads          http.Handler
 	CertifyTimeout time.Duration
 }
 
 type server struct {
-	runtime        *service.Runtime
+	host           *service.Host
 	access         *Access
 	sequencer      *sequencer.Sequencer
 	packer         *packer.Packer
 	log            *blocklog.Log
-	fetcher        *retrieval.Fetcher
+	fetcher        *retrieval.ChainFetcher
 	certifyTimeout time.Duration
 
 	arrivals              arrivalLog
@@ -52,21 +52,21 @@ type server struct {
 // the block or the blob that the error is about, if any. caller is nil for the operator.
 type handlerFunc func(writer http.ResponseWriter, request *http.Request, caller *tenant) (packer.Receipt, error)
 
-// RegisterRoutes adds the producer's routes to runtime.Mux.
-func RegisterRoutes(runtime *service.Runtime, config Config) {
+// RegisterRoutes adds the producer's routes to host.Mux.
+func RegisterRoutes(host *service.Host, config Config) {
 	newCounters := func(name, help string) *prometheus.CounterVec {
 		return prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"tenant"})
 	}
 	s := &server{
-		runtime: runtime, access: config.Access, sequencer: config.Sequencer, packer: config.Packer, log: config.Log, fetcher: config.Fetcher,
+		host: host, access: config.Access, sequencer: config.Sequencer, packer: config.Packer, log: config.Log, fetcher: config.Fetcher,
 		certifyTimeout: config.CertifyTimeout,
 		blobCounts:     newCounters("dasnet_producer_blobs_total", "Accepted blobs, by tenant. The operator has no name."),
 		blobBytes:      newCounters("dasnet_producer_blob_bytes_total", "Bytes of the accepted blobs, by tenant."),
 	}
-	runtime.Metrics.MustRegister(s.blobCounts, s.blobBytes)
+	host.Metrics.MustRegister(s.blobCounts, s.blobBytes)
 	for _, class := range errorClasses {
 		if class.hasAlert {
-			runtime.InitializeDropCount(class.getDropReason())
+			host.InitializeDropCount(class.getDropReason())
 		}
 	}
 	handleRead := func(writer http.ResponseWriter, request *http.Request, _ *tenant) (packer.Receipt, error) {
@@ -86,9 +86,9 @@ func RegisterRoutes(runtime *service.Runtime, config Config) {
 		gateway.BlobRoute: handleRead,
 		gateway.LinkRoute: handleRead,
 	} {
-		runtime.Mux.Handle(pattern, s.wrapHandler(handler))
+		host.Mux.Handle(pattern, s.wrapHandler(handler))
 	}
-	runtime.Mux.HandleFunc("GET /activez", s.handleActivity)
+	host.Mux.HandleFunc("GET /activez", s.handleActivity)
 }
 
 func (s *server) wrapHandler(handler handlerFunc) http.HandlerFunc {

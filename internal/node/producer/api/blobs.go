@@ -34,7 +34,7 @@ func (s *server) handleBlob(writer http.ResponseWriter, request *http.Request, c
 		return packer.Receipt{}, fmt.Errorf("%w: namespace %q is not among those of tenant %q, %q", errNotPermitted, namespace, caller.Name, caller.Namespaces)
 	}
 	receipt, err := s.submitBlob(writer, request, blobRequest{
-		Submission: packer.Submission{Namespace: namespace}, caller: caller, maxLength: blob.GetMaxLength(namespace, s.runtime.Network.MaxBlockSize),
+		Submission: packer.Submission{Namespace: namespace}, caller: caller, maxLength: blob.GetMaxLength(namespace, s.sequencer.GetNetwork().MaxBlockSize),
 	})
 	if err == nil {
 		service.WriteJSON(writer, http.StatusOK, receipt)
@@ -64,7 +64,7 @@ func (s *server) submitBlob(writer http.ResponseWriter, request *http.Request, s
 		return packer.Receipt{}, err
 	}
 	length := len(upload.Data())
-	if submission.submitOversized != nil && length > blob.GetMaxLength(submission.Namespace, s.runtime.Network.MaxBlockSize) {
+	if submission.submitOversized != nil && length > blob.GetMaxLength(submission.Namespace, s.sequencer.GetNetwork().MaxBlockSize) {
 		defer upload.Release()
 		return submission.submitOversized(upload.Data())
 	}

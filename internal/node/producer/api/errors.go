@@ -67,9 +67,9 @@ func classifyError(err error) errorClass {
 
 func (s *server) writeError(writer http.ResponseWriter, request *http.Request, receipt packer.Receipt, err error) {
 	class := classifyError(err)
-	s.runtime.CountDrop(class.getDropReason())
+	s.host.CountDrop(class.getDropReason())
 	if errors.Is(err, blocklog.ErrDisk) {
-		s.runtime.Logger.Error("refused a submission", "error", err)
+		s.host.Logger.Error("refused a submission", "error", err)
 	}
 	switch class.status {
 	case http.StatusServiceUnavailable, http.StatusTooManyRequests:

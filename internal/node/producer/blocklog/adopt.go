@@ -6,35 +6,29 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/term"
 	"github.com/baltra/dasnet/internal/server/witness"
 )
 
-// AdoptKeys adds, as missing blocks, the unexpired keys that an election has learned and this disk lacks.
-func (l *Log) AdoptKeys(outcome term.Outcome) {
+// AdoptKeys adds, as missing blocks, the unexpired keys that an election or a seal of network has learned and this disk lacks.
+func (l *Log) AdoptKeys(network *roster.Network, outcome term.Outcome) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	network := l.runtime.Network
 	for _, reported := range outcome.Headers {
 		// A block without a certificate may still get one, and its receipt may be sent up to the margin after that.
 		lifetime := network.Retention
 		if reported.Age > 0 {
-			lifetime = l.maxReceiptAge + witness.GetReceiptMargin(network) - reported.Age
+			lifetime = GetMaxReceiptAge(network) + witness.GetReceiptMargin(network) - reported.Age
 		}
 		if signed := reported.Header; signed.KeyDigest != (header.KeyDigest{}) && lifetime > 0 && l.findLocked(GetID(signed)) == nil {
-			block := &Block{ID: GetID(signed), Term: signed.Term, Format: signed.PayloadFormat, key: signed.KeyDigest, receipt: receipt{header: signed}}
-			l.markIfForeign(block)
+			block := newBlock(signed)
+			_, signer := l.findSigner(block)
+			block.isForeign = signer != roster.NodeID{Role: roster.RoleProducer, Index: int(signed.ProducerIndex)}
 			l.insertMissingLocked(block, lifetime)
 		}
 	}
-	l.adoptReservationsLocked(outcome.Reservations)
-}
-
-// markIfForeign sets block.foreign from block.header, before the block is inserted.
-func (l *Log) markIfForeign(block *Block) {
-	if signed := block.header; int(signed.ProducerIndex) != l.runtime.Self.Index || signed.Epoch != l.runtime.Network.Epoch {
-		block.foreign = &signed
-	}
+	l.adoptReservationsLocked(network, outcome.Reservations)
 }
 
 func (l *Log) insertMissingLocked(block *Block, lifetime time.Duration) {
@@ -44,22 +38,22 @@ func (l *Log) insertMissingLocked(block *Block, lifetime time.Duration) {
 
 // adoptReservationsLocked adds the keys of headers of version 1. A sent receipt belongs only to the keys of its
 // delivered reservations, and it takes its keys from every other block.
-func (l *Log) adoptReservationsLocked(reservations []term.Reservation) {
+func (l *Log) adoptReservationsLocked(network *roster.Network, reservations []term.Reservation) {
 	isSent, sentBlocks := map[header.Hash]bool{}, map[header.KeyDigest]header.Hash{}
 	slices.SortFunc(reservations, func(left, right term.Reservation) int {
 		return cmp.Or(cmp.Compare(left.Height, right.Height), right.Time.Compare(left.Time))
 	})
 	for _, reservation := range reservations {
 		if reservation.IsDelivered {
-			if isSent[reservation.Hash] = true; time.Since(reservation.Time) <= l.maxReceiptAge {
+			if isSent[reservation.Hash] = true; time.Since(reservation.Time) <= GetMaxReceiptAge(network) {
 				sentBlocks[reservation.KeyDigest] = reservation.Hash
 			}
 		}
 	}
 	for _, reservation := range reservations {
-		lifetime := l.runtime.Network.Retention - time.Since(reservation.Time)
+		lifetime := network.Retention - time.Since(reservation.Time)
 		if reservation.IsDelivered {
-			lifetime = l.maxReceiptAge - time.Since(reservation.Time)
+			lifetime = GetMaxReceiptAge(network) - time.Since(reservation.Time)
 		}
 		block := l.findLocked(ID{reservation.Height, reservation.Hash})
 		if block != nil && reservation.IsDelivered {
@@ -69,7 +63,7 @@ func (l *Log) adoptReservationsLocked(reservations []term.Reservation) {
 			continue
 		}
 		if block == nil {
-			block = &Block{ID: ID{reservation.Height, reservation.Hash}, key: reservation.KeyDigest}
+			block = &Block{ID: ID{reservation.Height, reservation.Hash}, Epoch: network.Epoch, key: reservation.KeyDigest}
 			l.insertMissingLocked(block, lifetime)
 		}
 		block.addKey(reservation.KeyDigest)

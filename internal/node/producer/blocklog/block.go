@@ -40,6 +40,7 @@ const (
 // Block is a block that has a height.
 type Block struct {
 	ID
+	Epoch uint32
 	// Term is 0 if the header has version 1.
 	Term   uint64
 	Format header.PayloadFormat
@@ -50,9 +51,9 @@ type Block struct {
 
 	// key is the header's KeyDigest, or for version 1 the key in the name of the file.
 	key header.KeyDigest
-	// foreign is the header if another key or epoch has signed it, and otherwise nil. This producer cannot sign it again.
-	foreign *header.Header
-	decided chan struct{} // closed when the state first exceeds StatePending
+	// isForeign means that another key has signed the header, so this producer could not sign it again.
+	isForeign bool
+	decided   chan struct{} // closed when the state first exceeds StatePending
 
 	// fileMutex serializes the updates of the block's files. It is acquired before Log.mutex.
 	fileMutex    sync.Mutex
@@ -81,6 +82,11 @@ type Snapshot struct {
 	Certificate header.Certificate
 	// Err wraps ErrAbandoned in StateRemoved.
 	Err error
+}
+
+// newBlock returns the block of a signed header.
+func newBlock(signed header.Header) *Block {
+	return &Block{ID: GetID(signed), Epoch: signed.Epoch, Term: signed.Term, Format: signed.PayloadFormat, key: signed.KeyDigest, receipt: receipt{header: signed}}
 }
 
 // Decided is closed once the block is certified or removed.

@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -37,19 +38,21 @@ type files struct {
 	pendingDirectory string
 	receiptDirectory string
 	logger           *slog.Logger
+	rootEpoch        uint32 // omitted from the names of block files
 
 	lastHeight heightFile
 	// oldDiskHeight is the highest height whose receipt a process with a newer disk may have sent.
 	oldDiskHeight heightFile
 }
 
-func openFiles(dataDirectory string, logger *slog.Logger) (*files, error) {
+func openFiles(dataDirectory string, rootEpoch uint32, logger *slog.Logger) (*files, error) {
 	f := &files{
 		pendingDirectory: filepath.Join(dataDirectory, PendingDirectoryName),
 		receiptDirectory: filepath.Join(dataDirectory, ReceiptDirectoryName),
 		lastHeight:       heightFile{path: filepath.Join(dataDirectory, LastHeightName)},
 		oldDiskHeight:    heightFile{path: filepath.Join(dataDirectory, oldDiskHeightName)},
 		logger:           logger,
+		rootEpoch:        rootEpoch,
 	}
 	for _, directory := range []string{f.pendingDirectory, f.receiptDirectory} {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -81,7 +84,7 @@ func (f *files) loadPendingBlocks() (blocks []*Block, err error) {
 	owners := map[string]*Block{} // by the path of the key list, which sorts after its block file
 	for _, entry := range entries {
 		path := filepath.Join(f.pendingDirectory, entry.Name())
-		if block := parseBlockName(entry.Name()); block != nil {
+		if block := f.parseBlockName(entry.Name()); block != nil {
 			blocks, owners[f.getKeyListPath(block)] = append(blocks, block), block
 		} else if owner := owners[path]; owner != nil {
 			err = f.loadKeyList(owner)
@@ -123,7 +126,8 @@ func (f *files) loadReceipts() (blocks []*Block, err error) {
 		}
 		decoded, isDelivered, err := decodeReceipt(content)
 		if id := GetID(decoded.header); err == nil && entry.Name() == id.formatName() {
-			block := &Block{ID: id, Term: decoded.header.Term, Format: decoded.header.PayloadFormat, key: decoded.header.KeyDigest, state: StateCertified, receipt: decoded, savedReceipt: content}
+			block := newBlock(decoded.header)
+			block.state, block.receipt, block.savedReceipt = StateCertified, decoded, content
 			if isDelivered {
 				block.state = StateDelivered
 			}
@@ -143,11 +147,14 @@ func (f *files) loadReceipts() (blocks []*Block, err error) {
 // The file of a foreign block is deleted at a start, like an upload, and the next election learns its header again.
 func (f *files) getBlockPath(block *Block) string {
 	name := block.formatName()
-	if block.foreign != nil {
+	if block.isForeign {
 		return filepath.Join(f.pendingDirectory, uploadPrefix+name)
 	}
 	if block.Term > 0 {
 		name += fmt.Sprintf("-%x-%d", block.key[:], block.Term)
+		if block.Epoch != f.rootEpoch {
+			name += fmt.Sprintf("-%d", block.Epoch)
+		}
 	} else if block.key != (header.KeyDigest{}) {
 		name += fmt.Sprintf("-%x", block.key[:])
 	}
@@ -158,18 +165,19 @@ func (f *files) getBlockPath(block *Block) string {
 }
 
 // parseBlockName returns nil for the name of any other file.
-func parseBlockName(name string) *Block {
+func (f *files) parseBlockName(name string) *Block {
 	suffix := filepath.Ext(name)
 	format, hasSuffix := map[string]header.PayloadFormat{blockSuffix: header.PayloadRaw, blobsSuffix: header.PayloadBlobs}[suffix]
-	fields := append(strings.Split(strings.TrimSuffix(name, suffix), "-"), "", "", "")
+	fields := append(strings.Split(strings.TrimSuffix(name, suffix), "-"), "", "", "", "")
 	height, heightErr := strconv.ParseUint(fields[0], 10, 64)
 	hash, hashErr := header.ParseHash(fields[1])
 	key, keyErr := hex.DecodeString(fields[2])
 	term, termErr := strconv.ParseUint("0"+fields[3], 10, 64)
-	if !hasSuffix || errors.Join(heightErr, hashErr, keyErr, termErr) != nil {
+	epoch, epochErr := strconv.ParseUint(cmp.Or(fields[4], fmt.Sprint(f.rootEpoch)), 10, 32)
+	if !hasSuffix || errors.Join(heightErr, hashErr, keyErr, termErr, epochErr) != nil {
 		return nil
 	}
-	block := &Block{ID: ID{height, hash}, Term: term, Format: format, state: StatePending, hasFile: true}
+	block := &Block{ID: ID{height, hash}, Epoch: uint32(epoch), Term: term, Format: format, state: StatePending, hasFile: true}
 	copy(block.key[:], key)
 	return block
 }

@@ -23,13 +23,13 @@ func FuzzDecodeHeight(f *testing.F) {
 
 func FuzzParseBlockName(f *testing.F) {
 	var directory files
-	for _, block := range []*Block{{}, {key: header.KeyDigest{2}}, {Term: 3}, {Term: 3, key: header.KeyDigest{2}}} {
+	for _, block := range []*Block{{}, {key: header.KeyDigest{2}}, {Term: 3}, {Term: 3, Epoch: 2}, {Term: 3, key: header.KeyDigest{2}}} {
 		block.ID = ID{7, header.Hash{1}}
 		f.Add(directory.getBlockPath(block))
 	}
 	f.Fuzz(func(t *testing.T, name string) {
-		if block := parseBlockName(name); block != nil {
-			if repeated := parseBlockName(directory.getBlockPath(block)); repeated == nil || repeated.ID != block.ID || repeated.key != block.key || repeated.Term != block.Term {
+		if block := directory.parseBlockName(name); block != nil {
+			if repeated := directory.parseBlockName(directory.getBlockPath(block)); repeated == nil || repeated.ID != block.ID || repeated.key != block.key || repeated.Term != block.Term {
 				t.Fatalf("the name of %q parses as %+v", name, repeated)
 			}
 		}

@@ -30,7 +30,7 @@ func (b *Block) HasKeyInHeader() bool { return b.Term > 0 && b.key != (header.Ke
 
 // isExpired requires l.mutex.
 func (l *Log) isExpired(block *Block) bool {
-	isAwaited := block.state == StateCertified && block.waiterCount > 0 && time.Since(block.certifiedAt) <= receiptAgeDivisor*l.maxReceiptAge
+	isAwaited := block.state == StateCertified && block.waiterCount > 0 && time.Since(block.certifiedAt) <= receiptAgeDivisor*l.getMaxReceiptAge(block)
 	return block.state != StatePending && !isAwaited && time.Now().After(block.expiresAt)
 }
 
@@ -88,8 +88,8 @@ func (l *Log) renewLocked(block *Block) {
 	if block.state != StateCertified {
 		return
 	}
-	if block.expiresAt = time.Now().Add(l.maxReceiptAge); time.Since(block.certifiedAt) > (receiptAgeDivisor-1)*l.maxReceiptAge {
-		block.expiresAt = block.certifiedAt.Add(receiptAgeDivisor * l.maxReceiptAge)
+	if block.expiresAt = time.Now().Add(l.getMaxReceiptAge(block)); time.Since(block.certifiedAt) > (receiptAgeDivisor-1)*l.getMaxReceiptAge(block) {
+		block.expiresAt = block.certifiedAt.Add(receiptAgeDivisor * l.getMaxReceiptAge(block))
 	}
 }
 
@@ -97,22 +97,14 @@ func (l *Log) hasBytes(block *Block, upload *Upload) bool {
 	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) || block.Format != upload.Format {
 		return false
 	}
-	return l.buildHeader(block, upload.getCommitment(block.Term)).Hash() == block.Hash
+	return l.hasCommitment(block, upload.getCommitment(block.Term))
 }
 
-// buildHeader returns, without a valid signature, the header that block has if commitment is that of its bytes.
-func (l *Log) buildHeader(block *Block, commitment square.Commitment) header.Header {
-	if block.foreign != nil {
-		changed := *block.foreign
-		changed.Commitment = commitment
-		return changed
+func (l *Log) hasCommitment(block *Block, commitment square.Commitment) bool {
+	if signed := l.GetSnapshot(block).Header; signed.Height > 0 {
+		return signed.Commitment == commitment
 	}
-	network := l.runtime.Network
-	unsigned := header.Header{NetworkID: network.ID, Epoch: network.Epoch, Height: block.Height, Commitment: commitment, Term: block.Term}
-	if block.Term > 0 {
-		unsigned.ProducerIndex, unsigned.PayloadFormat, unsigned.KeyDigest = uint16(l.runtime.Self.Index), block.Format, block.key
-	}
-	return unsigned
+	return l.buildHeader(block, commitment).Hash() == block.Hash
 }
 
 // supplyBytes makes a missing block pending. upload has its bytes.
@@ -155,16 +147,16 @@ func (l *Log) LoadSquare(block *Block) (*square.Square, header.Header) {
 	if err != nil {
 		// A read error may be transient, so it postpones the expiry.
 		if _, isReadError := errors.AsType[*fs.PathError](err); block.state == StatePending || block.state == StateMissing && isReadError && !errors.Is(err, fs.ErrNotExist) {
-			block.expiresAt = time.Now().Add(l.maxReceiptAge)
+			block.expiresAt = time.Now().Add(l.getMaxReceiptAge(block))
 		}
 		if block.state == StatePending {
-			l.runtime.Logger.Error("cannot disperse a pending block", "height", block.Height, "error", err)
+			l.host.Logger.Error("cannot disperse a pending block", "height", block.Height, "error", err)
 			l.setStateLocked(block, StateMissing)
 		}
 		return nil, header.Header{}
 	}
 	if block.header.Height == 0 {
-		block.header = l.buildHeader(block, extended.Commitment()).Sign(l.runtime.Network, l.runtime.Key)
+		block.header = l.signHeader(block, l.buildHeader(block, extended.Commitment()))
 	}
 	if block.state == StateMissing {
 		block.lease = l.budget.NewLease()
@@ -190,7 +182,7 @@ func (l *Log) extendFile(block *Block) (*square.Square, error) {
 	if err != nil {
 		return nil, err
 	}
-	if maxLength := l.runtime.Network.MaxBlockSize; len(data) > maxLength {
+	if maxLength := l.getNetwork(block).MaxBlockSize; len(data) > maxLength {
 		return nil, fmt.Errorf("its %d bytes exceed the network's maximum of %d", len(data), maxLength)
 	}
 	extendBlock := square.Extend
@@ -198,7 +190,7 @@ func (l *Log) extendFile(block *Block) (*square.Square, error) {
 		extendBlock = square.ExtendVersion1
 	}
 	extended, err := extendBlock(data)
-	if err == nil && l.buildHeader(block, extended.Commitment()).Hash() != block.Hash {
+	if err == nil && !l.hasCommitment(block, extended.Commitment()) {
 		extended.Release()
 		return nil, errors.New("its file does not match its header hash")
 	}

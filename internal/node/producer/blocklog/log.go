@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -55,11 +56,12 @@ type Status struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	runtime       *service.Runtime
-	files         *files
-	maxBytes      int
-	budget        *service.Budget
-	maxReceiptAge time.Duration
+	host     *service.Host
+	files    *files
+	maxBytes int
+	budget   *service.Budget
+	// maxBlockSize is the limit of the epoch that gets the next block.
+	maxBlockSize atomic.Int64
 
 	mutex sync.Mutex
 	// blocks are in ascending order of height. None is in StateRemoved.
@@ -71,18 +73,18 @@ type Log struct {
 	changed      chan struct{}       // closed and replaced when a block leaves StatePending
 }
 
-// Open loads the blocks in the data directory of runtime. maxPendingBytes bounds the total
+// Open loads the blocks in the data directory of host. maxPendingBytes bounds the total
 // length of the uploads and the pending blocks. The caller must call Run.
-func Open(runtime *service.Runtime, maxPendingBytes int) (*Log, error) {
-	opened, err := openFiles(runtime.DataDirectory, runtime.Logger)
+func Open(host *service.Host, maxPendingBytes int) (*Log, error) {
+	opened, err := openFiles(host.DataDirectory, host.Network.Epoch, host.Logger)
 	if err != nil {
 		return nil, err
 	}
 	l := &Log{
-		runtime: runtime, files: opened, maxBytes: maxPendingBytes, budget: service.NewBudget(maxPendingBytes),
-		maxReceiptAge: runtime.Network.Retention / receiptAgeDivisor,
-		lastHeight:    opened.lastHeight.getHeight(), outdated: map[*Block]struct{}{}, changed: make(chan struct{}),
+		host: host, files: opened, maxBytes: maxPendingBytes, budget: service.NewBudget(maxPendingBytes),
+		lastHeight: opened.lastHeight.getHeight(), outdated: map[*Block]struct{}{}, changed: make(chan struct{}),
 	}
+	l.maxBlockSize.Store(int64(host.Network.MaxBlockSize))
 	certified, err := opened.loadReceipts()
 	if err != nil {
 		return nil, err
@@ -92,8 +94,7 @@ func Open(runtime *service.Runtime, maxPendingBytes int) (*Log, error) {
 		return nil, err
 	}
 	for _, block := range certified {
-		block.IsRestored, block.SignedAt, block.expiresAt = true, block.certifiedAt, block.certifiedAt.Add(l.maxReceiptAge)
-		l.markIfForeign(block)
+		block.IsRestored, block.SignedAt, block.expiresAt = true, block.certifiedAt, block.certifiedAt.Add(l.getMaxReceiptAge(block))
 		l.insertLocked(block)
 		l.renewLocked(block) // The time of its latest retry is not on disk.
 	}
@@ -204,17 +205,17 @@ func (l *Log) leaseBytes(ctx context.Context, lease *service.Lease, size int) er
 
 // Append binds a synced upload to the next height, and then signs it. After an error it is unknown whether the height
 // is bound on disk, so the process must stop. Calls must not be concurrent.
-func (l *Log) Append(upload *Upload, term uint64, key header.KeyDigest) (*Block, error) {
+func (l *Log) Append(upload *Upload, epoch uint32, term uint64, key header.KeyDigest) (*Block, error) {
 	l.mutex.Lock()
 	l.lastHeight++
-	block := &Block{ID: ID{Height: l.lastHeight}, Term: term, Format: upload.Format, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
+	block := &Block{ID: ID{Height: l.lastHeight}, Epoch: epoch, Term: term, Format: upload.Format, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
 	l.mutex.Unlock()
 	unsigned := l.buildHeader(block, upload.Commitment)
 	block.Hash = unsigned.Hash()
 	if err := l.files.commitUpload(upload, block); err != nil {
 		return nil, fmt.Errorf("%w: bind height %d: %w", ErrDisk, block.Height, err)
 	}
-	block.header, upload.isCommitted = unsigned.Sign(l.runtime.Network, l.runtime.Key), true
+	block.header, upload.isCommitted = l.signHeader(block, unsigned), true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.insertLocked(block)
@@ -230,7 +231,7 @@ func (l *Log) MarkCertified(certified header.Header, certificate header.Certific
 		return nil
 	}
 	block.header, block.certificate = certified, slices.Clone(certificate)
-	block.certifiedAt, block.expiresAt = time.Now(), time.Now().Add(l.maxReceiptAge)
+	block.certifiedAt, block.expiresAt = time.Now(), time.Now().Add(l.getMaxReceiptAge(block))
 	l.status.CertifiedCount++
 	l.status.CertifiedHeight = max(l.status.CertifiedHeight, block.Height)
 	l.setStateLocked(block, StateCertified)
@@ -254,7 +255,7 @@ func (l *Log) MarkDelivered(block *Block, commit func() error) error {
 	}
 	l.mutex.Lock()
 	if err = cmp.Or(err, block.err); err == nil {
-		block.certifiedAt, block.expiresAt = delivered.certifiedAt, delivered.certifiedAt.Add(l.maxReceiptAge)
+		block.certifiedAt, block.expiresAt = delivered.certifiedAt, delivered.certifiedAt.Add(l.getMaxReceiptAge(block))
 		l.setStateLocked(block, StateDelivered)
 	}
 	l.outdated[block] = struct{}{}
@@ -272,8 +273,8 @@ func (l *Log) Abandon(block *Block, cause error) {
 	if block.state >= StateDelivered {
 		return
 	}
-	l.runtime.CountDrop("block_abandoned")
-	l.runtime.Logger.Error("abandoned a block", "height", block.Height, "header_hash", block.Hash, "error", cause)
+	l.host.CountDrop("block_abandoned")
+	l.host.Logger.Error("abandoned a block", "height", block.Height, "header_hash", block.Hash, "error", cause)
 	block.err = fmt.Errorf("%w: %w", ErrAbandoned, cause)
 	l.setStateLocked(block, StateRemoved)
 }
@@ -321,6 +322,6 @@ func (l *Log) RaiseHeights(lastHeight, certifiedHeight uint64) error {
 	return errors.Join(l.files.lastHeight.raiseHeight(lastHeight), l.files.oldDiskHeight.raiseHeight(0))
 }
 
-// MarkDiskOld records that another disk may have sent the receipts of the blocks on this one. Only their keys join them from now on.
+// MarkDiskOld records that another disk may have sent the receipts of the blocks up to height. Only their keys join them from now on.
 // It has its effect in memory even if it fails.
-func (l *Log) MarkDiskOld() error { return l.files.oldDiskHeight.raiseHeight(l.GetLastHeight()) }
+func (l *Log) MarkDiskOld(height uint64) error { return l.files.oldDiskHeight.raiseHeight(height) }

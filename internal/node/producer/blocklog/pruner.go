@@ -26,7 +26,7 @@ func (l *Log) Run(ctx context.Context) error {
 			err := l.updateFiles(block)
 			block.fileMutex.Unlock()
 			if err != nil {
-				l.runtime.Logger.Warn("cannot delete a finished block", "height", block.Height, "error", err)
+				l.host.Logger.Warn("cannot delete a finished block", "height", block.Height, "error", err)
 				l.markOutdated(blocks[index:])
 				break
 			}

@@ -49,7 +49,7 @@ type Upload struct {
 
 // ReceiveUpload reads a block. Its file may still be syncing on return. The caller must call Upload.Release.
 func (l *Log) ReceiveUpload(ctx context.Context, request Source) (*Upload, error) {
-	declaredLength, maxLength := request.DeclaredLength, l.runtime.Network.MaxBlockSize
+	declaredLength, maxLength := request.DeclaredLength, l.GetMaxBlockSize()
 	if declaredLength > int64(maxLength) {
 		return nil, fmt.Errorf("%w: %d bytes exceed the network's maximum of %d", ErrTooLarge, declaredLength, maxLength)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,7 +39,8 @@ const (
 
 // indexStore supplies the indexes of the log's blocks. Its files are only a cache of what the servers have, so none is synced.
 type indexStore struct {
-	runtime    *service.Runtime
+	logger     *slog.Logger
+	isReady    func() bool
 	log        *blocklog.Log
 	fetcher    *retrieval.ChainFetcher
 	directory  string
@@ -46,10 +48,10 @@ type indexStore struct {
 	savedCount atomic.Uint64
 }
 
-func openIndexStore(runtime *service.Runtime, log *blocklog.Log, fetcher *retrieval.ChainFetcher) (*indexStore, error) {
+func openIndexStore(host *service.Host, config Config) (*indexStore, error) {
 	s := &indexStore{
-		runtime: runtime, log: log, fetcher: fetcher,
-		directory: filepath.Join(runtime.DataDirectory, IndexDirectoryName), rebuilds: make(chan struct{}, maxRebuildCount),
+		logger: host.Logger, isReady: config.Sequencer.IsReady, log: config.Log, fetcher: config.Fetcher,
+		directory: filepath.Join(host.DataDirectory, IndexDirectoryName), rebuilds: make(chan struct{}, maxRebuildCount),
 	}
 	return s, os.MkdirAll(s.directory, 0o700)
 }
@@ -61,7 +63,7 @@ func (s *indexStore) getPath(id blocklog.ID) string {
 func (s *indexStore) saveIndex(id blocklog.ID, encoded []byte, blockLength int) {
 	content := append(binary.BigEndian.AppendUint32([]byte{indexFileVersion}, uint32(blockLength)), encoded...)
 	if err := os.WriteFile(s.getPath(id), wire.AppendChecksum(content), 0o600); err != nil {
-		s.runtime.Logger.Warn("cannot cache a blob index", "height", id.Height, "error", err)
+		s.logger.Warn("cannot cache a blob index", "height", id.Height, "error", err)
 	}
 	if s.savedCount.Add(1)%pruneInterval == 1 {
 		s.pruneFiles()
@@ -128,12 +130,12 @@ func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, 
 			return
 		}
 		if failingSince.IsZero() {
-			s.runtime.Logger.Warn("blobs wait until the indexes of earlier blocks are read", "block_count", len(blocks), "error", err)
+			s.logger.Warn("blobs wait until the indexes of earlier blocks are read", "block_count", len(blocks), "error", err)
 		}
-		if failingSince.IsZero() || len(blocks) < previousCount || !s.runtime.IsReady() {
+		if failingSince.IsZero() || len(blocks) < previousCount || !s.isReady() {
 			failingSince = time.Now()
 		} else if time.Since(failingSince) >= lostBlockTimeout {
-			s.runtime.Logger.Error("the servers have lost blocks of blobs, so a retry of one of those blobs adds it again", "block_count", len(blocks), "error", err)
+			s.logger.Error("the servers have lost blocks of blobs, so a retry of one of those blobs adds it again", "block_count", len(blocks), "error", err)
 			return
 		}
 	}

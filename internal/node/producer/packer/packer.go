@@ -41,7 +41,6 @@ type Config struct {
 // sealed only in a term for which keys has the index of every recent block of the log.
 type Packer struct {
 	config  Config
-	runtime *service.Runtime
 	memory  *memoryTable
 	indexes *indexStore
 	// arrived signals that a blob was queued.
@@ -78,16 +77,16 @@ type pendingBlob struct {
 }
 
 // New opens the packer's files. The caller must call Run.
-func New(runtime *service.Runtime, config Config) (*Packer, error) {
-	indexes, err := openIndexStore(runtime, config.Log, config.Fetcher)
+func New(host *service.Host, config Config) (*Packer, error) {
+	indexes, err := openIndexStore(host, config)
 	if err != nil {
 		return nil, err
 	}
 	p := &Packer{
-		config: config, runtime: runtime, memory: newMemoryTable(config.MaxBytes), indexes: indexes, arrived: make(chan struct{}, 1),
+		config: config, memory: newMemoryTable(config.MaxBytes), indexes: indexes, arrived: make(chan struct{}, 1),
 		queues: queueSet{}, keys: newKeyTable(), unboundKeys: map[header.KeyDigest]*pendingBlob{}, unanswered: map[contentID]*pendingBlob{},
 	}
-	runtime.Metrics.MustRegister(prometheus.NewGaugeFunc(
+	host.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "dasnet_producer_queued_blob_bytes", Help: "Bytes of the blobs that are being received or wait for a block."},
 		func() float64 { return float64(p.memory.countBytes()) }))
 	return p, nil
@@ -131,7 +130,7 @@ func (p *Packer) runStandby(ctx context.Context) {
 
 // getLimits returns the sizes of the next block.
 func (p *Packer) getLimits() limits {
-	network := p.runtime.Network
+	network := p.config.Sequencer.GetNetwork()
 	sustainedLength := float64(network.MaxBytesPerSecond) * network.MinBlockInterval.Seconds()
 	return limits{fullLength: int(max(1, min(float64(network.MaxBlockSize), sustainedLength))), maxLength: network.MaxBlockSize}
 }
@@ -162,7 +161,7 @@ func (p *Packer) appendBlock(term sequencer.Term, requiredLength int) {
 		if sealed = p.takeBlobs(p.getLimits().getCapacity(requiredLength, admittedLength)); len(sealed) == 0 {
 			return nil
 		}
-		p.nextPartialTime = time.Now().Add(p.runtime.Network.MinBlockInterval)
+		p.nextPartialTime = time.Now().Add(p.config.Sequencer.GetNetwork().MinBlockInterval)
 		parts = [][]byte{nil}
 		for _, pending := range sealed {
 			index, parts = append(index, pending.entry), append(parts, pending.upload.data)

@@ -54,7 +54,7 @@ func (p *Packer) HasKey(namespace string, key header.KeyDigest) bool {
 // Submit takes over upload, and returns nil once the receipt may be sent. ctx ends when the client disconnects.
 func (p *Packer) Submit(ctx context.Context, upload *Upload, submission Submission) (Result, error) {
 	arrivedAt, length := time.Now(), len(upload.data)
-	if maxLength := blob.GetMaxLength(submission.Namespace, p.runtime.Network.MaxBlockSize); length > maxLength {
+	if maxLength := blob.GetMaxLength(submission.Namespace, p.config.Sequencer.GetNetwork().MaxBlockSize); length > maxLength {
 		upload.Release()
 		return Result{}, newTooLargeError(int64(length), maxLength)
 	}

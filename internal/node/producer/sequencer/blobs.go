@@ -77,7 +77,7 @@ func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(adm
 	} else if block == nil {
 		return nil, errTermEnded
 	}
-	s.runtime.ObserveStage("persist", time.Since(start))
+	s.host.ObserveStage("persist", time.Since(start))
 	a.disperseNewBlock(block)
 	return block, nil
 }
@@ -94,12 +94,12 @@ func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block)
 	s.retries.endBackoff(block)
 	// runRetries resolves only the blocks that have a file.
 	for delay := time.Duration(0); s.log.GetSnapshot(block).State == blocklog.StateMissing && timing.Sleep(ctx, delay); delay = lookupRetryInterval {
-		s.resolveFromNetwork(ctx, block)
+		s.resolveBlock(ctx, block)
 	}
-	pending := &delivery{Sequencer: s, block: block, isNew: !block.IsRestored, getBytes: func() []byte {
-		data, _ := s.fetcher.FetchBlock(ctx, s.log.GetSnapshot(block).Header)
+	pending := s.newDelivery(block, !block.IsRestored, func() []byte {
+		data, _ := s.chainFetcher.FetchBlock(ctx, s.log.GetSnapshot(block).Header)
 		return data
-	}}
+	})
 	err := pending.prepareReceipt(ctx, nil)
 	if err == nil {
 		err = s.log.MarkDelivered(block, func() error { return nil })

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/witness"
 )
@@ -22,15 +23,23 @@ const (
 // delivery is a submission from the moment at which it has a block until it has the receipt.
 type delivery struct {
 	*Sequencer
+	network *roster.Network
+	// epoch is nil if the process does not run the block's epoch, which has then ended.
+	epoch *epochSequencer
 	block *blocklog.Block
 	isNew bool // whether this submission created the block
 	// getBytes returns the block, or nil. A raw submission has it only if the block was certified when it joined.
 	getBytes func() []byte
 }
 
+func (s *Sequencer) newDelivery(block *blocklog.Block, isNew bool, getBytes func() []byte) *delivery {
+	network, _ := s.getEpochFetcher(block.Epoch)
+	return &delivery{Sequencer: s, network: network, epoch: s.findEpoch(block.Epoch), block: block, isNew: isNew, getBytes: getBytes}
+}
+
 // isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune the block.
 func (d *delivery) isLate() bool {
-	return !d.isNew || time.Since(d.block.SignedAt) > witness.GetReceiptMargin(d.runtime.Network)
+	return !d.isNew || d.epoch == nil || time.Since(d.block.SignedAt) > witness.GetReceiptMargin(d.network)
 }
 
 // prepareReceipt returns nil once the block's receipt may be marked as sent.
@@ -54,16 +63,16 @@ func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context
 	case wasLate:
 		stopWitnesses()
 		err = d.confirmLateReceipt(ctx, current)
-	case witness.IsWitnessedBy(d.runtime.Network, current.Certificate):
+	case witness.IsWitnessedBy(d.network, current.Certificate):
 	case waitForWitnesses != nil:
 		err = d.wrapConfirmationError(waitForWitnesses())
 	default:
-		err = d.wrapConfirmationError(d.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate))
+		err = d.wrapConfirmationError(d.epoch.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate))
 	}
 	if err != nil {
 		return err
 	}
-	d.runtime.ObserveStage("confirm", time.Since(start))
+	d.host.ObserveStage("confirm", time.Since(start))
 	if prepareReply != nil {
 		err = prepareReply(ctx, current.Header)
 	}
@@ -76,7 +85,7 @@ func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context
 // startEarlyConfirmation runs the two rounds of a mixed witness quorum beside the dispersal,
 // if the votes will probably be too few to witness the block. Otherwise wait is nil.
 func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() error, stop func()) {
-	if !d.isNew || !d.witnesses.ExpectsMixedQuorum() || d.witnesses.CheckLinks() != nil {
+	if d.isLate() || !d.epoch.witnesses.ExpectsMixedQuorum() || d.epoch.witnesses.CheckLinks() != nil {
 		return nil, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -84,9 +93,9 @@ func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() erro
 	var err error
 	confirmation.Go(func() {
 		// A server that has the header long before the rows would search for the block.
-		for d.sender.IsQueued(d.block.Hash) && timing.Sleep(ctx, windowPollInterval) {
+		for d.epoch.sender.IsQueued(d.block.Hash) && timing.Sleep(ctx, windowPollInterval) {
 		}
-		err = d.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.block).Header, nil)
+		err = d.epoch.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.block).Header, nil)
 	})
 	wait = func() error {
 		confirmation.Wait()
@@ -100,9 +109,12 @@ func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() erro
 
 // confirmLateReceipt abandons the block if its height has another certified header, or if it is pruned.
 func (d *delivery) confirmLateReceipt(ctx context.Context, current blocklog.Snapshot) error {
+	if d.epoch == nil {
+		return d.wrapConfirmationError(d.confirmWithoutMembership(ctx, current))
+	}
 	cause, err := d.findConflict(ctx)
 	if cause == nil && err == nil {
-		if err = d.renewer.Renew(ctx, current.Header, current.Certificate, func() { d.disperseAgain(current.Header) }); errors.Is(err, retrieval.ErrPruned) {
+		if err = d.epoch.renewer.Renew(ctx, current.Header, current.Certificate, func() { d.disperseAgain(current.Header) }); errors.Is(err, retrieval.ErrPruned) {
 			cause = err
 		}
 	}
@@ -113,12 +125,23 @@ func (d *delivery) confirmLateReceipt(ctx context.Context, current blocklog.Snap
 	return d.wrapConfirmationError(err)
 }
 
+// confirmWithoutMembership cannot ask for witnesses or restart the retention. A joint certificate proves
+// the witnesses, and the block's key expires long before its retention ends.
+func (d *delivery) confirmWithoutMembership(ctx context.Context, current blocklog.Snapshot) error {
+	if witness.IsWitnessedBy(d.network, current.Certificate) {
+		return nil
+	}
+	_, err := d.WaitForJointCertificate(ctx, current.Header)
+	return err
+}
+
 // recordReceipt marks the receipt as sent. If only the block's bytes identify it, it then raises the revision of the
 // allocation. So every backup of the disk either has the mark or counts as old. requestCtx ends when the client disconnects.
 func (d *delivery) recordReceipt(ctx, requestCtx context.Context) error {
 	return d.log.MarkDelivered(d.block, func() error {
-		if !d.block.HasKeyInHeader() {
-			if err := d.candidate.Revise(ctx); err != nil {
+		// Every disk counts as old for the blocks of an ended epoch.
+		if !d.block.HasKeyInHeader() && d.epoch != nil && !d.epoch.hasEnded() {
+			if err := d.epoch.candidate.Revise(ctx); err != nil && !d.epoch.hasEnded() {
 				return d.wrapConfirmationError(err)
 			}
 		}
@@ -132,14 +155,14 @@ func (d *delivery) recordReceipt(ctx, requestCtx context.Context) error {
 // findConflict waits until the servers have answered whether another header is certified at the block's height.
 func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 	for {
-		entry, err := d.fetcher.FindCertifiedConflict(ctx, d.block.Height, d.block.Hash)
+		entry, err := d.epoch.fetcher.FindCertifiedConflict(ctx, d.block.Height, d.block.Hash)
 		switch {
 		case err == nil:
 			return fmt.Errorf("header %s is certified at its height", entry.Header.Hash()), nil
 		case errors.Is(err, retrieval.ErrPruned), errors.Is(err, retrieval.ErrNotFound), errors.Is(err, retrieval.ErrNotCertified):
 			return nil, nil
 		case !timing.Sleep(ctx, lookupRetryInterval):
-			return nil, errors.Join(d.witnesses.CheckLinks(), err)
+			return nil, errors.Join(d.epoch.witnesses.CheckLinks(), err)
 		}
 	}
 }
@@ -147,8 +170,8 @@ func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 // disperseAgain has no effect without the block's bytes. The next retry has them.
 func (d *delivery) disperseAgain(certified header.Header) {
 	if extended, err := certified.Commitment.Extend(d.getBytes()); err == nil {
-		d.runtime.Logger.Warn("dispersing a certified block again, because storage nodes lack it", "height", certified.Height)
-		d.sender.Disperse(certified, extended, 1)
+		d.epoch.runtime.Logger.Warn("dispersing a certified block again, because storage nodes lack it", "height", certified.Height)
+		d.epoch.sender.Disperse(certified, extended, 1)
 		extended.Release()
 	}
 }

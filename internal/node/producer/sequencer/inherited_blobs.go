@@ -22,7 +22,7 @@ const maxInheritedReadCount = 4
 // Invariant: an allocation admits a block of blobs only if the producer can read its index, which holds its keys.
 // A retry cannot supply such a block, so the producer either downloads and disperses it, or leaves it out.
 type inheritedBlobBlocks struct {
-	*Sequencer
+	*epochSequencer
 	resultMutex sync.Mutex
 	downloads   map[header.Header][]byte
 	excluded    map[header.Header]bool

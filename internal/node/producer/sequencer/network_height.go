@@ -9,13 +9,13 @@ import (
 )
 
 // getNetworkHeight returns the highest height that is known to have been signed.
-func (s *Sequencer) getNetworkHeight(latest retrieval.Latest) uint64 {
+func (s *epochSequencer) getNetworkHeight(latest retrieval.Latest) uint64 {
 	return max(latest.Signed.Height, s.getNetworkHead(latest))
 }
 
 // getNetworkHead returns the highest height that is known to have been certified. No certificate proves a pruned
 // head, so it needs the reports of over a third of the storage nodes, or of one of them and half of the relays.
-func (s *Sequencer) getNetworkHead(latest retrieval.Latest) uint64 {
+func (s *epochSequencer) getNetworkHead(latest retrieval.Latest) uint64 {
 	mixedHead := min(s.getReportedHeight(latest.Heads, roster.RoleStorage, 1),
 		s.getReportedHeight(latest.Heads, roster.RoleRelay, s.runtime.Network.RelayQuorum()))
 	return max(latest.Certified.Header.Height, latest.ReportedHead, mixedHead)
@@ -23,14 +23,14 @@ func (s *Sequencer) getNetworkHead(latest retrieval.Latest) uint64 {
 
 // getQuorumHeight returns the highest signed height that both quorums report. Fewer servers could report
 // a height whose successor the others refuse.
-func (s *Sequencer) getQuorumHeight(latest retrieval.Latest) uint64 {
+func (s *epochSequencer) getQuorumHeight(latest retrieval.Latest) uint64 {
 	network := s.runtime.Network
 	return min(s.getNetworkHeight(latest), s.getReportedHeight(latest.SignedHeights, roster.RoleStorage, network.Quorum()),
 		s.getReportedHeight(latest.SignedHeights, roster.RoleRelay, network.RelayQuorum()))
 }
 
 // getReportedHeight returns the highest height that reportCount servers of role reach in reports.
-func (s *Sequencer) getReportedHeight(reports map[roster.NodeID]uint64, role roster.Role, reportCount int) uint64 {
+func (s *epochSequencer) getReportedHeight(reports map[roster.NodeID]uint64, role roster.Role, reportCount int) uint64 {
 	var heights []uint64
 	for _, node := range s.runtime.Network.ListNodes(role) {
 		heights = append(heights, reports[node])
@@ -41,8 +41,8 @@ func (s *Sequencer) getReportedHeight(reports map[roster.NodeID]uint64, role ros
 
 // checkReportedHeads requires a start quorum without the servers that report a head above the height at which the
 // producer would continue. They may be lying, or be the only ones that remember a pruned block.
-func (s *Sequencer) checkReportedHeads(latest retrieval.Latest) error {
-	lastHeight := max(s.log.GetLastHeight(), s.getNetworkHeight(latest))
+func (s *epochSequencer) checkReportedHeads(latest retrieval.Latest) error {
+	lastHeight := max(s.log.GetLastHeight(), s.getNetworkHeight(latest), max(s.runtime.Network.FirstHeight, 1)-1)
 	if s.checkStartQuorum(func(node roster.NodeID) bool {
 		head, hasAnswered := latest.Heads[node]
 		return hasAnswered && head <= lastHeight

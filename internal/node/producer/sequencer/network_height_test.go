@@ -13,18 +13,18 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
-func newOfflineSequencer(t *testing.T) *Sequencer {
+func newOfflineSequencer(t *testing.T) *epochSequencer {
 	network, keys := rostertest.NewNetwork(t, 6, 6)
 	runtime := servicetest.NewRuntime(t, transporttest.NewHub(network), network, keys[roster.NodeID{Role: roster.RoleProducer}], t.TempDir())
-	log, err := blocklog.Open(runtime, network.MaxBlockSize)
+	log, err := blocklog.Open(runtime.Host, network.MaxBlockSize)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Sequencer{runtime: runtime, log: log}
+	return &epochSequencer{Sequencer: &Sequencer{log: log}, runtime: runtime}
 }
 
 // reportHeight returns the reports of every server: height if isSelected holds, and otherwise 0.
-func (s *Sequencer) reportHeight(height uint64, isSelected func(roster.NodeID) bool) map[roster.NodeID]uint64 {
+func (s *epochSequencer) reportHeight(height uint64, isSelected func(roster.NodeID) bool) map[roster.NodeID]uint64 {
 	reports := map[roster.NodeID]uint64{}
 	for _, node := range s.runtime.Network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 		if reports[node] = 0; isSelected(node) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,7 +16,7 @@ import (
 
 // pacer keeps signatures within the network file's limits on blocks and bytes, which every server enforces.
 type pacer struct {
-	network     *roster.Network
+	network     atomic.Pointer[roster.Network]
 	blockTokens *rate.Limiter
 	byteTokens  *rate.Limiter
 
@@ -53,11 +54,23 @@ type RateLimitError struct {
 func (e *RateLimitError) Unwrap() error { return e.error }
 
 func newPacer(network *roster.Network) *pacer {
-	return &pacer{
-		network:     network,
+	p := &pacer{
 		blockTokens: rate.NewLimiter(rate.Every(network.MinBlockInterval), network.BurstBlockCount),
 		byteTokens:  rate.NewLimiter(rate.Limit(network.MaxBytesPerSecond), int(network.BurstSize)),
 	}
+	p.network.Store(network)
+	return p
+}
+
+// setNetwork applies the limits of another epoch. The buckets keep their tokens.
+func (p *pacer) setNetwork(network *roster.Network) {
+	if p.network.Swap(network) == network {
+		return
+	}
+	p.blockTokens.SetLimit(rate.Every(network.MinBlockInterval))
+	p.blockTokens.SetBurst(network.BurstBlockCount)
+	p.byteTokens.SetLimit(rate.Limit(network.MaxBytesPerSecond))
+	p.byteTokens.SetBurst(int(network.BurstSize))
 }
 
 // drainTokens assumes that the previous process had used its whole burst at lastSignedAt, because
@@ -80,7 +93,7 @@ func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (*queuedBl
 	if delay > maxDelay {
 		err := fmt.Errorf("%w (one block per %s and %d bytes per second): no height was assigned, "+
 			"because the block would wait %s behind %d others, and the limit is %s",
-			ErrRateLimit, p.network.MinBlockInterval, p.network.MaxBytesPerSecond,
+			ErrRateLimit, p.network.Load().MinBlockInterval, p.network.Load().MaxBytesPerSecond,
 			delay.Round(time.Millisecond), len(p.queue), maxDelay)
 		return nil, &RateLimitError{err, p.scheduleRetry(delay-maxDelay, delay)}
 	}

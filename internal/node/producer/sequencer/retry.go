@@ -96,10 +96,10 @@ func (t *retryTable) removeDecided(listUndecided func() []*blocklog.Block) []*bl
 
 // runRetries disperses pending blocks again until they are certified. It reads them from disk, so
 // waiting blocks hold no memory. It pauses while no witness quorum is connected.
-func (s *Sequencer) runRetries(ctx context.Context) {
+func (s *epochSequencer) runRetries(ctx context.Context) {
 	for isHeld := true; isHeld; isHeld = timing.Sleep(ctx, retryPollInterval) {
 		var due []*blocklog.Block
-		for _, block := range s.retries.removeDecided(s.log.ListDispersible) {
+		for _, block := range s.listOwnBlocks(s.retries.removeDecided(s.log.ListDispersible)) {
 			if entry := s.retries.getEntry(block); s.sender.IsWaiting(block.Hash) {
 				s.retries.scheduleRetry(block, entry.attemptCount, 1)
 			} else if !time.Now().Before(entry.dueTime) {
@@ -122,7 +122,7 @@ func (s *Sequencer) runRetries(ctx context.Context) {
 	}
 }
 
-func (s *Sequencer) retryBlock(block *blocklog.Block) {
+func (s *epochSequencer) retryBlock(block *blocklog.Block) {
 	attemptCount := s.retries.getEntry(block).attemptCount
 	if extended, signed := s.log.LoadSquare(block); extended != nil {
 		s.runtime.Logger.Warn("dispersing an uncertified block again", "height", block.Height, "attempt", attemptCount)
@@ -134,7 +134,7 @@ func (s *Sequencer) retryBlock(block *blocklog.Block) {
 
 // resolveFromNetwork finishes a block whose outcome the network already knows:
 // the producer may have missed the certificate, or run from an old disk.
-func (s *Sequencer) resolveFromNetwork(ctx context.Context, block *blocklog.Block) {
+func (s *epochSequencer) resolveFromNetwork(ctx context.Context, block *blocklog.Block) {
 	lookupCtx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	entry, err := s.fetcher.FindByHeight(lookupCtx, block.Height)
@@ -156,7 +156,7 @@ func (s *Sequencer) resolveFromNetwork(ctx context.Context, block *blocklog.Bloc
 
 // checkCertifiable returns why further dispersals of block are futile, or nil if its votes may still combine.
 // lookupErr is the error of the lookup of its height.
-func (s *Sequencer) checkCertifiable(ctx context.Context, block *blocklog.Block, lookupErr error) error {
+func (s *epochSequencer) checkCertifiable(ctx context.Context, block *blocklog.Block, lookupErr error) error {
 	status, _ := s.log.GetStatus()
 	isOld := block.IsRestored && block.Height+header.HeightWindow < status.CertifiedHeight
 	errTooOld := errors.New("storage nodes do not certify its height, which is far below the head")
@@ -183,6 +183,8 @@ func (s *Sequencer) abandonHeight(block *blocklog.Block, cause error) {
 			extended.Release()
 		}
 	}
-	s.sender.Cancel(block.Hash)
+	if running := s.findEpoch(block.Epoch); running != nil {
+		running.sender.Cancel(block.Hash)
+	}
 	s.log.Abandon(block, cause)
 }

@@ -6,7 +6,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,16 +15,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
-	"github.com/baltra/dasnet/internal/node/producer/sender"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/server/term"
-	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 // maxExtendingBytes bounds the total length of the submissions that hold an
@@ -41,85 +39,68 @@ var (
 	errQueued = fmt.Errorf("%w: no height was assigned, because earlier submissions are queued or the producer is starting", ErrTimeout)
 )
 
-// Sequencer is safe for concurrent use.
+// Sequencer serves the submissions of one process, in whichever epoch has the next height. It is safe for concurrent use.
 type Sequencer struct {
-	runtime        *service.Runtime
+	host           *service.Host
 	log            *blocklog.Log
-	fetcher        *retrieval.Fetcher
+	chainFetcher   *retrieval.ChainFetcher
 	certifyTimeout time.Duration
 
-	sender         *sender.Sender
-	candidate      *term.Candidate
-	witnesses      *witness.Client
-	renewer        *witness.Renewer
 	pacer          *pacer
 	extendingBytes *semaphore.Weighted
 	// appendFailures carries an error after which it is unknown whether a height is bound on disk. The producer then stops.
 	appendFailures chan error
 	retries        retryTable
-	// incumbent is the active producer while this one is a standby, and otherwise nil.
-	incumbent atomic.Pointer[roster.NodeID]
+
+	epochsMutex sync.Mutex
+	epochs      []*epochSequencer // the running ones, in ascending order
 
 	// mutex is held from the check of the term until a height is assigned in it.
 	mutex sync.Mutex
-	// tenure is nil while the process holds no term.
-	tenure *tenure
-	// tenureChanged is closed and replaced when tenure or incumbent is set.
-	tenureChanged chan struct{}
+	// tenure is nil or has ended while the process may assign no height.
+	tenure atomic.Pointer[tenure]
+	// tenureStarted is closed and replaced after tenure is set.
+	tenureStarted atomic.Pointer[chan struct{}]
 }
 
-// tenure is the period in which the process holds one term.
+// tenure is the period in which the process assigns heights in one term.
 type tenure struct {
-	term uint64
-	ctx  context.Context // ends when the term is superseded
+	epoch *epochSequencer
+	term  uint64
+	ctx   context.Context // ends when the term is superseded, or the epoch has no free height
+	end   context.CancelFunc
 }
 
-// New registers the producer's handlers on runtime.Mesh. certifyTimeout is the time from the end
+// New returns a Sequencer without an epoch. certifyTimeout is the time from the end
 // of an upload to its refusal. The caller must run the result of ListTasks.
-func New(runtime *service.Runtime, log *blocklog.Log, fetcher *retrieval.Fetcher, certifyTimeout time.Duration) (*Sequencer, error) {
+func New(host *service.Host, log *blocklog.Log, certifyTimeout time.Duration) *Sequencer {
 	s := &Sequencer{
-		runtime: runtime, log: log, fetcher: fetcher, certifyTimeout: certifyTimeout,
-		witnesses: witness.NewClient(runtime.Network, runtime.Mesh, nil), pacer: newPacer(runtime.Network),
-		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), appendFailures: make(chan error, 1), tenureChanged: make(chan struct{}),
+		host: host, log: log, certifyTimeout: certifyTimeout, pacer: newPacer(host.Network),
+		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), appendFailures: make(chan error, 1),
 	}
-	var newest blocklog.Snapshot
-	for _, block := range log.ListBlocks(blocklog.StateCertified, blocklog.StateDelivered) {
-		newest = log.GetSnapshot(block)
-	}
-	if err := dispersal.CheckRosterDigest(runtime, func() error { return verifyReceipt(runtime.Network, newest) }); err != nil {
-		return nil, err
-	}
-	var err error
-	if s.candidate, err = term.NewCandidate(runtime); err != nil {
-		return nil, err
-	}
-	s.renewer, s.sender = witness.NewRenewer(s.witnesses), sender.New(runtime, s.handleCertificate)
-	if len(runtime.Network.Producers) > 1 {
-		s.sender.OnOtherCertificate = s.followCertificate
-	}
-	// Servers that all lost their disks accept the next height only after a certificate near it.
-	s.sender.SetLatestCertificate(newest.Header, newest.Certificate)
+	s.tenureStarted.Store(new(make(chan struct{})))
+	s.chainFetcher = retrieval.NewChainFetcher(retrieval.ChainConfig{
+		Chain: epoch.NewTracker(host.Network), Dial: host.Dial,
+		GetRequester: func(network *roster.Network) transport.Requester {
+			if running := s.findEpoch(network.Epoch); running != nil {
+				return running.runtime.Mesh
+			}
+			return nil
+		},
+	})
+	chain, _ := host.Chain.Get()
+	started, _ := chain.GetNetwork(host.Chain.GetProgress().StartedEpoch)
+	s.applyLimits(started)
 	var lastSignedAt time.Time
 	for _, block := range log.ListBlocks(blocklog.StatePending, blocklog.StateDelivered) {
 		lastSignedAt = block.SignedAt
 	}
 	s.pacer.drainTokens(lastSignedAt)
-	return s, nil
-}
-
-// verifyReceipt substitutes for a missing or corrupt roster digest.
-func verifyReceipt(network *roster.Network, newest blocklog.Snapshot) error {
-	if newest.Certificate == nil {
-		return nil
-	}
-	if err := cmp.Or(newest.Header.Verify(network), newest.Certificate.Verify(network, newest.Header.Hash())); err != nil {
-		return fmt.Errorf("%w: the receipt of height %d is invalid under the local file: %w", roster.ErrMismatch, newest.Header.Height, err)
-	}
-	return nil
+	return s
 }
 
 // ListTasks returns the functions that must run until the producer stops.
-func (s *Sequencer) ListTasks() []func(context.Context) error {
+func (s *Sequencer) ListTasks() []service.Task {
 	stopOnAppendFailure := func(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
@@ -128,37 +109,74 @@ func (s *Sequencer) ListTasks() []func(context.Context) error {
 			return err
 		}
 	}
-	return []func(context.Context) error{stopOnAppendFailure, s.runTerms, s.candidate.Run, s.candidate.RunHealthChecks, s.renewer.Run, s.sender.RefreshJointCertificate}
+	followChain := func(ctx context.Context) error {
+		defer s.chainFetcher.Close()
+		for {
+			_, changed := s.host.Chain.Get()
+			if s.copyLinks(); !timing.WaitForSignal(ctx, changed) {
+				return nil
+			}
+		}
+	}
+	return []service.Task{stopOnAppendFailure, followChain, s.resolveEndedBlocks}
 }
 
-// handleCertificate takes a verified certificate. It does not block.
-func (s *Sequencer) handleCertificate(certified header.Header, certificate header.Certificate) {
-	if block := s.log.MarkCertified(certified, certificate); block != nil {
-		s.witnesses.RecordCertificate(certificate)
-		s.runtime.Logger.Info("block certified", "height", block.Height, "header_hash", block.Hash,
-			"bytes", certified.Commitment.BlockLength, "elapsed_ms", time.Since(block.SignedAt).Milliseconds())
+// copyLinks extends the chain of chainFetcher by that of the host, whose links have passed the same checks.
+func (s *Sequencer) copyLinks() {
+	chain, _ := s.host.Chain.Get()
+	if known := s.chainFetcher.Chain.Get().Latest().Epoch; known < chain.Latest().Epoch {
+		_ = s.chainFetcher.Chain.Extend(chain.ListLinks(known)...)
 	}
 }
 
-// getTenure returns the current tenure, or else a channel that is closed when that may have changed.
-func (s *Sequencer) getTenure() (*tenure, <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.tenure == nil || s.tenure.ctx.Err() != nil {
-		return nil, s.tenureChanged
+// GetChainFetcher returns the reader of every epoch's blocks. It uses the process's links where it has any.
+func (s *Sequencer) GetChainFetcher() *retrieval.ChainFetcher { return s.chainFetcher }
+
+// GetNetwork returns the epoch whose limits apply to a submission.
+func (s *Sequencer) GetNetwork() *roster.Network { return s.pacer.network.Load() }
+
+func (s *Sequencer) applyLimits(network *roster.Network) {
+	s.pacer.setNetwork(network)
+	s.log.SetMaxBlockSize(network.MaxBlockSize)
+}
+
+// IsReady reports whether the epoch that gets the next block is ready.
+func (s *Sequencer) IsReady() bool {
+	next := s.findNextEpoch()
+	return next != nil && next.runtime.IsReady()
+}
+
+// WaitForJointCertificate takes a certified header.
+func (s *Sequencer) WaitForJointCertificate(ctx context.Context, certified header.Header) (header.Certificate, error) {
+	_, fetcher := s.getEpochFetcher(certified.Epoch)
+	return fetcher.WaitForJointCertificate(ctx, certified.Hash())
+}
+
+// DescribeRelayQuorum says which votes the joint certificate of a header needs, and which relays are missing.
+func (s *Sequencer) DescribeRelayQuorum(certified header.Header) string {
+	network, _ := s.getEpochFetcher(certified.Epoch)
+	description := fmt.Sprintf("the votes of %d of %d relays", network.RelayQuorum(), len(network.Relays))
+	if running := s.findEpoch(certified.Epoch); running != nil {
+		if cause := network.CheckRelayQuorum(running.runtime.Mesh.IsConnected); cause != nil {
+			description += fmt.Sprintf(" (too few are connected: %v)", cause)
+		}
 	}
-	return s.tenure, nil
+	return description
 }
 
-// setTenure returns only when no height is being assigned in the previous tenure.
-func (s *Sequencer) setTenure(next *tenure) {
+// getTenure returns nil if the process may assign no height now.
+func (s *Sequencer) getTenure() *tenure {
+	if current := s.tenure.Load(); current != nil && current.ctx.Err() == nil {
+		return current
+	}
+	return nil
+}
+
+func (s *Sequencer) announceTenure() { close(*s.tenureStarted.Swap(new(make(chan struct{})))) }
+
+// endTenure returns only when no height is being assigned in ended.
+func (s *Sequencer) endTenure(ended *tenure) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tenure = next
-	close(s.tenureChanged)
-	s.tenureChanged = make(chan struct{})
-}
-
-func (s *Sequencer) checkStorageLinks() error {
-	return s.runtime.Network.CheckCount(roster.RoleStorage, s.runtime.Network.Quorum(), s.runtime.Mesh.IsConnected)
+	ended.end()
 }

@@ -40,25 +40,39 @@ type Activity struct {
 
 // GetActivity does not block.
 func (s *Sequencer) GetActivity() Activity {
-	activity := Activity{State: StateActive, Epoch: s.runtime.Network.Epoch, Term: s.candidate.GetState().GetPromisedTerm()}
-	if err := s.CheckStandby(); err != nil {
+	activity, next := Activity{State: StateActive, Epoch: s.host.Chain.GetProgress().LatestEpoch}, s.findNextEpoch()
+	if next != nil {
+		activity.Epoch, activity.Term = next.runtime.Network.Epoch, next.candidate.GetState().GetPromisedTerm()
+	}
+	if err := s.checkStandbyIn(next); err != nil {
 		activity.State, activity.Cause = StateStandby, err.Error()
-	} else if err := s.candidate.CheckActive(); err != nil {
-		activity.State, activity.Cause = StateWaiting, cmp.Or(s.runtime.GetUnreadyCause(), err).Error()
+	} else if err := next.candidate.CheckActive(); err != nil {
+		activity.State, activity.Cause = StateWaiting, cmp.Or(next.runtime.GetUnreadyCause(), err).Error()
+	} else if failure := next.handoverFailure.Load(); failure != nil && !timing.IsClosed(next.isOpen) {
+		activity.State, activity.Cause = StateWaiting, (*failure).Error()
 	}
 	return activity
 }
 
-// CheckStandby returns an error that wraps ErrStandby while another producer is active.
-func (s *Sequencer) CheckStandby() error {
-	if incumbent := s.incumbent.Load(); incumbent != nil {
+// CheckStandby returns an error that wraps ErrStandby while the next block belongs to another producer.
+func (s *Sequencer) CheckStandby() error { return s.checkStandbyIn(s.findNextEpoch()) }
+
+func (s *Sequencer) checkStandbyIn(next *epochSequencer) error {
+	if next == nil {
+		return fmt.Errorf("%w: it is not a member of the epoch that has the next height", ErrStandby)
+	}
+	if incumbent := next.incumbent.Load(); incumbent != nil {
 		return fmt.Errorf("%w: submit to %s", ErrStandby, incumbent)
+	}
+	// A process that has seen the last height of the previous epoch lets its submissions wait for the handover.
+	if network := next.runtime.Network; next.isPredecessorLive.Load() && s.log.GetLastHeight()+1 < network.FirstHeight {
+		return fmt.Errorf("%w until epoch %d starts, at height %d", ErrStandby, network.Epoch, network.FirstHeight)
 	}
 	return nil
 }
 
 // findVacancy is term.Candidate.FindVacancy for a producer that could work.
-func (s *Sequencer) findVacancy(ctx context.Context) (*term.Vacancy, error) {
+func (s *epochSequencer) findVacancy(ctx context.Context) (*term.Vacancy, error) {
 	if err := s.witnesses.CheckLinks(); err != nil {
 		return nil, err
 	}
@@ -71,7 +85,7 @@ func (s *Sequencer) findVacancy(ctx context.Context) (*term.Vacancy, error) {
 
 // runStandby follows incumbent and its successors, and returns the first other result of findVacancy.
 // Meanwhile it completes the blocks of its own earlier terms that the incumbent has kept.
-func (s *Sequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*term.Vacancy, error) {
+func (s *epochSequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*term.Vacancy, error) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -81,7 +95,6 @@ func (s *Sequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*t
 	for isFirst := true; ; isFirst = false {
 		if previous := s.incumbent.Swap(new(incumbent)); previous == nil || *previous != incumbent {
 			s.runtime.Logger.Info("standing by", "active", incumbent.String())
-			s.setTenure(nil)
 		}
 		s.setReadiness(s.candidate.CheckDisk())
 		if allocation := s.candidate.GetState().Allocation; allocation.Term > appliedTerm {
@@ -105,7 +118,7 @@ func (s *Sequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*t
 }
 
 // recordHead keeps the certified height on a standby's disk, with which it needs no larger start quorum than the incumbent.
-func (s *Sequencer) recordHead(ctx context.Context) {
+func (s *epochSequencer) recordHead(ctx context.Context) {
 	for hasAnswer := false; timing.Sleep(ctx, surveyInterval); {
 		if !hasAnswer { // An idle network sends no certificate.
 			latest, err := s.fetcher.FindLatest(ctx)
@@ -118,10 +131,11 @@ func (s *Sequencer) recordHead(ctx context.Context) {
 
 // followCertificate charges the blocks of another producer to the pacer, because the servers' buckets outlast a term.
 // It runs on a link's reader goroutine.
-func (s *Sequencer) followCertificate(certified header.Header, previousHeight uint64) {
+func (s *epochSequencer) followCertificate(certified header.Header, previousHeight uint64) {
 	if s.incumbent.Load() == nil {
 		return
 	}
+	s.applyLimits(s.runtime.Network)
 	blockCount := uint64(1)
 	if previousHeight > 0 { // A certificate may overtake that of a lower height.
 		blockCount = min(certified.Height-previousHeight, roster.MaxBurstBlockCount)
@@ -132,8 +146,8 @@ func (s *Sequencer) followCertificate(certified header.Header, previousHeight ui
 }
 
 // abandonExcludedBlocks abandons the blocks whose heights allocation gives to another term.
-func (s *Sequencer) abandonExcludedBlocks(allocation term.Record) {
-	for _, block := range s.log.ListBlocks(blocklog.StateMissing, blocklog.StateCertified) {
+func (s *epochSequencer) abandonExcludedBlocks(allocation term.Record) {
+	for _, block := range s.listOwnBlocks(s.log.ListBlocks(blocklog.StateMissing, blocklog.StateCertified)) {
 		if !allocation.Admits(block.Height, block.Term) {
 			s.abandonHeight(block, fmt.Errorf("its height no longer belongs to term %d", block.Term))
 		}

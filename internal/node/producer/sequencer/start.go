@@ -38,45 +38,74 @@ const (
 var errAwaitingOffers = errors.New("no server knows a header; waiting briefly for light nodes to offer lost ones")
 
 // runTerms wins a term and works in it, and starts again whenever another process has superseded it.
-func (s *Sequencer) runTerms(ctx context.Context) error {
-	for _, block := range s.log.ListDispersible() {
+func (s *epochSequencer) runTerms(ctx context.Context) {
+	for _, block := range s.listOwnBlocks(s.log.ListDispersible()) {
 		if extended, _ := s.log.LoadSquare(block); extended != nil { // A corrupt file stops counting toward the limits.
 			extended.Release()
 		}
 	}
-	for current := s.waitForTerm(ctx); current != nil; current = s.waitForTerm(ctx) {
-		s.setTenure(current)
-		var tasks sync.WaitGroup
-		tasks.Go(func() { s.runRetries(current.ctx) })
-		tasks.Go(func() { s.pollNetworkHeight(current.ctx) })
-		for isHeld := true; isHeld; isHeld = timing.Sleep(current.ctx, retryPollInterval) {
-			s.setReadiness(s.checkWorking()) // Any two quorums intersect, so a replaced process is not ready.
+	for held := s.waitForTerm(ctx); held != nil; held = s.waitForTerm(ctx) {
+		if s.waitUntilOpen(held.ctx) {
+			s.workInTerm(held)
 		}
-		s.setTenure(nil)
-		s.setReadiness(context.Cause(current.ctx))
-		tasks.Wait()
-		if ctx.Err() == nil {
-			s.runtime.Logger.Warn("lost the term to another producer process", "term", current.term)
+		if ctx.Err() == nil && !s.hasEnded() {
+			s.setReadiness(context.Cause(held.ctx))
+			s.runtime.Logger.Warn("lost the term to another producer process", "term", held.number)
 		}
 	}
-	return nil
+}
+
+// heldTerm is a term that the process has won.
+type heldTerm struct {
+	number uint64
+	ctx    context.Context // ends when the term is superseded
+}
+
+// workInTerm assigns heights while the epoch has free ones, and disperses the pending blocks until the term ends.
+func (s *epochSequencer) workInTerm(held *heldTerm) {
+	if firstHeight := s.runtime.Network.FirstHeight; firstHeight > 0 {
+		// An ended epoch stores no revision, so a disk cannot tell which of its receipts were sent.
+		s.logHeightError(errors.Join(s.log.MarkDiskOld(firstHeight-1), s.log.RaiseHeights(firstHeight-1, 0)))
+	}
+	current := &tenure{epoch: s, term: held.number}
+	current.ctx, current.end = context.WithCancel(held.ctx)
+	defer s.endTenure(current)
+	if s.hasFreeHeight() {
+		s.applyLimits(s.runtime.Network)
+		if previous := s.tenure.Swap(current); previous != nil {
+			s.endTenure(previous)
+		}
+		s.announceTenure()
+		status, _ := s.log.GetStatus()
+		s.runtime.Logger.Info("accepting blocks", "term", held.number, "next_height", s.log.GetLastHeight()+1, "pending_blocks", status.PendingCount)
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.runRetries(held.ctx) })
+	tasks.Go(func() { s.pollNetworkHeight(held.ctx) })
+	for isHeld := true; isHeld; isHeld = timing.Sleep(held.ctx, retryPollInterval) {
+		s.setReadiness(s.checkWorking()) // Any two quorums intersect, so a replaced process is not ready.
+		if !s.hasFreeHeight() {
+			s.endTenure(current)
+		}
+	}
 }
 
 // checkWorking lets a producer without standbys stay ready while it lacks only witnesses.
-func (s *Sequencer) checkWorking() error {
+func (s *epochSequencer) checkWorking() error {
 	if err := s.checkStorageLinks(); err != nil || len(s.runtime.Network.Producers) == 1 {
 		return err
 	}
 	return s.candidate.CheckActive()
 }
 
-func (s *Sequencer) setReadiness(cause error) {
+func (s *epochSequencer) setReadiness(cause error) {
 	s.runtime.SetUnreadyCause(cause)
 	s.runtime.SetReady(cause == nil)
 }
 
 // waitForTerm needs a start quorum each time, because the producer cannot tell whether its disk is old. It returns nil if ctx ends first.
-func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
+func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var offerDeadline time.Time
 	for delay := time.Duration(0); timing.Sleep(ctx, delay); delay = electionInterval/2 + rand.N(electionInterval) {
@@ -90,7 +119,7 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 			latest, err = s.findLatest(ctx)
 		}
 		// A network whose disks were all erased looks like a new one until light nodes have returned.
-		if err == nil && s.log.GetLastHeight() == 0 && s.getNetworkHeight(latest) == 0 {
+		if err == nil && s.runtime.Network.FirstHeight == 0 && s.log.GetLastHeight() == 0 && s.getNetworkHeight(latest) == 0 {
 			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout+time.Duration(s.runtime.Self.Index)*offerTimeoutStep)); time.Now().Before(offerDeadline) {
 				s.setReadiness(errAwaitingOffers)
 				timing.Sleep(ctx, min(heightPollInterval, time.Until(offerDeadline)))
@@ -98,10 +127,13 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 			}
 		}
 		if err == nil {
-			var current *tenure
+			var current *heldTerm
 			if current, err = s.runElection(ctx, vacancy, latest); err == nil {
 				return current
 			}
+		}
+		if ctx.Err() != nil {
+			break
 		}
 		s.setReadiness(err)
 		logLimit.Do(func() { s.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
@@ -110,7 +142,7 @@ func (s *Sequencer) waitForTerm(ctx context.Context) *tenure {
 }
 
 // findLatest precedes each election, so that a process without a start quorum supersedes no term.
-func (s *Sequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
+func (s *epochSequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
 	latest, err := s.fetcher.FindLatestWithQuorum(ctx, s.checkStartQuorumForDisk)
 	if err != nil {
 		return latest, err
@@ -118,9 +150,12 @@ func (s *Sequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
 	return latest, s.checkReportedHeads(latest)
 }
 
-func (s *Sequencer) runElection(ctx context.Context, vacancy *term.Vacancy, latest retrieval.Latest) (*tenure, error) {
-	localHeight, blocks := s.log.GetLastHeight(), s.log.ListBlocks(blocklog.StateMissing, blocklog.StateDelivered)
-	inherited := &inheritedBlobBlocks{Sequencer: s}
+func (s *epochSequencer) runElection(ctx context.Context, vacancy *term.Vacancy, latest retrieval.Latest) (*heldTerm, error) {
+	// The heights below an epoch count as used only after the handover.
+	endOfPredecessor := max(s.runtime.Network.FirstHeight, 1) - 1
+	localHeight := max(s.log.GetLastHeight(), endOfPredecessor)
+	blocks := s.listOwnBlocks(s.log.ListBlocks(blocklog.StateMissing, blocklog.StateDelivered))
+	inherited := &inheritedBlobBlocks{epochSequencer: s}
 	election := term.Election{
 		LastHeight: max(localHeight, s.getNetworkHeight(latest)), Terms: map[uint64][]uint64{}, CheckStartQuorum: s.checkStartQuorumForDisk,
 		FilterHeaders: inherited.filterHeaders, Vacancy: vacancy,
@@ -129,7 +164,7 @@ func (s *Sequencer) runElection(ctx context.Context, vacancy *term.Vacancy, late
 				if len(s.runtime.Network.Producers) == 1 {
 					s.runtime.Logger.Warn("the data directory is behind the network", "local_height", localHeight, "network_height", networkHeight)
 				}
-				s.logHeightError(s.log.MarkDiskOld())
+				s.logHeightError(s.log.MarkDiskOld(s.log.GetLastHeight()))
 			}
 		},
 	}
@@ -148,24 +183,24 @@ func (s *Sequencer) runElection(ctx context.Context, vacancy *term.Vacancy, late
 	}
 	dispersal.SaveRosterDigest(s.runtime)
 	allocation := outcome.Allocation
-	s.logHeightError(s.adoptHeights(allocation.GetFirstHeight()-1, latest))
-	s.log.AdoptKeys(outcome)
+	if lastHeight := allocation.GetFirstHeight() - 1; lastHeight > endOfPredecessor {
+		s.logHeightError(s.adoptHeights(lastHeight, latest))
+	}
+	s.log.AdoptKeys(s.runtime.Network, outcome)
 	inherited.storeDownloads(ctx)
 	s.abandonExcludedBlocks(allocation)
-	status, _ := s.log.GetStatus()
-	s.runtime.Logger.Info("accepting blocks", "term", allocation.Term, "next_height", allocation.GetFirstHeight(), "pending_blocks", status.PendingCount)
-	return &tenure{term: allocation.Term, ctx: termCtx}, nil
+	return &heldTerm{allocation.Term, termCtx}, nil
 }
 
 // logHeightError does not stop the producer, because each block is bound to its height by a file of its own.
-func (s *Sequencer) logHeightError(err error) {
+func (s *epochSequencer) logHeightError(err error) {
 	if err != nil {
 		s.runtime.Logger.Warn("cannot store the network's height", "error", err)
 	}
 }
 
 // checkStartQuorumForDisk takes no server as current if the disk has no height, because one lying server can make the others so.
-func (s *Sequencer) checkStartQuorumForDisk(hasAnswered func(roster.NodeID) bool) error {
+func (s *epochSequencer) checkStartQuorumForDisk(hasAnswered func(roster.NodeID) bool) error {
 	if err := s.checkStartQuorum(hasAnswered); err != nil || s.log.GetLastHeight() > 0 {
 		return err
 	}
@@ -174,7 +209,7 @@ func (s *Sequencer) checkStartQuorumForDisk(hasAnswered func(roster.NodeID) bool
 
 // checkStartQuorum takes the storage nodes that answered as current, because no other storage node answers.
 // Its error prefers to name the members that are not connected, since the running ones wait for those too.
-func (s *Sequencer) checkStartQuorum(hasAnswered func(roster.NodeID) bool) error {
+func (s *epochSequencer) checkStartQuorum(hasAnswered func(roster.NodeID) bool) error {
 	network := s.runtime.Network
 	isCurrent := func(node roster.NodeID) bool { return node.Role == roster.RoleStorage && hasAnswered(node) }
 	if err := network.CheckStartQuorum(hasAnswered, isCurrent); err != nil {
@@ -184,14 +219,14 @@ func (s *Sequencer) checkStartQuorum(hasAnswered func(roster.NodeID) bool) error
 }
 
 // adoptHeights excludes the heights up to lastHeight and records the network's head.
-func (s *Sequencer) adoptHeights(lastHeight uint64, latest retrieval.Latest) error {
+func (s *epochSequencer) adoptHeights(lastHeight uint64, latest retrieval.Latest) error {
 	s.sender.SetLatestCertificate(latest.Certified.Header, latest.Certified.Certificate)
 	return s.log.RaiseHeights(lastHeight, s.getNetworkHead(latest))
 }
 
 // pollNetworkHeight finds the headers that appear after the election: if every server lost its disk, light nodes
 // bring them back later. It asks every server only after one of a sample has reported an unknown height.
-func (s *Sequencer) pollNetworkHeight(ctx context.Context) {
+func (s *epochSequencer) pollNetworkHeight(ctx context.Context) {
 	isOverdue := func(block *blocklog.Block) bool { return time.Since(block.SignedAt) > overdueAge }
 	var lastLookupTime time.Time
 	for timing.Sleep(ctx, heightPollInterval) {

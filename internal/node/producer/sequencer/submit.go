@@ -55,7 +55,7 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 		return nil, err
 	}
 	defer upload.Release()
-	s.runtime.ObserveStage("submit", time.Since(start))
+	s.host.ObserveStage("submit", time.Since(start))
 	certifyCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(s.certifyTimeout, cancel)
@@ -71,7 +71,7 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 	if s.log.GetSnapshot(block).State != blocklog.StateCertified || isNew { // Otherwise the servers may need its bytes again.
 		upload.Release()
 	}
-	pending := &delivery{Sequencer: s, block: block, isNew: isNew, getBytes: upload.Data}
+	pending := s.newDelivery(block, isNew, upload.Data)
 	err = pending.prepareReceipt(certifyCtx, submission.PrepareReply)
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
 		submission.Body, submission.SetReadDeadline = bytes.NewReader(lost.data), func(time.Time) error { return nil }
@@ -91,15 +91,19 @@ func (s *Sequencer) addTimeoutCause(err error) error {
 	if !errors.Is(err, ErrTimeout) {
 		return err
 	}
-	if current, _ := s.getTenure(); current == nil && errors.Is(err, errQueued) && s.runtime.GetUnreadyCause() != nil {
-		return fmt.Errorf("%w: no height was assigned, because the producer holds no term: %w", ErrTimeout, s.runtime.GetUnreadyCause())
+	next := s.findNextEpoch()
+	if next == nil {
+		return err
 	}
-	network := s.runtime.Network
-	if cause := s.witnesses.CheckLinks(); cause != nil {
+	if cause := next.runtime.GetUnreadyCause(); s.getTenure() == nil && errors.Is(err, errQueued) && cause != nil {
+		return fmt.Errorf("%w: no height was assigned, because the producer holds no term: %w", ErrTimeout, cause)
+	}
+	network := next.runtime.Network
+	if cause := next.witnesses.CheckLinks(); cause != nil {
 		return fmt.Errorf("%w (too few servers are connected: %w)", err, cause)
 	}
 	return fmt.Errorf("%w (%d of %d storage nodes are connected, and a certificate needs the votes of %d)",
-		err, network.CountNodes(roster.RoleStorage, s.runtime.Mesh.IsConnected), len(network.Storage), network.Quorum())
+		err, network.CountNodes(roster.RoleStorage, next.runtime.Mesh.IsConnected), len(network.Storage), network.Quorum())
 }
 
 // admitUpload returns the block of the submission. It disperses the block unless the submission repeats an earlier one.
@@ -139,25 +143,27 @@ func (a *admission) admitUpload(ctx context.Context, timeout *time.Timer) (block
 
 // disperseNewBlock leaves the block to runRetries while no witness quorum is connected.
 func (a *admission) disperseNewBlock(block *blocklog.Block) {
-	if a.witnesses.CheckLinks() != nil {
+	running := a.findEpoch(block.Epoch)
+	if running == nil || running.witnesses.CheckLinks() != nil {
 		a.retries.scheduleRetry(block, 0, 0)
 		return
 	}
 	a.retries.scheduleRetry(block, 1, 1)
-	a.sender.Disperse(a.log.GetSnapshot(block).Header, a.extended, 0)
+	running.sender.Disperse(a.log.GetSnapshot(block).Header, a.extended, 0)
 }
 
 // waitForTenure releases the square if it must wait.
 func (a *admission) waitForTenure(ctx context.Context) (*tenure, error) {
 	for {
-		current, changed := a.getTenure()
-		if current != nil {
+		started := *a.tenureStarted.Load()
+		if current := a.getTenure(); current != nil {
 			return current, nil
 		}
 		if err := a.CheckStandby(); err != nil {
 			return nil, err
 		}
-		if a.releaseSquare(); !timing.WaitForSignal(ctx, changed) {
+		a.releaseSquare()
+		if timing.WaitForSignalOrTimeout(ctx, started, retryPollInterval); ctx.Err() != nil {
 			return nil, errQueued
 		}
 	}
@@ -194,7 +200,7 @@ func (a *admission) extendUpload(ctx context.Context) (err error) {
 		return err
 	}
 	a.upload.Commitment = a.extended.Commitment()
-	a.runtime.ObserveStage("extend", time.Since(start))
+	a.host.ObserveStage("extend", time.Since(start))
 	return nil
 }
 
@@ -234,7 +240,7 @@ func (a *admission) assignHeight(ctx context.Context) (block *blocklog.Block, is
 		start = time.Now()
 		if block, err := a.appendBlock(current); block != nil || err != nil {
 			// The stage covers only the part that receiving and extending did not overlap.
-			a.runtime.ObserveStage("persist", syncDuration+time.Since(start))
+			a.host.ObserveStage("persist", syncDuration+time.Since(start))
 			return block, err == nil, err
 		}
 	}
@@ -244,12 +250,22 @@ func (a *admission) assignHeight(ctx context.Context) (block *blocklog.Block, is
 func (a *admission) appendBlock(current *tenure) (*blocklog.Block, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.tenure != current || current.ctx.Err() != nil {
+	if !current.epoch.hasFreeHeight() {
+		current.end()
+	}
+	if current.ctx.Err() != nil {
 		return nil, nil
 	}
-	block, err := a.log.Append(a.upload, current.term, a.key)
+	network := current.epoch.runtime.Network
+	if length := len(a.upload.Data()); length > network.MaxBlockSize {
+		return nil, fmt.Errorf("%w: %d bytes exceed the maximum of %d in epoch %d", blocklog.ErrTooLarge, length, network.MaxBlockSize, network.Epoch)
+	}
+	block, err := a.log.Append(a.upload, network.Epoch, current.term, a.key)
+	if !current.epoch.hasFreeHeight() {
+		current.end()
+	}
 	if err != nil {
-		a.tenure = nil
+		current.end()
 		select {
 		case a.appendFailures <- err:
 		default:
