@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/baltra/dasnet/internal/node/lightapi"
@@ -10,7 +12,8 @@ import (
 func newLightCommand() *cobra.Command {
 	var flags nodeFlags
 	var isOnDemand, shouldSkipBacklog bool
-	retention := light.DefaultRetention
+	var checkedAt time.Time
+	retention, trustPeriod := light.DefaultRetention, light.DefaultTrustPeriod
 	command := &cobra.Command{
 		Use:   "light --network FILE --data-dir DIR",
 		Short: "Run a light node, which samples blocks and serves its verdicts over HTTP",
@@ -23,11 +26,15 @@ func newLightCommand() *cobra.Command {
 			return lightapi.Run(command.Context(), lightapi.Config{
 				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress,
 				Retention: retention, OnDemand: isOnDemand, SkipBacklog: shouldSkipBacklog, Logger: config.Logger,
+				TrustPeriod: trustPeriod, NetworkCheckedAt: checkedAt,
 			})
 		},
 	}
 	flags.register(command)
 	registerDurationFlag(command, &retention, "retention", "how long verdicts and retained cells are kept, at most the network's retention")
+	registerDurationFlag(command, &trustPeriod, "trust-period", "how long the node may be offline before it needs a current network file")
+	command.Flags().TimeVar(&checkedAt, "network-checked-at", time.Time{}, []string{time.DateOnly, time.RFC3339},
+		"the `date`, as YYYY-MM-DD, on which the network file was known to be current (default: when the data directory first saw it)")
 	command.Flags().BoolVar(&isOnDemand, "on-demand", false,
 		"sample only the blocks requested with POST /v1/verdicts/{height}")
 	command.Flags().BoolVar(&shouldSkipBacklog, "skip-backlog", false,

@@ -54,6 +54,10 @@ library Bls12381 {
         return callPrecompile(G2_MSM, abi.encodePacked(point, GROUP_ORDER - 1), G2_SIZE, gasleft());
     }
 
+    function addG2(bytes memory left, bytes calldata right) internal view returns (bytes memory) {
+        return callPrecompile(G2_ADD, bytes.concat(left, right), G2_SIZE, gasleft());
+    }
+
     /// Adds the point at `codeOffset` in the code of `source` to `sum`, which has G2_SIZE bytes, without allocating.
     function addG2FromCode(bytes memory sum, address source, uint256 codeOffset) internal view {
         address precompile = G2_ADD;

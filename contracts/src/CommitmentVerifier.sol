@@ -2,7 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {Bls12381} from "./Bls12381.sol";
-import {KeyTable} from "./KeyTable.sol";
+import {Roster, Rosters} from "./Roster.sol";
 
 struct CertifiedHeader {
     bytes32 headerHash;
@@ -13,101 +13,121 @@ struct CertifiedHeader {
     bytes32 columnRoot;
     /// 0 for a raw block and in a header of version 1, and 1 for blobs.
     uint8 payloadFormat;
+    /// The committed bytes of the block. A commitment of version 2 names all of them.
+    uint32 rangeOffset;
+    uint32 rangeLength;
 }
 
-/// Verifies dasnet's Alt-DA commitments against the roster of one epoch. It has no owner and no mutable state.
-/// docs/formats/settlement.md specifies the commitment and the roster hash.
+/// Verifies dasnet's Alt-DA commitments under the roster of their epoch. It has no owner: anybody may submit the link to the next epoch.
+/// docs/formats/settlement.md specifies the commitment and the roster hash, and docs/formats/epochs.md the link.
 contract CommitmentVerifier {
-    error RosterMismatch();
+    using Rosters for Roster;
+
     error MalformedCommitment();
+    error MalformedLink();
     error WrongNetwork(bytes32 networkId);
     error WrongEpoch(uint32 epoch);
     error WrongLink(bytes32 linkHash);
-    error TooFewSigners(uint256 signerCount, uint256 quorum);
-    error InvalidSignature();
+    error WrongHeight(uint64 height);
+    error AdministratorsMismatch();
 
-    /// The number of keys in each KeyTable except the last: as many as the code size limit admits.
-    uint256 private constant KEYS_PER_TABLE = 95;
-    /// The type, layer and version bytes of the commitment.
-    bytes3 private constant PREFIX = 0x016402;
-    bytes1 private constant CERTIFICATE_VERSION = 0x04;
-    uint256 private constant HEADER_OFFSET = 3;
+    event LinkAccepted(uint32 indexed epoch, bytes32 linkHash, uint64 firstHeight);
+
+    /// One storage slot, so that a commitment costs one read.
+    struct Epoch {
+        /// The result of Rosters.deploy, or 0 for an unknown epoch.
+        address roster;
+        /// The first height of the next epoch, or 0 for the latest one.
+        uint64 endHeight;
+    }
+
+    /// The type and layer bytes of a commitment. Its version follows.
+    bytes2 private constant PREFIX = 0x0164;
     /// The sizes of a header of version 1 and of version 2, without the producer's signature.
     uint256 private constant HEADER_V1_SIZE = 113;
     uint256 private constant HEADER_V2_SIZE = 172;
-    /// The offset of the signers in a certificate.
-    uint256 private constant SIGNERS_OFFSET = 97;
     uint256 private constant MAX_BLOCK_LENGTH = 32 << 20;
-    /// Maps 2^i mod 11 to i, for i below 8.
-    bytes11 private constant BIT_INDEX_BY_RESIDUE = hex"ff_00_01_ff_02_04_ff_07_03_06_05";
+    uint256 private constant MAX_HEIGHT = (1 << 53) - 1;
+    /// In the summary of a link: the end of the fields that administrators sign, and the offsets of later ones.
+    uint256 private constant PROPOSAL_SIZE = 165;
+    uint256 private constant FIRST_HEIGHT_OFFSET = 263;
+    uint256 private constant CERTIFICATE_OFFSET = 273;
 
-    /// Identifies all that this contract trusts. Compare it with the output of `dasnet network export-roster`.
+    /// These four identify all that this contract trusts. Compare them with the output of `dasnet network export-roster`.
     bytes32 public immutable rosterHash;
+    bytes32 public immutable administratorsHash;
     bytes32 public immutable networkId;
     uint32 public immutable epoch;
-    uint16 public immutable storageCount;
-    uint16 public immutable relayCount;
 
-    /// A KeyTable with the negated sum of all keys.
-    address private immutable negatedTotalTable;
-    /// The keys of the storage nodes, then those of the relays.
-    address[] private keyTables;
+    uint32 public latestEpoch;
+    bytes32 public latestAdministratorsHash;
+    mapping(uint32 epoch => Epoch) private epochs;
 
-    /// The keys' proofs of possession are not verified here: `dasnet` does that before it prints a roster hash.
+    /// The keys' proofs of possession are not verified here: `dasnet` does that before it prints a roster hash or certifies a link.
     constructor(
         bytes32 rosterHash_,
+        bytes32 administratorsHash_,
         bytes32 networkId_,
         uint32 epoch_,
-        uint16 storageCount_,
-        uint16 relayCount_,
-        address[] memory keyTables_
+        uint16 storageCount,
+        uint16 relayCount,
+        address[] memory keyTables
     ) {
-        (rosterHash, networkId, epoch) = (rosterHash_, networkId_, epoch_);
-        (storageCount, relayCount, keyTables) = (storageCount_, relayCount_, keyTables_);
-
-        bytes32 hash = sha256(abi.encodePacked("dasnet/roster/v1", networkId, epoch, storageCount, relayCount));
-        bytes memory total = new bytes(Bls12381.G2_SIZE);
-        for (uint256 keyIndex = 0; keyIndex < storageCount + relayCount; ++keyIndex) {
-            bytes memory key = new bytes(Bls12381.G2_SIZE);
-            addKey(key, keyTables_, keyIndex);
-            addKey(total, keyTables_, keyIndex);
-            hash = sha256(abi.encodePacked(hash, key));
-        }
-        require(hash == rosterHash, RosterMismatch());
-        for (uint256 tableIndex = 0; tableIndex < keyTables_.length; ++tableIndex) {
-            // Code that starts with STOP cannot destroy itself and be replaced.
-            require(keyTables_[tableIndex].code[0] == 0, RosterMismatch());
-        }
-        negatedTotalTable = address(new KeyTable(Bls12381.negateG2(total)));
+        (rosterHash, administratorsHash, networkId, epoch) = (rosterHash_, administratorsHash_, networkId_, epoch_);
+        (latestEpoch, latestAdministratorsHash) = (epoch_, administratorsHash_);
+        Roster memory root = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
+        epochs[epoch_].roster = root.deploy(rosterHash_, networkId_, epoch_);
     }
 
-    /// Returns the header in `commitment` if two thirds of the storage nodes and half of the relays voted for it,
-    /// and reverts otherwise. A revert does not prove the commitment invalid, since a lack of gas causes one too.
+    /// Returns the header in `commitment` if two thirds of the storage nodes and half of the relays of its epoch voted for it,
+    /// and reverts otherwise. A revert does not prove the commitment invalid: a lack of gas, or of a link, causes one too.
     function verifyCommitment(bytes calldata commitment) external view returns (CertifiedHeader memory header) {
-        require(commitment.length > HEADER_OFFSET && bytes3(commitment) == PREFIX, MalformedCommitment());
-        bytes1 version = commitment[HEADER_OFFSET];
-        require(version == 0x01 || version == 0x02, MalformedCommitment());
-        uint256 certificateOffset = HEADER_OFFSET + (version == 0x01 ? HEADER_V1_SIZE : HEADER_V2_SIZE);
-        uint256 certificateSize = SIGNERS_OFFSET + (storageCount + 7) / 8 + (relayCount + 7) / 8;
-        require(commitment.length == certificateOffset + certificateSize, MalformedCommitment());
-        require(commitment[certificateOffset] == CERTIFICATE_VERSION, MalformedCommitment());
-        header = decodeHeader(commitment[HEADER_OFFSET:certificateOffset]);
-        verifyCertificate(commitment[certificateOffset:], header.headerHash);
+        require(commitment.length > 11 && bytes2(commitment) == PREFIX, MalformedCommitment());
+        bool hasRange = commitment[2] == 0x03;
+        require(hasRange || commitment[2] == 0x02, MalformedCommitment());
+        bytes calldata rest = commitment[hasRange ? 11 : 3:];
+        uint256 headerSize = rest[0] == 0x01 ? HEADER_V1_SIZE : HEADER_V2_SIZE;
+        require((rest[0] == 0x01 || rest[0] == 0x02) && rest.length > headerSize, MalformedCommitment());
+
+        header = decodeHeader(rest[:headerSize]);
+        if (hasRange) {
+            (header.rangeOffset, header.rangeLength) = (uint32(bytes4(commitment[3:])), uint32(bytes4(commitment[7:])));
+            uint256 rangeEnd = uint256(header.rangeOffset) + header.rangeLength;
+            require(header.rangeLength > 0 && rangeEnd <= header.blockLength, MalformedCommitment());
+        }
+        Roster memory roster = findRoster(header, headerSize == HEADER_V2_SIZE ? bytes32(rest[113:]) : bytes32(0));
+        roster.verifyCertificate(rest[headerSize:], abi.encodePacked("dasnet/vote/v1", header.headerHash), true);
     }
 
-    /// `certificate` has the size and the version of a joint certificate.
-    function verifyCertificate(bytes calldata certificate, bytes32 headerHash) private view {
-        uint256 relayOffset = SIGNERS_OFFSET + (storageCount + 7) / 8;
-        // Most nodes sign, so the sum starts from the total and cancels the keys of the others.
-        bytes memory negatedKey = new bytes(Bls12381.G2_SIZE);
-        Bls12381.addG2FromCode(negatedKey, negatedTotalTable, 1);
-        uint256 storageQuorum = storageCount - (storageCount + 2) / 3;
-        addAbsentKeys(negatedKey, certificate[SIGNERS_OFFSET:relayOffset], 0, storageCount, storageQuorum);
-        addAbsentKeys(negatedKey, certificate[relayOffset:], storageCount, relayCount, (relayCount + 1) / 2);
+    /// Starts the epoch to which the link with `summary` leads, and ends the latest one. That epoch's `threshold` and
+    /// `administratorKeys` must have approved the link, and its storage nodes certified it. The other arguments are the new roster.
+    function acceptLink(
+        bytes calldata summary,
+        uint8 threshold,
+        bytes calldata administratorKeys,
+        uint16 storageCount,
+        uint16 relayCount,
+        address[] calldata keyTables
+    ) external {
+        Roster memory next = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
+        (next.linkHash, next.firstHeight) = verifyLink(summary, verifyApproval(summary, threshold, administratorKeys));
+        epochs[latestEpoch].endHeight = next.firstHeight;
+        epochs[++latestEpoch].roster = next.deploy(bytes32(summary[69:]), networkId, latestEpoch);
+        latestAdministratorsHash = bytes32(summary[101:]);
+        emit LinkAccepted(latestEpoch, next.linkHash, next.firstHeight);
+    }
 
-        bytes memory message = abi.encodePacked("dasnet/vote/v1", headerHash);
-        bytes calldata signature = certificate[1:SIGNERS_OFFSET];
-        require(Bls12381.verifySignature(message, signature, negatedKey), InvalidSignature());
+    /// Returns the roster of a known epoch.
+    function getRoster(uint32 epoch_) public view returns (Roster memory) {
+        require(epochs[epoch_].roster != address(0), WrongEpoch(epoch_));
+        return Rosters.load(epochs[epoch_].roster);
+    }
+
+    function findRoster(CertifiedHeader memory header, bytes32 linkHash) private view returns (Roster memory roster) {
+        roster = getRoster(header.epoch);
+        require(linkHash == roster.linkHash, WrongLink(linkHash));
+        uint64 endHeight = epochs[header.epoch].endHeight;
+        require(header.height >= roster.firstHeight && (endHeight == 0 || header.height < endHeight), WrongHeight(header.height));
     }
 
     function decodeHeader(bytes calldata body) private view returns (CertifiedHeader memory header) {
@@ -118,47 +138,53 @@ contract CommitmentVerifier {
             blockLength: uint32(bytes4(body[45:49])),
             rowRoot: bytes32(body[49:81]),
             columnRoot: bytes32(body[81:113]),
-            payloadFormat: 0
+            payloadFormat: body.length == HEADER_V2_SIZE ? uint8(body[155]) : 0,
+            rangeOffset: 0,
+            rangeLength: uint32(bytes4(body[45:49]))
         });
         require(bytes32(body[1:33]) == networkId, WrongNetwork(bytes32(body[1:33])));
-        require(header.epoch == epoch, WrongEpoch(header.epoch));
         require(header.blockLength >= 1 && header.blockLength <= MAX_BLOCK_LENGTH, MalformedCommitment());
-        if (body.length == HEADER_V2_SIZE) {
-            // This contract's roster is that of a root epoch, which has no link.
-            require(bytes32(body[113:145]) == 0, WrongLink(bytes32(body[113:145])));
-            header.payloadFormat = uint8(body[155]);
-        }
     }
 
-    /// Adds to `sum` the key of each of a role's nodes that the bitmap `signers` omits, and checks the role's quorum.
-    function addAbsentKeys(
-        bytes memory sum,
-        bytes calldata signers,
-        uint256 firstKeyIndex,
-        uint256 nodeCount,
-        uint256 quorum
-    ) private view {
-        address[] memory tables = keyTables;
-        uint256 signerCount = nodeCount;
-        uint256 lastByteMask = 0xff >> (8 * signers.length - nodeCount);
-        require(uint8(signers[signers.length - 1]) <= lastByteMask, MalformedCommitment());
-        unchecked {
-            for (uint256 offset = 0; offset < signers.length; ++offset) {
-                uint256 absentBits = uint8(signers[offset]) ^ (offset + 1 < signers.length ? 0xff : lastByteMask);
-                for (; absentBits != 0; absentBits &= absentBits - 1) {
-                    uint256 lowestBit = absentBits & (0 - absentBits);
-                    addKey(sum, tables, firstKeyIndex + 8 * offset + uint8(BIT_INDEX_BY_RESIDUE[lowestBit % 11]));
-                    --signerCount;
-                }
-            }
+    /// Checks that the proposal in `summary` follows the latest epoch and has its administrators' signatures, and returns its hash.
+    function verifyApproval(bytes calldata summary, uint8 threshold, bytes calldata keys)
+        private
+        view
+        returns (bytes32 proposalHash)
+    {
+        require(summary.length > CERTIFICATE_OFFSET && summary[0] == 0x01, MalformedLink());
+        require(bytes32(summary[1:]) == networkId, WrongNetwork(bytes32(summary[1:])));
+        require(uint32(bytes4(summary[33:])) == latestEpoch + 1, WrongEpoch(uint32(bytes4(summary[33:]))));
+        uint8 keyCount = uint8(keys.length / Bls12381.G2_SIZE);
+        bytes32 hash = sha256(abi.encodePacked("dasnet/administrators/v1", threshold, keyCount, keys));
+        require(hash == latestAdministratorsHash && threshold > 0, AdministratorsMismatch());
+
+        uint256 signers = uint16(bytes2(summary[PROPOSAL_SIZE:]));
+        require(signers >> keyCount == 0, MalformedLink());
+        bytes memory sum = new bytes(Bls12381.G2_SIZE);
+        uint256 signerCount = 0;
+        for (; signers != 0; (signers, keys) = (signers >> 1, keys[Bls12381.G2_SIZE:])) {
+            if (signers & 1 == 1) (sum, signerCount) = (Bls12381.addG2(sum, keys[:Bls12381.G2_SIZE]), signerCount + 1);
         }
-        require(signerCount >= quorum, TooFewSigners(signerCount, quorum));
+        require(signerCount >= threshold, Rosters.TooFewSigners(signerCount, threshold));
+        proposalHash = sha256(abi.encodePacked("dasnet/proposal/v1", summary[:PROPOSAL_SIZE]));
+        bytes memory message = abi.encodePacked("dasnet/approval/v1", proposalHash);
+        bytes calldata signature = summary[PROPOSAL_SIZE + 2:FIRST_HEIGHT_OFFSET];
+        require(Bls12381.verifySignature(message, signature, Bls12381.negateG2(sum)), Rosters.InvalidSignature());
     }
 
-    function addKey(bytes memory sum, address[] memory tables, uint256 keyIndex) private view {
-        unchecked {
-            uint256 codeOffset = 1 + keyIndex % KEYS_PER_TABLE * Bls12381.G2_SIZE;
-            Bls12381.addG2FromCode(sum, tables[keyIndex / KEYS_PER_TABLE], codeOffset);
-        }
+    /// Checks that the latest epoch's storage nodes have certified a first height for the proposal.
+    function verifyLink(bytes calldata summary, bytes32 proposalHash)
+        private
+        view
+        returns (bytes32 linkHash, uint64 firstHeight)
+    {
+        Roster memory latest = getRoster(latestEpoch);
+        require(bytes32(summary[37:]) == latest.linkHash, WrongLink(bytes32(summary[37:])));
+        firstHeight = uint64(bytes8(summary[FIRST_HEIGHT_OFFSET:]));
+        require(firstHeight > latest.firstHeight && firstHeight <= MAX_HEIGHT, WrongHeight(firstHeight));
+        require(uint16(bytes2(summary[CERTIFICATE_OFFSET - 2:])) == summary.length - CERTIFICATE_OFFSET, MalformedLink());
+        linkHash = sha256(abi.encodePacked("dasnet/link/v1", proposalHash, firstHeight));
+        latest.verifyCertificate(summary[CERTIFICATE_OFFSET:], abi.encodePacked("dasnet/link-vote/v1", linkHash), false);
     }
 }

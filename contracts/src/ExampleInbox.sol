@@ -3,7 +3,7 @@ pragma solidity ^0.8.30;
 
 import {CertifiedHeader, CommitmentVerifier} from "./CommitmentVerifier.sol";
 
-/// An inbox that accepts each certified block once. A rollup that derives its chain from the events
+/// An inbox that accepts each certified block, or range of one, once. A rollup that derives its chain from the events
 /// never sees an uncertified block.
 contract ExampleInbox {
     error NotBatcher(address sender);
@@ -13,8 +13,9 @@ contract ExampleInbox {
 
     CommitmentVerifier public immutable verifier;
     address public immutable batcher;
-    /// The key is not the commitment, because a header has many valid certificates.
-    mapping(bytes32 headerHash => bool) public isAccepted;
+    /// The key is the header hash for a whole block, and else keccak256(abi.encode(headerHash, rangeOffset, rangeLength)).
+    /// It is not the commitment, because a header has many valid certificates.
+    mapping(bytes32 key => bool) public isAccepted;
 
     constructor(CommitmentVerifier verifier_, address batcher_) {
         (verifier, batcher) = (verifier_, batcher_);
@@ -23,8 +24,11 @@ contract ExampleInbox {
     function submitCommitment(bytes calldata commitment) external {
         require(msg.sender == batcher, NotBatcher(msg.sender));
         CertifiedHeader memory header = verifier.verifyCommitment(commitment);
-        require(!isAccepted[header.headerHash], AlreadyAccepted(header.headerHash));
-        isAccepted[header.headerHash] = true;
+        bytes32 key = header.rangeLength == header.blockLength
+            ? header.headerHash
+            : keccak256(abi.encode(header.headerHash, header.rangeOffset, header.rangeLength));
+        require(!isAccepted[key], AlreadyAccepted(header.headerHash));
+        isAccepted[key] = true;
         emit CommitmentAccepted(header.headerHash, header.epoch, header.height, commitment);
     }
 }

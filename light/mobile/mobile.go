@@ -34,11 +34,11 @@ type Verdict struct {
 
 // NodeStatus is light.NodeStatus with signed numbers.
 type NodeStatus struct {
-	Head, FirstHeight, AvailableThrough int64
-	Backlog, Connections                int
-	Connected, Subscribed, OnDemand     bool
-	DownloadBytes, UploadBytes          int64
-	Error                               string
+	Head, FirstHeight, AvailableThrough, Epoch int64
+	Backlog, Connections                       int
+	Connected, Subscribed, OnDemand            bool
+	DownloadBytes, UploadBytes                 int64
+	Error                                      string
 }
 
 // VerdictListener is implemented by the app.
@@ -56,6 +56,8 @@ type Config struct {
 	DataDirectory string
 	// RetentionMillis is light.Config.Retention; 0 selects its default.
 	RetentionMillis int64
+	// TrustPeriodMillis and NetworkCheckedAtMillis, a Unix time, are those of light.Config; 0 selects their defaults.
+	TrustPeriodMillis, NetworkCheckedAtMillis int64
 	// OnDemand and SkipBacklog are those of light.Config.
 	OnDemand, SkipBacklog bool
 	// Listener is optional.
@@ -97,6 +99,9 @@ func convertConfig(config *Config) (converted light.Config, err error) {
 		converted.OnVerdict = func(verdict light.Verdict) { listener.OnVerdict(convertVerdict(verdict)) }
 	}
 	converted.Retention = convertMillis(config.RetentionMillis)
+	if converted.TrustPeriod = convertMillis(config.TrustPeriodMillis); config.NetworkCheckedAtMillis != 0 {
+		converted.NetworkCheckedAt = time.UnixMilli(config.NetworkCheckedAtMillis)
+	}
 	converted.OnDemand = config.OnDemand
 	converted.SkipBacklog = config.SkipBacklog
 	return converted, nil
@@ -133,6 +138,7 @@ func (n *Node) WaitForHeader(headerHash string, timeoutMillis int64) (*Verdict, 
 func (n *Node) GetStatus() *NodeStatus {
 	status := n.node.GetStatus()
 	return &NodeStatus{
+		Epoch:            int64(status.Epoch),
 		Head:             int64(status.Head),
 		FirstHeight:      int64(status.FirstHeight),
 		AvailableThrough: int64(status.AvailableThrough),

@@ -70,12 +70,14 @@ func (a anvil) callMethod(result any, method string, parameters ...any) error {
 type deployment struct {
 	anvil
 	Verifier, Inbox string
-	GasUsed         int `json:"gas_used"`
+	GasUsed         int    `json:"gas_used"`
+	LatestEpoch     uint32 `json:"latest_epoch"`
 }
 
-func (a anvil) deployContracts(rosterJSON string) (deployment, error) {
+func (a anvil) deployContracts(rosterJSON string, arguments ...string) (deployment, error) {
 	command := exec.CommandContext(a.t.Context(), "node", contractsDirectory+"/deploy.js", "--rpc-url", a.url,
 		"--roster", writeTestFile(a.t, "roster.json", rosterJSON), "--batcher", batcherAddress)
+	command.Args = append(command.Args, arguments...)
 	command.Env = append(os.Environ(), fmt.Sprintf("PRIVATE_KEY=0x%064x", 1))
 	var standardError strings.Builder
 	command.Stderr = &standardError

@@ -35,6 +35,7 @@ func exportRoster(t *testing.T, networkPath string) string {
 // contractFixture is a roster with its private keys and its contracts.
 type contractFixture struct {
 	deployment
+	chain   *epoch.Chain
 	network *roster.Network
 	keys    map[roster.NodeID]*roster.PrivateKey
 	random  *rand.Rand
@@ -45,7 +46,7 @@ func newContractFixture(t *testing.T, network *roster.Network, keys map[roster.N
 	requireNoError(t, err)
 	deployed, err := startAnvil(t).deployContracts(exportRoster(t, writeTestFile(t, "network.toml", string(content))))
 	requireNoError(t, err)
-	return contractFixture{deployed, network, keys, rand.New(rand.NewPCG(1, 2))}
+	return contractFixture{deployed, epoch.NewTracker(network).Get(), network, keys, rand.New(rand.NewPCG(1, 2))}
 }
 
 // signCommitment returns a commitment to h with the votes of randomly chosen nodes.
@@ -69,14 +70,15 @@ func (f contractFixture) signCommitment(h header.Header, storageSignerCount, rel
 // requireAgreement requires that both verifiers find the expected validity, and return the same header.
 func (f contractFixture) requireAgreement(commitment []byte, isValid bool) {
 	f.t.Helper()
-	h, goErr := altda.Verify(epoch.NewTracker(f.network).Get(), commitment)
+	h, goErr := altda.Verify(f.chain, commitment)
 	actual, contractErr := f.verifyCommitment(commitment)
 	if (goErr == nil) != isValid || (contractErr == nil) != isValid || !isValid && !strings.Contains(contractErr.Error(), "reverted") {
 		f.t.Fatalf("commitment %x: Go error is %v and contract error is %v, expected validity %t", commitment, goErr, contractErr, isValid)
 	}
 	block := h.Commitment
-	expected := fmt.Sprintf("%s%064x%064x%064x%x%x%064x",
-		h.Hash(), h.Epoch, h.Height, block.BlockLength, block.RowRoot[:], block.ColumnRoot[:], h.PayloadFormat)
+	decoded, _ := altda.Decode(commitment)
+	expected := fmt.Sprintf("%s%064x%064x%064x%x%x%064x%064x%064x",
+		h.Hash(), h.Epoch, h.Height, block.BlockLength, block.RowRoot[:], block.ColumnRoot[:], h.PayloadFormat, decoded.Offset, decoded.Length)
 	if isValid && hex.EncodeToString(actual) != expected {
 		f.t.Errorf("contract returned %x, expected %s", actual, expected)
 	}
@@ -107,6 +109,19 @@ func (f contractFixture) checkSignedVectors(h header.Header) {
 	checkChangedHeader(true, func(h *header.Header) {
 		h.Term, h.ProducerIndex, h.PayloadFormat, h.KeyDigest = 1<<64-1, 1<<16-1, 0xab, header.HashKey("key")
 	})
+}
+
+// checkRanges also requires that the inbox accepts each range once.
+func (f contractFixture) checkRanges(h header.Header, joint header.Certificate) {
+	length := h.Commitment.BlockLength
+	for byteRange, isValid := range map[[2]int]bool{
+		{0, length}: true, {length - 1, 1}: true, {5, 0}: false, {1, length}: false, {length, 1}: false, {1<<32 - 1, 2}: false,
+	} {
+		f.requireAgreement(altda.EncodeRange(h, joint, byteRange[0], byteRange[1]), isValid)
+	}
+	f.submitCommitment(batcherAddress, altda.EncodeRange(h, joint, 0, 10), "")
+	f.submitCommitment(batcherAddress, altda.EncodeRange(h, joint, 10, 10), "")
+	f.submitCommitment(batcherAddress, altda.EncodeRange(h, joint, 0, 10), "AlreadyAccepted(bytes32)")
 }
 
 // checkChangedBytes flips a bit of every byte, and every bit of the bitmaps.
@@ -141,6 +156,7 @@ func TestContractAgreesWithGoVerifierWithinGasLimit(t *testing.T) {
 			version1 := h
 			version1.Commitment.IsVersion1 = true
 			f.checkChangedBytes(f.signCommitment(version1, network.Quorum(), network.RelayQuorum()))
+			f.checkRanges(h, altda.GetCertificate(valid))
 			gasUsed := f.submitCommitment(batcherAddress, valid, "")
 			t.Logf("deployment used %d gas, and a transaction with a commitment of %d bytes used %d", f.GasUsed, len(valid), gasUsed)
 			if gasUsed > maxTransactionGas {
@@ -218,7 +234,7 @@ func TestContractInboxAcceptsOnlyCommitmentsThatTheDevnetCertified(t *testing.T)
 
 	replaced, err := roster.LoadNetwork(network.getNetworkPath())
 	requireNoError(t, err)
-	original, err := altda.NewContractRoster(replaced)
+	original, err := altda.NewContractRoster(epoch.NewTracker(replaced).Get())
 	requireNoError(t, err)
 	signerIndex := 0
 	for !certificate.HasSigner(signerIndex) {

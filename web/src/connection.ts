@@ -51,7 +51,7 @@ export class WorkerConnection {
   #host: WorkerHost;
   /** Why this page's last attempt to run the worker failed, until any worker starts. */
   #loadError: Error | undefined;
-  #progress = { head: 0, firstHeight: 0, availableThrough: 0, backlog: 0 };
+  #progress = { epoch: 0, head: 0, firstHeight: 0, availableThrough: 0, backlog: 0 };
 
   /** Resolves with a paused connection once a worker has answered. */
   static async open(parameters: StartParameters): Promise<WorkerConnection> {
@@ -88,8 +88,8 @@ export class WorkerConnection {
   async getStatus(): Promise<NodeStatus> {
     try {
       const status = await this.callQuery("getStatus", null, STATUS_TIMEOUT_MS);
-      const { head, firstHeight, availableThrough, backlog } = status;
-      this.#progress = { head, firstHeight, availableThrough, backlog };
+      const { epoch, head, firstHeight, availableThrough, backlog } = status;
+      this.#progress = { epoch, head, firstHeight, availableThrough, backlog };
       return status;
     } catch (error) {
       if (!(error instanceof DOMException && error.name === "TimeoutError")) throw error;

@@ -36,6 +36,8 @@ export class LightNode {
       network,
       databaseName = "dasnet",
       retentionMs = 0,
+      trustPeriodMs = 0,
+      networkCheckedAtMs = 0,
       onDemand,
       skipBacklog = false,
       paused = false,
@@ -43,13 +45,16 @@ export class LightNode {
     if (typeof network !== "string")
       throw new TypeError(`network has type ${typeof network}, expected the text of a network file`);
     checkInteger("retentionMs", retentionMs);
+    checkInteger("trustPeriodMs", trustPeriodMs);
+    checkInteger("networkCheckedAtMs", networkCheckedAtMs);
     checkBoolean("onDemand", onDemand ?? false);
     checkBoolean("skipBacklog", skipBacklog);
     checkBoolean("paused", paused);
     const wasmUrl = new URL(options.wasmUrl ?? getDefaultWasmUrl(), location.href).href;
 
     const channelName = await computeChannelName(network, databaseName);
-    const parameters = { channelName, network, databaseName, retentionMs, wasmUrl, isOnDemand: onDemand ?? false };
+    const times = { retentionMs, trustPeriodMs, networkCheckedAtMs };
+    const parameters = { channelName, network, databaseName, wasmUrl, isOnDemand: onDemand ?? false, ...times };
     const connection = await WorkerConnection.open(parameters);
     if (onDemand !== undefined) await connection.callMethod("setOnDemand", onDemand);
     if (skipBacklog) await connection.callMethod("skipBacklog", null);

@@ -20,6 +20,8 @@ export interface StartParameters {
   network: string;
   databaseName: string;
   retentionMs: number;
+  trustPeriodMs: number;
+  networkCheckedAtMs: number;
   isOnDemand: boolean;
   /** Set only by the worker of an earlier deployment, which does not store a pending `skipBacklog`. */
   isSkipPending?: boolean;

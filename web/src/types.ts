@@ -15,6 +15,8 @@ export interface Verdict {
 }
 
 export interface NodeStatus {
+  /** The version of the roster under which the node expects the next block. */
+  readonly epoch: number;
   /** The highest certified height that the node knows. */
   readonly head: number;
   /** The height from which the node follows every block, or 0 before it has followed any. */
@@ -50,6 +52,13 @@ export interface LightNodeOptions {
    * The network's retention applies if it is shorter.
    */
   retentionMs?: number;
+  /** How long the node may be offline before it needs a current network file. The default is 180 days. */
+  trustPeriodMs?: number;
+  /**
+   * The Unix time at which `network` was last known to be current: `Date.now()` if the page has just fetched it.
+   * By default the file counts as current when the database first sees it.
+   */
+  networkCheckedAtMs?: number;
   /** Calls `setOnDemand`. By default a new node samples every block, and that of another tab keeps its mode. */
   onDemand?: boolean;
   /** Calls `skipBacklog`, so that the node starts at the newest block. */

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync/atomic"
 	"syscall/js"
@@ -91,9 +92,13 @@ func startNode(parameters js.Value) (*light.Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("network file: %w", err)
 	}
-	retentionMillis := min(int64(parameters.Get("retentionMs").Int()), network.Retention.Milliseconds())
+	var checkedAt time.Time
+	if sinceUnixEpoch := getDuration(parameters, "networkCheckedAtMs"); sinceUnixEpoch > 0 {
+		checkedAt = time.Unix(0, 0).Add(sinceUnixEpoch)
+	}
 	node, err := light.Start(light.Config{
-		Network: network, Store: store, Retention: time.Duration(retentionMillis) * time.Millisecond,
+		Network: network, Store: store, Retention: getDuration(parameters, "retentionMs"),
+		TrustPeriod: getDuration(parameters, "trustPeriodMs"), NetworkCheckedAt: checkedAt,
 		OnDemand:  parameters.Get("isOnDemand").Bool(),
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 		OnVerdict: func(verdict light.Verdict) { parameters.Call("onVerdict", convertVerdict(verdict)) },
@@ -102,6 +107,14 @@ func startNode(parameters js.Value) (*light.Node, error) {
 		node.Pause()
 	}
 	return node, err
+}
+
+// getDuration returns the milliseconds in a field of parameters, or 0 if it is absent. It saturates.
+func getDuration(parameters js.Value, name string) time.Duration {
+	if value := parameters.Get(name); value.Truthy() {
+		return time.Duration(min(int64(value.Int()), math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+	}
+	return 0
 }
 
 func convertVerdict(verdict light.Verdict) map[string]any {
@@ -139,6 +152,6 @@ func convertStatus(status light.NodeStatus, isPaused bool) map[string]any {
 		"head": status.Head, "firstHeight": status.FirstHeight, "availableThrough": status.AvailableThrough,
 		"backlog": status.Backlog, "connected": status.Connected, "subscribed": status.Subscribed,
 		"connections": status.Connections, "onDemand": status.OnDemand, "error": status.Error,
-		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes, "paused": isPaused,
+		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes, "paused": isPaused, "epoch": status.Epoch,
 	}
 }

@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/sampler/follower"
 )
 
 // These follow docs/formats/light-store.md.
 const (
-	secretKey      = "secret"
-	secretVersion  = 1
-	blockKeyPrefix = "block-"
+	secretKey     = "secret"
+	secretVersion = 1
 )
 
 // storeUsage totals the block records of many stores, and holds their pages.
@@ -23,7 +23,7 @@ type storeUsage struct {
 }
 
 func (u *storeUsage) addRecords(key string, value []byte, count int64) {
-	if value != nil && strings.HasPrefix(key, blockKeyPrefix) {
+	if value != nil && follower.IsBlockKey(key) {
 		u.byteCount.Add(count * int64(len(value)))
 		u.recordCount.Add(count)
 	}

@@ -20,10 +20,11 @@ const readinessInterval = 100 * time.Millisecond
 type Config struct {
 	Network                    *light.Network
 	DataDirectory, HTTPAddress string
-	Retention                  time.Duration
-	// OnDemand and SkipBacklog are those of light.Config.
-	OnDemand, SkipBacklog bool
-	Logger                *slog.Logger
+	// These five are those of light.Config.
+	Retention, TrustPeriod time.Duration
+	NetworkCheckedAt       time.Time
+	OnDemand, SkipBacklog  bool
+	Logger                 *slog.Logger
 }
 
 // Run runs a light node until ctx ends.
@@ -56,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 	verdictCount.WithLabelValues(light.StatusRejected.String())
 	node, err := light.Start(light.Config{
 		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger,
-		OnDemand: config.OnDemand, SkipBacklog: config.SkipBacklog,
+		OnDemand: config.OnDemand, SkipBacklog: config.SkipBacklog, TrustPeriod: config.TrustPeriod, NetworkCheckedAt: config.NetworkCheckedAt,
 		OnVerdict: func(verdict light.Verdict) {
 			verdictCount.WithLabelValues(verdict.Status.String()).Inc()
 			config.Logger.Info("verdict", "height", verdict.Height, "header_hash", verdict.HeaderHash,
@@ -84,6 +85,8 @@ func registerStatusMetrics(registry *prometheus.Registry, node *light.Node) {
 	addCounter := func(name, help string, getValue func() float64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
 	}
+	addGauge("dasnet_light_epoch", "Epoch in which the next block is expected.",
+		func() float64 { return float64(node.GetStatus().Epoch) })
 	addGauge("dasnet_light_head", "Highest certified height.",
 		func() float64 { return float64(node.GetStatus().Head) })
 	addGauge("dasnet_light_available_through", "Height up to which every followed block is available.",

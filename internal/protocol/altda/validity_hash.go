@@ -2,6 +2,7 @@ package altda
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -9,9 +10,9 @@ import (
 
 // ComputeValidityHash returns the hexadecimal hash of everything in network that decides whether a commitment is valid.
 func ComputeValidityHash(network *roster.Network) (string, error) {
-	contract, err := NewContractRoster(network)
-	if err != nil {
+	if err := network.RequireRelayKeys(); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%x", sha256.Sum256([]byte("dasnet/validity/v1"+contract.RosterHash+network.LegacyCommitments))), nil
+	rosterHash := network.ComputeRosterHash()
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("dasnet/validity/v1"+hex.EncodeToString(rosterHash[:])+network.LegacyCommitments))), nil
 }
