@@ -112,7 +112,8 @@ contract CommitmentVerifier {
         Roster memory next = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
         (next.linkHash, next.firstHeight) = verifyLink(summary, verifyApproval(summary, threshold, administratorKeys));
         epochs[latestEpoch].endHeight = next.firstHeight;
-        epochs[++latestEpoch].roster = next.deploy(bytes32(summary[69:]), networkId, latestEpoch);
+        latestEpoch += 1;
+        epochs[latestEpoch].roster = next.deploy(bytes32(summary[69:]), networkId, latestEpoch);
         latestAdministratorsHash = bytes32(summary[101:]);
         emit LinkAccepted(latestEpoch, next.linkHash, next.firstHeight);
     }
