@@ -22,7 +22,7 @@ var (
 	storageNode   = history.Node{Role: history.RoleStorage}
 )
 
-// fixture is a correct run that exercises every check. Its blocks are a minute apart.
+// fixture is a correct run that exercises every check but those of tenants. Its blocks are a minute apart.
 type fixture struct {
 	*historytest.Builder
 	honest, withheld, released, misencoded, disclosed, rival *history.Submission
@@ -32,7 +32,9 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{Builder: historytest.NewBuilder(20)}
 	for _, check := range definitions {
-		f.Run.Required = append(f.Run.Required, check.name)
+		if tenantMutations[check.name] == nil {
+			f.Run.Required = append(f.Run.Required, check.name)
+		}
 	}
 	f.Run.Limits = history.Limits{
 		VerdictP99: 4 * second, VerdictMax: 20 * second, CatchUpNewest: 2 * second, CatchUpAll: 30 * second,

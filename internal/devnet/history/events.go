@@ -65,6 +65,13 @@ const (
 	CheckReceipts      Check = "receipts"
 )
 
+// Checks of every run that has a TenantLoad.
+const (
+	CheckBlobs      Check = "blobs"
+	CheckFairness   Check = "fairness"
+	CheckWalletCost Check = "wallet-cost"
+)
+
 // Limits holds the bounds that a scenario declares. Zero declares none.
 type Limits struct {
 	// VerdictP99 bounds the p99 of every honest block that is not Delayed.

@@ -60,6 +60,9 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[UsageSeries](),
 	reflect.TypeFor[EventSeries](),
 	reflect.TypeFor[MissingVerdict](),
+	reflect.TypeFor[TenantLoad](),
+	reflect.TypeFor[BlobSubmission](),
+	reflect.TypeFor[BlobRead](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

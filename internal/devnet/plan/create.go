@@ -48,6 +48,9 @@ func Create(directory string, timeline *scenario.Timeline, settings Settings, ho
 	if err := plan.writeNetwork(); err != nil {
 		return nil, err
 	}
+	if err := plan.writeTokenFiles(); err != nil {
+		return nil, err
+	}
 	content, err := json.Marshal(plan)
 	if err != nil {
 		return nil, fmt.Errorf("encode plan: %w", err)

@@ -27,12 +27,15 @@ const (
 func (plan *Plan) chooseRateLimits() roster.Parameters {
 	timeline := plan.Timeline
 	fitted := fitRateLimits(timeline)
-	if len(timeline.Blocks) == 0 {
+	if len(timeline.Tenants) > 0 {
+		fitted = fitTenantLimits(timeline)
+	} else if len(timeline.Blocks) == 0 {
 		interval := min(interactiveBlockInterval, time.Duration(timeline.Network.Interval)/2)
 		fitted = roster.Parameters{MinBlockInterval: interval}.WithVersion3Limits()
 	}
 	stated := timeline.RateLimits
 	return roster.Parameters{
+		MaxBlockSize:      fitted.MaxBlockSize,
 		MinBlockInterval:  cmp.Or(time.Duration(stated.MinBlockInterval), fitted.MinBlockInterval),
 		BurstBlockCount:   cmp.Or(stated.BurstBlockCount, fitted.BurstBlockCount),
 		MaxBytesPerSecond: cmp.Or(int64(stated.MaxBytesPerSecond), fitted.MaxBytesPerSecond),

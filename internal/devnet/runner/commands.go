@@ -102,6 +102,9 @@ func (r *runner) listServerArguments(server plan.Server, n *node) []string {
 			arguments = append(arguments, "--max-clients", strconv.Itoa(r.maxClientCount))
 		}
 	}
+	if tokenPath, tenantsPath := r.Plan.GetTokenPaths(); tenantsPath != "" && arguments[0] == string(scenario.RoleProducer) {
+		arguments = append(arguments, "--token-file", tokenPath, "--tenants-file", tenantsPath)
+	}
 	if r.Plan.Profiling {
 		arguments = append(arguments, "--pprof")
 	}

@@ -78,7 +78,7 @@ func (r *runner) newDashboard() *dashboard.Handler {
 	}
 	return dashboard.NewHandler(dashboard.Sources{
 		Tally:           r.tally,
-		HasLoad:         r.Plan.SteadyLoad || len(r.timeline.Blocks) > 0,
+		HasLoad:         r.Plan.SteadyLoad || r.timeline.HasLoad(),
 		ListNodes:       func() []dashboard.Node { return nodes },
 		FindHeader:      r.reader.FindSignedHeader,
 		ListCellIndices: r.listCellIndices,

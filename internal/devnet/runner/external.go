@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/baltra/dasnet/client"
@@ -44,7 +45,7 @@ func (r *runner) fetchSubmissionTime(ctx context.Context, block report.Block) hi
 		SubmittedAt time.Time    `json:"submitted_at"`
 	}
 	for _, producer := range append(r.listStandbys(), r.findProducer()) {
-		status, err := fetchJSON[blockStatus](ctx, producer.HTTP, fmt.Sprintf("/v1/blocks/%d", block.Height))
+		status, err := fetchJSON[blockStatus](ctx, url.UserPassword("", r.getOperatorToken()).String()+"@"+producer.HTTP, fmt.Sprintf("/v1/blocks/%d", block.Height))
 		if err == nil && status.HeaderHash == block.HeaderHash && !status.SubmittedAt.IsZero() {
 			return history.FromTime(status.SubmittedAt)
 		}

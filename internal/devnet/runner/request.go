@@ -71,8 +71,8 @@ func (request Request) compileTimeline(previous *plan.Plan) (*scenario.Timeline,
 		err = timeline.ResizeBlocks(0)
 	} else if request.BlockCount != nil {
 		err = timeline.ResizeBlocks(*request.BlockCount)
-	} else if request.Scenario != "" && len(timeline.Blocks) == 0 {
-		err = fmt.Errorf("scenario %s has no [[block]] table; add one, or pass --blocks", request.Scenario)
+	} else if request.Scenario != "" && !timeline.HasLoad() {
+		err = fmt.Errorf("scenario %s has no [[block]] or [[tenant]] table; add one, or pass --blocks", request.Scenario)
 	}
 	for _, name := range timeline.Require {
 		_, checkErr := checker.ParseCheck(string(name))

@@ -16,7 +16,7 @@ func TestBuiltInScenariosCompileAtEverySize(t *testing.T) {
 			request := Request{Scenario: name, OverrideNetwork: func(network *scenario.Network) {
 				network.StorageCount, network.RelayCount, network.LightCount = size[0], size[1], size[2]
 			}}
-			if timeline, _, err := request.compileTimeline(nil); err != nil || timeline.Name != name || len(timeline.Blocks) == 0 {
+			if timeline, _, err := request.compileTimeline(nil); err != nil || timeline.Name != name || !timeline.HasLoad() {
 				t.Errorf("scenario %s with sizes %v has another name or no block, error %v", name, size, err)
 			}
 		}
@@ -45,7 +45,7 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 	previous := &plan.Plan{Timeline: &scenario.Timeline{Network: scenario.NewDefault().Network}}
 	for expected, request := range map[string]Request{
 		"neither a file nor one of":   {Scenario: "absent"},
-		"has no [[block]] table":      {Scenario: os.DevNull},
+		"has no [[block]] or":         {Scenario: os.DevNull},
 		"blocks -1 out of range":      {BlockCount: new(-1)},
 		`unknown log level "loud"`:    {LogLevel: "loud"},
 		"expected ROLE:NAME=value":    {Environment: []string{"GOGC=50"}},

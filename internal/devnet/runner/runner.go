@@ -74,6 +74,8 @@ type runner struct {
 	// crashes receives the first failure of a process, which ends start-up.
 	crashes          chan error
 	isNodesFileStale atomic.Bool
+	// areBlobsFinished means that this host has no blob left to submit, and has recorded all outcomes.
+	areBlobsFinished atomic.Bool
 }
 
 // RunHost runs one host of a plan with an agreed start time. If the history

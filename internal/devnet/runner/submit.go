@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/devnet/history"
+	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/node/producer"
 )
@@ -36,20 +37,32 @@ func (r *runner) getScheduledBlock(blockIndex int) (scenario.Block, bool) {
 	return scenario.Block{}, false
 }
 
+func (r *runner) getOperatorToken() string {
+	if len(r.timeline.Tenants) > 0 {
+		return r.Plan.DeriveToken(plan.OperatorName)
+	}
+	return os.Getenv(producer.TokenVariable)
+}
+
+// newSubmitter returns a client of this host's producers.
+func (r *runner) newSubmitter(token string) (*client.Submitter, error) {
+	var standbyURLs []string
+	for _, standby := range r.listStandbys() {
+		standbyURLs = append(standbyURLs, standby.HTTP)
+	}
+	return client.NewSubmitter(r.findProducer().HTTP, client.SubmitterOptions{
+		Token: token, HTTPClient: httpClient, StandbyURLs: standbyURLs,
+		AllowPlaintextToken: true, // The producer runs on this host, whatever its address.
+	})
+}
+
 // submitBlocks submits each block at its time, however long earlier ones take.
 // A malicious producer follows the timeline by itself and records the outcomes.
 func (r *runner) submitBlocks(ctx context.Context) {
 	if !r.isProducerHost() {
 		return
 	}
-	var standbyURLs []string
-	for _, standby := range r.listStandbys() {
-		standbyURLs = append(standbyURLs, standby.HTTP)
-	}
-	submitter, err := client.NewSubmitter(r.findProducer().HTTP, client.SubmitterOptions{
-		Token: os.Getenv(producer.TokenVariable), HTTPClient: httpClient, StandbyURLs: standbyURLs,
-		AllowPlaintextToken: true, // The producer runs on this host, whatever its address.
-	})
+	submitter, err := r.newSubmitter(r.getOperatorToken())
 	if err != nil {
 		r.recordFailure(err)
 		return

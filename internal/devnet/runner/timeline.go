@@ -26,7 +26,7 @@ func (r *runner) runTimeline(ctx context.Context) {
 	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries,
 		func(ctx context.Context) { r.monitorHistory(ctx, printer, rebuilds) })
 	stopSampling := startTasks(ctx, r.sampleCostsPeriodically, r.sampleUsage, r.sampleRelaysAroundFaults)
-	stopSubmissions := startTasks(ctx, r.submitBlocks)
+	stopSubmissions := startTasks(ctx, r.submitBlocks, r.submitBlobs)
 
 	var measurements sync.WaitGroup
 	measurements.Go(func() { r.captureProfiles(ctx) })
@@ -69,7 +69,7 @@ func (r *runner) isSettled() bool {
 	if len(events) > 0 && !r.Start.HasPassed(events[len(events)-1].At+eventSettleTime) {
 		return false
 	}
-	if _, found := r.findBlock(len(r.timeline.Blocks) - 1); !found && len(r.timeline.Blocks) > 0 {
+	if _, found := r.findBlock(len(r.timeline.Blocks) - 1); !found && len(r.timeline.Blocks) > 0 || !r.areBlobsFinished.Load() {
 		return false
 	}
 	isOutstanding := func(block report.Block) bool {
@@ -108,6 +108,7 @@ func (r *runner) finishRun(ctx context.Context, rebuilds *rebuilder) {
 	if slices.Contains(r.timeline.Require, history.CheckNoBlockLost) {
 		r.scanBlocks(ctx)
 	}
+	r.scanBlobs(ctx)
 	r.recorder.Record(history.End{Interrupted: ctx.Err() != nil})
 	if ctx.Err() == nil {
 		r.recordFailure(r.measureLinkability(ctx))

@@ -39,12 +39,16 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 		RoundTrips: scenario.RoundTrips,
 		Settle:     scenario.Settle,
 
-		MaxClientCount: scenario.MaxClientCount,
+		MaxClientCount:      scenario.MaxClientCount,
+		TenantIntervalCount: scenario.TenantIntervalCount,
 	}
 	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
 		return nil, err
 	}
 	if err := addTables("block", scenario.Blocks, timeline.addBlocks); err != nil {
+		return nil, err
+	}
+	if err := addTables("tenant", scenario.Tenants, timeline.addTenant); err != nil {
 		return nil, err
 	}
 	if err := addTables("event", scenario.Events, timeline.addRepeatedEvents); err != nil {
@@ -53,8 +57,8 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 	if err := addTables("reader", scenario.Readers, timeline.addReads); err != nil {
 		return nil, err
 	}
-	if producers, _ := timeline.resolveGroups("producer"); timeline.Network.StandbyCount > 0 && slices.ContainsFunc(producers.ListNodes(), timeline.IsMalicious) {
-		return nil, errors.New("a scenario with a malicious producer cannot have standbys")
+	if producers, _ := timeline.resolveGroups("producer"); timeline.Network.StandbyCount+len(timeline.Tenants) > 0 && slices.ContainsFunc(producers.ListNodes(), timeline.IsMalicious) {
+		return nil, errors.New("a scenario with a malicious producer cannot have standbys or tenants")
 	}
 	slices.SortStableFunc(timeline.Events, func(left, right Event) int { return cmp.Compare(left.At, right.At) })
 	slices.SortStableFunc(timeline.Reads, func(left, right Read) int { return cmp.Compare(left.At, right.At) })

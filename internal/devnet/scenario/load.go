@@ -137,12 +137,15 @@ func (timeline *Timeline) labelBlocks(start, end Duration, label string) {
 
 // ResizeBlocks truncates or extends the block list to blockCount before the
 // timeline is shared. A timeline without events repeats its blocks; any other
-// gains honest blocks.
+// gains honest blocks. One that has only tenants lets them submit for blockCount intervals.
 func (timeline *Timeline) ResizeBlocks(blockCount int) error {
 	if err := checkRange("blocks", blockCount, 0, maxItemCount); err != nil {
 		return err
 	}
 	original := timeline.Blocks
+	if len(timeline.Tenants) > 0 && (len(original) == 0 || blockCount == 0) {
+		timeline.TenantIntervalCount, blockCount = blockCount, 0
+	}
 	timeline.Blocks = original[:min(blockCount, len(original))]
 	timeline.Reads = slices.DeleteFunc(timeline.Reads, func(read Read) bool { return read.BlockIndex >= blockCount })
 	for index := len(original); index < blockCount; index++ {
@@ -155,7 +158,7 @@ func (timeline *Timeline) ResizeBlocks(blockCount int) error {
 		}
 		timeline.Blocks = append(timeline.Blocks, block)
 	}
-	timeline.End = 0
+	timeline.End = timeline.getTenantEnd()
 	for _, block := range timeline.Blocks {
 		timeline.End = max(timeline.End, block.At)
 	}

@@ -45,6 +45,9 @@ type Scenario struct {
 	Blocks     []BlockSpec     `toml:"block"`
 	Events     []EventSpec     `toml:"event"`
 	Readers    []ReaderSpec    `toml:"reader"`
+	Tenants    []Tenant        `toml:"tenant"`
+	// TenantIntervalCount is the number of intervals for which the tenants submit.
+	TenantIntervalCount int `toml:"tenant_intervals"`
 }
 
 // Network holds the sizes that command-line flags may override.
@@ -188,6 +191,8 @@ func NewDefault() *Scenario {
 	return &Scenario{
 		Version: FormatVersion,
 		Settle:  Duration(15 * time.Second),
+
+		TenantIntervalCount: defaultIntervalCount,
 		Network: Network{
 			StorageCount: 12,
 			RelayCount:   6,
@@ -206,6 +211,7 @@ func Parse(content []byte) (*Scenario, error) { return NewDefault().Extend(conte
 func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed := new(*scenario)
 	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
+	parsed.Tenants = nil
 	parsed.Limits.VerdictP99 = nil // Decoding would write through the pointer into scenario.
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
@@ -213,6 +219,7 @@ func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed.Limits.VerdictP99 = cmp.Or(parsed.Limits.VerdictP99, scenario.Limits.VerdictP99)
 	parsed.Groups, parsed.Blocks = slices.Concat(scenario.Groups, parsed.Groups), slices.Concat(scenario.Blocks, parsed.Blocks)
 	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
+	parsed.Tenants = slices.Concat(scenario.Tenants, parsed.Tenants)
 	if parsed.Version != FormatVersion {
 		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
 	}

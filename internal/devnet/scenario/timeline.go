@@ -191,6 +191,9 @@ type Timeline struct {
 	Blocks     []Block         `json:"blocks,omitempty"`
 	Events     []Event         `json:"events,omitempty"`
 	Reads      []Read          `json:"reads,omitempty"`
+	Tenants    []Tenant        `json:"tenants,omitempty"`
+	// TenantIntervalCount is the number of intervals for which Tenants submit.
+	TenantIntervalCount int `json:"tenant_intervals,omitempty"`
 	// MaxClientCount is 0 if the scenario does not set it.
 	MaxClientCount int `json:"max_clients,omitempty"`
 	// End is the time of the last block, event or read.

@@ -52,23 +52,24 @@ func Run(ctx context.Context, config Config) error {
 
 func runRole(ctx context.Context, config Config, node scenario.Node) error {
 	role := config.Service.Key.Role
-	if isMalicious := config.Plan.Timeline.IsMalicious(node); isMalicious || role == roster.RoleProducer {
+	if config.Plan.Timeline.IsMalicious(node) {
 		runtime, err := service.Open(config.Service, role)
 		if err != nil {
 			return err
 		}
 		defer runtime.Close()
-		if isMalicious {
-			return runAdversary(ctx, runtime, config)
-		}
-		return producer.Run(ctx, runtime, producer.Options{})
+		return runAdversary(ctx, runtime, config)
 	}
 	host, err := service.OpenHost(config.Service, role)
 	if err != nil {
 		return err
 	}
 	defer host.Close()
-	if role == roster.RoleStorage {
+	switch role {
+	case roster.RoleProducer:
+		tokenPath, tenantsPath := config.Plan.GetTokenPaths()
+		return producer.RunHost(ctx, host, producer.Options{TokenFile: tokenPath, TenantsFile: tenantsPath})
+	case roster.RoleStorage:
 		return storage.RunHost(ctx, host, storage.Options{})
 	}
 	return relay.RunHost(ctx, host, config.Relay)

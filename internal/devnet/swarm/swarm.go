@@ -141,6 +141,9 @@ func (s *swarm) serve(ctx context.Context) error {
 
 // countRetainedBlocks returns the number of blocks that the timeline submits before the first one leaves retention.
 func (s *swarm) countRetainedBlocks() (blockCount int) {
+	if timeline := s.Plan.Timeline; len(timeline.Tenants) > 0 {
+		blockCount = min(timeline.TenantIntervalCount, int(s.getRetention()/time.Duration(timeline.Network.Interval))) + 1
+	}
 	for _, block := range s.Plan.Timeline.Blocks {
 		if time.Duration(block.At) <= s.getRetention() {
 			blockCount++

@@ -72,7 +72,7 @@ func parseBlockSelector(request *http.Request, otherNames ...string) (selector b
 		return selector, err
 	}
 	if selector.height, err = strconv.ParseUint(request.PathValue("height"), 10, 64); err != nil || selector.height == 0 || selector.height > header.MaxHeight {
-		return selector, fmt.Errorf("height %.40q is not an integer in [1, %d]", request.PathValue("height"), uint64(header.MaxHeight))
+		return selector, fmt.Errorf("height %.40q is not an integer in [1, %d]", request.PathValue("height"), header.MaxHeight)
 	}
 	if selector.isAwaited, err = strconv.ParseBool(cmp.Or(query.Get("wait"), "false")); err != nil {
 		return selector, fmt.Errorf("wait is %.40q, expected true or false", query.Get("wait"))

@@ -181,7 +181,7 @@ func TestReaderRefusesEveryChangeOfAReply(t *testing.T) {
 			"omitted last blob":  func(list *blob.List) { list.Blobs = list.Blobs[:2] },
 			"added blob":         func(list *blob.List) { list.Blobs = append(list.Blobs, list.Blobs[0]) },
 			"swapped data":       func(list *blob.List) { list.Blobs[0].Data, list.Blobs[1].Data = list.Blobs[1].Data, list.Blobs[0].Data },
-			"moved boundary":     func(list *blob.List) { list.Blobs[0].Data, list.Blobs[1].Data = []byte("firsto"), []byte("ther") },
+			"moved boundary":     func(list *blob.List) { list.Blobs[0].Data, list.Blobs[1].Data = []byte("firstot"), []byte("her") },
 			"changed byte":       func(list *blob.List) { list.Blobs[2].Data[1499]++ },
 			"changed offset":     func(list *blob.List) { list.Blobs[1].Offset++ },
 			"malformed index":    func(list *blob.List) { list.Blobs, list.IsIndexMalformed, list.Proof = nil, true, absent.Proof },

@@ -44,7 +44,7 @@ func (s *server) handleBlob(writer http.ResponseWriter, request *http.Request, c
 
 // submitBlob charges the caller's quota only for the bytes that it adds to a block.
 func (s *server) submitBlob(writer http.ResponseWriter, request *http.Request, submission blobRequest) (_ packer.Receipt, err error) {
-	ctx, arrivedAt := request.Context(), time.Now()
+	ctx := request.Context()
 	if submission.Key, err = parseIdempotencyKey(request.Header, func(header.KeyDigest) bool { return false }); err != nil {
 		return packer.Receipt{}, err
 	}
@@ -74,7 +74,7 @@ func (s *server) submitBlob(writer http.ResponseWriter, request *http.Request, s
 	}
 	result, err := s.packer.Submit(ctx, upload, submission.Submission)
 	if result.Block != nil {
-		s.recordBlock(writer, result.Block, arrivedAt)
+		s.recordBlock(writer, result.Block, result.SealedAt)
 	}
 	if result.IsAdded {
 		addedLength = length

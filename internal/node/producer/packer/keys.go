@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/protocol/blob"
@@ -19,6 +20,8 @@ type indexedBlock struct {
 	blocklog.ID
 	keys      []header.KeyDigest
 	isEvicted bool
+	// sealedAt is zero for the block of an earlier process.
+	sealedAt time.Time
 	// confirmation holds an element while a submission confirms the block, and from its success on, which closes confirmed.
 	confirmation chan struct{}
 	confirmed    chan struct{}

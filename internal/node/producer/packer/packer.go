@@ -45,8 +45,8 @@ type Packer struct {
 	indexes *indexStore
 	// arrived signals that a blob was queued.
 	arrived chan struct{}
-	// nextPartialTime is when the sustained rate admits a block that is not full. Only Run uses it.
-	nextPartialTime time.Time
+	// sealedAt is when the latest block took its blobs, and nextPartialTime when the sustained rate admits one that is not full. Only Run uses them.
+	sealedAt, nextPartialTime time.Time
 
 	mutex  sync.Mutex
 	queues queueSet
@@ -161,7 +161,8 @@ func (p *Packer) appendBlock(term sequencer.Term, requiredLength int) {
 		if sealed = p.takeBlobs(p.getLimits().getCapacity(requiredLength, admittedLength)); len(sealed) == 0 {
 			return nil
 		}
-		p.nextPartialTime = time.Now().Add(p.config.Sequencer.GetNetwork().MinBlockInterval)
+		p.sealedAt = time.Now()
+		p.nextPartialTime = p.sealedAt.Add(p.config.Sequencer.GetNetwork().MinBlockInterval)
 		parts = [][]byte{nil}
 		for _, pending := range sealed {
 			index, parts = append(index, pending.entry), append(parts, pending.upload.data)
@@ -180,6 +181,14 @@ func (p *Packer) appendBlock(term sequencer.Term, requiredLength int) {
 func (p *Packer) takeBlobs(capacity int) []*pendingBlob {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	maxBlockLength := p.getLimits().maxLength // An epoch may have lowered it since a blob was queued.
+	for _, q := range p.queues {
+		for len(q.blobs) > 0 && getSoleLength(q.blobs[0].entry) > maxBlockLength {
+			oversized := q.blobs[0]
+			p.queues.removeBlob(oversized)
+			p.finishLocked(oversized, nil, newTooLargeError(int64(oversized.entry.Length), blob.GetMaxLength(oversized.entry.Namespace, maxBlockLength)))
+		}
+	}
 	taken := p.queues.takeBlobs(capacity, time.Now())
 	slices.SortStableFunc(taken, func(left, right *pendingBlob) int { return compareNamespaces(left.entry, right.entry) })
 	return taken
@@ -196,6 +205,7 @@ func (p *Packer) finishSealing(sealed []*pendingBlob, index blob.Index, block *b
 	var indexed *indexedBlock
 	if block != nil {
 		indexed = p.addBlockLocked(block.ID, index)
+		indexed.sealedAt = p.sealedAt
 	}
 	for position, pending := range sealed {
 		pending.entry.Offset = index[position].Offset

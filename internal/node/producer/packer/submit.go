@@ -38,6 +38,8 @@ type Result struct {
 	// Receipt and Block are zero unless the blob has a height that a retry would join.
 	Receipt
 	Block *blocklog.Block
+	// SealedAt is when Block took its blobs, or zero if an earlier process sealed it.
+	SealedAt time.Time
 	// IsAdded means that this submission has added bytes that are, or may still get, in a block.
 	IsAdded bool
 }
@@ -166,7 +168,7 @@ func (p *Packer) confirmBlob(ctx context.Context, pending *pendingBlob, submissi
 	if current.Err != nil {
 		return Result{}, current.Err
 	}
-	result := Result{Receipt: Receipt{block.ID, pending.entry.Offset, pending.entry.Length}, Block: block}
+	result := Result{Receipt: Receipt{block.ID, pending.entry.Offset, pending.entry.Length}, Block: block, SealedAt: pending.block.sealedAt}
 	if err == nil && submission.PrepareReply != nil {
 		err = submission.PrepareReply(ctx, current.Header)
 	}
