@@ -11,6 +11,7 @@ import (
 	"flag"
 	"io"
 	"math/big"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,7 @@ import (
 var (
 	l2BlockCount = flag.Int("l2-blocks", 100, "number of L2 blocks of 99,000 random bytes")
 	devnetFlags  = flag.String("devnet-flags", "", "further flags of dasnet devnet")
+	roundTrip    = flag.Duration("round-trip", 0, "round trip that a proxy adds between op-batcher and the producer")
 )
 
 var l1Head = &types.Header{Number: big.NewInt(1), BaseFee: big.NewInt(1)}
@@ -77,7 +79,12 @@ func (s sequencer) SyncStatus(context.Context) (*eth.SyncStatus, error) {
 type baseChain struct {
 	txmgr.TxManager
 	batcher.L1Client
-	calldata chan []byte
+	posts chan postedCalldata
+}
+
+type postedCalldata struct {
+	calldata []byte
+	time     time.Time
 }
 
 func (baseChain) HeaderByNumber(context.Context, *big.Int) (*types.Header, error) {
@@ -90,17 +97,17 @@ func (baseChain) From() common.Address { return common.Address{} }
 func (baseChain) IsClosed() bool { return false }
 
 func (b baseChain) SendAsync(_ context.Context, candidate txmgr.TxCandidate, responses chan txmgr.SendResponse) {
-	b.calldata <- candidate.TxData
+	b.posts <- postedCalldata{candidate.TxData, time.Now()}
 	responses <- txmgr.SendResponse{Receipt: &types.Receipt{BlockNumber: l1Head.Number, BlockHash: l1Head.Hash()}}
 }
 
 // startBatcher runs op-batcher's driver with the settings of docs/op-stack.md, and returns the calldata that it posts.
-func startBatcher(t *testing.T, config *rollup.Config, l2 sequencer, producerAddress string) <-chan []byte {
+func startBatcher(t *testing.T, config *rollup.Config, l2 sequencer, producerAddress string) <-chan postedCalldata {
 	channelConfig := batcher.ChannelConfig{
 		SeqWindowSize: 3600, ChannelTimeout: 50, MaxFrameSize: maxFrameLength - 1, TargetNumFrames: 1,
 	}
 	channelConfig.InitCompressorConfig(1, compressor.ShadowKind, derive.Zlib)
-	l1 := baseChain{calldata: make(chan []byte, len(l2.blocks))}
+	l1 := baseChain{posts: make(chan postedCalldata, len(l2.blocks))}
 	driver := batcher.NewBatchSubmitter(batcher.DriverSetup{
 		Log: discardLogger, Metr: metrics.NoopMetrics, RollupConfig: config, ChannelConfig: channelConfig,
 		Txmgr: l1, L1Client: l1, EndpointProvider: l2, AltDA: newClient(producerAddress),
@@ -111,7 +118,7 @@ func startBatcher(t *testing.T, config *rollup.Config, l2 sequencer, producerAdd
 	})
 	requireNoError(t, driver.StartBatchSubmitting())
 	t.Cleanup(func() { requireNoError(t, driver.StopBatchSubmitting(t.Context())) })
-	return l1.calldata
+	return l1.posts
 }
 
 // decodeBatches returns the batches in a channel of one frame.
@@ -130,23 +137,29 @@ func decodeBatches(t *testing.T, frame derive.Frame) (batches []*derive.Singular
 	}
 }
 
-func TestBatcherOutputIsDerivedInOrder(t *testing.T) {
-	network, config := startDevnet(t, strings.Fields(*devnetFlags)...), new(rollup.Config)
-	gatewayAddress, _ := network.startGateway(t)
-	l2 := newSequencer(t, config)
-	posted := startBatcher(t, config, l2, network.getProducerAddress())
+// batcherRun is one rollup whose batcher is running.
+type batcherRun struct {
+	l2     sequencer
+	posted <-chan postedCalldata
+}
 
+func startRollup(t *testing.T, producerAddress string) batcherRun {
+	config := new(rollup.Config)
+	l2 := newSequencer(t, config)
+	return batcherRun{l2, startBatcher(t, config, l2, producerAddress)}
+}
+
+// deriveChain requires that the posted commitments yield the rollup's blocks in order, and returns them.
+func (r batcherRun) deriveChain(t *testing.T, gatewayAddress string) (posts []postedCalldata) {
 	const blocksPerChannel = 10 // The last channel stays open.
-	var postTimes []time.Time
-	for expected := l2.blocks[1:]; len(expected) > blocksPerChannel; {
-		var calldata []byte
+	for expected := r.l2.blocks[1:]; len(expected) > blocksPerChannel; {
 		select {
-		case calldata = <-posted:
-			postTimes = append(postTimes, time.Now())
+		case post := <-r.posted:
+			posts = append(posts, post)
 		case <-time.After(time.Minute):
 			t.Fatalf("timeout with %d L2 blocks not posted", len(expected))
 		}
-		frames, err := deriveFrames(t.Context(), gatewayAddress, batchInbox{calldata})
+		frames, err := deriveFrames(t.Context(), gatewayAddress, batchInbox{posts[len(posts)-1].calldata})
 		if err != nil || len(frames) != 1 {
 			t.Fatalf("derivation returned %d frames and error %v, expected 1 frame", len(frames), err)
 		}
@@ -157,7 +170,82 @@ func TestBatcherOutputIsDerivedInOrder(t *testing.T) {
 			expected = expected[1:]
 		}
 	}
-	sustained := postTimes[len(postTimes)/2:] // after the network's burst
-	t.Logf("%d frames, and in the second half one per %v", len(postTimes),
-		sustained[len(sustained)-1].Sub(sustained[0])/time.Duration(max(1, len(sustained)-1)))
+	sustained := posts[len(posts)/2:]
+	t.Logf("%d frames, and in the second half one per %v", len(posts),
+		sustained[len(sustained)-1].time.Sub(sustained[0].time)/time.Duration(max(1, len(sustained)-1)))
+	return posts
+}
+
+func TestBatcherOutputIsDerivedInOrder(t *testing.T) {
+	network := startDevnet(t, strings.Fields(*devnetFlags)...)
+	gatewayAddress, _ := network.startGateway(t)
+	startRollup(t, startDelayProxy(t, network.getProducerAddress(), *roundTrip)).deriveChain(t, gatewayAddress)
+}
+
+func TestSeveralBatchersShareBlocks(t *testing.T) {
+	const rollupCount = 4
+	network := startDevnet(t, "--blocks", "2", "--interval", "10m") // This gives the network the default rate limits.
+	gatewayAddress, _ := network.startGateway(t)
+	var rollups []batcherRun
+	for range rollupCount {
+		rollups = append(rollups, startRollup(t, network.getProducerAddress()))
+	}
+	frameCount, heights := 0, map[string]bool{}
+	for _, run := range rollups {
+		for _, post := range run.deriveChain(t, gatewayAddress) {
+			frameCount, heights[string(post.calldata[heightOffset:blockLengthOffset])] = frameCount+1, true
+		}
+	}
+	if t.Logf("%d frames in %d blocks", frameCount, len(heights)); 2*len(heights) > frameCount {
+		t.Errorf("%d frames took %d blocks, expected at most half as many", frameCount, len(heights))
+	}
+}
+
+// startDelayProxy returns the address of a proxy of target that delays each direction by half of roundTrip. It has no congestion control.
+func startDelayProxy(t *testing.T, target string, roundTrip time.Duration) string {
+	if roundTrip == 0 {
+		return target
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			server, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = client.Close()
+				continue
+			}
+			go copyWithDelay(server, client, roundTrip/2)
+			go copyWithDelay(client, server, roundTrip/2)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+	type segment struct {
+		data    []byte
+		dueTime time.Time
+	}
+	segments := make(chan segment, 1024)
+	go func() {
+		defer destination.Close()
+		for next := range segments {
+			time.Sleep(time.Until(next.dueTime))
+			_, _ = destination.Write(next.data)
+		}
+	}()
+	defer close(segments)
+	for {
+		buffer := make([]byte, 64<<10)
+		count, err := source.Read(buffer)
+		if segments <- (segment{buffer[:count], time.Now().Add(delay)}); err != nil {
+			return
+		}
+	}
 }

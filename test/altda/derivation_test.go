@@ -22,7 +22,8 @@ const (
 	typeOffset           = 1
 	layerOffset          = 2
 	versionOffset        = 3
-	headerOffset         = 4
+	rangeOffset          = 4
+	headerOffset         = rangeOffset + 8
 	networkIDOffset      = headerOffset + 1
 	epochOffset          = headerOffset + 33
 	heightOffset         = headerOffset + 37
@@ -121,6 +122,11 @@ func listInvalidCalldata(valid, other []byte) map[string][]byte {
 		"KeccakType":               replaceBytes(typeOffset, 0)[:layerOffset+32],
 		"LayerByteOfNoLayer":       replaceBytes(layerOffset, 0xab),
 		"OtherVersion":             flipBit(versionOffset),
+		"UnknownVersion":           replaceBytes(versionOffset, 4),
+		"EmptyRange":               replaceBytes(rangeOffset+4, 0, 0, 0, 0),
+		"RangeBeyondBlock":         replaceBytes(rangeOffset+4, valid[blockLengthOffset:rowRootOffset]...),
+		"RangeOverflows":           replaceBytes(rangeOffset, 0xff, 0xff, 0xff, 0xff),
+		"RangeOmitted":             slices.Concat(valid[:rangeOffset], valid[headerOffset:]),
 		"OtherHeaderVersion":       flipBit(headerOffset),
 		"OtherNetwork":             flipBit(networkIDOffset),
 		"EpochZero":                replaceBytes(epochOffset, 0, 0, 0, 0),
