@@ -32,6 +32,7 @@ func Listen(address string, maxConnectionCount int, countDrop func(reason string
 	if err != nil {
 		return nil, err
 	}
+	delayFirstAcknowledgement(listener.(syscall.Conn))
 	return newQuotaListener(listener, maxConnectionCount, countDrop), nil
 }
 

@@ -16,6 +16,16 @@ func limitRetransmissions(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// delayFirstAcknowledgement lets the answer to an accepted connection's first request acknowledge it, which saves a packet.
+// The kernel resets the option when a socket begins to listen.
+func delayFirstAcknowledgement(listener syscall.Conn) {
+	if socket, err := listener.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		})
+	}
+}
+
 // LimitUnsentBytes makes the writes to the connection of a request's ctx return at the rate of its client.
 // By default a blocked write waits until a third of a buffer of megabytes has drained, which a Budget takes for a stall.
 func LimitUnsentBytes(ctx context.Context) {

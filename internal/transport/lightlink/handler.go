@@ -26,6 +26,9 @@ type HandlerOptions struct {
 	CountDrop func(reason string)
 	// WaitForTurn, if set, precedes the public-key operations of each handshake. A result above 0 refuses the light node for that long.
 	WaitForTurn func(remoteAddress string, isStandby bool) (retryDelay time.Duration)
+	// SendsGreeting is set if each epoch's serve function writes at once. The answer to the hello then
+	// waits for its first Write or Read, so that both share one packet.
+	SendsGreeting bool
 	// ListLinks, if set, returns the encoded links that follow afterEpoch, in order. The handler does not modify them.
 	ListLinks func(afterEpoch uint32) [][]byte
 }
@@ -169,7 +172,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		h.options.CountDrop("client_mismatch")
 		answer = []byte{statusInvalidHello}
 	}
-	if socket.writeMessageAfter(response, answer) != nil || err != nil || socket.stream.startTimeout(h.options.IdleTimeout) != nil {
+	socket.queueMessageAfter(response, answer)
+	if err != nil || !h.options.SendsGreeting {
+		err = cmp.Or(socket.stream.flushPending(), err)
+	}
+	if err != nil || socket.stream.startTimeout(h.options.IdleTimeout) != nil {
 		socket.close()
 		return
 	}
@@ -229,7 +236,7 @@ func sendMessages(writer http.ResponseWriter, request *http.Request, messages ..
 	}
 	defer socket.close()
 	for _, message := range messages {
-		if socket.writeMessageAfter(response, message) != nil {
+		if socket.queueMessageAfter(response, message); socket.stream.flushPending() != nil {
 			return
 		}
 		response = nil

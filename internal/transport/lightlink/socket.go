@@ -146,11 +146,9 @@ func (s *nativeSocket) writeMessage(buffer []byte) error {
 	return removeAddresses(err)
 }
 
-// writeMessageAfter sends prefix and the frame of message in one write.
-func (s *nativeSocket) writeMessageAfter(prefix, message []byte) error {
-	frame := s.encodeFrame(slices.Concat(make([]byte, maxHeaderSize), message))
-	_, err := s.stream.Write(append(prefix, frame...))
-	return removeAddresses(err)
+// queueMessageAfter makes the next write begin with prefix and the frame of message. It must not overlap other calls.
+func (s *nativeSocket) queueMessageAfter(prefix, message []byte) {
+	s.stream.pending.Store(new(append(prefix, s.encodeFrame(slices.Concat(make([]byte, maxHeaderSize), message))...)))
 }
 
 // encodeFrame turns the message buffer[maxHeaderSize:] into a frame in place, and returns that suffix of buffer.

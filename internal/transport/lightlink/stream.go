@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,8 @@ type stream struct {
 	conn net.Conn
 	// writeMutex is needed because the reading goroutine writes pong frames.
 	writeMutex sync.Mutex
+	// pending, unless it is nil, holds frames that precede the next Write or Read.
+	pending atomic.Pointer[[]byte]
 
 	// The remaining fields belong to the reading goroutine.
 	idleTimeout   time.Duration
@@ -29,6 +32,9 @@ type stream struct {
 
 // Read enforces maxResponseSize during a light node's upgrade, and idleTimeout.
 func (s *stream) Read(buffer []byte) (int, error) {
+	if err := s.flushPending(); err != nil {
+		return 0, err
+	}
 	for {
 		count, err := s.conn.Read(buffer)
 		if s.isUpgrading {
@@ -45,16 +51,28 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	}
 }
 
-// Write sends whole frames within writeTimeout.
+func (s *stream) flushPending() (err error) {
+	if s.pending.Load() != nil {
+		_, err = s.Write(nil)
+	}
+	return err
+}
+
+// Write sends the pending frames and frames, which are whole ones, within writeTimeout.
 func (s *stream) Write(frames []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
+	var prefix []byte
+	if pending := s.pending.Swap(nil); pending != nil {
+		prefix = *pending
+		frames = append(prefix, frames...)
+	}
 	count, err := s.conn.Write(frames)
 	_ = s.conn.SetWriteDeadline(time.Time{}) // An expiring deadline would wake an idle process.
-	return count, err
+	return max(count-len(prefix), 0), err
 }
 
 // close omits the closure alert of every TLS layer, because its write can block.

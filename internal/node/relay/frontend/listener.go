@@ -127,7 +127,7 @@ func GetListenAddress(lightURL string, options Options) (string, error) {
 // listLinks is lightlink.HandlerOptions.ListLinks.
 func NewPort(countDrop func(reason string), listLinks func(afterEpoch uint32) [][]byte) *lightlink.Handler {
 	return lightlink.NewEmptyHandler(lightlink.HandlerOptions{
-		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: countDrop, ListLinks: listLinks,
+		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: countDrop, ListLinks: listLinks, SendsGreeting: true,
 		WaitForTurn: newHandshakeQueue(goruntime.GOMAXPROCS(0)).waitForTurn,
 	})
 }
