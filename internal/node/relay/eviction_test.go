@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -20,6 +21,7 @@ func TestRelayEvictsConnectionsThatDoNotReadAndServesTheOthers(t *testing.T) {
 			conn, err := lightlink.Dial(t.Context(), c.Network, 0, c.Dial)
 			c.RequireNoError(err)
 			t.Cleanup(func() { _ = conn.Close() })
+			c.RequireNoError(conn.Write(lightproto.Append(nil, &lightproto.Poll{}))) // The write of its answer blocks.
 		}
 		time.Sleep(time.Second)
 		relays[0].FillStandbyOutboxes(queueSize)

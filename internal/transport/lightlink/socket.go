@@ -143,6 +143,9 @@ func appendPayload(buffer *messageBuffer, payload io.Reader, maxSize int) error 
 
 func (s *nativeSocket) writeMessage(buffer []byte) error {
 	_, err := s.stream.Write(s.encodeFrame(buffer))
+	if s.side.ServerSide() {
+		delayAcknowledgements(s.stream.conn)
+	}
 	return removeAddresses(err)
 }
 

@@ -76,13 +76,14 @@ func (s *stream) Write(frames []byte) (int, error) {
 }
 
 // close omits the closure alert of every TLS layer, because its write can block.
-func (s *stream) close() {
-	conn := s.conn
+func (s *stream) close() { _ = removeTLS(s.conn).Close() }
+
+// removeTLS returns the connection below all TLS layers of conn.
+func removeTLS(conn net.Conn) net.Conn {
 	for {
 		tlsConn, isTLS := conn.(*tls.Conn)
 		if !isTLS {
-			_ = conn.Close()
-			return
+			return conn
 		}
 		conn = tlsConn.NetConn()
 	}
