@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -16,8 +15,8 @@ const (
 	// A relay with more standbys than maxStandbyWriteRate per second allows takes up to maxStandbySpread. Each light node
 	// has 11 standbys, so these writes are most of the cost of a series of mis-encoded blocks, which then share them.
 	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
-	// Without earlier writes to share, the rate is isolatedRateFactor times as high, so that they end before the next block.
-	isolatedRateFactor = 2
+	// Between blocks, and unless the evidence is part of a series, the rate is idleRateFactor times as high.
+	idleRateFactor = 2
 	// It writes to at least minBroadcastWriteCount connections per broadcastInterval.
 	minBroadcastWriteCount, broadcastInterval = 64, 50 * time.Millisecond
 )
@@ -26,6 +25,8 @@ const (
 // postpone it. The message is queued at once, so it joins any write that is already scheduled.
 func (f *Frontend) Broadcast(evidence lightproto.Message) {
 	message := outbox.EncodeShared(evidence)
+	previousAt := f.broadcastAt.Swap(new(time.Now()))
+	isIsolated := previousAt == nil || time.Since(*previousAt) >= maxStandbySpread
 	var subscribed, standby []*client
 	standbyCount := 0
 	f.clients.visitClients(func(c *client, requestedAt time.Time) {
@@ -38,29 +39,32 @@ func (f *Frontend) Broadcast(evidence lightproto.Message) {
 	})
 	go func() {
 		// Even a relay without subscribers lets entries go first, so that a node asks only its entry for a proof.
-		if f.spreadWrites(subscribed, subscriberSpread); len(subscribed) == 0 {
+		if f.spreadWrites(subscribed, subscriberSpread, false); len(subscribed) == 0 {
 			timing.Sleep(f.sessionContext, broadcastInterval)
 		}
-		spread := time.Duration(standbyCount) * time.Second / maxStandbyWriteRate
-		if len(standby) == standbyCount {
-			spread /= isolatedRateFactor
-		}
-		spread = min(max(standbySpread, spread), maxStandbySpread)
+		spread := min(max(standbySpread, time.Duration(standbyCount)*time.Second/maxStandbyWriteRate), maxStandbySpread)
 		// The writes that are already scheduled come first, so that together they keep the rate.
 		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, maxStandbyWriteRate))
 		if delay == 0 || timing.Sleep(f.sessionContext, delay) {
-			f.spreadWrites(standby, max(spread-delay, broadcastInterval))
+			f.spreadWrites(standby, max(spread-delay, broadcastInterval), isIsolated && spread > standbySpread)
 		}
 	}()
 }
 
-// spreadWrites flushes the outboxes of clients at an even rate within maxDuration. A late step does not delay the later ones.
-func (f *Frontend) spreadWrites(clients []*client, maxDuration time.Duration) {
-	stepAt := time.Now()
-	for group := range slices.Chunk(clients, max(minBroadcastWriteCount, 1+len(clients)/int(maxDuration/broadcastInterval))) {
-		for _, c := range group {
-			c.isFlushScheduled.Store(false)
-			c.outbox.StartFlush()
+// spreadWrites flushes the outboxes of clients no later than an even rate within maxDuration would. A late step does not delay the later ones.
+// If mayLead is set, it gets ahead of that schedule while no block is being delivered, and gives the lead to the next block.
+func (f *Frontend) spreadWrites(clients []*client, maxDuration time.Duration, mayLead bool) {
+	groupSize := max(minBroadcastWriteCount, 1+len(clients)/int(maxDuration/broadcastInterval))
+	stepAt, dueCount, writtenCount := time.Now(), 0, 0
+	for writtenCount < len(clients) {
+		dueCount += groupSize
+		endIndex := max(dueCount, writtenCount)
+		if mayLead && !f.isDelivering() {
+			endIndex = writtenCount + idleRateFactor*groupSize
+		}
+		for ; writtenCount < min(endIndex, len(clients)); writtenCount++ {
+			clients[writtenCount].isFlushScheduled.Store(false)
+			clients[writtenCount].outbox.StartFlush()
 		}
 		stepAt = stepAt.Add(broadcastInterval)
 		if delay := time.Until(stepAt); delay > 0 && !timing.Sleep(f.sessionContext, delay) {
@@ -68,6 +72,8 @@ func (f *Frontend) spreadWrites(clients []*client, maxDuration time.Duration) {
 		}
 	}
 }
+
+func (f *Frontend) isDelivering() bool { return f.getHead() > f.deliveredHeight.Load() }
 
 // SendSelected writes the result of selectMessages to each connection at once. subscribedAt is the time since
 // which the node has wanted this relay as its entry, whether or not it was accepted, and zero for a standby.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,15 @@ func (c *noticeConn) Write(data []byte) error {
 	})
 }
 
+func newBroadcastFrontend(t *testing.T, standbyCount int, getHead func() uint64) (*Frontend, []noticeConn) {
+	f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead}, outbox.NewLimit(nil)
+	conns := make([]noticeConn, standbyCount)
+	for index := range conns {
+		f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
+	}
+	return f, conns
+}
+
 func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 	const fraudCount = 16
 	for _, test := range []struct {
@@ -33,11 +43,7 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 		maxDelay                        time.Duration
 	}{{1000, fraudCount, time.Second}, {8600, 7, 4 * time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
-			f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context()}, outbox.NewLimit(nil)
-			conns := make([]noticeConn, test.standbyCount)
-			for index := range conns {
-				f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
-			}
+			f, conns := newBroadcastFrontend(t, test.standbyCount, func() uint64 { return 0 })
 			var broadcastTimes []time.Time
 			for height := range uint64(fraudCount) {
 				if height >= roster.DefaultBurstBlockCount {
@@ -64,21 +70,28 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 	}
 }
 
-func TestIsolatedFraudReachesManyStandbysBeforeTheNextBlock(t *testing.T) {
+func TestWritesToStandbysLeadBetweenBlocksAndYieldOnlyThatLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const standbyCount, maxDelay = 8600, 2200 * time.Millisecond
-		f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context()}, outbox.NewLimit(nil)
-		conns := make([]noticeConn, standbyCount)
-		for index := range conns {
-			f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
-		}
+		const standbyCount = 8600
+		var head atomic.Uint64
+		f, conns := newBroadcastFrontend(t, standbyCount, head.Load)
 		f.Broadcast(&lightproto.FraudNotice{Height: 1, ProofSize: 1})
-		time.Sleep(maxDelay)
-		synctest.Wait()
-		for index := range conns {
-			if conns[index].writeCount != 1 {
-				t.Errorf("standby %d has had %d writes after %v, expected 1", index, conns[index].writeCount, maxDelay)
-				break
+		time.Sleep(time.Millisecond) // No step coincides with a count.
+		// The block of the second phase is never delivered. An even rate would write a quarter in each second.
+		for _, phase := range []struct {
+			head                   uint64
+			duration               time.Duration
+			minPercent, maxPercent int
+		}{{0, time.Second, 48, 52}, {2, 900 * time.Millisecond, 48, 52}, {2, 1100 * time.Millisecond, 73, 77}, {2, time.Second, 100, 100}} {
+			head.Store(phase.head)
+			time.Sleep(phase.duration)
+			synctest.Wait()
+			writeCount := 0
+			for index := range conns {
+				writeCount += conns[index].writeCount
+			}
+			if percent := 100 * writeCount / standbyCount; percent < phase.minPercent || percent > phase.maxPercent {
+				t.Errorf("%d%% of the writes after phase %+v", percent, phase)
 			}
 		}
 		time.Sleep(time.Minute)

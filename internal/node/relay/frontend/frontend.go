@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
@@ -41,11 +42,14 @@ type Frontend struct {
 	replica  *dispersal.Replica
 	catalog  *catalog.Catalog
 	handlers Handlers
+	// getHead returns the highest height with a joint certificate.
+	getHead func() uint64
 
 	clients     *clientTable
 	monitors    *monitorTable
 	gapQueries  missingHeightsQueries
 	outboxLimit *outbox.Limit
+	broadcastAt atomic.Pointer[time.Time] // Of the last evidence.
 
 	isReady                       atomic.Bool
 	oldestHeight, deliveredHeight atomic.Uint64
@@ -58,7 +62,7 @@ type Frontend struct {
 // New returns a Frontend that is not ready, and registers its metrics.
 func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.Catalog, handlers Handlers) *Frontend {
 	f := &Frontend{
-		runtime: runtime, replica: replica, catalog: records, handlers: handlers,
+		runtime: runtime, replica: replica, catalog: records, handlers: handlers, getHead: replica.Ledger().JointHead,
 		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
 		outboxLimit: outbox.NewLimit(func() { runtime.CountDrop("client_not_reading") }),
 	}
@@ -130,9 +134,6 @@ func (f *Frontend) Dismiss(count int) { f.clients.dismiss(count) }
 
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }
-
-// getHead returns the highest height with a joint certificate.
-func (f *Frontend) getHead() uint64 { return f.replica.Ledger().JointHead() }
 
 // getKnownHeights returns the heights whose records are complete. A relay that is
 // catching up may lack any record, and one that fills a gap lacks the oldest ones.
