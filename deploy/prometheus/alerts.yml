@@ -15,6 +15,12 @@ groups:
             == label_replace(last_over_time({__name__=~"dasnet_.+_total"}[30m] offset 5m), "counter", "$1", "__name__", "(.+)")
             unless on (job, instance) time() - process_start_time_seconds < 300
           )
+      # The servers that no started epoch has reached yet, or that have left. They get no blocks and no light nodes.
+      - record: dasnet:outside_roster
+        expr: |
+          max by (job, instance) (
+            dasnet_membership{state!="member"} == 1 or dasnet_epoch_started < dasnet_epoch_latest and dasnet_ledger_head == 0
+          )
 
   - name: dasnet-servers
     rules:
@@ -25,7 +31,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: DasnetNodeNotReady
-        expr: dasnet_ready == 0
+        expr: dasnet_ready == 0 unless on (job, instance) dasnet_membership{state=~"waiting|retired"} == 1
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -40,10 +46,22 @@ groups:
         expr: |
           max by (job) (dasnet_ledger_head offset 90s or dasnet_light_head offset 90s)
           - on (job) group_right dasnet_ledger_head > 10
+          unless on (job, instance) dasnet:outside_roster
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is at least {{ $value }} heights behind"
+      - alert: DasnetTransitionStalled
+        expr: dasnet_transition_pending == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no link for an endorsed proposal; blocks stop at its first height"
+      - alert: DasnetServerRetired
+        expr: dasnet_membership{state="retired"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has left the network and retains no block; switch it off"
       - alert: DasnetQuorumMarginExhausted
         expr: dasnet_quorum_margin <= 0
         for: 2m
@@ -187,7 +205,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has too little spare CPU time for a failover or a burst"
       - alert: DasnetRelayLostClients
-        expr: dasnet_relay_clients == 0 and max_over_time(dasnet_relay_clients[1d]) >= 3
+        expr: dasnet_relay_clients == 0 and max_over_time(dasnet_relay_clients[1d]) >= 3 unless on (job, instance) dasnet:outside_roster
         for: 5m
         labels: { severity: warning }
         annotations:

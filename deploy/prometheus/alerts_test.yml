@@ -249,3 +249,44 @@ tests:
           - exp_labels: { job: dasnet, instance: relay, severity: warning }
             exp_annotations:
               summary: relay has 1400 light nodes, and would refuse some if a third of the relays failed
+
+  - name: a transition, in which one server leaves, one joins, one lags and one has no link
+    interval: 15s
+    input_series:
+      - series: dasnet_ledger_head{job="dasnet", instance="member"}
+        values: 100+4x80
+      - series: dasnet_ledger_head{job="dasnet", instance="lagging"}
+        values: 100x80
+      - series: dasnet_transition_pending{job="dasnet", instance="lagging"}
+        values: 1x80
+      - series: dasnet_ledger_head{job="dasnet", instance="leaving"}
+        values: 100x80
+      - series: dasnet_membership{job="dasnet", instance="leaving", state="retiring"}
+        values: 1x80
+      - series: dasnet_ledger_head{job="dasnet", instance="joining"}
+        values: 0x80
+      - series: dasnet_epoch_started{job="dasnet", instance="joining"}
+        values: 1x80
+      - series: dasnet_epoch_latest{job="dasnet", instance="joining"}
+        values: 2x80
+      - series: dasnet_ready{job="dasnet", instance="left"}
+        values: 0x80
+      - series: dasnet_membership{job="dasnet", instance="left", state="retired"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: DasnetNodeNotReady, eval_time: 15m }
+      - alertname: DasnetHeadBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: lagging, severity: warning }
+            exp_annotations: { summary: lagging is at least 216 heights behind }
+      - alertname: DasnetTransitionStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: lagging, severity: critical }
+            exp_annotations: { summary: lagging has no link for an endorsed proposal; blocks stop at its first height }
+      - alertname: DasnetServerRetired
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: dasnet, instance: left, state: retired, severity: warning }
+            exp_annotations: { summary: left has left the network and retains no block; switch it off }

@@ -12,6 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -36,6 +39,8 @@ type Ledger struct {
 	IsCurrent func() bool
 	// GetHighestHeight returns the highest height that the node reports to a starting producer.
 	GetHighestHeight func() uint64
+	// GetHeightLimit returns the highest height that the producer may use now, or 0 without a certified block.
+	GetHeightLimit func() uint64
 }
 
 // Server is a storage node's or a relay's part in the agreement. Relays store what storage
@@ -74,7 +79,17 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	}
 	runtime.Mesh.HandleRequest(kindVote, transport.RequestOptions{MaxSize: maxRequestSize}, s.serveVote)
 	runtime.Mesh.HandleRequest(kindGetReport, transport.RequestOptions{MaxSize: reportRequestSize}, s.serveReport)
+	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "dasnet_transition_pending", Help: "1 from the endorsement of a proposal until the link is known, otherwise 0.",
+	}, s.getPendingMetric)
 	return s, nil
+}
+
+func (s *Server) getPendingMetric() float64 {
+	if current, _ := s.getState(); current.best.phase != phaseNone && !s.hasLink() {
+		return 1
+	}
+	return 0
 }
 
 func (s *Server) getState() (state, *epoch.Proposal) {
@@ -286,9 +301,9 @@ func (s *Server) grantRequest(coordinator roster.NodeID, r request, proposal *ep
 		return err
 	}
 	if next.round > s.state.round {
-		// A coordinator's ledger may differ from this one by the blocks in flight.
+		// The coordinator may know any header that the producer could have sent.
 		lead := uint64(proposal.LeadHeights)
-		lowest, highest := highestHeight+lead/2+1, highestHeight+lead+2*header.HeightWindow
+		lowest, highest := highestHeight+lead/2+1, max(highestHeight+header.HeightWindow, s.ledger.GetHeightLimit())+lead+header.HeightWindow
 		if r.basis.phase == phaseEndorse && (r.firstHeight < lowest || r.firstHeight > highest) {
 			return fmt.Errorf("first height %d out of range [%d, %d]", r.firstHeight, lowest, highest)
 		}

@@ -14,7 +14,9 @@ import (
 
 // joinAgreement makes this server take part in the decision of the link that ends its epoch, and tells the runtime what the epoch holds.
 func (r *Replica) joinAgreement(dataPaths ...string) (err error) {
-	r.agreement, err = agreement.NewServer(r.runtime, agreement.Ledger{IsCurrent: r.syncer.IsCurrent, GetHighestHeight: r.getHighestHeight})
+	r.agreement, err = agreement.NewServer(r.runtime, agreement.Ledger{
+		IsCurrent: r.syncer.IsCurrent, GetHighestHeight: r.getHighestHeight, GetHeightLimit: r.getHeightLimit,
+	})
 	if err != nil {
 		return err
 	}
@@ -32,6 +34,13 @@ func (r *Replica) getHighestHeight() uint64 {
 		highest = max(highest, record.Header.Height)
 	}
 	return highest
+}
+
+func (r *Replica) getHeightLimit() uint64 {
+	if head := r.ledger.Head(); head > 0 {
+		return header.GetHeightLimit(r.runtime.Network, head, r.ledger.HeadAge())
+	}
+	return 0
 }
 
 func (r *Replica) getRetention() service.Retention {

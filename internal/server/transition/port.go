@@ -56,6 +56,7 @@ func (s *Supervisor) servePort() {
 
 // pollChain asks other servers for links, unless this one reaches enough members of the latest epoch to be notified.
 func (s *Supervisor) pollChain(ctx context.Context) {
+	errorLog := rate.Sometimes{Interval: 10 * time.Minute}
 	for delay := pollInterval; timing.Sleep(ctx, delay/2+rand.N(delay)); {
 		state, _ := s.host.Chain.GetState()
 		status := s.GetStatus()
@@ -66,8 +67,8 @@ func (s *Supervisor) pollChain(ctx context.Context) {
 			continue
 		}
 		fetched, err := state.Fetch(ctx, s.host.Dial, 1)
-		if err = cmp.Or(s.host.Chain.Merge(fetched), err); err != nil {
-			s.host.Logger.Debug("cannot fetch the chain of epochs", "error", err)
+		if err = cmp.Or(s.host.Chain.Merge(fetched), err); err != nil && ctx.Err() == nil {
+			errorLog.Do(func() { s.host.Logger.Info("cannot fetch the chain of epochs", "error", err) })
 		}
 		if isLeaving := status.Membership == MembershipRetiring || status.Membership == MembershipRetired; isLeaving && status.StartedEpoch == status.LatestEpoch {
 			delay = retiredPollInterval

@@ -11,7 +11,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
 // StatusRoute serves the Status as JSON.
@@ -50,7 +49,7 @@ func (s *Supervisor) GetStatus() Status { return *s.status.Load() }
 
 // isConnected reports whether the server has links to storage nodes of the latest epoch that include an honest one.
 func (s Status) isConnected() bool {
-	if s.Membership != MembershipMember {
+	if !slices.Contains(s.RunningEpochs, s.LatestEpoch) {
 		return false
 	}
 	latest := s.runtimes[len(s.runtimes)-1]
@@ -58,32 +57,33 @@ func (s Status) isConnected() bool {
 }
 
 // publishStatus also selects the Runtime that answers the health routes.
-func (s *Supervisor) publishStatus(state chainsync.State) {
+func (s *Supervisor) publishStatus() {
+	state, _ := s.host.Chain.GetState()
 	latest, progress := state.Chain.Latest(), state.GetProgress()
 	status := &Status{LatestEpoch: latest.Epoch, FirstHeight: max(latest.FirstHeight, 1), StartedEpoch: progress.StartedEpoch, RunningEpochs: []uint32{}}
 	for _, running := range s.instances {
 		status.RunningEpochs, status.runtimes = append(status.RunningEpochs, running.runtime.Network.Epoch), append(status.runtimes, running.runtime)
 	}
-	var notice error
+	var cause error
 	switch {
-	case slices.Contains(status.RunningEpochs, latest.Epoch):
-		status.Membership = MembershipMember
-	case len(s.instances) > 0:
+	case s.host.FindKey(latest) != nil:
+		status.Membership, cause = MembershipMember, fmt.Errorf("epoch %d has not started on this server", latest.Epoch)
+	case len(s.instances) > 0 || s.decidedEpoch < latest.Epoch && len(s.host.ListOwnMembers(state.Chain.Networks())) > 0:
 		status.Membership = MembershipRetiring
-		notice = fmt.Errorf("epoch %d does not list this server; keep it running until it reports that it is retired", latest.Epoch)
+		cause = fmt.Errorf("epoch %d does not list this server; keep it running until it reports that it is retired", latest.Epoch)
 	case len(s.host.ListOwnMembers(state.Chain.Networks())) > 0:
-		status.Membership, notice = MembershipRetired, errRetired
+		status.Membership, cause = MembershipRetired, errRetired
 	default:
 		status.Membership = MembershipWaiting
-		notice = fmt.Errorf("%s key with identity_key %x is not in network %q; waiting for a link that adds it", s.host.Role, s.host.Key.IdentityKey(), latest.Name)
+		cause = fmt.Errorf("%s key with identity_key %x is not in network %q; waiting for a link that adds it", s.host.Role, s.host.Key.IdentityKey(), latest.Name)
 	}
 	if active := s.selectActive(progress); active != nil {
 		s.host.SetActive(active.runtime)
 	} else {
-		s.host.SetInactive(notice)
+		s.host.SetInactive(cause)
 	}
-	if previous := s.status.Swap(status); notice != nil && (previous == nil || previous.Membership != status.Membership) {
-		s.host.Logger.Warn(notice.Error(), "membership", status.Membership, "http", s.host.HTTPAddress)
+	if previous := s.status.Swap(status); status.Membership != MembershipMember && (previous == nil || previous.Membership != status.Membership) {
+		s.host.Logger.Warn(cause.Error(), "membership", status.Membership, "http", s.host.HTTPAddress)
 	}
 }
 

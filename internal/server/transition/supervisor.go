@@ -10,15 +10,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/taskgroup"
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
-// releaseInterval separates the checks of the epochs that a link has ended.
-const releaseInterval = time.Second
+// checkInterval separates the checks of the epochs that a link has ended, and the attempts to start one.
+const checkInterval = time.Second
 
 // StartFunc registers a role's handlers on runtime and returns its tasks. They end when the epoch is released.
 // It is called in ascending order of epochs, and never concurrently.
@@ -65,10 +68,15 @@ func NewSupervisor(host *service.Host, startRole StartFunc) (*Supervisor, error)
 	s := &Supervisor{host: host, startRole: startRole, failures: make(chan error, 1)}
 	host.ServeRuntimes()
 	s.servePort()
-	if err := s.followChain(); err != nil {
+	err := host.BindAddresses(chain.Networks()...)
+	if err == nil {
+		err = s.startEpochs(chain)
+	}
+	if err != nil {
 		s.stopInstances()
 		return nil, err
 	}
+	s.publishStatus()
 	s.serveStatus()
 	return s, nil
 }
@@ -79,14 +87,23 @@ func (s *Supervisor) Run(ctx context.Context) error {
 	polls := taskgroup.New()
 	defer polls.Close()
 	polls.Go(func() { s.pollChain(polls.Context()) })
+	errorLog := rate.Sometimes{Interval: time.Minute}
 	for {
 		chain, changed := s.host.Chain.Get()
-		if err := s.followChain(); err != nil {
-			return err
+		if s.decidedEpoch < chain.Latest().Epoch {
+			if err := s.host.BindAddresses(chain.Networks()...); err != nil {
+				return err
+			}
+			// A full disk must not stop the epochs that run.
+			if err := s.startEpochs(chain); err != nil {
+				errorLog.Do(func() { s.host.Logger.Error("cannot start an epoch", "epoch", s.decidedEpoch+1, "error", err) })
+			}
 		}
-		var releaseCheck <-chan time.Time
-		if len(s.instances) > 0 && s.instances[0].runtime.Network.Epoch < chain.Latest().Epoch {
-			releaseCheck = time.After(timing.GetTickDelay(releaseInterval))
+		s.instances = slices.DeleteFunc(s.instances, s.releaseIfExpired)
+		s.publishStatus()
+		var nextCheck <-chan time.Time
+		if latest := chain.Latest().Epoch; s.decidedEpoch < latest || len(s.instances) > 0 && s.instances[0].runtime.Network.Epoch < latest {
+			nextCheck = time.After(timing.GetTickDelay(checkInterval))
 		}
 		select {
 		case <-ctx.Done():
@@ -94,36 +111,26 @@ func (s *Supervisor) Run(ctx context.Context) error {
 		case err := <-s.failures:
 			return err
 		case <-changed:
-		case <-releaseCheck:
+		case <-nextCheck:
 		}
 	}
 }
 
-// followChain makes the instances, the ports and the status agree with the chain.
-func (s *Supervisor) followChain() error {
-	state, _ := s.host.Chain.GetState()
-	if latest := state.Chain.Latest(); s.decidedEpoch < latest.Epoch {
-		networks := state.Chain.Networks()
-		if err := s.host.BindAddresses(networks...); err != nil {
+// startEpochs starts the epochs of chain above decidedEpoch, and only then lets the port refuse the others.
+func (s *Supervisor) startEpochs(chain *epoch.Chain) error {
+	for _, network := range chain.Networks() {
+		if network.Epoch <= s.decidedEpoch {
+			continue
+		}
+		if err := s.startEpoch(network); err != nil {
 			return err
 		}
-		for _, network := range networks {
-			if network.Epoch <= s.decidedEpoch {
-				continue
-			}
-			if s.decidedEpoch > 0 {
-				s.host.Logger.Info("link learned", "epoch", network.Epoch, "first_height", network.FirstHeight, "is_member", s.host.FindKey(network) != nil)
-			}
-			if err := s.startEpoch(network); err != nil {
-				return err
-			}
+		if s.decidedEpoch = network.Epoch; s.status.Load() != nil {
+			s.host.Logger.Info("link applied", "epoch", network.Epoch, "first_height", network.FirstHeight, "is_member", s.host.FindKey(network) != nil)
 		}
-		s.decidedEpoch = latest.Epoch
-		s.host.Port.SetLatestNetwork(latest)
-		s.host.AcceptLinks()
 	}
-	s.instances = slices.DeleteFunc(s.instances, s.releaseIfExpired)
-	s.publishStatus(state)
+	s.host.Port.SetLatestNetwork(chain.Latest())
+	s.host.AcceptLinks()
 	return nil
 }
 
