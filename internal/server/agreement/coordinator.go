@@ -35,7 +35,9 @@ func (s *Server) Submit(ctx context.Context, proposal *epoch.Proposal) error {
 	if current, _ := s.getState(); current.best.proposalHash == hash {
 		return nil
 	}
-	if err := s.endorseProposal(hash, proposal); err != nil {
+	if err := s.endorseProposal(hash, proposal); err != nil && s.hasLink() {
+		return err // It may be the link of this proposal.
+	} else if err != nil {
 		return transport.WithCode(chainsync.CodeInvalidProposal, err)
 	}
 	endorsement, err := s.certifyStatement(ctx, request{statement: statement{phaseEndorse, ballot{proposalHash: hash}}}, proposal)

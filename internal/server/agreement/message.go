@@ -92,7 +92,7 @@ func newMessageReader(payload []byte) *wire.Reader {
 
 // encodeRequest omits a nil proposal.
 func encodeRequest(r request, proposal *epoch.Proposal) []byte {
-	return appendProposal(r.basis.appendTo(r.statement.appendTo([]byte{formatVersion})), proposal)
+	return appendProposal(r.basis.appendTo(r.appendTo([]byte{formatVersion})), proposal)
 }
 
 func decodeRequest(payload []byte) (request, *epoch.Proposal, error) {

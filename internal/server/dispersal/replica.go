@@ -188,6 +188,9 @@ func (r *Replica) registerHandlers(mesh transport.Mesh) {
 // Run synchronizes with peers until ctx ends, and then closes the Replica.
 func (r *Replica) Run(ctx context.Context) error {
 	r.startTask(func() { r.fraudFiles.LoadRows(r.downloads.RestoreMisencoded) })
+	for _, record := range r.ledger.List(r.ledger.Head(), r.ledger.Head(), dispersalproto.MaxInventoryCount) {
+		r.reportStart(record)
+	}
 	r.syncer.Start()
 	if r.runtime.Self.Role == roster.RoleStorage {
 		r.startTask(func() { r.agreement.Run(r.ctx) })

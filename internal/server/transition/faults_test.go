@@ -17,9 +17,11 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/agreement"
+	"github.com/baltra/dasnet/internal/server/chainstore"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/transition"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
 // waitForLink extends c.Chain by the link that members learn, and requires that they agree.
@@ -87,8 +89,17 @@ func TestForgedExpiredAndReplayedProposalsChangeNothing(t *testing.T) {
 		superseded := c.Propose(t, epochtest.Edit{LeadHeights: 1})
 		next := c.Change(epochtest.Edit{LeadHeights: leadHeights})
 		c.WaitUntilReady(next)
-		requireRefusal(superseded, "already has epoch")
-		requireRefusal(c.Chain.ListLinks(0)[0].Proposal, "already has epoch")
+		for _, replayed := range []*epoch.Proposal{superseded, c.Chain.ListLinks(0)[0].Proposal} {
+			if _, err := c.Publish(replayed, time.Minute); err == nil || !strings.Contains(err.Error(), "already has epoch") {
+				t.Errorf("error is %v, expected it to name the existing epoch", err)
+			}
+			for _, member := range next.Storage {
+				payload := append([]byte{1}, replayed.Encode()...)
+				if _, err := transport.RequestPort(t.Context(), c.Dial, member.Address, chainsync.KindPublish, payload, 0); !errors.As(err, new(*transport.RemoteError)) {
+					t.Errorf("the storage node at %s answers a replayed proposal with %v", member.Address, err)
+				}
+			}
+		}
 		c.CertifyBlocks(6, next.FirstHeight+4)
 	})
 }
@@ -109,10 +120,7 @@ func TestAgreementSurvivesCrashesAndEmptyDisks(t *testing.T) {
 				}
 				// The first crash follows the first promise.
 				c.WaitUntil("a storage node has promised", func() bool {
-					return slices.ContainsFunc(root.Storage, func(member roster.Member) bool {
-						_, err := os.Stat(filepath.Join(c.GetDirectory(member), agreement.FileName))
-						return err == nil
-					})
+					return slices.ContainsFunc(root.Storage, func(member roster.Member) bool { return hasPromise(c, member) })
 				})
 				time.Sleep(2*delay + time.Duration(seed)*delay)
 				c.Stop(root.Storage...)
@@ -209,4 +217,96 @@ func TestMembersMoveAndChangeKeysAndLimitsWithoutARestart(t *testing.T) {
 			reader.Close()
 		}
 	})
+}
+
+func TestProducerCannotOutrunATransition(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		root := c.Chain.Root()
+		c.SetDelay(50 * time.Millisecond)
+		proposal := c.Propose(t, epochtest.Edit{LeadHeights: 1})
+		var producer sync.WaitGroup
+		var certifiedHeights sync.Map
+		for height := range uint64(20) {
+			block := c.NewBlock(root, 3+height*3)
+			producer.Go(func() {
+				if time.Sleep(time.Duration(height) * 400 * time.Millisecond); c.TryToCertify(block, 20*time.Second) {
+					certifiedHeights.Store(block.Header.Height, true)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		link, err := c.Publish(proposal, time.Minute)
+		producer.Wait()
+		c.RequireNoError(err)
+		for height := range certifiedHeights.Range {
+			if height.(uint64) >= link.FirstHeight {
+				t.Errorf("the old epoch has certified height %d, and the new one starts at %d", height, link.FirstHeight)
+			}
+		}
+		if _, found := certifiedHeights.Load(uint64(3)); !found {
+			t.Error("the producer has certified no block during the transition")
+		}
+	})
+}
+
+func TestUnwritableEpochStopsNoOtherAndStartsLater(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		blocked := c.Chain.Root().Storage[:3]
+		for _, member := range blocked {
+			c.RequireNoError(os.WriteFile(filepath.Join(c.GetDirectory(member), service.EpochsDirectoryName), nil, 0o600))
+		}
+		next := c.Change(epochtest.Edit{LeadHeights: leadHeights})
+		c.CertifyBlocks(3, 4)
+		for _, member := range blocked {
+			c.RequireNoError(os.Remove(filepath.Join(c.GetDirectory(member), service.EpochsDirectoryName)))
+		}
+		c.CertifyBlocks(next.FirstHeight, next.FirstHeight)
+	})
+}
+
+func TestLinkSurvivesTheCorruptionOfEveryChainFile(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		root := c.Chain.Root()
+		next := c.Change(epochtest.Edit{LeadHeights: leadHeights})
+		blocks := c.CertifyBlocks(next.FirstHeight, next.FirstHeight)
+		c.Stop(root.ListMembers()...)
+		for _, member := range root.ListMembers() {
+			c.RequireNoError(os.Truncate(filepath.Join(c.GetDirectory(member), chainstore.FileName), 100))
+		}
+		c.Start(root.ListMembers()...)
+		c.WaitUntilReady(next)
+		requireReadable(t, c, blocks...)
+		for _, member := range root.ListMembers() {
+			c.WaitUntil("the epoch is known to have started", func() bool { return c.GetProcess(member).Supervisor.GetStatus().StartedEpoch == next.Epoch })
+		}
+	})
+}
+
+func TestRelaysRestoreThePromisesOfEmptiedStorageNodes(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		root := c.Chain.Root()
+		c.Stop(root.Storage[:2]...)
+		c.SetDelay(200 * time.Millisecond)
+		proposal := c.Propose(t, epochtest.Edit{LeadHeights: leadHeights})
+		var publication sync.WaitGroup
+		publication.Go(func() { _, _ = c.Publish(proposal, time.Second) })
+		c.WaitUntil("every relay has stored a promise", func() bool {
+			return !slices.ContainsFunc(root.Relays, func(member roster.Member) bool { return !hasPromise(c, member) })
+		})
+		c.Stop(root.Storage...)
+		publication.Wait()
+		if progress := c.GetProcess(root.Relays[0]).Host.Chain.GetProgress(); progress.LatestEpoch != root.Epoch {
+			t.Fatal("the agreement has finished before the crash")
+		}
+
+		// None of these storage nodes knows the proposal, and nobody publishes it again.
+		c.Erase(root.Storage[2:4]...)
+		c.Start(root.Storage[:4]...)
+		waitForLink(t, c, root.Storage[:4]...)
+	})
+}
+
+func hasPromise(c *clustertest.Cluster, member roster.Member) bool {
+	_, err := os.Stat(filepath.Join(c.GetDirectory(member), agreement.FileName))
+	return err == nil
 }

@@ -42,7 +42,7 @@ func (s *Supervisor) servePort() {
 			return nil, transport.WithCode(chainsync.CodeInvalidProposal, err)
 		}
 		latestEpoch := s.host.Chain.GetProgress().LatestEpoch
-		if proposal.Epoch > latestEpoch+1 {
+		if proposal.Epoch != latestEpoch+1 {
 			return nil, fmt.Errorf("the proposal is for epoch %d, and the latest epoch that this server knows is %d", proposal.Epoch, latestEpoch)
 		}
 		for _, runtime := range s.GetStatus().runtimes {

@@ -38,6 +38,9 @@ func DecodePublishRequest(payload []byte) (*epoch.Proposal, error) {
 // endorsed a proposal they finish without the caller, so an error of ctx does not withdraw it. Publish may be repeated. A nil dial selects TCP.
 func Publish(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, proposal *epoch.Proposal) (*epoch.Link, error) {
 	outgoing := chain.Latest()
+	if proposal.Epoch != outgoing.Epoch+1 {
+		return nil, chain.CheckApproval(proposal)
+	}
 	payload := append([]byte{formatVersion}, proposal.Encode()...)
 	addresses, refusals := shuffleAddresses(outgoing.Storage), map[string]bool{}
 	var lastError error

@@ -1,0 +1,40 @@
+# Agreement on the link that ends an epoch
+
+## Problem
+
+A link needs the outgoing storage quorum, at most one may exist, and no old block may be certified at or above its first height. The plan was that each storage node signs at most one
+proposal and then stops voting at its first height. That is safe, but it can stop the network for good:
+
+- Two approved proposals, or two first heights for one, split the signatures. Neither gets a quorum, nobody may sign again, and every signer has stopped voting.
+- A first height that administrators sign is hours old when it is published. If blocks pass it while nodes sign, more than a third has signed and more than a third has voted above it.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Administrators sign the first height and an attempt number | Each failed attempt needs the offline keys again, while the fences of the last one stop the blocks. A hostile producer can outrun each attempt |
+| Release a signer when a block above the first height is certified | No such block exists once more than a third has signed |
+| Derive the first height from the head, such as the next multiple of 128 | Nodes disagree at the boundary |
+| Give each epoch its own range of 2^32 heights | No agreement on a height is needed, but two proposals still split, and heights jump for every user |
+| Paxos among the storage nodes, then one signature | One malicious coordinator tells two halves different decisions, and the network stops |
+| Locks with certificates, as in PBFT and Tendermint, then the signature (chosen) | Four round trips and three writes, once per epoch |
+
+The commitment could have been the link's certificate, but then the link and the contract would have to know rounds.
+
+## Details that came from writing the argument
+
+- **The fence never rises before the decision.** With a fence that followed the latest round, blocks could pass a locked first height, and the locked nodes could then prepare nothing else.
+  A fence that only falls makes each lock permanently feasible, so its next round skips the check of heights.
+- **Endorsement is a phase of its own.** Validity depends on the clock and on which epochs a node believes to be retained. If a node set its fence when it accepted a proposal,
+  a third that accepts and a third that refuses would stop the blocks until they agree. It also spares relays and restarted nodes the proofs of possession.
+- **Old disks reuse the witness quorum.** 2f + 1 storage nodes would have been simpler, but replacing a lost third is the main use of a transition.
+- **A copied round is granted to nobody,** like a copied term.
+- **Rounds are bounded by the clock,** or one request for round 2^64 - 1 would end all transitions. Rounds taken from the clock were rejected, because skew would then matter without any attack.
+- **The upper bound on the first height is the node's height limit.** It was first 64 above the node's highest header. After a long stall a producer can show a far higher header
+  to some nodes only, and then no first height suits both groups.
+
+## Checks
+
+The rules are pure functions. A model runs them on 10,000 random schedules with 6 nodes, one of them malicious, restarts and copied states, and then requires that an undisturbed coordinator finishes.
+Without any one of five rules it finds a violation within 750 schedules. The model has no lost disks. Those are covered by the argument for witness quorums, and by a test of whole
+servers in which all storage nodes crash at eight points of the agreement and two lose their disks.

@@ -1,0 +1,45 @@
+# Epochs on servers: one network per epoch
+
+## Problem
+
+No member or key could change. Every server package takes one immutable `roster.Network` and addresses peers by their index in it: quorums, bitmaps, custody, rankings, circuits,
+terms, admission and catch-up. About 25,000 lines rest on that, and so does the argument in docs/durability.md.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Swap the `Network` inside running packages | Every table that is indexed by a node ID changes its meaning at one height, while blocks of both epochs are in flight. Each quorum rule needs a joint form, and its own proof |
+| Restart the role with the new roster | Nobody serves, repairs or recovers the old blocks under their own custody, and wallets lose their circuits at once |
+| Voting and circuits per epoch, one transport keyed by identity, and one ledger and shard store (the first plan) | The ledger's head, pruned height and catch-up are quorum rules of one roster, so a shared ledger needs a start quorum of each retained epoch. A new member would need the old epoch's headers without being a member. Frames need an epoch field, which costs bytes in the steady state |
+| A complete instance per epoch, with its own links and files (chosen) | An ended epoch keeps its connections and idle traffic until its retention ends |
+
+With the last option the packages of a role learn only two things: where heights begin, and a fence where they end. Repair, recovery from light nodes, audits and
+sampling of an old epoch needed no new code, and the root epoch's files and handshake are unchanged, so there is no migration.
+
+The hello names the epoch, because the listener sends its roster digest before it knows the dialer. Links certify themselves, so the request for them needs no roster at all. That
+one request serves a new server, an emptied one whose first epoch is gone, a reader with an old file and the command that publishes.
+
+## Cost
+
+Counted in simulated time on one storage node and one relay, in packets sent per minute without blocks:
+
+| Storage nodes and relays | One epoch | With an ended one | The transition itself |
+|---|---|---|---|
+| 12 and 12 | 301 and 379 | 651 and 779 | 122 and 176 packets |
+| 32 and 32 | 409 and 743 | 846 and 1,485 | 468 and 473 packets |
+
+The storage node's share is mostly the comparison of tips, which does not grow with the roster. The relay's is one liveness frame per peer every 4 s. A slower comparison in closed epochs would
+save about 2 packets per second and was not built. Before the first link and after the release, no message is added but one request per peer at a start.
+
+## Closing an epoch
+
+A first height alone does not stop a leaked producer key. If the new producer starts early, the heights that it skipped stay open to the old key for a whole retention period.
+A deadline after the link was rejected: on a network with rare blocks it would leave a gap at every transition. The evidence is instead a certificate of the next epoch, which any server can verify and pass on.
+
+## Mistakes
+
+- A session of the port had no flow-control window, so both ends sent credits in a loop while a request was pending. Real-time tests passed. The first test with link delays in simulated time hung.
+- The proof that an epoch has started was recorded only with a new certificate. After the loss of every `chain` file the old epoch reopened until the next block. A start now takes it from the ledger.
+- A failed start of a new epoch ended the process, so a full disk would have stopped the old epoch too. It is now repeated.
+- The alerts took a leaving or joining server for one that lags.
