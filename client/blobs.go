@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/baltra/dasnet/internal/protocol/blob"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/retrieval"
 )
 
@@ -80,7 +81,7 @@ func ExtractBlobs(network *Network, block Block, namespace string) (BlobList, er
 	}
 	defer extended.Release()
 	return readBlobs(block.CertifiedHeader, namespace, func(offset, length int) ([]byte, error) {
-		return retrieval.ProveRangeWithRoots(extended.Geometry(), extended.RootList(), block.Data, offset, length)
+		return rangeproof.ProveWithRoots(extended.Geometry(), extended.RootList(), block.Data, offset, length)
 	})
 }
 

@@ -2,21 +2,14 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 
-	"github.com/baltra/dasnet/internal/base/wire"
-	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/square"
 )
 
-const (
-	// MaxRangeProofSize bounds the length in bytes of a range proof.
-	MaxRangeProofSize = square.MaxBlockLength + 1<<20
-
-	rangeProofVersion = 1
-)
+// MaxRangeProofSize bounds the length in bytes of a range proof.
+const MaxRangeProofSize = rangeproof.MaxSize
 
 // ProvenRange is the statement of a range proof: the certified block has Data at Offset.
 type ProvenRange struct {
@@ -68,10 +61,7 @@ func (c CertifiedHeader) verifyProvenInEpoch(network *Network) error {
 }
 
 func encodeRangeProof(certified CertifiedHeader, offset, length int, cells []byte) []byte {
-	proof := wire.AppendVariable([]byte{rangeProofVersion}, certified.Encode())
-	proof = binary.BigEndian.AppendUint32(proof, uint32(offset))
-	proof = binary.BigEndian.AppendUint32(proof, uint32(length))
-	return wire.AppendChecksum(append(proof, cells...))
+	return rangeproof.Proof{Header: certified.Header, Certificate: certified.Certificate, Offset: offset, Length: length, Cells: cells}.Encode()
 }
 
 // VerifyRangeProof checks the header, the certificate and the Merkle proofs in the result of
@@ -85,23 +75,14 @@ func VerifyRangeProof(network *Network, proof []byte) (ProvenRange, error) {
 }
 
 func verifyRangeProof(network *Network, proof []byte) (proven ProvenRange, err error) {
-	if len(proof) > MaxRangeProofSize {
-		return proven, fmt.Errorf("size exceeds the limit of %d bytes", MaxRangeProofSize)
-	}
-	reader := wire.NewCheckedReader(proof)
-	reader.ExpectVersion(rangeProofVersion)
-	encodedHeader := reader.ReadVariable(header.MaxSize + header.MaxCertificateSize)
-	offset, length, cells := int(reader.ReadUint32()), int(reader.ReadUint32()), reader.ReadRemaining()
-	if err := reader.Finish(); err != nil {
-		return proven, err
-	}
-	certified, err := decodeCertifiedHeader(encodedHeader)
+	decoded, err := rangeproof.Decode(proof)
+	certified := CertifiedHeader{decoded.Header, decoded.Certificate}
 	if err == nil {
 		err = verifyProvenHeader(network, certified)
 	}
 	if err != nil {
 		return proven, err
 	}
-	data, err := retrieval.VerifyProvenRange(certified.Header.Commitment, offset, length, cells)
-	return ProvenRange{certified, offset, data}, err
+	data, err := decoded.VerifyData()
+	return ProvenRange{certified, decoded.Offset, data}, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/blob"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 )
 
 const (
@@ -48,7 +49,7 @@ func ReadIndex(h header.Header, prove RangeProver) (ProvenIndex, error) {
 
 // verifyIndex fails if requiredLength exceeds prefixLength.
 func verifyIndex(h header.Header, prefixLength int, proven []byte) (_ ProvenIndex, requiredLength int, err error) {
-	prefix, err := VerifyProvenRange(h.Commitment, 0, prefixLength, proven)
+	prefix, err := rangeproof.VerifyRange(h.Commitment, 0, prefixLength, proven)
 	if err != nil {
 		return ProvenIndex{}, 0, err
 	}
@@ -77,18 +78,18 @@ func (p ProvenIndex) ReadBlobs(certified Entry, namespace string, prove RangePro
 	if err != nil {
 		return blob.List{}, err
 	}
-	data, err := VerifyProvenRange(certified.Header.Commitment, offset, length, proven)
+	data, err := rangeproof.VerifyRange(certified.Header.Commitment, offset, length, proven)
 	if err != nil {
 		return blob.List{}, err
 	}
 	for _, entry := range entries {
 		list.Blobs = append(list.Blobs, blob.Blob{Offset: entry.Offset, Length: entry.Length, Data: data[entry.Offset-offset:][:entry.Length:entry.Length]})
 	}
-	for part := range splitProvenRange(certified.Header.Commitment.Geometry(), offset, length) {
-		if !part.isData {
-			list.Proof = append(list.Proof, proven[:part.length]...)
+	for part := range rangeproof.SplitParts(certified.Header.Commitment.Geometry(), offset, length) {
+		if !part.IsData {
+			list.Proof = append(list.Proof, proven[:part.Length]...)
 		}
-		proven = proven[part.length:]
+		proven = proven[part.Length:]
 	}
 	return list, nil
 }
@@ -142,12 +143,12 @@ func (p ProvenIndex) verifyList(h header.Header, list blob.List, remainder []byt
 	}
 	proven, blobs := make([]byte, 0, length+len(remainder)), list.Blobs
 	var data []byte // the rest of the current blob
-	for part := range splitProvenRange(h.Commitment.Geometry(), offset, length) {
-		if !part.isData {
-			proven = append(proven, reader.ReadBytes(part.length)...)
+	for part := range rangeproof.SplitParts(h.Commitment.Geometry(), offset, length) {
+		if !part.IsData {
+			proven = append(proven, reader.ReadBytes(part.Length)...)
 			continue
 		}
-		for end := len(proven) + part.length; len(proven) < end; {
+		for end := len(proven) + part.Length; len(proven) < end; {
 			if len(data) == 0 {
 				data, blobs = blobs[0].Data, blobs[1:]
 			}
@@ -158,6 +159,6 @@ func (p ProvenIndex) verifyList(h header.Header, list blob.List, remainder []byt
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	_, err := VerifyProvenRange(h.Commitment, offset, length, proven)
+	_, err := rangeproof.VerifyRange(h.Commitment, offset, length, proven)
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -79,7 +80,7 @@ type request struct {
 	height     uint64
 	hash       header.Hash
 	shardIndex int
-	cells      cellRange
+	cells      rangeproof.Cells
 }
 
 func (r request) encode() []byte {
@@ -93,8 +94,8 @@ func (r request) encode() []byte {
 		payload = append(append(payload, r.hash[:]...), byte(r.shardIndex))
 	case KindReadCells:
 		payload = append(payload, r.hash[:]...)
-		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.start))
-		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.end))
+		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.Start))
+		payload = binary.BigEndian.AppendUint32(payload, uint32(r.cells.End))
 	}
 	return payload
 }
@@ -115,7 +116,7 @@ func decodeRequest(kind transport.Kind, payload []byte) (request, error) {
 		}
 	case KindReadCells:
 		decoded.hash = reader.ReadHash()
-		decoded.cells = cellRange{start: int(reader.ReadUint32()), end: int(reader.ReadUint32())}
+		decoded.cells = rangeproof.Cells{Start: int(reader.ReadUint32()), End: int(reader.ReadUint32())}
 	}
 	return decoded, reader.Finish()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -153,19 +154,19 @@ func (f *Fetcher) FetchShard(ctx context.Context, h header.Header, shardIndex in
 func (f *Fetcher) FetchRange(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
 	proven, err := f.FetchProvenRange(ctx, h, offset, length)
 	switch {
-	case errors.Is(err, errEmptyRange):
+	case errors.Is(err, rangeproof.ErrEmpty):
 		return []byte{}, nil
 	case err != nil:
 		return nil, err
 	}
-	return VerifyProvenRange(h.Commitment, offset, length, proven)
+	return rangeproof.VerifyRange(h.Commitment, offset, length, proven)
 }
 
-// FetchProvenRange returns the cells that cover a byte range, with proofs that VerifyProvenRange
+// FetchProvenRange returns the cells that cover a byte range, with proofs that rangeproof.VerifyRange
 // accepts. It downloads the whole block only if no server has one of the shards that contain them.
 func (f *Fetcher) FetchProvenRange(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
 	geometry := h.Commitment.Geometry()
-	cells, err := findCoveringCells(geometry, offset, length)
+	cells, err := rangeproof.FindCells(geometry, offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +183,7 @@ func (f *Fetcher) FetchProvenRange(ctx context.Context, h header.Header, offset,
 
 // ProveRange returns the result of Fetcher.FetchProvenRange from a block that the caller has, which it verifies.
 func ProveRange(commitment square.Commitment, block []byte, offset, length int) ([]byte, error) {
-	cells, err := findCoveringCells(commitment.Geometry(), offset, length)
+	cells, err := rangeproof.FindCells(commitment.Geometry(), offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -194,34 +195,34 @@ func ProveRange(commitment square.Commitment, block []byte, offset, length int) 
 	return proveSquareCells(extended, cells)
 }
 
-func proveSquareCells(decoded *square.Square, cells cellRange) (proven []byte, err error) {
+func proveSquareCells(decoded *square.Square, cells rangeproof.Cells) (proven []byte, err error) {
 	geometry := decoded.Commitment().Geometry()
-	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
-		firstRow := part.start / geometry.K % geometry.RowsPerShard()
+	for shardIndex, part := range cells.Split(rangeproof.CountCellsPerShard(geometry)) {
+		firstRow := part.Start / geometry.K % geometry.RowsPerShard()
 		halfRows := decoded.Shard(shardIndex)[firstRow*geometry.HalfRowSize():]
-		if proven, err = appendProvenCells(proven, geometry, decoded.RootList(), part, halfRows); err != nil {
+		if proven, err = rangeproof.AppendCells(proven, geometry, decoded.RootList(), part, halfRows); err != nil {
 			return nil, err
 		}
 	}
 	return proven, nil
 }
 
-func (f *Fetcher) fetchProvenCells(ctx context.Context, h header.Header, cells cellRange) ([]byte, error) {
+func (f *Fetcher) fetchProvenCells(ctx context.Context, h header.Header, cells rangeproof.Cells) ([]byte, error) {
 	geometry := h.Commitment.Geometry()
 	job := shardJob{hash: h.Hash()}
-	var parts [square.RequiredShardCount]cellRange
+	var parts [square.RequiredShardCount]rangeproof.Cells
 	var replies [square.RequiredShardCount][]byte
 	var stored [square.RequiredShardCount]sync.Once
-	for shardIndex, part := range cells.split(countDataCellsPerShard(geometry)) {
+	for shardIndex, part := range cells.Split(rangeproof.CountCellsPerShard(geometry)) {
 		parts[shardIndex] = part
 		job.usableShards |= 1 << shardIndex
 		job.requiredCount++
 	}
 	job.buildRequest = func(shardIndex int) (request, int) {
-		return request{kind: KindReadCells, hash: job.hash, cells: parts[shardIndex]}, getMaxProvenSize(geometry, parts[shardIndex])
+		return request{kind: KindReadCells, hash: job.hash, cells: parts[shardIndex]}, rangeproof.GetMaxSize(geometry, parts[shardIndex])
 	}
 	job.acceptReply = func(shardIndex int, reply []byte) error {
-		_, err := verifyCells(h.Commitment, parts[shardIndex], reply)
+		_, err := rangeproof.VerifyCells(h.Commitment, parts[shardIndex], reply)
 		if err == nil {
 			stored[shardIndex].Do(func() { replies[shardIndex] = reply })
 		}

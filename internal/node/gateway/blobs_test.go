@@ -38,6 +38,7 @@ func newBlobGateway(t *testing.T, cluster *retrievaltest.Cluster, config Handler
 	h := newTestHandler(t, cluster, config)
 	g := &blobGateway{t: t, mux: newMux(h)}
 	g.mux.HandleFunc(BlobRoute, h.serveBlobs)
+	g.mux.HandleFunc(RangeRoute, h.serveRange)
 	var err error
 	g.GatewayReader, err = client.NewGatewayReader(cluster.Network, "127.0.0.1", client.GatewayOptions{HTTPClient: &http.Client{Transport: g}})
 	requireNoError(t, err)
@@ -287,5 +288,30 @@ func TestRangeCommitmentIsAnsweredWithItsBytesOrIsInvalid(t *testing.T) {
 		f.PruneThrough(1)
 		requireReplies(archived)
 		direct.requireReply(t, formatRangePath(0, 1), http.StatusServiceUnavailable, "")
+	})
+}
+
+func TestRangeProofComesFromServersAndFromTheArchive(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
+		data := retrievaltest.GenerateData(1, 200_000)
+		hash := f.AddBlock(1, data).Hash()
+		requireReplies := func(g *blobGateway) {
+			for query, expected := range map[string][]byte{
+				"length=1": data[:1], "offset=777&length=50000&header_hash=" + hash.String(): data[777:50_777], "offset=199999&length=1": data[199_999:],
+			} {
+				if proven, err := client.VerifyRangeProof(f.Network, g.get("/v1/blocks/1/range?"+query).Body.Bytes()); err != nil || !bytes.Equal(proven.Data, expected) {
+					t.Errorf("%s: the proof has %d bytes and error %v, expected the %d of the range", query, len(proven.Data), err, len(expected))
+				}
+			}
+			for _, query := range []string{"", "length=0", "length=-1", "offset=200000&length=1", "offset=1&length=2147483647", "length=1&length=1"} {
+				if reply := g.get("/v1/blocks/1/range?" + query); reply.Code != http.StatusBadRequest {
+					t.Errorf("%s: reply is %d %.200q, expected status 400", query, reply.Code, reply.Body)
+				}
+			}
+		}
+		requireReplies(newBlobGateway(t, f.Cluster, HandlerConfig{}))
+		f.runFollower(5 * time.Second)
+		f.PruneThrough(1)
+		requireReplies(newBlobGateway(t, f.Cluster, HandlerConfig{source: f.newSource(true)}))
 	})
 }

@@ -84,7 +84,7 @@ type handler struct {
 	cache                   *blockCache
 }
 
-// NewHandler returns the handler of Route, BlobRoute and LinkRoute, which the caller adds to server under these patterns.
+// NewHandler returns the handler of Route, BlobRoute, RangeRoute and LinkRoute, which the caller adds to server under these patterns.
 func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler, error) {
 	h, err := newHandler(config, server.CountDrop)
 	if err != nil {
@@ -105,6 +105,7 @@ func NewHandler(server *service.HTTPServer, config HandlerConfig) (http.Handler,
 	server.Metrics.MustRegister(durations, h.invalidCount)
 	routes := map[string]http.Handler{
 		Route: promhttp.InstrumentHandlerDuration(durations, h), BlobRoute: http.HandlerFunc(h.serveBlobs), LinkRoute: http.HandlerFunc(h.serveLink),
+		RangeRoute: http.HandlerFunc(h.serveRange),
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		routes[request.Pattern].ServeHTTP(writer, request)

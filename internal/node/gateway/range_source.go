@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -119,7 +120,7 @@ func (h *handler) readRange(ctx context.Context, entry retrieval.Entry, offset, 
 	return h.cache.getBlock(ctx, deriveCacheKey("range", entry.Header.Hash(), offset, length), func() ([]byte, error) {
 		proven, err := h.fetchCells(ctx, entry, offset, length)
 		if err == nil {
-			return retrieval.VerifyProvenRange(entry.Header.Commitment, offset, length, proven)
+			return rangeproof.VerifyRange(entry.Header.Commitment, offset, length, proven)
 		} else if !errors.Is(err, errNeedsBlock) {
 			return nil, err
 		}
@@ -153,7 +154,7 @@ func (h *handler) proveRange(ctx context.Context, entry retrieval.Entry, offset,
 	if err != nil {
 		return nil, err
 	}
-	return retrieval.ProveRangeWithRoots(commitment.Geometry(), roots, block, offset, length)
+	return rangeproof.ProveWithRoots(commitment.Geometry(), roots, block, offset, length)
 }
 
 func (h *handler) computeRoots(ctx context.Context, commitment square.Commitment, block []byte) ([]byte, error) {

@@ -82,9 +82,10 @@ func RegisterRoutes(host *service.Host, config Config) {
 		"POST /put/{commitment}": func(http.ResponseWriter, *http.Request, *tenant) (packer.Receipt, error) {
 			return packer.Receipt{}, fmt.Errorf("%w: precomputed commitments are not supported; use generic commitments (--altda.da-service)", errInvalid)
 		},
-		gateway.Route:     handleRead,
-		gateway.BlobRoute: handleRead,
-		gateway.LinkRoute: handleRead,
+		gateway.Route:      handleRead,
+		gateway.BlobRoute:  handleRead,
+		gateway.RangeRoute: handleRead,
+		gateway.LinkRoute:  handleRead,
 	} {
 		host.Mux.Handle(pattern, s.wrapHandler(handler))
 	}
