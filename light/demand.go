@@ -32,7 +32,10 @@ func (n *Node) RequestHeader(hash Hash) {
 // SetOnDemand selects whether the node samples only requested blocks, which suits a metered link.
 // Without a request it then has no connection. The blocks that it skips stay unknown until they are requested.
 func (n *Node) SetOnDemand(isOnDemand bool) {
-	n.updateSkip(func() { n.follower.SetOnDemand(isOnDemand) })
+	n.updateSkip(func() {
+		n.isOnDemand = isOnDemand
+		n.follower.SetOnDemand(isOnDemand || n.isBudgetSpent)
+	})
 }
 
 // SkipBacklog makes the node continue at the newest block, and raises NodeStatus.FirstHeight to it. The blocks

@@ -87,6 +87,9 @@ type Config struct {
 	Retention time.Duration
 	// OnDemand starts the node in the mode that SetOnDemand describes. By default it samples every block.
 	OnDemand bool
+	// MonthlyBudget, if not 0, is the number of bytes that the node may transfer in 30 days, at least MinMonthlyBudget. The node
+	// then follows every block in sessions of 1 MiB, and samples on demand between them. It never refuses a requested block.
+	MonthlyBudget int64
 	// SkipBacklog starts the node at the newest block, as the method SkipBacklog does.
 	SkipBacklog bool
 	// OnVerdict, if set, receives what Subscribe yields, in order and without loss. Sampling
@@ -121,7 +124,10 @@ type Node struct {
 	stateMutex  sync.Mutex
 	follower    *follower.Follower
 	subscribers map[chan Verdict]struct{}
-	timer       *time.Timer
+	budget      dataBudget
+	// The follower samples on demand if the user has selected that, or the budget is spent.
+	isOnDemand, isBudgetSpent bool
+	timer                     *time.Timer
 	// stepEnded is closed after the next step. It is nil while nobody waits.
 	stepEnded chan struct{}
 	failures  failureLog
@@ -145,6 +151,9 @@ func Start(config Config) (*Node, error) {
 	}
 	if config.TrustPeriod < 0 {
 		return nil, fmt.Errorf("trust period %v is negative", config.TrustPeriod)
+	}
+	if err := checkMonthlyBudget(config.MonthlyBudget); err != nil {
+		return nil, err
 	}
 	if config.Store == nil {
 		config.Store = NewMemoryStore()
@@ -176,7 +185,10 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.budget, n.isOnDemand = newDataBudget(config.Network, secret), config.OnDemand
+	n.budget.setLimit(config.MonthlyBudget)
 	n.follower.SetOnDemand(config.OnDemand)
+	n.updateMode()
 	if config.SkipBacklog {
 		n.follower.SkipBacklog()
 	}
@@ -264,9 +276,13 @@ func (n *Node) runStep(source *link, handleEvent func(now time.Time)) {
 	n.stateMutex.Lock()
 	now := time.Now()
 	handleEvent(now)
+	var budgetDelay time.Duration
+	if n.budget.period > 0 {
+		budgetDelay = n.updateMode()
+	}
 	output := n.follower.Advance(now)
 	n.clearResolvedFailure()
-	n.timer.Reset(output.TickDelay)
+	n.timer.Reset(min(output.TickDelay, cmp.Or(budgetDelay, output.TickDelay)))
 	n.unwrittenVerdicts = output.UnwrittenVerdicts
 	n.stateMutex.Unlock()
 

@@ -38,6 +38,8 @@ type NodeStatus struct {
 	Subscribed bool `json:"subscribed"`
 	// OnDemand reports whether the node samples only requested blocks.
 	OnDemand bool `json:"on_demand"`
+	// BudgetSpent reports whether the node does the same until its monthly budget admits the next session.
+	BudgetSpent bool `json:"budget_spent"`
 	// DownloadBytes and UploadBytes count the traffic since Start at the socket, without TCP and IP
 	// headers. In a browser they count WebSocket messages, without their framing, HTTP and TLS.
 	DownloadBytes uint64 `json:"download_bytes"`
@@ -75,7 +77,8 @@ func (n *Node) GetStatus() NodeStatus {
 		Connected:        progress.Connected,
 		Connections:      progress.Connections,
 		Subscribed:       progress.Subscribed,
-		OnDemand:         n.follower.IsOnDemand(),
+		OnDemand:         n.isOnDemand,
+		BudgetSpent:      n.isBudgetSpent,
 	}
 	n.maskUnwrittenHeights(&status)
 	if errors.Is(n.failures.storeError, errWriteStalled) { // The node reads from no connection.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/node/lightapi"
 	"github.com/baltra/dasnet/light"
 )
@@ -13,6 +14,7 @@ func newLightCommand() *cobra.Command {
 	var flags nodeFlags
 	var isOnDemand, shouldSkipBacklog bool
 	var checkedAt time.Time
+	var monthlyBudget tomlfile.Size
 	retention, trustPeriod := light.DefaultRetention, light.DefaultTrustPeriod
 	command := &cobra.Command{
 		Use:   "light --network FILE --data-dir DIR",
@@ -26,7 +28,7 @@ func newLightCommand() *cobra.Command {
 			return lightapi.Run(command.Context(), lightapi.Config{
 				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress,
 				Retention: retention, OnDemand: isOnDemand, SkipBacklog: shouldSkipBacklog, Logger: config.Logger,
-				TrustPeriod: trustPeriod, NetworkCheckedAt: checkedAt,
+				TrustPeriod: trustPeriod, NetworkCheckedAt: checkedAt, MonthlyBudget: int64(monthlyBudget),
 			})
 		},
 	}
@@ -37,6 +39,8 @@ func newLightCommand() *cobra.Command {
 		"the `date`, as YYYY-MM-DD, on which the network file was known to be current (default: when the data directory first saw it)")
 	command.Flags().BoolVar(&isOnDemand, "on-demand", false,
 		"sample only the blocks requested with POST /v1/verdicts/{height}")
+	command.Flags().Var(&monthlyBudget, "monthly-budget", "`SIZE` of the traffic in 30 days, such as 1GB; the node follows blocks in sessions that fit it")
+	command.Flags().Lookup("monthly-budget").DefValue = "no limit"
 	command.Flags().BoolVar(&shouldSkipBacklog, "skip-backlog", false,
 		"start at the newest block, and leave the missed ones unknown")
 	return command

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/rangeproof"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
 

@@ -14,6 +14,7 @@ var allowedTrees = strings.Fields(`
 	light
 	internal/base/atomicfile internal/crypto/bls internal/base/bufferpool internal/protocol/custody internal/protocol/epoch internal/protocol/header
 	internal/transport/lightlink internal/protocol/lightproto internal/crypto/noisecipher internal/protocol/onion internal/base/parallel internal/protocol/retained
+	internal/protocol/altda internal/protocol/rangeproof
 	internal/protocol/roster internal/sampler internal/square internal/base/tomlfile internal/base/wire internal/base/timing internal/base/traffic
 	github.com/bits-and-blooms/bitset github.com/cloudflare/circl github.com/consensys/gnark-crypto
 	github.com/dustin/go-humanize github.com/flynn/noise github.com/gofrs/flock github.com/klauspost/cpuid

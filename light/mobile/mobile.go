@@ -34,11 +34,11 @@ type Verdict struct {
 
 // NodeStatus is light.NodeStatus with signed numbers.
 type NodeStatus struct {
-	Head, FirstHeight, AvailableThrough, Epoch int64
-	Backlog, Connections                       int
-	Connected, Subscribed, OnDemand            bool
-	DownloadBytes, UploadBytes                 int64
-	Error                                      string
+	Head, FirstHeight, AvailableThrough, Epoch   int64
+	Backlog, Connections                         int
+	Connected, Subscribed, OnDemand, BudgetSpent bool
+	DownloadBytes, UploadBytes                   int64
+	Error                                        string
 }
 
 // VerdictListener is implemented by the app.
@@ -60,6 +60,8 @@ type Config struct {
 	TrustPeriodMillis, NetworkCheckedAtMillis int64
 	// OnDemand and SkipBacklog are those of light.Config.
 	OnDemand, SkipBacklog bool
+	// MonthlyBudget is light.Config.MonthlyBudget, in bytes.
+	MonthlyBudget int64
 	// Listener is optional.
 	Listener VerdictListener
 }
@@ -102,6 +104,7 @@ func convertConfig(config *Config) (converted light.Config, err error) {
 	if converted.TrustPeriod = convertMillis(config.TrustPeriodMillis); config.NetworkCheckedAtMillis != 0 {
 		converted.NetworkCheckedAt = time.UnixMilli(config.NetworkCheckedAtMillis)
 	}
+	converted.MonthlyBudget = config.MonthlyBudget
 	converted.OnDemand = config.OnDemand
 	converted.SkipBacklog = config.SkipBacklog
 	return converted, nil
@@ -147,6 +150,7 @@ func (n *Node) GetStatus() *NodeStatus {
 		Connected:        status.Connected,
 		Subscribed:       status.Subscribed,
 		OnDemand:         status.OnDemand,
+		BudgetSpent:      status.BudgetSpent,
 		DownloadBytes:    int64(status.DownloadBytes),
 		UploadBytes:      int64(status.UploadBytes),
 		Error:            status.Error,
@@ -155,6 +159,11 @@ func (n *Node) GetStatus() *NodeStatus {
 
 // SetOnDemand selects whether the node samples only the blocks that the app waits for. Use it on a metered link.
 func (n *Node) SetOnDemand(isOnDemand bool) { n.node.SetOnDemand(isOnDemand) }
+
+// SetMonthlyBudget replaces Config.MonthlyBudget, for example when the link becomes metered.
+func (n *Node) SetMonthlyBudget(bytesPerMonth int64) error {
+	return n.node.SetMonthlyBudget(bytesPerMonth)
+}
 
 // SkipBacklog leaves the blocks that the node missed unknown. Call it before Resume to download none of them.
 func (n *Node) SkipBacklog() { n.node.SkipBacklog() }

@@ -1,6 +1,7 @@
 import { LightNode } from "@dasnet/light";
 import { showBlocks } from "./blocks.js";
 import { getElement, getInput, showError, waitForRefresh } from "./dom.js";
+import { initializeInclusionForm } from "./inclusion.js";
 import { initializePaymentForm } from "./payment.js";
 import { initializeSettings, loadSettings } from "./settings.js";
 
@@ -37,6 +38,7 @@ async function startWallet() {
 
   initializeSettings(node);
   initializePaymentForm(node);
+  initializeInclusionForm(node);
   getElement("controls").removeAttribute("disabled");
   refreshPeriodically(node).catch((error) => showFailure("The light node has stopped.", error));
 }

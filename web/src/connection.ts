@@ -99,6 +99,7 @@ export class WorkerConnection {
         connections: 0,
         subscribed: false,
         onDemand: this.#parameters.isOnDemand,
+        budgetSpent: false,
         paused: this.#isPaused,
         downloadBytes: 0,
         uploadBytes: 0,

@@ -1,13 +1,22 @@
 import { WorkerConnection } from "./connection.js";
 import { getDefaultWasmUrl } from "./host.js";
 import { PROTOCOL_VERSION } from "./messages.js";
-import type { LightNodeOptions, NodeStatus, Verdict, WaitOptions } from "./types.js";
+import type { Inclusion, LightNodeOptions, NodeStatus, Range, ReadOptions, Verdict, WaitOptions } from "./types.js";
 
 export type * from "./types.js";
 
 /** Rejects a wait for a block that is past the network's retention, and thus stays "unknown". */
 export class PrunedError extends Error {
   override readonly name = "PrunedError";
+
+  constructor(readonly verdict: Verdict) {
+    super(`height ${verdict.height}: ${verdict.reason}`);
+  }
+}
+
+/** Rejects a read of a block that is encoded incorrectly. */
+export class RejectedError extends Error {
+  override readonly name = "RejectedError";
 
   constructor(readonly verdict: Verdict) {
     super(`height ${verdict.height}: ${verdict.reason}`);
@@ -38,6 +47,7 @@ export class LightNode {
       retentionMs = 0,
       trustPeriodMs = 0,
       networkCheckedAtMs = 0,
+      monthlyBudget = 0,
       onDemand,
       skipBacklog = false,
       paused = false,
@@ -47,14 +57,15 @@ export class LightNode {
     checkInteger("retentionMs", retentionMs);
     checkInteger("trustPeriodMs", trustPeriodMs);
     checkInteger("networkCheckedAtMs", networkCheckedAtMs);
+    checkInteger("monthlyBudget", monthlyBudget);
     checkBoolean("onDemand", onDemand ?? false);
     checkBoolean("skipBacklog", skipBacklog);
     checkBoolean("paused", paused);
     const wasmUrl = new URL(options.wasmUrl ?? getDefaultWasmUrl(), location.href).href;
 
     const channelName = await computeChannelName(network, databaseName);
-    const times = { retentionMs, trustPeriodMs, networkCheckedAtMs };
-    const parameters = { channelName, network, databaseName, wasmUrl, isOnDemand: onDemand ?? false, ...times };
+    const limits = { retentionMs, trustPeriodMs, networkCheckedAtMs, monthlyBudget };
+    const parameters = { channelName, network, databaseName, wasmUrl, isOnDemand: onDemand ?? false, ...limits };
     const connection = await WorkerConnection.open(parameters);
     if (onDemand !== undefined) await connection.callMethod("setOnDemand", onDemand);
     if (skipBacklog) await connection.callMethod("skipBacklog", null);
@@ -97,6 +108,24 @@ export class LightNode {
   /** Like `waitForHeight`, but it recognizes a pruned block only if the node still holds its header. */
   async waitForHeader(headerHash: string, { signal }: WaitOptions = {}): Promise<Verdict> {
     return requireFinal(await this.#connection.callMethod("waitForHeader", String(headerHash), signal));
+  }
+
+  /**
+   * Waits until the block is available, downloads the range from a gateway, and verifies it against the sampled header.
+   * The download is not anonymous. Rejects with a PrunedError or a RejectedError if the block cannot become available.
+   */
+  async readRange({ height, headerHash, offset, length }: Range, { gateway, signal }: ReadOptions): Promise<Inclusion> {
+    for (const [name, value] of Object.entries({ height, offset, length })) checkInteger(name, value);
+    const range = { height, headerHash: headerHash === undefined ? null : String(headerHash), offset, length };
+    const parameter = { gateway: String(gateway), ...range };
+    return requireInclusion(await this.#connection.callMethod("readRange", parameter, signal));
+  }
+
+  /** Like `readRange` for an Alt-DA commitment or its calldata, as bytes or in hexadecimal. It rejects an invalid one. */
+  async readCommitment(commitment: Uint8Array | string, { gateway, signal }: ReadOptions): Promise<Inclusion> {
+    const bytes = commitment instanceof Uint8Array ? commitment : parseHexadecimal("commitment", commitment);
+    const parameter = { gateway: String(gateway), commitment: bytes };
+    return requireInclusion(await this.#connection.callMethod("readCommitment", parameter, signal));
   }
 
   /** Selects, for all tabs, whether the node samples only awaited blocks. It then has no traffic while idle. */
@@ -158,6 +187,18 @@ async function computeChannelName(network: string, databaseName: string): Promis
 function requireFinal(verdict: Verdict): Verdict {
   if (verdict.status === "unknown") throw new PrunedError(verdict);
   return verdict;
+}
+
+function requireInclusion(result: Inclusion | Verdict): Inclusion {
+  if ("data" in result) return result;
+  throw new RejectedError(requireFinal(result));
+}
+
+function parseHexadecimal(name: string, text: string): Uint8Array {
+  const digits = String(text).replace(/^0x/i, "");
+  if (typeof text !== "string" || digits.length % 2 !== 0 || /[^0-9a-f]/i.test(digits))
+    throw new TypeError(`${name} is neither a Uint8Array nor an even number of hexadecimal digits`);
+  return Uint8Array.from(digits.match(/../g) ?? [], (pair) => parseInt(pair, 16));
 }
 
 function checkBoolean(name: string, value: boolean): void {

@@ -1,5 +1,5 @@
 // The messages between LightNode objects, in any tab, and the one worker that they share.
-import type { NodeStatus, Verdict } from "./types.js";
+import type { Inclusion, NodeStatus, Verdict } from "./types.js";
 
 /** Part of the channel's name, so that tabs with incompatible messages never share a worker. */
 export const PROTOCOL_VERSION = 2;
@@ -20,6 +20,7 @@ export interface StartParameters {
   network: string;
   databaseName: string;
   retentionMs: number;
+  monthlyBudget?: number;
   trustPeriodMs: number;
   networkCheckedAtMs: number;
   isOnDemand: boolean;
@@ -41,6 +42,12 @@ export interface Methods {
   /** Both waits return an unknown verdict only for a pruned block. */
   waitForHeight: [number, Verdict];
   waitForHeader: [string, Verdict];
+  /** Both reads return only a verdict for a pruned or rejected block. */
+  readRange: [
+    { gateway: string; height: number; headerHash: string | null; offset: number; length: number },
+    Inclusion | Verdict,
+  ];
+  readCommitment: [{ gateway: string; commitment: Uint8Array }, Inclusion | Verdict];
   getStatus: [null, NodeStatus];
 }
 

@@ -33,6 +33,8 @@ export interface NodeStatus {
   readonly subscribed: boolean;
   /** Whether the node samples only awaited blocks. */
   readonly onDemand: boolean;
+  /** Whether the node does the same until `monthlyBudget` admits its next session. */
+  readonly budgetSpent: boolean;
   /** Whether every LightNode that shares the worker is paused. */
   readonly paused: boolean;
   /** The bytes of WebSocket messages, without framing, HTTP and TLS, since the current worker started. */
@@ -61,6 +63,11 @@ export interface LightNodeOptions {
   networkCheckedAtMs?: number;
   /** Calls `setOnDemand`. By default a new node samples every block, and that of another tab keeps its mode. */
   onDemand?: boolean;
+  /**
+   * The bytes that the node may transfer in 30 days, at least 1 MiB, while this tab runs the worker. The node then follows
+   * every block in sessions of 1 MiB, and samples only awaited blocks between them. The default is no limit.
+   */
+  monthlyBudget?: number;
   /** Calls `skipBacklog`, so that the node starts at the newest block. */
   skipBacklog?: boolean;
   /** Starts this LightNode paused, so that it causes no traffic before `resume`. */
@@ -72,4 +79,25 @@ export interface LightNodeOptions {
 export interface WaitOptions {
   /** Aborting it rejects the wait with the signal's reason. */
   signal?: AbortSignal;
+}
+
+/** Bytes of a block, as the receipt of a blob names them. */
+export interface Range {
+  height: number;
+  /** 64 hexadecimal digits. The default is the first header of `height` that was found available. */
+  headerHash?: string;
+  offset: number;
+  length: number;
+}
+
+export interface ReadOptions extends WaitOptions {
+  /** The URL of a gateway. It is not trusted, but it sees the wallet's address and the range. */
+  gateway: string | URL;
+}
+
+/** States that a block is available, and that it has `data` at `offset`. */
+export interface Inclusion extends Verdict {
+  readonly status: "available";
+  readonly offset: number;
+  readonly data: Uint8Array;
 }

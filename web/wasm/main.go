@@ -56,6 +56,10 @@ func (b *binding) callMethod(ctx context.Context, method string, parameter js.Va
 			return nil, err
 		}
 		return convertWaitResult(b.node.WaitForHeader(ctx, hash))
+	case "readRange":
+		return b.readRange(ctx, parameter)
+	case "readCommitment":
+		return b.readCommitment(ctx, parameter)
 	case "listVerdicts":
 		result = convertVerdicts(b.node.ListVerdicts())
 	case "getStatus":
@@ -96,8 +100,13 @@ func startNode(parameters js.Value) (*light.Node, error) {
 	if sinceUnixEpoch := getDuration(parameters, "networkCheckedAtMs"); sinceUnixEpoch > 0 {
 		checkedAt = time.Unix(0, 0).Add(sinceUnixEpoch)
 	}
+	var monthlyBudget int64
+	if value := parameters.Get("monthlyBudget"); value.Truthy() {
+		monthlyBudget = int64(value.Int())
+	}
 	node, err := light.Start(light.Config{
-		Network: network, Store: store, Retention: getDuration(parameters, "retentionMs"),
+		MonthlyBudget: monthlyBudget,
+		Network:       network, Store: store, Retention: getDuration(parameters, "retentionMs"),
 		TrustPeriod: getDuration(parameters, "trustPeriodMs"), NetworkCheckedAt: checkedAt,
 		OnDemand:  parameters.Get("isOnDemand").Bool(),
 		Logger:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
@@ -152,6 +161,7 @@ func convertStatus(status light.NodeStatus, isPaused bool) map[string]any {
 		"head": status.Head, "firstHeight": status.FirstHeight, "availableThrough": status.AvailableThrough,
 		"backlog": status.Backlog, "connected": status.Connected, "subscribed": status.Subscribed,
 		"connections": status.Connections, "onDemand": status.OnDemand, "error": status.Error,
-		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes, "paused": isPaused, "epoch": status.Epoch,
+		"downloadBytes": status.DownloadBytes, "uploadBytes": status.UploadBytes, "paused": isPaused,
+		"budgetSpent": status.BudgetSpent, "epoch": status.Epoch,
 	}
 }

@@ -2,7 +2,11 @@
 
 package main
 
-import "syscall/js"
+import (
+	"syscall/js"
+
+	"github.com/baltra/dasnet/internal/base/jspromise"
+)
 
 // browserStore implements light.Store with the class Store of ../src/store.ts.
 type browserStore struct {
@@ -21,7 +25,7 @@ func (s browserStore) Get(key string) ([]byte, error) {
 		delete(s.prefetched, key)
 		return value, nil
 	}
-	array, err := awaitPromise(s.store.Call("get", key))
+	array, err := jspromise.Await(s.store.Call("get", key))
 	if err != nil || array.IsUndefined() {
 		return nil, err
 	}
@@ -32,18 +36,18 @@ func (s browserStore) Put(key string, value []byte) error {
 	delete(s.prefetched, key)
 	array := js.Global().Get("Uint8Array").New(len(value))
 	js.CopyBytesToJS(array, value)
-	_, err := awaitPromise(s.store.Call("put", key, array))
+	_, err := jspromise.Await(s.store.Call("put", key, array))
 	return err
 }
 
 func (s browserStore) Delete(key string) error {
 	delete(s.prefetched, key)
-	_, err := awaitPromise(s.store.Call("delete", key))
+	_, err := jspromise.Await(s.store.Call("delete", key))
 	return err
 }
 
 func (s browserStore) List() ([]string, error) {
-	entries, err := awaitPromise(s.store.Call("list"))
+	entries, err := jspromise.Await(s.store.Call("list"))
 	if err != nil {
 		return nil, err
 	}

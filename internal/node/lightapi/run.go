@@ -20,10 +20,11 @@ const readinessInterval = 100 * time.Millisecond
 type Config struct {
 	Network                    *light.Network
 	DataDirectory, HTTPAddress string
-	// These five are those of light.Config.
+	// These six are those of light.Config.
 	Retention, TrustPeriod time.Duration
 	NetworkCheckedAt       time.Time
 	OnDemand, SkipBacklog  bool
+	MonthlyBudget          int64
 	Logger                 *slog.Logger
 }
 
@@ -56,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 	verdictCount.WithLabelValues(light.StatusAvailable.String())
 	verdictCount.WithLabelValues(light.StatusRejected.String())
 	node, err := light.Start(light.Config{
-		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger,
+		Network: config.Network, Store: store, Retention: config.Retention, Logger: config.Logger, MonthlyBudget: config.MonthlyBudget,
 		OnDemand: config.OnDemand, SkipBacklog: config.SkipBacklog, TrustPeriod: config.TrustPeriod, NetworkCheckedAt: config.NetworkCheckedAt,
 		OnVerdict: func(verdict light.Verdict) {
 			verdictCount.WithLabelValues(verdict.Status.String()).Inc()
@@ -94,7 +95,7 @@ func registerStatusMetrics(registry *prometheus.Registry, node *light.Node) {
 	addGauge("dasnet_light_backlog", "Heights that await a verdict.",
 		func() float64 { return float64(node.GetStatus().Backlog) })
 	addGauge("dasnet_light_on_demand", "1 if the node samples only requested blocks, otherwise 0.", func() float64 {
-		if node.GetStatus().OnDemand {
+		if status := node.GetStatus(); status.OnDemand || status.BudgetSpent {
 			return 1
 		}
 		return 0
@@ -115,7 +116,7 @@ func updateReadiness(ctx context.Context, server *service.HTTPServer, node *ligh
 		case <-ticker.C:
 			status := node.GetStatus()
 			isFollowing := status.Connected && (isReady || status.Subscribed)
-			isReady = status.Error == "" && (isFollowing || status.OnDemand)
+			isReady = status.Error == "" && (isFollowing || status.OnDemand || status.BudgetSpent)
 			server.SetReady(isReady)
 		case <-ctx.Done():
 			return
