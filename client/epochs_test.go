@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/node/clustertest"
+	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/transition"
+)
+
+func TestReaderOfFirstFileFollowsRunningServers(t *testing.T) {
+	const retention = 2 * time.Minute
+	clustertest.RunTest(t, 6, 6, func(parameters *roster.Parameters) { parameters.Retention = retention }, func(t *testing.T, c *clustertest.Cluster) {
+		root := c.Chain.Root()
+		newReader := func(network *client.Network) *client.Reader {
+			reader := client.NewReader(network, client.ReaderOptions{Dial: c.Dial})
+			t.Cleanup(reader.Close)
+			return reader
+		}
+		c.Start(root.ListMembers()...)
+		c.WaitUntilReady(root)
+		blocks, follower, followed := c.CertifyBlocks(1, 2), newReader(root), make(chan client.Header, 16)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for certified := range follower.Follow(ctx, 1) {
+				followed <- certified.Header
+			}
+		}()
+		next := c.Change(epochtest.Edit{Replace: root.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay), LeadHeights: 2})
+		c.WaitUntilReady(next)
+		blocks = slices.Concat(blocks, c.CertifyBlocks(3, next.FirstHeight+1))
+		for _, block := range blocks {
+			if actual := <-followed; actual != block.Header {
+				t.Fatalf("the follower yielded height %d of epoch %d, expected height %d", actual.Height, actual.Epoch, block.Header.Height)
+			}
+			read, err := newReader(root).GetByHeight(t.Context(), block.Header.Height)
+			if c.RequireNoError(err); !bytes.Equal(read.Data, block.Data) {
+				t.Errorf("height %d has other bytes", block.Header.Height)
+			}
+		}
+		head, err := newReader(root).GetHead(t.Context())
+		c.RequireNoError(err)
+		proof, err := newReader(root).ProveRange(t.Context(), head, 1, 2)
+		c.RequireNoError(err)
+		if _, err := client.VerifyRangeProof(root, proof); !errors.Is(err, client.ErrUnknownEpoch) {
+			t.Errorf("the first file verifies a proof of epoch %d with error %v", head.Header.Epoch, err)
+		}
+		file, err := follower.GetNetwork().Encode()
+		c.RequireNoError(err)
+		updated, err := client.ParseNetwork(file)
+		c.RequireNoError(err)
+		_, err = client.VerifyRangeProof(updated, proof)
+		c.RequireNoError(err)
+
+		// The old servers run no epoch any more, and later not at all.
+		time.Sleep(2*retention + retention/10)
+		if status := c.GetProcess(root.Storage[0]).Supervisor.GetStatus(); status.Membership != transition.MembershipRetired {
+			t.Fatalf("a former storage node is %s", status.Membership)
+		}
+		latest := c.CertifyBlocks(next.FirstHeight+2, next.FirstHeight+2)[0]
+		for _, network := range []*client.Network{root, updated} {
+			if _, err := newReader(network).FindByHeight(t.Context(), 1); !errors.Is(err, client.ErrPruned) {
+				t.Errorf("an expired height gives %v", err)
+			}
+			_, err = newReader(network).GetByHash(t.Context(), latest.Header.Hash())
+			c.RequireNoError(err)
+			c.Stop(root.ListMembers()...)
+		}
+	})
+}
