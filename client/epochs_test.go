@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/clustertest"
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/transition"
 )
 
@@ -61,7 +62,7 @@ func TestReaderOfFirstFileFollowsRunningServers(t *testing.T) {
 		c.RequireNoError(err)
 
 		// The old servers run no epoch any more, and later not at all.
-		time.Sleep(2*retention + retention/10)
+		time.Sleep(service.GetMaxEpochRetention(root) + time.Minute)
 		if status := c.GetProcess(root.Storage[0]).Supervisor.GetStatus(); status.Membership != transition.MembershipRetired {
 			t.Fatalf("a former storage node is %s", status.Membership)
 		}

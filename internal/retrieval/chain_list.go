@@ -89,7 +89,7 @@ type ChainSubscription struct {
 
 // Subscribe returns a ChainSubscription. It holds no resources between calls.
 func (c *ChainFetcher) Subscribe() *ChainSubscription {
-	return &ChainSubscription{fetcher: c, subscriptions: map[*roster.Network]*subscription{}}
+	return &ChainSubscription{fetcher: c, subscriptions: map[*roster.Network]*subscription{}, polledAt: time.Now()}
 }
 
 func (s *ChainSubscription) getSubscription(network *roster.Network) *subscription {

@@ -41,6 +41,9 @@ type Options struct {
 // reads from storage nodes and relays, and needs no key.
 func Run(ctx context.Context, config service.Config, options Options) error {
 	network, logger := config.Network, config.Logger
+	if _, err := epoch.NewChain(network); err != nil {
+		return fmt.Errorf("network file: %w", err)
+	}
 	server, err := service.NewHTTPServer(config.HTTPAddress)
 	if err != nil {
 		return err
@@ -49,6 +52,9 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	server.SetLogger(logger)
 	fetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(network)})
 	defer fetcher.Close()
+	server.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "dasnet_epoch_latest", Help: "Latest epoch whose link this gateway knows."},
+		func() float64 { return float64(fetcher.Chain.Get().Latest().Epoch) }))
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: options.RollupRecordFile, OtherLayers: options.OtherLayers, rosterCheck: &rosterCheck{fetcher: fetcher},
