@@ -126,7 +126,7 @@ func (f *networkProposeFlags) checkRetainedEpochs(ctx context.Context, networkPa
 		return err
 	}
 	if leaving, isShared := draft.FindSharedAddress(chain, retained, *change); isShared && !f.allowsSharedAddress {
-		return fmt.Errorf("a new key takes the address %s of a leaving %s, which must keep running; use another address, "+
+		return fmt.Errorf("a new key takes the address %s of a leaving %s key, which must keep running; use another address, "+
 			"pass --share-address if one process will run both keys, or name the leaving one with --lost", leaving.Address, leaving.Role)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/epoch/draft"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -28,7 +29,8 @@ func newNetworkPublishCommand() *cobra.Command {
 		Long: `Send PROPOSAL with the administrators' signatures to the storage nodes, which
 choose the first height of the next epoch and certify the link to it. That cannot be
 undone, so start every new server first, with --listen. The command may be repeated.
-It does not change the network file FILE; "dasnet network update" does.`,
+It returns when the next epoch's storage nodes run. It does not change the network
+file FILE; "dasnet network update" does.`,
 		Example: "  dasnet network publish network.toml proposal.toml alice.sig bob.sig",
 		Args:    cobra.MinimumNArgs(3),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -42,8 +44,11 @@ It does not change the network file FILE; "dasnet network update" does.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "epoch %d starts at height %d\nlink hash %s\n"+
-				"run \"dasnet network update %s\" before the next proposal\n", link.Epoch(), link.FirstHeight, link.Hash(), paths[0])
+			fmt.Fprintf(command.OutOrStdout(), "epoch %d starts at height %d\nlink hash %s\n", link.Epoch(), link.FirstHeight, link.Hash())
+			if err := waitForStorageNodes(ctx, chain, link); err != nil {
+				return fmt.Errorf("the link is published, but the storage nodes of epoch %d do not run it yet; see \"dasnet status\": %w", link.Epoch(), err)
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "its storage nodes are running; \"dasnet network update %s\" adds the link to that file\n", paths[0])
 			return err
 		},
 	}
@@ -81,6 +86,21 @@ func (f networkPublishFlags) publishProposal(
 		return nil, fmt.Errorf("nothing was published: %w; --allow-unreachable publishes anyway", err)
 	}
 	return chainsync.Publish(ctx, nil, chain, proposal)
+}
+
+// waitForStorageNodes returns nil once a quorum of the newest storage nodes has learned link and caught up.
+func waitForStorageNodes(ctx context.Context, chain *epoch.Chain, link *epoch.Link) error {
+	const pollInterval = 250 * time.Millisecond
+	fetcher := newChainFetcher(epoch.NewTracker(chain.Root()))
+	defer fetcher.Close()
+	if err := fetcher.Chain.Extend(link); err != nil {
+		return err
+	}
+	for {
+		if _, err := fetcher.FindLatest(ctx); err == nil || !timing.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
 }
 
 // findPublishedLink returns nil and no error if chain has no link to the epoch of proposal.

@@ -94,7 +94,7 @@ func describeKeyOwner(chain *epoch.Chain, keyPath string) (string, error) {
 	}
 	member, wasListed := chain.FindMember(key.IdentityKey())
 	if _, isListed := latest.FindNode(key.IdentityKey()); wasListed && !isListed {
-		return "", fmt.Errorf("the %s at %s is no member of epoch %d; \"dasnet network status\" shows whether it may be switched off",
+		return "", fmt.Errorf("the %s key of %s is no member of epoch %d; \"dasnet network status\" shows whether it may be switched off",
 			member.Role, member.Address, latest.Epoch)
 	}
 	id, err := latest.IdentifyKey(key)

@@ -99,7 +99,6 @@ func TestAdministratorsSeeEveryChangeThatTheySign(t *testing.T) {
 	expectOperatorOutput(t, "network show network.toml --epoch 1", "1 to 99")
 	expectOperatorOutput(t, "network verify network.toml --key new/s2", "storage-6 at new2.test:7400")
 	expectOperatorOutput(t, "network verify network.toml --key new/dave", "administrator-2")
-	expectOperatorOutput(t, "network publish network.toml proposal.toml alice.sig", "epoch 2 starts at height 100")
 	for commandLine, expected := range map[string]string{
 		"network verify network.toml --key keys/s0":                            "no member of epoch 2",
 		"network verify network.toml --key admins/alice":                       "not an administrator's key of epoch 2",

@@ -108,8 +108,8 @@ func (f *Fetcher) findSuccessor(ctx context.Context, chain *epoch.Tracker) (lowe
 	case search.unverifiable != nil && ctx.Err() == nil:
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, search.unverifiable)
 	}
-	return 0, fmt.Errorf("%d storage nodes denied an epoch after %d, %d are required: %w",
-		len(search.lowestRetainedEpochs), f.network.Epoch, f.network.Quorum(), err)
+	return 0, fmt.Errorf("%d of the required %d storage nodes confirm that epoch %d is the latest: %w",
+		len(search.lowestRetainedEpochs), f.network.Quorum(), f.network.Epoch, err)
 }
 
 // pollSuccessor is findSuccessor for subscribedCount servers. It is cheap, and proves no absence. It fails if none answers.

@@ -144,6 +144,9 @@ func TestOperatorsChangeMembersAndKeys(t *testing.T) {
 	n.startServer("storage-c", "--key", n.getPath("keys/storage-x"))
 	published := runDasnet(t, publish...)
 	requireMatch(t, runDasnet(t, publish...), regexp.QuoteMeta(published))
+	waitUntil(t, "the new producer has taken over", func() bool {
+		return strings.Contains(n.servers["producer-b"].readOutput(), "accepting blocks")
+	})
 	receipt := n.submitBlock("producer-b", "second")
 	requireMatch(t, published, fmt.Sprintf("epoch 2 starts at height %d\n", receipt.Height))
 	contents[receipt.Height] = "second"

@@ -124,6 +124,9 @@ func TestArchiveOutlivesEveryEpoch(t *testing.T) {
 			paths[height] = formatPath(t, cluster, cluster.AddBlock(height, []byte(formatBlock(height))))
 			time.Sleep(10 * time.Second)
 		}
+		time.Sleep(20 * time.Second)
+		clusters[1].SetFault(retrievaltest.FaultCrashed, clusters[1].Servers...) // They leave before the new servers report the expiry.
+		time.Sleep(2 * time.Minute)
 		e.Expire(clusters[0])
 		e.Expire(clusters[1])
 		linkPath := filepath.Join(string(f.Directory), fmt.Sprintf("%x/link-0000000002", e.Root.Network.ID))

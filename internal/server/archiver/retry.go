@@ -6,15 +6,38 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
+
+// closeDelay exceeds the time for which an epoch can still certify a block after the next one has.
+const closeDelay = 15 * time.Second
+
+// closedHeights finds the height up to which epochs certify nothing more.
+type closedHeights struct {
+	lastHeight uint64
+	// pendingHeight ends the epoch before that of the highest block at pendingSince.
+	pendingHeight uint64
+	pendingSince  time.Time
+}
+
+// update takes the network of the highest known block.
+func (c *closedHeights) update(started *roster.Network) {
+	if endHeight := max(started.FirstHeight, 1) - 1; endHeight != c.pendingHeight {
+		c.pendingHeight, c.pendingSince, c.lastHeight = endHeight, time.Now(), min(c.lastHeight, endHeight)
+	} else if time.Since(c.pendingSince) >= closeDelay {
+		c.lastHeight = endHeight
+	}
+}
 
 // runRetries resolves the heights without an object, lowest first. The denial of a height costs
 // a request to every server, so uncertified heights are retried with exponential backoff.
 func (a *Archiver) runRetries(ctx context.Context) {
 	var recheckedAt time.Time
+	var closed closedHeights
 	recheckInterval := retryInterval
 	timing.RunPeriodically(ctx, retryInterval/2, func() {
+		closed.update(a.Fetcher.Chain.Get().GetNetworkAt(a.tracker.getNextHeight() - 1))
 		states := []archive.HeightState{archive.StateSkipped, archive.StateCertified}
 		if time.Since(recheckedAt) >= recheckInterval {
 			states = append(states, archive.StateUncertified)
@@ -25,13 +48,13 @@ func (a *Archiver) runRetries(ctx context.Context) {
 			if gap.State == archive.StateSkipped {
 				recheckInterval = retryInterval
 			}
-			gap, found = a.tracker.findGap(a.retryGap(ctx, gap)+1, states...)
+			gap, found = a.tracker.findGap(a.retryGap(ctx, gap, closed.lastHeight)+1, states...)
 		}
 	})
 }
 
-// retryGap handles the heights from gap.First to the returned one.
-func (a *Archiver) retryGap(ctx context.Context, gap archive.Gap) (lastHeight uint64) {
+// retryGap handles the heights from gap.First to the returned one. No new block can appear up to closedHeight.
+func (a *Archiver) retryGap(ctx context.Context, gap archive.Gap, closedHeight uint64) (lastHeight uint64) {
 	listing, err := a.Fetcher.ListRetained(ctx, gap.First)
 	if err != nil {
 		return gap.Last
@@ -61,6 +84,9 @@ func (a *Archiver) retryGap(ctx context.Context, gap archive.Gap) (lastHeight ui
 	deniedAt := time.Now().Truncate(a.getRetention(gap.First) / 4).Unix()
 	denied := archive.Gap{First: max(gap.First, pruned.Last+1), Last: lastHeight, State: archive.StateUncertified, DeniedAt: deniedAt}
 	a.tracker.changeState(denied, archive.StateSkipped, archive.StateUncertified)
+	// The servers of a closed epoch may leave long before it is known to have expired, and then could not repeat the denial.
+	unused := archive.Gap{First: denied.First, Last: min(lastHeight, listing.LowestHeight-1, closedHeight), State: archive.StateUnused}
+	a.tracker.changeState(unused, archive.StateUncertified)
 	return lastHeight
 }
 

@@ -21,7 +21,7 @@ const (
 	StateUncertified
 	// StateLost means that the height was pruned without an intact object, and may have had a block.
 	StateLost
-	// StateUnused means that the height was pruned without ever having a certified block.
+	// StateUnused means that the height was pruned, or its epoch has ended, without ever having a certified block.
 	StateUnused
 )
 

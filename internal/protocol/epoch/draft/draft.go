@@ -69,7 +69,7 @@ func (d *Draft) selectIndex(selector string) (int, error) {
 	if index := d.findIndex(member); err != nil || index >= 0 {
 		return index, err
 	}
-	return -1, fmt.Errorf("the %s at %s is already removed", member.Role, member.Address)
+	return -1, fmt.Errorf("the member at %s is already removed", member.Address)
 }
 
 // Remove retires a member, or removes an administrator such as "administrator-1".
@@ -133,8 +133,8 @@ func (d *Draft) Add(file roster.MemberFile) error {
 	case d.members[index].NonVoting:
 		d.members[index] = file.Member
 	default:
-		return fmt.Errorf("%s has the key of the %s at %s, which is already a member; --move changes an address",
-			file.Path, d.members[index].Role, d.members[index].Address)
+		return fmt.Errorf("%s has the key of %s, which is already a member; --move changes an address",
+			file.Path, d.members[index].Address)
 	}
 	return nil
 }
