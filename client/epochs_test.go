@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,3 +79,39 @@ func TestReaderOfFirstFileFollowsRunningServers(t *testing.T) {
 		}
 	})
 }
+
+func TestReaderOfFirstFileFindsMovedServers(t *testing.T) {
+	clustertest.RunTest(t, 6, 6, nil, func(t *testing.T, c *clustertest.Cluster) {
+		root := c.Chain.Root()
+		c.Start(root.ListMembers()...)
+		c.WaitUntilReady(root)
+		block, isOldAddress := c.CertifyBlocks(1, 1)[0], map[string]bool{}
+		c.WaitUntilReady(c.Change(epochtest.Edit{EditMember: func(member *roster.Member, _ bool) {
+			if member.Role != roster.RoleProducer && member.Address != root.Relays[0].Address {
+				isOldAddress[member.Address] = true
+				member.Address += "0"
+			}
+		}}))
+		c.Erase(root.Relays[0])
+		c.Start(root.Relays[0]) // It then holds no shard.
+		c.WaitUntil("the relay that stays has the link", func() bool { return c.GetProcess(root.Relays[0]).Supervisor.GetStatus().LatestEpoch == 2 })
+		for name, read := range map[string]func(*client.Reader) error{
+			"GetByHeight": func(reader *client.Reader) error { return getError(reader.GetByHeight(t.Context(), 1)) },
+			"GetByHash":   func(reader *client.Reader) error { return getError(reader.GetByHash(t.Context(), block.Header.Hash())) },
+			"ReadBlock":   func(reader *client.Reader) error { return getError(reader.ReadBlock(t.Context(), block.Header)) },
+		} {
+			reader := client.NewReader(root, client.ReaderOptions{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+				if isOldAddress[address] {
+					return nil, syscall.ECONNREFUSED
+				}
+				return c.Dial(ctx, protocol, address)
+			}})
+			if err := read(reader); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			reader.Close()
+		}
+	})
+}
+
+func getError[T any](_ T, err error) error { return err }

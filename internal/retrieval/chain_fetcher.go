@@ -42,11 +42,17 @@ type ChainFetcher struct {
 	linkFetches singleflight.Group
 
 	mutex    sync.Mutex
-	fetchers map[*roster.Network]*Fetcher
+	fetchers map[*roster.Network]epochFetcher
 	readers  []*transport.Reader
 	isClosed bool
 	// lowestRetainedEpoch is the highest value that the storage nodes of a latest epoch have reported.
 	lowestRetainedEpoch uint32
+}
+
+// epochFetcher is a Fetcher that has seen no other addresses than those of chain.
+type epochFetcher struct {
+	*Fetcher
+	chain *epoch.Chain
 }
 
 // NewChainFetcher returns a ChainFetcher that connects on demand.
@@ -59,7 +65,7 @@ func NewChainFetcher(config ChainConfig) *ChainFetcher {
 			return chainsync.Fetch(ctx, config.Dial, chain)
 		}
 	}
-	return &ChainFetcher{ChainConfig: config, fetchers: map[*roster.Network]*Fetcher{}}
+	return &ChainFetcher{ChainConfig: config, fetchers: map[*roster.Network]epochFetcher{}}
 }
 
 // Close closes the anonymous connections, and fails their pending and later requests.
@@ -72,14 +78,25 @@ func (c *ChainFetcher) Close() {
 	}
 }
 
-// GetFetcher returns the Fetcher of network, which is an epoch of c.Chain.
+// GetFetcher returns the Fetcher of network, which is an epoch of c.Chain. After a member has moved it
+// returns a new one, because the old one remembers the failures at the previous address.
 func (c *ChainFetcher) GetFetcher(network *roster.Network) *Fetcher {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.fetchers[network] == nil {
-		c.fetchers[network] = NewFetcher(c.connectLocked(network), network, Options{Nodes: c.translateNodes(network)})
+	cached, chain := c.fetchers[network], c.Chain.Get()
+	if cached.Fetcher == nil || cached.chain != chain && hasMovedMember(network, cached.chain, chain) {
+		cached.Fetcher = NewFetcher(c.connectLocked(network), network, Options{Nodes: c.translateNodes(network)})
 	}
-	return c.fetchers[network]
+	c.fetchers[network] = epochFetcher{cached.Fetcher, chain}
+	return cached.Fetcher
+}
+
+func hasMovedMember(network *roster.Network, before, after *epoch.Chain) bool {
+	return slices.ContainsFunc(network.ListMembers(), func(member roster.Member) bool {
+		previous, _ := before.FindMember(member.IdentityKey)
+		current, _ := after.FindMember(member.IdentityKey)
+		return previous.Address != current.Address
+	})
 }
 
 func (c *ChainFetcher) connectLocked(network *roster.Network) transport.Requester {

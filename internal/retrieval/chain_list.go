@@ -15,14 +15,15 @@ const linkPollInterval = 15 * time.Second
 // ListRetained is Fetcher.ListRetained within the epoch of firstHeight. Its LowestHeight is at most the next epoch's first height.
 func (c *ChainFetcher) ListRetained(ctx context.Context, firstHeight uint64) (Listing, error) {
 	for {
-		network := c.Chain.Get().GetNetworkAt(firstHeight)
+		chain := c.Chain.Get()
+		network := chain.GetNetworkAt(firstHeight)
 		listing, err := c.listEpoch(ctx, network, firstHeight)
 		if err == nil && len(listing.Entries) == 0 && listing.HasQuorum && network == c.Chain.Get().Latest() {
 			_, synchronizeErr := c.Synchronize(ctx)
 			listing.HasQuorum = synchronizeErr == nil
 		}
-		if network == c.Chain.Get().GetNetworkAt(firstHeight) {
-			return c.clipListing(network, listing), err
+		if c.Chain.Get() == chain {
+			return listing, err
 		}
 	}
 }

@@ -15,14 +15,15 @@ import (
 // FindByHeight is Fetcher.FindByHeight for a height of any epoch.
 func (c *ChainFetcher) FindByHeight(ctx context.Context, height uint64) (Entry, error) {
 	for {
-		network := c.Chain.Get().GetNetworkAt(height)
+		chain := c.Chain.Get()
+		network := chain.GetNetworkAt(height)
 		entry, err := c.findInEpoch(ctx, network, height)
 		if !errors.Is(err, ErrPruned) && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotCertified)) && network == c.Chain.Get().Latest() {
 			if _, synchronizeErr := c.Synchronize(ctx); synchronizeErr != nil && errors.Is(err, ErrNotFound) {
 				err = fmt.Errorf("height %d: %w", height, synchronizeErr)
 			}
 		}
-		if network == c.Chain.Get().GetNetworkAt(height) {
+		if c.Chain.Get() == chain || err == nil && network == c.Chain.Get().GetNetworkAt(height) {
 			return entry, err
 		}
 	}
@@ -51,7 +52,8 @@ func (c *ChainFetcher) FindSignedHeader(ctx context.Context, hash header.Hash) (
 
 // findHash asks the latest epoch, and after that each other one that is retained, the newest first.
 func (c *ChainFetcher) findHash(ctx context.Context, hash header.Hash, acceptsUncertified bool) (Entry, error) {
-	first := c.Chain.Get().Latest()
+	chain := c.Chain.Get()
+	first := chain.Latest()
 	entry, firstErr := c.GetFetcher(first).findHash(ctx, hash, acceptsUncertified)
 	if firstErr == nil || errors.Is(firstErr, ErrNotCertified) {
 		return c.checkEpochEnd(entry, firstErr)
@@ -59,7 +61,7 @@ func (c *ChainFetcher) findHash(ctx context.Context, hash header.Hash, acceptsUn
 	_, undecidedErr := c.Synchronize(ctx)
 	for _, network := range slices.Backward(c.ListRetainedEpochs()) {
 		err := firstErr
-		if network != first {
+		if network != first || c.Chain.Get() != chain {
 			entry, err = c.GetFetcher(network).findHash(ctx, hash, acceptsUncertified)
 		}
 		if err == nil || errors.Is(err, ErrNotCertified) {
@@ -120,13 +122,20 @@ func (c *ChainFetcher) CheckConnectivity(ctx context.Context) (err error) {
 	return err
 }
 
-// readFromEpoch calls read with the Fetcher of the epoch of h.
+// readFromEpoch calls read with the Fetcher of the epoch of h, and again if a new link may have moved its servers.
 func readFromEpoch[T any](ctx context.Context, c *ChainFetcher, h header.Header, read func(*Fetcher) (T, error)) (zero T, _ error) {
 	network, err := c.FindHeaderNetwork(ctx, h)
 	if err != nil {
 		return zero, err
 	}
-	return read(c.GetFetcher(network))
+	chain := c.Chain.Get()
+	value, err := read(c.GetFetcher(network))
+	if errors.Is(err, ErrUnavailable) {
+		if c.fetchLinks(ctx); hasMovedMember(network, chain, c.Chain.Get()) {
+			return read(c.GetFetcher(network))
+		}
+	}
+	return value, err
 }
 
 // FetchSquare is Fetcher.FetchSquare for a verified header of any epoch.
@@ -151,7 +160,11 @@ func (c *ChainFetcher) FetchProvenRange(ctx context.Context, h header.Header, of
 
 // FetchProvenCells is Fetcher.FetchProvenCells for a verified header of any epoch.
 func (c *ChainFetcher) FetchProvenCells(ctx context.Context, h header.Header, offset, length int) ([]byte, error) {
-	return readFromEpoch(ctx, c, h, func(f *Fetcher) ([]byte, error) { return f.FetchProvenCells(ctx, h, offset, length) })
+	network, err := c.FindHeaderNetwork(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	return c.GetFetcher(network).FetchProvenCells(ctx, h, offset, length)
 }
 
 // FindPrunedHeight returns the Listing.PrunedHeight of network from a storage quorum, or its last height if it has expired.
