@@ -33,7 +33,8 @@ The others come from the tests in simulated time.
 | | Otherwise up to eight classes are requested again at once | 26; 4 | At most 5; 2 |
 | One failed dial after the loss of all connections predicts the next | The backoff starts at 0.8 s instead of 0.1 | 6 dials in an outage of 4 s; 63,800 for 4,000 nodes in `recovery` | 3; 54,900 |
 
-Together: 3.55 writes per node and block before, and 1.63 after. What remains above 1 is one request for each proof, and one to each colluder that announces a false one.
+Together: 3.55 writes per node and block before, and 1.63 after. With 64 relays and 5,000 nodes: 3.81 and 1.66, and a worst p99 of 6.2 and 1.2 s, though that build also has other changes.
+What remains above 1 is one request for each proof, and one to each colluder that announces a false one.
 
 The rounds explain the missed blocks of a recovery best. A node with one connection and one lost circuit needed a third of the roster to vouch for the block, and added two
 relays per round trip. The run kept no logs of those nodes, so this is inferred.
@@ -56,6 +57,7 @@ A lead in a series made every block of it pay for its own writes, so only eviden
 
 - **An entry's recent report as an excuse.** I skipped the poll if the entry had reported any fraud in the last 10 s. It had reported block 2, so two thirds of the nodes left late, and block 5 took 1.7 s. The rule now compares hashes.
 - **One poll for each lying standby.** That was 1.3 more writes per node. Notices that arrive together now use up their quotas together.
+- **Any number of queries with one keepalive.** 150 alternately withheld heights made 128, twice a relay's quota, which would have delayed that connection's fraud proofs by 4 s. A write now carries 32, the least asked first.
 
 ## Rejected without a measurement
 

@@ -145,3 +145,37 @@ func TestFalseNoticesCauseFewWritesAndNoFailover(t *testing.T) {
 		t.Errorf("%.2f writes per block, expected at most %v", writesPerBlock, maxWritesPerBlock)
 	}
 }
+
+func TestManyWithheldHeightsExceedNoQuotaAndDelayNoHiddenBlock(t *testing.T) {
+	const withheldCount, maxQueryCount = 150, 48
+	s := newSteadySimulation(t, 6, 1)
+	s.Retention = time.Hour
+	s.restartNode()
+	for range withheldCount { // No relay reports these heights unused.
+		s.publishBlock(s.newBlock(s.getNextHeight() + 1))
+		s.advanceClock(time.Second)
+	}
+	s.clock = s.clock.Add(step.RepairDelay) // All queries are due.
+	output := s.Advance(s.clock)
+	for _, sent := range output.Messages {
+		queryCount := 0
+		s.requireNoError(lightproto.Decode(sent.Data, func(message lightproto.Message) error {
+			_, isQuery := message.(*lightproto.GetHeaders)
+			queryCount += step.EncodePenalties(isQuery)
+			return nil
+		}))
+		if queryCount > maxQueryCount {
+			t.Errorf("%d queries in one write, expected at most %d", queryCount, maxQueryCount)
+		}
+	}
+	if s.performActions(output); len(output.Messages) == 0 {
+		t.Fatal("no write, expected a keepalive")
+	}
+	hidden := s.newBlock(s.getNextHeight())
+	s.published = append(s.published, hidden)
+	s.publishBlock(s.newBlock(s.getNextHeight()))
+	s.advanceClock(2 * connections.PollInterval)
+	if b := s.blocks.Find(hidden.hash); b == nil || !b.IsDecidedOrSampling() {
+		t.Errorf("block %+v after two keepalives, expected the certified header that the entry hides", b)
+	}
+}

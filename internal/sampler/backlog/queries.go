@@ -17,6 +17,8 @@ import (
 const (
 	// maxUnusedQueryCount bounds the unused heights for which the node asks per maxQueryDelay.
 	maxUnusedQueryCount = 16
+	// maxAttachedQueryCount more queries keep one write within a relay's quota, beyond which it would delay circuits and fraud proofs.
+	maxAttachedQueryCount = 32
 	// maxQueryDelay and the wait for the next keepalive add up to step.RepairDelay.
 	maxQueryDelay = step.RepairDelay - connections.PollInterval
 	// entryQueryTimeout is how long a query to the entry occupies the window of a catch-up.
@@ -77,22 +79,29 @@ func (t *Tracker) AttachQueries() {
 		if !c.IsWriting() {
 			continue
 		}
-		var due []uint64
-		for height, open := range t.openHeights {
-			isDue := t.HasPassed(open.queryAt) || !slices.Contains(open.askedRelays, c.RelayIndex)
-			if isDue && t.LacksDecidedHeader(height) {
-				due = append(due, height)
-			}
-		}
-		slices.SortFunc(due, func(a, b uint64) int {
-			return cmp.Or(t.openHeights[a].queryAt.Compare(t.openHeights[b].queryAt), cmp.Compare(b, a))
-		})
-		due = due[:min(len(due), MaxActiveHeightCount)]
+		due := t.selectDueHeights(c)
 		for _, height := range due {
 			t.recordQuery(t.openHeights[height], c)
 		}
 		t.queryHeights(c, append(due, t.takeUnusedHeights()...)...)
 	}
+}
+
+// selectDueHeights prefers the heights for which the node has asked least, so that old withheld blocks do not delay the query for a new one.
+func (t *Tracker) selectDueHeights(c *connections.Connection) (due []uint64) {
+	for height, open := range t.openHeights {
+		if (t.HasPassed(open.queryAt) || !slices.Contains(open.askedRelays, c.RelayIndex)) && t.LacksDecidedHeader(height) {
+			due = append(due, height)
+		}
+	}
+	slices.SortFunc(due, func(a, b uint64) int {
+		return cmp.Or(t.openHeights[a].queryCount-t.openHeights[b].queryCount, cmp.Compare(b, a))
+	})
+	due = due[:min(len(due), MaxActiveHeightCount)]
+	for len(lightproto.SplitIntoRanges(slices.Sorted(slices.Values(due)))) > maxAttachedQueryCount {
+		due = due[:max(len(due)/2, maxAttachedQueryCount)]
+	}
+	return due
 }
 
 // takeUnusedHeights returns, once per maxQueryDelay, the newest unused heights whose certificate the entry would not announce.
