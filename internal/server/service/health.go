@@ -18,8 +18,8 @@ type health struct {
 	ready atomic.Bool
 	// unreadyCause is what /readyz reports while ready is false. It may be nil or point to nil.
 	unreadyCause atomic.Pointer[error]
-	// checkRoster, if set, overrides ready with its error.
-	checkRoster func() error
+	// checkCondition, if set, overrides ready with its error.
+	checkCondition func() error
 	watchdog    watchdog
 }
 
@@ -50,8 +50,8 @@ func (h *health) checkReadiness() error {
 	if err := h.watchdog.checkProbe(readinessTimeout); err != nil {
 		return fmt.Errorf("not ready: %w", err)
 	}
-	if h.checkRoster != nil {
-		if err := h.checkRoster(); err != nil {
+	if h.checkCondition != nil {
+		if err := h.checkCondition(); err != nil {
 			return fmt.Errorf("not ready: %w", err)
 		}
 	}

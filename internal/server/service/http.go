@@ -101,6 +101,12 @@ func (s *HTTPServer) Address() string { return s.listener.Addr().String() }
 // SetReady sets whether /readyz answers 200 or, as initially, 503.
 func (s *HTTPServer) SetReady(ready bool) { s.health.Load().ready.Store(ready) }
 
+// SetReadinessCheck makes /readyz answer with the result of check, which must be safe for concurrent use. Call it before Run.
+func (s *HTTPServer) SetReadinessCheck(check func() error) {
+	s.health.Load().checkCondition = check
+	s.SetReady(true)
+}
+
 // CountDrop increments dasnet_dropped_total. reason must be a constant.
 func (s *HTTPServer) CountDrop(reason string) { s.drops.WithLabelValues(reason).Inc() }
 

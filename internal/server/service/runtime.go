@@ -112,7 +112,7 @@ func (r *Runtime) initialize(network *roster.Network) (err error) {
 		}
 		r.managedMesh = node
 	}
-	r.Mesh, r.health.checkRoster = r.managedMesh, r.CheckRoster
+	r.Mesh, r.health.checkCondition = r.managedMesh, r.CheckRoster
 	registerMeshMetrics(r.Metrics, r.managedMesh)
 	registerQuorumMargins(r.Metrics, network, r.managedMesh)
 	return nil
