@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/blob"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -49,7 +50,7 @@ func NewGatewayReader(network *Network, gatewayURL string, options GatewayOption
 
 // GetBlobs is [Reader.GetBlobs]. ErrNotFound and ErrPruned are only the gateway's claims.
 func (g *GatewayReader) GetBlobs(ctx context.Context, height uint64, namespace string) (BlobList, error) {
-	return g.requestBlobs(ctx, height, namespace, nil)
+	return g.requestBlobs(ctx, height, namespace, url.Values{})
 }
 
 // GetBlobsByHash is GetBlobs for the header with the given hash, such as that of a receipt or a verdict.
@@ -90,13 +91,14 @@ func (g *GatewayReader) requestBlobs(ctx context.Context, height uint64, namespa
 		return BlobList{}, err
 	}
 	target := g.base.JoinPath("v1", "blocks", strconv.FormatUint(height, 10), "blobs", namespace)
+	query.Set("format", "binary")
 	target.RawQuery = query.Encode()
 	content, err := g.download(ctx, target)
 	if err != nil {
 		return BlobList{}, err
 	}
-	var list BlobList
-	if err := json.Unmarshal(content, &list); err != nil {
+	list, err := blob.DecodeList(content)
+	if err != nil {
 		return BlobList{}, fmt.Errorf("reply %.200q is not a list of blobs: %w", content, err)
 	}
 	if list.Height != height || list.Namespace != namespace {

@@ -22,6 +22,9 @@ const BlobRoute = "GET /v1/blocks/{height}/blobs/{namespace}"
 // blobOverhead bounds what the JSON of a blob has besides its data.
 const blobOverhead = 64
 
+// blobContentTypes has the values of the parameter format.
+var blobContentTypes = map[string]string{"json": "application/json", "binary": "application/octet-stream"}
+
 var errMalformedRequest = errors.New("invalid request")
 
 // allowAnyOrigin lets the pages of wallets read the replies, which are public and need no credentials.
@@ -86,7 +89,11 @@ func parseBlockSelector(request *http.Request, otherNames ...string) (selector b
 // sendBlobs writes nothing if it returns an error. The readers of a namespace share one download and one encoded reply.
 func (h *handler) sendBlobs(writer http.ResponseWriter, request *http.Request) error {
 	ctx, namespace := request.Context(), request.PathValue("namespace")
-	selector, err := parseBlockSelector(request)
+	selector, err := parseBlockSelector(request, "format")
+	format := cmp.Or(request.URL.Query().Get("format"), "json")
+	if err == nil && blobContentTypes[format] == "" {
+		err = fmt.Errorf("format is %.40q, expected json or binary", format)
+	}
 	if err = cmp.Or(err, blob.CheckNamespace(namespace)); err != nil {
 		return fmt.Errorf("%w: %w", errMalformedRequest, err)
 	}
@@ -109,17 +116,18 @@ func (h *handler) sendBlobs(writer http.ResponseWriter, request *http.Request) e
 	if err := resizeLease(ctx, lease, base64.StdEncoding.EncodedLen(length)+blobOverhead*len(entries)); err != nil {
 		return err
 	}
-	reply, err := h.cache.getBlock(ctx, deriveCacheKey("blobs", entry.Header.Hash(), namespace), func() ([]byte, error) {
+	reply, err := h.cache.getBlock(ctx, deriveCacheKey("blobs", entry.Header.Hash(), namespace, format), func() ([]byte, error) {
 		list, err := index.ReadBlobs(entry, namespace, func(offset, length int) ([]byte, error) { return h.proveRange(ctx, entry, offset, length) })
-		if err != nil {
-			return nil, err
+		if err != nil || format == "binary" {
+			return list.Encode(), err
 		}
 		return json.Marshal(list)
 	})
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Type", blobContentTypes[format])
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	h.sendBody(ctx, writer, lease, reply)
 	return nil
 }

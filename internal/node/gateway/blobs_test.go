@@ -65,6 +65,11 @@ func (g *blobGateway) requireBlobs(height uint64, namespace string, expected [][
 	if err != nil || !slices.EqualFunc(list.Blobs, expected, func(actual client.Blob, data []byte) bool { return bytes.Equal(actual.Data, data) }) {
 		g.t.Errorf("namespace %s at height %d has %d blobs and error %v, expected the %d submitted ones", namespace, height, len(list.Blobs), err, len(expected))
 	}
+	var fromJSON client.BlobList
+	reply := g.get(fmt.Sprintf("/v1/blocks/%d/blobs/%s", height, namespace)).Body.Bytes()
+	if err := json.Unmarshal(reply, &fromJSON); err != nil || !bytes.Equal(fromJSON.Encode(), list.Encode()) {
+		g.t.Errorf("namespace %s at height %d: the JSON reply %.200s differs from the binary one; error %v", namespace, height, reply, err)
+	}
 	return list
 }
 
@@ -120,7 +125,8 @@ func TestReadersOfANamespaceShareOneSmallDownload(t *testing.T) {
 		}
 		readers.Wait()
 		replyLength := g.get("/v1/blocks/1/blobs/small").Body.Len()
-		if downloaded := cluster.ReplyBytes.Load(); downloaded > length+10_000 || replyLength > (length+8000)*4/3 {
+		if downloaded := cluster.ReplyBytes.Load(); downloaded > 2*length+15_000 || // once for each format
+			replyLength > (length+8000)*4/3 {
 			t.Errorf("the gateway downloaded %d bytes and replied with %d for a blob of %d", downloaded, replyLength, length)
 		}
 	})
@@ -199,11 +205,10 @@ func TestReaderRefusesEveryChangeOfAReply(t *testing.T) {
 		}
 		for name, edit := range edits {
 			g.editReply = func(reply []byte) []byte {
-				var list blob.List
-				requireNoError(t, json.Unmarshal(reply, &list))
+				list, err := blob.DecodeList(reply)
+				requireNoError(t, err)
 				edit(&list)
-				edited, _ := json.Marshal(list)
-				return edited
+				return list.Encode()
 			}
 			if list, err := g.GetBlobs(t.Context(), 1, "a"); err == nil {
 				t.Errorf("%s: the reader accepted %d blobs", name, len(list.Blobs))
@@ -221,7 +226,7 @@ func TestBlobRouteStatuses(t *testing.T) {
 			"1/blobs/a": http.StatusOK, "1/blobs/a?header_hash=" + hash.String(): http.StatusOK,
 			"2/blobs/a": http.StatusNotFound, "2/blobs/a?header_hash=" + hash.String(): http.StatusNotFound, "2/blobs/a?wait=true": http.StatusNotFound,
 			"0/blobs/a": http.StatusBadRequest, "x/blobs/a": http.StatusBadRequest, "1/blobs/A": http.StatusBadRequest,
-			"1/blobs/a?wait=soon": http.StatusBadRequest, "1/blobs/a?header_hash=0": http.StatusBadRequest, "1/blobs/a?other=1": http.StatusBadRequest,
+			"1/blobs/a?format=xml": http.StatusBadRequest, "1/blobs/a?wait=soon": http.StatusBadRequest, "1/blobs/a?header_hash=0": http.StatusBadRequest, "1/blobs/a?other=1": http.StatusBadRequest,
 		} {
 			if reply := g.get("/v1/blocks/" + path); reply.Code != expectedStatus || reply.Code == http.StatusOK && !bytes.Contains(reply.Body.Bytes(), []byte(`"blobs":[]`)) {
 				t.Errorf("%s: reply is %d %.200s, expected status %d", path, reply.Code, reply.Body, expectedStatus)

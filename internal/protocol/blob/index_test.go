@@ -150,3 +150,17 @@ func BenchmarkDecodeIndex(b *testing.B) {
 		}
 	}
 }
+
+// FuzzDecodeList checks that a list has one encoding.
+func FuzzDecodeList(f *testing.F) {
+	valid := List{Height: 7, Namespace: "a", Proof: []byte("proof"), Blobs: []Blob{{40, 5, []byte("first")}, {45, 1, []byte("2")}}}.Encode()
+	for length := range len(valid) + 1 {
+		f.Add(valid[:length])
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		list, err := DecodeList(encoded)
+		if err == nil && !bytes.Equal(list.Encode(), encoded) || err != nil && bytes.Equal(encoded, valid) {
+			t.Fatalf("%x decodes to %+v with error %v", encoded, list, err)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -69,7 +70,8 @@ type Upload struct {
 	memory    *memoryTable
 	tenant    string
 	heldBytes int
-	data      []byte
+	buffer    *bufferpool.Buffer
+	data      []byte // the received prefix of buffer
 	hash      [sha256.Size]byte
 }
 
@@ -129,15 +131,18 @@ func (u *Upload) growBuffer(capacity int) error {
 	if err := u.memory.resizeHolding(u.tenant, u.heldBytes, heldBytes); err != nil {
 		return err
 	}
-	u.heldBytes, u.data = heldBytes, append(make([]byte, 0, capacity+1), u.data...)
+	defer u.buffer.Release()
+	u.heldBytes, u.buffer = heldBytes, bufferpool.GetExact(capacity+1)
+	u.data = append(u.buffer.Bytes[:0:capacity+1], u.data...)
 	return nil
 }
 
-// Data returns the blob.
+// Data returns the blob. It is valid until Release.
 func (u *Upload) Data() []byte { return u.data }
 
 // Release returns the upload's memory. It is idempotent.
 func (u *Upload) Release() {
 	_ = u.memory.resizeHolding(u.tenant, u.heldBytes, 0)
-	u.heldBytes, u.data = 0, nil
+	u.buffer.Release()
+	u.heldBytes, u.buffer, u.data = 0, nil, nil
 }
