@@ -88,6 +88,7 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	}
 	server.Mux.Handle(Route, reads)
 	server.Mux.Handle(BlobRoute, allowAnyOrigin(reads))
+	server.Mux.Handle(RangeRoute, allowAnyOrigin(reads))
 	server.Mux.Handle(LinkRoute, allowAnyOrigin(reads))
 	setConnected := func(isConnected bool) {
 		if isConnected {
