@@ -1,6 +1,7 @@
 package transition_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/transition"
+	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
 const leadHeights = 4
@@ -129,5 +131,33 @@ func TestRemovedProducerCertifiesNothingOnceItsSuccessorHasStarted(t *testing.T)
 		c.WaitUntilReady(root)
 		requireRefused(t, c, root, 3)
 		requireReadable(t, c, blocks...)
+	})
+}
+
+func TestSteadyStateHasNoMessageOfATransition(t *testing.T) {
+	runTest(t, 30*time.Second, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		countMessages := func() (count uint64) {
+			for _, member := range c.Chain.Latest().ListMembers() {
+				totals := map[string]uint64{}
+				c.GetProcess(member).Host.Port.GetStatistics().Traffic.AddTotals(totals, "servers")
+				for kind := chainsync.KindGetUpdate; kind < 128; kind++ {
+					count += totals[fmt.Sprint("servers/received/", kind)]
+				}
+			}
+			return count
+		}
+		requireNoMessage := func(firstHeight uint64) {
+			t.Helper()
+			previousCount := countMessages()
+			if c.CertifyBlocks(firstHeight, firstHeight+20); previousCount == 0 || countMessages() != previousCount {
+				t.Errorf("the count of messages rose from %d to %d in epoch %d", previousCount, countMessages(), c.Chain.Latest().Epoch)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		requireNoMessage(3)
+		next := c.Change(epochtest.Edit{LeadHeights: leadHeights})
+		c.CertifyBlocks(next.FirstHeight, next.FirstHeight)
+		time.Sleep(10 * time.Second)
+		requireNoMessage(next.FirstHeight + 1)
 	})
 }
