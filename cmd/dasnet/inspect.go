@@ -43,7 +43,7 @@ func newAuditCommand() *cobra.Command {
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --network FILE",
-		Short: "List every member's reachability, version, head and recent votes",
+		Short: "List every member's state, version, epoch, parameters, head and recent votes",
 	}
 	epochNumber := command.Flags().Uint32("epoch", 0, "`NUMBER` of the epoch whose members are listed (default: the latest)")
 	configureInspection(command, printStatus, func(ctx context.Context, fetcher *retrieval.ChainFetcher) (inspection.StatusReport, error) {
@@ -52,7 +52,13 @@ func newStatusCommand() *cobra.Command {
 		if !isKnown {
 			return inspection.StatusReport{}, fmt.Errorf("--epoch %d out of range [%d, %d]", *epochNumber, chain.Root().Epoch, chain.Latest().Epoch)
 		}
-		report, err := inspection.NewEpochInspector(fetcher, network).GetStatus(ctx)
+		inspector := inspection.NewEpochInspector(fetcher, network)
+		if network.RequireRelayKeys() == nil {
+			inspector.ProbeRelay = func(ctx context.Context, relayIndex int) error {
+				return inspection.ProbeLightURL(ctx, network, relayIndex, nil)
+			}
+		}
+		report, err := inspector.GetStatus(ctx)
 		if report.OmitsRelayVotes {
 			fmt.Fprintln(command.ErrOrStderr(), "the relays' votes are unknown: a network file of version 3 has no keys that verify them")
 		}
@@ -112,19 +118,47 @@ func printAudit(table io.Writer, report inspection.AuditReport) {
 }
 
 func printStatus(table io.Writer, report inspection.StatusReport) {
-	fmt.Fprintln(table, "MEMBER\tADDRESS\tVERSION\tHEAD\tRECENT VOTES\tSTATE")
-	for index, member := range report.Members {
-		head, votes, state := fmt.Sprint(member.Head), fmt.Sprintf("%d/%d", member.RecentVoteCount, report.RecentBlockCount), "ready"
-		if index == 0 { // The producer does not vote.
+	fmt.Fprintln(table, "MEMBER\tADDRESS\tVERSION\tEPOCH\tHEAD\tRECENT VOTES\tSTATE")
+	for _, member := range report.Members {
+		latestEpoch, head, votes := fmt.Sprint(member.LatestEpoch), fmt.Sprint(member.Head), fmt.Sprintf("%d/%d", member.RecentVoteCount, report.RecentBlockCount)
+		if member.GetRole() == roster.RoleProducer {
 			votes = "-"
-		} else if report.OmitsRelayVotes && strings.HasPrefix(member.Name, roster.RoleRelay.String()) {
+		} else if report.OmitsRelayVotes && member.GetRole() == roster.RoleRelay {
 			votes = "unknown"
 		}
 		if !member.IsReachable {
-			head, state = "-", "unreachable: "+member.Error
-		} else if !member.IsReady {
-			state = "not ready"
+			latestEpoch, head = "-", "-"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", member.Name, member.Address, cmp.Or(member.Version, "-"), head, votes, state)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			member.Name, member.Address, cmp.Or(member.Version, "-"), latestEpoch, head, votes, describeMemberState(member, report.Parameters))
 	}
+	if len(report.Members) == 0 {
+		return
+	}
+	fmt.Fprintf(table, "\nparameters of epoch %d, unless a member lists others: %s\n",
+		report.Members[0].Epoch, strings.Join(report.Parameters.ListDifferences(inspection.Parameters{}), ", "))
+}
+
+// describeMemberState says "ready" only of a member that does its whole job.
+func describeMemberState(member inspection.MemberStatus, expected inspection.Parameters) string {
+	if !member.IsReachable {
+		return "unreachable: " + member.Error
+	}
+	var states []string
+	if !member.IsReady {
+		states = append(states, "not ready")
+	}
+	if member.ProducerState == "standby" {
+		states = append(states, "standby")
+	}
+	if member.RepairBacklog > 0 {
+		states = append(states, fmt.Sprintf("repairing: %d blocks missing, %d repaired", member.RepairBacklog, member.RepairedCount))
+	}
+	if member.LightError != "" {
+		states = append(states, "light nodes cannot connect: "+member.LightError)
+	}
+	if len(states) == 0 {
+		states = append(states, "ready")
+	}
+	return strings.Join(append(states, member.Parameters.ListDifferences(expected)...), "; ")
 }

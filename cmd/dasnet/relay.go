@@ -8,13 +8,17 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
 func newRelayCommand() *cobra.Command {
 	var options relay.Options
 	command := newServerCommand(roster.RoleRelay, "Run a relay, which carries light nodes' anonymous samples", service.OpenHost,
-		func(ctx context.Context, host *service.Host) error { return relay.RunHost(ctx, host, options) })
+		func(ctx context.Context, host *service.Host) error {
+			host.HTTPServer().AddTask(func(ctx context.Context) { inspection.RunLightProbe(ctx, host) })
+			return relay.RunHost(ctx, host, options)
+		})
 	flags := command.Flags()
 	flags.StringVar(&options.LightListenAddress, "light-listen", "", "`HOST:PORT` for light nodes (default: that of this relay's light URL in the network file)")
 	flags.StringVar(&options.TLSCertificateFile, "tls-cert", "", "PEM certificate chain `FILE`, to serve wss://")

@@ -199,3 +199,33 @@ func TestSmallBlockDoesNotOvertakeLargeBlockThatIsBeingExtended(t *testing.T) {
 		submissions.Wait()
 	})
 }
+
+func TestBlockAboveTheLimitOfTooManyServersIsRefusedWithoutAHeight(t *testing.T) {
+	for name, test := range map[string]struct {
+		selectServers  func(*fixture) []roster.NodeID
+		expectedStatus int
+	}{
+		"AThirdOfEachRole":      {func(f *fixture) []roster.NodeID { return f.listServers(0, 2) }, http.StatusOK},
+		"HalfOfTheStorageNodes": {func(f *fixture) []roster.NodeID { return f.Storage[:3] }, http.StatusRequestEntityTooLarge},
+		"MostRelays":            {func(f *fixture) []roster.NodeID { return f.Relays[:4] }, http.StatusRequestEntityTooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProducerTest(t, func(_ *testing.T, f *fixture) {
+				restartServers := func(network *roster.Network) {
+					f.StopNodes(test.selectServers(f)...)
+					f.Network = network
+					f.startServers(test.selectServers(f)...)
+					time.Sleep(5 * time.Second)
+				}
+				original, lowered, block := f.Network, *f.Network, strings.Repeat("x", 1025)
+				lowered.MaxBlockSize = 1024
+				restartServers(&lowered)
+				if result := f.sendRequest(newSubmission(block), test.expectedStatus); test.expectedStatus != http.StatusOK {
+					f.requireErrorText(result, "-0 has max_block_size 1KiB")
+					restartServers(original)
+					f.submitData(block, http.StatusOK, 1)
+				}
+			})
+		})
+	}
+}

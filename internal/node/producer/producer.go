@@ -125,6 +125,9 @@ func New(host *service.Host, options Options) (transition.StartFunc, []service.T
 	registerMetrics(host, blockSequencer.GetActivity, getStatus)
 	startEpoch := func(runtime *service.Runtime) ([]service.Task, error) {
 		inspection.ServeStatus(runtime, func() (uint64, uint64) { return getStatus().CertifiedHeight, 0 })
+		inspection.ServeRoleStatus(runtime.Mesh, func() inspection.RoleReport {
+			return inspection.RoleReport{ProducerState: blockSequencer.GetActivity().State}
+		})
 		return blockSequencer.StartEpoch(runtime)
 	}
 	return startEpoch, append(blockSequencer.ListTasks(), log.Run, blobPacker.Run), nil

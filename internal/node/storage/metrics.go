@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/dasnet/internal/server/inspection"
 )
 
 type metrics struct {
@@ -10,12 +14,24 @@ type metrics struct {
 	abstentions    *prometheus.CounterVec
 	corruptFiles   prometheus.Counter
 	scrubbedBytes  prometheus.Counter
-	repairedBlocks prometheus.Counter
+	repairedBlocks *readableCounter
 	repairFailures prometheus.Counter
 }
 
+// readableCounter is a counter whose value the status also reports.
+type readableCounter struct{ atomic.Uint64 }
+
+func (c *readableCounter) Inc() { c.Add(1) }
+
+// registerMetrics also serves the progress of repairs to status requests.
 func registerMetrics(n *node) metrics {
-	factory := promauto.With(n.runtime.Metrics)
+	factory, repairedBlocks := promauto.With(n.runtime.Metrics), new(readableCounter)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "dasnet_storage_repaired_blocks_total", Help: "Blocks whose custody shards were repaired.",
+	}, func() float64 { return float64(repairedBlocks.Load()) })
+	inspection.ServeRoleStatus(n.runtime.Mesh, func() inspection.RoleReport {
+		return inspection.RoleReport{RepairBacklog: n.repairs.countBacklog(), RepairedCount: repairedBlocks.Load()}
+	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -32,7 +48,7 @@ func registerMetrics(n *node) metrics {
 		}, []string{"reason"}),
 		corruptFiles:   newCounter("dasnet_storage_corrupt_files_total", "Shard files found torn or corrupt."),
 		scrubbedBytes:  newCounter("dasnet_storage_scrubbed_bytes_total", "Bytes verified by the background scrub."),
-		repairedBlocks: newCounter("dasnet_storage_repaired_blocks_total", "Blocks whose custody shards were repaired."),
+		repairedBlocks: repairedBlocks,
 		repairFailures: newCounter("dasnet_storage_repair_failures_total", "Failed attempts to repair a block."),
 	}
 }

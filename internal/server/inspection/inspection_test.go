@@ -3,10 +3,12 @@ package inspection_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,6 +197,39 @@ func TestStatusReportsHeadsVotesAndUnreachableMembers(t *testing.T) {
 		c.StartNodes(c.Storage[0])
 		if report, _ := newInspector(t, c, nil).GetStatus(t.Context()); !report.Members[1].IsReachable || report.Members[1].IsReady {
 			t.Errorf("status is %+v, expected a reachable node that is not ready", report.Members[1])
+		}
+	})
+}
+
+func TestStatusReportsParametersRepairsAndLightURLs(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, c *storagetest.Cluster) {
+		block := storeBlock(c, 1, c.Storage)
+		c.StopNodes(c.Storage[0])
+		c.RequireNoError(os.Remove(findShardFile(c, c.Storage[0], block)))
+		original, lowered := c.Network, *c.Network
+		lowered.MaxBlockSize = 1 << 20
+		c.Network = &lowered
+		c.StartNodes(c.Storage[0])
+		c.Network = original
+		time.Sleep(30 * time.Second)
+		inspector := newInspector(t, c, nil)
+		inspector.ProbeRelay = func(ctx context.Context, relayIndex int) error {
+			if relayIndex > 0 {
+				return nil
+			}
+			return inspection.ProbeLightURL(ctx, c.Network, relayIndex, func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+		}
+		report, err := inspector.GetStatus(t.Context())
+		c.RequireNoError(err)
+		repaired, other := report.Members[1], report.Members[2]
+		if differences := repaired.Parameters.ListDifferences(report.Parameters); !slices.Equal(differences, []string{"max_block_size 1MiB"}) || other.Parameters != report.Parameters {
+			t.Errorf("the parameters are %+v and %+v, expected another max_block_size in the first", repaired.Parameters, other.Parameters)
+		}
+		if repaired.RepairBacklog != 0 || repaired.RepairedCount != 1 || repaired.LatestEpoch != 1 || other.RoleReport != (inspection.RoleReport{}) {
+			t.Errorf("the statuses are %+v and %+v, expected one repair in the first", repaired, other)
+		}
+		if relays := report.Members[1+len(c.Storage):]; !strings.Contains(relays[0].LightError, "refused") || relays[1].LightError != "" {
+			t.Errorf("the light errors are %q and %q, expected a refusal and none", relays[0].LightError, relays[1].LightError)
 		}
 	})
 }

@@ -25,6 +25,8 @@ type Inspector struct {
 	fetcher *retrieval.Fetcher
 	// chain contains network. It may be nil.
 	chain *epoch.Chain
+	// ProbeRelay, if set, makes GetStatus test each relay as a light node would; see ProbeLightURL.
+	ProbeRelay func(ctx context.Context, relayIndex int) error
 }
 
 // NewInspector returns an Inspector that sends through requester.
@@ -51,11 +53,8 @@ func (i *Inspector) queryMembers(ctx context.Context, roles ...roster.Role) []Me
 			member, _ = i.chain.FindMember(member.IdentityKey)
 		}
 		status := MemberStatus{Member: Member{id.String(), i.network.Epoch, member.Address, id}, IsReachable: true}
-		reply, err := i.fetcher.Request(ctx, id, kindGetStatus, []byte{protocolVersion}, maxStatusSize)
-		if err == nil {
-			err = status.decodeReply(reply)
-		}
-		if err != nil {
+		var err error
+		if status.Report, err = FetchReport(ctx, i.fetcher, id); err != nil {
 			return MemberStatus{Member: status.Member, Error: describeError(err)}
 		}
 		status.PrunedHeight = max(status.PrunedHeight, max(i.network.FirstHeight, 1)-1) // Lower heights belong to other epochs.

@@ -11,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 	"github.com/baltra/dasnet/internal/transport"
@@ -22,33 +21,13 @@ const (
 	kindGetStatus     transport.Kind = 112
 	kindProveCell     transport.Kind = 113
 	kindGetJoinHeight transport.Kind = 114
+	kindGetRoleStatus transport.Kind = 119
 )
 
 const (
 	protocolVersion = 1
 	challengeSize   = 1 + header.MaxSize + 1 + 4
-	maxStatusSize   = 256
 )
-
-// ServeStatus answers status requests. getHeights returns the highest certified and pruned heights.
-func ServeStatus(runtime *service.Runtime, getHeights func() (head, prunedHeight uint64)) {
-	options := transport.RequestOptions{MaxSize: 1, Public: true}
-	runtime.Mesh.HandleRequest(kindGetStatus, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
-		reader := wire.NewReader(payload)
-		reader.ExpectVersion(protocolVersion)
-		head, prunedHeight := getHeights()
-		reply := wire.AppendBool(nil, runtime.IsReady())
-		reply = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(reply, head), prunedHeight)
-		return append(reply, runtime.Version...), reader.Finish()
-	})
-}
-
-func (s *MemberStatus) decodeReply(reply []byte) error {
-	reader := wire.NewReader(reply)
-	s.IsReady, s.Head, s.PrunedHeight = reader.ReadBool(), reader.ReadUint64(), reader.ReadUint64()
-	s.Version = sanitizeText(string(reader.ReadRemaining()))
-	return reader.Finish()
-}
 
 // challenge asks for the cell at the row-major cellIndex of a shard.
 type challenge struct {

@@ -47,7 +47,7 @@ func TestAMinorityDoesNotChangeTheSelectedHeights(t *testing.T) {
 	var statuses []MemberStatus
 	for _, heights := range [][2]uint64{{0, 0}, {120, 100}, {math.MaxUint64, math.MaxUint64}, {120, 100}, {120, 100}} {
 		member := Member{id: roster.NodeID{Role: roster.RoleStorage}}
-		statuses = append(statuses, MemberStatus{Member: member, IsReachable: true, Head: heights[0], PrunedHeight: heights[1]})
+		statuses = append(statuses, MemberStatus{Member: member, IsReachable: true, Report: Report{Head: heights[0], PrunedHeight: heights[1]}})
 	}
 	head, prunedHeight := getMedianHeights(statuses)
 	for blockCount, expectedCount := range map[int]int{1: 1, 16: 16, 100: 18} {

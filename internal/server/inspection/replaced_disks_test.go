@@ -3,7 +3,7 @@ package inspection_test
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -83,7 +83,11 @@ func (p collusionProxy) Request(ctx context.Context, node roster.NodeID, kind tr
 	switch {
 	case err != nil || node.Index < p.honestCount:
 	case kind == inspection.KindGetStatus:
-		binary.BigEndian.PutUint64(reply[9:], p.hidden.Header.Height)
+		var report inspection.Report
+		if err = json.Unmarshal(reply, &report); err == nil {
+			report.PrunedHeight = p.hidden.Header.Height
+			reply, err = json.Marshal(report)
+		}
 	case kind == inspection.KindProveCell && bytes.Contains(payload, p.hidden.Header.Append(nil)):
 		reply = nil
 	}

@@ -17,25 +17,27 @@ const (
 	jointCertificateTimeout = 2 * time.Second
 )
 
-// StatusReport lists the producer, the storage nodes and the relays.
+// StatusReport lists the producers, the storage nodes and the relays.
 type StatusReport struct {
 	// Head is the median of the servers' heads.
 	Head uint64 `json:"head"`
 	// RecentBlockCount is the number of certificates that RecentVoteCount covers.
 	RecentBlockCount int `json:"recent_blocks"`
 	// OmitsRelayVotes means that the network file lacks the keys that verify them.
-	OmitsRelayVotes bool           `json:"omits_relay_votes,omitzero"`
-	Members         []MemberStatus `json:"members"`
+	OmitsRelayVotes bool `json:"omits_relay_votes,omitzero"`
+	// Parameters are those of the epoch in the caller's network file.
+	Parameters Parameters     `json:"parameters"`
+	Members    []MemberStatus `json:"members"`
 }
 
-// MemberStatus is a member's own report, except that RecentVoteCount comes from verified certificates.
+// MemberStatus is a member's own report, except for LightError, and RecentVoteCount, which comes from verified certificates.
 type MemberStatus struct {
 	Member
-	IsReachable     bool   `json:"reachable"`
-	IsReady         bool   `json:"ready"`
-	Version         string `json:"version"`
-	Head            uint64 `json:"head"`
-	PrunedHeight    uint64 `json:"pruned_height"`
+	IsReachable bool `json:"reachable"`
+	Report
+	RoleReport
+	// LightError says why the caller cannot connect to a relay as a light node.
+	LightError      string `json:"light_error,omitempty"`
 	RecentVoteCount int    `json:"recent_votes"`
 	Error           string `json:"error,omitempty"`
 }
@@ -43,6 +45,7 @@ type MemberStatus struct {
 // GetStatus always returns a report, and an error too if no member is reachable.
 func (i *Inspector) GetStatus(ctx context.Context) (StatusReport, error) {
 	members := i.queryMembers(ctx, roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
+	members = mapConcurrently(members, len(members), func(member MemberStatus) MemberStatus { return i.addRoleStatus(ctx, member) })
 	head, prunedHeight := getMedianHeights(members)
 	var heights []uint64
 	for offset := range min(head-prunedHeight, voteHeightCount) {
@@ -58,12 +61,31 @@ func (i *Inspector) GetStatus(ctx context.Context) (StatusReport, error) {
 			}
 		}
 	}
-	report := StatusReport{Head: head, RecentBlockCount: len(signerSets), Members: members, OmitsRelayVotes: i.network.RelayKeys() == nil}
+	report := StatusReport{Head: head, RecentBlockCount: len(signerSets), Members: members, Parameters: getParameters(i.network), OmitsRelayVotes: i.network.RelayKeys() == nil}
 	if !slices.ContainsFunc(members, func(member MemberStatus) bool { return member.IsReachable }) {
 		return report, errors.New("no member is reachable")
 	}
 	return report, nil
 }
+
+func (i *Inspector) addRoleStatus(ctx context.Context, member MemberStatus) MemberStatus {
+	switch {
+	case !member.IsReachable:
+	case member.id.Role != roster.RoleRelay:
+		report, err := fetchJSON[RoleReport](ctx, i.fetcher, member.id, kindGetRoleStatus)
+		if report.ProducerState = sanitizeText(report.ProducerState); err == nil {
+			member.RoleReport = report
+		}
+	case i.ProbeRelay != nil:
+		if err := i.ProbeRelay(ctx, member.id.Index); err != nil {
+			member.LightError = describeError(err)
+		}
+	}
+	return member
+}
+
+// GetRole returns the member's role.
+func (m Member) GetRole() roster.Role { return m.id.Role }
 
 func (i *Inspector) findSigners(ctx context.Context, entry retrieval.Entry) roster.NodeSet {
 	ctx, cancel := context.WithTimeout(ctx, jointCertificateTimeout)

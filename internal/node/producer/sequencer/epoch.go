@@ -28,6 +28,7 @@ type epochSequencer struct {
 	candidate *term.Candidate
 	witnesses *witness.Client
 	renewer   *witness.Renewer
+	limits    *serverLimits
 	// incumbent is the active producer while this one is a standby, and otherwise nil.
 	incumbent atomic.Pointer[roster.NodeID]
 
@@ -41,7 +42,7 @@ type epochSequencer struct {
 func (s *Sequencer) StartEpoch(runtime *service.Runtime) ([]service.Task, error) {
 	e := &epochSequencer{
 		Sequencer: s, runtime: runtime, fetcher: retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
-		witnesses: witness.NewClient(runtime.Network, runtime.Mesh, nil), isOpen: make(chan struct{}),
+		witnesses: witness.NewClient(runtime.Network, runtime.Mesh, nil), limits: newServerLimits(runtime), isOpen: make(chan struct{}),
 	}
 	var newest blocklog.Snapshot
 	for _, block := range e.listOwnBlocks(s.log.ListBlocks(blocklog.StateCertified, blocklog.StateDelivered)) {
@@ -64,7 +65,7 @@ func (s *Sequencer) StartEpoch(runtime *service.Runtime) ([]service.Task, error)
 	s.epochsMutex.Lock()
 	defer s.epochsMutex.Unlock()
 	s.epochs = append(s.epochs, e)
-	return []service.Task{e.runEpoch, e.runHandover, e.candidate.Run, e.candidate.RunHealthChecks, e.renewer.Run, e.sender.RefreshJointCertificate}, nil
+	return []service.Task{e.runEpoch, e.runHandover, e.candidate.Run, e.candidate.RunHealthChecks, e.renewer.Run, e.limits.run, e.sender.RefreshJointCertificate}, nil
 }
 
 // runEpoch competes for terms until the epoch has ended. Its links then still serve late receipts, until ctx ends.

@@ -256,11 +256,10 @@ func (a *admission) appendBlock(current *tenure) (*blocklog.Block, error) {
 	if current.ctx.Err() != nil {
 		return nil, nil
 	}
-	network := current.epoch.runtime.Network
-	if length := len(a.upload.Data()); length > network.MaxBlockSize {
-		return nil, fmt.Errorf("%w: %d bytes exceed the maximum of %d in epoch %d", blocklog.ErrTooLarge, length, network.MaxBlockSize, network.Epoch)
+	if err := current.epoch.limits.checkLength(len(a.upload.Data())); err != nil {
+		return nil, err
 	}
-	block, err := a.log.Append(a.upload, network.Epoch, current.term, a.key)
+	block, err := a.log.Append(a.upload, current.epoch.runtime.Network.Epoch, current.term, a.key)
 	if !current.epoch.hasFreeHeight() {
 		current.end()
 	}
