@@ -47,7 +47,7 @@ func TestAuditAndStatusNameFailingNodes(t *testing.T) {
 	for expected, output := range map[string]string{
 		`(?s)storage-3 [^\n]* 0/11 +FAILED: height 1.*failed the audit: storage-3, storage-5\n$`: startInspection("audit").requireExitCode(1),
 		`storage-4 .* 1 +[01]/1 +ready\nstorage-5 .* unreachable: `:                              startInspection("status").requireExitCode(0),
-		`relay-5 [^\n]* ready\n\n.*max_block_size 32MiB`: startInspection("status").requireExitCode(0),
+		`relay-5 [^\n]* ready\n\n.*max_block_size 32MiB`:                                         startInspection("status").requireExitCode(0),
 		`--blocks 0 out of range`: startInspection("audit", "--blocks", "0").requireExitCode(1),
 	} {
 		if !regexp.MustCompile(expected).MatchString(output) {

@@ -46,6 +46,8 @@ func (r *Replica) fenceProducer(c admission.Candidate) error {
 	switch {
 	case !c.FromProducer || c.Record.Certificate != nil:
 		return nil
+	case r.terms.IsSealed() && r.IsAdmittedByTerm(c.Record.Header): // The receipt of a certified block may still need witnesses.
+		return nil
 	case r.terms.CheckHeader(c.Record.Header) != nil:
 		reason = "header_term"
 	case !r.isAdmittedByEpoch(c.Record.Header):

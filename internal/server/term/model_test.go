@@ -15,7 +15,7 @@ import (
 
 // This file checks the argument of docs/durability.md on 3 storage nodes and 3 relays.
 //
-// The holder of term 1 has signed one header. One or two other processes, with empty disks, run elections. Each message
+// The holder of term 1 has signed one header. One or two other processes, with empty disks and any producer's key, run elections. Each message
 // to one server is a step, and any step may be delayed forever, which covers pauses, partitions and crashes.
 // Server 0 of each role may restart with an empty disk at any step, any number of times. Two things are one step: a server's
 // catch-up, and the moment that the two rounds of witness.Quorum prove.
@@ -46,6 +46,8 @@ type modelRules struct {
 	// skipsRelayGate lets the votes of half of the relays make a block available, without witnesses.
 	skipsRelayGate bool
 	keepsDisks     bool
+	// sealsEpoch makes the candidate a producer of the next epoch, which stores no allocation. skipsClaim lets its reports carry the claim alone.
+	sealsEpoch, skipsClaim bool
 	// terms has the term that each candidate claims.
 	terms []uint8
 }
@@ -245,7 +247,7 @@ func (m *model) visitAnswers(s modelState, index int, visit func(modelState, ste
 		next, id := s, uint8(candidateIndex+1)
 		updated, candidate := &next.servers[index], &next.candidates[candidateIndex]
 		switch {
-		case candidate.phase >= phaseAllocate && term >= server.promised:
+		case candidate.phase >= phaseAllocate && !m.sealsEpoch && term >= server.promised:
 			updated.promised, updated.allocation = term, m.selectLaterAllocation(&s, server.allocation, id)
 		case candidate.phase < phaseAllocate && (term > server.promised || term == server.promised && (server.granted == id || !m.isTermShared())):
 			if updated.promised = term; m.isTermShared() {
@@ -301,7 +303,8 @@ func (m *model) visitNextPhase(s modelState, index int, visit func(modelState, s
 	}
 	switch candidate.phase {
 	case phaseClaim, phaseAllocate:
-		if isComplete = m.isStored(&s, getAnswer, false); isComplete {
+		isSkipped := candidate.phase == phaseClaim && m.skipsClaim || candidate.phase == phaseAllocate && m.sealsEpoch
+		if isComplete = isSkipped || m.isStored(&s, getAnswer, false); isComplete {
 			visit(next, step{"candidate finishes its phase", index, int(candidate.phase)})
 		}
 	case phaseReport:
@@ -439,6 +442,16 @@ func TestModelIsSafeInEveryState(t *testing.T) {
 	}
 }
 
+func TestModelOfASealIsSafeInEveryState(t *testing.T) {
+	t.Parallel()
+	rules := newModelRules(2)
+	rules.sealsEpoch = true
+	stateCount, violation := newModel(rules).exploreStates()
+	if t.Logf("%d states", stateCount); violation != "" {
+		t.Error(violation)
+	}
+}
+
 func TestModelOfTwoElectionsIsSafeInEveryStateWithoutADiskLoss(t *testing.T) {
 	if !*runsFullModel {
 		t.Skip("needs -full-model")
@@ -462,6 +475,7 @@ func TestModelFindsTheViolationOfEachWeakenedRule(t *testing.T) {
 		"NoSecondRound":                   func(r *modelRules) { r.skipsSecondRound = true },
 		"NoRelayGate":                     func(r *modelRules) { r.skipsRelayGate = true },
 		"NoFence":                         func(r *modelRules) { r.skipsFence = true },
+		"SealInOneRound":                  func(r *modelRules) { r.sealsEpoch, r.skipsClaim = true, true },
 		"NoCatchUp":                       func(r *modelRules) { r.skipsCatchUp = true },
 	} {
 		t.Run(name, func(t *testing.T) {
