@@ -1,0 +1,66 @@
+# Standby producers, and the producer across epochs
+
+## Problem
+
+One key signed everything. A second process with that key took over only after 16 s, because servers hold one link per key, and it reported itself as not ready.
+A header or a claim with term 2^64 - 1 left no successor. With epochs, the producer also has to change rosters, and possibly its key, without giving an idempotency key a second block.
+
+## Deciding that the incumbent has failed
+
+Terms already made any election safe. What was missing is when to hold one: a single promise of a later term ends the incumbent's.
+
+| Option | Fault |
+|---|---|
+| Heartbeats or a lease from the incumbent to every server | 392 packets per heartbeat, against a budget of 800 per block |
+| The standby pings the incumbent | A partition between the two deposes a healthy producer, and one between the incumbent and the servers goes unnoticed |
+| Servers refuse a claim while they reach the incumbent | The minority that does not reach it still promises, and that ends the term. It does not stop a leaked key either, which can send an allocation |
+| The standby counts the servers that reach the incumbent | A standby that is cut from a third cannot count them. With one more server cut from the incumbent, the two depose each other in turn |
+| The incumbent tests its own quorum and disk, and n - f storage nodes must find nobody active (chosen) | 12 pings per second from the incumbent, and 6 to it per standby |
+
+The answer to a ping is an error frame, because replies have low priority and would wait behind a burst's rows.
+The incumbent samples only the witness quorum that answered last. Sampling all linked servers would ping everybody every second while a silent third has not timed out.
+
+The second model has three rules beside the quorum, and each is needed: read the term before the pings, claim the term after the surveyed one, and answer as active from the claim on.
+
+Takeover in simulated time, with 6 storage nodes and 6 relays. These are single runs of the first version, which started the full survey only after the sample had timed out:
+
+| Fault | No delay | The standby's round trip is 240 ms |
+|---|---|---|
+| Crash | 1.9 s | 3.3 s |
+| Pause, partial partition, unwritable disk | 4.5 s and more | Up to 8.6 s, and 9.7 s in 20 repetitions |
+
+Starting the survey on time brought the worst of 40 repetitions to 9.0 s. That case is an incumbent that is cut from half of the servers: it must first notice that itself.
+On a devnet with 12 storage nodes, the worst block's p99 is 2.1 s for a kill and 3.9 s for a pause or a partition, and 4.1 s with 31 storage nodes and two standbys.
+
+## Reaching the active producer
+
+A standby could forward submissions. That helps no client whose only URL is dead, so op-batcher needs a proxy either way, and forwarding would need the tenants' tokens between producers.
+A redirect loses the credentials. So a standby refuses at once and `/activez` names the active one. The Go client polls it while a request is outstanding, because a paused producer never answers.
+Through HAProxy, a client that repeats `POST /put` got its reply 3.7 s after a kill and 6.1 s after a pause.
+
+## The maximum term
+
+Bounding a claim to the promised term plus one fails for a server that lags, which cannot tell a long gap from a forgery. A certificate per term would work, but needs signed promises.
+The clock is a bound that every node has: no term above the Unix time in milliseconds. The same attack worked on an allocation's first height, which an election now ignores if it is far above every header.
+
+## Crossing an epoch
+
+| Option | Fault |
+|---|---|
+| A log, a packer and an API per epoch | Queued blobs and uploaded bodies must move between them at the boundary |
+| One of each per process, where a new epoch is a new term (chosen) | A block needs its epoch in its file's name |
+
+A producer with a new key is no member of the old epoch, but must know its keys.
+
+| Option | Fault |
+|---|---|
+| Read the certified headers | A paused old producer can resume and certify a key until the epoch closes, 10 s after the next certificate |
+| Wait for that close | It needs a block in the new epoch first, and stops submissions for 10 s at every transition |
+| A whole election in the old epoch, with a final allocation | Every later failover must repeat it, and an uncertified header that it keeps has nobody to disperse it |
+| A seal: the claim and the report of an election, without an allocation (chosen) | Votes that were cast before it get only 2 s to combine |
+
+My first seal had one round, in which each report carried the claim. The model finds a lost header there: a server reports, loses its disk, and catches up from peers that are not sealed yet.
+With the claim's own rounds first, all 1.2 million states are safe. That round made the seal race with the last receipt of the old epoch in a test, which showed that
+a sealed server refused the producer's witness request for a certified header.
+
+Term records had been signed for the network ID alone, which all epochs share, so a server could have replayed an old allocation in a new epoch. They now include the link hash.
