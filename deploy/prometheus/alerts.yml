@@ -97,6 +97,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses blocks because they exceed the network's rate limits"
+      - alert: DasnetParametersDiffer
+        expr: min by (job, name) (dasnet_network_parameter) != max by (job, name) (dasnet_network_parameter)
+          and on (job) min by (job) (dasnet_epoch_started) == max by (job) (dasnet_epoch_latest)
+          unless on (job) max by (job) (dasnet_membership{state!="member"}) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The servers' network files differ in {{ $labels.name }}; run dasnet status"
       - alert: DasnetFileDescriptorsLow
         expr: process_open_fds{job="dasnet"} / process_max_fds > 0.8
         for: 5m
@@ -119,6 +127,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Blocks get no certificate; more than a third of the storage nodes may be down"
+      - alert: DasnetNoActiveProducer
+        expr: max by (job) (dasnet_producer_state{state="waiting"}) == 1 unless max by (job) (dasnet_producer_state{state="active"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No producer accepts blocks; /activez names the cause"
       - alert: DasnetSubmissionsFailing
         expr: |
           max without (counter) (
@@ -198,6 +212,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} finds {{ $value }} relays down or slow"
+      - alert: DasnetLightURLUnreachable
+        expr: dasnet_relay_light_url_reachable == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot connect to {{ $labels.url }}; check its port and its TLS certificate"
       - alert: DasnetRelayOverloaded
         expr: avg_over_time(dasnet_relay_load_percent[5m]) > 75
         for: 10m

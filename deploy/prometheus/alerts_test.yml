@@ -290,3 +290,37 @@ tests:
         exp_alerts:
           - exp_labels: { job: dasnet, instance: left, state: retired, severity: warning }
             exp_annotations: { summary: left has left the network and retains no block; switch it off }
+
+  - name: a standby and a takeover fire nothing, and then no producer is active
+    interval: 15s
+    input_series:
+      - { series: 'dasnet_producer_state{job="dasnet", instance="first", state="active"}', values: 1x39 0x80 }
+      - { series: 'dasnet_producer_state{job="dasnet", instance="first", state="waiting"}', values: 0x39 1 0x38 1x40 }
+      - { series: 'dasnet_producer_state{job="dasnet", instance="second", state="active"}', values: 0x40 1x38 0x40 }
+      - { series: 'dasnet_producer_state{job="dasnet", instance="second", state="waiting"}', values: 0x79 1x40 }
+      - { series: 'dasnet_ready{job="dasnet", instance="second"}', values: 1x120 }
+      - { series: 'dasnet_dropped_total{job="dasnet", instance="second", reason="api_standby"}', values: 0+1x120 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[19m])', eval_time: 19m }
+    alert_rule_test:
+      - alertname: DasnetNoActiveProducer
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { job: dasnet, severity: critical }
+            exp_annotations: { summary: No producer accepts blocks; /activez names the cause }
+
+  - name: a server keeps another limit, and a relay cannot reach its light URL
+    interval: 1m
+    input_series:
+      - { series: 'dasnet_network_parameter{job="dasnet", instance="storage", name="max_block_size"}', values: 1024x70 }
+      - { series: 'dasnet_network_parameter{job="dasnet", instance="relay", name="max_block_size"}', values: 2048x70 }
+      - { series: 'dasnet_epoch_started{job="dasnet", instance="relay"}', values: 1x70 }
+      - { series: 'dasnet_epoch_latest{job="dasnet", instance="relay"}', values: 1x70 }
+      - { series: 'dasnet_relay_light_url_reachable{job="dasnet", instance="relay", url="wss://relay"}', values: 1x9 0x60 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 12m }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="DasnetParametersDiffer"}', value: 1 }
+          - { labels: '{alertname="DasnetLightURLUnreachable"}', value: 1 }
