@@ -3,8 +3,10 @@ package lightapi
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,7 +16,7 @@ import (
 	"github.com/baltra/dasnet/light"
 )
 
-const readinessInterval = 100 * time.Millisecond
+var errNotFollowing = errors.New("the node has no circuits for the next block")
 
 // Config holds the parameters of Run.
 type Config struct {
@@ -72,9 +74,7 @@ func Run(ctx context.Context, config Config) error {
 	registerRoutes(server.Mux, node)
 	registerStatusMetrics(server.Metrics, node)
 	config.Logger.Info("started", "role", "light", "network", config.Network.Name, "http", server.Address())
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go updateReadiness(ctx, server, node)
+	server.SetReadinessCheck(newReadinessCheck(node))
 	return server.Run(ctx)
 }
 
@@ -106,20 +106,19 @@ func registerStatusMetrics(registry *prometheus.Registry, node *light.Node) {
 		func() float64 { return float64(node.GetStatus().UploadBytes) })
 }
 
-// updateReadiness reports ready from the first complete subscription until the connection is lost.
+// newReadinessCheck returns a check that reports ready from the first complete subscription until the connection is lost.
 // A node that samples on demand has neither, and is ready unless it has an error.
-func updateReadiness(ctx context.Context, server *service.HTTPServer, node *light.Node) {
-	ticker := time.NewTicker(readinessInterval)
-	defer ticker.Stop()
-	for isReady := false; ; {
-		select {
-		case <-ticker.C:
-			status := node.GetStatus()
-			isFollowing := status.Connected && (isReady || status.Subscribed)
-			isReady = status.Error == "" && (isFollowing || status.OnDemand || status.BudgetSpent)
-			server.SetReady(isReady)
-		case <-ctx.Done():
-			return
+func newReadinessCheck(node *light.Node) func() error {
+	var wasReady atomic.Bool
+	return func() (err error) {
+		status := node.GetStatus()
+		isFollowing := status.Connected && (wasReady.Load() || status.Subscribed)
+		if status.Error != "" {
+			err = errors.New(status.Error)
+		} else if isExempt := status.OnDemand || status.BudgetSpent; !isFollowing && !isExempt {
+			err = errNotFollowing
 		}
+		wasReady.Store(err == nil)
+		return err
 	}
 }

@@ -20,7 +20,7 @@ func TestNodeIsNotReadyWhileRelaysDoNotAnswer(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		dialer := c.NewFaultyDialer()
 		node := c.StartLightNode(light.Config{Dial: dialer.Dial})
-		go updateReadiness(t.Context(), server, node)
+		server.SetReadinessCheck(newReadinessCheck(node))
 		c.WaitForStatus(node, light.StatusAvailable, c.CertifyBlock(1))
 		for _, phase := range []struct {
 			state        relaytest.LinkState
