@@ -1,5 +1,5 @@
 // Package packer lets the blobs of many tenants share blocks. It seals a block at once if the network's sustained rate admits
-// one or the block is full, and otherwise collects what arrives meanwhile. docs/rollups.md states its guarantees.
+// one or the block is full, and otherwise collects what arrives meanwhile. docs/blobs.md states its guarantees.
 package packer
 
 import (
