@@ -64,3 +64,6 @@ With the claim's own rounds first, all 1.2 million states are safe. That round m
 a sealed server refused the producer's witness request for a certified header.
 
 Term records had been signed for the network ID alone, which all epochs share, so a server could have replayed an old allocation in a new epoch. They now include the link hash.
+
+At first every handover sealed all retained epochs again. `roster-change` showed the cost: blocks stopped for 7 s until half of a roster that had retired two epochs earlier came back.
+A process now adopts each epoch once, and reads one that is sealed already from whichever servers answer within 3 s.

@@ -242,7 +242,7 @@ func TestOnlyASuccessorSealsAnEpochAndTheSealOutlastsARestart(t *testing.T) {
 		sealEpoch := func(signer roster.Member) (term.Outcome, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			return term.SealEpoch(ctx, c.GetKey(signer), root, next.FirstHeight, reader)
+			return term.Sealer{Key: c.GetKey(signer), Ended: root, EndHeight: next.FirstHeight, Requester: reader}.Seal(ctx)
 		}
 		for _, signer := range []roster.Member{root.Producers[0], next.Storage[0]} {
 			if _, err := sealEpoch(signer); err == nil {
@@ -262,4 +262,31 @@ func TestOnlyASuccessorSealsAnEpochAndTheSealOutlastsARestart(t *testing.T) {
 		}
 		c.RequireNoError(c.ReadBlock(certified))
 	})
+}
+
+func TestRetiredEpochWithoutAQuorumDelaysALaterOneBriefly(t *testing.T) {
+	for name, test := range map[string]struct {
+		replaced []roster.Role
+		maxDelay time.Duration
+	}{"SameProducer": {[]roster.Role{roster.RoleRelay}, time.Second}, "NewProducer": {[]roster.Role{roster.RoleProducer}, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runEpochTest(t, func(t *testing.T, f *epochFixture) {
+				root, second := f.Chain.Root(), f.changeRoles(roster.RoleStorage, roster.RoleRelay)
+				time.Sleep(30 * time.Second)
+				f.requireHeight(second.Producers[0], "second", second.FirstHeight)
+				f.Stop(root.Storage[:3]...)
+				third := f.changeRoles(test.replaced...)
+				for height := second.FirstHeight + 1; height < third.FirstHeight; height++ {
+					time.Sleep(2 * time.Second)
+					f.requireHeight(second.Producers[0], fmt.Sprint(height), height)
+				}
+				start := time.Now()
+				f.waitUntilActive(third.Producers[0])
+				if f.requireHeight(third.Producers[0], "third", third.FirstHeight); time.Since(start) > test.maxDelay {
+					t.Errorf("the first receipt of the third epoch took %s, expected at most %s", time.Since(start), test.maxDelay)
+				}
+				f.requireHeight(third.Producers[0], "block", 1)
+			})
+		})
+	}
 }

@@ -55,47 +55,66 @@ func (s *Server) serveSeal(_ context.Context, _ roster.NodeID, payload []byte) (
 	return append(appendUint64s(nil, s.incarnation), reply...), err
 }
 
-// SealEpoch makes a witness quorum of ended promise the final term, and returns the recent headers and reservations of a start quorum.
-// These include every one that has a receipt or may get one. successorKey is that of a producer of a later epoch, and endHeight is the first height after ended.
-func SealEpoch(ctx context.Context, successorKey *roster.PrivateKey, ended *roster.Network, endHeight uint64, requester transport.Requester) (Outcome, error) {
-	claim, learned := Record{Term: finalTerm}.Sign(ended, successorKey), newHistory(ended, nil, nil)
-	firstHeight := getFirstAllocatedHeight(endHeight - min(endHeight, epoch.MaxLeadHeights))
-	checkQuorum := func(hasReported func(roster.NodeID) bool) error { // Only current storage nodes answer.
-		return ended.CheckStartQuorum(hasReported, func(node roster.NodeID) bool { return node.Role == roster.RoleStorage && hasReported(node) })
-	}
-	sendSeal := func(ctx context.Context, node roster.NodeID, request reportRequest) (incarnation uint64, _ report, _ error) {
-		request.claim, request.known = claim, Record{Term: finalTerm}
-		reply, err := requester.Request(ctx, node, KindSeal, request.encode(), incarnationSize+maxReportSize)
-		if err != nil {
-			return 0, report{}, err
-		}
-		reader := wire.NewReader(reply)
-		incarnation = reader.ReadUint64()
-		received, err := decodeReport(reader.ReadRemaining())
-		return incarnation, received, err
-	}
+// Sealer ends an epoch for a producer of a later one.
+type Sealer struct {
+	// Key is that of the later epoch's producer.
+	Key   *roster.PrivateKey
+	Ended *roster.Network
+	// EndHeight is the first height after Ended.
+	EndHeight uint64
+	Requester transport.Requester
+}
+
+// Seal makes a witness quorum promise the final term, and then calls FetchHistory. After a nil
+// error, the Outcome includes every recent header that has a receipt or may get one.
+func (s Sealer) Seal(ctx context.Context) (Outcome, error) {
+	claim := Record{Term: finalTerm}.Sign(s.Ended, s.Key)
 	err := witness.Quorum{
-		Network: ended, Preferred: ended.ListNodes(roster.RoleStorage, roster.RoleRelay),
+		Network: s.Ended, Preferred: s.Ended.ListNodes(roster.RoleStorage, roster.RoleRelay),
 		StoreAt: func(ctx context.Context, node roster.NodeID) (uint64, error) {
-			incarnation, _, err := sendSeal(ctx, node, reportRequest{firstHeight: header.MaxHeight})
+			incarnation, _, err := s.sendSeal(ctx, node, reportRequest{claim: claim, firstHeight: header.MaxHeight})
 			return incarnation, err
 		},
 	}.Run(ctx)
 	if err != nil {
-		return Outcome{}, fmt.Errorf("seal epoch %d: %w", ended.Epoch, err)
+		return Outcome{}, fmt.Errorf("seal epoch %d: %w", s.Ended.Epoch, err)
 	}
-	collectReports(ctx, ended, ended.ListNodes(roster.RoleStorage), checkQuorum, func(ctx context.Context, node roster.NodeID) error {
+	return s.FetchHistory(ctx)
+}
+
+// FetchHistory returns the recent headers and reservations of a start quorum. If ctx ends first,
+// it returns an error together with those of the servers that have answered.
+func (s Sealer) FetchHistory(ctx context.Context) (Outcome, error) {
+	claim, learned := Record{Term: finalTerm}.Sign(s.Ended, s.Key), newHistory(s.Ended, nil, nil)
+	firstHeight := getFirstAllocatedHeight(s.EndHeight - min(s.EndHeight, epoch.MaxLeadHeights))
+	checkQuorum := func(hasReported func(roster.NodeID) bool) error { // Only current storage nodes answer.
+		return s.Ended.CheckStartQuorum(hasReported, func(node roster.NodeID) bool { return node.Role == roster.RoleStorage && hasReported(node) })
+	}
+	collectReports(ctx, s.Ended, s.Ended.ListNodes(roster.RoleStorage), checkQuorum, func(ctx context.Context, node roster.NodeID) error {
 		if learned.hasReported(node) {
 			return nil
 		}
-		_, received, err := sendSeal(ctx, node, reportRequest{firstHeight: firstHeight, fingerprints: learned.listFingerprints()})
+		_, received, err := s.sendSeal(ctx, node, reportRequest{claim: claim, firstHeight: firstHeight, fingerprints: learned.listFingerprints()})
 		if err != nil {
 			return err
 		}
 		return learned.addReport(node, received)
 	})
+	outcome := Outcome{Headers: learned.listHeaders(), Reservations: learned.listReservations()}
 	if err := checkQuorum(learned.hasReported); err != nil {
-		return Outcome{}, fmt.Errorf("learn the headers of epoch %d: %w", ended.Epoch, err)
+		return outcome, fmt.Errorf("learn the headers of epoch %d: %w", s.Ended.Epoch, err)
 	}
-	return Outcome{Headers: learned.listHeaders(), Reservations: learned.listReservations()}, nil
+	return outcome, nil
+}
+
+func (s Sealer) sendSeal(ctx context.Context, node roster.NodeID, request reportRequest) (incarnation uint64, _ report, _ error) {
+	request.known = Record{Term: finalTerm} // No allocation is needed.
+	reply, err := s.Requester.Request(ctx, node, KindSeal, request.encode(), incarnationSize+maxReportSize)
+	if err != nil {
+		return 0, report{}, err
+	}
+	reader := wire.NewReader(reply)
+	incarnation = reader.ReadUint64()
+	received, err := decodeReport(reader.ReadRemaining())
+	return incarnation, received, err
 }

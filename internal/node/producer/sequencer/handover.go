@@ -24,9 +24,11 @@ const (
 	headPollInterval = 200 * time.Millisecond
 	// settleDelay lets the votes that were cast before a seal become a certificate.
 	settleDelay = 2 * time.Second
-	// sealTimeout is how long an earlier epoch without a start quorum delays this one.
+	// sealTimeout is how long the outgoing epoch without a start quorum delays this one.
 	sealTimeout        = time.Minute
 	sealAttemptTimeout = 10 * time.Second
+	// historyTimeout replaces both for an epoch that is sealed already.
+	historyTimeout = 3 * time.Second
 )
 
 var errEpochEnded = errors.New("its epoch has ended")
@@ -43,8 +45,18 @@ func (s *epochSequencer) runHandover(ctx context.Context) error {
 		}
 	}
 	s.isPredecessorLive.Store(false)
-	for number := network.Epoch; number > s.host.Network.Epoch && s.mayHaveKeysBelow(ctx, number); number-- {
-		s.inheritKeys(ctx, number-1)
+	for number := network.Epoch; number > s.host.Network.Epoch && !s.hasEnded(); number-- {
+		hasKeys, isKnown := s.inheritedEpochs.Load(number - 1)
+		if !isKnown {
+			hasKeys = s.mayHaveKeysBelow(ctx, number)
+		}
+		if hasKeys == false {
+			s.inheritedEpochs.Store(number-1, false)
+			break
+		}
+		if !isKnown {
+			s.inheritKeys(ctx, number-1)
+		}
 	}
 	if ctx.Err() == nil {
 		close(s.isOpen)
@@ -98,7 +110,7 @@ func (s *epochSequencer) waitForPredecessor(ctx context.Context) bool {
 	}
 }
 
-// mayHaveKeysBelow reports whether a key of an epoch before that with number may still name its block.
+// mayHaveKeysBelow reports whether an epoch before that with number may have an unexpired key.
 func (s *epochSequencer) mayHaveKeysBelow(ctx context.Context, number uint32) bool {
 	network, fetcher := s.getEpochFetcher(number)
 	previous, _ := s.getEpochFetcher(number - 1)
@@ -111,72 +123,82 @@ func (s *epochSequencer) mayHaveKeysBelow(ctx context.Context, number uint32) bo
 	}
 	// This process may have learned of the close long after it happened.
 	for ctx.Err() == nil {
-		_, err := fetcher.FindByHeight(ctx, network.FirstHeight)
-		if number != s.runtime.Network.Epoch || !errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, retrieval.ErrNotCertified) {
+		lookupCtx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		_, err := fetcher.FindByHeight(lookupCtx, network.FirstHeight)
+		if cancel(); number != s.runtime.Network.Epoch || err == nil || isUncertified(err) {
 			return !errors.Is(err, retrieval.ErrPruned)
 		}
 		timing.Sleep(ctx, lookupRetryInterval)
 	}
-	return false
+	return true
 }
 
-// inheritKeys seals the epoch with number, and makes the log agree with its certified blocks. It gives up after sealTimeout.
+// inheritKeys makes the log agree with the certified blocks of the epoch with number.
+// An epoch that a successor has followed is sealed already, so any of its servers has its final headers, and it delays this one little.
 func (s *epochSequencer) inheritKeys(ctx context.Context, number uint32) {
-	for deadline := time.Now().Add(sealTimeout); ctx.Err() == nil; timing.Sleep(ctx, lookupRetryInterval) {
-		attemptCtx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
-		err := s.sealEpoch(attemptCtx, number)
-		if cancel(); err == nil {
-			return
-		}
-		s.handoverFailure.Store(&err)
-		if time.Now().After(deadline) {
-			s.runtime.Logger.Error("continuing without the idempotency keys of an earlier epoch, so a retry of one of them adds its block again", "error", err)
-			return
-		}
-	}
-}
-
-func (s *epochSequencer) sealEpoch(ctx context.Context, number uint32) error {
 	network, fetcher := s.getEpochFetcher(number)
 	next, _ := s.getEpochFetcher(number + 1)
-	outcome, err := term.SealEpoch(ctx, s.runtime.Key, network, next.FirstHeight, fetcher)
-	if err != nil {
-		return err
+	sealer := term.Sealer{Key: s.runtime.Key, Ended: network, EndHeight: next.FirstHeight, Requester: fetcher}
+	for deadline := time.Now().Add(sealTimeout); ctx.Err() == nil; timing.Sleep(ctx, lookupRetryInterval) {
+		isSettled := s.host.Chain.GetProgress().StartedEpoch > number
+		outcome, err := fetchFinalHeaders(ctx, sealer, fetcher, isSettled)
+		if err != nil && !isSettled && time.Now().Before(deadline) || ctx.Err() != nil {
+			s.handoverFailure.Store(&err)
+			continue
+		}
+		s.adoptFinalHeaders(network, outcome)
+		if err != nil {
+			s.runtime.Logger.Error("some idempotency keys of an earlier epoch may be unknown, and a retry of one adds its block again", "error", err)
+			return
+		}
+		s.inheritedEpochs.Store(number, true)
+		s.runtime.Logger.Info("adopted the keys of an earlier epoch", "earlier_epoch", number, "header_count", len(outcome.Headers))
+		return
 	}
+}
+
+// fetchFinalHeaders returns the certified headers of an epoch, which it seals first unless isSettled. With an error, some may be missing.
+func fetchFinalHeaders(ctx context.Context, sealer term.Sealer, fetcher *retrieval.Fetcher, isSettled bool) (term.Outcome, error) {
+	fetchOutcome, timeout := sealer.Seal, sealAttemptTimeout
+	if isSettled {
+		fetchOutcome, timeout = sealer.FetchHistory, historyTimeout
+	}
+	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outcome, err := fetchOutcome(fetchCtx)
 	settleTime, lastHeight := time.Now().Add(settleDelay), uint64(0)
 	for _, reported := range outcome.Headers {
 		lastHeight = max(lastHeight, reported.Header.Height)
 	}
-	// Some server lacks the certificate of a header without an age.
 	outcome.Headers = slices.DeleteFunc(outcome.Headers, func(reported term.ReportedHeader) bool {
-		if reported.Age > 0 || err != nil {
-			return false
+		if reported.Age > 0 || err != nil { // Only a certified header has an age.
+			return reported.Age == 0
 		}
 		_, lookupErr := fetcher.FindByHash(ctx, reported.Header.Hash())
-		if isUncertified(lookupErr) && reported.Header.Height+pipelineDepth > lastHeight && !s.hasStarted() {
+		if isUncertified(lookupErr) && reported.Header.Height+pipelineDepth > lastHeight && !isSettled {
 			timing.Sleep(ctx, time.Until(settleTime))
 			_, lookupErr = fetcher.FindByHash(ctx, reported.Header.Hash())
 		}
-		if !isUncertified(lookupErr) {
-			err = lookupErr
+		if lookupErr != nil && !isUncertified(lookupErr) {
+			err = fmt.Errorf("find the certificates of epoch %d: %w", sealer.Ended.Epoch, lookupErr)
 		}
 		return lookupErr != nil
 	})
-	if err != nil {
-		return fmt.Errorf("find the certificates of epoch %d: %w", number, err)
-	}
+	return outcome, err
+}
+
+// adoptFinalHeaders frees the keys of the other undecided blocks of network. Reservations bind those of version 1.
+func (s *Sequencer) adoptFinalHeaders(network *roster.Network, outcome term.Outcome) {
 	isKept := map[blocklog.ID]bool{}
 	for _, reported := range outcome.Headers {
 		isKept[blocklog.GetID(reported.Header)] = true
 	}
 	for _, block := range s.log.ListBlocks(blocklog.StateMissing, blocklog.StatePending) {
-		if block.Epoch == number && !isKept[block.ID] && block.Term > 0 {
+		if block.Epoch == network.Epoch && !isKept[block.ID] && block.Term > 0 {
 			s.abandonHeight(block, errEpochEnded)
 		}
 	}
 	s.log.AdoptKeys(network, outcome)
-	s.runtime.Logger.Info("sealed an earlier epoch", "sealed_epoch", number, "last_height", lastHeight)
-	return nil
 }
 
 func isUncertified(err error) bool {

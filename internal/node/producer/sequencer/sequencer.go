@@ -52,6 +52,9 @@ type Sequencer struct {
 	appendFailures chan error
 	retries        retryTable
 
+	// inheritedEpochs maps the number of an ended epoch to true once the log has adopted its keys, and to false if they have expired.
+	inheritedEpochs sync.Map
+
 	epochsMutex sync.Mutex
 	epochs      []*epochSequencer // the running ones, in ascending order
 
