@@ -20,6 +20,8 @@ Terms already made any election safe. What was missing is when to hold one: a si
 The answer to a ping is an error frame, because replies have low priority and would wait behind a burst's rows.
 The incumbent samples only the witness quorum that answered last. Sampling all linked servers would ping everybody every second while a silent third has not timed out.
 
+A test that restarts every server deposed the incumbent in a rare run: its pings were in a backoff of 2 s when the links returned. They now wait for the link instead.
+
 The second model has three rules beside the quorum, and each is needed: read the term before the pings, claim the term after the surveyed one, and answer as active from the claim on.
 
 Takeover in simulated time, with 6 storage nodes and 6 relays. These are single runs of the first version, which started the full survey only after the sample had timed out:

@@ -29,6 +29,7 @@ const (
 	// contactSampleSize servers of each role are pinged, and all servers if one of them exceeds contactSampleTimeout.
 	contactSampleSize    = 3
 	contactSampleTimeout = 750 * time.Millisecond
+	linkPollInterval     = 100 * time.Millisecond
 )
 
 var (
@@ -138,6 +139,9 @@ func (c *Candidate) pingServers(ctx context.Context, servers []roster.NodeID, is
 	return witness.Replication{
 		Nodes: servers, Preferred: servers, IsSufficient: isSufficient,
 		StoreAt: func(ctx context.Context, node roster.NodeID) error {
+			// A backoff would outlast the return of the links, and a standby would find a vacancy.
+			for !c.runtime.Mesh.IsConnected(node) && timing.Sleep(ctx, linkPollInterval) {
+			}
 			if err := sendPing(ctx, c.runtime.Mesh, node); !transport.HasCode(err, codeNotActive) && !errors.Is(err, transport.ErrBusy) {
 				return err
 			}
