@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/producer/sender"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -44,7 +45,7 @@ type testbed struct {
 	hub         *transporttest.Hub
 	meshes      []service.ManagedMesh // the producer first
 	trees       []*Node               // the producer first
-	sender      *coded.Sender
+	sender      *sender.Sender
 	completions chan completion
 	random      *rand.ChaCha8
 }
@@ -56,7 +57,7 @@ func (b *testbed) startNode(key *roster.PrivateKey) {
 	onBlock := func(blockHeader header.Header) { b.completions <- completion{runtime.Self, blockHeader, time.Now()} }
 	b.meshes, b.trees = append(b.meshes, mesh), append(b.trees, NewNode(b.t.Context(), mesh, b.network, onBlock))
 	if key.Role == roster.RoleProducer {
-		b.sender = coded.NewSender(runtime, func(header.Header, header.Certificate) {})
+		b.sender = sender.New(runtime, func(header.Header, header.Certificate) {})
 		return
 	}
 	shards, err := shardstore.Open(b.t.TempDir(), shardstore.Options{})
