@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,29 +31,34 @@ import (
 )
 
 var (
-	modelScript     = flag.String("model.script", "", "phases of TestModelOfSeparateMachines, such as 8,burst,2,kill,4; it is skipped without them")
-	modelRelayCount = flag.Int("model.relays", 64, "number of relays in the model")
-	modelLightCount = flag.Int("model.light", 2500, "number of light nodes that represent 50,000")
-	modelCostFactor = flag.Float64("model.cost", 1, "factor of all machines' costs")
-	modelFaultDelay = flag.Duration("model.delay", 300*time.Millisecond, "time from a block's submission to a kill or a partition")
+	modelScript      = flag.String("model.script", "", "phases of TestModelOfSeparateMachines, such as 8,burst,2,kill,4; it is skipped without them")
+	modelRelayCount  = flag.Int("model.relays", 64, "number of relays in the model")
+	modelLightCount  = flag.Int("model.light", 2500, "number of light nodes that represent 50,000")
+	modelCostFactor  = flag.Float64("model.cost", 1, "factor of all machines' costs")
+	modelHasOutliers = flag.Bool("model.outliers", false, "make the slowest machines three times as slow as the median")
+	modelFaultDelay  = flag.Duration("model.delay", 300*time.Millisecond, "time from a block's submission to a kill or a partition")
 )
 
 const (
 	referenceLightCount, referenceBlockSize = 50_000, 8 << 20
 	modelInterval                           = 4 * time.Second
+	rowDuration, partitionVoteDelay         = 300 * time.Millisecond, 1400 * time.Millisecond
 	// speedDeviation is the standard deviation of the logarithm of the machines' speeds.
 	speedDeviation = 0.27
+	// One machine in outlierRatio, from the slowest, is slower by a further outlierFactor.
+	outlierRatio, outlierFactor = 40, 1.5
 )
 
 // model is the reference load on one-core relays, in simulated time. Few light nodes and small blocks represent it.
 type model struct {
 	*storagetest.Cluster
-	t         *testing.T
-	relays    []*relay.Relay
-	machines  []*relaytest.Machine
-	failing   []int
-	blockSize int
-	startedAt time.Time
+	t                 *testing.T
+	relays            []*relay.Relay
+	storage, machines []*relaytest.Machine
+	failing           []int
+	hasFault          atomic.Bool
+	blockSize         int
+	startedAt         time.Time
 
 	mutex       sync.Mutex
 	submittedAt []time.Time
@@ -106,6 +112,9 @@ func (m *model) startNodes() {
 	for _, node := range m.Relays {
 		machines[node].Delay = time.Millisecond
 	}
+	for _, node := range m.Storage {
+		m.storage = append(m.storage, machines[node])
+	}
 	m.StartNodes(m.Network.ListNodes(roster.RoleProducer, roster.RoleStorage)...)
 	for _, node := range m.Relays {
 		listener, machine := transporttest.NewListener(), machines[node]
@@ -144,7 +153,11 @@ func (m *model) startNodes() {
 	random := rand.New(rand.NewPCG(1, 2))
 	for rank, index := range random.Perm(len(m.machines)) {
 		quantile := math.Sqrt2 * math.Erfinv(2*(float64(rank)+0.5)/float64(len(m.machines))-1)
-		m.machines[index].SetCostFactor(*modelCostFactor * math.Exp(speedDeviation*quantile))
+		costFactor := *modelCostFactor * math.Exp(speedDeviation*quantile)
+		if *modelHasOutliers && len(m.machines)-rank <= (len(m.machines)+outlierRatio/2)/outlierRatio {
+			costFactor *= outlierFactor
+		}
+		m.machines[index].SetCostFactor(costFactor)
 	}
 	m.failing, m.startedAt = random.Perm(len(m.machines))[:len(m.machines)/3], time.Now()
 }
@@ -153,7 +166,11 @@ func (m *model) startNodes() {
 func (m *model) runPhase(phase string) {
 	applyFault := func(apply func(*relaytest.Machine)) {
 		m.submitBlock(phase)
+		if phase == "partition" {
+			m.delayVotes()
+		}
 		time.Sleep(*modelFaultDelay)
+		m.hasFault.Store(true)
 		for _, index := range m.failing {
 			apply(m.machines[index])
 		}
@@ -181,6 +198,15 @@ func (m *model) runPhase(phase string) {
 			time.Sleep(modelInterval)
 		}
 	}
+}
+
+// delayVotes stalls the storage nodes once they have forwarded their rows, because a real partition delays the certificate too.
+func (m *model) delayVotes() {
+	time.AfterFunc(rowDuration, func() {
+		for _, machine := range m.storage {
+			machine.Stall(partitionVoteDelay)
+		}
+	})
 }
 
 func (m *model) submitBlock(label string) {
@@ -215,7 +241,7 @@ func (m *model) hasAllVerdicts() bool {
 	return count == *modelLightCount*len(m.submittedAt)
 }
 
-// reportSeconds prints the least, the median and the highest value among the relays that the script never fails.
+// reportSeconds prints the least, the median and the highest value among the relays that have not failed.
 func (m *model) reportSeconds(ctx context.Context) {
 	const period = 500 * time.Millisecond
 	busyTimes, writeCounts := make([]time.Duration, len(m.machines)), make([]int64, len(m.machines))
@@ -227,7 +253,7 @@ func (m *model) reportSeconds(ctx context.Context) {
 				int(100 * (busyTime - busyTimes[index]) / period), int(writeCount - writeCounts[index]), int(monitor.GetStretch()),
 				monitor.GetTable().DownRelays.Count(), int(monitor.GetTable().Weights[index]),
 			} {
-				if !slices.Contains(m.failing, index) {
+				if !m.hasFault.Load() || !slices.Contains(m.failing, index) {
 					columns[column] = append(columns[column], value)
 				}
 			}
@@ -238,6 +264,11 @@ func (m *model) reportSeconds(ctx context.Context) {
 			values := slices.Sorted(slices.Values(columns[column]))
 			line += fmt.Sprintf(" %s %d/%d/%d", name, values[0], values[len(values)/2], values[len(values)-1])
 		}
+		meanWeight := 0.0
+		for _, weight := range columns[len(columns)-1] {
+			meanWeight += float64(weight) / float64(len(columns[0]))
+		}
+		line += fmt.Sprintf(", mean %.1f", meanWeight)
 		m.mutex.Lock()
 		for _, event := range slices.Sorted(maps.Keys(m.eventCounts)) {
 			line += fmt.Sprintf("; %s: %d", event, m.eventCounts[event])

@@ -6,7 +6,6 @@ package relay
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"path/filepath"
 	goruntime "runtime"
@@ -122,7 +121,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
 	r.reportDownRelays()
 	r.monitor.OnChange(func(int, bool) { r.reportDownRelays() })
-	r.monitor.OnDismissal(func(share float64) { r.frontend.Dismiss(int(math.Ceil(share * float64(r.hops.CountSubscribers())))) })
+	r.monitor.OnDismissal(func() { r.frontend.Dismiss(r.hops.CountSubscribers()) })
 	return r, nil
 }
 

@@ -122,14 +122,8 @@ func keepConnected(t *testing.T, clients []*rawClient) {
 
 func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
-		const subscriberCount = 40
 		slow, client := c.Relays[validPath.Exit], connectRawClient(t, c, 0)
-		subscribers := []*rawClient{client}
-		for range subscriberCount - 1 {
-			subscribers = append(subscribers, connectStandby(t, c, slow.Index))
-			subscribers[len(subscribers)-1].sendMessages(&lightproto.Subscribe{})
-		}
-		go keepConnected(t, subscribers)
+		go keepConnected(t, []*rawClient{client})
 		circuit := client.openCircuits(firstSpan, validPath)[0]
 		network.certifyBlocks(2, 0, nil)
 		network.certifyBlocks(10, 3, nil)
@@ -143,8 +137,8 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 				t.Errorf("the weights are %v, expected a lower one only for %v", weights, slow)
 			}
 		}
-		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count >= subscriberCount || count < subscriberCount/4 {
-			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and a few dismissals", weights, count, subscriberCount)
+		if len(weights) == 0 || weights[slow.Index] > lightproto.FullWeight/2 {
+			t.Errorf("the weights are %v, expected at most half for %v", weights, slow)
 		}
 
 		network.deliverPushes(len(network.blocks), len(network.blocks))
@@ -156,7 +150,9 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 		if count := c.SumMetric(`dasnet_dropped_total{reason="reply_overdue"}`, c.Relays...); count != 0 {
 			t.Errorf("%d dummies, expected none", count)
 		}
-		time.Sleep(6 * time.Minute)
+		network.stopDropping()
+		c.CertifyBlocks(uint64(len(network.blocks))+1, uint64(len(network.blocks))+150)
+		time.Sleep(2 * time.Minute)
 		if weights := waitForMessage[*lightproto.Hints](client).Weights; len(weights) != 0 {
 			t.Errorf("the weights are %v after the overload, expected full ones", weights)
 		}

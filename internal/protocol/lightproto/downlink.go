@@ -153,6 +153,9 @@ func (m *CircuitStatus) readBody(reader *wire.Reader) {
 // FullWeight is the weight of a relay that keeps up with its share of the circuits.
 const FullWeight = 16
 
+// MaxShareRatio bounds the share of circuits that weights give one relay, relative to the uniform share.
+const MaxShareRatio = 1.25
+
 // Hints is what the entry believes about every relay. The first one accepts a Subscribe, and later ones replace it.
 type Hints struct {
 	// Incarnations is indexed by relay, and is 0 for a relay that is down or slow.

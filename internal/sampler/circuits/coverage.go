@@ -49,7 +49,8 @@ func (t *Table) isAwaited(c *circuit) bool {
 	})
 }
 
-func (t *Table) isAwaitingSamples() bool { return slices.ContainsFunc(t.circuits, t.isAwaited) }
+// IsAwaitingSamples reports whether any circuit owes samples.
+func (t *Table) IsAwaitingSamples() bool { return slices.ContainsFunc(t.circuits, t.isAwaited) }
 
 // FindAwaitedBlock returns the lowest block whose samples are due from the entry, or nil.
 func (t *Table) FindAwaitedBlock() *verdict.Block {

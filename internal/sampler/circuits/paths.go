@@ -33,6 +33,8 @@ type relayTraits struct {
 	isUntested, isContact, wasContact bool
 	// lacksSpareKey is set if the circuit is urgent and the relay would need a key agreement.
 	lacksSpareKey bool
+	// isSlow is set if the relay has lost a draw, which it wins with the probability of its weight.
+	isSlow bool
 }
 
 // rankUsability returns a penalty that outweighs up to eight others.
@@ -74,20 +76,17 @@ func (t *Table) SuspectRelay(relayIndex int) {
 // listTraits describes every relay for the position of c that getPosition reads.
 func (t *Table) listTraits(c *circuit, keys spareKeys, getPosition func(*circuit) int) []relayTraits {
 	traits, hasSuspects := make([]relayTraits, len(t.Network.Relays)), t.hasSuspects()
-	var keyedRelays []int
-	for _, key := range keys {
-		if !t.failover.IsDown(key.RelayIndex) {
-			keyedRelays = append(keyedRelays, key.RelayIndex)
-		}
-	}
-	for _, relayIndex := range t.failover.DrawSlowRelays(keyedRelays) { // Weights outrank spare keys.
-		keyedRelays = step.RemoveElement(keyedRelays, relayIndex)
-	}
 	for relayIndex := range traits {
 		traits[relayIndex] = relayTraits{
-			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal && !slices.Contains(keyedRelays, relayIndex),
+			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal,
 			isContact: t.connections.IsContact(relayIndex), wasContact: t.connections.WasContact(relayIndex),
 		}
+		if weight := t.failover.GetWeight(relayIndex); weight < 1 {
+			traits[relayIndex].isSlow = t.Random.Float64() >= weight
+		}
+	}
+	for _, key := range keys {
+		traits[key.RelayIndex].lacksSpareKey = false
 	}
 	for _, relayIndex := range t.suspects {
 		traits[relayIndex].failureCount += step.EncodePenalties(hasSuspects)
@@ -134,7 +133,7 @@ func (t *Table) chooseExit(c *circuit) int {
 		}
 		lacksCache := isOld && !custody.IsCachedByRelay(len(traits), relayIndex, c.Class)
 		return relay.rankUsability(relayIndex == c.Entry, t.failover.IsDown(relayIndex)) +
-			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.isSlow, relay.lacksSpareKey)
 	})
 }
 
@@ -146,11 +145,11 @@ func (t *Table) chooseMiddle(c *circuit) int {
 			relay.failureCount -= relay.useCount // Unlike an exit, a working middle may carry all classes.
 		}
 		return relay.rankUsability(relayIndex == c.Entry || relayIndex == c.Exit, t.failover.Incarnations()[relayIndex] == 0) +
-			step.EncodePenalties(relay.isUntested, relay.useCount > 0, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isUntested, relay.isSlow, relay.useCount > 0, relay.lacksSpareKey)
 	})
 }
 
-// chooseLowestPenalty draws one of the relays with the lowest penalty, by their weights.
+// chooseLowestPenalty draws one of the relays with the lowest penalty.
 func (t *Table) chooseLowestPenalty(getPenalty func(relayIndex int) int) int {
 	candidates, lowestPenalty := make([]int, 0, 256), math.MaxInt
 	for relayIndex := range t.Network.Relays {
@@ -160,5 +159,5 @@ func (t *Table) chooseLowestPenalty(getPenalty func(relayIndex int) int) int {
 			candidates = append(candidates, relayIndex)
 		}
 	}
-	return t.failover.DrawRelay(candidates)
+	return candidates[t.Random.IntN(len(candidates))]
 }

@@ -185,8 +185,8 @@ func (m *Manager) judgeEntry() (reason string) {
 	if m.hasTimedOut(e.reportedAt, step.AnswerTimeout) {
 		e.reportedAt = time.Time{}
 		head := m.blocks.Head()
-		if m.blocks.HasBlock(head, (*verdict.Block).IsAwaitingSamples) && (e.Head < head || !e.accusedAt.IsZero()) && m.IsEntryReportedDown() {
-			return "a standby reports it down, and it has not delivered the newest block"
+		if (!e.accusedAt.IsZero() || e.Head < head && m.blocks.HasBlock(head, (*verdict.Block).IsAwaitingSamples)) && m.IsEntryReportedDown() {
+			return "a standby reports it down, and it does not answer or lacks the newest block"
 		}
 	}
 	if m.hasTimedOut(e.accusedAt, m.getEntryTimeout()-(maxSuccessorPollCount+1)*step.AnswerTimeout) {

@@ -25,6 +25,9 @@ type hintCheck struct {
 	roundEndsAt time.Time
 }
 
+// AreHintsDoubted reports whether the hints claim that over a third of the relays are down.
+func (m *Manager) AreHintsDoubted() bool { return m.entry.isDoubted }
+
 // ConfirmHints reports whether the node may draw a path now. It is false while standbys may be about to contradict the hints.
 func (m *Manager) ConfirmHints() bool {
 	if e := &m.entry; e.isDoubted && e.startedAt.IsZero() {

@@ -33,6 +33,8 @@ type Hooks struct {
 	FindAnnouncedHeight func() uint64
 	// FindAwaitedBlock returns the lowest block whose samples the entry owes now, or nil.
 	FindAwaitedBlock func() *verdict.Block
+	// IsAwaitingSamples reports whether any circuit owes samples.
+	IsAwaitingSamples func() bool
 	// IsCongested reports whether replies that the node asked for explain a delay of the entry since delayedAt.
 	IsCongested func(delayedAt time.Time) bool
 	// HandleLeave follows the end of a subscription. hasFailed is set if the entry is to blame.
@@ -81,8 +83,7 @@ type Manager struct {
 	// reserved is a busy relay to which the node returns before it asks any other, or nil.
 	reserved   *candidate
 	busyEndsAt time.Time
-	// weights is from the last hints of any entry.
-	weights []uint8
+	weights    weightTable
 }
 
 // New returns a Manager without an entry.
@@ -137,6 +138,8 @@ func (m *Manager) Advance() {
 	case !e.startedAt.IsZero() && (e.isUnverifiable || slices.ContainsFunc(m.candidates, m.contradictsHints)):
 		e.refusedUntil = m.AddJitter(step.RetryInterval)
 		m.Leave("it reports over a third of the relays down")
+	case m.shouldLeaveSlowEntry():
+		m.Leave("its weight is low")
 	default:
 		m.verifyHints()
 		if reason := m.judgeEntry(); reason != "" {
@@ -174,12 +177,11 @@ func (m *Manager) chooseEntry() *candidate {
 
 // findBestCandidate returns the eligible candidate that the node prefers as its entry, or nil.
 func (m *Manager) findBestCandidate(isEligible func(*candidate) bool) (best *candidate) {
-	isSlow := m.newSlowPredicate()
 	getMajorPenalty := func(c *candidate) int {
 		return step.EncodePenalties(m.connections.IsSilentFor(c.Connection, step.EntryTimeout), c.hasExcessiveHints)
 	}
 	getMinorPenalty := func(c *candidate) int {
-		return step.EncodePenalties(m.isReportedDown(c), m.connections.IsSilentFor(c.Connection, step.AnswerTimeout), m.listsTooManyDown(c), isSlow(c))
+		return step.EncodePenalties(m.isReportedDown(c), m.connections.IsSilentFor(c.Connection, step.AnswerTimeout), m.listsTooManyDown(c), m.isSlow(c))
 	}
 	for _, c := range m.candidates {
 		if !isEligible(c) {
@@ -223,9 +225,10 @@ func (m *Manager) HandleHints(hints *lightproto.Hints) (isNewEntry bool, err err
 	if len(hints.Incarnations) != relayCount {
 		return false, fmt.Errorf("hints for %d relays, expected %d", len(hints.Incarnations), relayCount)
 	}
-	e.incarnations, m.weights = hints.Incarnations, slices.Clone(hints.Weights)
+	e.incarnations = hints.Incarnations
 	isClaimedDown := func(relayIndex int) bool { return hints.Incarnations[relayIndex] == 0 }
 	e.isDownUnchecked, e.isDown = m.LimitDownRelays(connections.GetFaultLimit(relayCount), isClaimedDown), m.LimitDownRelays(relayCount/2, isClaimedDown)
+	m.weights = newWeightTable(hints.Weights, e.isDown)
 	zeroCount := step.CountElements(hints.Incarnations, func(incarnation onion.Incarnation) bool { return incarnation == 0 })
 	e.hasExcessiveHints = zeroCount > connections.GetFaultLimit(relayCount)
 	if isNewEntry = !m.connections.HasEntry(); isNewEntry {

@@ -1,58 +1,53 @@
 package failover
 
-import "slices"
+import (
+	"slices"
 
-// listWeights returns the weight of each of relayIndices, or nil if the hints have none. It adds the same
-// amount to all, so that none exceeds 1.25 times their mean: the producer can cause overload, and an entry can lie.
-func (m *Manager) listWeights(relayIndices []int) (weights []int, total int) {
-	if len(m.weights) == 0 || len(relayIndices) == 0 {
-		return nil, 0
-	}
-	count := len(relayIndices)
-	for _, relayIndex := range relayIndices {
-		weights = append(weights, count*max(int(m.weights[relayIndex]), 1))
-		total += weights[len(weights)-1]
-	}
-	added := max(0, 4*slices.Max(weights)-5*total/count)
-	for index := range weights {
-		weights[index] += added
-	}
-	return weights, total + count*added
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
+)
+
+// weightTable holds the weights from the last hints of any entry. Its zero value gives each relay the same.
+type weightTable struct {
+	claimed []uint8
+	// added to each claim, and then divided by highest, gives a weight in [0, 1].
+	added, highest float64
 }
 
-// DrawRelay returns one of relayIndices, with a probability that follows its weight.
-func (m *Manager) DrawRelay(relayIndices []int) int {
-	weights, total := m.listWeights(relayIndices)
-	if weights == nil {
-		return relayIndices[m.Random.IntN(len(relayIndices))]
+// newWeightTable lets no weight exceed lightproto.MaxShareRatio times the mean of the relays that are up: the producer can cause overload, and an
+// entry can lie. It lowers the highest weights first, so that the slowest relays stay idle. If that does not suffice, it adds the same amount to all.
+func newWeightTable(claimed []uint8, isDown []bool) weightTable {
+	if len(claimed) == 0 {
+		return weightTable{}
 	}
-	index := 0
-	for remaining := m.Random.IntN(total); remaining >= weights[index]; index++ {
-		remaining -= weights[index]
-	}
-	return relayIndices[index]
-}
-
-// DrawSlowRelays returns those of relayIndices that lose a draw, which each wins with a probability proportional to its weight.
-func (m *Manager) DrawSlowRelays(relayIndices []int) (slowIndices []int) {
-	weights, _ := m.listWeights(relayIndices)
-	for index, weight := range weights {
-		if m.Random.IntN(slices.Max(weights)) >= weight {
-			slowIndices = append(slowIndices, relayIndices[index])
+	for highest := float64(max(slices.Max(claimed), 1)); ; highest-- {
+		var count, total float64
+		for relayIndex, weight := range claimed {
+			if !isDown[relayIndex] {
+				count, total = count+1, total+min(float64(weight), highest)
+			}
+		}
+		if added := max(0, (highest-lightproto.MaxShareRatio*total/count)/(lightproto.MaxShareRatio-1)); added == 0 || highest == 1 {
+			return weightTable{slices.Clone(claimed), added, highest + added}
 		}
 	}
-	return slowIndices
 }
 
-// newSlowPredicate returns a function that is false for a candidate with a probability proportional to its weight.
-// The result for one connection changes only with the weights, so the node does not move back and forth.
-func (m *Manager) newSlowPredicate() func(*candidate) bool {
-	var relayIndices []int
-	for _, c := range m.candidates {
-		relayIndices = append(relayIndices, c.RelayIndex)
+// GetWeight returns the probability with which the node accepts a relay as a hop.
+func (m *Manager) GetWeight(relayIndex int) float64 {
+	if m.weights.claimed == nil {
+		return 1
 	}
-	weights, _ := m.listWeights(relayIndices)
-	return func(c *candidate) bool {
-		return weights != nil && float64(weights[slices.Index(m.candidates, c)]) <= c.minWeight*float64(slices.Max(weights))
+	return min((float64(m.weights.claimed[relayIndex])+m.weights.added)/m.weights.highest, 1)
+}
+
+// isSlow changes for one connection only with the weights, so the node does not move back and forth.
+func (m *Manager) isSlow(c *candidate) bool { return m.GetWeight(c.RelayIndex) <= c.minWeight }
+
+// shouldLeaveSlowEntry waits until the move requests no samples again.
+func (m *Manager) shouldLeaveSlowEntry() bool {
+	if !m.isSlow(m.entry.candidate) || m.hooks.IsAwaitingSamples() || !m.HasSpareBudget() {
+		return false
 	}
+	best := m.chooseEntry()
+	return best != nil && !m.isSlow(best)
 }

@@ -37,10 +37,11 @@ type entry struct {
 	bundleSize    int
 	bundledHeight uint64
 	// unflushed holds the subscribers whose next write waits for a further block, the first of them since unflushedAt.
-	unflushed   map[*subscriber]struct{}
-	unflushedAt rounds.Time
-	notices     noticeSchedule
-	hints       outbox.Message
+	unflushed     map[*subscriber]struct{}
+	unflushedAt   rounds.Time
+	notices       noticeSchedule
+	hints         outbox.Message
+	hintedWeights []uint8
 	// scheduled holds the tick in which each uncertified header arrived.
 	scheduled map[header.Hash]int
 	announced map[header.Hash]*announcedHeader
@@ -83,6 +84,9 @@ func (e *entry) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 	for key, circuits := range check.expired {
 		e.addDummies(circuits, key)
 	}
+	if e.hasLowerWeights() && !e.notices.isPending {
+		e.updateHints()
+	}
 	if e.notices.isDue(now) {
 		e.sendNotices()
 	}
@@ -100,7 +104,7 @@ func (e *entry) reportDelivery(now rounds.Time, height uint64) {
 	delay := e.Monitor.StretchTimeout(entryHop.minTimeout, entryHop.maxLag) - entryHop.minTimeout
 	if height > e.deliveredHeight && (e.deliveredHeight == e.reportedHeight || delay == 0) {
 		e.deliveredHeight, e.deliveredAt = height, now
-		e.Monitor.RecordDelivery()
+		e.Monitor.RecordDelivery(height)
 	}
 	if e.deliveredHeight > e.reportedHeight && now-e.deliveredAt >= delay {
 		e.reportedHeight = e.deliveredHeight
@@ -112,13 +116,18 @@ func (e *entry) reportDelivery(now rounds.Time, height uint64) {
 func (e *entry) QueueFrames(s *rounds.Step) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if s.IsTick {
+		e.closeDepartedCircuits()
+	}
+	for middleIndex := range e.middles.links {
+		e.middles.queueCloses(middleIndex)
+	}
 	if !s.IsTick {
 		e.middles.queueRequests(e.GetHead() + maxUnscheduledLead)
 		return
 	}
 	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })
 	e.middles.queueRequests(math.MaxUint64)
-	e.closeDepartedCircuits()
 	e.announceScheduled()
 	if e.middles.tickCount%weightTickCount == 0 && !e.notices.isPending {
 		e.updateHints()

@@ -108,7 +108,7 @@ func (e *entry) handleRelayChange(middleIndex int, isUp bool) {
 	}
 	for c := range e.middles.listCircuits(middleIndex) {
 		e.endCircuit(c, lightproto.CircuitLost)
-		e.middles.queueClose(c)
+		e.middles.addClose(c)
 	}
 }
 
@@ -136,7 +136,7 @@ func (s *subscriber) CloseCircuit(circuitID uint16) {
 	defer e.mutex.Unlock()
 	if c := s.findCircuit(circuitID); c != nil {
 		e.removeCircuit(c)
-		e.middles.queueClose(c)
+		e.middles.addClose(c)
 		e.sendBundles(s, e.isComplete)
 	}
 }

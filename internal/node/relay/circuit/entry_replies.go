@@ -48,7 +48,7 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 		if !c.acceptsReply(key.height) {
 			e.Runtime.CountDrop("circuit_reply_quota")
 			e.endCircuit(c, lightproto.CircuitLost)
-			e.middles.queueClose(c)
+			e.middles.addClose(c)
 		}
 	}
 }

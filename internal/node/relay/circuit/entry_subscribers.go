@@ -20,8 +20,8 @@ const (
 	// An entry reports lost circuits and admits subscribers once no circuit or relay has been lost for noticeDelay,
 	// or after maxNoticeDelay. Relays that fail together then cost a light node one round of circuits.
 	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
-	// weightTickCount is the number of ticks between two hints that differ only in weights.
-	weightTickCount = 8
+	// weightTickCount is the number of ticks between two hints that differ only in weights, unless one has fallen by weightStep.
+	weightTickCount, weightStep = 32, 3
 	// minDepartureCount is the least number of disconnected nodes whose circuits are closed together.
 	minDepartureCount = 64
 )
@@ -82,7 +82,7 @@ func (s *subscriber) End(isDeparture bool) {
 	for _, removed := range s.circuits {
 		e.middles.removeCircuit(removed)
 		if !isDeparture {
-			e.middles.queueClose(removed)
+			e.middles.addClose(removed)
 		}
 	}
 	if isDeparture && len(s.circuits) > 0 {
@@ -109,15 +109,25 @@ func (e *entry) closeDepartedCircuits() {
 		return
 	}
 	for _, c := range slices.Concat(e.departures...) {
-		e.middles.queueClose(c)
+		e.middles.addClose(c)
 	}
 	e.departures = nil
-	e.middles.sendCloses()
+}
+
+func (e *entry) hasLowerWeights() bool {
+	weights := e.Monitor.GetTable().Weights
+	for relayIndex, hinted := range e.hintedWeights {
+		if weights[relayIndex]+weightStep <= hinted {
+			return true
+		}
+	}
+	return false
 }
 
 // updateHints queues changed hints for each subscriber's next write.
 func (e *entry) updateHints() {
 	table := e.Monitor.GetTable()
+	e.hintedWeights = table.Weights
 	hints := &lightproto.Hints{Incarnations: table.Incarnations}
 	if slices.Min(table.Weights) < lightproto.FullWeight {
 		hints.Weights = table.Weights

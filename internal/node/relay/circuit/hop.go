@@ -31,15 +31,12 @@ type hop[Owner any] struct {
 	// catchingUp holds the circuits that may await replies for old blocks.
 	catchingUp     []*circuit[Owner]
 	archiveCheckAt rounds.Time
-	// tickCount dates requests. closedGroup identifies the last batch of closes.
-	tickCount   int
-	closedGroup uint64
+	// tickCount dates requests.
+	tickCount int
 }
 
 type hopConfig struct {
 	requestKind, closeKind transport.Kind
-	// Closes leave when the head is closePhase above a multiple of onion.GroupLength.
-	closePhase uint64
 	// minTimeout is the least time that a reply for a recent block may take,
 	// and archiveTimeout the most between a circuit's replies for old blocks.
 	minTimeout, archiveTimeout time.Duration
@@ -126,8 +123,8 @@ func (h *hop[Owner]) removeCircuit(c *circuit[Owner]) {
 	h.links[c.nextIndex].circuitCount--
 }
 
-// queueClose tells the next relay, in a later batch, that c has been removed.
-func (h *hop[Owner]) queueClose(c *circuit[Owner]) {
+// addClose tells the next relay, in a later batch, that c has been removed.
+func (h *hop[Owner]) addClose(c *circuit[Owner]) {
 	link := &h.links[c.nextIndex]
 	if c.needsClose(h.GetHead()) && len(link.closedIDs) < relayproto.MaxLinkCircuitCount {
 		link.closedIDs = append(link.closedIDs, c.id)
@@ -179,11 +176,9 @@ func (h *hop[Owner]) queueBatches(nextIndex int, due []*circuit[Owner], head uin
 	}
 }
 
-// handleTick passes expired circuits to remove, and sends the closes once per group of heights.
-// A close that left at once would show a colluding entry and exit that they share the circuit.
+// handleTick passes expired circuits to remove.
 func (h *hop[Owner]) handleTick(remove func(*circuit[Owner])) {
 	head, now := h.GetHead(), time.Now()
-	group := (head + onion.GroupLength - h.closePhase) / onion.GroupLength
 	for nextIndex := range h.links {
 		for c := range h.listCircuits(nextIndex) {
 			if c.checkExpired(head, now) && len(c.recentTags) == 0 {
@@ -193,23 +188,17 @@ func (h *hop[Owner]) handleTick(remove func(*circuit[Owner])) {
 		link := &h.links[nextIndex]
 		link.sent = slices.DeleteFunc(link.sent, func(c *circuit[Owner]) bool { return c.isRemoved })
 	}
-	if group != h.closedGroup {
-		h.sendCloses()
-	}
 	h.tickCount++
-	h.closedGroup = group
 	h.blocks.removeBelow(max(subtractHeights(head, onion.SpanLength), h.Ledger.PrunedHeight()+1))
 }
 
-func (h *hop[Owner]) sendCloses() {
-	for nextIndex := range h.links {
-		link := &h.links[nextIndex]
-		slices.Sort(link.closedIDs)
-		for batch := range slices.Chunk(link.closedIDs, relayproto.MaxBatchLength) {
-			h.QueueControl(nextIndex, h.closeKind, rounds.WithNextTick, relayproto.EncodeCloses(batch))
-		}
-		link.closedIDs = nil
+func (h *hop[Owner]) queueCloses(nextIndex int) {
+	link := &h.links[nextIndex]
+	slices.Sort(link.closedIDs)
+	for batch := range slices.Chunk(link.closedIDs, relayproto.MaxBatchLength) {
+		h.QueueControl(nextIndex, h.closeKind, rounds.WithNextTick, relayproto.EncodeCloses(batch))
 	}
+	link.closedIDs = nil
 }
 
 // pairReplies iterates over those of circuits that accept a reply at the frame's height. It yields

@@ -22,12 +22,15 @@ import (
 // Uncertified headers do not move this limit, because the producer could split the batches with them.
 const mixHeightCount = 6
 
+// Closes precede their batch once they are at least minCloseCount, and one in closeRatio of the circuits at their exit.
+const minCloseCount, closeRatio = 4, 4
+
 // normalLatency is the most time from a block's certificate to the pushes of half of the exits in a network with slack.
 const normalLatency = 400 * time.Millisecond
 
 // middleHop ends replies before entryHop does, so that a light node learns which hop has failed.
 var middleHop = hopConfig{
-	requestKind: relayproto.KindExitRequests, closeKind: relayproto.KindExitCloses, closePhase: 1,
+	requestKind: relayproto.KindExitRequests, closeKind: relayproto.KindExitCloses,
 	minTimeout: 1250 * time.Millisecond, maxLag: 20 * time.Second, archiveTimeout: history.FetchTimeout + 2*time.Second,
 }
 
@@ -44,8 +47,12 @@ type middle struct {
 	pools   []*replyPool // In ascending order of height.
 	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
 	headerHeight uint64
-	// endedEntries holds the entries whose links have ended since the last tick.
-	endedEntries map[int]struct{}
+	// pushedHeight is the highest that half of the exits have pushed.
+	pushedHeight uint64
+	// busySince is the arrival of the last header that found no earlier block unfinished.
+	busySince time.Time
+	// closedGroup identifies the last batch of closes.
+	closedGroup uint64
 }
 
 type entryLink struct {
@@ -67,8 +74,8 @@ type middleCircuit = circuit[middleState]
 
 func newMiddle(config *Config, keys *onion.KeyCache) *middle {
 	m := &middle{
-		Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()),
-		exits: newHop[middleState](config, middleHop), endedEntries: map[int]struct{}{},
+		busySince: time.Now(), Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()),
+		exits: newHop[middleState](config, middleHop),
 	}
 	for index := range m.entries {
 		m.entries[index] = entryLink{circuits: map[uint64]*middleCircuit{}, replays: replayFilter{capacity: maxReplayTagCount / len(m.entries)}}
@@ -90,6 +97,9 @@ func (m *middle) handleRecord(record ledger.Record) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if height > m.headerHeight {
+		if m.pushedHeight >= m.headerHeight && !slices.ContainsFunc(m.exits.links, func(link hopLink[middleState]) bool { return len(link.groups) > 0 }) {
+			m.busySince = time.Now()
+		}
 		m.headerHeight = height
 		m.Rounds.RequestStep()
 	}
@@ -124,14 +134,10 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 	maxFirstHeight := max(m.headerHeight, head)
 	if s.IsTick {
 		m.exits.handleTick(m.removeCircuit)
-		// The closes of that many entries would fill the next batch too, and their replies would add to a failover.
-		if len(m.endedEntries) >= max(2, len(m.entries)/8) {
-			m.exits.sendCloses()
-		}
-		clear(m.endedEntries)
 		maxFirstHeight = head + mixHeightCount
 	}
 	m.exits.queueRequests(maxFirstHeight)
+	m.queueCloses(s, head)
 	for index := range m.entries {
 		link := &m.entries[index]
 		// Sorted, so that the order does not group circuits by exit.
@@ -140,6 +146,22 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 		link.statuses, link.statusUrgency = nil, rounds.WithNextWrite
 	}
 	m.queuePools(s, head)
+}
+
+// queueCloses sends an exit its closes once per group of heights, or as soon as they hide among each other, because their replies
+// would add to a failover. A close that left at once would show a colluding entry and exit that they share the circuit.
+func (m *middle) queueCloses(s *rounds.Step, head uint64) {
+	group := head / onion.GroupLength
+	isBatchDue := s.IsTick && group != m.closedGroup
+	if isBatchDue {
+		m.closedGroup = group
+	}
+	for exitIndex := range m.exits.links {
+		link := &m.exits.links[exitIndex]
+		if count := len(link.closedIDs); isBatchDue || count >= minCloseCount && closeRatio*count >= count+link.circuitCount {
+			m.exits.queueCloses(exitIndex)
+		}
+	}
 }
 
 // listBatches returns the circuits of one exit's request batches firstBatchID to lastBatchID.
@@ -179,7 +201,7 @@ func (m *middle) addStatus(entryIndex int, status relayproto.Status, urgency rou
 
 func (m *middle) closeCircuit(c *middleCircuit) {
 	m.removeCircuit(c)
-	m.exits.queueClose(c)
+	m.exits.addClose(c)
 }
 
 func (m *middle) removeCircuit(c *middleCircuit) {
@@ -202,7 +224,6 @@ func (m *middle) closeEntryCircuits(entryIndex int) {
 	defer m.mutex.Unlock()
 	for _, c := range m.entries[entryIndex].circuits {
 		m.closeCircuit(c)
-		m.endedEntries[entryIndex] = struct{}{}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/history"
-	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -18,6 +17,8 @@ const (
 	// For a certified block, a lack of slack stretches both by up to maxHoldStretch, but not
 	// the first wait for stragglers, in which the next hops would be idle.
 	stragglerTimeout, holdTimeout, maxHoldStretch = 400 * time.Millisecond, 1500 * time.Millisecond, 5
+	// minAwaitedWeight is the least weight of an exit for whose push a hold waits.
+	minAwaitedWeight = 9
 )
 
 // replyPool holds one block's re-encrypted replies until a step. A push starts a hold, which lasts until the other pushes have
@@ -31,9 +32,9 @@ type replyPool struct {
 	heldAt, mostlyPushedAt rounds.Time
 
 	// pushes dates the pushes of a certified block. lateExits holds the exits that may yet miss that deadline.
-	pushes     deadline
-	lateExits  []int
-	hasTrailed bool
+	pushes    deadline
+	lateExits []int
+	hasQuorum bool
 }
 
 func (m *middle) getPool(key blockKey) *replyPool {
@@ -50,15 +51,18 @@ func (m *middle) getPool(key blockKey) *replyPool {
 // addPush notes an exit's first push of a block. batch is nil if it has no replies.
 func (m *middle) addPush(pool *replyPool, exitIndex int, batch *replyBatch) {
 	pool.hasPushed[exitIndex] = true
+	m.Monitor.RecordPush(exitIndex, pool.height)
 	if batch != nil && !pool.isHeld {
 		pool.isHeld, pool.heldAt, pool.mostlyPushedAt = true, 0, 0
 		m.Rounds.WakeUp()
 	}
 	m.addBatch(pool, batch)
-	if pool.isHeld && m.countAwaitedPushes(pool) == 0 {
+	if pool.isHeld && m.countMissingPushes(pool, minAwaitedWeight) == 0 {
 		m.releasePool(pool)
 	}
-	if pool.pushes.quorumAt == 0 && m.hasMostPushes(pool) {
+	if !pool.hasQuorum && m.hasMostPushes(pool) {
+		pool.hasQuorum, m.pushedHeight = true, max(m.pushedHeight, pool.height)
+		m.Monitor.RecordPushQuorum(pool.height, time.Since(m.busySince), pool.hasPushed)
 		m.Rounds.WakeUp()
 	}
 }
@@ -76,9 +80,11 @@ func (m *middle) addBatch(pool *replyPool, batch *replyBatch) {
 	m.Rounds.AddPendingSize(len(batch.buffer.Bytes))
 }
 
-func (m *middle) countAwaitedPushes(pool *replyPool) (count int) {
+// countMissingPushes counts only the exits that are up and have at least minWeight.
+func (m *middle) countMissingPushes(pool *replyPool, minWeight uint8) (count int) {
+	weights := m.Monitor.GetTable().Weights
 	for exitIndex, hasPushed := range pool.hasPushed {
-		if !hasPushed && m.Monitor.IsPeerUp(exitIndex) {
+		if !hasPushed && m.Monitor.IsPeerUp(exitIndex) && weights[exitIndex] >= minWeight {
 			count++
 		}
 	}
@@ -86,7 +92,7 @@ func (m *middle) countAwaitedPushes(pool *replyPool) (count int) {
 }
 
 func (m *middle) hasMostPushes(pool *replyPool) bool {
-	return 2*m.countAwaitedPushes(pool) <= m.CountRelays()-m.Monitor.GetTable().DownRelays.Count()
+	return 2*m.countMissingPushes(pool, 0) <= m.CountRelays()-m.Monitor.GetTable().DownRelays.Count()
 }
 
 // releasePool starts a step for a block's first release, unless another block of the same round is about to follow.
@@ -116,7 +122,7 @@ func (m *middle) checkHold(pool *replyPool, now rounds.Time) {
 		}
 		return since != 0 && now-since >= timeout
 	}
-	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countAwaitedPushes(pool) == 0 {
+	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countMissingPushes(pool, minAwaitedWeight) == 0 {
 		m.releasePool(pool)
 	}
 }
@@ -136,15 +142,10 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 			}
 		}
 	}
-	hasDeadline = len(pool.lateExits) > 0 || !pool.hasTrailed // The monitor applies an exclusion at the next check.
+	hasDeadline = len(pool.lateExits) > 0 // The monitor applies an exclusion at the next check.
 	pool.lateExits = slices.DeleteFunc(pool.lateExits, func(exitIndex int) bool {
 		return pool.hasPushed[exitIndex] || m.exits.checkMiss(exitIndex, pool.pushes, true, now)
 	})
-	isComplete := len(pool.lateExits) == 0 && m.countAwaitedPushes(pool)+m.Monitor.GetTable().DownRelays.Count() == 0
-	if !pool.hasTrailed && (isComplete || now-pool.pushes.quorumAt >= liveness.TrailingTimeout) {
-		pool.hasTrailed = true
-		m.Monitor.RecordTrailing(pool.height, pool.hasPushed)
-	}
 	return hasDeadline
 }
 

@@ -31,9 +31,6 @@ type pooledReply struct {
 // answer, so that an exit cannot mark a circuit by omitting it.
 func (m *middle) handleReplies(exitIndex int, record ledger.Record, replies *relayproto.Replies) {
 	key, isPush := newBlockKey(record.Header), replies.FirstBatchID == 0
-	if isPush {
-		m.Monitor.RecordPush(exitIndex, key.height)
-	}
 	batch := wrapReplies(key, m.admitReplies(exitIndex, key, catalog.IsSampled(record), replies))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -15,20 +15,19 @@ const (
 	firstExclusion, minExclusion, maxExclusion = 6 * time.Second, time.Minute, 16 * time.Minute
 	// A repeated exclusion also lasts until no push has trailed for returnDelay.
 	returnDelay = 16 * time.Second
-	// TrailingTimeout after the pushes of half of the relays, a missing push trails.
-	TrailingTimeout = 600 * time.Millisecond
+	// A push trails if it follows those of half of the relays by trailingLag.
+	trailingLag = 700 * time.Millisecond
+	// An exclusion for trailing starts trailingDelay after the push, when that block no longer needs the peer.
+	trailingDelay = time.Second
 	// faultDuration is the time within which several symptoms count as one fault.
-	faultDuration = probeTimeout + rounds.CheckInterval
-	// trailingLifetime is how long a peer stays rated as trailing without a further block.
-	trailingLifetime = 3 * rounds.TickInterval
+	faultDuration = 1550 * time.Millisecond
 	// maxLoadAfterExclusion is the load up to which the other relays take over from one that only trails.
 	maxLoadAfterExclusion = 70
 )
 
 // faultHistory is the part of peerState that outlives a link.
 type faultHistory struct {
-	// cancelledUntil is the end of an exclusion that the limit has cancelled.
-	excludedUntil, cancelledUntil rounds.Time
+	excludedUntil rounds.Time
 	// isReplaceable is set if the other relays had the slack for the peer's subscribers when it missed the deadline that excludes it.
 	isReplaceable bool
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
@@ -37,15 +36,6 @@ type faultHistory struct {
 	// An incarnation other than lastIncarnation clears the history, but not before nextResetAt.
 	lastIncarnation onion.Incarnation
 	nextResetAt     rounds.Time
-}
-
-// trailingState counts the consecutive blocks on which a peer has trailed, the last of them at height and trailedAt.
-type trailingState struct {
-	count     int
-	height    uint64
-	trailedAt rounds.Time
-	// lag is 0 until that push has arrived, and then the time by which it followed those of half of the relays.
-	lag time.Duration
 }
 
 // startLink clears the faults of a restarted peer at most once per maxExclusion, because any peer can claim a restart.
@@ -72,9 +62,6 @@ func (h *faultHistory) expireFaults(now rounds.Time) {
 	if now-h.faultAt > h.nextExclusion+minExclusion {
 		h.nextExclusion = 0
 	}
-	if now >= h.cancelledUntil {
-		h.cancelledUntil = 0
-	}
 	if now >= h.excludedUntil {
 		h.excludedUntil, h.isReplaceable = 0, false
 	}
@@ -87,14 +74,12 @@ func (p *peerState) recordFault(now rounds.Time, firstDuration time.Duration) {
 	}
 }
 
-func (p *peerState) getRating(now rounds.Time) relayproto.Rating {
-	switch {
-	case p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable):
+// getRating is the better one of the last two pushes, unless the peer is excluded.
+func (p *peerState) getRating() relayproto.Rating {
+	if p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable) {
 		return relayproto.RatingExcluded
-	case p.trailing.count > 1 && now-p.trailing.trailedAt < trailingLifetime:
-		return relayproto.RatingTrailing
 	}
-	return relayproto.RatingTimely
+	return min(p.pushes.ratings[0], p.pushes.ratings[1])
 }
 
 // RecordMiss excludes, at the next check, a peer that has missed the stretched deadline of a push.
@@ -104,43 +89,31 @@ func (m *Monitor) RecordMiss(relayIndex int) {
 	if state := &m.relays[relayIndex]; state.isUp() {
 		state.isReplaceable = m.canReplace(state)
 		state.recordFault(m.now, firstExclusion)
+		if state.probe.deadline != 0 && m.now >= state.probe.overdueAt { // The limit on exclusions must not keep a dead peer.
+			state.probe.deadline = m.now
+		}
 	}
 }
 
-// RecordPush notes the arrival of a peer's push.
-func (m *Monitor) RecordPush(relayIndex int, height uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if trailing := &m.relays[relayIndex].trailing; trailing.count > 0 && trailing.lag == 0 && height >= trailing.height {
-		trailing.lag = TrailingTimeout + m.now - trailing.trailedAt
-	}
-}
-
-// RecordTrailing notes which peers have pushed a block in time. One that has pushed the previous block late and
-// trails again meets most deadlines, but delays many verdicts. It is excluded if its lag exceeded the stretched
-// timeout and the others have the slack to replace it, and otherwise only told. One stall or one burst does not count twice.
-func (m *Monitor) RecordTrailing(height uint64, isTimely []bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for relayIndex := range m.relays {
-		state := &m.relays[relayIndex]
-		previous := state.trailing
-		if isTimely[relayIndex] || state.firstHeardAt == 0 {
-			state.trailing = trailingState{}
-			continue
-		}
-		if state.isExcludedAgain() {
-			state.excludedUntil = max(state.excludedUntil, m.now+returnDelay)
-		}
-		if previous.count > 0 && m.now-previous.trailedAt <= faultDuration {
-			continue
-		}
-		state.trailing = trailingState{count: previous.count + 1, height: height, trailedAt: m.now}
-		if float64(previous.lag) >= float64(TrailingTimeout)*m.GetStretch() && !state.isExcludedAgain() && m.canReplace(state) {
-			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", relayIndex, "height", height)
+// checkFaults excludes a peer whose pushes of two consecutive blocks have trailed, if the others have the slack to replace it.
+// Such a peer meets most deadlines, but delays many verdicts.
+func (m *Monitor) checkFaults() (hasDeadline bool) {
+	for index := range m.relays {
+		state := &m.relays[index]
+		state.expireFaults(m.now)
+		switch pushes := &state.pushes; {
+		case pushes.trailedAt.IsZero():
+		case state.isExcludedAgain() || !m.canReplace(state):
+			pushes.trailedAt = time.Time{}
+		case time.Since(pushes.trailedAt) < trailingDelay:
+			hasDeadline = true
+		default:
+			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", index)
 			state.startExclusion(m.now, max(state.nextExclusion, minExclusion))
+			pushes.trailedAt = time.Time{}
 		}
 	}
+	return hasDeadline
 }
 
 // canReplace assumes that the measured load does not yet include that of any relay that is down.
@@ -171,7 +144,6 @@ func (m *Monitor) limitExclusions() {
 		if newest == nil || downCount <= len(m.relays)/3 {
 			return
 		}
-		newest.cancelledUntil = max(newest.cancelledUntil, newest.excludedUntil)
 		newest.excludedUntil, newest.nextExclusion = 0, max(newest.nextExclusion/2, minExclusion)
 	}
 }

@@ -2,12 +2,13 @@ package liveness
 
 import (
 	"log/slog"
-	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -20,60 +21,89 @@ var upState = peerState{incarnation: 1, firstHeardAt: 1, weight: lightproto.Full
 func newTestMonitor(relayCount int) *Monitor {
 	runtime := &service.Runtime{Config: service.Config{Logger: slog.New(slog.DiscardHandler), Network: &roster.Network{}}}
 	runtime.Network.Relays = slices.Grow(runtime.Network.Relays, relayCount)[:relayCount]
-	return &Monitor{links: &peers.Links{Runtime: runtime}, relays: slices.Repeat([]peerState{upState}, relayCount), weight: lightproto.FullWeight}
+	return &Monitor{links: &peers.Links{Runtime: runtime, Rounds: rounds.NewScheduler(runtime, 0)}, relays: slices.Repeat([]peerState{upState}, relayCount), now: time.Minute}
+}
+
+func (m *Monitor) advanceClock(duration time.Duration) {
+	time.Sleep(duration)
+	m.now += duration
+	m.checkFaults()
+	m.limitExclusions()
+}
+
+// pushBlock lasts 4 s. The pushes of the last lateCount relays follow the others' by lag.
+func (m *Monitor) pushBlock(height uint64, lateCount int, lag time.Duration) {
+	m.RecordPushQuorum(height, 250*time.Millisecond, append(slices.Repeat([]bool{true}, len(m.relays)-lateCount), make([]bool, lateCount)...))
+	m.advanceClock(lag)
+	for relayIndex := range m.relays {
+		m.RecordPush(relayIndex, height)
+	}
+	m.advanceClock(0)
+	m.advanceClock(4*time.Second - lag)
 }
 
 func TestCancelledExclusionsDoNotLengthenTheNextOne(t *testing.T) {
 	const downIndex, slowIndex = 1, 2
 	for name, recordFault := range map[string]func(m *Monitor, height uint64){
-		"trailing": func(m *Monitor, height uint64) { m.RecordTrailing(height, []bool{true, true, false}) },
-		"missed":   func(m *Monitor, _ uint64) { m.RecordMiss(slowIndex) },
+		"trailing": func(m *Monitor, height uint64) { m.pushBlock(height, 1, time.Second) },
+		"missed": func(m *Monitor, _ uint64) {
+			m.advanceClock(2 * time.Second)
+			m.RecordMiss(slowIndex)
+			m.limitExclusions()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newTestMonitor(3)
-			m.relays[downIndex] = peerState{}
-			pushLate := func(height uint64) {
-				m.now += 2 * time.Second
-				recordFault(m, height)
-				m.RecordPush(slowIndex, height)
-				m.limitExclusions()
-			}
-			for height := range uint64(10) {
-				if pushLate(height + 1); !m.relays[slowIndex].isUp() {
-					t.Fatalf("relay %d is excluded while a third of the relays is down", slowIndex)
+			synctest.Test(t, func(t *testing.T) {
+				m := newTestMonitor(3)
+				m.relays[downIndex] = peerState{}
+				for height := range uint64(10) {
+					if recordFault(m, height+1); !m.relays[slowIndex].isUp() {
+						t.Fatalf("relay %d is excluded while a third of the relays is down", slowIndex)
+					}
 				}
-			}
-			if weight := m.buildTable().Weights[slowIndex]; weight != relayproto.MinWeight {
-				t.Errorf("relay %d has the weight %d instead of its exclusion, expected %d", slowIndex, weight, relayproto.MinWeight)
-			}
-			m.relays[downIndex] = upState
-			pushLate(11)
-			if duration := m.relays[slowIndex].excludedUntil - m.now; duration != minExclusion {
-				t.Errorf("the first effective exclusion lasts %v, expected %v", duration, minExclusion)
-			}
+				if rating := m.relays[slowIndex].getRating(); name == "trailing" && rating != lightproto.FullWeight {
+					t.Errorf("relay %d has the rating %d instead of its exclusion, expected %d", slowIndex, rating, lightproto.FullWeight)
+				}
+				m.relays[downIndex] = upState
+				recordFault(m, 11)
+				if duration := m.relays[slowIndex].excludedUntil - m.now; duration != minExclusion {
+					t.Errorf("the first effective exclusion lasts %v, expected %v", duration, minExclusion)
+				}
+			})
 		})
 	}
 }
 
 func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 	const relayCount, trailingCount = 60, 20
-	for load, expectedCount := range map[int32]int{10: trailingCount, 60: 8, 68: 1, 70: 0, 100: 0} {
-		m := newTestMonitor(relayCount)
-		m.networkLoad.Store(load)
-		isTimely := append(slices.Repeat([]bool{true}, relayCount-trailingCount), make([]bool, trailingCount)...)
-		for height := uint64(1); height <= 5; height++ {
-			m.now += 4 * time.Second
-			m.RecordTrailing(height, isTimely)
-			m.now += 2 * time.Second
-			for relayIndex := range relayCount {
-				m.RecordPush(relayIndex, height)
+	synctest.Test(t, func(t *testing.T) {
+		for load, expectedCount := range map[int32]int{10: trailingCount, 60: 8, 68: 1, 70: 0, 100: 0} {
+			m := newTestMonitor(relayCount)
+			m.networkLoad.Store(load)
+			for height := uint64(1); height <= 5; height++ {
+				m.pushBlock(height, trailingCount, 2600*time.Millisecond)
+			}
+			table := m.buildTable()
+			if count := table.DownRelays.Count(); count != expectedCount || table.ratings[relayCount-1] == 0 {
+				t.Errorf("load %d: %d exclusions and the rating %d, expected %d and a report", load, count, table.ratings[relayCount-1], expectedCount)
 			}
 		}
-		table := m.buildTable()
-		if count := table.DownRelays.Count(); count != expectedCount || table.ratings[relayCount-1] == relayproto.RatingTimely {
-			t.Errorf("load %d: %d exclusions and the rating %d, expected %d and a report", load, count, table.ratings[relayCount-1], expectedCount)
+	})
+}
+
+func TestRatingFollowsTheLesserOfTwoLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for lags, expected := range map[[2]time.Duration]relayproto.Rating{
+			{25 * time.Millisecond, 25 * time.Millisecond}: 0, {0, 500 * time.Millisecond}: 0, {500 * time.Millisecond, 0}: 0,
+			{85 * time.Millisecond, 500 * time.Millisecond}: 8, {250 * time.Millisecond, 250 * time.Millisecond}: lightproto.FullWeight,
+		} {
+			m := newTestMonitor(6)
+			m.pushBlock(1, 1, lags[0])
+			if m.pushBlock(2, 1, lags[1]); m.relays[5].getRating() != expected {
+				t.Errorf("the rating after the lags %v is %d, expected %d", lags, m.relays[5].getRating(), expected)
+			}
 		}
-	}
+	})
 }
 
 func TestMinorityCannotChooseTheNetworkLoad(t *testing.T) {
@@ -100,39 +130,51 @@ func TestNetworkLacksSlackOnceOverAThirdOfTheRelaysDo(t *testing.T) {
 	}
 }
 
-func TestWeightFallsGraduallyAndLeavesNoShareAboveItsBound(t *testing.T) {
-	const relayCount = 12
-	for _, trailingCount := range []int{1, 6} {
-		m, remainingShare := newTestMonitor(relayCount), 1.0
-		for index := trailingCount; index < relayCount; index++ {
-			m.relays[index].ratingOfSelf = relayproto.RatingTrailing
+func TestWeightFollowsHalfOfTheRelaysAndLeavesNoShareAboveItsBound(t *testing.T) {
+	const relayCount = 20 // Their weights may fall by 64 in all.
+	for _, test := range []struct {
+		ratingCount, idleCount int
+		expected               float64
+	}{{relayCount/2 - 1, 0, 16}, {relayCount/2 + 1, 0, 0}, {relayCount - 1, 3, 0}, {relayCount - 1, 4, 16}} {
+		m := newTestMonitor(relayCount)
+		for index := range test.ratingCount {
+			m.relays[index+1].ratingOfSelf = lightproto.FullWeight
 		}
-		for range 100 {
-			dismissedShare := m.adjustWeight()
-			if remainingShare *= 1 - dismissedShare; dismissedShare > 0.12 {
-				t.Fatalf("%.2f of the subscribers are dismissed in one tick, expected at most 0.12", dismissedShare)
-			}
-			for index := range trailingCount {
-				m.relays[index].weight = m.relays[0].weight
-			}
+		for index := range test.idleCount {
+			m.relays[index+1].weight = 0
 		}
-		weight := int(m.relays[0].weight)
-		// Relays that lower their weights in the same tick may together overshoot by one unit each.
-		highestRatio := float64(relayCount*lightproto.FullWeight) / float64(trailingCount*(weight+1)+(relayCount-trailingCount)*lightproto.FullWeight)
-		if highestRatio > maxShareRatio || weight > 10 || math.Abs(remainingShare-m.weight/lightproto.FullWeight) > 0.001 {
-			t.Errorf("%d trailing relays: weight %d, highest share %.2f x uniform, %.2f of the subscribers left", trailingCount, weight, highestRatio, remainingShare)
+		for range 10 {
+			m.adjustWeight()
+		}
+		if weight := m.relays[0].weight; weight != test.expected {
+			t.Errorf("%+v: the weight is %v", test, weight)
 		}
 	}
 }
 
+// A relay that alternated its weight would otherwise cause hints and new circuits without limit.
+func TestWeightOfAPeerRisesOnlyWithTheBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestMonitor(6)
+		m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1})
+		for height := range uint64(16) {
+			m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1, Weight: lightproto.FullWeight})
+			m.pushBlock(height+1, 0, 0)
+		}
+		if weight := m.buildTable().Weights[1]; weight != 2 {
+			t.Errorf("the weight is %d after 16 blocks, expected 2", weight)
+		}
+	})
+}
+
 func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 	const slowIndex = 1
-	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: relayproto.RatingTimely} {
+	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: 0} {
 		m := newTestMonitor(60)
 		m.now = time.Second
 		m.networkLoad.Store(load)
 		m.RecordMiss(slowIndex)
-		if rating := m.relays[slowIndex].getRating(m.now); rating != expected {
+		if rating := m.relays[slowIndex].getRating(); rating != expected {
 			t.Errorf("the rating at load %d is %d, expected %d", load, rating, expected)
 		}
 	}

@@ -23,10 +23,6 @@ import (
 )
 
 const (
-	// probeTimeout, stretched up to maxProbeTimeout, is the time in which a peer must answer a probe.
-	probeTimeout, maxProbeTimeout = 1500 * time.Millisecond, 6 * time.Second
-	// A peer is probed once it has been silent for idleSilence longer than half of the relays, or for lateSilence, stretched, while it is late.
-	idleSilence, lateSilence = rounds.HeartbeatInterval + time.Second, time.Second
 	// settlingTime after its first frame, a peer receives new blocks as early as the others.
 	settlingTime = 2 * rounds.TickInterval
 	// startUpTimeout is how long a new relay waits for all other relays before it settles for a quorum. Hints
@@ -42,15 +38,17 @@ type Monitor struct {
 	meter       loadMeter
 	table       atomic.Pointer[Table]
 	networkLoad atomic.Int32
+	isProbeDue  []atomic.Bool // By relay index.
 
 	changeHandlers []func(relayIndex int, isUp bool)
-	dismissShare   func(share float64)
+	dismissAll     func()
 
-	mutex    sync.Mutex
-	now      rounds.Time
-	relays   []peerState // By relay index, including this relay.
-	weight   float64
-	delivery deliveryCheck
+	mutex  sync.Mutex
+	now    rounds.Time
+	relays []peerState // By relay index, including this relay.
+	period blockPeriod
+	// pushQuorumAt dates the last block whose pushes were timed.
+	pushQuorumAt time.Time
 }
 
 // Table is an immutable view of the relays. Its slices are indexed by relay.
@@ -71,38 +69,30 @@ type peerState struct {
 	incarnation  onion.Incarnation
 	ratingOfSelf relayproto.Rating
 	load         int
-	weight       uint8
+	silentRelays wire.Bitmap
+	// weight rises only by weightIncrement, whatever the peer asks for.
+	weight float64
 
-	// firstHeardAt and heardAt are the times of the first and the last frame on the link. probeDeadline is 0 unless an answer is due.
-	firstHeardAt, heardAt, probeDeadline rounds.Time
-	isSilent                             bool
-	trailing                             trailingState
+	// firstHeardAt and heardAt are the times of the first and the last frame on the link.
+	firstHeardAt, heardAt rounds.Time
+	probe                 probe
+	isSilent              bool
+	pushes                pushTiming
 	faultHistory
 }
 
 func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.excludedUntil == 0 }
 
-// getWeight is low for a peer that is excluded repeatedly, or would be without the limit on exclusions, whatever it asks for.
-func (p *peerState) getWeight() uint8 {
-	switch {
-	case p.incarnation == 0:
-		return lightproto.FullWeight
-	case p.isExcludedAgain() || p.cancelledUntil != 0:
-		return relayproto.MinWeight
-	}
-	return p.weight
-}
-
 // NewMonitor registers the handlers and metrics of a Monitor.
 func NewMonitor(links *peers.Links) *Monitor {
 	m := &Monitor{
 		links: links, incarnation: onion.Incarnation(rand.Uint32() | 1), startedAt: time.Now(),
-		relays: make([]peerState, links.CountRelays()), weight: lightproto.FullWeight,
+		isProbeDue: make([]atomic.Bool, links.CountRelays()), relays: make([]peerState, links.CountRelays()),
 	}
 	selfIndex := links.Runtime.Self.Index
 	m.relays[selfIndex] = peerState{incarnation: m.incarnation, weight: lightproto.FullWeight}
 	m.table.Store(m.buildTable())
-	peers.HandleFrames(links, relayproto.KindHeartbeat, relayproto.HeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
+	peers.HandleFrames(links, relayproto.KindHeartbeat, relayproto.MaxHeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
 	links.OnLinkStart(links.Rounds.WriteFrames)
 	links.OnLinkEnd(func(relayIndex int) {
 		m.update(func() { m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory} })
@@ -120,8 +110,8 @@ func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
 	m.changeHandlers = append(m.changeHandlers, handler)
 }
 
-// OnDismissal sets the handler that sends a share of the subscribers to other entries. Call it before the mesh starts.
-func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismissShare = handler }
+// OnDismissal sets the handler that sends the subscribers to other entries. Call it before the mesh starts.
+func (m *Monitor) OnDismissal(handler func()) { m.dismissAll = handler }
 
 // Run measures the relay's load until ctx ends. yield returns once the other runnable work has had its turn.
 func (m *Monitor) Run(ctx context.Context, yield func()) { m.meter.run(ctx, yield) }
@@ -145,7 +135,11 @@ func (m *Monitor) IsSettled(relayIndex int) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &m.relays[relayIndex]
-	return state.isUp() && state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settlingTime
+	return state.isUp() && m.isConnectedForLong(state)
+}
+
+func (m *Monitor) isConnectedForLong(state *peerState) bool {
+	return state.firstHeardAt != 0 && m.now-state.firstHeardAt >= settlingTime
 }
 
 // CanServe reports whether enough relays work with this one for a light node to reach a verdict.
@@ -179,8 +173,8 @@ func (m *Monitor) update(modify func()) {
 	previous := m.table.Swap(table)
 	m.mutex.Unlock()
 	for relayIndex, incarnation := range table.Incarnations {
-		wasExcluded, isExcluded := previous.ratings[relayIndex] == relayproto.RatingExcluded, table.ratings[relayIndex] == relayproto.RatingExcluded
-		if isExcluded != wasExcluded && m.links.IsConnected(relayIndex) {
+		before, after := previous.ratings[relayIndex], table.ratings[relayIndex]
+		if after != before && max(before, after) == relayproto.RatingExcluded && m.links.IsConnected(relayIndex) {
 			m.links.Rounds.RequestWrite(relayIndex)
 		}
 		if incarnation != previous.Incarnations[relayIndex] || table.silentRelays.Has(relayIndex) != previous.silentRelays.Has(relayIndex) {
@@ -195,14 +189,14 @@ func (m *Monitor) buildTable() *Table {
 	relayCount := len(m.relays)
 	table := &Table{
 		Incarnations: make([]onion.Incarnation, relayCount), Weights: make([]uint8, relayCount),
-		ratings: make([]relayproto.Rating, relayCount), isSelfExcluded: m.isRatedByQuorum(relayproto.RatingExcluded),
+		ratings: make([]relayproto.Rating, relayCount), isSelfExcluded: m.findOwnRating() == relayproto.RatingExcluded,
 	}
 	var down, silent []int
 	for index := range m.relays {
 		state := &m.relays[index]
-		table.Weights[index], table.ratings[index] = state.getWeight(), state.getRating(m.now)
+		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating()
 		if state.isUp() {
-			table.Incarnations[index] = state.incarnation
+			table.Incarnations[index], table.Weights[index] = state.incarnation, uint8(state.weight)
 		} else {
 			down = append(down, index)
 		}
@@ -210,18 +204,18 @@ func (m *Monitor) buildTable() *Table {
 			silent = append(silent, index)
 		}
 	}
-	table.DownRelays, table.silentRelays = wire.NewBitmap(relayCount, down), wire.NewBitmap(relayCount, silent)
+	if table.DownRelays = wire.NewBitmap(relayCount, down); len(silent) > 0 {
+		table.silentRelays = wire.NewBitmap(relayCount, silent)
+	}
 	return table
 }
 
 // EncodeHeartbeat returns the heartbeat for the next write to a relay.
-func (m *Monitor) EncodeHeartbeat(relayIndex int) []byte { return m.encodeHeartbeat(relayIndex, false) }
-
-func (m *Monitor) encodeHeartbeat(relayIndex int, isProbe bool) []byte {
+func (m *Monitor) EncodeHeartbeat(relayIndex int) []byte {
 	table := m.GetTable()
 	return relayproto.EncodeHeartbeat(relayproto.Heartbeat{
-		Incarnation: m.incarnation, IsProbe: isProbe, Rating: table.ratings[relayIndex],
-		Load: uint8(m.meter.getLoad()), Weight: table.Weights[m.links.Runtime.Self.Index],
+		Incarnation: m.incarnation, IsProbe: m.isProbeDue[relayIndex].Swap(false), Rating: table.ratings[relayIndex],
+		Load: uint8(m.meter.getLoad()), Weight: table.Weights[m.links.Runtime.Self.Index], SilentRelays: table.silentRelays,
 	})
 }
 
@@ -230,36 +224,23 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 	m.mutex.Lock()
 	state := &m.relays[relayIndex]
 	wasDown := state.incarnation == 0 || state.isSilent
+	if heartbeat.Weight < uint8(state.weight) {
+		m.links.Rounds.WakeUp()
+	}
 	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
 	if state.incarnation == 0 {
-		state.incarnation = heartbeat.Incarnation
+		state.incarnation, state.weight = heartbeat.Incarnation, lightproto.FullWeight
 		state.startLink(m.now, heartbeat.Incarnation)
 	}
-	state.ratingOfSelf, state.load, state.weight, state.isSilent = heartbeat.Rating, int(heartbeat.Load), heartbeat.Weight, false
+	state.ratingOfSelf, state.load, state.weight, state.isSilent = heartbeat.Rating, int(heartbeat.Load), min(state.weight, float64(heartbeat.Weight)), false
+	needsAnswer := heartbeat.IsProbe && state.probe.deadline == 0 // Probes that cross answer each other.
+	state.silentRelays, state.probe = heartbeat.SilentRelays, probe{}
 	m.mutex.Unlock()
-	if heartbeat.IsProbe {
+	if needsAnswer {
 		m.links.Rounds.WriteFrames(relayIndex) // The delay of a step would count toward the probe's timeout.
 	}
 	if wasDown {
 		m.update(func() {})
-	}
-}
-
-// ProbeLatePeer finds out whether a peer whose replies are late is dead, unless it was heard just now.
-func (m *Monitor) ProbeLatePeer(relayIndex int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.now-m.relays[relayIndex].heardAt >= m.StretchTimeout(lateSilence, idleSilence) {
-		m.startProbe(relayIndex)
-	}
-}
-
-func (m *Monitor) startProbe(relayIndex int) {
-	if state := &m.relays[relayIndex]; state.probeDeadline == 0 && state.incarnation != 0 && !state.isSilent {
-		// The stretch is that of now, because the failover from other dead peers would prolong it.
-		state.probeDeadline = m.now + m.StretchTimeout(probeTimeout, maxProbeTimeout)
-		m.links.QueueControl(relayIndex, relayproto.KindHeartbeat, rounds.WithNextStep, m.encodeHeartbeat(relayIndex, true))
-		m.links.Rounds.WriteFrames(relayIndex)
 	}
 }
 
@@ -271,34 +252,19 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 		m.networkLoad.Store(int32(m.findNetworkLoad()))
 		for index := range m.relays {
 			if state := &m.relays[index]; m.links.ConsumeActivity(index) {
-				state.firstHeardAt, state.heardAt, state.probeDeadline = cmp.Or(state.firstHeardAt, now), now, 0
+				state.firstHeardAt, state.heardAt, state.probe = cmp.Or(state.firstHeardAt, now), now, probe{}
 			}
 		}
-		quorumHeardAt := m.FindQuorumValue(func(relayIndex int) rounds.Time { return m.relays[relayIndex].heardAt })
-		hasDeadline = m.checkDelivery(quorumHeardAt)
-		for index := range m.relays {
-			state := &m.relays[index]
-			if index != selfIndex && quorumHeardAt-state.heardAt > idleSilence {
-				m.startProbe(index)
-			}
-			state.expireFaults(now)
-			if state.probeDeadline != 0 && now >= state.probeDeadline {
-				state.recordFault(now, 0)
-				state.probeDeadline, state.isSilent = 0, true
-			}
-			hasDeadline = hasDeadline || state.probeDeadline != 0
-		}
+		m.adjustWeight()
+		isWatching, isProbing := m.startProbes(), m.expireProbes()
+		hasDeadline = m.checkFaults() || isWatching || isProbing
 	})
 	return hasDeadline
 }
 
-// QueueFrames implements rounds.Participant. It adjusts the weight in each tick.
+// QueueFrames implements rounds.Participant.
 func (m *Monitor) QueueFrames(s *rounds.Step) {
-	if !s.IsTick {
-		return
-	}
-	var dismissedShare float64
-	if m.update(func() { dismissedShare = m.adjustWeight() }); dismissedShare > 0 {
-		m.dismissShare(dismissedShare)
+	if s.IsTick && m.GetTable().isSelfExcluded {
+		m.dismissAll()
 	}
 }

@@ -1,47 +1,114 @@
 package liveness
 
 import (
+	"slices"
+	"time"
+
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
 
 const (
-	// In each tick the weight falls by weightDecrement while half of the relays rate this one as trailing, and otherwise rises by weightIncrement.
-	weightDecrement, weightIncrement = 0.5, 1.0 / 16
-	// maxShareRatio bounds the share of a relay with the full weight, relative to the uniform one. The producer
-	// can cause lateness, and must not gain more by it. Light nodes enforce the same bound.
-	maxShareRatio = 1.25
+	// The rating of a push rises from 0 to the full weight between these multiples of the time that half
+	// of the relays took for theirs. That time counts as at least minPushDuration, below which it is mostly noise.
+	fullWeightRatio, zeroWeightRatio, minPushDuration = 1.1, 1.55, 250 * time.Millisecond
+	// weightIncrement per block is so slow that a relay's circuits end before it can shed them again.
+	weightIncrement = 1.0 / 8
 )
 
-// adjustWeight returns the share of this relay's subscribers that it must dismiss in this tick.
-func (m *Monitor) adjustWeight() (dismissedShare float64) {
-	upCount, weightSum := 0, 0
-	for index := range m.relays {
-		if state := &m.relays[index]; state.isUp() {
-			upCount, weightSum = upCount+1, weightSum+int(state.weight)
-		}
-	}
-	previous := m.weight
-	switch {
-	case !m.isRatedByQuorum(relayproto.RatingTrailing):
-		m.weight = min(m.weight+weightIncrement, lightproto.FullWeight)
-	case float64(weightSum-1)*maxShareRatio >= float64(upCount*lightproto.FullWeight):
-		m.weight = max(m.weight-weightDecrement, relayproto.MinWeight)
-	}
-	m.relays[m.links.Runtime.Self.Index].weight = uint8(m.weight)
-	if m.isRatedByQuorum(relayproto.RatingExcluded) {
-		return 1
-	}
-	return max(0, 1-m.weight/previous)
+// pushTiming holds the ratings of a peer's last two pushes, and dates the one that is missing.
+type pushTiming struct {
+	ratings [2]relayproto.Rating
+	// trailingCount counts the consecutive pushes with the stretched trailingLag. trailedAt dates the second, until checkFaults has judged it.
+	trailingCount int
+	trailedAt     time.Time
+	// Unless quorumAt is zero, the push of height has been missing since then, when half of the relays had taken quorumDuration.
+	height         uint64
+	quorumAt       time.Time
+	quorumDuration time.Duration
+	ratedQuorumAt  time.Time
 }
 
-// isRatedByQuorum reports whether half of the relays give this one the rating, or a worse one.
-func (m *Monitor) isRatedByQuorum(rating relayproto.Rating) bool {
-	count := 0
+// ratePush rates the missing push by its lag so far, at most once per block.
+func (m *Monitor) ratePush(state *peerState) {
+	t := &state.pushes
+	if t.ratedQuorumAt.Equal(m.pushQuorumAt) {
+		return
+	}
+	t.ratedQuorumAt = m.pushQuorumAt
+	lag := time.Since(t.quorumAt)
+	ratio := float64(t.quorumDuration+lag) / float64(max(t.quorumDuration, minPushDuration))
+	share := min(max(ratio-fullWeightRatio, 0)/(zeroWeightRatio-fullWeightRatio), 1)
+	t.ratings = [2]relayproto.Rating{relayproto.Rating(share * lightproto.FullWeight), t.ratings[0]}
+	if t.trailingCount++; float64(lag) < float64(trailingLag)*m.GetStretch() {
+		t.trailingCount = 0
+	}
+	if state.isExcludedAgain() && lag >= trailingLag {
+		state.excludedUntil = max(state.excludedUntil, m.now+returnDelay)
+	} else if t.trailingCount > 1 {
+		t.trailedAt = time.Now()
+	}
+	m.links.Rounds.WakeUp()
+}
+
+// RecordPush notes the arrival of a peer's push.
+func (m *Monitor) RecordPush(relayIndex int, height uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if pushes := &m.relays[relayIndex].pushes; !pushes.quorumAt.IsZero() && height >= pushes.height {
+		m.ratePush(&m.relays[relayIndex])
+		pushes.quorumAt = time.Time{}
+	}
+}
+
+// RecordPushQuorum starts to time the pushes of a block that half of the relays have sent, quorumDuration after its header.
+// It ignores a block within faultDuration of the last, so that one stall or one burst does not count twice.
+func (m *Monitor) RecordPushQuorum(height uint64, quorumDuration time.Duration, hasPushed []bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	m.setBlockPeriod(height, maxBlockDuration)
 	for index := range m.relays {
-		if m.relays[index].ratingOfSelf >= rating {
-			count++
+		m.relays[index].weight = min(m.relays[index].weight+weightIncrement, lightproto.FullWeight)
+	}
+	if now.Sub(m.pushQuorumAt) <= faultDuration {
+		return
+	}
+	m.pushQuorumAt = now
+	for index := range m.relays {
+		switch state := &m.relays[index]; {
+		case hasPushed[index] || state.isSilent || !m.isConnectedForLong(state):
+			state.pushes = pushTiming{}
+		case state.pushes.quorumAt.IsZero():
+			state.pushes.height, state.pushes.quorumAt, state.pushes.quorumDuration = height, now, quorumDuration
+		default:
+			m.ratePush(state)
 		}
 	}
-	return count >= m.links.Runtime.Network.RelayQuorum()
+}
+
+// adjustWeight follows the rating of half of the relays, as far as the others' weights leave room.
+// The producer can cause lateness, and must not raise any relay's share above lightproto.MaxShareRatio by it.
+func (m *Monitor) adjustWeight() {
+	self := &m.relays[m.links.Runtime.Self.Index]
+	upCount, othersWeight := 0, -int(self.weight)
+	for index := range m.relays {
+		if state := &m.relays[index]; state.isUp() {
+			upCount, othersWeight = upCount+1, othersWeight+int(state.weight)
+		}
+	}
+	lowestWeight := float64(upCount*lightproto.FullWeight)/lightproto.MaxShareRatio - float64(othersWeight)
+	if rating := m.findOwnRating(); rating != relayproto.RatingExcluded {
+		self.weight = min(self.weight, max(float64(lightproto.FullWeight-rating), lowestWeight))
+	}
+}
+
+// findOwnRating returns the worst rating that half of the relays give this one, at least.
+func (m *Monitor) findOwnRating() relayproto.Rating {
+	ratings := make([]relayproto.Rating, len(m.relays))
+	for index := range m.relays {
+		ratings[index] = m.relays[index].ratingOfSelf
+	}
+	slices.Sort(ratings)
+	return ratings[len(ratings)-m.links.Runtime.Network.RelayQuorum()]
 }

@@ -52,6 +52,13 @@ func (m *Machine) GetBusyTime() time.Duration {
 // Yield returns once the work that is queued now has run.
 func (m *Machine) Yield() { time.Sleep(time.Until(m.queueWork(0))) }
 
+// Stall delays all further work by duration.
+func (m *Machine) Stall(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.busyUntil = time.Now().Add(duration)
+}
+
 // Kill closes all present and future pipes of m.
 func (m *Machine) Kill() {
 	for _, end := range m.update(func() { m.isKilled = true }) {
