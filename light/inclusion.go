@@ -103,7 +103,7 @@ func parseGatewayURL(text string) (*url.URL, error) {
 func (r Range) validate() error {
 	switch {
 	case r.Height == 0 || r.Height > header.MaxHeight:
-		return fmt.Errorf("height %d out of range [1, %d]", r.Height, uint64(header.MaxHeight))
+		return fmt.Errorf("height %d out of range [1, %d]", r.Height, header.MaxHeight)
 	case r.Offset < 0 || r.Length < 1 || r.Length > square.MaxBlockLength-r.Offset:
 		return fmt.Errorf("range with offset %d and length %d is empty or outside the largest block of %d bytes", r.Offset, r.Length, square.MaxBlockLength)
 	}
@@ -139,7 +139,7 @@ func (n *Node) downloadRange(ctx context.Context, gateway *url.URL, available Ve
 	statusCode, body, err := n.dialer.Download(ctx, target, rangeproof.GetMaxEncodedSize(selected.Length))
 	if err != nil {
 		return inclusion, fmt.Errorf("download the range from the gateway: %w", cmp.Or(ctx.Err(), err))
-	} else if statusCode != 200 { //nolint:usestdlibvars // The browser's build does not link net/http.
+	} else if statusCode != 200 { // The browser's build does not link net/http.
 		return inclusion, fmt.Errorf("the gateway answered %d: %.300q", statusCode, bytes.TrimSpace(body))
 	}
 	proof, err := rangeproof.Decode(body)
