@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// uploadAllowance is the time that a blob may take to reach the producer's queue.
+	// uploadAllowance is the time that a sent blob may take to reach the producer's queue.
 	uploadAllowance = time.Second
 	// maxOverheadPerBlock covers the header, the certificate, the circuits and the keepalives in a light node's download.
 	maxOverheadPerBlock = 4 << 10
@@ -92,12 +92,12 @@ func checkFairness(in *input, found *finding) {
 				continue
 			}
 			acceptedBytes, maxLength = acceptedBytes+submission.Length, max(maxLength, submission.Length)
-			if tenant.HasBacklog || submission.AttemptCount > 1 {
+			if tenant.HasBacklog {
 				continue
 			}
 			skippedCount := 0
 			for _, block := range in.blocks {
-				if block.Height != 0 && block.Height < submission.Height && block.Scheduled > submission.Started.Add(uploadAllowance) {
+				if block.Height != 0 && block.Height < submission.Height && block.Scheduled > submission.Uploaded.Add(uploadAllowance) {
 					skippedCount++
 				}
 			}

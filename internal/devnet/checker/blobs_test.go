@@ -26,7 +26,7 @@ func newTenantRun() *tenantRun {
 	for range 4 {
 		block := run.SubmitHonest(run.Lights...)
 		run.submissions = append(run.submissions, history.BlobSubmission{
-			Started: block.Scheduled, Time: block.Certified, Tenant: "a", Length: 500, Digest: block.Digest, AttemptCount: 1, Height: block.Height, Offset: 40,
+			Started: block.Scheduled, Time: block.Certified, Tenant: "a", Length: 500, Digest: block.Digest, Uploaded: block.Scheduled, Height: block.Height, Offset: 40,
 		})
 		run.reads = append(run.reads, history.BlobRead{Time: run.End.Time, Tenant: "a", Height: block.Height, Blobs: []history.ReadBlob{{Offset: 40, Digest: block.Digest}}})
 	}
@@ -62,7 +62,7 @@ var tenantMutations = map[history.Check][]mutation{
 		{"reordered", "submitted after its receipt", editTenantRun(func(r *tenantRun) { r.submissions[0].Started = r.submissions[1].Time + 1 })},
 	},
 	history.CheckFairness: {
-		{"skipped twice", "waited for 2 blocks", editTenantRun(func(r *tenantRun) { r.submissions[3].Started = r.Blocks[0].Scheduled })},
+		{"skipped twice", "waited for 2 blocks", editTenantRun(func(r *tenantRun) { r.submissions[3].Uploaded = r.Blocks[0].Scheduled })},
 		{"refused without a quota", "a has no quota", editTenantRun(func(r *tenantRun) { r.load.Tenants[0].BytesPerSecond = 0 })},
 		{"quota exceeded", "a added 2000", editTenantRun(func(r *tenantRun) { r.load.Tenants[0].BytesPerSecond = 5 })},
 	},

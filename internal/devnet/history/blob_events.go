@@ -22,15 +22,16 @@ type Tenant struct {
 
 // BlobSubmission is the outcome of one blob, after any retries. It has a Height or an Error.
 type BlobSubmission struct {
-	Time         Time   `json:"time"` // finished
-	Started      Time   `json:"started"`
-	Tenant       string `json:"tenant"`
-	Length       int    `json:"length"`
-	Digest       Hash   `json:"digest"`
-	AttemptCount int    `json:"attempt_count"`
-	Height       uint64 `json:"height,omitzero"`
-	Offset       int    `json:"offset,omitzero"`
-	Error        string `json:"error,omitzero"`
+	Time    Time `json:"time"` // finished
+	Started Time `json:"started"`
+	// Uploaded is when the latest request was sent. After a failover it is the first that could reach a queue.
+	Uploaded Time   `json:"uploaded,omitzero"`
+	Tenant   string `json:"tenant"`
+	Length   int    `json:"length"`
+	Digest   Hash   `json:"digest"`
+	Height   uint64 `json:"height,omitzero"`
+	Offset   int    `json:"offset,omitzero"`
+	Error    string `json:"error,omitzero"`
 	// IsOverQuota means that the producer answered 429.
 	IsOverQuota bool `json:"over_quota,omitzero"`
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -86,10 +88,13 @@ func (l *tenantLoad) submitBlob(ctx context.Context, scheduled scenario.Blob) {
 	data, key := l.timeline.AppendBlob(nil, scheduled), fmt.Sprint(l.timeline.BlockSeed, scheduled.Index)
 	submission := history.BlobSubmission{Tenant: scheduled.Tenant, Length: len(data), Digest: history.ComputeDigest(data), Started: history.Now()}
 	defer func() { l.recorder.Record(submission) }()
+	var uploadedAt atomic.Int64
+	submitCtx := httptrace.WithClientTrace(client.WithIdempotencyKey(ctx, key), &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { uploadedAt.Store(int64(history.Now())) },
+	})
 	for {
-		submission.AttemptCount++
-		receipt, err := l.submitters[scheduled.Tenant].SubmitBlob(client.WithIdempotencyKey(ctx, key), scheduled.Tenant, data)
-		submission.Time = history.Now()
+		receipt, err := l.submitters[scheduled.Tenant].SubmitBlob(submitCtx, scheduled.Tenant, data)
+		submission.Time, submission.Uploaded = history.Now(), history.Time(uploadedAt.Load())
 		switch refusal, isRefusal := errors.AsType[*client.SubmitError](err); {
 		case err == nil:
 			submission.Height, submission.Offset = receipt.Height, receipt.Offset

@@ -11,11 +11,11 @@ import (
 )
 
 // errUnconfirmedRollup selects status 503.
-var errUnconfirmedRollup = errors.New("no valid commitment of version 2 was read yet; " +
+var errUnconfirmedRollup = errors.New("no valid commitment of version 2 or 3 was read yet; " +
 	"correct the file, or put the rollup's validity hash into op-node's URL")
 
 // confirmRollup returns nil if an invalid commitment may be discarded for a client without the validity hash. Servers
-// confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 yields a block,
+// confirm only that the file is theirs. That it is the rollup's shows when a commitment of version 2 or 3 yields a block,
 // which has not happened at this gateway, but may have at another one of its archive.
 func (h *handler) confirmRollup(ctx context.Context, commitment []byte) error {
 	id, isLegacy := altda.DecodeLegacy(commitment)

@@ -19,7 +19,7 @@ import (
 type rosterCheck struct {
 	fetcher     *retrieval.ChainFetcher
 	isConfirmed atomic.Bool
-	// servedBlock is the last block that a commitment of version 2 has yielded.
+	// servedBlock is the last block that a commitment of version 2 or 3 has yielded.
 	servedBlock atomic.Pointer[altda.BlockID]
 	// confirmedHeight is that of the first servedBlock that the servers hold or have pruned, or 0. See confirmRollup.
 	confirmedHeight atomic.Uint64
