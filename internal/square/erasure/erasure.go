@@ -76,8 +76,9 @@ type Pattern struct {
 	// sourceEnd is the index after the k-th present element.
 	sourceEnd int
 	kernels   kernelSet
-	// factors is set for GF(2^16), unless the first k present elements are all data or all parity.
-	factors []uint16
+	// multipliers holds the result of computeFactors in the kernels' form, which all strips share.
+	// It is set for GF(2^16), unless the first k present elements are all data or all parity.
+	multipliers []byte
 }
 
 // NewPattern prepares the repair of codewords that have the elements marked in
@@ -95,7 +96,11 @@ func newPatternWithKernels(present []bool, kernels kernelSet) *Pattern {
 		}
 	}
 	if p.k > maxGF8K && !p.isSystematic() && slices.Contains(present[:p.k], true) {
-		p.factors = p.computeFactors()
+		for index, factor := range p.computeFactors() {
+			if p.multipliers = kernels.appendMultiplier(p.multipliers, factor); index == 0 {
+				p.multipliers = slices.Grow(p.multipliers, (len(present)-1)*len(p.multipliers))
+			}
+		}
 	}
 	return p
 }

@@ -24,7 +24,7 @@ func encodeWithFFT(k int, parity, data []byte) {
 
 func (p *Pattern) repairWithFFT(elements Codeword) bool {
 	switch {
-	case p.factors != nil:
+	case p.multipliers != nil:
 		return p.repairErasures(elements)
 	case p.isSystematic():
 		return p.repairHalf(elements, 0, dataCoset, parityCoset)
@@ -56,10 +56,9 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 	scratch := bufferpool.GetExact(2 * p.k * elements.Size)
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
-	var multiplier []byte
+	multipliers := newContiguousElements(p.multipliers, len(p.multipliers)/len(p.present))
 	multiplyByFactor := func(destination, source []byte, index int) {
-		multiplier = p.kernels.appendMultiplier(multiplier[:0], p.factors[index])
-		p.kernels.multiply(destination, source, multiplier)
+		p.kernels.multiply(destination, source, multipliers.get(index))
 	}
 	for index := range p.present {
 		if point := index ^ p.k; p.isSource(index) {
