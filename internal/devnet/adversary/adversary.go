@@ -45,6 +45,11 @@ func Validate(timeline *scenario.Timeline) error {
 		if _, err := attack.NewInterference(group); err != nil {
 			return fmt.Errorf("group %q: %w", group.Name, err)
 		}
+		if slices.ContainsFunc(group.Nodes.ListNodes(), func(node scenario.Node) bool {
+			return timeline.IsJoining(node) && !FollowsEpochs(timeline, node) && timeline.IsMalicious(node)
+		}) {
+			return fmt.Errorf("group %q: colluding storage nodes and relays run only in the first epoch; set epoch = 1", group.Name)
+		}
 		for role := range group.Nodes {
 			needsBehavior := role == scenario.RoleLight && group.Collude
 			if (group.Behavior != "" || needsBehavior) && !slices.Contains(accepted[role], group.Behavior) {
@@ -56,11 +61,12 @@ func Validate(timeline *scenario.Timeline) error {
 	return nil
 }
 
-// RunServer runs the malicious version of runtime's role until ctx ends.
+// RunServer runs the malicious version of runtime's role in one epoch, until ctx ends.
 func RunServer(ctx context.Context, runtime *service.Runtime, config Config) error {
+	config.Timeline = config.Timeline.ViewEpoch(runtime.Network.Epoch)
 	switch {
 	case runtime.Self.Role == roster.RoleProducer:
-		return runProducer(ctx, runtime, config)
+		return runtime.Run(ctx, startProducer(runtime, config)...)
 	case runtime.Self.Role == roster.RoleStorage:
 		return runStorage(ctx, runtime)
 	case !isColluding(config.Timeline, runtime.Self):

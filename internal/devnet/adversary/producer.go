@@ -33,7 +33,7 @@ type producer struct {
 	uncertified sync.Map
 }
 
-func runProducer(ctx context.Context, runtime *service.Runtime, config Config) error {
+func startProducer(runtime *service.Runtime, config Config) []service.Task {
 	p := &producer{
 		Config: config, runtime: runtime,
 		storage: newServerSet(runtime.Network, config.Timeline, roster.RoleStorage),
@@ -42,7 +42,7 @@ func runProducer(ctx context.Context, runtime *service.Runtime, config Config) e
 	runtime.Mesh = interceptedMesh{runtime.Mesh,
 		map[transport.Kind]middleware{dispersalproto.KindRecord: p.observeCertificates}}
 	p.sender = sender.New(runtime, func(header.Header, header.Certificate) {})
-	return runtime.Run(ctx, p.waitForLinks, p.publishBlocks)
+	return []service.Task{p.waitForLinks, p.publishBlocks}
 }
 
 // waitForLinks reports readiness once every server that starts online is connected.
@@ -80,6 +80,9 @@ func (p *producer) publishBlocks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if !p.isOwnBlock(planned) {
+			continue
+		}
 		publications.Go(func() {
 			err := p.newPublication(planned, start.GetTime(block.At)).publishBlock(ctx)
 			if err != nil && ctx.Err() == nil {
@@ -89,6 +92,16 @@ func (p *producer) publishBlocks(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// isOwnBlock reports whether this epoch signs the block. That is the epoch of its height, or for attack.RetiredKeys the one before.
+func (p *producer) isOwnBlock(planned attack.Attack) bool {
+	chain, _ := p.runtime.Chain.Get()
+	epochNumber := chain.GetNetworkAt(planned.Height).Epoch
+	if planned.Block.Behavior == attack.RetiredKeys {
+		epochNumber--
+	}
+	return epochNumber == p.runtime.Network.Epoch
 }
 
 // observeCertificates also sees the headers that did not pass through the Sender.

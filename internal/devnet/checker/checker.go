@@ -37,6 +37,7 @@ var definitions = []definition{
 	{history.CheckReads, checkReads, nil},
 	{history.CheckNoBlockLost, checkNoBlockLost, hasNoLimit},
 	{history.CheckNoBlockMissed, checkNoBlockMissed, hasNoLimit},
+	{history.CheckTransitions, checkTransitions, hasTransitions},
 	{history.CheckAdmission, checkAdmission, hasRefusals},
 	{history.CheckLatency, checkLatency, hasLatencyLimit},
 	{history.CheckMaxLatency, checkMaxLatency, hasMaxLatencyLimit},

@@ -47,6 +47,7 @@ func newFixture() *fixture {
 	f.addDestructions()
 	f.addBacklog()
 	f.addRefusals()
+	f.addTransition()
 	for _, block := range []*history.Submission{f.honest, f.released, f.disclosed, f.destroyed, f.backlogOld, f.backlogNew} {
 		f.Add(history.Read{Started: f.End.Time.Add(-2 * second), Time: f.End.Time.Add(-second), Height: block.Height, Digest: block.Digest, Final: true})
 	}

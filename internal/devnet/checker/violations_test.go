@@ -37,6 +37,7 @@ func hideWithheldHeader(f *fixture) {
 }
 
 var mutations = map[history.Check][]mutation{
+	history.CheckTransitions: transitionMutations,
 	history.CheckP1: {
 		{"wrong bytes", "rebuilt with digest", editEvents(func(e *history.Rebuild) { e.Digest[31]++ })},
 		{"failed rebuild", "rebuild failed", editEvents(func(e *history.Rebuild) { e.Digest, e.Error = history.Hash{}, "too few shards" })},

@@ -48,12 +48,7 @@ func NewInjector(timeline *scenario.Timeline, network *roster.Network, localNode
 	}
 	for _, id := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		member, _ := network.GetMember(id)
-		node := plan.FromNodeID(id)
-		injector.targets[member.Address] = node
-		if lightURL, err := url.Parse(member.LightURL); err == nil && lightURL.Host != "" {
-			injector.targets[lightURL.Host] = node
-		}
-		injector.resetLink(node)
+		injector.addTarget(plan.FromNodeID(id), member.Address, member.LightURL)
 	}
 	for _, node := range localNodes {
 		injector.endpoints[node] = &Endpoint{Emulator: netem.NewEmulator()}
@@ -61,6 +56,27 @@ func NewInjector(timeline *scenario.Timeline, network *roster.Network, localNode
 	}
 	injector.updateRules()
 	return injector
+}
+
+// NewPlanInjector is NewInjector with the servers of every epoch of run.
+func NewPlanInjector(run *plan.Plan, network *roster.Network, localNodes ...scenario.Node) *Injector {
+	injector := NewInjector(run.Timeline, network, localNodes...)
+	for _, host := range run.Hosts {
+		for _, server := range host.Servers {
+			address, lightURL := host.GetAddresses(server)
+			injector.addTarget(server.Node, address, lightURL)
+		}
+	}
+	injector.updateRules()
+	return injector
+}
+
+func (injector *Injector) addTarget(node scenario.Node, address, lightURL string) {
+	injector.targets[address] = node
+	if parsed, err := url.Parse(lightURL); err == nil && parsed.Host != "" {
+		injector.targets[parsed.Host] = node
+	}
+	injector.resetLink(node)
 }
 
 // GetEndpoint returns the endpoint of a local node.

@@ -19,6 +19,8 @@ type Run struct {
 	Interval     time.Duration `json:"interval_ns"`
 	Retention    time.Duration `json:"retention_ns,omitzero"` // of the servers; zero is unlimited
 	Colluding    ServerSet     `json:"colluding,omitzero"`
+	// TransitionCount is the number of planned changes of the members. The counts above are those of the first epoch.
+	TransitionCount int `json:"transition_count,omitzero"`
 	// Hosts lists the hosts that must each contribute a file.
 	Hosts []string `json:"hosts,omitempty"`
 	// ClockHost provides the reference clock. The default is the host that records the Run.

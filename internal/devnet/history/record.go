@@ -63,6 +63,9 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[TenantLoad](),
 	reflect.TypeFor[BlobSubmission](),
 	reflect.TypeFor[BlobRead](),
+	reflect.TypeFor[Proposal](),
+	reflect.TypeFor[ServerChain](),
+	reflect.TypeFor[HeaderEpoch](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

@@ -73,7 +73,7 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 		}
 	}
 	for _, role := range scenario.Roles {
-		hosts, nodeCount := candidates[role], plan.Timeline.Network.CountNodes(role)
+		hosts, nodeCount := candidates[role], plan.Timeline.CountNodes(role)
 		if len(hosts) == 0 && nodeCount > 0 {
 			return fmt.Errorf("no host has role %q", role)
 		}
@@ -132,27 +132,30 @@ func (host *Host) assignPorts(nextPort PortSource) (err error) {
 }
 
 func (plan *Plan) writeNetwork() error {
-	sizes := plan.Timeline.Network
-	producerCount := sizes.CountNodes(scenario.RoleProducer)
-	members := make([]roster.Member, producerCount+sizes.StorageCount+sizes.RelayCount)
-	offsets := map[scenario.Role]int{scenario.RoleStorage: producerCount, scenario.RoleRelay: producerCount + sizes.StorageCount}
 	for _, host := range plan.Hosts {
-		for _, server := range host.Servers {
+		for index, server := range host.Servers {
 			key, err := plan.loadOrCreateKey(server.Node)
 			if err != nil {
 				return err
 			}
-			var lightURL string
-			if server.Role == scenario.RoleRelay {
-				lightURL = "ws://" + JoinAddress(host.Address, server.LightPort)
-			}
-			members[offsets[server.Role]+server.Index] = key.NewMember(JoinAddress(host.Address, server.MeshPort), lightURL)
+			host.Servers[index].IdentityKey = key.IdentityKey()
 		}
+	}
+	members, err := plan.LoadMembers(scenario.FirstEpoch)
+	if err != nil {
+		return err
+	}
+	administrators, err := plan.loadOrCreateAdministrators()
+	if err != nil {
+		return err
 	}
 	parameters := plan.chooseRateLimits()
 	parameters.Name = "devnet"
-	parameters.Retention = time.Duration(sizes.Retention)
+	parameters.Retention = time.Duration(plan.Timeline.Network.Retention)
 	network, err := roster.NewNetwork(parameters, members)
+	if err == nil {
+		network, err = network.WithAdministrators(administrators)
+	}
 	if err != nil {
 		return err
 	}
@@ -169,14 +172,14 @@ func (plan *Plan) loadOrCreateKey(node scenario.Node) (*roster.PrivateKey, error
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	if key, err = roster.GenerateKey(toNodeID(node).Role); err != nil {
+	if key, err = roster.GenerateKey(ToNodeID(node).Role); err != nil {
 		return nil, err
 	}
 	return key, key.Save(plan.GetKeyPath(node))
 }
 
-// toNodeID returns the roster identity of a server. A light node is anonymous.
-func toNodeID(node scenario.Node) roster.NodeID {
+// ToNodeID returns the roster identity of a server. A light node is anonymous.
+func ToNodeID(node scenario.Node) roster.NodeID {
 	role, err := roster.ParseRole(string(node.Role))
 	if err != nil {
 		return roster.NodeID{}
@@ -184,7 +187,7 @@ func toNodeID(node scenario.Node) roster.NodeID {
 	return roster.NodeID{Role: role, Index: node.Index}
 }
 
-// FromNodeID is the inverse of toNodeID for a server.
+// FromNodeID is the inverse of ToNodeID for a server.
 func FromNodeID(id roster.NodeID) scenario.Node {
 	return scenario.Node{Role: scenario.Role(id.Role.String()), Index: id.Index}
 }

@@ -19,9 +19,13 @@ const (
 	spareDescriptorsPerLight = 2
 )
 
-// countConnectionsPerLight returns the number of standing connections of a light node.
+// countConnectionsPerLight returns the number of standing connections of a light node, which may have those of all epochs at once.
 func (plan *Plan) countConnectionsPerLight() int {
-	return sampler.GetConnectionCount(plan.Timeline.Network.RelayCount)
+	count := sampler.GetConnectionCount(plan.Timeline.Network.RelayCount)
+	for _, transition := range plan.Timeline.Transitions {
+		count += sampler.GetConnectionCount(len(transition.Members[scenario.RoleRelay]))
+	}
+	return count
 }
 
 func (plan *Plan) countDescriptorsPerLight() int {
@@ -49,7 +53,7 @@ func (plan *Plan) CheckOpenFileLimit(host Host, maxOpenFiles int) error {
 	network := plan.Timeline.Network
 	clientCount := network.LightCount * plan.countConnectionsPerLight() / (network.RelayCount * 2 / 3)
 	for _, server := range host.Servers {
-		connectionCount := network.StorageCount + network.RelayCount
+		connectionCount := (network.StorageCount + network.RelayCount) * (1 + len(plan.Timeline.Transitions))
 		if server.Role == scenario.RoleRelay {
 			connectionCount += clientCount
 		}

@@ -89,9 +89,10 @@ func (host Host) GetListenAddress(port int) string {
 // Server is a producer, storage node or relay and its ports.
 type Server struct {
 	scenario.Node
-	MeshPort  int `json:"mesh_port"`
-	HTTPPort  int `json:"http_port"`
-	LightPort int `json:"light_port,omitempty"`
+	IdentityKey []byte `json:"identity_key"`
+	MeshPort    int    `json:"mesh_port"`
+	HTTPPort    int    `json:"http_port"`
+	LightPort   int    `json:"light_port,omitempty"`
 }
 
 // Swarm is a process that hosts light nodes [FirstLight, FirstLight+LightCount).

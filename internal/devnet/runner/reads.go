@@ -2,6 +2,8 @@ package runner
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -31,7 +33,22 @@ func (r *runner) openReaders(network *roster.Network) {
 		}
 	}
 	r.reader = client.NewReader(network, client.ReaderOptions{})
-	r.honestReader = client.NewReader(network, client.ReaderOptions{Nodes: honestNodes})
+	if len(r.timeline.Transitions) == 0 {
+		r.honestReader = client.NewReader(network, client.ReaderOptions{Nodes: honestNodes})
+	} else { // Nodes can name only the first epoch's servers.
+		r.honestReader = client.NewReader(network, client.ReaderOptions{Dial: r.dialHonestServer})
+	}
+}
+
+func (r *runner) dialHonestServer(ctx context.Context, network, address string) (net.Conn, error) {
+	for _, host := range r.Plan.Hosts {
+		for _, server := range host.Servers {
+			if serverAddress, _ := host.GetAddresses(server); serverAddress == address && isColluding(r.timeline, server.Node) {
+				return nil, fmt.Errorf("%s colludes", server.Node)
+			}
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
 // retryFetch repeats fetch until it succeeds, for fetchTimeout at most.

@@ -59,7 +59,7 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 		Scenario: timeline.Name, Seed: timeline.Seed, Required: timeline.Require, Labels: labels, ClockHost: runPlan.ReaderHost,
 		StorageCount: network.StorageCount, RelayCount: network.RelayCount, BlockSize: int(network.BlockSize),
 		Interval: time.Duration(network.Interval), Retention: time.Duration(network.Retention),
-		Colluding:      selectServers(timeline, true),
+		Colluding: selectServers(timeline, true), TransitionCount: len(timeline.Transitions),
 		ExternalBlocks: !runPlan.HasScenario() || runPlan.Resumed || runPlan.UntilSignal,
 		Limits: history.Limits{
 			VerdictP99: time.Duration(limits.GetVerdictP99()), MinPooledVerdicts: limits.MinPooledVerdicts,
@@ -87,9 +87,8 @@ func describeRun(runPlan *plan.Plan, labels []string) history.Run {
 // selectServers returns the storage nodes and relays that collude, or all others.
 func selectServers(timeline *scenario.Timeline, colluding bool) history.ServerSet {
 	selectIndices := func(role scenario.Role) (indices []int) {
-		for index := range timeline.Network.CountNodes(role) {
-			groups := timeline.ListGroups(scenario.Node{Role: role, Index: index})
-			if slices.ContainsFunc(groups, func(group scenario.Group) bool { return group.Collude }) == colluding {
+		for index := range timeline.CountNodes(role) {
+			if isColluding(timeline, scenario.Node{Role: role, Index: index}) == colluding {
 				indices = append(indices, index)
 			}
 		}

@@ -134,6 +134,9 @@ func checkResumable(timeline *scenario.Timeline, previous *plan.Plan) error {
 		return fmt.Errorf("%s holds a network of %d storage nodes and %d relays, which cannot resume with %d and %d",
 			previous.Directory, existing.StorageCount, existing.RelayCount, requested.StorageCount, requested.RelayCount)
 	}
+	if len(timeline.Transitions)+len(previous.Timeline.Transitions) > 0 {
+		return errors.New("a scenario with transitions needs a new data directory and leaves one that cannot be resumed, but " + previous.Directory + " holds a network")
+	}
 	if existing.StandbyCount != requested.StandbyCount {
 		return fmt.Errorf("%s holds a network of %d standbys, which cannot resume with %d", previous.Directory, existing.StandbyCount, requested.StandbyCount)
 	}

@@ -67,7 +67,7 @@ func (r *runner) startNetwork(ctx context.Context) error {
 		return err
 	}
 	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
-	for _, standby := range r.listStandbys() {
+	for _, standby := range r.listStandbys()[:r.timeline.Network.StandbyCount] { // The others belong to later epochs.
 		r.console.Printf("standby producer http://%s", standby.HTTP)
 	}
 	return nil
@@ -126,8 +126,13 @@ func (r *runner) startNodes(ctx context.Context, nodes []*node, kind string) err
 	return nil
 }
 
+// isReady requires only a running process of a server that waits for a later epoch.
 func (n *node) isReady(ctx context.Context) bool {
-	return fetchRoute(ctx, n.HTTP, "/readyz", requestTimeout, func(body io.Reader) error {
+	route := "/readyz"
+	if n.swarm == nil && n.runner.timeline.IsJoining(scenario.Node{Role: scenario.Role(n.Role), Index: n.Index}) {
+		route = "/healthz"
+	}
+	return fetchRoute(ctx, n.HTTP, route, requestTimeout, func(body io.Reader) error {
 		_, err := io.Copy(io.Discard, body)
 		return err
 	}) == nil

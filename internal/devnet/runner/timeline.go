@@ -23,7 +23,7 @@ const (
 // runTimeline returns when this host's nodes are no longer needed or ctx ends.
 func (r *runner) runTimeline(ctx context.Context) {
 	printer, rebuilds := newBlockPrinter(r), newRebuilder(r)
-	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries,
+	stopMonitor := startTasks(ctx, r.recordFaults, r.injectFaults, r.watchRecoveries, r.runTransitions,
 		func(ctx context.Context) { r.monitorHistory(ctx, printer, rebuilds) })
 	stopSampling := startTasks(ctx, r.sampleCostsPeriodically, r.sampleUsage, r.sampleRelaysAroundFaults)
 	stopSubmissions := startTasks(ctx, r.submitBlocks, r.submitBlobs)
@@ -109,6 +109,7 @@ func (r *runner) finishRun(ctx context.Context, rebuilds *rebuilder) {
 		r.scanBlocks(ctx)
 	}
 	r.scanBlobs(ctx)
+	r.recordEpochs(ctx)
 	r.recorder.Record(history.End{Interrupted: ctx.Err() != nil})
 	if ctx.Err() == nil {
 		r.recordFailure(r.measureLinkability(ctx))

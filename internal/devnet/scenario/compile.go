@@ -42,10 +42,13 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 		MaxClientCount:      scenario.MaxClientCount,
 		TenantIntervalCount: scenario.TenantIntervalCount,
 	}
-	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
+	if err := addTables("block", scenario.Blocks, timeline.addBlocks); err != nil {
 		return nil, err
 	}
-	if err := addTables("block", scenario.Blocks, timeline.addBlocks); err != nil {
+	if err := addTables("transition", scenario.Transitions, timeline.addTransition); err != nil {
+		return nil, err
+	}
+	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
 		return nil, err
 	}
 	if err := addTables("tenant", scenario.Tenants, timeline.addTenant); err != nil {

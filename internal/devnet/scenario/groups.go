@@ -61,17 +61,21 @@ func (link Link) validate() error {
 }
 
 func (timeline *Timeline) selectMembers(spec GroupSpec) ([]int, error) {
-	total := timeline.Network.CountNodes(spec.Role)
+	selectable, err := timeline.listSelectable(spec)
+	if err != nil {
+		return nil, err
+	}
+	total := len(selectable)
 	if spec.Fraction != 0 && spec.Count != 0 || len(spec.Indices) > 0 && (spec.Fraction != 0 || spec.Count != 0) {
 		return nil, errors.New("fraction, count and indices are mutually exclusive")
 	}
 	if len(spec.Indices) > 0 {
 		return spec.Indices, errors.Join(
-			checkRange("lowest index", slices.Min(spec.Indices), 0, total-1),
-			checkRange("highest index", slices.Max(spec.Indices), 0, total-1),
+			checkRange("lowest index", slices.Min(spec.Indices), 0, timeline.CountNodes(spec.Role)-1),
+			checkRange("highest index", slices.Max(spec.Indices), 0, timeline.CountNodes(spec.Role)-1),
 		)
 	}
-	candidates, err := timeline.orderCandidates(spec, total)
+	candidates, err := timeline.orderCandidates(spec, selectable)
 	if err != nil {
 		return nil, err
 	}
@@ -91,12 +95,13 @@ func (timeline *Timeline) selectMembers(spec GroupSpec) ([]int, error) {
 	return candidates[:count], nil
 }
 
-// orderCandidates returns the indices that spec may select, in order of preference.
-func (timeline *Timeline) orderCandidates(spec GroupSpec, total int) ([]int, error) {
+// orderCandidates returns the elements of selectable that spec may select, in order of preference.
+func (timeline *Timeline) orderCandidates(spec GroupSpec, selectable []int) ([]int, error) {
 	excluded, err := timeline.resolveGroups(spec.Exclude...)
 	if err != nil {
 		return nil, err
 	}
+	total := len(selectable)
 	candidates := timeline.newRandom("group", spec.Name).Perm(total)
 	switch {
 	case spec.Select == "first":
@@ -107,6 +112,9 @@ func (timeline *Timeline) orderCandidates(spec GroupSpec, total int) ([]int, err
 	case spec.Select != "" && spec.Select != "random":
 		return nil, fmt.Errorf("unknown select %q, expected random, first or, for storage nodes, worst-custody", spec.Select)
 	}
+	for position, rosterIndex := range candidates {
+		candidates[position] = selectable[rosterIndex]
+	}
 	return slices.DeleteFunc(candidates, func(index int) bool { return excluded.Contains(Node{spec.Role, index}) }), nil
 }
 
@@ -116,7 +124,7 @@ func (timeline *Timeline) resolveGroups(names ...string) (NodeSet, error) {
 	for _, name := range names {
 		roles, predefined := predefinedGroups[name]
 		for _, role := range roles {
-			for index := range timeline.Network.CountNodes(role) {
+			for index := range timeline.CountNodes(role) {
 				nodes = append(nodes, Node{role, index})
 			}
 		}

@@ -137,7 +137,7 @@ func (timeline *Timeline) labelBlocks(start, end Duration, label string) {
 
 // ResizeBlocks truncates or extends the block list to blockCount before the
 // timeline is shared. A timeline without events repeats its blocks; any other
-// gains honest blocks. One that has only tenants lets them submit for blockCount intervals.
+// gains honest blocks. A truncation drops the transitions whose epochs might get no block. One that has only tenants lets them submit for blockCount intervals.
 func (timeline *Timeline) ResizeBlocks(blockCount int) error {
 	if err := checkRange("blocks", blockCount, 0, maxItemCount); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (timeline *Timeline) ResizeBlocks(blockCount int) error {
 	timeline.Reads = slices.DeleteFunc(timeline.Reads, func(read Read) bool { return read.BlockIndex >= blockCount })
 	for index := len(original); index < blockCount; index++ {
 		block := timeline.NewHonestBlock(index)
-		if len(original) > 0 && len(timeline.Events) == 0 {
+		if len(original) > 0 && len(timeline.Events)+len(timeline.Transitions) == 0 {
 			block = original[index%len(original)]
 		}
 		if index > 0 {
@@ -159,6 +159,14 @@ func (timeline *Timeline) ResizeBlocks(blockCount int) error {
 		timeline.Blocks = append(timeline.Blocks, block)
 	}
 	timeline.End = timeline.getTenantEnd()
+	if index := slices.IndexFunc(timeline.Transitions, func(transition Transition) bool {
+		return timeline.countBlocksUntil(transition.At)+transition.LeadHeights+maxAgreementBlockCount > blockCount
+	}); index >= 0 && blockCount < len(original) {
+		timeline.Transitions = timeline.Transitions[:index]
+	}
+	for _, transition := range timeline.Transitions {
+		timeline.End = max(timeline.End, transition.At)
+	}
 	for _, block := range timeline.Blocks {
 		timeline.End = max(timeline.End, block.At)
 	}

@@ -36,16 +36,17 @@ type Scenario struct {
 	ShareSignatureChecks bool     `toml:"share_signature_checks"`
 	Environment          []string `toml:"env"`
 	// Require lists the checks for which a lack of evidence is a violation.
-	Require    []history.Check `toml:"require"`
-	Limits     Limits          `toml:"limits"`
-	Network    Network         `toml:"network"`
-	RateLimits RateLimits      `toml:"rate_limits"`
-	RoundTrips RoundTrips      `toml:"round_trips"`
-	Groups     []GroupSpec     `toml:"group"`
-	Blocks     []BlockSpec     `toml:"block"`
-	Events     []EventSpec     `toml:"event"`
-	Readers    []ReaderSpec    `toml:"reader"`
-	Tenants    []Tenant        `toml:"tenant"`
+	Require     []history.Check  `toml:"require"`
+	Limits      Limits           `toml:"limits"`
+	Network     Network          `toml:"network"`
+	RateLimits  RateLimits       `toml:"rate_limits"`
+	RoundTrips  RoundTrips       `toml:"round_trips"`
+	Groups      []GroupSpec      `toml:"group"`
+	Blocks      []BlockSpec      `toml:"block"`
+	Transitions []TransitionSpec `toml:"transition"`
+	Events      []EventSpec      `toml:"event"`
+	Readers     []ReaderSpec     `toml:"reader"`
+	Tenants     []Tenant         `toml:"tenant"`
 	// TenantIntervalCount is the number of intervals for which the tenants submit.
 	TenantIntervalCount int `toml:"tenant_intervals"`
 }
@@ -103,6 +104,8 @@ type GroupSpec struct {
 	Round   string `toml:"round"`
 	Count   int    `toml:"count"`
 	Indices []int  `toml:"indices"`
+	// Epoch limits the selection to its servers. A size defaults it to FirstEpoch, and otherwise all epochs count.
+	Epoch uint32 `toml:"epoch"`
 	// Select is "random" (default), "first" or "worst-custody".
 	Select string `toml:"select"`
 	// Exclude names earlier groups whose members are not selected.
@@ -211,7 +214,7 @@ func Parse(content []byte) (*Scenario, error) { return NewDefault().Extend(conte
 func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed := new(*scenario)
 	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
-	parsed.Tenants = nil
+	parsed.Tenants, parsed.Transitions = nil, nil
 	parsed.Limits.VerdictP99 = nil // Decoding would write through the pointer into scenario.
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
@@ -219,7 +222,7 @@ func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed.Limits.VerdictP99 = cmp.Or(parsed.Limits.VerdictP99, scenario.Limits.VerdictP99)
 	parsed.Groups, parsed.Blocks = slices.Concat(scenario.Groups, parsed.Groups), slices.Concat(scenario.Blocks, parsed.Blocks)
 	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
-	parsed.Tenants = slices.Concat(scenario.Tenants, parsed.Tenants)
+	parsed.Tenants, parsed.Transitions = slices.Concat(scenario.Tenants, parsed.Tenants), slices.Concat(scenario.Transitions, parsed.Transitions)
 	if parsed.Version != FormatVersion {
 		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
 	}

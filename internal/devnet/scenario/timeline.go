@@ -181,17 +181,18 @@ type Timeline struct {
 	Name string `json:"name"`
 	Seed uint64 `json:"seed"`
 	// BlockSeed determines the bytes of every block. It is new in each run.
-	BlockSeed  string          `json:"block_seed"`
-	Network    Network         `json:"network"`
-	Require    []history.Check `json:"require,omitempty"`
-	Limits     Limits          `json:"limits,omitzero"`
-	RateLimits RateLimits      `json:"rate_limits,omitzero"`
-	RoundTrips RoundTrips      `json:"round_trips,omitempty"`
-	Groups     []Group         `json:"groups,omitempty"`
-	Blocks     []Block         `json:"blocks,omitempty"`
-	Events     []Event         `json:"events,omitempty"`
-	Reads      []Read          `json:"reads,omitempty"`
-	Tenants    []Tenant        `json:"tenants,omitempty"`
+	BlockSeed   string          `json:"block_seed"`
+	Network     Network         `json:"network"`
+	Require     []history.Check `json:"require,omitempty"`
+	Limits      Limits          `json:"limits,omitzero"`
+	RateLimits  RateLimits      `json:"rate_limits,omitzero"`
+	RoundTrips  RoundTrips      `json:"round_trips,omitempty"`
+	Groups      []Group         `json:"groups,omitempty"`
+	Blocks      []Block         `json:"blocks,omitempty"`
+	Transitions []Transition    `json:"transitions,omitempty"`
+	Events      []Event         `json:"events,omitempty"`
+	Reads       []Read          `json:"reads,omitempty"`
+	Tenants     []Tenant        `json:"tenants,omitempty"`
 	// TenantIntervalCount is the number of intervals for which Tenants submit.
 	TenantIntervalCount int `json:"tenant_intervals,omitempty"`
 	// MaxClientCount is 0 if the scenario does not set it.

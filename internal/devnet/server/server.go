@@ -29,15 +29,14 @@ type Config struct {
 
 // Run runs the server until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	self, err := config.Service.Network.IdentifyKey(config.Service.Key)
+	node, err := config.Plan.FindServer(config.Service.Key.IdentityKey())
 	if err != nil {
 		return err
 	}
-	node := plan.FromNodeID(self)
 	if !conditions.AffectsServer(config.Plan.Timeline, node) {
 		return runRole(ctx, config, node)
 	}
-	injector := conditions.NewInjector(config.Plan.Timeline, config.Service.Network, node)
+	injector := conditions.NewPlanInjector(config.Plan, config.Service.Network, node)
 	endpoint := injector.GetEndpoint(node)
 	config.Service.Dial, config.Service.WrapListener, config.Service.Now = endpoint.WrapDial(nil), endpoint.WrapListener, endpoint.Now
 	followEvents, err := config.Plan.ReplayEvents(plan.GetStartPath(config.HistoryDirectory), injector.Apply)
@@ -53,12 +52,7 @@ func Run(ctx context.Context, config Config) error {
 func runRole(ctx context.Context, config Config, node scenario.Node) error {
 	role := config.Service.Key.Role
 	if config.Plan.Timeline.IsMalicious(node) {
-		runtime, err := service.Open(config.Service, role)
-		if err != nil {
-			return err
-		}
-		defer runtime.Close()
-		return runAdversary(ctx, runtime, config)
+		return runAdversary(ctx, config, node)
 	}
 	host, err := service.OpenHost(config.Service, role)
 	if err != nil {
@@ -75,18 +69,31 @@ func runRole(ctx context.Context, config Config, node scenario.Node) error {
 	return relay.RunHost(ctx, host, config.Relay)
 }
 
-func runAdversary(ctx context.Context, runtime *service.Runtime, config Config) (err error) {
+func runAdversary(ctx context.Context, config Config, node scenario.Node) (err error) {
 	knowledge := adversary.Config{
 		Timeline:     config.Plan.Timeline,
 		StartPath:    plan.GetStartPath(config.HistoryDirectory),
-		LogDirectory: runtime.DataDirectory + ".observations",
+		LogDirectory: config.Service.DataDirectory + ".observations",
 		Relay:        config.Relay,
 	}
-	if runtime.Self.Role == roster.RoleProducer {
-		if knowledge.History, err = config.Plan.OpenHistory(config.HistoryDirectory, config.Plan.ProducerHost, runtime.Self.String()); err != nil {
+	if node.Role == scenario.RoleProducer {
+		if knowledge.History, err = config.Plan.OpenHistory(config.HistoryDirectory, config.Plan.ProducerHost, node.String()); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, knowledge.History.Close()) }()
 	}
+	if adversary.FollowsEpochs(config.Plan.Timeline, node) {
+		host, err := service.OpenHost(config.Service, config.Service.Key.Role)
+		if err != nil {
+			return err
+		}
+		defer host.Close()
+		return adversary.RunHost(ctx, host, knowledge)
+	}
+	runtime, err := service.Open(config.Service, config.Service.Key.Role)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
 	return adversary.RunServer(ctx, runtime, knowledge)
 }

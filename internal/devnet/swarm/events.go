@@ -30,7 +30,7 @@ func (s *swarm) createMembers() error {
 	for index := range nodes {
 		nodes[index] = scenario.Node{Role: scenario.RoleLight, Index: s.share.FirstLight + index}
 	}
-	s.injector = conditions.NewInjector(timeline, s.network, nodes...)
+	s.injector = conditions.NewPlanInjector(s.Plan, s.network, nodes...)
 	for _, node := range nodes {
 		s.members = append(s.members, &member{Node: node, swarm: s, isMalicious: timeline.IsMalicious(node), state: timeline.GetInitialState(node)})
 	}

@@ -57,7 +57,7 @@ func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lig
 		return err
 	}
 	port.open()
-	return r.runtime.Run(ctx, append(port.addRelay(r, serveClient), port.Run)...)
+	return r.runtime.Run(ctx, append(port.AddRelay(r, serveClient), port.Run)...)
 }
 
 // NewPort checks options, and that an address of the port is free.
@@ -81,10 +81,11 @@ func (p *Port) StartRelay(runtime *service.Runtime) ([]service.Task, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.addRelay(r, r.ServeClient), nil
+	return p.AddRelay(r, r.ServeClient), nil
 }
 
-func (p *Port) addRelay(r *Relay, serveClient func(lightlink.Conn)) []service.Task {
+// AddRelay returns the tasks of r, which call serveClient for each light node of its epoch.
+func (p *Port) AddRelay(r *Relay, serveClient func(lightlink.Conn)) []service.Task {
 	r.onReady = p.open
 	r.frontend.SetMaxClientCount(p.options.MaxClientCount)
 	return r.listTasks(func(ctx context.Context) error { return r.frontend.ServePort(ctx, p.handler, serveClient) })

@@ -31,6 +31,7 @@ const (
 	Equivocate          = "equivocate"
 	HugeHeight          = "huge-height"
 	HeaderFlood         = "header-flood"
+	RetiredKeys         = "retired-keys"
 )
 
 // Values of Options.Audience.
@@ -124,6 +125,7 @@ var behaviors = map[string]behavior{
 	ForgedFraudProof: {history.ExpectAvailable, nil},
 	Equivocate:       {history.ExpectRebuildable, optionValues{"split": nil}},
 	HugeHeight:       {history.ExpectRebuildable, optionValues{"height": nil}},
+	RetiredKeys:      {history.ExpectNeverAvailable, nil},
 	HeaderFlood:      {history.ExpectNeverAvailable, nil},
 }
 

@@ -3,6 +3,7 @@ package linkability
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 
@@ -11,10 +12,12 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/sampler"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
 // IsRecorded reports whether timeline has recording relays, and so needs Measure.
@@ -23,15 +26,43 @@ func IsRecorded(timeline *scenario.Timeline) bool {
 }
 
 // Measure downloads the log of every relay, all of which must be running and
-// recording, and returns the guessers' results. connections must cover all hosts.
+// recording, and returns the guessers' results for each epoch. connections must cover all hosts.
 // It calls onDownloaded once it no longer needs the relays.
 func Measure(
 	ctx context.Context, run *plan.Plan, connections []scenario.Connection, onDownloaded func(),
 ) ([]history.Linkability, error) {
-	network, err := roster.LoadNetwork(run.GetNetworkPath())
+	chain, err := epoch.LoadChain(run.GetNetworkPath())
+	if err == nil && len(run.Timeline.Transitions) > 0 {
+		chain, err = chainsync.Fetch(ctx, nil, chain)
+	}
 	if err != nil {
 		return nil, err
 	}
+	var results []history.Linkability
+	for _, network := range chain.Networks() {
+		recording, views, err := downloadEpoch(ctx, run, network, connections)
+		if err != nil {
+			return nil, err
+		}
+		if network == chain.Latest() {
+			onDownloaded()
+		}
+		added, err := analyzeViews(views, recording)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range added {
+			if network != chain.Root() { // The checker would pool equal names, and so hide an advantage in one epoch.
+				result.Coalition += fmt.Sprintf(", epoch %d", network.Epoch)
+			}
+			results = append(results, result)
+		}
+	}
+	return results, nil
+}
+
+func downloadEpoch(ctx context.Context, run *plan.Plan, network *roster.Network, connections []scenario.Connection) (Recording, []*view, error) {
+	timeline := run.Timeline.ViewEpoch(network.Epoch)
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
 	recording := Recording{
@@ -45,17 +76,13 @@ func Measure(
 		},
 	}
 	for relayIndex := range network.Relays {
-		groups := run.Timeline.ListGroups(scenario.Node{Role: scenario.RoleRelay, Index: relayIndex})
+		groups := timeline.ListGroups(scenario.Node{Role: scenario.RoleRelay, Index: relayIndex})
 		if slices.ContainsFunc(groups, func(group scenario.Group) bool { return group.Collude }) {
 			recording.ColluderIndices = append(recording.ColluderIndices, relayIndex)
 		}
 	}
 	views, err := buildViews(recording)
-	if err != nil {
-		return nil, err
-	}
-	onDownloaded()
-	return analyzeViews(views, recording)
+	return recording, views, err
 }
 
 // Recording is the logs of a finished run, and its ground truth.

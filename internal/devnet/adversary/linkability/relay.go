@@ -42,13 +42,30 @@ func (r *Recorder) Serve(ctx context.Context, recorded *relay.Relay, serveClient
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.log.run(ctx) })
 	group.Go(func() error {
-		return recorded.Serve(ctx, r.options, func(conn lightlink.Conn) {
-			r.log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
-			serveClient(recordingConn{conn, r.log})
-			r.log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
-		})
+		return recorded.Serve(ctx, r.options, r.recordClients(serveClient))
 	})
 	return group.Wait()
+}
+
+func (r *Recorder) recordClients(serveClient func(lightlink.Conn)) func(lightlink.Conn) {
+	return func(conn lightlink.Conn) {
+		r.log.add(Observation{Kind: EntryConnected, Address: conn.RemoteAddress()}, nil)
+		serveClient(recordingConn{conn, r.log})
+		r.log.add(Observation{Kind: EntryDisconnected, Address: conn.RemoteAddress()}, nil)
+	}
+}
+
+// StartRelay is port.StartRelay behind a Recorder.
+func StartRelay(port *relay.Port, runtime *service.Runtime, logDirectory string) ([]service.Task, error) {
+	recorder, err := NewRecorder(runtime, relay.Options{}, logDirectory)
+	if err != nil {
+		return nil, err
+	}
+	honest, err := relay.New(runtime)
+	if err != nil {
+		return nil, err
+	}
+	return append(port.AddRelay(honest, recorder.recordClients(honest.ServeClient)), recorder.log.run), nil
 }
 
 // RunRelay runs the honest relay behind a Recorder until ctx ends.
