@@ -143,6 +143,34 @@ func (timeline *Timeline) listSelectable(spec GroupSpec) ([]int, error) {
 	return indices, nil
 }
 
+// limitShareOfOtherEpochs drops the candidates with which a group would exceed its fraction of the members of any epoch.
+// The promises on a retained block assume the fault bounds of its own epoch.
+func (timeline *Timeline) limitShareOfOtherEpochs(spec GroupSpec, candidates []int) []int {
+	if len(timeline.Transitions) == 0 || spec.Role == RoleLight {
+		return candidates
+	}
+	var epochs [][]int
+	var freeCounts []int
+	for epochNumber := uint32(FirstEpoch); epochNumber <= timeline.GetLastEpoch(); epochNumber++ {
+		members := timeline.GetMembers(epochNumber)[spec.Role]
+		limit, _ := spec.Fraction.computeCount(len(members), spec.Round) // The caller has checked spec.Round.
+		epochs, freeCounts = append(epochs, members), append(freeCounts, limit)
+	}
+	return slices.DeleteFunc(candidates, func(candidate int) bool {
+		remaining := slices.Clone(freeCounts)
+		for index, members := range epochs {
+			if slices.Contains(members, candidate) {
+				remaining[index]--
+			}
+		}
+		if slices.Min(remaining) < 0 {
+			return true
+		}
+		freeCounts = remaining
+		return false
+	})
+}
+
 // ViewEpoch returns the timeline as the servers of one epoch see it: without other servers, and with the indices of that epoch's roster.
 func (timeline *Timeline) ViewEpoch(epochNumber uint32) *Timeline {
 	if len(timeline.Transitions) == 0 {

@@ -16,7 +16,11 @@ func parseAndCompile(text string) (*Timeline, error) {
 }
 
 func TestRosterChangeReplacesEveryServerAtAnySize(t *testing.T) {
-	for _, sizes := range [][2]int{{6, 6}, {7, 11}, {12, 9}, {200, 192}} {
+	allSizes := [][2]int{{200, 192}}
+	for count := 6; count < 40; count++ {
+		allSizes = append(allSizes, [2]int{count, 45 - count})
+	}
+	for _, sizes := range allSizes {
 		loaded, err := Load("roster-change")
 		if err != nil {
 			t.Fatal(err)
@@ -29,6 +33,13 @@ func TestRosterChangeReplacesEveryServerAtAnySize(t *testing.T) {
 		last := timeline.GetMembers(timeline.GetLastEpoch())
 		if slices.ContainsFunc(timeline.GetMembers(FirstEpoch).ListNodes(), last.Contains) || len(last[RoleStorage]) == sizes[0] || len(last[RoleRelay]) == sizes[1] {
 			t.Errorf("sizes %v end with the members %v, expected only new ones and other counts", sizes, last)
+		}
+		for epochNumber := range timeline.GetLastEpoch() {
+			view := timeline.ViewEpoch(epochNumber + FirstEpoch)
+			crashedCount, third := len(view.Groups[0].Nodes[RoleStorage]), view.Network.StorageCount/3
+			if crashedCount > third || epochNumber+FirstEpoch == 2 && crashedCount < third {
+				t.Errorf("sizes %v: %d storage nodes of epoch %d crash, and a third is %d", sizes, crashedCount, epochNumber+FirstEpoch, third)
+			}
 		}
 		if err := timeline.ResizeBlocks(30); err != nil || len(timeline.Transitions) != 1 {
 			t.Errorf("30 blocks leave %d transitions and error %v, expected 1", len(timeline.Transitions), err)

@@ -86,6 +86,7 @@ func (timeline *Timeline) selectMembers(spec GroupSpec) ([]int, error) {
 		if err := errors.Join(err, checkRange("fraction", spec.Fraction, 0, 1)); err != nil {
 			return nil, err
 		}
+		candidates = timeline.limitShareOfOtherEpochs(spec, candidates)
 	case count == 0:
 		count = len(candidates)
 	}
