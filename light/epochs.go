@@ -15,14 +15,13 @@ import (
 type epochLinks struct {
 	chain   *epoch.Chain
 	dialers map[uint32]*lightlink.Dialer // By epoch.
-	// fetchContext ends the downloads of the links that follow chain. It is nil before the first.
+	// fetchContext ends the downloads of links. It is nil before the first.
 	fetchContext context.Context
 	endFetches   context.CancelFunc
 }
 
 func (e *epochLinks) setChain(chain *epoch.Chain) {
 	if chain != e.chain {
-		e.cancelFetches()
 		e.chain, e.dialers = chain, map[uint32]*lightlink.Dialer{}
 	}
 }
@@ -68,15 +67,11 @@ func (n *Node) startFetch(source follower.Relay) {
 	}
 	ctx, dialer, afterEpoch := e.fetchContext, n.getDialer(source.Epoch), e.chain.Latest().Epoch
 	n.goroutines.Go(func() {
-		var links [][]byte
 		err := dialer.FetchLinks(ctx, source.Index, afterEpoch, func(encoded []byte) error {
-			links = append(links, encoded)
-			_, err := epoch.DecodeLink(encoded)
+			err := context.Canceled // A paused node runs no step.
+			n.runStep(nil, func(now time.Time) { err = n.follower.HandleLink(now, encoded) })
 			return err
 		})
-		if len(links) > 0 {
-			n.runStep(nil, func(now time.Time) { err = n.follower.HandleLinks(now, links) })
-		}
 		if err != nil {
 			n.config.Logger.Debug("download of links failed", "epoch", source.Epoch, "relay", source.Index, "error", err)
 		}

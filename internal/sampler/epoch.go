@@ -1,6 +1,13 @@
 package sampler
 
-import "github.com/baltra/dasnet/internal/sampler/step"
+import (
+	"github.com/baltra/dasnet/internal/sampler/connections"
+	"github.com/baltra/dasnet/internal/sampler/step"
+)
+
+// maxTrustedRank bounds the ranks of connections that count as a random draw. If a third of the
+// relays collude, they have connections.MaxCount of a node's first maxTrustedRank with a probability of 0.4%.
+const maxTrustedRank = connections.MaxCount * 3 / 2
 
 // EndEpoch makes endHeight, at which the next epoch starts, and all higher heights invalid. It removes their blocks and verdicts.
 func (s *Sampler) EndEpoch(endHeight uint64) {
@@ -21,12 +28,21 @@ func (s *Sampler) InheritStartTime(other *Sampler) { s.backlog.InheritStartTime(
 // SetIdleConnectionCount makes an on-demand node hold up to count connections while it has no request.
 func (s *Sampler) SetIdleConnectionCount(count int) { s.backlog.SetIdleConnectionCount(count) }
 
+// HasHonestConnection reports whether the connections include an honest relay even if most honest ones have been
+// switched off, which leaves colluders all of them: they are over a third of the roster, or near the top of the node's ranks.
+func (s *Sampler) HasHonestConnection() bool {
+	table := s.connections
+	isThird := table.TargetCount > connections.GetFaultLimit(len(table.RelayRanks))
+	return step.CountElements(table.List(), func(c *connections.Connection) bool {
+		return table.IsResponsive(c) && (isThird || table.RelayRanks[c.RelayIndex] < maxTrustedRank)
+	}) >= table.TargetCount
+}
+
 // Summary is the part of a node's state that takes constant time to read.
 type Summary struct {
 	Head uint64
 	// FirstHeight is the lowest height that the node follows, or 0. Unlike that of Progress, it does not move past unused heights.
-	FirstHeight uint64
-	// HasAllConnections means that the open connections include an honest relay.
+	FirstHeight                                   uint64
 	IsConnected, HasConnection, HasAllConnections bool
 	HasBlocks                                     bool
 }

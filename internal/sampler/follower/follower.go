@@ -41,7 +41,7 @@ type Output struct {
 	Chain *epoch.Chain
 	// Actions is valid until the next call of Advance or Suspend.
 	Actions []EpochActions
-	// LinkSources holds the relays to ask for the links after Chain.Latest(). The caller passes them to HandleLinks.
+	// LinkSources holds the relays to ask for the links after Chain.Latest(). The caller passes each to HandleLink.
 	LinkSources []Relay
 	Writes      []sampler.Write
 	Verdicts    []sampler.Verdict

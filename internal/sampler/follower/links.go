@@ -16,6 +16,8 @@ const (
 	fetchSpreadDivisor, maxFetchSpread = 8, 20 * time.Second
 	// sourceRepeatDelay is the shortest time between two requests to one relay.
 	sourceRepeatDelay = step.RepairDelay
+	// A node whose connections may all collude asks one other relay for links per probeInterval without a block.
+	probeInterval = time.Minute
 	// missingLinkTimeout is how long the download of an announced link may take before it counts as an error.
 	missingLinkTimeout = time.Minute
 )
@@ -26,6 +28,9 @@ type linkSearch struct {
 	announcers, refusers []Relay
 	askedAt              map[Relay]time.Time
 	fetchAt, announcedAt time.Time
+	// probeAt is when the node next asks a random relay, unless the head moves from probedHead.
+	probeAt    time.Time
+	probedHead uint64
 	// loadError says why the sampler of an epoch could not be created.
 	loadError error
 }
@@ -74,7 +79,10 @@ func (f *Follower) searchLinks() {
 	if search.loadError != nil {
 		search.loadError = f.followNewEpochs()
 	}
-	if len(search.announcers)+len(search.refusers) == 0 || !f.canFollowLinks() || f.IsIdle() {
+	if !f.canFollowLinks() || f.IsIdle() {
+		return
+	}
+	if f.probeOtherRelay(); len(search.announcers)+len(search.refusers) == 0 {
 		return
 	}
 	isRecent := func(relay Relay) bool { return !f.hasPassed(search.askedAt[relay].Add(sourceRepeatDelay)) }
@@ -91,18 +99,26 @@ func (f *Follower) searchLinks() {
 	f.scheduleTick(search.fetchAt)
 }
 
-// HandleLinks verifies the links that a relay has sent, in order, and follows their epochs.
-// It returns why it has stopped at one. Those before it stay in effect.
-func (f *Follower) HandleLinks(now time.Time, encodedLinks [][]byte) (err error) {
+// probeOtherRelay keeps retired relays that hide a link from holding the node while an honest one still runs.
+func (f *Follower) probeOtherRelay() {
+	search, latest := &f.links, f.getLatest()
+	if !f.hasPassed(search.probeAt) {
+		return
+	}
+	summary := latest.getSummary()
+	if !search.probeAt.IsZero() && summary.Head == search.probedHead && summary.HasAllConnections && !latest.sampler.HasHonestConnection() {
+		f.HandleMismatch(Relay{latest.network.Epoch, f.config.Random.IntN(len(latest.network.Relays))})
+	}
+	search.probeAt, search.probedHead = f.now.Add(probeInterval), summary.Head
+}
+
+// HandleLink verifies a link that a relay has sent, and follows its epoch. A known link has no effect.
+func (f *Follower) HandleLink(now time.Time, encoded []byte) error {
 	if f.now = now; f.isTrustExpired() {
-		return nil
+		return f.newTrustError()
 	}
 	previous := f.chain
-	for _, encoded := range encodedLinks {
-		if err = f.extendChain(encoded); err != nil {
-			break
-		}
-	}
+	err := f.extendChain(encoded)
 	if f.chain != previous {
 		f.config.Logger.Info("the network has a new epoch", "epoch", f.chain.Latest().Epoch, "first_height", f.chain.Latest().FirstHeight)
 		f.saveLinks(previous.Latest().Epoch)

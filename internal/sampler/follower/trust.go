@@ -57,7 +57,7 @@ func (f *Follower) renewTrust() {
 	if !isDue || wallTime.Year() < minClockYear {
 		return
 	}
-	if trust.confirmedAt.IsZero() || latest.endHeight == 0 && latest.getSummary().HasAllConnections {
+	if trust.confirmedAt.IsZero() || latest.endHeight == 0 && latest.sampler.HasHonestConnection() {
 		trust.confirmedAt, trust.storedAt = wallTime, wallTime
 		value := binary.BigEndian.AppendUint32([]byte{trustVersion}, latest.network.Epoch)
 		value = wire.AppendChecksum(binary.BigEndian.AppendUint64(value, uint64(wallTime.Unix())))
