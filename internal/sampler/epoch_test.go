@@ -10,13 +10,14 @@ import (
 
 func TestConnectionsToTheLastThirdOfARosterConfirmNothing(t *testing.T) {
 	s := newSimulation(t, 64)
-	s.killRelays(func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex] < 2 })
-	s.advanceClock(3 * time.Minute)
+	s.killRelays(func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex] < 5 })
+	s.advanceClock(4 * time.Minute)
 	if !s.HasHonestConnection() {
-		t.Error("the connections do not count although only two preferred relays are down")
+		t.Errorf("%d connections do not count although only five preferred relays are down", s.connections.CountOpen())
 	}
 	s.killRelays(func(relayIndex int) bool { return s.connections.RelayRanks[relayIndex]%3 != 2 })
-	s.advanceClock(10 * time.Minute)
+	s.restartNode()
+	s.advanceClock(2 * time.Minute)
 	if summary := s.GetSummary(); !summary.HasAllConnections || s.HasHonestConnection() {
 		t.Errorf("summary = %+v with an honest connection: %t, expected all connections and no such guarantee", summary, s.HasHonestConnection())
 	}

@@ -26,6 +26,8 @@ const (
 type dialState struct {
 	// closedAt holds the relays whose connection or dial ended within step.ContactLifetime.
 	closedAt map[int]time.Time
+	// failedAt holds when a dial to each relay last failed. Dead preferred relays would otherwise take all dials of a node that is not bootstrapping.
+	failedAt map[int]time.Time
 	// isBootstrapping is set from the time at which at most a third of the connections are open until all are.
 	isBootstrapping bool
 	dialAt          time.Time
@@ -97,9 +99,14 @@ func (t *Table) chooseDial(isRedial bool) (relayIndex int, found bool) {
 	return slices.MinFunc(candidates, func(a, b int) int {
 		return cmp.Or(
 			t.getCloseTime(a).Compare(t.getCloseTime(b)),
-			step.EncodePenalties(t.hooks.IsUnscheduledExit(a))-step.EncodePenalties(t.hooks.IsUnscheduledExit(b)),
+			t.getDialPenalty(a)-t.getDialPenalty(b),
 			t.getDialRank(a)-t.getDialRank(b))
 	}), true
+}
+
+func (t *Table) getDialPenalty(relayIndex int) int {
+	hasFailed := !t.isBootstrapping && !t.HasPassed(t.failedAt[relayIndex].Add(step.RebalanceInterval))
+	return step.EncodePenalties(hasFailed, t.hooks.IsUnscheduledExit(relayIndex))
 }
 
 // dialNextRelay overlaps dials only if one takes far longer than the last, because busy relays queue their handshakes.
@@ -208,7 +215,7 @@ func (t *Table) Close(c *Connection) {
 	t.actions.Disconnects = append(t.actions.Disconnects, c.RelayIndex)
 	t.actions.Messages = slices.DeleteFunc(t.actions.Messages, func(message Message) bool { return message.RelayIndex == c.RelayIndex })
 	if !c.isOpen {
-		t.failureCount++
+		t.failureCount, t.failedAt[c.RelayIndex] = t.failureCount+1, t.Now
 	} else {
 		t.isOutage = len(t.connections) == 0 && len(t.closedAt) >= t.TargetCount
 	}
@@ -250,7 +257,7 @@ func (t *Table) CloseAll() {
 	for len(t.connections) > 0 {
 		t.Close(t.connections[len(t.connections)-1])
 	}
-	t.dialState = dialState{closedAt: map[int]time.Time{}, isBootstrapping: true, fastestDialDuration: dialGap}
+	t.dialState = dialState{closedAt: map[int]time.Time{}, failedAt: map[int]time.Time{}, isBootstrapping: true, fastestDialDuration: dialGap}
 	t.keepaliveState = keepaliveState{}
 	t.ResetBudget()
 }

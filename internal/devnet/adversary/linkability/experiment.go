@@ -147,8 +147,8 @@ func (r *runLogs) listCoalitions(size int, seesAllConnections bool) (coalitions 
 	return coalitions
 }
 
-// runExperiments runs every experiment on every block.
-func runExperiments(known *truth, experiments []*experiment, seed uint64) (results []history.Linkability) {
+// runExperiments runs every experiment on every block from firstHeight on.
+func runExperiments(known *truth, experiments []*experiment, firstHeight, seed uint64) (results []history.Linkability) {
 	for index, current := range experiments {
 		for first, guesser := range current.coalitions {
 			random := rand.New(rand.NewPCG(seed, uint64(index*len(known.views)+first)))
@@ -159,12 +159,12 @@ func runExperiments(known *truth, experiments []*experiment, seed uint64) (resul
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	var previousUploaded []sample
-	for height := uint64(1); height <= known.head; height++ {
+	for height := firstHeight; height <= known.head; height++ {
 		samples, askers := known.listSamples(height)
 		uploaded := selectUploaded(samples)
 		for _, current := range experiments {
 			if recovered, found := known.recoveries[height]; !current.isAboutUploads {
-				current.startBlockTrials(&workers, samples, askers, int(known.head))
+				current.startBlockTrials(&workers, samples, askers, int(known.head+1-firstHeight))
 			} else if found {
 				current.startBlockTrials(&workers, current.listUploadPopulation(previousUploaded, uploaded), recovered.holders, len(known.recoveries))
 			}

@@ -66,7 +66,7 @@ func downloadEpoch(ctx context.Context, run *plan.Plan, network *roster.Network,
 	reader := transport.NewReader(network, nil)
 	defer reader.Close()
 	recording := Recording{
-		RelayCount: len(network.Relays), Connections: connections, TrialSeed: run.Timeline.Seed,
+		RelayCount: len(network.Relays), FirstHeight: network.FirstHeight, Connections: connections, TrialSeed: run.Timeline.Seed,
 		ReadLog: func(relayIndex int, visit func(Observation)) error {
 			return downloadLog(ctx, reader, relayIndex, visit)
 		},
@@ -88,6 +88,8 @@ func downloadEpoch(ctx context.Context, run *plan.Plan, network *roster.Network,
 // Recording is the logs of a finished run, and its ground truth.
 type Recording struct {
 	RelayCount int
+	// FirstHeight is that of the epoch, or 0.
+	FirstHeight uint64
 	// ColluderIndices lists the relays that attacked during the run. If there are any, they are the only coalition.
 	ColluderIndices []int
 	// ReadLog calls visit for each observation of a relay, in time order. It is called concurrently.
@@ -127,7 +129,7 @@ func analyzeViews(views []*view, recording Recording) ([]history.Linkability, er
 	if err != nil {
 		return nil, err
 	}
-	return runExperiments(known, listExperiments(known, recording.ColluderIndices), recording.TrialSeed), nil
+	return runExperiments(known, listExperiments(known, recording.ColluderIndices), max(recording.FirstHeight, 1), recording.TrialSeed), nil
 }
 
 // addressIndex lists the connections from each socket address.
