@@ -1,0 +1,64 @@
+# Wallets across epochs
+
+**Problem.** A wallet knew one roster, so any change of members needed a new release of every wallet. It must now follow links from its first
+file, miss no block, and never accept a block of retired keys. The sampler has about 6,000 lines that index relays by their position in one roster.
+
+## One sampler per epoch
+
+| Option | Result |
+|---|---|
+| One sampler whose connections, circuits and failover are exchanged at the boundary | Rejected unbuilt. Circuits of both rosters must exist during the notice, so every table would need an epoch, in the packages that decide latency |
+| One sampler per epoch, with shared connections to the relays that stay | Rejected unbuilt. It saves 12 handshakes per wallet and transition, which are 20 per second and relay over 144 s with 50,000 wallets and 192 relays, and needs streams inside the light link |
+| **One sampler per epoch, each with its own connections** | Chosen. The sampler gains an end height and about 100 lines. Package `follower` has the rest, and is a state machine like it |
+
+The price is twice the connections from a wallet's join until 67 to 100 s after the boundary. A relay accepts 15 per subscriber of its limit, so a network whose
+relays are over 62% full refuses some dials during a transition. A retired epoch keeps 3 connections, and not 12, for the hour in which the wallet has its cells.
+One would do for uploads, but a node closes a silent connection only once another one answers.
+
+## How a link travels
+
+Pushing the whole link (18 KB with 392 servers) on 12 connections would cost as much as 11 blocks. A bare notice "epoch N + 1 exists" cannot be
+believed, because one relay could stop a wallet with it. So a link has a *summary* of about 400 bytes that the outgoing roster verifies. It goes on every connection, inside
+the encrypted session, and ends the epoch at once. The body comes from a request without a handshake, which also works at a relay that has retired or changed its keys.
+Someone on the path can block that request, but that only stalls the wallet, as blocking anything else would. The contract takes the same summary.
+
+The first version downloaded up to 16 links and then verified them, which let one relay make a phone read 32 MiB. Each is now verified as it arrives.
+
+## When a wallet joins
+
+At a uniform time within three quarters of the notice, counted at the network's highest block rate. With 30 wallets and a notice of 96 heights, no 8 heights
+see half of the dials (`TestNodesJoinTheNextEpochThroughoutItsNotice`). It joins as on a network without blocks, with full spans. Short first circuits, as in a normal join,
+would all end at the same height and make every wallet renew all 8 classes together. Full spans let an entry and an exit that collude match the first
+circuits by their timing, for up to 32 heights, as after a failover. `linkability-roster-change` finds no advantage for one relay in either epoch.
+
+## The trust period
+
+Nothing proves to a wallet that a roster has *not* retired, and a date in a link is worthless against whoever forges the link. The only sound rule is the time since the
+wallet last knew its epoch to be the latest. It applies whether or not the wallet sees a link, because retired keys would rather hide one than forge one.
+180 days is a guess at how long retired operators keep their keys safe, against how rarely people open a wallet. Networks without administrators are exempt, so no released wallet changes.
+
+**Wrong guess.** "All 12 connections and no link" seemed to confirm an epoch. But once the honest relays of a retired roster are switched off, a wallet
+fills its connections with the third that colludes, and they would renew its trust for ever. The connections must now be among its first 18 ranks, which
+colluders achieve for 0.4% of the wallets. Among 16 that would be 0.08%, but a tenth of the relays being down would then stop 1.7% of the wallets from confirming, against 0.1%.
+
+That rule exposed an older bug. A running wallet dials once per 20 s and retried a failed relay after a minute, so three dead preferred relays took all of its dials:
+
+| Dead preferred relays, of 64 | 2 | 3 | 4 | 6 |
+|---|---|---|---|---|
+| Connections after 30 minutes, before | 12 | 11 | 10 | 8 |
+
+It now tries the relays that failed within 5 minutes last, and has 12 again within 4 minutes with 5 of them dead.
+
+## The contract
+
+Each epoch's counts, heights and table addresses are in the code of the table that holds the sum of its keys, which a verification reads anyway. That replaced four
+storage reads by one, so a commitment of 200 storage nodes and 64 relays fell from 346,000 to 343,000 gas although it now looks up its epoch.
+
+## The scenario
+
+The first `roster-change` drew its third of crashed storage nodes from the second epoch alone. With 6 storage nodes they were half of the first epoch's, and blocks stopped for 9 s:
+the producer of the third epoch waited for a quorum of the first. The producer now needs only the outgoing epoch. A group's fraction also holds in every epoch now,
+because P1 promises nothing about a block of which half of the holders are down.
+
+One run of `linkability-roster-change` on a machine with a load average of 600 ended with 4 of 144,000 verdicts missing. Verdicts took over 10 s from block 18 on, 17 blocks before the boundary.
+The same run showed that the guessers spread their trials over all heights from 1, which left a later epoch half of them.
