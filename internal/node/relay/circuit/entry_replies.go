@@ -3,6 +3,7 @@ package circuit
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
@@ -39,7 +40,7 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 		isCertified = announced.isCertified // The certificate may have arrived since the lookup.
 	}
 	recordReply := e.middles.startFrame(middleIndex, key, isCertified)
-	for c, reply := range pairReplies(e.middles.links[middleIndex].sent, replies) {
+	for c, reply := range pairReplies(e.takeAffectedCircuits(middleIndex, key, replies), replies) {
 		if reply != nil || (c.id <= replies.LastBatchID && c.repliedMask&c.getHeightBit(key.height) == 0) {
 			recordReply(c)
 			e.addReply(c, key, isCertified, reply)
@@ -51,6 +52,18 @@ func (e *entry) handleReplies(middleIndex int, record ledger.Record, replies *re
 			e.middles.addClose(c)
 		}
 	}
+}
+
+// takeAffectedCircuits omits the circuits that precede the frame's replies and that earlier frames have answered.
+func (e *entry) takeAffectedCircuits(middleIndex int, key blockKey, replies *relayproto.Replies) []*entryCircuit {
+	link, b := &e.middles.links[middleIndex], e.middles.blocks.find(key)
+	if b == nil || replies.Len() == 0 {
+		return link.sent
+	}
+	firstID, _ := replies.GetEntry(0)
+	firstID = min(firstID, b.answeredIDs[middleIndex]+1)
+	b.answeredIDs[middleIndex] = min(replies.LastBatchID, link.lastID)
+	return link.sent[sort.Search(len(link.sent), func(index int) bool { return link.sent[index].id >= firstID }):]
 }
 
 // addReply adds a dummy if reply is nil.

@@ -72,6 +72,8 @@ type trackedBlock[Owner any] struct {
 	isCertified, isDelivered, isExpired bool
 	certifiedAt                         rounds.Time
 	hasSentFrame                        []bool // By the index of the next relay.
+	// answeredIDs holds, by the same index, the ID up to which earlier frames have answered all circuits.
+	answeredIDs []uint64
 	// answered holds the circuits whose reply came before the certificate.
 	answered []*circuit[Owner]
 }
@@ -98,7 +100,7 @@ func (t blockTable[Owner]) findActive(key blockKey) *trackedBlock[Owner] {
 func (h *hop[Owner]) trackBlock(key blockKey) *trackedBlock[Owner] {
 	b := h.blocks.find(key)
 	if b == nil {
-		b = &trackedBlock[Owner]{blockKey: key, hasSentFrame: make([]bool, len(h.links))}
+		b = &trackedBlock[Owner]{blockKey: key, hasSentFrame: make([]bool, len(h.links)), answeredIDs: make([]uint64, len(h.links))}
 		h.blocks = append(h.blocks, b)
 	}
 	return b

@@ -27,6 +27,8 @@ type replyPool struct {
 	blockKey
 	held, released []*replyBatch
 	hasPushed      []bool // By exit index.
+	// answeredIDs holds the LastBatchID of the latest frame to each entry.
+	answeredIDs []uint64
 	// heldAt and mostlyPushedAt date the current hold.
 	isHeld, wasReleased    bool
 	heldAt, mostlyPushedAt rounds.Time
@@ -44,7 +46,7 @@ func (m *middle) getPool(key blockKey) *replyPool {
 			return m.pools[index]
 		}
 	}
-	m.pools = slices.Insert(m.pools, index, &replyPool{blockKey: key, hasPushed: make([]bool, m.CountRelays())})
+	m.pools = slices.Insert(m.pools, index, &replyPool{blockKey: key, hasPushed: make([]bool, m.CountRelays()), answeredIDs: make([]uint64, m.CountRelays())})
 	return m.pools[index]
 }
 
@@ -182,17 +184,14 @@ func (m *middle) queuePool(s *rounds.Step, pool *replyPool, isRecent bool) {
 			byEntry[c.owner.entryIndex] = append(byEntry[c.owner.entryIndex], reply.data)
 		}
 	}
-	answeredIDs := make([]uint64, len(m.entries))
-	if isRecent {
-		m.findAnsweredIDs(pool.height, answeredIDs)
-	}
 	for entryIndex, entries := range byEntry {
 		slices.SortStableFunc(entries, func(a, b []byte) int { return cmp.Compare(binary.BigEndian.Uint64(a), binary.BigEndian.Uint64(b)) })
 		for len(entries) > 0 {
 			count := min(len(entries), relayproto.MaxLinkCircuitCount)
 			prefix := relayproto.Replies{HeaderHash: pool.hash, Height: pool.height, ReplySize: pool.getMiddleReplySize()}
-			if count == len(entries) {
-				prefix.LastBatchID = answeredIDs[entryIndex]
+			if count == len(entries) && isRecent {
+				pool.answeredIDs[entryIndex] = m.entries[entryIndex].findAnsweredID(pool.height, pool.answeredIDs[entryIndex])
+				prefix.LastBatchID = pool.answeredIDs[entryIndex]
 			}
 			parts := append(prefix.Encode(), entries[:count]...)
 			m.Rounds.QueueFrame(entryIndex, rounds.Frame{Kind: relayproto.KindEntryReplies, Parts: parts, Urgency: rounds.WithNextStep, IsBulk: true})
@@ -201,16 +200,23 @@ func (m *middle) queuePool(s *rounds.Step, pool *replyPool, isRecent bool) {
 	}
 }
 
-// findAnsweredIDs sets, for each entry, the ID up to which all of its circuits have a reply at height.
-func (m *middle) findAnsweredIDs(height uint64, answeredIDs []uint64) {
-	for entryIndex := range answeredIDs {
-		answeredIDs[entryIndex] = m.entries[entryIndex].lastID
+// findAnsweredID returns the ID up to which all circuits of l have a reply at height. previousID is an earlier
+// result, or 0. While light nodes keep joining, every step has replies, and only the newest circuits lack one.
+func (l *entryLink) findAnsweredID(height, previousID uint64) uint64 {
+	lacksReply := func(c *middleCircuit) bool {
+		return c != nil && c.heights.Contains(height) && c.repliedMask&c.getHeightBit(height) == 0
 	}
-	for exitIndex := range m.exits.links {
-		for c := range m.exits.listCircuits(exitIndex) {
-			if c.heights.Contains(height) && c.repliedMask&c.getHeightBit(height) == 0 {
-				answeredIDs[c.owner.entryIndex] = min(answeredIDs[c.owner.entryIndex], c.owner.entryID-1)
-			}
+	if previousID != 0 && l.lastID-previousID <= uint64(len(l.circuits)) {
+		for previousID != l.lastID && !lacksReply(l.circuits[previousID+1]) {
+			previousID++
+		}
+		return previousID
+	}
+	answeredID := l.lastID
+	for circuitID, c := range l.circuits {
+		if lacksReply(c) {
+			answeredID = min(answeredID, circuitID-1)
 		}
 	}
+	return answeredID
 }
