@@ -94,7 +94,7 @@ func main() {
 		e.sources = append(e.sources, requireValue(client.NewGatewayReader(network, url, options)))
 	}
 	fmt.Fprintln(e.output, "LOAD\tRAW BLOCK\tBLOBS\tREAD FROM SERVERS\tTHROUGH EACH GATEWAY")
-	for _, length := range []int{1, 1000, 128 << 10, 1 << 20, 8 << 20, network.MaxBlockSize - 100} {
+	for _, length := range []int{1, 1000, 128 << 10, 1<<20 - 100, 1 << 20, 8<<20 - 100, 8 << 20, network.MaxBlockSize - 100} {
 		e.timeLoneBlob(length)
 	}
 	e.timeManyBlobs(1500, 1, 100)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/devnet/runner"
+	"github.com/baltra/dasnet/internal/protocol/altda"
 )
 
 // saveDisks copies the data directories of idle nodes, and returns a function that restores them.
@@ -75,7 +76,9 @@ func TestOldDisksNeitherReuseAHeightNorDenyABlock(t *testing.T) {
 	for _, node := range current {
 		waitUntil(t, node.String()+" is ready", func() bool { return fetchStatusCode("http://"+node.HTTP+"/readyz") == http.StatusOK })
 	}
-	network.requireGetOutput(1, "first")
+	decoded, err := altda.Decode([]byte(commitment))
+	requireNoError(t, err)
+	network.requireGetOutput(1, "first", "--offset", fmt.Sprint(decoded.Offset))
 }
 
 // trySubmission returns the status code and the body of the producer's reply, or 0 if there is none within 5 s.
