@@ -64,7 +64,7 @@ the allocator and the collector 8%, the scheduler 8% and copies 7%. Of a swarm's
 That is 0.89 ms, plus 1.1 µs for each key that is summed. The same pairing check takes 1.35 ms while the core's other thread is busy, and every earlier figure was from a busy machine.
 
 **Short sessions.** A join costs 21 circuits and one handshake per connection, which P5 and P3 need. Their public-key operations, accepts and closes alone are 31% of a calm relay's time.
-About as much again goes into steps, because joins make relays write to each other 23 times in 4 s instead of 4.
+About as much again goes into steps, because joins make relays write to each other 23 times in 4 s instead of 5.
 
 ## Not built
 

@@ -20,7 +20,7 @@ type health struct {
 	unreadyCause atomic.Pointer[error]
 	// checkCondition, if set, overrides ready with its error.
 	checkCondition func() error
-	watchdog    watchdog
+	watchdog       watchdog
 }
 
 // registerStatusRoutes adds /metrics, /healthz and /readyz to mux.
